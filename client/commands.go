@@ -31,6 +31,24 @@ func (s *Session) Exists(ctx context.Context, level Level, key string) (bool, er
 	return asBool(s.read(ctx, level, "EXISTS", key))
 }
 
+// MGet reads up to 1,000 values. Missing ones are left out of the result. Each
+// key is read by itself, so the values are not a snapshot.
+func (s *Session) MGet(ctx context.Context, level Level, keys ...string) (map[string]string, error) {
+	reply, err := s.read(ctx, level, append([]string{"MGET"}, keys...)...)
+	return asFound(keys, reply, err)
+}
+
+// DeleteKeys removes up to 1,000 keys, each by itself, and returns how many
+// existed. After ErrUnknown, some may have been removed and others not.
+func (s *Session) DeleteKeys(ctx context.Context, level Level, keys ...string) (int64, error) {
+	return asInteger(s.write(ctx, level, append([]string{"DEL"}, keys...)...))
+}
+
+// CountKeys returns how many of up to 1,000 keys exist. One named twice counts twice.
+func (s *Session) CountKeys(ctx context.Context, level Level, keys ...string) (int64, error) {
+	return asInteger(s.read(ctx, level, append([]string{"EXISTS"}, keys...)...))
+}
+
 // Type returns "string", "hash", "stream" or "none".
 func (s *Session) Type(ctx context.Context, level Level, key string) (string, error) {
 	return asString(s.read(ctx, level, "TYPE", key))
@@ -82,16 +100,7 @@ func (s *Session) HGet(ctx context.Context, level Level, key, field string) (val
 // HMGet reads some fields of a hash. Missing ones are left out of the result.
 func (s *Session) HMGet(ctx context.Context, level Level, key string, fields ...string) (map[string]string, error) {
 	reply, err := s.read(ctx, level, append([]string{"HMGET", key}, fields...)...)
-	if err != nil {
-		return nil, err
-	}
-	found := make(map[string]string, len(fields))
-	for index, field := range fields {
-		if value := element(reply, index); value.Kind == resp.Bulk {
-			found[field] = string(value.Bytes)
-		}
-	}
-	return found, nil
+	return asFound(fields, reply, err)
 }
 
 // HGetAll reads a whole hash.
@@ -190,6 +199,20 @@ func asOptional(reply resp.Value, err error) (string, bool, error) {
 // asBool reads both of Redis's ways to say yes: OK, and 1.
 func asBool(reply resp.Value, err error) (bool, error) {
 	return reply.Kind == resp.Simple || reply.Integer > 0, err
+}
+
+// asFound pairs names with the values that the reply has for them.
+func asFound(names []string, reply resp.Value, err error) (map[string]string, error) {
+	if err != nil {
+		return nil, err
+	}
+	found := make(map[string]string, len(names))
+	for index, name := range names {
+		if value := element(reply, index); value.Kind == resp.Bulk {
+			found[name] = string(value.Bytes)
+		}
+	}
+	return found, nil
 }
 
 func asFields(reply resp.Value) map[string]string {

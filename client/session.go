@@ -69,6 +69,9 @@ func (s *Session) do(ctx context.Context, r request) (reply resp.Value, err erro
 	if r.level != Strong && r.level != Causal && r.level != Eventual {
 		return reply, ErrLevel.saying("the level must be Strong, Causal or Eventual")
 	}
+	if len(r.words) < 2 {
+		return reply, ErrInvalid.saying(r.words[0] + " needs at least one key")
+	}
 	sent := s.past.snapshot()
 	if r.token, err = s.client.condense(ctx, sent); err != nil {
 		return reply, err

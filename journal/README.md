@@ -26,6 +26,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Strong requests in one round trip](one-round-trip.md)
 - [Coming back after a restart](restarts.md)
 - [A region that may have lost history](region-repair.md)
+- [Commands on several keys](several-keys.md)
 - [Collecting tombstones](tombstones.md)
 - [Founding a cluster, and knowing whose data a folder holds](founding.md)
 

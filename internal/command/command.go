@@ -12,6 +12,7 @@ const (
 	MaxKeyBytes   = 1 << 10 // also the limit on a cart's field names
 	MaxValueBytes = 1 << 20
 	MaxOnceBytes  = 64
+	MaxKeys       = 1000
 	// MaxCommandBytes bounds a command's arguments taken together, and so the
 	// log entry that it becomes.
 	MaxCommandBytes = 4 << 20
@@ -58,7 +59,10 @@ func (o Operation) Conditional() bool { return o >= SetIfAbsent }
 
 // Command is one operation on one key. Nobody changes its bytes once it is built.
 type Command struct {
-	Operation    Operation
+	Operation Operation
+	// Several marks MGET, or DEL or EXISTS of several keys, which the server
+	// splits before the core sees them. The keys are Arguments, and Key is empty.
+	Several      bool
 	Key          []byte
 	Arguments    [][]byte
 	Number       int64

@@ -20,9 +20,10 @@ type Syntax struct {
 // Syntaxes lists every data command. It is read-only.
 var Syntaxes = []Syntax{
 	{"GET", 2, Get, "Read a value or a count", nil},
+	{"MGET", -2, Get, "Read several values, each by itself", parseSeveral},
 	{"SET", -3, Set, "Write a value; with NX, XX or IFEQ, only on that condition", parseSet},
-	{"DEL", -2, Delete, "Delete one key", parseOneKey},
-	{"EXISTS", -2, Exists, "Say whether one key exists", parseOneKey},
+	{"DEL", -2, Delete, "Delete keys, each by itself, and count those that existed", parseKeys},
+	{"EXISTS", -2, Exists, "Count the keys that exist", parseKeys},
 	{"TYPE", 2, Type, "Name a key's type", nil},
 	{"DELIFEQ", 3, DeleteIfEqual, "Delete a key if it has this value", parseValue},
 	{"INCR", 2, Increment, "Add one to a count", parseStep(1)},
@@ -145,10 +146,24 @@ func unsupported(name string, option []byte, reason string) *Error {
 	return Errorf(Invalid, "%s option '%s' is not supported: %s", name, option, reason)
 }
 
-func parseOneKey(_ *Command, words [][]byte) *Error {
-	if len(words) > 0 {
-		return Errorf(Invalid, "several keys in one command are not supported; send one command for each key")
+// parseKeys leaves a command on one key as ordinary as any other.
+func parseKeys(c *Command, words [][]byte) *Error {
+	if len(words) == 0 {
+		return nil
 	}
+	return parseSeveral(c, words)
+}
+
+func parseSeveral(c *Command, words [][]byte) *Error {
+	if count := 1 + len(words); count > MaxKeys {
+		return Errorf(Invalid, "too many keys: %d, and the limit is %d", count, MaxKeys)
+	}
+	for _, key := range words {
+		if err := checkSizes(key, nil); err != nil {
+			return err
+		}
+	}
+	c.Several, c.Key, c.Arguments = true, nil, append([][]byte{c.Key}, words...)
 	return nil
 }
 

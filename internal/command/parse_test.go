@@ -55,7 +55,8 @@ func TestParseErrors(t *testing.T) {
 		{"LPUSH k v", "unknown command 'LPUSH'"},
 		{"GET", "wrong number of arguments for 'get' command"},
 		{"GET a b", "wrong number of arguments"},
-		{"DEL a b", "several keys"},
+		{"DEL" + strings.Repeat(" k", MaxKeys+1), "too many keys"},
+		{"MGET a k" + key, "key is too large"},
 		{"SET k v EX 10", "keys do not expire"},
 		{"SET k v NX XX", "syntax error"},
 		{"SET k v IFEQ", "syntax error"},
@@ -104,6 +105,8 @@ func FuzzParse(f *testing.F) {
 			sound = count == 1
 		case SetIfEqual:
 			sound = count == 2
+		case Get, Exists, Delete:
+			sound = c.Several == (count > 0) && count <= MaxKeys
 		case HashGetMany, HashDelete:
 			sound = count > 0
 		case HashSet, ThreadAdd:

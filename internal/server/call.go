@@ -73,6 +73,15 @@ func (c *call) requestBytes() int {
 	return size
 }
 
+// argumentOverhead is what the arguments cost beyond their bytes. One that is a key becomes a call.
+func (c *call) argumentOverhead() int {
+	const sliceBytes = 24
+	if c.request.Several {
+		return callBytes * len(c.request.Arguments)
+	}
+	return sliceBytes * len(c.request.Arguments)
+}
+
 // ownRequest moves the request's words out of the parser's buffer.
 func (c *call) ownRequest(size int) {
 	request := &c.request

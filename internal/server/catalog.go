@@ -10,31 +10,47 @@ import (
 
 // description is what COMMAND says of one command.
 type description struct {
-	name     string
-	arity    int
-	flag     string
-	keyIndex int64 // zero when the key has no fixed place
-	group    string
-	summary  string
+	name  string
+	arity int
+	flag  string
+	// The places of the keys: zero when they are not fixed, and -1 for the last word.
+	firstKey, lastKey int64
+	group             string
+	summary           string
 }
 
 func catalog() []description {
 	var all []description
 	for _, level := range []command.Level{command.Strong, command.Causal, command.Eventual} {
-		all = append(all, description{level.String(), -4, "write", 0, "generic",
-			"Run a command at this level: <token> [ONCE id] [TIMEOUT ms] <command> <key> ..."})
+		all = append(all, description{level.String(), -4, "write", 0, 0, "generic",
+			"Run a command at this level, and return its reply and a new token"})
 	}
 	for _, syntax := range command.Syntaxes {
-		flag := "readonly"
-		if syntax.Operation.Writes() {
-			flag = "write"
-		}
-		all = append(all, description{syntax.Name, syntax.Arity, flag, 1, "generic", syntax.Summary})
+		all = append(all, describeData(syntax))
 	}
 	for _, local := range localCommands {
-		all = append(all, description{local.name, local.arity, "fast", 0, "connection", local.summary})
+		all = append(all, description{local.name, local.arity, "fast", 0, 0, "connection", local.summary})
 	}
 	return all
+}
+
+func describeData(syntax command.Syntax) description {
+	d := description{syntax.Name, syntax.Arity, "readonly", 1, 1, "string", syntax.Summary}
+	if syntax.Operation.Writes() {
+		d.flag = "write"
+	}
+	if d.name == "MGET" || d.name == "DEL" || d.name == "EXISTS" {
+		d.lastKey = -1
+	}
+	switch {
+	case d.name[0] == 'H':
+		d.group = "hash"
+	case d.name[0] == 'X':
+		d.group = "stream"
+	case d.name == "DEL" || d.name == "EXISTS" || d.name == "TYPE":
+		d.group = "generic"
+	}
+	return d
 }
 
 func (c *connection) describeCommands(arguments [][]byte) ([]byte, *command.Error) {
@@ -76,8 +92,9 @@ func (c *connection) commandInfo(chosen []description) []byte {
 		reply = appendStrings(resp.AppendArray(reply, 10), strings.ToLower(d.name))
 		reply = resp.AppendInteger(reply, int64(d.arity))
 		reply = resp.AppendSimple(resp.AppendArray(reply, 1), d.flag)
-		for range 3 { // first key, last key, step
-			reply = resp.AppendInteger(reply, d.keyIndex)
+		step := min(d.firstKey, 1)
+		for _, number := range []int64{d.firstKey, d.lastKey, step} {
+			reply = resp.AppendInteger(reply, number)
 		}
 		for range 4 { // categories, tips, key specifications, subcommands
 			reply = resp.AppendArray(reply, 0)
@@ -89,8 +106,50 @@ func (c *connection) commandInfo(chosen []description) []byte {
 func (c *connection) commandDocs(chosen []description) []byte {
 	reply := c.appendMap(nil, len(chosen))
 	for _, d := range chosen {
-		reply = c.appendMap(appendStrings(reply, strings.ToLower(d.name)), 3)
-		reply = appendStrings(reply, "summary", d.summary, "since", "1.0.0", "group", d.group)
+		reply = c.appendMap(appendStrings(reply, strings.ToLower(d.name)), 4)
+		reply = appendStrings(reply, "summary", d.summary, "since", "1.0.0", "group", d.group, "arguments")
+		reply = c.appendArguments(reply, usages[d.name])
+	}
+	return reply
+}
+
+// usages gives the arguments that redis-cli shows as help and hints.
+// Brackets mean that one may be left out, and dots that it may be repeated.
+var usages = map[string]string{
+	"STRONG": levelUsage, "CAUSAL": levelUsage, "EVENTUAL": levelUsage,
+	"CONSISTENCY": "[STRONG|CAUSAL|EVENTUAL]", "SESSION": "[token]", "LOCATE": "key",
+
+	"GET": "key", "MGET": "key...", "SET": "key, value, [NX|XX|IFEQ old]", "DELIFEQ": "key, old",
+	"DEL": "key...", "EXISTS": "key...", "TYPE": "key",
+
+	"INCR": "key", "DECR": "key", "INCRBY": "key, increment", "DECRBY": "key, decrement",
+	"INCREX": "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",
+
+	"HSET": "key, field value...", "HGET": "key, field", "HMGET": "key, field...", "HGETALL": "key",
+	"HDEL": "key, field...", "HINCRBY": "key, field, increment", "HLEN": "key",
+
+	"XADD": "key, *, field value...", "XLEN": "key",
+	"XRANGE": "key, first, last, [COUNT n]", "XREVRANGE": "key, last, first, [COUNT n]",
+}
+
+const levelUsage = "token, [ONCE id], [TIMEOUT ms], command, key, [argument]..."
+
+func (c *connection) appendArguments(reply []byte, usage string) []byte {
+	arguments := strings.FieldsFunc(usage, func(r rune) bool { return r == ',' })
+	reply = resp.AppendArray(reply, len(arguments))
+	for _, argument := range arguments {
+		var flags []string
+		if strings.Contains(argument, "[") {
+			flags = append(flags, "optional")
+		}
+		if strings.HasSuffix(argument, "...") {
+			flags = append(flags, "multiple")
+		}
+		reply = appendStrings(c.appendMap(reply, 3), "name", strings.Trim(argument, " []."), "type", "string", "flags")
+		reply = resp.AppendArray(reply, len(flags))
+		for _, flag := range flags {
+			reply = resp.AppendSimple(reply, flag)
+		}
 	}
 	return reply
 }

@@ -48,13 +48,12 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 
 // add queues a call for the backend, first waiting for room.
 func (p *pipeline) add(c *call) *command.Error {
-	const sliceBytes = 24
 	size := c.requestBytes()
-	if !p.enqueue(c, size+sliceBytes*len(c.request.Arguments)) {
+	if !p.enqueue(c, size+c.argumentOverhead()) {
 		return errNoMemory
 	}
 	c.ownRequest(size)
-	if p.batch = append(p.batch, Call{&c.request, c.done}); len(p.batch) == maxBatch {
+	if p.batch = c.appendTo(p.batch); len(p.batch) >= maxBatch {
 		p.dispatch()
 	}
 	return nil
@@ -198,6 +197,11 @@ func (p *pipeline) finish(c *call, response command.Response) {
 		p.sessionBusy = false
 		p.changed.Broadcast()
 	}
+	p.writeIfFirst(c)
+}
+
+// writeIfFirst starts a writer for a call that is no longer running, if it needs one. The mutex is held.
+func (p *pipeline) writeIfFirst(c *call) {
 	if c == p.head && !p.writing {
 		p.writing = true
 		go p.write()
@@ -225,7 +229,7 @@ func (p *pipeline) repeatHead() {
 	c.progress = running
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
-	p.server.config.Backend.Serve([]Call{{&c.request, c.done}})
+	p.server.config.Backend.Serve(c.appendTo(nil))
 }
 
 // sendFinished sends the finished calls that head the queue.

@@ -8,7 +8,8 @@
 // request.go parses it, pipeline.go queues it and waits for its response, and
 // reply.go writes that. All the requests that one read delivered go to the
 // backend together. If they finish there and then, the goroutine that read them
-// answers them with one write.
+// answers them with one write. several.go splits a command on several keys into
+// a request for each, so a backend never sees one.
 //
 // No client can make the server hold more memory than Limits allows.
 package server

@@ -180,6 +180,7 @@ func TestLocalCommands(t *testing.T) {
 		"CONFIG GET append*", "{appendonly yes appendfsync always}",
 		"CONFIG SET save 1", "(error) ERR unknown subcommand…",
 		"COMMAND INFO get nothing", "[[get 2 [readonly] 1 1 1 [] [] [] []] (nil)]",
+		"COMMAND INFO del", "[[del -2 [write] 1 -1 1 [] [] [] []]]",
 		"COMMAND DOCS nothing xlen", "{xlen {summary …",
 		"INFO persistence", "# Persistence\r\nloading:0\r\n",
 		"SELECT 1", "(error) ERR DB index…",

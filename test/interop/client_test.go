@@ -53,6 +53,13 @@ func (c cluster) testGoClientCommands(t *testing.T) {
 		gives(t, "-4")(s.Once("once").IncrBy(ctx, level, count, -4))
 		gives(t, "-4")(s.Once("once").IncrBy(ctx, level, count, -4))
 
+		gives(t, "map["+count+":-4]")(s.MGet(ctx, reads, value, count))
+		gives(t, "1")(s.CountKeys(ctx, reads, value, count))
+		gives(t, "1")(s.DeleteKeys(ctx, level, value, count))
+		if _, err := s.MGet(ctx, level); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("reading no keys: %v", err)
+		}
+
 		gives(t, "2")(s.HSet(ctx, level, cart, map[string]string{"lamp": "1", "rug": "2"}))
 		gives(t, "4")(s.HIncrBy(ctx, level, cart, "lamp", 3))
 		gives(t, "4 true")(s.HGet(ctx, reads, cart, "lamp"))

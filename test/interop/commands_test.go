@@ -36,6 +36,14 @@ var everyLevel = []step{
 	{"INCR @count", "(error) ERR increment or decrement would overflow"},
 	{"GET @count", "9223372036854775807"},
 
+	{"SET @first a", "OK"},
+	{"SET @second b", "OK"},
+	{"MGET @second @missing @first @second", "[b (nil) a b]"},
+	{"MGET @missing", "[(nil)]"},
+	{"EXISTS @first @missing @second @first", "3"},
+	{"DEL @first @missing @second @first", "2"},
+	{"MGET @first @second", "[(nil) (nil)]"},
+
 	{"HGETALL @cart", "[]"},
 	{"HSET @cart rug 1 lamp 2", "2"},
 	{"HSET @cart rug 3", "0"},
@@ -48,6 +56,7 @@ var everyLevel = []step{
 	{"HLEN @cart", "1"},
 	{"TYPE @cart", "hash"},
 	{"GET @cart", wrongType},
+	{"MGET @count @cart", wrongType},
 	{"XADD @cart * a 1", wrongType},
 	{"DEL @cart", "1"},
 	{"HLEN @cart", "0"},

@@ -34,7 +34,7 @@ func (c cluster) testBadInput(t *testing.T) {
 		{"SET guarded 6 EX 60", "(error) ERR SET option 'EX' is not supported…"},
 		{"APPEND guarded 6", "(error) ERR unknown command…"},
 		{"FLUSHALL", "(error) ERR unknown command…"},
-		{"DEL guarded other", "(error) ERR several keys…"},
+		{"DEL guarded k" + key, "(error) ERR key is too large…"},
 		{"HSET guarded field 6", wrongType},
 		{"INCRBY guarded 9223372036854775807", "(error) ERR increment or decrement would overflow"},
 		{"STRONG - INCRBY guarded 9223372036854775808", "(error) ERR value is not an integer…"},
