@@ -73,6 +73,10 @@ const (
 	WrongLevel Class = "LEVEL"
 	WrongType  Class = "WRONGTYPE"
 	Invalid    Class = "ERR"
+
+	NoAuth        Class = "NOAUTH"
+	WrongPassword Class = "WRONGPASS"
+	NoPermission  Class = "NOPERM"
 )
 
 // Error is a failure as a client sees it.

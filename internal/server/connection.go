@@ -1,12 +1,14 @@
 package server
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"time"
 
+	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/resp"
 )
@@ -31,6 +33,11 @@ type connection struct {
 	pipeline *pipeline
 	id       int64
 
+	policy           *access.Policy // under which user was last checked
+	user             *access.User   // nil for a stranger
+	place            *list.Element  // among the server's strangers
+	strangerCommands int
+
 	name     string
 	level    command.Level // of bare commands
 	resp3    bool
@@ -46,6 +53,8 @@ func newConnection(s *Server, socket net.Conn, id int64) *connection {
 func (c *connection) run() {
 	defer context.AfterFunc(c.server.ctx, c.pipeline.abort)()
 	defer c.pipeline.close()
+	defer c.server.setStranger(c, false)
+	c.followPolicy()
 	parser := resp.NewParser(c, maxWireBytes, maxWireWords, c)
 	for !c.quitting {
 		words, err := parser.Next()
@@ -66,6 +75,7 @@ func (c *connection) run() {
 		default:
 			return
 		}
+		c.countStranger()
 	}
 	c.pipeline.awaitEmpty()
 	c.linger()
@@ -89,7 +99,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // Reserve lends the parser memory for a large command, and starts the clock on it.
 func (c *connection) Reserve(bytes int) bool {
-	if !c.pipeline.reserve(bytes) {
+	if c.user == nil || !c.pipeline.reserve(bytes) {
 		return false
 	}
 	if c.parsing == 0 {
@@ -103,7 +113,9 @@ func (c *connection) Reserve(bytes int) bool {
 func (c *connection) Release(bytes int) {
 	c.pipeline.release(bytes)
 	c.parsing = 0
-	c.socket.SetReadDeadline(time.Time{})
+	if c.user != nil { // a stranger's clock runs on
+		c.socket.SetReadDeadline(time.Time{})
+	}
 }
 
 // answer queues a reply that needed no backend.

@@ -20,27 +20,22 @@ const redisVersion = "7.0.0"
 
 const maxNameBytes = 256
 
-var errNoPasswords = command.Errorf(command.Invalid, "AUTH called without any password configured; connect without one")
-
 func (c *connection) hello(arguments [][]byte) ([]byte, *command.Error) {
+	resp3 := c.resp3
 	if len(arguments) > 0 {
 		version := string(arguments[0])
 		if version != "2" && version != "3" {
 			return nil, command.Errorf("NOPROTO", "unsupported protocol version")
 		}
-		switch options := arguments[1:]; {
-		case len(options) == 0:
-		case slices.ContainsFunc(options, func(word []byte) bool { return keyword(word) == "AUTH" }):
-			return nil, errNoPasswords
-		case len(options) == 2 && keyword(options[0]) == "SETNAME":
-			if err := c.setName(options[1]); err != nil {
-				return nil, err
-			}
-		default:
-			return nil, command.ErrSyntax
+		if err := c.takeHelloOptions(arguments[1:]); err != nil {
+			return nil, err
 		}
-		c.resp3 = version == "3"
+		resp3 = version == "3"
 	}
+	if c.user == nil {
+		return nil, errNotLoggedIn
+	}
+	c.resp3 = resp3
 	protocol := int64(2)
 	if c.resp3 {
 		protocol = 3
@@ -51,7 +46,19 @@ func (c *connection) hello(arguments [][]byte) ([]byte, *command.Error) {
 	return resp.AppendArray(appendStrings(reply, "mode", "standalone", "role", "master", "modules"), 0), nil
 }
 
-func (c *connection) auth([][]byte) ([]byte, *command.Error) { return nil, errNoPasswords }
+func (c *connection) takeHelloOptions(options [][]byte) (err *command.Error) {
+	for len(options) > 0 && err == nil {
+		switch option := keyword(options[0]); {
+		case option == "AUTH" && len(options) >= 3:
+			err, options = c.logIn(options[1], options[2]), options[3:]
+		case option == "SETNAME" && len(options) >= 2:
+			err, options = c.setName(options[1]), options[2:]
+		default:
+			err = command.ErrSyntax
+		}
+	}
+	return err
+}
 
 func (c *connection) accept([][]byte) ([]byte, *command.Error) { return replyOK, nil }
 
@@ -80,6 +87,7 @@ func (c *connection) refuseHTTP([][]byte) ([]byte, *command.Error) {
 func (c *connection) reset([][]byte) ([]byte, *command.Error) {
 	*c.pipeline.awaitSession() = command.Past{}
 	c.level, c.resp3, c.name = command.Causal, false, ""
+	c.become(c.policy.Renew(nil))
 	return resp.AppendSimple(nil, "RESET"), nil
 }
 

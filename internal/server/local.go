@@ -29,12 +29,12 @@ func init() {
 		{"LOCATE", 2, "Say which nodes hold and lead a key", (*connection).locate},
 		{"TIDEMARK", -2, "Administer this node", (*connection).admin},
 		{"CLUSTER", -2, "Describe this region's nodes and slots", (*connection).cluster},
-		{"HELLO", -1, "Choose RESP2 or RESP3", (*connection).hello},
-		{"AUTH", -2, "Refused: there are no passwords", (*connection).auth},
+		{"HELLO", -1, "Choose RESP2 or RESP3, and log in", (*connection).hello},
+		{"AUTH", -2, "Log in: [user] password", (*connection).auth},
 		{"PING", -1, "Check the connection", (*connection).ping},
 		{"ECHO", 2, "Repeat a message", (*connection).ping},
 		{"QUIT", -1, "Close the connection after earlier replies", (*connection).quit},
-		{"RESET", 1, "Forget the connection's session, level and protocol", (*connection).reset},
+		{"RESET", 1, "Forget the connection's user, session, level and protocol", (*connection).reset},
 		{"SELECT", 2, "Choose database 0, the only one", (*connection).selectDatabase},
 		{"READONLY", 1, "Does nothing: every node takes every request", (*connection).accept},
 		{"READWRITE", 1, "Does nothing: every node takes every request", (*connection).accept},
@@ -104,6 +104,9 @@ func (c *connection) locate(arguments [][]byte) ([]byte, *command.Error) {
 }
 
 func (c *connection) admin(arguments [][]byte) ([]byte, *command.Error) {
+	if err := c.user.CheckAdmin(); err != nil {
+		return nil, err
+	}
 	words := make([]string, len(arguments))
 	for index, argument := range arguments {
 		words[index] = string(argument)

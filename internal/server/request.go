@@ -18,7 +18,9 @@ func (c *connection) execute(words [][]byte) {
 	var upper command.Keyword
 	name := upper.Of(words[0])
 	var err *command.Error
-	if level, prefixed := levelNamed(name); prefixed {
+	if c.followPolicy(); c.user == nil && !openToStrangers(name) {
+		err = errNotLoggedIn
+	} else if level, prefixed := levelNamed(name); prefixed {
 		err = c.startPrefixed(level, words)
 	} else if local := localByName[string(name)]; local != nil {
 		err = c.runLocal(local, words)
@@ -64,6 +66,9 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	}
 	if request.Operation.Conditional() && level != command.Strong {
 		return command.Errorf(command.WrongLevel, "a conditional write cannot be %v; send it as STRONG", level)
+	}
+	if err = c.authorize(request); err != nil {
+		return err
 	}
 	if !request.Operation.Writes() {
 		request.Once = nil // reads are safe to repeat as they are
@@ -117,6 +122,9 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	request.Level, request.Timeout = c.level, defaultTimeout
 	if request.Operation.Conditional() {
 		request.Level = command.Strong
+	}
+	if err := c.authorize(request); err != nil {
+		return err
 	}
 	request.Past = *c.pipeline.awaitSession()
 	return c.pipeline.add(call)

@@ -16,13 +16,16 @@ package server
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/status"
@@ -54,13 +57,15 @@ type Config struct {
 	Tokens  *token.Signer
 	Map     *topology.Map
 	Self    topology.NodeID
+	Guard   *access.Guard // nil lets everyone do everything
 	Logger  *slog.Logger
 	Limits  Limits
 }
 
 // Limits bounds what clients can make a server hold. A zero field takes its default.
 type Limits struct {
-	// Connections past this many are told OVERLOADED and closed. Each can hold
+	// Connections past this many are told OVERLOADED and closed, unless one that
+	// has not logged in can be closed instead. Each can hold
 	// about 100 KiB that TotalBytes does not count. Default 8192.
 	Connections int
 	// A connection with this many unanswered requests is not read from. Default 1024.
@@ -70,8 +75,8 @@ type Limits struct {
 	// TotalBytes is shared by all connections. Once it is spent, large requests
 	// and replies get OVERLOADED, and small ones carry on. Default 256 MiB.
 	TotalBytes int
-	// A client that takes this long over a reply, or over sending a large
-	// command, is disconnected. Default 10 s.
+	// A client that takes this long over a reply, over sending a large
+	// command or over logging in, is disconnected. Default 10 s.
 	Stall time.Duration
 }
 
@@ -95,15 +100,19 @@ type Server struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	failedLogins atomic.Uint64
+
 	mutex       sync.Mutex
 	connections int
 	accepted    int64
+	strangers   list.List // the sockets of clients that have not logged in, oldest first
 }
 
 // New returns a server that is not yet listening.
 func New(config Config) *Server {
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Guard = cmp.Or(config.Guard, new(access.Guard))
 	s := &Server{config: config, started: time.Now()}
 	s.memory.free.Store(int64(config.Limits.TotalBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -147,8 +156,8 @@ func (s *Server) welcome(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	if s.connections >= s.config.Limits.Connections {
-		// A new socket's buffer is empty, so this does not wait for the client.
+	if s.connections >= s.config.Limits.Connections && !s.evictStranger() {
+		// A new socket's buffer is empty, so only a TLS handshake waits for the client.
 		socket.SetDeadline(time.Now().Add(10 * time.Millisecond))
 		socket.Write(resp.AppendError(nil, string(command.Overloaded), "max number of clients reached"))
 		socket.Close()

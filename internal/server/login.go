@@ -1,0 +1,117 @@
+package server
+
+import (
+	"net"
+	"time"
+
+	"github.com/quayside/tidemark/internal/access"
+	"github.com/quayside/tidemark/internal/command"
+)
+
+// This file decides who a client is and what it may do. Until it logs in it is a
+// stranger, who can do nothing else. After that a command must call authorize
+// for each request that it makes, and ask c.user about anything else that it
+// reveals or changes.
+
+// maxStrangerCommands keeps a stranger's replies within a connection's allowance of memory.
+const maxStrangerCommands = 16
+
+var (
+	errNotLoggedIn = command.Errorf(command.NoAuth, "Authentication required; send AUTH <user> <password>")
+	errNoPasswords = command.Errorf(command.Invalid, "AUTH called without any password configured; connect without one")
+	errWrongLogin  = command.Errorf(command.WrongPassword, "invalid username-password pair")
+)
+
+// followPolicy brings the connection's user up to date with the policy in force.
+func (c *connection) followPolicy() {
+	if policy := c.server.config.Guard.Policy(); policy != c.policy {
+		c.policy = policy
+		c.become(policy.Renew(c.user))
+	}
+}
+
+func openToStrangers(name []byte) bool {
+	switch string(name) {
+	case "AUTH", "HELLO", "QUIT", "POST", "HOST:":
+		return true
+	}
+	return false
+}
+
+// countStranger ends the connection of a client that talks on without logging in.
+func (c *connection) countStranger() {
+	if c.user == nil {
+		c.strangerCommands++
+		c.quitting = c.quitting || c.strangerCommands >= maxStrangerCommands
+	}
+}
+
+// authorize checks a request, whose level must be set, against the user's rights and the strong-only prefixes.
+func (c *connection) authorize(request *command.Request) *command.Error {
+	if err := c.user.Check(request.Operation, request.Key); err != nil {
+		return err
+	}
+	return c.policy.CheckLevel(request)
+}
+
+// become changes the connection's user. With nil it is a stranger, and must log in soon.
+func (c *connection) become(user *access.User) {
+	stranger := user == nil
+	if c.user = user; stranger == (c.place != nil) {
+		return
+	}
+	var deadline time.Time
+	if stranger {
+		deadline = time.Now().Add(c.server.config.Limits.Stall)
+	}
+	c.socket.SetReadDeadline(deadline)
+	c.server.setStranger(c, stranger)
+}
+
+func (s *Server) setStranger(c *connection, stranger bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stranger {
+		c.place = s.strangers.PushBack(c.socket)
+	} else if c.place != nil {
+		s.strangers.Remove(c.place)
+		c.place = nil
+	}
+}
+
+// evictStranger closes the connection that has gone longest without logging in,
+// so that strangers cannot keep users out. The mutex is held.
+func (s *Server) evictStranger() (found bool) {
+	oldest := s.strangers.Front()
+	if oldest != nil {
+		s.strangers.Remove(oldest).(net.Conn).Close()
+	}
+	return oldest != nil
+}
+
+func (c *connection) auth(arguments [][]byte) ([]byte, *command.Error) {
+	switch len(arguments) {
+	case 1:
+		return replyOK, c.logIn([]byte(access.DefaultUser), arguments[0])
+	case 2:
+		return replyOK, c.logIn(arguments[0], arguments[1])
+	}
+	return nil, command.WrongArity("AUTH")
+}
+
+// logIn leaves the connection as it was if it fails.
+func (c *connection) logIn(name, password []byte) *command.Error {
+	if c.policy.Users == nil {
+		return errNoPasswords
+	}
+	user := c.policy.Login(string(name), string(password))
+	if user != nil {
+		c.become(user)
+		return nil
+	}
+	// Not even the name is logged, since passwords get typed there. Powers of two keep a flood out of the log.
+	if failed := c.server.failedLogins.Add(1); failed&(failed-1) == 0 {
+		c.server.config.Logger.Warn("a client failed to log in", "client", c.socket.RemoteAddr(), "so_far", failed)
+	}
+	return errWrongLogin
+}
