@@ -204,20 +204,12 @@ func TestRegionRolledBackInACutServesOnlyWhatItHas(t *testing.T) {
 		shopper.gets(causal, "SET k old", "OK")
 		s.settlesOn("GET k", "old")
 		s.awaitDurable(s.Machines...)
-		images := map[*world.Machine]world.Image{}
-		for _, machine := range s.in(ap) {
-			images[machine] = machine.Backup()
-		}
+		backups := backUp(s.in(ap))
 		shopper.gets(causal, "SET k new", "OK")
 		s.settlesOn("GET k", "new")
 
 		heal := s.cutOff(ap)
-		for _, machine := range s.in(ap) {
-			machine.ReplaceDisk(images[machine])
-		}
-		for _, machine := range s.in(ap) {
-			machine.Start()
-		}
+		s.restartOn(ap, backups)
 		s.Sleep(5 * time.Second)
 		shopper.gets(causal, "GET k", "BEHIND")
 		newcomer := s.visit(ap)
@@ -234,15 +226,12 @@ func TestRegionRolledBackInACutServesOnlyWhatItHas(t *testing.T) {
 func TestARestoredRegionInACutRefuses(t *testing.T) {
 	stage(t, func(s scene) {
 		shopper := s.visit(ap)
-		images := map[*world.Machine]world.Image{}
-		for _, machine := range s.in(ap) {
-			images[machine] = machine.Backup()
-		}
+		backups := backUp(s.in(ap))
 		shopper.gets(causal, "SET k kept", "OK")
 		s.settlesOn("GET k", "kept")
 		heal := s.cutOff(ap)
 		for _, machine := range s.in(ap) {
-			machine.ReplaceDisk(images[machine])
+			machine.ReplaceDisk(backups(machine))
 			machine.Restored = true
 		}
 		// A second restart must not make the disks look sound.
@@ -265,12 +254,7 @@ func TestEmptyRegionInACutRefuses(t *testing.T) {
 		shopper.gets(causal, "SET k kept", "OK")
 		s.settlesOn("GET k", "kept")
 		heal := s.cutOff(ap)
-		for _, machine := range s.in(ap) {
-			machine.ReplaceDisk(world.EmptyImage())
-		}
-		for _, machine := range s.in(ap) {
-			machine.Start()
-		}
+		s.restartOn(ap, emptyDisks)
 		s.Sleep(15 * time.Second)
 		for _, level := range everyLevel {
 			shopper.gets(level, "GET k", "NOQUORUM")

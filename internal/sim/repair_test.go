@@ -69,10 +69,7 @@ func TestAnOutdatedTombstoneLeavesACountAlone(t *testing.T) {
 func TestAWriteAfterRecoveryFollowsThoseTakenBack(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		s.Sleep(2 * time.Second)
-		var images []world.Image
-		for _, machine := range s.in(us) {
-			images = append(images, machine.Backup())
-		}
+		backups := backUp(s.in(us))
 		for lag := time.Duration(0); lag < 8*time.Second; lag += 20 * time.Millisecond { // ap's link to eu congests
 			s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
 				if from.Region == ap && to.Region == eu {
@@ -85,13 +82,7 @@ func TestAWriteAfterRecoveryFollowsThoseTakenBack(t *testing.T) {
 		a := s.must(s.in(ap)[0], command.Causal, nil, "SET", "a", "1")
 		s.must(s.in(us)[0], command.Causal, a, "SET", "w1", "1")
 		s.Sleep(300 * time.Millisecond)
-		for _, machine := range s.in(us) {
-			machine.Crash()
-		}
-		for index, machine := range s.in(us) {
-			machine.ReplaceDisk(images[index])
-			machine.Start()
-		}
+		s.restartOn(us, backups)
 		s.Until(5*time.Second, func() bool { return s.in(us)[0].Status().Ready })
 		w2 := s.must(s.in(us)[0], command.Causal, nil, "SET", "w2", "mine")
 		s.expectValue(s.must(s.in(eu)[0], command.Causal, w2, "GET", "w2"), "mine")
@@ -107,15 +98,6 @@ func TestARepairSurvivesTheLossOfItsSource(t *testing.T) {
 			s.raw(s.in(eu)[0], command.Causal, "SET", fmt.Sprint("k", index), "some value")
 		}
 		s.Sleep(3 * time.Second)
-		wipe := func(region hlc.Region) {
-			for _, machine := range s.in(region) {
-				machine.Crash()
-				machine.ReplaceDisk(world.EmptyImage())
-			}
-			for _, machine := range s.in(region) {
-				machine.Start()
-			}
-		}
 		stop := false
 		s.Go(func() {
 			for !stop {
@@ -123,12 +105,12 @@ func TestARepairSurvivesTheLossOfItsSource(t *testing.T) {
 				s.Sleep(5 * time.Millisecond)
 			}
 		})
-		wipe(us)
+		s.restartOn(us, emptyDisks)
 		s.Until(20*time.Second, func() bool { return s.counter(us, "table copies") > 0 })
 		heal := s.isolate(s.in(ap)...)
 		s.Sleep(200 * time.Millisecond)
 		stop = true
-		wipe(eu)
+		s.restartOn(eu, emptyDisks)
 		heal()
 		s.expect(s.Until(120*time.Second, s.allHealthy), "still not healthy after two minutes: us %+v", s.in(us)[0].Status().Replicas)
 	})
@@ -144,14 +126,8 @@ func TestAnEmptyRegionWaitsForBothOthers(t *testing.T) {
 		write := s.must(machine, command.Causal, old, "SET", "k", "new")
 		s.expectValue(s.must(s.in(eu)[0], command.Causal, write, "GET", "k"), "new")
 		healEu := s.isolate(s.in(eu)...)
-		for _, machine := range s.in(us) {
-			machine.Crash()
-			machine.ReplaceDisk(world.EmptyImage())
-		}
 		healAp()
-		for _, machine := range s.in(us) {
-			machine.Start()
-		}
+		s.restartOn(us, emptyDisks)
 		s.Sleep(5 * time.Second)
 		for _, region := range []hlc.Region{us, ap} {
 			if read := s.try(s.in(region)[0], command.Causal, write, "GET", "k"); read.Answered() {
@@ -168,22 +144,15 @@ func TestARegionThatRolledBackWithSlowClocksLosesNothing(t *testing.T) {
 		machine := s.in(us)[0]
 		s.must(machine, command.Causal, nil, "SET", "k", "old")
 		s.Sleep(time.Second)
-		var images []world.Image
-		for _, machine := range s.in(us) {
-			images = append(images, machine.Backup())
-		}
+		backups := backUp(s.in(us))
 		s.Sleep(20 * time.Second)
 		s.must(machine, command.Causal, nil, "SET", "k", "new")
 		s.Sleep(time.Second)
 		heal := s.isolate(s.in(us)...)
-		for index, machine := range s.in(us) {
-			machine.Crash()
-			machine.ReplaceDisk(images[index])
+		for _, machine := range s.in(us) {
 			machine.Skew = -10 * time.Second
 		}
-		for _, machine := range s.in(us) {
-			machine.Start()
-		}
+		s.restartOn(us, backups)
 		s.Sleep(3 * time.Second)
 		s.must(machine, command.Causal, nil, "SET", "after", "acknowledged")
 		heal()
@@ -236,22 +205,16 @@ func TestARegionThatRolledBackBringsNoDeletedValueBack(t *testing.T) {
 				writer.gets(strong, "INCR count", "1")
 				writer.gets(causal, "HSET cart line 1", "1")
 				s.Sleep(5 * time.Second)
-				var images []world.Image
-				for _, machine := range victims {
-					images = append(images, machine.Backup())
-				}
+				backups := backUp(victims)
 				for _, key := range []string{"value", "count", "cart"} {
 					writer.gets(strong, "DEL "+key, "1")
 				}
 				s.Sleep(20 * time.Second) // the tombstones are collected
 				heal := s.isolate(victims...)
-				for index, machine := range victims {
-					machine.ReplaceDisk(images[index])
+				for _, machine := range victims {
 					machine.Skew = skew
 				}
-				for _, machine := range victims {
-					machine.Start()
-				}
+				s.restartOn(rolledBack, backups)
 				s.Sleep(5 * time.Second)
 				s.visit(rolledBack).gets(causal, "HSET cart meanwhile 1", "1")
 				heal()
@@ -285,12 +248,7 @@ func TestACopyGivesUpNothingUntilItIsComplete(t *testing.T) {
 		copying := s.Until(10*time.Second, func() bool { return s.counter(us, "table copies") > 0 && s.counter(eu, "table copies") > 0 })
 		s.expect(copying, "us and eu did not both copy")
 		s.Sleep(300 * time.Millisecond)
-		for _, machine := range s.in(ap) {
-			machine.ReplaceDisk(world.EmptyImage())
-		}
-		for _, machine := range s.in(ap) {
-			machine.Start()
-		}
+		s.restartOn(ap, emptyDisks)
 		s.expect(s.Until(2*time.Minute, s.allHealthy), "not healthy after two minutes")
 		s.settlesOn("GET early299", "kept")
 	})

@@ -113,3 +113,27 @@ func (s scene) awaitSuccessor(old, witness *world.Machine, ofStrongLog bool) {
 		return name != "" && name != old.Name
 	}), "nobody succeeds %v", old)
 }
+
+// A diskSupply gives a machine the disk that it will restart on.
+type diskSupply func(*world.Machine) world.Image
+
+func emptyDisks(*world.Machine) world.Image { return world.EmptyImage() }
+
+// backUp supplies each machine with what its own disk holds now.
+func backUp(machines []*world.Machine) diskSupply {
+	images := map[*world.Machine]world.Image{}
+	for _, machine := range machines {
+		images[machine] = machine.Backup()
+	}
+	return func(machine *world.Machine) world.Image { return images[machine] }
+}
+
+// restartOn cuts the power of all a region's machines, and then starts them on other disks.
+func (s scene) restartOn(region hlc.Region, disks diskSupply) {
+	for _, machine := range s.in(region) {
+		machine.ReplaceDisk(disks(machine))
+	}
+	for _, machine := range s.in(region) {
+		machine.Start()
+	}
+}
