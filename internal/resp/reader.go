@@ -57,7 +57,9 @@ func (v Value) String() string {
 }
 
 // ErrProtocol marks bytes that are not RESP. Nothing after them can be trusted.
-var ErrProtocol = errors.New("Protocol error") // spelt as Redis spells it
+//
+//lint:ignore ST1005 it is spelt as Redis spells it
+var ErrProtocol = errors.New("Protocol error")
 
 func protocolError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrProtocol, fmt.Sprintf(format, arguments...))

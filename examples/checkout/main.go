@@ -1,0 +1,92 @@
+// Checkout is Quayside's cart and checkout as an HTTP service. Run one in each
+// region. It keeps no state: a cookie carries the shopper's token, so she sees
+// her own writes whichever region her next request lands in.
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/quayside/tidemark/client"
+)
+
+func main() {
+	listen := flag.String("listen", "127.0.0.1:8080", "the address to serve HTTP on")
+	nodes := flag.String("nodes", "127.0.0.1:7000", "some nodes of this region, separated by commas")
+	flag.Parse()
+
+	store, err := client.Dial(context.Background(), client.Options{Addresses: strings.Split(*nodes, ","), Timeout: 3 * time.Second})
+	if err != nil {
+		log.Fatal(err)
+	}
+	routes := http.NewServeMux()
+	routes.Handle("GET /cart", withShopper(store, shopper.showCart))
+	routes.Handle("POST /cart/{item}", withShopper(store, shopper.addToCart))
+	routes.Handle("PUT /orders/{id}", withShopper(store, shopper.checkOut))
+
+	listener, err := net.Listen("tcp", *listen)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("listening on http://%v\n", listener.Addr())
+	log.Fatal((&http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second}).Serve(listener))
+}
+
+// shopper is who is asking, and all that she has written or seen.
+type shopper struct {
+	name    string
+	session *client.Session
+}
+
+// withShopper takes the session from a request's cookies, and puts it back in the response's.
+func withShopper(store *client.Client, handle func(shopper, *http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		// A real shop would take the name from its login.
+		s := shopper{name: cookie(r, "shopper", rand.Text()), session: store.Session(cookie(r, "token", ""))}
+		result, err := handle(s, r)
+
+		// The token is saved after a failure too, since earlier steps may have succeeded.
+		token := s.session.Token()
+		if errors.Is(err, client.ErrBadToken) {
+			token = "-" // it would never work
+		}
+		setCookie(w, "shopper", s.name)
+		setCookie(w, "token", token)
+		if err != nil {
+			http.Error(w, err.Error(), statusOf(err))
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(result)
+	}
+}
+
+func cookie(r *http.Request, name, otherwise string) string {
+	if found, err := r.Cookie(name); err == nil {
+		return found.Value
+	}
+	return otherwise
+}
+
+func setCookie(w http.ResponseWriter, name, value string) {
+	http.SetCookie(w, &http.Cookie{Name: name, Value: value, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
+}
+
+func statusOf(err error) int {
+	switch {
+	case errors.Is(err, errEmptyCart), errors.Is(err, errAbandoned):
+		return http.StatusConflict
+	case errors.Is(err, client.ErrBadToken), errors.Is(err, client.ErrInvalid):
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}

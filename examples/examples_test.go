@@ -1,0 +1,198 @@
+// Package examples_test runs the example programs against a cluster of real processes.
+package examples_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/dev/devtest"
+)
+
+// shop is the Go service in us and in ap, and the Node one in eu.
+type shop struct {
+	cluster    *dev.Cluster
+	store      *client.Session
+	us, eu, ap string // URLs
+}
+
+func TestTheExamples(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	nodes, err := cluster.Nodes()
+	check(t, err)
+	store, err := client.Dial(t.Context(), client.Options{Addresses: []string{nodes[0].Addr}})
+	check(t, err)
+	defer store.Close()
+	checkout := filepath.Join(t.TempDir(), "checkout")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", checkout, "./checkout").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	s := shop{
+		cluster: cluster, store: store.Session(),
+		us: serve(t, checkout, "--listen", "127.0.0.1:0", "--nodes", nodes[0].Addr),
+		eu: serve(t, "node", "node/cart.js", nodes[1].Addr, "0"),
+		ap: serve(t, checkout, "--listen", "127.0.0.1:0", "--nodes", nodes[2].Addr),
+	}
+	t.Run("the cart follows the cookie", s.testTheCartFollowsTheCookie)
+	t.Run("a bad token is dropped", s.testABadTokenIsDropped)
+	t.Run("nothing is oversold", s.testNothingIsOversold)
+	t.Run("a repeated order takes stock once", s.testARepeatedOrder)
+	t.Run("a cut", s.testACut)
+}
+
+// Each request comes sooner than the write before it can cross between regions.
+func (s shop) testTheCartFollowsTheCookie(t *testing.T) {
+	ada := newBrowser(t)
+	for index, service := range []string{s.us, s.eu, s.ap, s.eu, s.us, s.ap} {
+		ada.expect("POST", service+"/cart/lamp", fmt.Sprintf(`200 {"lamp":%d}`, index+1))
+	}
+	ada.expect("GET", s.eu+"/cart", `200 {"lamp":6}`)
+	newBrowser(t).expect("PUT", s.us+"/orders/1", "409 the cart is empty")
+}
+
+func (s shop) testABadTokenIsDropped(t *testing.T) {
+	for _, service := range []string{s.us, s.eu} {
+		ada := newBrowser(t)
+		address, _ := url.Parse(service)
+		ada.Jar.SetCookies(address, []*http.Cookie{{Name: "token", Value: "forged"}})
+		ada.expect("GET", service+"/cart", "400 ")
+		ada.expect("GET", service+"/cart", "200 {}")
+	}
+}
+
+func (s shop) testNothingIsOversold(t *testing.T) {
+	s.setStock(t, "cup", "100")
+	s.setStock(t, "teapot", "3")
+	var placed atomic.Int64
+	var shopping sync.WaitGroup
+	for index := range 10 {
+		shopping.Go(func() {
+			ada, service := newBrowser(t), []string{s.us, s.ap}[index%2]
+			ada.expect("POST", service+"/cart/cup", "200 ")
+			ada.expect("POST", service+"/cart/teapot", "200 ")
+			if strings.Contains(ada.insist(service+"/orders/1"), `"placed"`) {
+				placed.Add(1)
+				ada.expect("GET", s.eu+"/cart", "200 {}")
+			}
+		})
+	}
+	shopping.Wait()
+	if placed.Load() != 3 {
+		t.Errorf("%d orders were placed for 3 teapots", placed.Load())
+	}
+	s.expectStock(t, "teapot", "0")
+	s.expectStock(t, "cup", "97") // the others gave theirs back
+}
+
+func (s shop) testARepeatedOrder(t *testing.T) {
+	s.setStock(t, "rug", "5")
+	ada := newBrowser(t)
+	ada.expect("POST", s.eu+"/cart/rug", "200 ")
+	var clicks sync.WaitGroup
+	for _, service := range []string{s.us, s.ap, s.us, s.ap} {
+		clicks.Go(func() { ada.insist(service + "/orders/1") })
+	}
+	clicks.Wait()
+	ada.expect("PUT", s.ap+"/orders/1", `200 {"state":"placed","items":{"rug":1}`)
+	s.expectStock(t, "rug", "4")
+}
+
+func (s shop) testACut(t *testing.T) {
+	s.setStock(t, "vase", "5")
+	check(t, s.cluster.Fault(t.Context(), "cut", "ap"))
+	ada := newBrowser(t)
+	ada.expect("POST", s.ap+"/cart/vase", `200 {"vase":1}`)
+	ada.expect("PUT", s.ap+"/orders/1", "503 ")
+	ada.expect("GET", s.eu+"/cart", `503 {"error":"BEHIND `)
+	check(t, s.cluster.Fault(t.Context(), "heal"))
+	ada.insist(s.us + "/orders/1")
+	s.expectStock(t, "vase", "4")
+}
+
+func (s shop) setStock(t *testing.T, item, count string) {
+	check(t, s.store.Set(t.Context(), client.Strong, "stock:"+item, count))
+}
+
+func (s shop) expectStock(t *testing.T, item, want string) {
+	t.Helper()
+	if got, _, err := s.store.Get(t.Context(), client.Strong, "stock:"+item); got != want {
+		t.Errorf("the stock of %s is %q, %v; want %s", item, got, err, want)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// serve starts a program that ends with the test, and returns the URL that it prints.
+func serve(t *testing.T, name string, arguments ...string) string {
+	program := exec.CommandContext(t.Context(), name, arguments...)
+	program.Stderr = os.Stderr
+	output, _ := program.StdoutPipe()
+	check(t, program.Start())
+	t.Cleanup(func() { program.Wait() })
+	line, err := bufio.NewReader(output).ReadString('\n')
+	if err != nil {
+		t.Fatalf("%s did not start; scripts/test installs what it needs", name)
+	}
+	return strings.TrimSpace(strings.TrimPrefix(line, "listening on "))
+}
+
+// browser has one jar for all the services, since cookies ignore ports.
+type browser struct {
+	*http.Client
+	t *testing.T
+}
+
+func newBrowser(t *testing.T) browser {
+	jar, _ := cookiejar.New(nil)
+	return browser{&http.Client{Jar: jar, Timeout: time.Minute}, t}
+}
+
+// send returns the response's status and body.
+func (b browser) send(method, address string) string {
+	request, _ := http.NewRequest(method, address, nil)
+	response, err := b.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return fmt.Sprintf("%d %s", response.StatusCode, body)
+}
+
+func (b browser) expect(method, address, prefix string) {
+	b.t.Helper()
+	if got := b.send(method, address); !strings.HasPrefix(got, prefix) {
+		b.t.Errorf("%s %s: got %s, want %s…", method, address, got, prefix)
+	}
+}
+
+// insist repeats an order for as long as it gets 503, and expects it to be settled.
+func (b browser) insist(address string) string {
+	b.t.Helper()
+	got := b.send("PUT", address)
+	for deadline := time.Now().Add(time.Minute); strings.HasPrefix(got, "503 ") && time.Now().Before(deadline); {
+		got = b.send("PUT", address)
+	}
+	if !strings.HasPrefix(got, "200 ") {
+		b.t.Errorf("PUT %s: got %s", address, got)
+	}
+	return got
+}
