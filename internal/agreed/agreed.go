@@ -197,10 +197,7 @@ func (m *Machine) applyExecute(r *wire.Reader) {
 // Haunted reports whether the agreed state holds something that these
 // tombstones delete, or a tombstone that they would have it drop.
 func (m *Machine) Haunted(tombstones cell.Delta) bool {
-	record := m.table.Peek(tombstones.Key)
-	if record == nil {
-		record = m.table.Record(tombstones.Key)
-	}
+	record := m.table.Record(tombstones.Key)
 	return slices.ContainsFunc(tombstones.Parts, func(tombstone cell.Part) bool {
 		held := record.Cell(tombstone.Name)
 		return !held.IsZero() && (!held.Includes(tombstone.Cell) || tombstone.Cell.Includes(held))
@@ -231,9 +228,7 @@ func (m *Machine) applyBury(r *wire.Reader) {
 		m.delta.Decode(r)
 		record := m.table.Record(m.delta.Key)
 		record.Merge(m.delta.Parts, vector)
-		for _, tombstone := range m.delta.Parts {
-			record.Drop(tombstone)
-		}
+		record.Drop(m.delta.Parts...)
 	}
 }
 
@@ -281,9 +276,6 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int { return m.table.Unsaved() }
-
-// ContinueCheckpoint implements consensus.Machine.
-func (m *Machine) ContinueCheckpoint() bool { return m.table.ContinueCheckpoint() }
 
 // Checkpoint implements consensus.Machine.
 func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {

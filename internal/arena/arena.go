@@ -1,13 +1,16 @@
 // Package arena is a cache of byte strings that costs the garbage collector
 // nothing: a queue of large segments, and an index that holds no pointers.
 //
-// Entries are only ever appended. To make room, the oldest segment is emptied:
-// its live entries move to the newest, except that when space is short those
-// not read since their last move are evicted.
+// An entry is rewritten in place if it fits, and otherwise appended. To make
+// room the oldest segment is emptied: its live entries move to the newest,
+// except that when space is short those not read lately are evicted.
+//
+// One goroutine changes an arena, and any number may Read it meanwhile.
 package arena
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -15,56 +18,79 @@ import (
 // Owner tells apart the users of one arena, whose keys may be alike.
 type Owner uint32
 
-// An entry is this header, its key and its content.
-const (
-	stateOffset     = 0
-	ownerOffset     = 1
-	keySizeOffset   = 5
-	entrySizeOffset = 7
-	headerSize      = 11
-)
-
-// The states of an entry.
-const (
-	dead byte = iota
-	unread
-	read
-)
-
-// Arena is not safe for concurrent use.
-type Arena struct {
-	budget, segmentSize int
-	evicted             func(owner Owner, key []byte)
-
-	index    map[uint64]place // by hash; of two keys that collide, the earlier is evicted
-	segments [][]byte
-	first    uint32 // the number of segments[0]
-	spare    []byte
-	live     int
+// Keeper decides what becomes of entries.
+type Keeper interface {
+	// Gone reports whether nobody wants an owner's entries any more.
+	Gone(owner Owner) bool
+	// Evict is offered an entry that has not been read lately. It returns how
+	// much of the start of its content must stay, which may be all or nothing.
+	Evict(owner Owner, key, content []byte) (keep int)
 }
 
-type place struct{ segment, offset uint32 }
+// An entry is this header, its key, its content and some room to grow.
+const (
+	creditOffset      = 0
+	ownerOffset       = 1
+	keySizeOffset     = 5
+	contentSizeOffset = 7
+	entrySizeOffset   = 11
+	headerSize        = 15
+	alignment         = 16
+)
+
+// A read earns an entry credit, and each lap in which space is short spends one.
+const (
+	mostCredit byte = 3
+	dead       byte = 0xff
+)
+
+// SegmentBytes is the size of a large arena's segments. Emptying one must not hold up requests.
+const SegmentBytes = 256 << 10
+
+// Arena is a cache.
+type Arena struct {
+	budget, segmentSize int
+	keeper              Keeper
+	supply              func(size int) []byte
+
+	queue []uint32 // the numbers of the segments in use, oldest first
+	free  []uint32
+	live  int
+
+	mutex    sync.Mutex
+	index    index
+	segments [][]byte
+}
+
+// place is a segment's number and an offset in it.
+type place uint64
+
+const (
+	placesInSegment = SegmentBytes / alignment
+	placeBits       = 37 // two terabytes
+)
 
 type entry []byte
 
-func (e entry) owner() Owner { return Owner(binary.LittleEndian.Uint32(e[ownerOffset:])) }
-func (e entry) keyEnd() int  { return headerSize + int(binary.LittleEndian.Uint16(e[keySizeOffset:])) }
-func (e entry) key() []byte  { return e[headerSize:e.keyEnd()] }
+func (e entry) number(offset int) int { return int(binary.LittleEndian.Uint32(e[offset:])) }
+func (e entry) owner() Owner          { return Owner(e.number(ownerOffset)) }
+func (e entry) keyEnd() int           { return headerSize + int(binary.LittleEndian.Uint16(e[keySizeOffset:])) }
+func (e entry) key() []byte           { return e[headerSize:e.keyEnd()] }
+func (e entry) content() []byte       { return e[e.keyEnd():][:e.number(contentSizeOffset)] }
 
-func entryAt(segment []byte, offset int) entry {
-	return segment[offset : offset+int(binary.LittleEndian.Uint32(segment[offset+entrySizeOffset:]))]
+func (e entry) fill(content []byte) {
+	binary.LittleEndian.PutUint32(e[contentSizeOffset:], uint32(len(content)))
+	copy(e[e.keyEnd():], content)
 }
 
-// New returns an arena of about budget bytes. It tells evicted whenever it
-// drops, or declines to take, an entry that nobody deleted.
-func New(budget int, evicted func(owner Owner, key []byte)) *Arena {
-	const largestSegment = 256 << 10 // emptying one must not hold up requests
-	return &Arena{budget: budget, segmentSize: min(budget/8, largestSegment), evicted: evicted, index: map[uint64]place{}}
+// New returns an arena of about budget bytes. It gets its memory from supply, and never gives it back.
+func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
+	return &Arena{budget: budget, segmentSize: min(budget/8, SegmentBytes) / alignment * alignment, keeper: keeper, supply: supply}
 }
 
 // Roomy reports whether more can be added without evicting anything. Past this
 // point, keeping everything would mean moving several bytes for each one freed.
-func (a *Arena) Roomy() bool { return a.live < a.budget/4*3 }
+func (a *Arena) Roomy() bool { return a.live < a.budget/5*4 }
 
 // Largest returns the most bytes of key and content that an entry may have.
 func (a *Arena) Largest() int { return a.segmentSize/2 - headerSize }
@@ -74,110 +100,149 @@ func hash(owner Owner, key []byte) uint64 {
 	return xxhash.Sum64(key) + uint64(owner)*goldenRatio
 }
 
-func (a *Arena) find(hashed uint64) entry {
-	at, found := a.index[hashed]
-	if !found {
-		return nil
-	}
-	return entryAt(a.segments[at.segment-a.first], int(at.offset))
+func (a *Arena) at(where place) entry {
+	rest := entry(a.segments[where/placesInSegment][where%placesInSegment*alignment:])
+	return rest[:rest.number(entrySizeOffset)]
 }
 
-func (e entry) is(owner Owner, key []byte) bool {
-	return e != nil && e.owner() == owner && string(e.key()) == string(key)
+func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where place) {
+	for where := range a.index.candidates(hashed) {
+		if e := a.at(where); e.owner() == owner && string(e.key()) == string(key) {
+			return e, where
+		}
+	}
+	return nil, 0
 }
 
-// Get returns an entry's content, which is valid until the next Trim.
-func (a *Arena) Get(owner Owner, key []byte) (content []byte, found bool) {
-	e := a.find(hash(owner, key))
-	if !e.is(owner, key) {
-		return nil, false
+// Read appends an entry's content to buffer, and gives the entry credit.
+func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
+	return a.get(owner, key, buffer, 1)
+}
+
+// Get is Read for a use that is no reason to keep the entry.
+func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool) {
+	return a.get(owner, key, buffer, 0)
+}
+
+func (a *Arena) get(owner Owner, key, buffer []byte, credit byte) ([]byte, bool) {
+	hashed := hash(owner, key)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	e, _ := a.find(hashed, owner, key)
+	if e == nil {
+		return buffer, false
 	}
-	e[stateOffset] = read
-	return e[e.keyEnd():], true
+	if credit > 0 && e[creditOffset] < mostCredit {
+		e[creditOffset] += credit
+	}
+	return append(buffer, e.content()...), true
 }
 
 // Delete removes an entry, if there is one.
 func (a *Arena) Delete(owner Owner, key []byte) {
 	hashed := hash(owner, key)
-	if e := a.find(hashed); e.is(owner, key) {
-		a.kill(e)
-		delete(a.index, hashed)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if e, where := a.find(hashed, owner, key); e != nil {
+		a.kill(hashed, e, where)
 	}
 }
 
-func (a *Arena) kill(e entry) {
-	e[stateOffset] = dead
+func (a *Arena) kill(hashed uint64, e entry, where place) {
+	e[creditOffset] = dead
 	a.live -= len(e)
+	a.index.remove(hashed, where)
 }
 
-// Put adds or replaces an entry.
+// Put adds or replaces an entry, which must be no larger than Largest.
 func (a *Arena) Put(owner Owner, key, content []byte) {
-	if len(key)+len(content) > a.Largest() {
-		a.Delete(owner, key)
-		a.evicted(owner, key)
-		return
-	}
-	hashed, state := hash(owner, key), unread
-	if old := a.find(hashed); old != nil {
-		if state = old[stateOffset]; !old.is(owner, key) {
-			a.evicted(old.owner(), old.key())
+	hashed, credit := hash(owner, key), byte(0)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if old, where := a.find(hashed, owner, key); old != nil {
+		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
+			old.fill(content)
+			return
 		}
-		a.kill(old)
+		credit = old[creditOffset]
+		a.kill(hashed, old, where)
 	}
-	e := a.allocate(hashed, headerSize+len(key)+len(content))
-	e[stateOffset] = state
+	a.add(hashed, owner, key, content, credit)
+}
+
+func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, credit byte) {
+	e, where := a.allocate((headerSize + len(key) + len(content) + alignment - 1) / alignment * alignment)
+	e[creditOffset] = credit
 	binary.LittleEndian.PutUint32(e[ownerOffset:], uint32(owner))
 	binary.LittleEndian.PutUint16(e[keySizeOffset:], uint16(len(key)))
 	binary.LittleEndian.PutUint32(e[entrySizeOffset:], uint32(len(e)))
-	copy(e[headerSize+copy(e[headerSize:], key):], content)
+	copy(e[headerSize:], key)
+	e.fill(content)
+	a.live += len(e)
+	a.index.add(hashed, where)
 }
 
-func (a *Arena) allocate(hashed uint64, size int) entry {
-	if len(a.segments) == 0 || len(a.segments[len(a.segments)-1])+size > a.segmentSize {
-		if a.spare == nil {
-			a.spare = make([]byte, 0, a.segmentSize)
+func (a *Arena) allocate(size int) (entry, place) {
+	if len(a.queue) == 0 || len(a.segments[a.queue[len(a.queue)-1]])+size > a.segmentSize {
+		if len(a.free) == 0 {
+			a.free, a.segments = append(a.free, uint32(len(a.segments))), append(a.segments, a.supply(a.segmentSize)[:0])
 		}
-		a.segments, a.spare = append(a.segments, a.spare), nil
+		a.queue, a.free = append(a.queue, a.free[len(a.free)-1]), a.free[:len(a.free)-1]
 	}
-	last := len(a.segments) - 1
-	offset := len(a.segments[last])
-	a.segments[last] = a.segments[last][:offset+size]
-	a.index[hashed] = place{a.first + uint32(last), uint32(offset)}
-	a.live += size
-	return a.segments[last][offset:]
+	newest := a.queue[len(a.queue)-1]
+	offset := len(a.segments[newest])
+	a.segments[newest] = a.segments[newest][:offset+size]
+	return a.segments[newest][offset:], placeOf(newest, offset)
+}
+
+func placeOf(segment uint32, offset int) place {
+	return place(segment)*placesInSegment + place(offset/alignment)
 }
 
 // Trim frees space, a little at a time unless the arena is far over its budget.
-// It drops the entries of owners that are gone.
-func (a *Arena) Trim(gone func(Owner) bool) {
+func (a *Arena) Trim() {
 	const slackSegments = 8
-	excess := func() int { return len(a.segments)*a.segmentSize - min(a.budget, 2*a.live+slackSegments*a.segmentSize) }
-	if excess() > 0 && len(a.segments) > 1 {
-		a.emptyOldest(gone)
+	excess := func() int { return len(a.queue)*a.segmentSize - min(a.budget, 2*a.live+slackSegments*a.segmentSize) }
+	if excess() > 0 && len(a.queue) > 1 {
+		a.emptyOldest()
 	}
-	for rounds := len(a.segments); rounds > 1 && excess() > a.budget/16 && len(a.segments) > 1; rounds-- {
-		a.emptyOldest(gone)
+	for rounds := min(len(a.queue), 64); rounds > 1 && excess() > a.budget/16 && len(a.queue) > 1; rounds-- {
+		a.emptyOldest()
 	}
 }
 
-func (a *Arena) emptyOldest(gone func(Owner) bool) {
-	oldest := a.segments[0]
-	for offset := 0; offset < len(oldest); {
-		e := entryAt(oldest, offset)
-		if offset += len(e); e[stateOffset] == dead {
-			continue
-		}
-		hashed, roomy := hash(e.owner(), e.key()), a.Roomy()
-		if a.live -= len(e); gone(e.owner()) || e[stateOffset] == unread && !roomy {
-			delete(a.index, hashed)
-			a.evicted(e.owner(), e.key())
-			continue
-		}
-		if !roomy {
-			e[stateOffset] = unread
-		}
-		copy(a.allocate(hashed, len(e)), e)
+func (a *Arena) emptyOldest() {
+	oldest := a.queue[0]
+	for offset := 0; offset < len(a.segments[oldest]); {
+		offset += a.vacate(placeOf(oldest, offset))
 	}
-	a.segments[0] = nil
-	a.segments, a.first, a.spare = a.segments[1:], a.first+1, oldest[:0]
+	a.segments[oldest] = a.segments[oldest][:0] // no reader can get to it now
+	a.queue, a.free = a.queue[1:], append(a.free, oldest)
+}
+
+// vacate moves or evicts one entry, and returns its size.
+func (a *Arena) vacate(where place) int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	e := a.at(where)
+	credit, owner, key, content := e[creditOffset], e.owner(), e.key(), e.content()
+	if credit == dead {
+		return len(e)
+	}
+	switch {
+	case a.keeper.Gone(owner):
+		content = nil
+	case a.Roomy():
+	case credit > 0:
+		credit--
+	default:
+		if keep := a.keeper.Evict(owner, key, content); keep < len(content) {
+			content, credit = content[:keep], mostCredit // a stub costs little to keep
+		}
+	}
+	hashed := hash(owner, key)
+	if a.kill(hashed, e, where); len(content) > 0 {
+		a.add(hashed, owner, key, content, credit)
+	}
+	return len(e)
 }

@@ -114,6 +114,12 @@ func (c Cell) Value() []byte {
 // Size returns about how many bytes the cell refers to.
 func (c Cell) Size() int { return len(c.value) + 48*len(c.tallies) }
 
+// Clone returns the cell with a value of its own.
+func (c Cell) Clone() Cell {
+	c.value = bytes.Clone(c.value)
+	return c
+}
+
 // Set returns the write that replaces the cell's value.
 func (c Cell) Set(by Author, value []byte) Cell {
 	return Cell{stamp: by.Stamp, origin: by.Origin, present: true, value: value, tallies: c.resetTallies()}

@@ -18,10 +18,7 @@ const stateFormatVersion = 1
 
 // A checkpoint starts early once this much has changed, to bound memory.
 // At four times as much, applying waits for the disk.
-const (
-	checkpointBytes = 8 << 20
-	checkpointKeys  = 16 << 10
-)
+const checkpointBytes = 8 << 20
 
 // The two parts of a generation, which is one complete copy of the group's state.
 const (
@@ -34,12 +31,15 @@ type checkpoints struct {
 	dueAt        time.Duration
 	unsavedBytes int
 	saving       bool
-	write        func() // hands over the batch, once the machine has finished it
 	// waiting is those who want a view as of a checkpoint not yet started.
 	waiting []func(view disk.View, generation uint64, mark []byte)
 }
 
-func (c *checkpoints) overdue() bool { return c.saving && c.unsavedBytes > 4*checkpointBytes }
+func (g *Group) unsaved() int { return max(g.checkpoints.unsavedBytes, g.config.Machine.Unsaved()) }
+
+func (g *Group) checkpointOverdue() bool {
+	return g.checkpoints.saving && g.unsaved() > 4*checkpointBytes
+}
 
 // mark is the row that says what a generation holds.
 type mark struct {
@@ -113,7 +113,7 @@ func (g *Group) maybeCheckpoint() {
 	if c.saving || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
-	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || c.unsavedBytes > checkpointBytes || g.config.Machine.Unsaved() > checkpointKeys {
+	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes {
 		g.checkpoint()
 	}
 }
@@ -131,7 +131,7 @@ func (g *Group) checkpoint() {
 	c.waiting, c.saving, c.unsavedBytes = nil, true, 0
 	// The jitter keeps a node's groups from all saving at once.
 	c.dueAt = g.Clock.Elapsed() + g.CheckpointInterval/2 + time.Duration(g.Random.Int64N(int64(g.CheckpointInterval)+1))
-	durable := func() {
+	g.State.Write(batch, func() {
 		saved()
 		c.saving, g.dirty = false, true
 		if generation != g.log.Generation() {
@@ -144,17 +144,7 @@ func (g *Group) checkpoint() {
 			}
 		}
 		g.maybeCheckpoint()
-	}
-	c.write = func() { g.State.Write(batch, durable) }
-	g.continueCheckpoint()
-}
-
-// continueCheckpoint spreads the work over several ticks, so that no request waits for all of it.
-func (g *Group) continueCheckpoint() {
-	if c := &g.checkpoints; c.write != nil && g.config.Machine.ContinueCheckpoint() {
-		c.write()
-		c.write = nil
-	}
+	})
 }
 
 // logLimit keeps what follows a snapshot that is on its way, or its receiver would need another.

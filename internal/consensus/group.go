@@ -42,12 +42,10 @@ type Machine interface {
 	Begin(term uint64, preamble []byte)
 	// Apply applies the entry's next command.
 	Apply(command []byte)
-	// Unsaved returns how many keys a checkpoint would write.
+	// Unsaved returns about how many bytes a checkpoint would write.
 	Unsaved() int
-	// Checkpoint starts to add to batch all changes up to now. Saved is called once that is durable.
+	// Checkpoint adds all changes to batch. Saved is called once that is durable.
 	Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func())
-	// ContinueCheckpoint adds some more, and reports whether the batch is complete.
-	ContinueCheckpoint() bool
 }
 
 // Host is what all of a node's groups share.
@@ -274,7 +272,6 @@ func (g *Group) Tick() {
 	g.snapshots.Tick()
 	g.tickSubmissions()
 	g.tickReads()
-	g.continueCheckpoint()
 	g.maybeCheckpoint()
 }
 

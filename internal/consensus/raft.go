@@ -284,7 +284,7 @@ func (q *writeQueue) after(action func()) {
 // applyCommitted applies entries, unless too much already waits for a checkpoint.
 func (g *Group) applyCommitted() {
 	m := g.member
-	for len(m.unapplied) > 0 && !g.checkpoints.overdue() {
+	for len(m.unapplied) > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
 		m.unapplied = slices.Delete(m.unapplied, 0, 1)
 		for _, entry := range message.Entries {

@@ -134,9 +134,6 @@ func (g *Group) install(snapshot mark, sourceTerm uint64) {
 	if term != m.term {
 		m.election.vote = raft.None
 	}
-	for g.checkpoints.write != nil { // or it would land after the old generation's deletion
-		g.continueCheckpoint()
-	}
 	m.appends++
 	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
 	g.writes.after(func() { g.discard(old) })

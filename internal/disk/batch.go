@@ -37,6 +37,11 @@ func (b *Batch) Delete(key []byte) { b.add(Delete, key, nil) }
 // DeleteSpan removes every key in span.
 func (b *Batch) DeleteSpan(span Span) { b.add(DeleteSpan, span.Start, span.End) }
 
+// Take moves all of other's changes to the end of the batch.
+func (b *Batch) Take(other *Batch) {
+	b.pieces, b.size, *other = append(b.pieces, other.pieces...), b.size+other.size, Batch{}
+}
+
 // Size returns about how many bytes the batch will write.
 func (b *Batch) Size() int { return b.size }
 

@@ -130,7 +130,7 @@ var scripts = map[string]string{
 }
 
 func newRecord() *table.Record {
-	return table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0)).Record([]byte("k"))
+	return table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, nil)).Record([]byte("k"))
 }
 
 func run(t *testing.T, record *table.Record, by cell.Author, text string) string {
@@ -143,7 +143,7 @@ func run(t *testing.T, record *table.Record, by cell.Author, text string) string
 	if parsed.Operation.Writes() {
 		parts, reply = evaluate.Write(record, &parsed, by)
 	} else {
-		reply = evaluate.Read(record, &parsed)
+		reply = evaluate.Read(nil, record, &parsed)
 	}
 	value, err := resp.NewReader(bytes.NewReader(reply)).Read()
 	if changed := record.Merge(parts, hlc.Vector{}); err != nil || changed && value.Kind == resp.Error {

@@ -7,6 +7,7 @@ package evaluate
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/quayside/tidemark/internal/cell"
@@ -74,8 +75,9 @@ func booleanReply(truth bool) []byte {
 	return integerReply(0)
 }
 
-// Read answers a command that does not write. The reply may be a RESP error.
-func Read(record *table.Record, c *command.Command) []byte {
+// Read answers a command that does not write, using buffer if it is large enough.
+// The reply may be a RESP error.
+func Read(buffer []byte, record *table.Record, c *command.Command) []byte {
 	current := kindOf(record)
 	if !current.suits(c.Operation) {
 		return replyWrongType
@@ -83,23 +85,23 @@ func Read(record *table.Record, c *command.Command) []byte {
 	switch c.Operation {
 	case command.Get:
 		found := record.Cell("")
-		return appendCell(make([]byte, 0, found.Size()+bulkFraming), found)
+		return appendCell(slices.Grow(buffer, found.Size()+bulkFraming), found)
 	case command.Exists:
 		return booleanReply(current != missing)
 	case command.Type:
 		return resp.AppendSimple(nil, [...]string{"none", "string", "hash", "stream"}[current])
 	case command.HashGet:
-		return appendCell(nil, record.Cell(fieldName(c.Arguments[0])))
+		return appendCell(buffer, record.Cell(fieldName(c.Arguments[0])))
 	case command.HashGetMany:
 		return readFields(record, c.Arguments)
 	case command.HashGetAll:
-		return readCart(record)
+		return readCart(buffer, record)
 	case command.HashLength:
 		return integerReply(record.LiveFields())
 	case command.ThreadRange:
-		return readThread(record, c, disk.Ascending)
+		return readThread(buffer, record, c, disk.Ascending)
 	case command.ThreadRevRange:
-		return readThread(record, c, disk.Descending)
+		return readThread(buffer, record, c, disk.Descending)
 	case command.ThreadLength:
 		return integerReply(record.LiveEntries())
 	}
@@ -139,9 +141,9 @@ func readFields(record *table.Record, fields [][]byte) []byte {
 	return reply
 }
 
-func readCart(record *table.Record) []byte {
+func readCart(buffer []byte, record *table.Record) []byte {
 	count := record.LiveFields()
-	reply := resp.AppendArray(make([]byte, 0, record.LiveBytes()+(count+1)*bulkFraming), 2*count)
+	reply := resp.AppendArray(slices.Grow(buffer, record.LiveBytes()+(count+1)*bulkFraming), 2*count)
 	scanLive(record, table.Fields, func(field cell.Part) {
 		reply = resp.AppendBulk(reply, []byte(field.Name[len(table.Fields):]))
 		reply = resp.AppendBulk(reply, field.Cell.Value())
@@ -149,7 +151,7 @@ func readCart(record *table.Record) []byte {
 	return reply
 }
 
-func readThread(record *table.Record, c *command.Command, order disk.Order) []byte {
+func readThread(buffer []byte, record *table.Record, c *command.Command, order disk.Order) []byte {
 	entries := make([]cell.Part, 0, 32)
 	size := bulkFraming
 	if c.Number != 0 {
@@ -161,7 +163,7 @@ func readThread(record *table.Record, c *command.Command, order disk.Order) []by
 			return int64(len(entries)) != c.Number
 		})
 	}
-	reply := resp.AppendArray(make([]byte, 0, size), len(entries))
+	reply := resp.AppendArray(slices.Grow(buffer, size), len(entries))
 	for _, entry := range entries {
 		reply = appendEntryID(resp.AppendArray(reply, 2), entry.Name)
 		body := wire.NewReader(entry.Cell.Value())

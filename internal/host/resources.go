@@ -8,8 +8,6 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
-
-	"github.com/quayside/tidemark/internal/tuning"
 )
 
 const (
@@ -27,7 +25,6 @@ const (
 // cache's size. The stores take up to 400 MiB more, in Go's heap only without cgo.
 // GOGC and GOMEMLIMIT override it.
 func setMemoryPolicy(cacheBytes int) {
-	tuning.PreferHugePages(cacheBytes + workingBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(collectorPercent)
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 	Limits Limits
+	// Memory, if not nil, supplies the cache with pieces that it keeps for good.
+	Memory func(size int) []byte
 	// Restored says that the stores may be a copy from an earlier time. Raft is
 	// safe either way, but a region that knows waits for the others before it serves.
 	Restored bool
@@ -84,7 +86,7 @@ type Time struct {
 }
 
 // Node is not safe for concurrent use: its methods, and the callbacks that it
-// gives to its stores, are its events and must run one at a time.
+// gives to its stores, are its events and must run one at a time. Glance alone is not one.
 type Node struct {
 	replica.Host
 	self   topology.NodeID
@@ -119,7 +121,7 @@ func New(config Config, now Time) (*Node, error) {
 			Random: config.Random, Logger: config.Logger, Restored: config.Restored, Counters: status.Counters{}, Struck: map[topology.NodeID]bool{},
 			LogBytes: n.limits.LogBytes, ChunkBytes: n.limits.ChunkBytes, CheckpointInterval: n.limits.CheckpointInterval,
 		},
-		Cluster: config.Map, Frontier: frontier.New(config.Map, others, clock), Cache: table.NewCache(n.limits.CacheBytes),
+		Cluster: config.Map, Frontier: frontier.New(config.Map, others, clock), Cache: table.NewCache(n.limits.CacheBytes, config.Memory),
 		BacklogBytes: n.limits.BacklogBytes, OnceWindow: n.limits.OnceWindow, TombstoneGrace: n.limits.TombstoneGrace,
 	}
 	n.pacers = [...]pacer{{every: regionalPace}, {every: strongPace}}

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/replica"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -21,6 +22,20 @@ var (
 
 // longestWait caps a request's timeout, so that one whose client has gone does not keep its place.
 const longestWait = time.Minute
+
+// Glance answers most causal and eventual reads, from what the latest Flush left
+// in memory. It is not an event: any goroutine may call it at any time, each with
+// a record of its own to work in. The reply is appended to buffer.
+func (n *Node) Glance(request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+	if request.Level == command.Strong || request.Operation.Writes() {
+		return response, false
+	}
+	held := n.replicas[n.Cluster.ShardOf(request.Key)]
+	if held == nil {
+		return response, false
+	}
+	return held.Glance(request, record, buffer)
+}
 
 // Serve starts a request, and calls done exactly once: perhaps before it
 // returns, otherwise from a later event. The node may keep the request's bytes

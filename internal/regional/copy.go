@@ -95,6 +95,7 @@ func (m *Machine) applyBeginCopy(r *wire.Reader) {
 	if m.outcome.Refused = err != nil || !m.MayCopy(source.streams, source.horizon); m.outcome.Refused {
 		return
 	}
+	m.Withdraw()
 	m.abandonCopy()
 	next.afresh = m.recoverableFrom(source.streams)
 	m.copy, m.visible = next, m.visible.Join(source.visible)

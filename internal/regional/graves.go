@@ -72,10 +72,7 @@ func (m *Machine) applyCollect(r *wire.Reader) {
 		if grave.Place > place {
 			return false
 		}
-		record := m.table.Record(grave.Delta.Key)
-		for _, tombstone := range grave.Delta.Parts {
-			record.Drop(tombstone)
-		}
+		m.table.Record(grave.Delta.Key).Drop(grave.Delta.Parts...)
 		return true
 	})
 	m.graves.Trim(place)

@@ -10,6 +10,7 @@ package regional
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/backlog"
@@ -45,6 +46,7 @@ type Machine struct {
 	graves  *backlog.Queue              // deletions, in the order in which they may be collected
 	retired []disk.Span                 // tables to delete at the next checkpoint
 
+	view    atomic.Pointer[view]
 	outcome Outcome
 	// Reused from one command to the next.
 	command command.Command
@@ -112,7 +114,7 @@ func (m *Machine) Remembers() bool { return !m.ledger.Empty() }
 
 // Restore implements consensus.Machine.
 func (m *Machine) Restore(space disk.Space, saved []byte) error {
-	if m.table != nil {
+	if m.Withdraw(); m.table != nil {
 		m.abandonCopy()
 		m.table.Close()
 	}
@@ -141,11 +143,6 @@ func tableName(number uint64) []byte { return binary.AppendUvarint([]byte{tableS
 
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int { return m.table.Unsaved() }
-
-// ContinueCheckpoint implements consensus.Machine.
-func (m *Machine) ContinueCheckpoint() bool {
-	return m.table.ContinueCheckpoint() && (m.staged == nil || m.staged.ContinueCheckpoint())
-}
 
 // Checkpoint implements consensus.Machine.
 func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {

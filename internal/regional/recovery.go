@@ -33,6 +33,7 @@ func (m *Machine) Suspect() bool { return m.suspect }
 
 // Found implements consensus.Machine.
 func (m *Machine) Found(term uint64, suspect bool) {
+	m.Withdraw()
 	m.suspect = m.suspect || suspect
 	m.term, m.clock, m.reconciling = term, max(m.clock, m.lease), true
 }

@@ -211,6 +211,11 @@ func (r *Replica) Flush() {
 		}
 		r.submitPublications()
 	}
+	if r.serving() && !r.regional.Unconfirmed() {
+		r.regional.Share(r.lease.Close(r.Clock.Now()))
+	} else {
+		r.regional.Withdraw()
+	}
 }
 
 // Tick runs the replica's timers.

@@ -125,5 +125,5 @@ func (r *Replica) concludeRead(c *Call, settled hlc.Timestamp) {
 		c.Reroute(c, errDraining)
 		return
 	}
-	r.publish(c, evaluate.Read(r.agreed.Record(c.Key), &c.Command))
+	r.publish(c, evaluate.Read(nil, r.agreed.Record(c.Key), &c.Command))
 }

@@ -20,24 +20,33 @@ var (
 	errRepairing        = command.Errorf(command.NoQuorum, "this region is repairing its copy of the key; retry")
 )
 
+// Glance is Read for any goroutine, as of the latest Flush.
+func (r *Replica) Glance(request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+	needed := request.Past.Vector
+	if request.Level == command.Eventual {
+		needed = hlc.Vector{}
+	}
+	if !r.regional.Glance(request.Key, needed, record) {
+		return response, false
+	}
+	return r.answer(request, record, buffer), !record.Missed()
+}
+
 // Read answers a causal or eventual read if it can do so at once, from memory.
 func (r *Replica) Read(request *command.Request) (response command.Response, answered bool) {
 	if !r.mayRead(request) {
 		return response, false
 	}
 	record := r.regional.Peek(request.Key)
-	if !record.InMemory() {
-		return response, false
-	}
-	return r.answer(request, record), true
+	return r.answer(request, record, nil), !record.Missed()
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
 	return r.serving() && (request.Level == command.Eventual || r.covers(request))
 }
 
-func (r *Replica) answer(request *command.Request, record *table.Record) command.Response {
-	return call.Answer(request, evaluate.Read(record, &request.Command), record.Vector(), r.region)
+func (r *Replica) answer(request *command.Request, record *table.Record, buffer []byte) command.Response {
+	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), record.Vector(), r.region)
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.
@@ -71,7 +80,7 @@ func (r *Replica) fetchAndRead(c *Call) {
 	r.regional.Fetch(r.State, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
 	r.waitlist.Await(&c.Call, func() *command.Error { return obstacle }, func() {
 		if r.mayRead(c.Request) {
-			c.Done(r.answer(c.Request, r.regional.Record(c.Key)))
+			c.Done(r.answer(c.Request, r.regional.Record(c.Key), nil))
 		} else {
 			c.Reroute(c, errRepairing)
 		}

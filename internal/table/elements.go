@@ -10,55 +10,78 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-// A collection up to this size is cached whole once it is scanned. Of a larger
-// one, only unsaved elements stay in memory.
+// A collection up to this size is cached whole. Of a larger one only the
+// unsaved elements and the tail are, since threads are read from the end.
 const (
-	mostCachedElements = 1024
-	mostCachedBytes    = 1 << 20
+	mostWholeElements    = 1024
+	mostWholeCartBytes   = 1 << 20
+	mostWholeThreadBytes = 32 << 10
+	tailElements         = 64
+	tailBytes            = 64 << 10
 )
 
-// element is a cached cell. A zero cell hides a row that is about to be deleted.
+// The bounds of all element names.
+const firstName, afterLastName = Entries, "g"
+
+// element is a cached cell, as it is stored. An empty row hides one that is about to be deleted.
 type element struct {
-	cell.Part
-	unsaved bool
+	name    string
+	row     []byte
+	savedBy checkpoint
 }
 
-func (e *element) memory() int { return elementOverhead + len(e.Name) + e.Cell.Size() }
+func (e element) size() int { return len(e.name) + len(e.row) }
 
-func (r *Record) small() bool {
-	return r.elementCount <= mostCachedElements && r.liveBytes <= mostCachedBytes
+func encodeElement(encoded cell.Cell) []byte {
+	if encoded.IsZero() {
+		return nil
+	}
+	w := wire.Writer{Bytes: make([]byte, 0, encoded.Size()+ElementFraming)}
+	encoded.Encode(&w)
+	return w.Bytes
+}
+
+func decodeElement(row []byte) cell.Cell {
+	if len(row) == 0 {
+		return cell.Cell{}
+	}
+	r := wire.NewReader(row)
+	decoded := cell.Decode(r)
+	r.Must()
+	return decoded
+}
+
+func (h *head) small() bool {
+	return h.elementCount <= mostWholeElements && h.liveBytes <= mostWholeCartBytes && (h.liveEntries == 0 || h.liveBytes <= mostWholeThreadBytes)
 }
 
 // search starts where it last ended, since a write looks at one element
 // several times, and a wide one goes through them in order.
 func (r *Record) search(name string) (index int, found bool) {
 	for index = r.searched; index < min(r.searched+2, len(r.elements)); index++ {
-		if r.elements[index].Name == name {
+		if r.elements[index].name == name {
 			r.searched = index
 			return index, true
 		}
 	}
-	r.searched, found = slices.BinarySearchFunc(r.elements, name, func(e *element, name string) int {
-		return strings.Compare(e.Name, name)
+	r.searched, found = slices.BinarySearchFunc(r.elements, name, func(e element, name string) int {
+		return strings.Compare(e.name, name)
 	})
 	return r.searched, found
 }
 
-// stored reads an element that is not in memory.
-func (r *Record) stored(name string) cell.Cell {
-	if !r.whole && entryRank(name) <= r.latestEntry {
-		if row, found := r.table.space.Get(r.table.rowKey(nil, r.key, name)); found {
-			return decodeElement(row)
-		}
+// stored reads the row of an element that is not in memory.
+func (r *Record) stored(name string) (row []byte) {
+	if name < r.knownFrom && entryRank(name) <= r.latestEntry && r.mayWait() {
+		row, _ = r.table.space.Get(r.table.keyOf(r.key, name))
 	}
-	return cell.Cell{}
+	return row
 }
 
-func decodeElement(row []byte) cell.Cell {
-	r := wire.NewReader(row)
-	decoded := cell.Decode(r)
-	r.Must()
-	return decoded
+// mayWait reports whether the record may use the disk, and notes a miss if not.
+func (r *Record) mayWait() bool {
+	r.missed = r.peeking
+	return !r.peeking
 }
 
 // makeRoom caches the elements of a wide write with one sort. Inserting each in
@@ -68,43 +91,56 @@ func (r *Record) makeRoom(parts []cell.Part) {
 	if len(parts) < wide {
 		return
 	}
-	var added []*element
+	var added []element
 	seen := map[string]bool{"": true}
 	for _, part := range parts {
 		if _, cached := r.search(part.Name); !cached && !seen[part.Name] && !part.Cell.IsZero() {
 			seen[part.Name] = true
-			added = append(added, &element{Part: cell.Part{Name: part.Name, Cell: r.stored(part.Name)}})
-			r.grow(added[len(added)-1].memory())
+			added = append(added, element{name: strings.Clone(part.Name), row: r.stored(part.Name)})
 		}
 	}
-	r.elements = append(r.elements, added...)
-	slices.SortFunc(r.elements, func(a, b *element) int { return strings.Compare(a.Name, b.Name) })
+	r.addElements(added)
 }
 
-func (r *Record) putElement(part cell.Part) {
-	index, cached := r.search(part.Name)
-	if cached {
-		r.grow(-r.elements[index].memory())
-		r.elements[index].Cell = part.Cell
+// addElements caches those of some stored elements that are not cached already.
+func (r *Record) addElements(stored []element) {
+	stored = slices.DeleteFunc(stored, func(e element) bool {
+		_, cached := r.search(e.name)
+		return cached
+	})
+	for _, added := range stored {
+		r.elementBytes += added.size()
+	}
+	r.elements = append(r.elements, stored...)
+	slices.SortFunc(r.elements, func(a, b element) int { return strings.Compare(a.name, b.name) })
+}
+
+func (r *Record) putElement(written element) {
+	if index, cached := r.search(written.name); cached {
+		r.elementBytes -= r.elements[index].size()
+		r.elements[index].row, r.elements[index].savedBy = written.row, written.savedBy
 	} else {
-		r.elements = slices.Insert(r.elements, index, &element{Part: part})
+		r.elements = slices.Insert(r.elements, index, written)
 	}
-	target := r.elements[index]
-	r.grow(target.memory())
-	if !target.unsaved {
-		target.unsaved = true
-		r.unsavedElements = append(r.unsavedElements, target)
-	}
+	r.elementBytes += written.size()
 }
 
 // shed releases the saved elements that are not worth keeping.
 func (r *Record) shed() {
-	small := r.small()
-	r.whole = r.whole && small
-	r.elements = slices.DeleteFunc(r.elements, func(e *element) bool {
-		release := !e.unsaved && (!small || e.Cell.IsZero())
+	if r.shedAt = r.table.durable; !r.small() {
+		start, size := len(r.elements), 0
+		for ; start > 0 && len(r.elements)-start < tailElements && size < tailBytes; start-- {
+			size += r.elements[start-1].size()
+		}
+		if start > 0 {
+			r.knownFrom = max(r.knownFrom, strings.Clone(r.elements[start].name))
+		}
+	}
+	keepAll := r.small()
+	r.elements = slices.DeleteFunc(r.elements, func(e element) bool {
+		release := e.savedBy <= r.shedAt && (len(e.row) == 0 || !keepAll && e.name < r.knownFrom)
 		if release {
-			r.grow(-e.memory())
+			r.elementBytes -= e.size()
 		}
 		return release
 	})
@@ -113,54 +149,64 @@ func (r *Record) shed() {
 // Scan visits the elements, tombstones included, whose names are from start up
 // to but not including end, until visit returns false. It must not change the record.
 func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
-	if start >= end {
-		return
+	if start < r.knownFrom && r.small() && r.mayWait() {
+		r.adopt(readElements(r.table.space, r.key, &r.head))
+		r.store()
 	}
-	if !r.whole && r.small() {
-		r.loadWhole()
+	known := min(max(start, r.knownFrom), end)
+	if order == disk.Ascending {
+		_ = r.scanUnknown(start, known, order, visit) && r.cachedBetween(known, end, order).finish(visit)
+	} else {
+		_ = r.cachedBetween(known, end, order).finish(visit) && r.scanUnknown(start, known, order, visit)
 	}
-	low, _ := r.search(start)
-	high, _ := r.search(end)
-	cached := cursor{r.elements[low:high], order}
-	emit := func(part cell.Part) bool { return part.Cell.IsZero() || visit(part) }
-	more := true
-	if !r.whole {
-		r.scanStored(start, end, order, func(stored cell.Part) bool {
-			for more && cached.reaches(stored.Name) {
-				next := cached.pop()
-				if more = emit(next); next.Name == stored.Name {
-					return more
-				}
+}
+
+// scanUnknown lays what is cached over what is stored, and reports whether visit wants more.
+func (r *Record) scanUnknown(start, end string, order disk.Order, visit func(cell.Part) bool) bool {
+	if start >= end || !r.mayWait() {
+		return start >= end
+	}
+	cached, more := r.cachedBetween(start, end, order), true
+	scanStored(r.table.space, r.key, start, end, order, func(stored element) bool {
+		for more && cached.reaches(stored.name) {
+			next := cached.pop()
+			if more = next.offer(visit); next.name == stored.name {
+				return more
 			}
-			more = more && emit(stored)
-			return more
-		})
-	}
-	for more && len(cached.rest) > 0 {
-		more = emit(cached.pop())
-	}
-}
-
-func (r *Record) scanStored(start, end string, order disk.Order, visit func(cell.Part) bool) {
-	span := disk.Span{Start: r.table.rowKey(nil, r.key, start), End: r.table.rowKey(nil, r.key, end)}
-	nameStart := len(span.Start) - len(start)
-	r.table.space.Scan(span, order, func(key, row []byte) bool {
-		return visit(cell.Part{Name: string(key[nameStart:]), Cell: decodeElement(bytes.Clone(row))})
-	})
-}
-
-// The bounds of all element names.
-const firstName, afterLastName = Entries, "g"
-
-func (r *Record) loadWhole() {
-	r.scanStored(firstName, afterLastName, disk.Ascending, func(stored cell.Part) bool {
-		if index, cached := r.search(stored.Name); !cached {
-			r.elements = slices.Insert(r.elements, index, &element{Part: stored})
-			r.grow(r.elements[index].memory())
 		}
-		return true
+		more = more && stored.offer(visit)
+		return more
 	})
-	r.whole, r.packed = true, false
+	return more && cached.finish(visit)
+}
+
+func (e *element) offer(visit func(cell.Part) bool) bool {
+	return len(e.row) == 0 || visit(cell.Part{Name: e.name, Cell: decodeElement(e.row)})
+}
+
+func scanStored(space disk.Space, key []byte, start, end string, order disk.Order, visit func(element) bool) {
+	span := disk.Span{Start: appendRowKey(nil, space, key, start), End: appendRowKey(nil, space, key, end)}
+	nameStart := len(span.Start) - len(start)
+	space.Scan(span, order, func(rowKey, row []byte) bool {
+		return visit(element{name: string(rowKey[nameStart:]), row: bytes.Clone(row)})
+	})
+}
+
+// readElements reads what is worth caching of a key's elements: all those from the name that it returns.
+func readElements(space disk.Space, key []byte, h *head) (elements []element, from string) {
+	size := 0
+	scanStored(space, key, firstName, afterLastName, disk.Descending, func(stored element) bool {
+		if elements, size = append(elements, stored), size+stored.size(); !h.small() && (len(elements) == tailElements || size >= tailBytes) {
+			from = stored.name
+		}
+		return from == ""
+	})
+	return elements, from
+}
+
+func (r *Record) adopt(stored []element, from string) {
+	r.addElements(stored)
+	r.knownFrom = min(r.knownFrom, from)
 }
 
 func (r *Record) allElements() []cell.Part {
@@ -174,8 +220,14 @@ func (r *Record) allElements() []cell.Part {
 
 // cursor walks cached elements in either direction.
 type cursor struct {
-	rest  []*element
+	rest  []element
 	order disk.Order
+}
+
+func (r *Record) cachedBetween(start, end string, order disk.Order) *cursor {
+	low, _ := r.search(start)
+	high, _ := r.search(end)
+	return &cursor{r.elements[low:max(low, high)], order}
 }
 
 // reaches reports whether the next element comes no later in the walk than name.
@@ -184,16 +236,26 @@ func (c *cursor) reaches(name string) bool {
 		return false
 	}
 	if c.order == disk.Ascending {
-		return c.rest[0].Name <= name
+		return c.rest[0].name <= name
 	}
-	return c.rest[len(c.rest)-1].Name >= name
+	return c.rest[len(c.rest)-1].name >= name
 }
 
-func (c *cursor) pop() (next cell.Part) {
+func (c *cursor) pop() (next *element) {
 	if last := len(c.rest) - 1; c.order == disk.Ascending {
-		next, c.rest = c.rest[0].Part, c.rest[1:]
+		next, c.rest = &c.rest[0], c.rest[1:]
 	} else {
-		next, c.rest = c.rest[last].Part, c.rest[:last]
+		next, c.rest = &c.rest[last], c.rest[:last]
 	}
 	return next
+}
+
+// finish visits the rest, and reports whether visit wants more.
+func (c *cursor) finish(visit func(cell.Part) bool) bool {
+	for len(c.rest) > 0 {
+		if !c.pop().offer(visit) {
+			return false
+		}
+	}
+	return true
 }

@@ -1,95 +1,107 @@
 package table
 
 import (
-	"slices"
-	"strings"
+	"bytes"
 
-	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/disk"
 )
 
 // mostFetches bounds a table's reads in the background. Past it, readers go to the disk themselves.
 const mostFetches = 1024
 
-// fetch is a key on its way from the disk.
-type fetch struct {
-	waiting []func()
-	// overtaken means that the key has been in the cache since the fetch began,
-	// so the head that it brings may be out of date.
-	overtaken bool
-
-	// The background fills these.
-	head     head
-	elements []*element
-}
-
 // Fetch reads a key into the cache without holding up the core, and then calls
 // done. It only saves time: the key may be evicted again, or not be kept at all.
 func (t *Table) Fetch(store disk.Store, key []byte, done func()) {
-	if under := t.fetches[string(key)]; under != nil {
-		under.waiting = append(under.waiting, done)
-		return
-	}
-	if len(t.fetches) >= mostFetches {
+	name, durable := string(key), t.durable
+	waiting := t.fetches[name]
+	if waiting == nil && len(t.fetches) >= mostFetches {
 		done()
 		return
 	}
-	_, packed := t.cache.packed.Get(t.owner, key)
-	name := string(key)
-	f := &fetch{waiting: []func(){done}, overtaken: packed || t.records[name] != nil}
-	t.fetches[name] = f
-	store.ReadLater(func() { f.read(&Record{table: t, key: name}) }, func() {
-		if delete(t.fetches, name); t.records != nil {
-			t.adopt([]byte(name), f)
+	if t.fetches[name] = append(waiting, done); waiting != nil {
+		return
+	}
+	fetched := &Record{key: bytes.Clone(key)}
+	store.ReadLater(func() { fetched.read(t.space) }, func() {
+		// The cache keeps every change until a checkpoint is durable. So if none
+		// has become so, whatever the disk lacked or has since got is cached.
+		if t.durable == durable && t.cache.tables[t.owner] == t {
+			t.adopt(fetched)
 		}
-		for _, waiting := range f.waiting {
-			waiting()
+		waiting := t.fetches[name]
+		delete(t.fetches, name)
+		for _, done := range waiting {
+			done()
 		}
 	})
 }
 
-// read runs in the background, and so touches nothing of the table but its space.
-func (f *fetch) read(scratch *Record) {
-	if row, found := scratch.table.space.Get(scratch.table.rowKey(nil, scratch.key, "")); found {
-		scratch.head.load(row)
-	}
-	if f.head = scratch.head; scratch.elementCount > 0 && scratch.small() {
-		scratch.scanStored(firstName, afterLastName, disk.Ascending, func(stored cell.Part) bool {
-			f.elements = append(f.elements, &element{Part: stored})
-			return true
-		})
+// read runs in the background.
+func (r *Record) read(space disk.Space) {
+	if r.loadHead(space.Get(appendRowKey(nil, space, r.key, ""))); r.elementCount > 0 {
+		r.elements, r.knownFrom = readElements(space, r.key, &r.head)
 	}
 }
 
-func (t *Table) adopt(key []byte, f *fetch) {
-	if !f.overtaken {
-		t.admit(&Record{table: t, key: string(key), head: f.head})
+func (t *Table) adopt(fetched *Record) {
+	record, cached := t.cached(fetched.key, t.cache.packed.Get)
+	if !cached {
+		record.head = fetched.head
+		record.loadHead(nil, false)
+		record.inherit()
 	}
-	record := t.Record(key)
-	if record.whole {
-		return
+	if record.knownFrom > fetched.knownFrom {
+		record.adopt(fetched.elements, fetched.knownFrom)
 	}
-	// The disk may have moved on since. The head's digest tells whether what was
-	// read, under what is in memory, is the key's present state.
-	missing := slices.DeleteFunc(f.elements, func(stored *element) bool {
-		_, cached := record.search(stored.Name)
-		return cached
+	record.store()
+}
+
+func (t *Table) firstRow() (rowKey []byte) {
+	t.space.Scan(t.space.Span(), disk.Ascending, func(first, _ []byte) bool {
+		rowKey = bytes.Clone(first)
+		return false
 	})
-	all := slices.Concat(record.elements, missing)
-	var totals head
-	for _, known := range all {
-		totals.count(known.Part, 1)
-	}
-	if totals.digest != record.digest || totals.elementCount != record.elementCount {
-		return
-	}
-	slices.SortFunc(all, func(a, b *element) int { return strings.Compare(a.Name, b.Name) })
-	for _, added := range missing {
-		record.grow(added.memory())
-	}
-	record.elements, record.whole, record.packed = all, true, false
+	return rowKey
 }
 
-// InMemory reports whether a reader would get nothing from a Fetch. It is false
-// for the nil record that Peek gives for a key on disk.
-func (r *Record) InMemory() bool { return r != nil && (r.whole || !r.small()) }
+// Warm reads a few more keys into the arena, while there is room. A scan costs
+// a tenth of what looking the same keys up would, so a node that has restarted
+// is soon as fast as it was.
+func (c *Cache) Warm() (worked bool) {
+	if len(c.cold) == 0 || !c.packed.Roomy() {
+		return false
+	}
+	const rowsAtOnce = 512
+	table, rows := c.cold[0], 0
+	var current *Record
+	finish := func() {
+		if current != nil {
+			table.adopt(current)
+		}
+		current = nil
+	}
+	span := disk.Span{Start: table.coldFrom, End: table.space.Span().End}
+	table.coldFrom = nil
+	table.space.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
+		key, name := splitRowName(rowKey[len(table.space.Prefix):])
+		if rows++; rows > rowsAtOnce && (name == "" || current == nil) {
+			table.coldFrom = bytes.Clone(rowKey)
+			return false
+		}
+		if name == "" {
+			finish()
+			current = &Record{key: bytes.Clone(key)}
+			if current.head.load(bytes.Clone(row)); !current.small() {
+				current.knownFrom = afterLastName
+				finish()
+			}
+		} else if current != nil {
+			current.elements = append(current.elements, element{name: name, row: bytes.Clone(row)})
+		}
+		return true
+	})
+	if finish(); table.coldFrom == nil {
+		c.cold = c.cold[1:]
+	}
+	return true
+}

@@ -1,13 +1,14 @@
 // Package table owns one copy of a shard's keys: a row for each key and one
 // for each element of a collection, behind a write-back cache.
 //
-// Changes stay in memory until a checkpoint saves them, so a hot key costs one
-// disk write a checkpoint however often it changes. The log that fed the table
-// is what makes them durable in between.
+// A change goes to the cache and to a batch of rows, which waits for the next
+// checkpoint. The cache keeps whatever the disk does not have yet, and the log
+// that fed the table makes it durable in between.
+//
+// Only Glance may be called outside the core's events.
 package table
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,22 +18,28 @@ import (
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/wire"
 )
 
 // Table is a set of keys.
 type Table struct {
-	space      disk.Space
-	cache      *Cache
-	records    map[string]*Record
-	unsaved    []*Record
-	checkpoint checkpoint
-	fetches    map[string]*fetch
-
+	space disk.Space
+	cache *Cache
 	owner arena.Owner
+
+	// Most keys are packed in the cache's arena, and unpacked into working to be used.
+	working *Record
+	large   map[string]*Record
+	fetches map[string][]func()
 	// Once every row has been read into the cache, a key that is neither
 	// cached nor evicted does not exist.
 	coldFrom []byte
 	evicted  bloom.Filter
+
+	changes        disk.Batch
+	begun, durable checkpoint
+	rowKey         []byte
+	row            wire.Writer
 
 	// Collected joins the vectors of keys that were dropped whole. It stands in
 	// for the vector of any missing key, so that whoever finds a key gone has
@@ -40,90 +47,92 @@ type Table struct {
 	Collected hlc.Vector
 }
 
+// checkpoint numbers a table's checkpoints from one.
+type checkpoint uint64
+
 // Open returns the table stored in space.
 func Open(space disk.Space, cache *Cache) *Table {
-	t := &Table{space: space, cache: cache, records: map[string]*Record{}, fetches: map[string]*fetch{}}
+	t := &Table{space: space, cache: cache, working: new(Record), large: map[string]*Record{}, fetches: map[string][]func(){}}
 	cache.register(t)
 	return t
 }
 
 // Close gives up the table's part of the cache, unsaved changes included.
-func (t *Table) Close() {
-	for !t.ContinueCheckpoint() { // one that has begun must still be whole
-	}
-	t.cache.forget(t)
+func (t *Table) Close() { t.cache.forget(t) }
+
+// Unsaved returns the size of what has changed since the last checkpoint.
+func (t *Table) Unsaved() int { return t.changes.Size() }
+
+// Checkpoint adds every change to batch. Call saved once that is durable, and
+// before the next checkpoint.
+func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
+	batch.Take(&t.changes)
+	t.begun++
+	return func() { t.durable = t.begun }
 }
 
-// Unsaved returns how many keys have changed since the last checkpoint.
-func (t *Table) Unsaved() int { return len(t.unsaved) }
-
-// Record returns a key's state, which is empty if it has none. The record is
-// valid until the cache is next trimmed.
+// Record returns a key's state, which is empty if it has none. The record, and
+// the cells that it gives, are valid until the table is next asked for a key.
 func (t *Table) Record(key []byte) *Record {
-	if record, cached := t.records[string(key)]; cached {
-		record.used = true
-		return record
+	record, cached := t.cached(key, t.cache.packed.Get)
+	if !cached && t.mayStore(key) {
+		record.loadHead(t.space.Get(t.keyOf(key, "")))
+		record.store()
 	}
-	packed, _ := t.cache.packed.Get(t.owner, key)
-	return t.load(key, packed)
-}
-
-// Peek is Record for a caller that only reads, and is done with the record
-// before it next uses any table. For a small key it allocates nothing.
-// It returns nil rather than read the disk.
-func (t *Table) Peek(key []byte) *Record {
-	if record, cached := t.records[string(key)]; cached {
-		record.used = true
-		return record
-	}
-	const worthUnpacking = 12 << 10
-	packed, found := t.cache.packed.Get(t.owner, key)
-	if !found && t.mayStore(key) {
-		return nil
-	}
-	if found && len(packed) < worthUnpacking {
-		peeked := &t.cache.peeked
-		peeked.Record = Record{table: t, elements: peeked.elements[:0]}
-		if peeked.storage = peeked.unpack(packed, peeked.storage); peeked.whole {
-			return &peeked.Record
-		}
-	}
-	return t.load(key, packed)
-}
-
-func (t *Table) load(key, packed []byte) *Record {
-	record := &Record{table: t, key: string(key)}
-	if packed != nil {
-		record.unpack(bytes.Clone(packed), nil)
-	} else if t.mayStore(key) {
-		if row, found := t.space.Get(t.rowKey(nil, record.key, "")); found {
-			record.head.load(row)
-		}
-	}
-	if under := t.fetches[record.key]; under != nil {
-		under.overtaken = true
-	}
-	t.admit(record)
+	record.inherit()
 	return record
 }
 
-func (t *Table) admit(record *Record) {
-	record.whole = len(record.elements) == record.elementCount
-	t.records[record.key] = record
-	t.cache.admit(record)
+// Peek is Record for a reader that would rather not wait for the disk. What it
+// gives is right only if the record has not Missed anything.
+func (t *Table) Peek(key []byte) *Record {
+	record, cached := t.cached(key, t.cache.packed.Read)
+	record.inherit()
+	if record.peeking, record.missed = true, !cached && t.mayStore(key); !cached && !record.missed {
+		record.store() // so that the next Glance finds that it is missing
+	}
+	return record
+}
+
+// Glance is Peek for any goroutine, which brings a record of its own to fill.
+// It misses more: all but the small keys that are in the cache.
+func (t *Table) Glance(key []byte, into *Record) {
+	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key)
+	into.peeking = true
+}
+
+// cached returns a key's record from the cache, or else an empty one.
+func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
+	record = t.working
+	if found = record.unpack(get, t.owner, key); !found && len(t.large) > 0 {
+		if large := t.large[string(key)]; large != nil {
+			record, found, large.used = large, true, true
+		}
+	}
+	record.table, record.peeking, record.missed = t, false, false
+	return record, found
 }
 
 // mayStore reports whether a key that is not cached may be on disk.
-func (t *Table) mayStore(key []byte) bool { return t.coldFrom != nil || t.wasEvicted(key) }
+func (t *Table) mayStore(key []byte) bool {
+	return t.coldFrom != nil || t.evicted.MayHold(xxhash.Sum64(key))
+}
 
-func (t *Table) wasEvicted(key []byte) bool { return t.evicted.MayHold(xxhash.Sum64(key)) }
-
-// rowKey puts the key's length first, so that no key's rows run into another's.
-func (t *Table) rowKey(buffer []byte, key, name string) []byte {
-	if buffer == nil {
-		buffer = make([]byte, 0, len(t.space.Prefix)+2+len(key)+len(name))
+func (t *Table) noteEvicted(key []byte) {
+	if hashed := xxhash.Sum64(key); !t.evicted.MayHold(hashed) {
+		t.evicted.Add(hashed)
 	}
-	buffer = binary.BigEndian.AppendUint16(append(buffer, t.space.Prefix...), uint16(len(key)))
+}
+
+// keyOf names a row, until it is next called.
+func (t *Table) keyOf(key []byte, name string) []byte {
+	t.rowKey = appendRowKey(t.rowKey[:0], t.space, key, name)
+	return t.rowKey
+}
+
+// appendRowKey puts the key's length first, so that no key's rows run into another's.
+func appendRowKey(buffer []byte, space disk.Space, key []byte, name string) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, space.Prefix...), uint16(len(key)))
 	return append(append(buffer, key...), name...)
 }
 
@@ -131,6 +140,15 @@ func (t *Table) rowKey(buffer []byte, key, name string) []byte {
 func splitRowName(rowName []byte) (key []byte, element string) {
 	keyEnd := 2 + int(binary.BigEndian.Uint16(rowName))
 	return rowName[2:keyEnd], string(rowName[keyEnd:])
+}
+
+// write adds a row to the next checkpoint, or deletes it if it is empty.
+func (t *Table) write(key []byte, name string, row []byte) {
+	if len(row) == 0 {
+		t.changes.Delete(t.keyOf(key, name))
+	} else {
+		t.changes.Put(t.keyOf(key, name), row)
+	}
 }
 
 // Import merges a row of another table, named without that table's prefix, and

@@ -84,8 +84,6 @@ func (t *trial) checkpoint() {
 	case t.store.Unsynced() > 0:
 		t.store.Sync(1)
 	case t.handOver != nil:
-		for !t.table.ContinueCheckpoint() {
-		}
 		t.handOver()
 		t.handOver = nil
 	default:
@@ -100,8 +98,16 @@ func same(a, b cell.Part) bool {
 }
 
 func (t *trial) compare(key string) {
-	record, cells, name := t.table.Record([]byte(key)), t.current[key], t.name()
-	if !same(cell.Part{Cell: record.Cell(name)}, cell.Part{Cell: cells[name]}) {
+	record, cells, name := new(table.Record), t.current[key], t.name()
+	switch t.random.IntN(3) {
+	case 0:
+		record = t.table.Record([]byte(key))
+	case 1:
+		record = t.table.Peek([]byte(key))
+	default:
+		t.table.Glance([]byte(key), record)
+	}
+	if !same(cell.Part{Cell: record.Cell(name)}, cell.Part{Cell: cells[name]}) && !record.Missed() {
 		t.Fatalf("%q %q is %v, want %v", key, name, record.Cell(name), cells[name])
 	}
 	start, end := max(t.name(), table.Entries), t.name()
@@ -123,6 +129,9 @@ func (t *trial) compare(key string) {
 		got = append(got, part)
 		return len(got) < most
 	})
+	if record.Missed() {
+		return
+	}
 	if want = want[:min(len(want), most)]; !slices.EqualFunc(got, want, same) {
 		t.Fatalf("a scan of %q from %q to %q gives %d elements, which are not the %d wanted", key, start, end, len(got), len(want))
 	}
@@ -139,7 +148,12 @@ func (t *trial) compareKeys(key, other string) {
 			want = append(want, cell.Part{Name: name, Cell: ours})
 		}
 	}
-	if got := t.table.Record([]byte(key)).Beyond(t.table.Record([]byte(other))); !slices.EqualFunc(got, want, same) {
+	theirs := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, nil)).Record(nil)
+	for name, held := range t.current[other] {
+		theirs.Merge([]cell.Part{{Name: name, Cell: held}}, hlc.Vector{})
+	}
+	got := t.table.Record([]byte(key)).Beyond(theirs)
+	if t.table.Record([]byte(other)); !slices.EqualFunc(got, want, same) {
 		t.Fatalf("%q has %d cells beyond %q, which are not the %d wanted", key, len(got), other, len(want))
 	}
 }
@@ -171,16 +185,16 @@ func (t *trial) step() {
 // The larger collections outgrow what a table caches whole.
 func TestTableBehavesAsAMapDoes(t *testing.T) {
 	for seed, size := range []struct{ names, cache int }{
-		{1, 1}, {1, 2 << 10}, {3, 1 << 10}, {3, 4 << 10}, {3, 8 << 10}, {30, 32 << 10}, {700, 1 << 20}, {2000, 1}, {2000, 64 << 10},
+		{1, 1}, {1, 2 << 10}, {3, 1 << 10}, {3, 4 << 10}, {3, 8 << 10}, {30, 32 << 10}, {700, 1 << 20}, {2000, 1}, {2000, 64 << 10}, {2000, 8 << 20},
 	} {
 		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			trial := &trial{T: t, random: random, names: size.names, cache: table.NewCache(size.cache), durable: model{}}
+			trial := &trial{T: t, random: random, names: size.names, cache: table.NewCache(size.cache, nil), durable: model{}}
 			for _, key := range keys {
 				trial.durable[key] = map[string]cell.Cell{}
 			}
 			trial.open(memory.New())
-			for range 1200 {
+			for range 3000 {
 				trial.step()
 			}
 		})
@@ -189,11 +203,10 @@ func TestTableBehavesAsAMapDoes(t *testing.T) {
 
 func TestADroppedKeyLeavesItsVectorAndNoRows(t *testing.T) {
 	store := memory.New()
-	keys := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(0))
+	keys := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(0, nil))
 	save := func() {
 		batch := new(disk.Batch)
 		saved := keys.Checkpoint(batch)
-		keys.ContinueCheckpoint()
 		store.Write(batch, saved)
 		store.Sync(1)
 	}
@@ -204,34 +217,5 @@ func TestADroppedKeyLeavesItsVectorAndNoRows(t *testing.T) {
 	save()
 	if store.Size() != 0 || keys.Collected != vector || keys.Record([]byte("any")).Vector() != vector {
 		t.Errorf("%d bytes remain, and a missing key has the vector %v", store.Size(), keys.Record([]byte("any")).Vector())
-	}
-}
-
-func TestACheckpointInStepsHoldsOneMoment(t *testing.T) {
-	const count = 1000
-	store := memory.New()
-	open := func() *table.Table {
-		return table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(0))
-	}
-	keys := open()
-	set := func(key int, stamp hlc.Timestamp) {
-		written := cell.Cell{}.Set(cell.Author{Stamp: stamp}, fmt.Append(nil, stamp))
-		keys.Record(fmt.Append(nil, key)).Merge([]cell.Part{{Cell: written}}, hlc.Vector{stamp})
-	}
-	for key := range count {
-		set(key, 1)
-	}
-	batch := new(disk.Batch)
-	saved, steps := keys.Checkpoint(batch), 0
-	for ; !keys.ContinueCheckpoint(); steps++ {
-		set(count-1-steps, 2)
-	}
-	store.Write(batch, saved)
-	store.Sync(1)
-	reopened := open()
-	for key := range count {
-		if got := string(reopened.Record(fmt.Append(nil, key)).Cell("").Value()); got != "1" || steps < 2 {
-			t.Fatalf("after %d steps, key %d was saved as %q", steps, key, got)
-		}
 	}
 }

@@ -1,0 +1,41 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/table"
+)
+
+// view is what goroutines outside the core may rely on.
+//
+// While a machine serves, a key only gains writes, and each is whole and has its
+// past in the region. So a reader may find the table further on than the view
+// says, or take any time over it. All that it must not see is a repair, and
+// whatever starts one withdraws the view first.
+type view struct {
+	table *table.Table
+	// covered is a past of which the table shows every write.
+	covered hlc.Vector
+}
+
+// Share lets Glance read the machine, which must be serving and hold every local write up to closed.
+func (m *Machine) Share(closed hlc.Timestamp) {
+	covered := m.frontier
+	covered[m.region] = closed
+	if shared := m.view.Load(); shared == nil || shared.covered != covered {
+		m.view.Store(&view{m.table, covered})
+	}
+}
+
+// Withdraw makes Glance fail until the next Share.
+func (m *Machine) Withdraw() { m.view.Store(nil) }
+
+// Glance is as in table.Table, but fails unless the key's state includes all of past.
+func (m *Machine) Glance(key []byte, past hlc.Vector, into *table.Record) bool {
+	before := m.view.Load()
+	if before == nil || !past.Within(before.covered) {
+		return false
+	}
+	before.table.Glance(key, into)
+	after := m.view.Load()
+	return after != nil && after.table == before.table && !into.Missed()
+}

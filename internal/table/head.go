@@ -1,0 +1,94 @@
+package table
+
+import (
+	"encoding/binary"
+
+	"github.com/quayside/tidemark/internal/cell"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// The first byte of an element's name says which collection it belongs to.
+const (
+	Entries = "e" // of a thread, followed by the entry's id
+	Fields  = "f" // of a cart, followed by the field's name
+)
+
+// ElementFraming is what an element takes, when encoded, beyond its name and value.
+const ElementFraming = 16
+
+// head is a key's own row. It lets a write to a collection touch one element.
+type head struct {
+	vector       hlc.Vector
+	value        cell.Cell
+	elementCount int // tombstones included
+	liveFields   int
+	liveEntries  int
+	liveBytes    int
+	deadBytes    int
+	// No entry has ever had a name that starts with more than this. A new one
+	// nearly always does, and so need not be looked for on disk.
+	latestEntry uint64
+	digest      uint64 // the exclusive or of the elements' fingerprints
+}
+
+func (h *head) encode(w *wire.Writer) {
+	w.Vector(h.vector)
+	h.value.Encode(w)
+	w.Count(h.elementCount)
+	if h.elementCount > 0 {
+		w.Count(h.liveFields)
+		w.Count(h.liveEntries)
+		w.Count(h.liveBytes)
+		w.Count(h.deadBytes)
+		w.Uint(h.latestEntry)
+		w.Fixed(h.digest)
+	}
+}
+
+func (h *head) decode(r *wire.Reader) {
+	h.vector, h.value, h.elementCount = r.Vector(), cell.Decode(r), int(r.Uint())
+	if h.elementCount > 0 {
+		h.liveFields, h.liveEntries, h.liveBytes, h.deadBytes = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Uint())
+		h.latestEntry, h.digest = r.Uint(), r.Fixed()
+	}
+}
+
+func (h *head) load(row []byte) {
+	r := wire.NewReader(row)
+	h.decode(r)
+	r.Must()
+}
+
+func (h *head) empty() bool { return h.elementCount == 0 && h.value.IsZero() }
+
+// entryRank returns the start of an entry's id as a number, or zero for another name.
+func entryRank(name string) uint64 {
+	if name[:1] != Entries {
+		return 0
+	}
+	var start [8]byte
+	copy(start[:], name[1:])
+	return binary.BigEndian.Uint64(start[:])
+}
+
+// count adds an element to the head's totals if sign is 1, or takes it out if -1.
+func (h *head) count(part cell.Part, sign int) {
+	if part.Cell.IsZero() {
+		return
+	}
+	h.elementCount += sign
+	h.latestEntry = max(h.latestEntry, entryRank(part.Name))
+	h.digest ^= part.Cell.Fingerprint(part.Name)
+	size := sign * (ElementFraming + len(part.Name) + part.Cell.Size())
+	if !part.Cell.Live() {
+		h.deadBytes += size
+		return
+	}
+	h.liveBytes += size
+	if part.Name[:1] == Fields {
+		h.liveFields += sign
+	} else {
+		h.liveEntries += sign
+	}
+}
