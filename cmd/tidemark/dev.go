@@ -66,18 +66,18 @@ func runDev(ctx context.Context, options dev.Options, output io.Writer) error {
 	for first := 0; first < len(nodes); first += options.NodesPerRegion {
 		entrances = append(entrances, nodes[first].Region+" at "+nodes[first].Addr)
 	}
-	fmt.Fprintf(output, "ready: %d nodes; %s\n", len(nodes), strings.Join(entrances, ", "))
+	fmt.Fprintf(output, "ready: %d nodes; %s\nconsole: %s\n", len(nodes), strings.Join(entrances, ", "), cluster.ConsoleURL())
 	<-ctx.Done()
 	return nil
 }
 
 func newDevNodeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    dev.NodeCommand + " DIR NAME DEBUG-ADDRESS",
+		Use:    dev.NodeCommand + " DIR NAME",
 		Hidden: true,
-		Args:   cobra.ExactArgs(3),
+		Args:   cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return dev.RunNode(command.Context(), arguments[0], arguments[1], arguments[2])
+			return dev.RunNode(command.Context(), arguments[0], arguments[1])
 		},
 	}
 }

@@ -38,7 +38,9 @@ func main() {
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, restoreSignals)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tidemark:", err)
+		if err != errLogged {
+			fmt.Fprintln(os.Stderr, "tidemark:", err)
+		}
 		os.Exit(1)
 	}
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"github.com/quayside/tidemark/internal/config"
@@ -12,6 +10,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	var configPath string
 	var options host.Options
+	var logs logFlags
 	command := &cobra.Command{
 		Use:   "node --config FILE --name NAME --data DIR",
 		Short: "Run one node of a cluster",
@@ -22,22 +21,28 @@ func newNodeCommand() *cobra.Command {
   shards = 12      # optional: default two for each node of a region
   cache_mib = 512  # optional: memory for recently used keys
   nodes = [
-    { name = "us-1", region = "us", client = "10.0.1.1:7000", peer = "10.0.1.1:7100" },
+    { name = "us-1", region = "us", client = "10.0.1.1:7000", peer = "10.0.1.1:7100", admin = "10.0.1.1:7200" },
     ...
   ]
+
+The admin address is optional. It serves /metrics, /healthz, /readyz, the console
+and /debug/pprof/.
 
 Start every node, then run "tidemark init" once. From then on a node with an
 empty folder joins by itself. Peer ports must be on a private network: they are
 not authenticated.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Config, err = config.Load(configPath); err != nil {
+			if options.Logger, err = logs.open(command.ErrOrStderr(), options.Name); err != nil {
 				return err
 			}
-			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			return host.Run(command.Context(), options)
+			if options.Config, err = config.Load(configPath); err == nil {
+				err = host.Run(command.Context(), options)
+			}
+			return logs.conclude(options.Logger, err)
 		},
 	}
+	logs.addTo(command)
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "the cluster's configuration file")
 	flags.StringVar(&options.Name, "name", "", "this node's name in that file")

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/resp"
-	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -33,14 +32,6 @@ func MembersOf(layout *topology.Map) []Member {
 		members[index] = Member{node.Name, layout.Regions[node.Region], node.ClientAddress}
 	}
 	return members
-}
-
-// Report is the reply to TIDEMARK STATUS.
-type Report struct {
-	status.Node
-	CPUSeconds    float64 `json:"cpu_seconds"`
-	ResidentBytes uint64  `json:"resident_bytes"`
-	DiskFull      bool    `json:"disk_full,omitempty"` // or stuck; writes are refused
 }
 
 // Answer is what came of asking a member for its report: the report or an error.

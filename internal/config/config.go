@@ -6,7 +6,7 @@
 //	shards = 12      # optional: default four for each node of a region
 //	cache_mib = 512  # optional: memory for recently used keys
 //	nodes = [
-//	  { name = "us-1", region = "us", client = "10.0.1.1:7000", peer = "10.0.1.1:7100" },
+//	  { name = "us-1", region = "us", client = "10.0.1.1:7000", peer = "10.0.1.1:7100", admin = "10.0.1.1:7200" },
 //	  ...
 //	]
 //
@@ -44,12 +44,14 @@ type Config struct {
 	Nodes    []Node   `toml:"nodes"`
 }
 
-// Node describes one machine, which listens on both of its addresses.
+// Node describes one machine, which listens on each of its addresses.
 type Node struct {
 	Name   string `toml:"name"`
 	Region string `toml:"region"`
 	Client string `toml:"client"`
 	Peer   string `toml:"peer"`
+	// Admin is for HTTP: metrics, health, the console and profiles. It is optional.
+	Admin string `toml:"admin,omitempty"`
 }
 
 // Load reads and checks a configuration file.
@@ -110,6 +112,9 @@ func (c *Config) checkNodes() error {
 			return fmt.Errorf("node %s is in region %q, which is not one of %v", node.Name, node.Region, c.Regions)
 		}
 		named[node.Name] = true
+		if node.Admin != "" && !validAddress(node.Admin) {
+			return fmt.Errorf("node %s needs an admin address of the form host:port, or none, and has %q", node.Name, node.Admin)
+		}
 		for _, address := range []string{node.Client, node.Peer} {
 			if !validAddress(address) {
 				return fmt.Errorf("node %s needs client and peer addresses of the form host:port, and has %q", node.Name, address)

@@ -49,7 +49,9 @@ func (c *Cluster) serveControl() error {
 	if err != nil {
 		return fmt.Errorf("%w; choose another --port", err)
 	}
-	c.control = &http.Server{ReadTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
+	routes := http.NewServeMux()
+	routes.Handle("/", c.console())
+	routes.HandleFunc("POST /{$}", func(reply http.ResponseWriter, request *http.Request) {
 		var asked faultRequest
 		err := json.NewDecoder(io.LimitReader(request.Body, maxControlBytes)).Decode(&asked)
 		if err != nil || subtle.ConstantTimeCompare([]byte(asked.Key), []byte(control.Key)) != 1 {
@@ -57,7 +59,8 @@ func (c *Cluster) serveControl() error {
 		} else if err := c.inject(asked.Words); err != nil {
 			http.Error(reply, err.Error(), http.StatusBadRequest)
 		}
-	})}
+	})
+	c.control = &http.Server{ReadTimeout: 10 * time.Second, Handler: routes}
 	go c.control.Serve(listener)
 	content, err := json.Marshal(control)
 	if err != nil {

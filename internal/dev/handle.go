@@ -21,7 +21,7 @@ type Node struct {
 	Addr   string `json:"addr"` // for clients
 	PID    int    `json:"pid"`  // 0 when stopped
 	Data   string `json:"data"`
-	Debug  string `json:"debug"` // serves /debug/pprof/ over HTTP
+	Debug  string `json:"debug"` // the admin address: /metrics, /debug/pprof/ and the rest
 }
 
 type listing struct {

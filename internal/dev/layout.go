@@ -28,7 +28,7 @@ var regions = [hlc.Regions]string{"us", "eu", "ap"}
 const (
 	clientPorts = iota
 	peerPorts
-	debugPorts
+	adminPorts
 	controlPorts
 )
 
@@ -61,6 +61,7 @@ func (o *Options) config() *config.Config {
 				Region: region,
 				Client: o.address(clientPorts, index),
 				Peer:   o.address(peerPorts, index),
+				Admin:  o.address(adminPorts, index),
 			})
 		}
 	}

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
-	"net/http"
-	_ "net/http/pprof" // only serveProfiles serves the default mux
 	"os"
 	"path/filepath"
 	"runtime"
@@ -28,7 +25,7 @@ const (
 
 // RunNode is a node's side of the supervisor. It refuses to run in a process
 // that a supervisor did not start.
-func RunNode(ctx context.Context, dir, name, debugAddress string) error {
+func RunNode(ctx context.Context, dir, name string) error {
 	if _, err := syscall.GetsockoptInt(lifelineDescriptor, syscall.SOL_SOCKET, syscall.SO_TYPE); err != nil {
 		return errors.New("only `tidemark dev` can start this kind of node; use `tidemark node`")
 	}
@@ -53,7 +50,6 @@ func RunNode(ctx context.Context, dir, name, debugAddress string) error {
 		return fmt.Errorf("%s has lost its %s; restart `tidemark dev`", dir, identity.FileName)
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	go serveProfiles(debugAddress, logger)
 	return host.Run(ctx, host.Options{
 		Config:       settings,
 		Name:         name,
@@ -63,12 +59,4 @@ func RunNode(ctx context.Context, dir, name, debugAddress string) error {
 		Surroundings: faults.NewInjector(board, cluster.Map.Nodes, cluster.Map.Find(name)),
 		Listening:    func() { lifeline.Write([]byte{1}) },
 	})
-}
-
-func serveProfiles(address string, logger *slog.Logger) {
-	listener, err := net.Listen("tcp", address)
-	if err == nil {
-		err = http.Serve(listener, nil)
-	}
-	logger.Warn("cannot serve profiles", "error", err)
 }

@@ -86,7 +86,7 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	}
 	defer theirs.Close()
 
-	command := exec.Command(c.options.Binary, NodeCommand, c.dir, c.layout.Name(id), c.options.address(debugPorts, int(id)))
+	command := exec.Command(c.options.Binary, NodeCommand, c.dir, c.layout.Name(id))
 	command.Stdout, command.Stderr = log, log
 	command.ExtraFiles = []*os.File{theirs, c.boardFile} // lifelineDescriptor and boardDescriptor
 	command.SysProcAttr = childAttributes()
@@ -174,7 +174,7 @@ func (c *Cluster) publish() error {
 			Region: c.layout.Regions[node.Region],
 			Addr:   node.ClientAddress,
 			Data:   filepath.Join(c.dir, node.Name),
-			Debug:  c.options.address(debugPorts, id),
+			Debug:  c.options.address(adminPorts, id),
 		}
 		if running := c.processes[id]; running != nil {
 			entry.PID = running.Pid

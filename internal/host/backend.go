@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -85,28 +84,13 @@ func (h *host) Admin(_ context.Context, words []string) (string, error) {
 	is := func(verb string, count int) bool { return len(words) == count && strings.EqualFold(words[0], verb) }
 	switch {
 	case is("STATUS", 1):
-		return h.report()
+		return h.status()
 	case is("NODES", 1):
 		return encode(admin.MembersOf(h.layout))
 	case is("STRIKE", 2):
 		return h.strike(words[1])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES and STRIKE <node>")
-}
-
-func (h *host) report() (string, error) {
-	report := admin.Report{CPUSeconds: cpuSeconds(), ResidentBytes: residentBytes(), DiskFull: h.diskFull.Load()}
-	counters := map[string]uint64{"frames_dropped": h.endpoint.Dropped()}
-	if !h.loop.run(func() {
-		report.Node = h.core.Status()
-		maps.Copy(counters, report.Counters)
-		counters["frames_malformed"] = h.malformed
-	}) {
-		return "", errStopping
-	}
-	report.Name, report.Region = h.Name, h.layout.Regions[h.layout.Nodes[h.self].Region]
-	report.Counters = counters
-	return encode(report)
 }
 
 func (h *host) strike(name string) (string, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/quayside/tidemark/internal/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/identity"
+	"github.com/quayside/tidemark/internal/meter"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/server"
 	"github.com/quayside/tidemark/internal/token"
@@ -79,6 +80,8 @@ type host struct {
 	endpoint   *transport.Endpoint
 	log, state *pebblestore.Store
 	diskFull   atomic.Bool
+	started    atomic.Bool // all of the above are set
+	meter      meter.Meter
 	failed     chan error
 }
 
@@ -125,6 +128,11 @@ func Run(ctx context.Context, options Options) error {
 
 // live is a node's life from start to stop.
 func (h *host) live(ctx context.Context) error {
+	stopMonitor, err := h.startMonitor()
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 	cluster, err := h.establishIdentity(ctx)
 	if err != nil {
 		return err
@@ -140,7 +148,8 @@ func (h *host) live(ctx context.Context) error {
 	if err := h.startCore(cluster); err != nil {
 		return err
 	}
-	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout, Self: h.self, Logger: h.Logger})
+	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout, Self: h.self, Logger: h.Logger, Meter: &h.meter})
+	h.started.Store(true)
 	served := make(chan error, 1)
 	go func() { served <- front.Serve(clients) }()
 	go h.watchDisk(ctx)

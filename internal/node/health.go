@@ -100,7 +100,10 @@ func (n *Node) Status() status.Node {
 		Name: n.Cluster.Name(n.self), Region: n.Cluster.Regions[n.region],
 		Ready: true, Unwell: n.Peers.Complaint(),
 		BehindMilliseconds: map[string]int64{}, ClockErrorMilliseconds: n.Peers.ClockError().Milliseconds(),
-		Counters: maps.Clone(n.Counters),
+		InProgress: n.inProgress, SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),
+	}
+	for _, store := range n.disks {
+		report.SyncMicroseconds[store.name] = store.typical.Microseconds()
 	}
 	for _, id := range n.Peers.Neighbours() {
 		if !n.Peers.Alive(id) {

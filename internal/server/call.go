@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"time"
 
 	"github.com/quayside/tidemark/internal/command"
 )
@@ -33,6 +34,7 @@ type call struct {
 	sent     command.Past // what the client's token said
 	resp3    bool
 	charged  int
+	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
 	pipeline *pipeline
 	next     *call
 

@@ -44,6 +44,8 @@ type connection struct {
 	quitting bool
 	// parsing is the memory taken for a large command that is still arriving.
 	parsing int
+	// readAt is when the input in hand came. Its requests share this one reading of the clock.
+	readAt time.Duration
 }
 
 func newConnection(s *Server, socket net.Conn, id int64) *connection {
@@ -94,7 +96,9 @@ func (c *connection) linger() {
 // which is the moment to run the batch and send what is ready.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.pipeline.flush()
-	return c.socket.Read(buffer)
+	count, err := c.socket.Read(buffer)
+	c.readAt = time.Since(c.server.started)
+	return count, err
 }
 
 // Reserve lends the parser memory for a large command, and starts the clock on it.

@@ -41,7 +41,7 @@ type pipeline struct {
 
 func newPipeline(s *Server, socket net.Conn) *pipeline {
 	p := &pipeline{server: s, memory: account{pool: &s.memory}}
-	p.output = output{socket: socket, tokens: s.config.Tokens, stall: s.config.Limits.Stall}
+	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
 	p.changed.L = &p.mutex
 	return p
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/meter"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/token"
 )
@@ -20,14 +21,17 @@ var spareWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 3
 type output struct {
 	socket   net.Conn
 	tokens   *token.Signer
+	meter    *meter.Meter
+	started  time.Time // when the server's clock read zero
 	stall    time.Duration
 	deadline time.Time
 }
 
 // send writes the replies of a list of calls, and recycles the calls.
 func (o *output) send(calls *call) error {
+	now := time.Since(o.started)
 	// Moving a deadline costs about as much as a reply does, so it moves in steps.
-	if time.Until(o.deadline) < o.stall {
+	if o.deadline.Sub(o.started) < now+o.stall {
 		o.deadline = time.Now().Add(o.stall + o.stall/8)
 		o.socket.SetWriteDeadline(o.deadline)
 	}
@@ -36,6 +40,9 @@ func (o *output) send(calls *call) error {
 	for calls != nil {
 		c := calls
 		calls = c.next
+		if c.readAt != 0 {
+			o.meter.Count(&c.request, now-c.readAt, c.response.Error)
+		}
 		o.writeReply(writer, c)
 		c.recycle()
 	}

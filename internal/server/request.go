@@ -73,7 +73,7 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	if !request.Operation.Writes() {
 		request.Once = nil // reads are safe to repeat as they are
 	}
-	call.prefixed, call.sent = true, request.Past
+	call.prefixed, call.sent, call.readAt = true, request.Past, c.readAt
 	return c.pipeline.add(call)
 }
 
@@ -126,6 +126,6 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	if err := c.authorize(request); err != nil {
 		return err
 	}
-	request.Past = *c.pipeline.awaitSession()
+	request.Past, call.readAt = *c.pipeline.awaitSession(), c.readAt
 	return c.pipeline.add(call)
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/meter"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/token"
@@ -59,6 +60,7 @@ type Config struct {
 	Self    topology.NodeID
 	Guard   *access.Guard // nil lets everyone do everything
 	Logger  *slog.Logger
+	Meter   *meter.Meter // optional
 	Limits  Limits
 }
 
@@ -113,6 +115,7 @@ func New(config Config) *Server {
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Guard = cmp.Or(config.Guard, new(access.Guard))
+	config.Meter = cmp.Or(config.Meter, new(meter.Meter))
 	s := &Server{config: config, started: time.Now()}
 	s.memory.free.Store(int64(config.Limits.TotalBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())

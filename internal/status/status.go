@@ -18,6 +18,10 @@ type Node struct {
 	// ClockErrorMilliseconds is how far the wall clock is ahead of the peers' clocks.
 	ClockErrorMilliseconds int64     `json:"clock_error_ms"`
 	Replicas               []Replica `json:"replicas"`
+	// InProgress counts the requests that wait for something, a large one as several.
+	InProgress int `json:"in_progress"`
+	// SyncMicroseconds gives, for each store, how long a write has lately taken to become durable.
+	SyncMicroseconds map[string]int64 `json:"sync_us"`
 	// Counters only grow while the node runs.
 	Counters map[string]uint64 `json:"counters"`
 }

@@ -70,6 +70,9 @@ func (b *Board) Cut(one, other hlc.Region) {
 	b.links[other][one].cut.Store(true)
 }
 
+// IsCut reports whether frames between two regions vanish.
+func (b *Board) IsCut(one, other hlc.Region) bool { return b.links[one][other].cut.Load() }
+
 // Isolate makes all frames to and from a node vanish.
 func (b *Board) Isolate(node topology.NodeID) { b.nodes[node].isolated.Store(true) }
 

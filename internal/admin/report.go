@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/meter"
+	"github.com/quayside/tidemark/internal/status"
+)
+
+// Report is the reply to TIDEMARK STATUS, and the source of a node's metrics.
+// Unless the phase is Running, its Node has only a name and a region.
+type Report struct {
+	status.Node
+	Phase         Phase           `json:"phase"`
+	CPUSeconds    float64         `json:"cpu_seconds"`
+	ResidentBytes uint64          `json:"resident_bytes"`
+	Disk          Disk            `json:"disk"`
+	DiskFull      bool            `json:"disk_full,omitempty"` // or stuck; writes are refused
+	Requests      []meter.Reading `json:"requests"`
+}
+
+// Phase says whether a node's core is taking events.
+type Phase string
+
+// A node is Starting until it has found its cluster and opened its stores.
+const (
+	Starting Phase = "starting"
+	Running  Phase = "running"
+	Stalled  Phase = "stalled"
+	Stopping Phase = "stopping"
+)
+
+// Disk describes the disk that holds a data folder.
+type Disk struct {
+	FreeBytes      int64 `json:"free_bytes"`
+	TotalBytes     int64 `json:"total_bytes"`
+	UnwrittenBytes int64 `json:"unwritten_bytes"`
+}
+
+// Obstacle says why requests of a level should go to another node, or is empty.
+// Only the strong level depends on other regions, so a region that is cut off
+// stays ready for the weaker two.
+func (r *Report) Obstacle(level command.Level) string {
+	switch {
+	case r.Phase != Running:
+		return string(r.Phase)
+	case r.DiskFull:
+		return "its disk is full or stuck"
+	case r.Unwell != "":
+		return r.Unwell
+	}
+	for _, replica := range r.Replicas {
+		switch role := replica.Regional.Role; {
+		case role != "leader" && role != "follower":
+			return fmt.Sprintf("shard %d is %s", replica.Shard, role)
+		case replica.Repairing:
+			return fmt.Sprintf("shard %d is being repaired", replica.Shard)
+		case replica.Regional.Leader == "":
+			return fmt.Sprintf("shard %d has no leader in this region", replica.Shard)
+		}
+	}
+	if level == command.Strong && !r.Ready {
+		return "not every log here is in touch with its leader"
+	}
+	return ""
+}

@@ -1,0 +1,45 @@
+// Polls the cluster, and hands each view of it to the parts of the page.
+
+import { count, find, html, repeat, setPill, sum } from "./draw.js";
+import { showLatency } from "./latency.js";
+import { showMap } from "./map.js";
+import { showNodes } from "./nodes.js";
+import { showSandbox } from "./sandbox.js";
+
+let shownAt;
+
+async function fetchView() {
+  try {
+    // The page's own address may hold a password, which fetch would refuse.
+    const response = await fetch(new URL("api/cluster", location.origin + location.pathname), { signal: AbortSignal.timeout(5000) });
+    return response.ok ? await response.json() : null;
+  } catch {
+    return null;
+  }
+}
+
+function showVerdict({ nodes, shards, traffic, problems }) {
+  const answering = nodes.filter((node) => node.state !== "down").length;
+  find("#summary").textContent = `${answering} of ${nodes.length} nodes · ${shards} shards · ${count(sum(traffic, "rate"))} requests/s`;
+  if (problems.length === 0) setPill(find("#verdict"), "good", "Healthy");
+  else setPill(find("#verdict"), "warn", problems.length === 1 ? "1 problem" : `${problems.length} problems`);
+  find("#problems").hidden = problems.length === 0;
+  find("#problems ul").replaceChildren(...problems.map(({ what, remedy }) => html("li", {}, what, " ", html("span", { class: "quiet" }, remedy))));
+}
+
+repeat(500, async () => {
+  const view = await fetchView();
+  document.body.classList.toggle("stale", !view);
+  if (!view) {
+    shownAt = undefined;
+    setPill(find("#verdict"), "bad", "No answer: these figures are old");
+    return;
+  }
+  showMap(view);
+  if (view.sandbox) showSandbox(view);
+  if (view.at === shownAt) return;
+  shownAt = view.at;
+  showVerdict(view);
+  showLatency(view);
+  showNodes(view);
+});

@@ -1,0 +1,97 @@
+// Package monitor owns a node's admin address, which speaks HTTP:
+//
+//	/healthz        200 unless the node has stalled
+//	/readyz         200 if it should be sent causal and eventual requests; ?level=strong asks for all three
+//	/metrics        for Prometheus
+//	/debug/pprof/   Go's profiles
+//	/               the console
+//
+// It does nothing until it is asked, and nothing here changes the node.
+package monitor
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/console"
+	"github.com/quayside/tidemark/internal/metrics"
+)
+
+const (
+	// mostConnections are served at once. More wait to be accepted.
+	mostConnections = 128
+	mostHeaderBytes = 16 << 10
+	readTimeout     = 10 * time.Second
+	// idleTimeout outlasts the usual pause between scrapes. It also bounds a reply, besides a profile's own length.
+	idleTimeout = 70 * time.Second
+)
+
+// Config is what a monitor is built from.
+type Config struct {
+	Address string // as configured, perhaps with a host name
+	Report  func() admin.Report
+	Console http.Handler
+	Logger  *slog.Logger
+}
+
+// Serve answers on listener until stop is called.
+func Serve(listener net.Listener, config Config) (stop func() error) {
+	server := &http.Server{
+		Handler: config.routes(), MaxHeaderBytes: mostHeaderBytes,
+		ReadTimeout: readTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug), // strangers must not fill the log
+	}
+	go server.Serve(netutil.LimitListener(listener, mostConnections))
+	return server.Close
+}
+
+func (c Config) routes() http.Handler {
+	private := http.NewServeMux()
+	private.Handle("/", c.Console)
+	private.HandleFunc("/debug/pprof/", pprof.Index)
+	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", c.health)
+	routes.HandleFunc("GET /readyz", c.readiness)
+	routes.Handle("GET /metrics", metrics.Handler(c.Report))
+	routes.Handle("/", console.Guard(c.Address, private))
+	return routes
+}
+
+// health fails only for what a restart might mend. A node may take long to start, and should be left to.
+func (c Config) health(reply http.ResponseWriter, _ *http.Request) {
+	phase := c.Report().Phase
+	if phase == admin.Stalled {
+		reply.WriteHeader(http.StatusServiceUnavailable)
+	}
+	fmt.Fprintln(reply, phase)
+}
+
+func (c Config) readiness(reply http.ResponseWriter, request *http.Request) {
+	level := command.Causal
+	switch request.URL.Query().Get("level") {
+	case "strong":
+		level = command.Strong
+	case "", "causal", "eventual":
+	default:
+		http.Error(reply, "level must be eventual, causal or strong", http.StatusBadRequest)
+		return
+	}
+	report := c.Report()
+	if obstacle := report.Obstacle(level); obstacle != "" {
+		http.Error(reply, "not ready: "+obstacle, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(reply, "ready")
+}
