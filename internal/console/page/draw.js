@@ -27,7 +27,7 @@ export function duration(ms) {
   return `${ms >= 10 || ms === 0 ? Math.round(ms) : ms.toFixed(ms < 1 ? 2 : 1)} ms`;
 }
 
-export const count = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3, maximumFractionDigits: 1, roundingPriority: "lessPrecision" }).format;
+export const count = (many) => many >= 10_000 ? `${Math.round(many / 1000)}k` : String(Number(many.toFixed(many < 10 ? 1 : 0)));
 
 export function bytes(size) {
   const power = Math.min(4, Math.floor(Math.log2(size || 1) / 10));

@@ -3,7 +3,7 @@
 import { count, duration, find, html, sum, svg } from "./draw.js";
 
 const longestSpanMs = 120_000, shortestSpanMs = 20_000;
-const plot = { left: 42, right: 250, top: 8, bottom: 104 };
+const plot = { left: 42, right: 250, top: 4, bottom: 112 };
 const history = [];
 
 const scope = find("#scope");
@@ -20,8 +20,10 @@ function height(ms) {
   return plot.bottom - Math.min(1, Math.max(0, share)) * (plot.bottom - plot.top);
 }
 
+const spanMs = () => Math.max(shortestSpanMs, history.at(-1).at - history[0].at);
+
 function line(level, kind) {
-  const now = history.at(-1).at, span = Math.max(shortestSpanMs, now - history[0].at);
+  const now = history.at(-1).at, span = spanMs();
   let path = "", joined = false;
   for (const view of history) {
     const row = trafficOf(view, level).find((row) => row.kind === kind);
@@ -37,7 +39,9 @@ function chart(level) {
     svg("path", { class: "rule", d: `M${plot.left},${height(ms)}H${plot.right}` }),
     svg("text", { x: plot.left - 5, y: height(ms) }, label),
   ]);
-  return svg("svg", { viewBox: "0 0 252 108", role: "img", "aria-label": `99th percentile of ${level} requests` }, rules, line(level, "read"), line(level, "write"));
+  return svg("svg", { viewBox: "0 0 252 126", role: "img", "aria-label": `99th percentile of ${level} requests` },
+    rules, line(level, "read"), line(level, "write"),
+    svg("text", { x: plot.right, y: 119 }, `p99 over the last ${Math.round(spanMs() / 1000)} s`));
 }
 
 function panel(level) {
@@ -46,7 +50,7 @@ function panel(level) {
   return html("div", { class: `level ${level}` },
     html("h3", {}, level, failed > 0 ? html("span", { class: "pill bad" }, `${count(failed)} failed/s`) : []),
     html("table", {},
-      html("tr", {}, cells("th", "", "per second", "p50", "p99")),
+      html("tr", {}, cells("th", "", "req/s", "p50", "p99")),
       rows.map(({ kind, rate, p50_ms, p99_ms }) => html("tr", { class: kind },
         html("td", {}, html("i", { class: `key ${kind}` }), `${kind}s`),
         rate > 0 ? cells("td", count(rate), duration(p50_ms), duration(p99_ms)) : cells("td", "0", "–", "–")))),

@@ -74,12 +74,11 @@ async function compareCopies() {
   const outcomes = await send(things.flatMap((thing) => regions.map((region) => ({ region, level: "EVENTUAL", words: thing.read.split(" ") }))));
   const differing = things.filter((thing, index) => {
     const copies = outcomes.slice(index * regions.length, (index + 1) * regions.length).map(({ reply, error }) => (error ? "?" : thing.show(reply)));
-    const differ = new Set(copies).size > 1;
     document.querySelectorAll(`[data-thing=${thing.name}]`).forEach((row, place) => {
       find(".copy", row).textContent = copies[place];
-      row.classList.toggle("differs", differ);
+      row.classList.toggle("differs", copies.filter((copy) => copy === copies[place]).length === 1);
     });
-    return differ;
+    return new Set(copies).size > 1;
   });
   if (outcomes.some(({ error }) => error)) setPill(find("#agreement"), "bad", "Some copies cannot be read");
   else if (differing.length > 0) setPill(find("#agreement"), "warn", `Copies differ: ${differing.map(({ name }) => name).join(", ")}`);
