@@ -14,12 +14,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quayside/tidemark/internal/login"
 )
 
 // Level is the guarantee that a call asks for.
@@ -45,11 +48,17 @@ type Options struct {
 	// Timeout is the longest that a call may take, retries included. A
 	// context can shorten it. The default is 10 seconds, and the most 10 minutes.
 	Timeout time.Duration
+	// TLS, unless nil, secures every connection. Its RootCAs should hold the
+	// cluster's ca.pem. Leave ServerName empty, and each node's host is checked.
+	TLS *tls.Config
+	// User and Password log in, if there is a password. The user defaults to "default".
+	User, Password string
 }
 
 // Client is a set of connections to one region. It is safe for concurrent use,
 // and one is enough for a process.
 type Client struct {
+	login   login.Login
 	timeout time.Duration
 	routes  atomic.Pointer[routes]
 	stale   chan struct{} // asks for the routes to be refreshed
@@ -70,6 +79,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, errors.New("tidemark: Options.Addresses must name at least one node")
 	}
 	c := &Client{
+		login:      login.Login{TLS: options.TLS, User: options.User, Password: options.Password},
 		timeout:    min(cmp.Or(options.Timeout, 10*time.Second), maxTimeout),
 		stale:      make(chan struct{}, 1),
 		oncePrefix: rand.Text(),

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/resp"
 )
 
@@ -40,10 +41,10 @@ type waiter struct {
 	prefixed bool
 }
 
-func connect(ctx context.Context, address string) *connection {
+func connect(ctx context.Context, entry login.Login, address string) *connection {
 	c := &connection{address: address, wake: make(chan struct{}, 1)}
 	c.ctx, c.end = context.WithCancelCause(ctx)
-	go c.run()
+	go c.run(entry)
 	return c
 }
 
@@ -92,12 +93,17 @@ func (c *connection) expectReply() {
 }
 
 func (c *connection) failure() *Error {
+	if refusal, refused := errors.AsType[login.Refusal](context.Cause(c.ctx)); refused {
+		return parseError([]byte(refusal))
+	}
 	return ErrUnavailable.saying(fmt.Sprintf("%s: %v", c.address, context.Cause(c.ctx)))
 }
 
-func (c *connection) run() {
+func (c *connection) run(entry login.Login) {
 	defer c.failWaiting()
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.ctx, "tcp", c.address)
+	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	socket, err := entry.Dial(dialing, c.address)
+	cancel()
 	if err != nil {
 		c.end(err)
 		return

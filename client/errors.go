@@ -29,6 +29,12 @@ var (
 	ErrBadToken = &Error{Class: "BADTOKEN"}
 	// ErrLevel means that the write needs a stronger level.
 	ErrLevel = &Error{Class: "LEVEL"}
+	// ErrNoAuth means that the cluster wants a password, or has since removed this user.
+	ErrNoAuth = &Error{Class: "NOAUTH"}
+	// ErrWrongPassword means that the cluster knows no such user and password.
+	ErrWrongPassword = &Error{Class: "WRONGPASS"}
+	// ErrNoPermission means that the user lacks the right to read or write the key.
+	ErrNoPermission = &Error{Class: "NOPERM"}
 	// ErrWrongType means that the key holds another type.
 	ErrWrongType = &Error{Class: "WRONGTYPE"}
 	// ErrInvalid means that the request is at fault in some other way.

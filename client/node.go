@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -48,7 +47,7 @@ func (n *node) avoid(now time.Time) {
 }
 
 // connection returns one on which nothing has been waiting since stalledBefore, opening it if need be.
-func (n *node) connection(ctx context.Context, l lane, stalledBefore time.Time) *connection {
+func (n *node) connection(client *Client, l lane, stalledBefore time.Time) *connection {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	open := slices.DeleteFunc(n.connections[l], (*connection).ended)
@@ -65,7 +64,7 @@ func (n *node) connection(ctx context.Context, l lane, stalledBefore time.Time) 
 		}
 	}
 	if len(open) < maxConnections {
-		best = connect(ctx, n.address)
+		best = connect(client.ctx, client.login, n.address)
 		n.connections[l] = append(open, best)
 	}
 	return best

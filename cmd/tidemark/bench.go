@@ -22,6 +22,7 @@ import (
 	"github.com/quayside/tidemark/internal/bench/shop"
 	"github.com/quayside/tidemark/internal/dev"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/login"
 )
 
 // benchFlags holds the flags of bench and of bench merge.
@@ -125,6 +126,7 @@ func (f *benchFlags) addTargetFlags(command *cobra.Command) {
 	flags.StringVar(&f.anyNode, "cluster", "", "use every node of the cluster that has a node at this `address`")
 	flags.StringArrayVar(&f.addresses, "addresses", nil, "use these nodes, as `REGION=HOST:PORT,...`; once for each region")
 	command.MarkFlagsMutuallyExclusive("dir", "cluster", "addresses")
+	addLoginFlags(command, func() (login.Login, error) { return localLogin(f.dir) })
 }
 
 func (f *benchFlags) run(command *cobra.Command) error {

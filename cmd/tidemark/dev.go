@@ -45,6 +45,7 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 	flags.StringVar(&options.Dir, "dir", defaultDevDir, "folder for the cluster's data and logs")
 	flags.IntVar(&options.NodesPerRegion, "nodes", 3, "nodes in each region, from 1 to 60")
 	flags.IntVar(&options.Port, "port", 7000, "client port of us-1; all other ports are within the next 999")
+	flags.BoolVar(&options.Secure, "secure", false, "use TLS and a password, which are in DIR/certs/ca.pem and DIR/password")
 	flags.Float64SliceVar(&roundTrips, "rtt", []float64{40, 60, 80}, "round trips us-eu, eu-ap and us-ap, in `milliseconds`")
 	flags.Lookup("rtt").DefValue = "40,60,80"
 	return command

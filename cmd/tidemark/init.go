@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/identity"
 	"github.com/quayside/tidemark/internal/transport"
@@ -21,7 +22,15 @@ func newInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			founded, err := identity.Found(command.Context(), transport.DialTCP, settings)
+			var keyring *certificate.Keyring
+			if settings.Certificates != "" {
+				keys, err := certificate.Load(settings.Locate(settings.Certificates), certificate.Operator)
+				if err != nil {
+					return err
+				}
+				keyring = certificate.NewKeyring(keys)
+			}
+			founded, err := identity.Found(command.Context(), transport.Dialer(keyring), settings)
 			if err != nil {
 				return err
 			}
@@ -30,7 +39,6 @@ func newInitCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "the cluster's configuration file")
-	command.MarkFlagRequired("config")
+	requireConfig(command, &configPath)
 	return command
 }

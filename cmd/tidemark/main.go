@@ -32,6 +32,10 @@ func main() {
 		newInitCommand(),
 		newStatusCommand(),
 		newStrikeCommand(),
+		newCertsCommand(),
+		newUserCommand(),
+		newReloadCommand(),
+		newStrongOnlyCommand(),
 	)
 
 	// The first signal asks a command to stop, and a second one ends it.

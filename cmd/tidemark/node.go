@@ -20,6 +20,9 @@ func newNodeCommand() *cobra.Command {
   home = "eu"      # optional: the region nearest the other two; default the second
   shards = 12      # optional: default two for each node of a region
   cache_mib = 512  # optional: memory for recently used keys
+  certificates = "certs"             # for TLS; see "tidemark certs --help"
+  users = "users.toml"               # for passwords; see "tidemark user --help"
+  strong_only = ["stock:", "hold:"]  # optional: prefixes that refuse weaker writes
   nodes = [
     { name = "us-1", region = "us", client = "10.0.1.1:7000", peer = "10.0.1.1:7100", admin = "10.0.1.1:7200" },
     ...
@@ -29,8 +32,8 @@ The admin address is optional. It serves /metrics, /healthz, /readyz, the consol
 and /debug/pprof/.
 
 Start every node, then run "tidemark init" once. From then on a node with an
-empty folder joins by itself. Peer ports must be on a private network: they are
-not authenticated.`,
+empty folder joins by itself. Without both certificates and users, a node listens
+only on loopback. SIGHUP reloads those two and strong_only.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Logger, err = logs.open(command.ErrOrStderr(), options.Name); err != nil {
@@ -47,6 +50,7 @@ not authenticated.`,
 	flags.StringVar(&configPath, "config", "", "the cluster's configuration file")
 	flags.StringVar(&options.Name, "name", "", "this node's name in that file")
 	flags.StringVar(&options.Folder, "data", "", "this node's data folder")
+	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback even without certificates or users")
 	for _, name := range []string{"config", "name", "data"} {
 		command.MarkFlagRequired(name)
 	}

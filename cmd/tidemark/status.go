@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/login"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -19,11 +20,13 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [ADDRESS]",
 		Short: "Show nodes, leaders, lag between regions, and anything blocked",
-		Args:  cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 1 {
-				cluster.address = arguments[0]
+				cluster.address = arguments[0] // in time for the login to depend on it
 			}
+			return cobra.MaximumNArgs(1)(command, arguments)
+		},
+		RunE: func(command *cobra.Command, _ []string) error {
 			members, err := cluster.members(command.Context())
 			if err != nil {
 				return err
@@ -55,6 +58,15 @@ func (f *clusterFlags) addTo(command *cobra.Command) {
 	command.Flags().StringVar(&f.configPath, "config", "", "the cluster's configuration file")
 	command.Flags().StringVar(&f.address, "addr", "", "the client address of any node")
 	command.MarkFlagsMutuallyExclusive("dir", "config", "addr")
+	addLoginFlags(command, func() (login.Login, error) {
+		switch {
+		case f.address != "":
+			return noLogin()
+		case f.configPath != "":
+			return configuredLogin(f.configPath)
+		}
+		return localLogin(f.dir)
+	})
 }
 
 func (f *clusterFlags) members(ctx context.Context) ([]admin.Member, error) {

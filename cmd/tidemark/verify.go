@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/verify"
 	"github.com/quayside/tidemark/internal/verify/check"
 	"github.com/quayside/tidemark/internal/verify/faults"
@@ -91,6 +92,8 @@ Scenarios:
 	flags.StringSliceVar(&options.addresses, "addresses", nil, "client addresses of all the nodes of a running cluster")
 	flags.StringVar(&options.recheck, "recheck", "", "check the record in this `file` again, and run nothing")
 	flags.BoolVar(&options.json, "json", false, "print the result as JSON")
+	flags.BoolVar(&options.cluster.Secure, "secure", false, "run the cluster with TLS and a password")
+	addLoginFlags(command, noLogin)
 	command.MarkFlagsMutuallyExclusive("scenario", "addresses", "recheck")
 	return command
 }
@@ -147,7 +150,11 @@ func (o *verifyOptions) record(ctx context.Context) (*history.History, error) {
 		return nil, err
 	}
 	defer cluster.Stop()
-	return verify.Break(ctx, cluster, o.clients, o.plan)
+	entry, err := cluster.Login()
+	if err != nil {
+		return nil, err
+	}
+	return verify.Break(login.With(ctx, entry), cluster, o.clients, o.plan)
 }
 
 func saveHistory(record *history.History, path string) error {

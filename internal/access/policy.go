@@ -49,10 +49,10 @@ func (p *Policy) Renew(earlier *User) *User {
 	return nil
 }
 
-// CheckLevel returns LEVEL if a request is a weaker write to a strong-only key.
-func (p *Policy) CheckLevel(request *command.Request) *command.Error {
-	if request.Level != command.Strong && request.Operation.Writes() && p.StrongOnly.Cover(request.Key) {
-		return command.Errorf(command.WrongLevel, "the key %.64q takes only strong writes; send this as STRONG, or after CONSISTENCY STRONG", request.Key)
+// CheckLevel returns LEVEL if a request is a weaker write and key, one of its own, is strong-only.
+func (p *Policy) CheckLevel(request *command.Request, key []byte) *command.Error {
+	if request.Level != command.Strong && request.Operation.Writes() && p.StrongOnly.Cover(key) {
+		return command.Errorf(command.WrongLevel, "the key %.64q takes only strong writes; send this as STRONG, or after CONSISTENCY STRONG", key)
 	}
 	return nil
 }

@@ -6,10 +6,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net"
 	"sync"
 	"time"
 
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -41,11 +41,11 @@ type Answer struct {
 	Error  string  `json:"error,omitempty"`
 }
 
-// Call sends one command on a connection of its own. An error reply is an error.
+// Call sends one command on a connection of its own, with the context's login. An error reply is an error.
 func Call(ctx context.Context, address string, words ...string) (resp.Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := login.From(ctx).Dial(ctx, address)
 	if err != nil {
 		return resp.Value{}, err
 	}

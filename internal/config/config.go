@@ -5,6 +5,9 @@
 //	home = "eu"      # optional: where strong leaders prefer to be; default the second region
 //	shards = 12      # optional: default four for each node of a region
 //	cache_mib = 512  # optional: memory for recently used keys
+//	certificates = "certs"            # optional: a folder; turns on TLS
+//	users = "users.toml"              # optional: a file; turns on passwords
+//	strong_only = ["stock:", "hold:"] # optional: prefixes that refuse weaker writes
 //	nodes = [
 //	  { name = "us-1", region = "us", client = "10.0.1.1:7000", peer = "10.0.1.1:7100", admin = "10.0.1.1:7200" },
 //	  ...
@@ -17,12 +20,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/slot"
 	"github.com/quayside/tidemark/internal/topology"
@@ -35,13 +40,20 @@ const (
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// Config describes a cluster. Once it is founded, only addresses and the cache size may change.
+// Config describes a cluster. Once it is founded, its regions, home, shards and nodes may not change.
 type Config struct {
 	Regions  []string `toml:"regions"`
 	Home     string   `toml:"home,omitempty"`
 	Shards   int      `toml:"shards,omitzero"`
 	CacheMiB int      `toml:"cache_mib,omitzero"`
-	Nodes    []Node   `toml:"nodes"`
+	// Certificates and Users are paths for Locate, and empty when not in use.
+	Certificates string          `toml:"certificates,omitempty"`
+	Users        string          `toml:"users,omitempty"`
+	StrongOnly   access.Prefixes `toml:"strong_only"`
+	Nodes        []Node          `toml:"nodes"`
+
+	// Path is the file that this came from.
+	Path string `toml:"-"`
 }
 
 // Node describes one machine, which listens on each of its addresses.
@@ -54,15 +66,18 @@ type Node struct {
 	Admin string `toml:"admin,omitempty"`
 }
 
+// Addresses lists all that the node listens on.
+func (n Node) Addresses() []string { return []string{n.Client, n.Peer} }
+
 // Load reads and checks a configuration file.
 func Load(path string) (*Config, error) {
-	var config Config
+	config := Config{Path: path}
 	metadata, err := toml.DecodeFile(path, &config)
 	if err == nil {
 		if unknown := metadata.Undecoded(); len(unknown) > 0 {
 			err = fmt.Errorf("there is no setting called %q", unknown[0].String())
 		} else {
-			err = errors.Join(config.checkSettings(), config.checkNodes())
+			err = errors.Join(config.checkSettings(), config.checkNodes(), config.StrongOnly.Check())
 		}
 	}
 	if err != nil {
@@ -146,6 +161,27 @@ func (c *Config) Find(name string) (Node, error) {
 	return c.Nodes[index], nil
 }
 
+// Locate resolves a path in the configuration, which is relative to the file's own folder.
+func (c *Config) Locate(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(c.Path), path)
+}
+
+// Hosts returns, for each node, the names and IP addresses that it is reached by.
+func (c *Config) Hosts() map[string][]string {
+	hosts := map[string][]string{}
+	for _, node := range c.Nodes {
+		for _, address := range node.Addresses() {
+			if host, _, _ := net.SplitHostPort(address); !slices.Contains(hosts[node.Name], host) {
+				hosts[node.Name] = append(hosts[node.Name], host)
+			}
+		}
+	}
+	return hosts
+}
+
 // NewMap lays out a new cluster.
 func (c *Config) NewMap() *topology.Map {
 	home := hlc.Region(1)
@@ -190,6 +226,6 @@ func (c *Config) Readdress(founded *topology.Map) (*topology.Map, error) {
 }
 
 func disagreement(what string, configured, founded any) error {
-	return fmt.Errorf("the configuration gives %s as %v, but the cluster was founded with %v; only addresses and cache_mib may change",
+	return fmt.Errorf("the configuration gives %s as %v, but the cluster was founded with %v; that cannot change",
 		what, configured, founded)
 }

@@ -67,6 +67,19 @@ func (g *Group) Submit(command []byte, deadline time.Duration, done func(Fate)) 
 	}
 }
 
+// Submitted counts the calls of Submit so far.
+func (g *Group) Submitted() uint64 { return g.submissions.lastTicket }
+
+// Awaits reports whether any of the first count submissions may still be sent, or sent again.
+func (g *Group) Awaits(count uint64) bool {
+	for ticket := range g.submissions.sent {
+		if ticket <= count {
+			return true
+		}
+	}
+	return slices.ContainsFunc(g.submissions.unsent, func(unsent *submission) bool { return unsent.ticket <= count })
+}
+
 // Congested reports whether so many commands are queued that they take longer than limit.
 func (g *Group) Congested(limit time.Duration) bool {
 	const many = 128

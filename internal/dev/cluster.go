@@ -7,6 +7,7 @@
 //	tidemark.toml  their configuration
 //	identity.json  the cluster's identity, so that it outlives any data folder
 //	control.json   how a Handle reaches the supervisor
+//	certs/, users.toml, password  if it is secure; the password is of the user "default"
 //	us-1/          a node's data, and nothing else
 //	us-1.log       that node's log
 //
@@ -26,6 +27,7 @@ import (
 	"github.com/quayside/tidemark/internal/dev/faults"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -34,6 +36,7 @@ type Cluster struct {
 	*Handle
 	options   Options
 	layout    *topology.Map
+	login     login.Login
 	lock      *os.File
 	boardFile *os.File
 	board     *faults.Board
@@ -66,6 +69,9 @@ func (c *Cluster) boot(ctx context.Context) (err error) {
 	if c.layout, err = c.options.prepareFolder(); err != nil {
 		return err
 	}
+	if c.login, err = c.Login(); err != nil {
+		return err
+	}
 	c.processes = make([]*process, len(c.layout.Nodes))
 	if c.boardFile, err = faults.NewBoardFile(c.dir); err != nil {
 		return err
@@ -82,7 +88,7 @@ func (c *Cluster) boot(ctx context.Context) (err error) {
 	if err := c.startAll(); err != nil {
 		return err
 	}
-	return c.awaitReady(ctx)
+	return c.awaitReady(login.With(ctx, c.login))
 }
 
 func (c *Cluster) startAll() error {
@@ -141,6 +147,7 @@ type Options struct {
 	NodesPerRegion int              // default 3
 	Port           int              // the first of PortCount ports; default 7000
 	RoundTrips     [3]time.Duration // us–eu, eu–ap and us–ap; default DefaultRoundTrips
+	Secure         bool             // with TLS and a password
 	Log            io.Writer        // for progress; default none
 }
 

@@ -1,11 +1,14 @@
 package dev
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -87,11 +90,31 @@ func (o *Options) prepareFolder() (*topology.Map, error) {
 	if err := founded.Save(o.Dir, folderOwner); err != nil {
 		return nil, err
 	}
+	if settings.StrongOnly, err = o.earlierStrongOnly(); err != nil {
+		return nil, err
+	}
+	if o.Secure {
+		if err := o.secure(settings); err != nil {
+			return nil, err
+		}
+	}
 	content, err := toml.Marshal(settings)
 	if err != nil {
 		return nil, err
 	}
 	return layout, durable.WriteFile(filepath.Join(o.Dir, configFile), content)
+}
+
+// earlierStrongOnly returns the one setting that is edited by hand, and so outlasts a restart.
+// It is never nil, so that the file has a line to edit.
+func (o *Options) earlierStrongOnly() (access.Prefixes, error) {
+	earlier, err := config.Load(filepath.Join(o.Dir, configFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return access.Prefixes{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return append(access.Prefixes{}, earlier.StrongOnly...), nil
 }
 
 // findIdentity also looks in the nodes' folders, which may have been copied here alone.

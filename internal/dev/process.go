@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -36,7 +37,7 @@ type process struct {
 
 // start returns when the node listens. It leaves a running node alone.
 func (c *Cluster) start(id topology.NodeID) error {
-	if running := c.process(id); running != nil && !running.isEnding(c.layout.Nodes[id].ClientAddress) {
+	if running := c.process(id); running != nil && !running.isEnding(c.login, c.layout.Nodes[id].ClientAddress) {
 		return nil
 	}
 	started, err := c.spawn(id)
@@ -51,9 +52,9 @@ func (c *Cluster) start(id topology.NodeID) error {
 }
 
 // isEnding covers the moment between someone else's SIGKILL and the process's end.
-func (p *process) isEnding(address string) bool {
+func (p *process) isEnding(entry login.Login, address string) bool {
 	const patience = time.Second
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(login.With(context.Background(), entry), patience)
 	defer cancel()
 	if _, err := admin.Call(ctx, address, "PING"); err == nil {
 		return false

@@ -80,7 +80,7 @@ func (h *host) Locate(shard topology.ShardID) (location status.Location) {
 }
 
 // Admin implements server.Backend.
-func (h *host) Admin(_ context.Context, words []string) (string, error) {
+func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	is := func(verb string, count int) bool { return len(words) == count && strings.EqualFold(words[0], verb) }
 	switch {
 	case is("STATUS", 1):
@@ -89,8 +89,12 @@ func (h *host) Admin(_ context.Context, words []string) (string, error) {
 		return encode(admin.MembersOf(h.layout))
 	case is("STRIKE", 2):
 		return h.strike(words[1])
+	case is("RELOAD", 1):
+		return "OK", h.reload()
+	case is("FENCE", 1):
+		return h.fence(ctx)
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES and STRIKE <node>")
+	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, RELOAD, FENCE and STRIKE <node>")
 }
 
 func (h *host) strike(name string) (string, error) {

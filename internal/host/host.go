@@ -18,6 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quayside/tidemark/internal/access"
+	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/durable"
@@ -43,6 +46,8 @@ type Options struct {
 	Name   string
 	Folder string
 	Logger *slog.Logger
+	// Insecure lets the node listen beyond loopback without certificates or users.
+	Insecure bool
 
 	// The rest is for a local cluster's supervisor.
 
@@ -72,6 +77,10 @@ type host struct {
 	addresses config.Node
 	layout    *topology.Map
 	self      topology.NodeID
+
+	guard     access.Guard
+	keyring   *certificate.Keyring // nil without TLS
+	reloading sync.Mutex
 
 	loop      *loop
 	core      *node.Node // only inside the loop
@@ -105,6 +114,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Listening = sync.OnceFunc(options.Listening)
 	h := &host{Options: options, addresses: addresses, loop: newLoop(options.Surroundings.Skew), failed: make(chan error, 1)}
+	if err := h.secure(); err != nil {
+		return err
+	}
+	h.reloadOnHangup()
 
 	// The node lives on another goroutine because a failed store never lets its caller go.
 	ended := make(chan error, 1)
@@ -141,14 +154,14 @@ func (h *host) live(ctx context.Context) error {
 	if err := h.apologizeDuring(slowOpen, "this node is still opening its data folder, whose disk may be full", h.openStores); err != nil {
 		return err
 	}
-	clients, err := listen("clients", h.addresses.Client)
+	clients, err := h.listenForClients()
 	if err != nil {
 		return err
 	}
 	if err := h.startCore(cluster); err != nil {
 		return err
 	}
-	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout, Self: h.self, Logger: h.Logger, Meter: &h.meter})
+	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout, Self: h.self, Guard: &h.guard, Logger: h.Logger, Meter: &h.meter})
 	h.started.Store(true)
 	served := make(chan error, 1)
 	go func() { served <- front.Serve(clients) }()
@@ -189,6 +202,9 @@ func (h *host) startCore(cluster *identity.Identity) error {
 			Self: h.self, Map: h.layout, Log: h.log, State: h.state, Send: h.send,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits,
 			Restored: !durable.Sealed(h.sealedFolder()),
+			CheckWrite: func(request *command.Request) *command.Error {
+				return h.guard.Policy().CheckLevel(request, request.Key)
+			},
 		}, now)
 		return h.core, err
 	})

@@ -43,12 +43,12 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 	if err != nil {
 		return nil, err
 	}
-	h.endpoint = transport.New(peers, transport.Config{Name: h.Name, Dial: transport.DialTCP, Answer: keeper.Answer, Logger: h.Logger})
+	h.endpoint = transport.New(peers, transport.Config{Name: h.Name, Dial: h.dialPeers(), Keyring: h.keyring, Answer: keeper.Answer, Logger: h.Logger})
 	if h.Identity != nil {
 		err = keeper.Adopt(h.Identity)
 	} else if stored == nil {
 		const reason = "this node is empty and has not found its cluster; for a new cluster, start every node and run `tidemark init` once"
-		err = h.apologizeDuring(slowJoin, reason, func() error { return keeper.Await(ctx, transport.DialTCP) })
+		err = h.apologizeDuring(slowJoin, reason, func() error { return keeper.Await(ctx, h.dialPeers()) })
 	}
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (h *host) checkIdentity(ctx context.Context, keeper *identity.Keeper) error
 	if h.Identity != nil {
 		return nil
 	}
-	return keeper.CheckAgainstPeers(ctx, transport.DialTCP)
+	return keeper.CheckAgainstPeers(ctx, h.dialPeers())
 }
 
 // apologizeDuring runs step. If that takes longer than patience, it answers
@@ -96,7 +96,7 @@ func (h *host) apologizeDuring(patience time.Duration, reason string, step func(
 		return err
 	case <-time.After(patience):
 	}
-	clients, err := listen("clients", h.addresses.Client)
+	clients, err := h.listenForClients()
 	if err != nil {
 		return err
 	}
@@ -122,8 +122,8 @@ func apologize(clients net.Listener, apology []byte) {
 			client.SetDeadline(time.Now().Add(apologyTimeout))
 			if _, err := client.Read(make([]byte, 1)); err == nil {
 				client.Write(apology)
-				if tcp, isTCP := client.(*net.TCPConn); isTCP {
-					tcp.CloseWrite()
+				if halves, can := client.(interface{ CloseWrite() error }); can {
+					halves.CloseWrite()
 				}
 				io.Copy(io.Discard, client)
 			}

@@ -95,11 +95,11 @@ func TestOneOfManyFoundersWins(t *testing.T) {
 
 func TestFoundingNeedsEveryNodeEmptyAndReachable(t *testing.T) {
 	settings, keepers := startKeepers(t)
-	withoutLast := func(ctx context.Context, address string) (net.Conn, error) {
+	withoutLast := func(ctx context.Context, name, address string) (net.Conn, error) {
 		if address == settings.Nodes[2].Peer {
 			return nil, fmt.Errorf("unreachable")
 		}
-		return transport.DialTCP(ctx, address)
+		return transport.DialTCP(ctx, name, address)
 	}
 	keepers[2].Adopt(New(settings.NewMap()))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

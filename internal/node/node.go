@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/call"
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/frontier"
@@ -51,6 +52,9 @@ type Config struct {
 	// Restored says that the stores may be a copy from an earlier time. Raft is
 	// safe either way, but a region that knows waits for the others before it serves.
 	Restored bool
+	// CheckWrite, unless nil, may refuse a causal or eventual write at the last
+	// moment before this node submits it. Fence waits out those that it let pass.
+	CheckWrite func(*command.Request) *command.Error
 }
 
 // Limits bounds what a node keeps. Tests shrink them to reach rare paths.
@@ -123,6 +127,7 @@ func New(config Config, now Time) (*Node, error) {
 		},
 		Cluster: config.Map, Frontier: frontier.New(config.Map, others, clock), Cache: table.NewCache(n.limits.CacheBytes, config.Memory),
 		BacklogBytes: n.limits.BacklogBytes, OnceWindow: n.limits.OnceWindow, TombstoneGrace: n.limits.TombstoneGrace,
+		CheckWrite: config.CheckWrite,
 	}
 	n.pacers = [...]pacer{{every: regionalPace}, {every: strongPace}}
 	n.forwarder = newForwarder(len(config.Map.Shards))

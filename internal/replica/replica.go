@@ -40,6 +40,7 @@ type Host struct {
 	BacklogBytes   int
 	OnceWindow     time.Duration
 	TombstoneGrace time.Duration
+	CheckWrite     func(*command.Request) *command.Error // as in node.Config
 }
 
 // Call is a request in progress, with the way to give it back.

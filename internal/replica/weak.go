@@ -160,6 +160,12 @@ func (r *Replica) serveWrite(c *Call) bool {
 }
 
 func (r *Replica) submitWrite(c *Call) {
+	if r.CheckWrite != nil {
+		if refusal := r.CheckWrite(c.Request); refusal != nil {
+			c.Fail(refusal)
+			return
+		}
+	}
 	r.regionalLog.Submit(regional.Write(c.Request), r.attemptDeadline(c, 10*regionalHeartbeat), func(fate consensus.Fate) {
 		switch outcome := r.regional.Outcome(); {
 		case fate != consensus.Applied:

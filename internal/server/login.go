@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -48,10 +49,16 @@ func (c *connection) countStranger() {
 
 // authorize checks a request, whose level must be set, against the user's rights and the strong-only prefixes.
 func (c *connection) authorize(request *command.Request) *command.Error {
-	if err := c.user.Check(request.Operation, request.Key); err != nil {
-		return err
+	keys := [][]byte{request.Key}
+	if request.Several {
+		keys = request.Arguments
 	}
-	return c.policy.CheckLevel(request)
+	for _, key := range keys {
+		if err := cmp.Or(c.user.Check(request.Operation, key), c.policy.CheckLevel(request, key)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // become changes the connection's user. With nil it is a stranger, and must log in soon.

@@ -1,6 +1,8 @@
 // Package status owns the report that a node gives of itself.
 package status
 
+import "github.com/quayside/tidemark/internal/hlc"
+
 // Node is one node's view of itself and its surroundings.
 type Node struct {
 	Name   string `json:"name"`
@@ -46,6 +48,21 @@ type Group struct {
 	// WaitingFor lists the machines that must return, or be struck, before the
 	// group can go on. It is empty unless the group is blocked.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+}
+
+// Fence is the reply to TIDEMARK FENCE: a node's strong-only prefixes, and its
+// replicas once no write that it let through before it had them is under way.
+type Fence struct {
+	StrongOnly []string   `json:"strong_only"`
+	Replicas   []Progress `json:"replicas"`
+}
+
+// Progress gives, for each region, the time up to which a replica holds its
+// writes, and the time up to which they are all visible.
+type Progress struct {
+	Shard int        `json:"shard"`
+	Held  hlc.Vector `json:"held"`
+	Shown hlc.Vector `json:"shown"`
 }
 
 // Location says where a key lives, as one node knows it.

@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/quayside/tidemark/internal/certificate"
 )
 
 const (
@@ -40,13 +42,27 @@ type welcome struct {
 	Answer  json.RawMessage `json:"answer,omitempty"`
 }
 
-// DialFunc connects to a node's peer address.
-type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+// DialFunc connects to the named node's peer address.
+type DialFunc func(ctx context.Context, name, address string) (net.Conn, error)
 
 // DialTCP is the DialFunc for plain TCP.
-func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+func DialTCP(ctx context.Context, _, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, Control: limitSilence}
 	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Dialer returns the DialFunc for mutual TLS, or for plain TCP if there is no keyring.
+func Dialer(keyring *certificate.Keyring) DialFunc {
+	if keyring == nil {
+		return DialTCP
+	}
+	return func(ctx context.Context, name, address string) (net.Conn, error) {
+		socket, err := DialTCP(ctx, name, address)
+		if err != nil {
+			return nil, err
+		}
+		return keyring.CallNode(socket, name), nil
+	}
 }
 
 // Ask puts one question to the named node, which need not have joined a cluster.
@@ -60,7 +76,7 @@ func Ask(ctx context.Context, dial DialFunc, name, address string, question json
 }
 
 func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (net.Conn, json.RawMessage, error) {
-	connection, err := dial(ctx, address)
+	connection, err := dial(ctx, greeting.To, address)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -72,6 +88,8 @@ func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (
 	}
 	if err == nil && reply.Refusal != "" {
 		err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
+	} else if certificate.Rejected(err) {
+		err = fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	if err != nil {
 		connection.Close()

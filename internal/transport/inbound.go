@@ -47,7 +47,7 @@ func (e *Endpoint) serve(connection accepted) {
 	defer connection.Close()
 	defer context.AfterFunc(e.ctx, func() { connection.Close() })()
 	reader := bufio.NewReaderSize(connection.Conn, readBufferBytes)
-	from := e.handshake(connection, reader)
+	from := e.handshake(connection.Conn, reader)
 	if !e.admit(connection, from) {
 		return
 	}
@@ -81,7 +81,7 @@ func (e *Endpoint) handshake(connection net.Conn, reader *bufio.Reader) topology
 	case greeting.Question != nil:
 		reply.Answer, err = e.config.Answer(greeting.Question)
 	default:
-		from, err = e.recognize(greeting)
+		from, err = e.recognize(connection, greeting)
 	}
 	if err != nil {
 		reply = welcome{Refusal: err.Error()}
@@ -92,7 +92,12 @@ func (e *Endpoint) handshake(connection net.Conn, reader *bufio.Reader) topology
 	return from
 }
 
-func (e *Endpoint) recognize(greeting hello) (topology.NodeID, error) {
+func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.NodeID, error) {
+	if keyring := e.config.Keyring; keyring != nil {
+		if err := keyring.CheckCaller(connection, greeting.From); err != nil {
+			return topology.Nobody, err
+		}
+	}
 	joined := e.membership.Load()
 	if joined == nil {
 		return topology.Nobody, errors.New("it is still starting")

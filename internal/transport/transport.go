@@ -1,4 +1,4 @@
-// Package transport carries frames between nodes over TCP.
+// Package transport carries frames between nodes over TCP, with or without mutual TLS.
 //
 // Each node dials the peers that it has something to say to, and a connection
 // carries frames one way. A frame arrives whole or not at all, and only at the
@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -21,6 +22,8 @@ import (
 type Config struct {
 	Name string
 	Dial DialFunc
+	// Keyring, unless nil, makes every caller show a certificate. For frames it must be the named sender's.
+	Keyring *certificate.Keyring
 	// Answer replies to Ask. Its error is passed to the asker as a refusal.
 	Answer func(question json.RawMessage) (json.RawMessage, error)
 	Logger *slog.Logger
@@ -53,6 +56,9 @@ type membership struct {
 
 // New starts answering questions on listener, which it then owns.
 func New(listener net.Listener, config Config) *Endpoint {
+	if config.Keyring != nil {
+		listener = config.Keyring.AcceptPeers(listener)
+	}
 	e := &Endpoint{config: config, listener: listener, inbound: map[topology.NodeID]accepted{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	go e.accept()

@@ -135,9 +135,9 @@ func TestAStalledConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	stalled := false
-	p.a.config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+	p.a.config.Dial = func(ctx context.Context, name, address string) (net.Conn, error) {
 		if stalled {
-			return DialTCP(ctx, address)
+			return DialTCP(ctx, name, address)
 		}
 		stalled = true
 		near, far := net.Pipe()

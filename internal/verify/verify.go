@@ -13,6 +13,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/verify/faults"
 	"github.com/quayside/tidemark/internal/verify/history"
 	"github.com/quayside/tidemark/internal/verify/recorder"
@@ -29,7 +30,7 @@ func Break(ctx context.Context, cluster faults.Cluster, clients int, plan faults
 	for _, node := range nodes {
 		addresses = append(addresses, node.Addr)
 	}
-	watchers, err := recorder.New(addresses, clients, plan.Seed)
+	watchers, err := recorder.New(login.From(ctx), addresses, clients, plan.Seed)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +58,7 @@ func Break(ctx context.Context, cluster faults.Cluster, clients int, plan faults
 // Watch records a cluster that someone else is breaking, for the duration or
 // until ctx ends. Their faults must be over by then, for the copies are compared next.
 func Watch(ctx context.Context, addresses []string, clients int, seed uint64, duration time.Duration) (*history.History, error) {
-	watchers, err := recorder.New(addresses, clients, seed)
+	watchers, err := recorder.New(login.From(ctx), addresses, clients, seed)
 	if err != nil {
 		return nil, err
 	}

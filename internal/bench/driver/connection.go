@@ -2,14 +2,10 @@ package driver
 
 import (
 	"errors"
-	"io"
 	"slices"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	noSocket         = -1
 	leastReadBytes   = 4 << 10
 	initialReadBytes = 16 << 10
 )
@@ -19,7 +15,7 @@ const (
 type connection struct {
 	node   *node
 	lane   Lane
-	socket int
+	socket *socket // nil until dialled
 
 	calls    []*Call // calls[answered:] await replies, oldest first
 	answered int
@@ -44,15 +40,13 @@ func (c *connection) pop() *Call {
 
 // flush writes what the socket will take, and keeps the rest.
 func (c *connection) flush() error {
-	if len(c.output) == 0 {
-		return nil
+	if len(c.output) > 0 {
+		if _, err := c.socket.stream.Write(c.output); err != nil {
+			return err
+		}
+		c.output = c.output[:0]
 	}
-	count, err := unix.Write(c.socket, c.output)
-	if err != nil {
-		return unlessTemporary(err)
-	}
-	c.output = slices.Delete(c.output, 0, count)
-	return nil
+	return c.socket.flush()
 }
 
 // fill appends what has arrived to input. The buffer grows until one read takes it all.
@@ -61,25 +55,10 @@ func (c *connection) fill() error {
 		if cap(c.input)-len(c.input) < leastReadBytes {
 			c.input = slices.Grow(c.input, max(initialReadBytes, len(c.input)))
 		}
-		space := c.input[len(c.input):cap(c.input)]
-		count, err := unix.Read(c.socket, space)
-		if err != nil {
+		count, err := c.socket.stream.Read(c.input[len(c.input):cap(c.input)])
+		if c.input = c.input[:len(c.input)+count]; err != nil {
 			return unlessTemporary(err)
-		}
-		if count == 0 {
-			return io.EOF
-		}
-		c.input = c.input[:len(c.input)+count]
-		if count < len(space) {
-			return nil
 		}
 	}
 	return errors.New("the reply is too large")
-}
-
-func unlessTemporary(err error) error {
-	if err == unix.EAGAIN || err == unix.EINTR {
-		return nil
-	}
-	return err
 }

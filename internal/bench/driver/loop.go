@@ -59,7 +59,7 @@ type alarm struct {
 
 type dialResult struct {
 	connection *connection
-	socket     int
+	socket     *socket
 	err        error
 }
 
@@ -122,8 +122,8 @@ func sleep(duration time.Duration) {
 func (l *Loop) receive(idleToo bool) {
 	l.polls, l.polled = l.polls[:0], l.polled[:0]
 	for _, c := range l.connections {
-		if c.socket != noSocket && (idleToo || len(c.waiting()) > 0) {
-			l.polls = append(l.polls, unix.PollFd{Fd: int32(c.socket), Events: unix.POLLIN})
+		if c.socket != nil && (idleToo || len(c.waiting()) > 0) {
+			l.polls = append(l.polls, unix.PollFd{Fd: int32(c.socket.descriptor), Events: unix.POLLIN})
 			l.polled = append(l.polled, c)
 		}
 	}
@@ -167,7 +167,7 @@ func (l *Loop) deliver(c *connection) error {
 func (l *Loop) flush() {
 	// Backwards, because drop removes the connection from the list.
 	for index := len(l.connections) - 1; index >= 0; index-- {
-		if c := l.connections[index]; c.socket != noSocket {
+		if c := l.connections[index]; c.socket != nil {
 			if err := c.flush(); err != nil {
 				l.drop(c, Disconnected, err)
 			}
@@ -205,7 +205,7 @@ func (l *Loop) inspect() {
 }
 
 func (l *Loop) open(target *node, lane Lane) *connection {
-	c := &connection{node: target, lane: lane, socket: noSocket}
+	c := &connection{node: target, lane: lane}
 	target.connections[lane] = append(target.connections[lane], c)
 	l.connections = append(l.connections, c)
 	l.dialing.Go(func() {
@@ -213,7 +213,7 @@ func (l *Loop) open(target *node, lane Lane) *connection {
 		select {
 		case l.dialed <- dialResult{c, socket, err}:
 		case <-l.ctx.Done():
-			closeSocket(socket)
+			socket.release()
 		}
 	})
 	return c
@@ -251,21 +251,15 @@ func (l *Loop) remove(c *connection, cause error) []*Call {
 	l.connections = slices.DeleteFunc(l.connections, same)
 	c.node.connections[c.lane] = slices.DeleteFunc(c.node.connections[c.lane], same)
 	c.node.down, c.node.redialAt, l.lastFault = true, l.now.Add(redialEvery), cause
-	closeSocket(c.socket)
+	c.socket.release()
 	calls := c.waiting()
-	c.socket, c.calls, c.answered = noSocket, nil, 0
+	c.socket, c.calls, c.answered = nil, nil, 0
 	return calls
 }
 
 func (l *Loop) close() {
 	l.dialing.Wait()
 	for _, c := range l.connections {
-		closeSocket(c.socket)
-	}
-}
-
-func closeSocket(socket int) {
-	if socket != noSocket {
-		unix.Close(socket)
+		c.socket.release()
 	}
 }

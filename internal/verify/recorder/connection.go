@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/verify/check"
 	"github.com/quayside/tidemark/internal/verify/history"
 )
@@ -29,31 +31,38 @@ type connection struct {
 
 // connections holds one caller's connections, by address. They never retry or
 // reroute, so that one attempt is one line of the history.
-type connections map[string]connection
+type connections struct {
+	login login.Login
+	open  map[string]connection
+}
+
+func (r *Recorder) newConnections() connections { return connections{r.login, map[string]connection{}} }
 
 func (c connections) close() {
-	for _, open := range c {
+	for _, open := range c.open {
 		open.Close()
 	}
 }
 
 func (c connections) drop(address string) {
-	if open, found := c[address]; found {
+	if open, found := c.open[address]; found {
 		open.Close()
-		delete(c, address)
+		delete(c.open, address)
 	}
 }
 
 // call sends one command and reads its reply.
 func (c connections) call(address string, timeout time.Duration, words ...string) (history.Reply, error) {
-	if _, open := c[address]; !open {
-		socket, err := net.DialTimeout("tcp", address, dialTimeout)
+	if _, open := c.open[address]; !open {
+		ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+		defer cancel()
+		socket, err := c.login.Dial(ctx, address)
 		if err != nil {
 			return history.Reply{}, fmt.Errorf("%w %w", errUnsent, err)
 		}
-		c[address] = connection{socket, bufio.NewReader(socket)}
+		c.open[address] = connection{socket, bufio.NewReader(socket)}
 	}
-	reply, err := c[address].exchange(timeout, words)
+	reply, err := c.open[address].exchange(timeout, words)
 	if err != nil {
 		c.drop(address)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/verify/history"
 	"github.com/quayside/tidemark/internal/verify/traffic"
@@ -26,6 +27,7 @@ const (
 
 // Recorder is a set of clients and their history.
 type Recorder struct {
+	login     login.Login
 	start     time.Time
 	clients   int
 	nodes     []traffic.Node
@@ -43,11 +45,11 @@ type Recorder struct {
 
 // New asks the node at each address who it is. Keys get a prefix of their own,
 // so a cluster that holds other data is left as it is.
-func New(addresses []string, clients int, seed uint64) (*Recorder, error) {
-	r := &Recorder{start: time.Now(), clients: clients, addresses: map[string]string{}, regions: map[string]string{}}
+func New(entry login.Login, addresses []string, clients int, seed uint64) (*Recorder, error) {
+	r := &Recorder{login: entry, start: time.Now(), clients: clients, addresses: map[string]string{}, regions: map[string]string{}}
 	for _, address := range addresses {
 		var node status.Node
-		if err := ask(address, &node, "TIDEMARK", "STATUS"); err != nil {
+		if err := r.ask(address, &node, "TIDEMARK", "STATUS"); err != nil {
 			return nil, fmt.Errorf("every node must be up when recording starts: %w", err)
 		}
 		r.nodes = append(r.nodes, traffic.Node{Name: node.Name, Region: node.Region})
@@ -66,7 +68,7 @@ func (r *Recorder) Load(ctx context.Context) error {
 	var clients sync.WaitGroup
 	for client := range r.clients {
 		clients.Go(func() {
-			own := caller{client: client, open: connections{}}
+			own := caller{client: client, open: r.newConnections()}
 			defer own.open.close()
 			for ctx.Err() == nil && r.Count() < MaxOperations {
 				r.gate.RLock()
@@ -146,18 +148,18 @@ func (r *Recorder) History() *history.History { return r.generator.History() }
 
 // Status asks a node how it is.
 func (r *Recorder) Status(node string) (report status.Node, err error) {
-	err = ask(r.addresses[node], &report, "TIDEMARK", "STATUS")
+	err = r.ask(r.addresses[node], &report, "TIDEMARK", "STATUS")
 	return report, err
 }
 
 // Locate asks a node where a key lives.
 func (r *Recorder) Locate(node, key string) (location status.Location, err error) {
-	err = ask(r.addresses[node], &location, "LOCATE", key)
+	err = r.ask(r.addresses[node], &location, "LOCATE", key)
 	return location, err
 }
 
-func ask(address string, answer any, words ...string) error {
-	open := connections{}
+func (r *Recorder) ask(address string, answer any, words ...string) error {
+	open := r.newConnections()
 	defer open.close()
 	return open.ask(address, answer, words...)
 }

@@ -57,7 +57,7 @@ func (r *Recorder) repeat(comparisons []*comparison, deadline time.Duration, rea
 	var workers sync.WaitGroup
 	for range settlers {
 		workers.Go(func() {
-			open := connections{}
+			open := r.newConnections()
 			defer open.close()
 			for index := next.Add(1) - 1; index < int64(len(comparisons)) && unsettled.Load() < maxUnsettled; index = next.Add(1) - 1 {
 				for {

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/config"
+)
+
+func newCertsCommand() *cobra.Command {
+	var configPath string
+	var order certificate.Order
+	command := &cobra.Command{
+		Use:   "certs --config FILE",
+		Short: "Make the certificates that a cluster lacks",
+		Long: `Make the certificates that a cluster lacks, in the folder that its configuration
+names with a line such as: certificates = "certs". Run it again after adding a
+node or changing an address.
+
+  ca.pem          copy to every node, and give to clients
+  nodes/NAME.pem  copy to that node alone
+  operator.pem    keep, for "tidemark init"
+  ca.key          keep off the nodes: whoever has it can join the cluster
+
+Running nodes take new files at "tidemark reload", or on SIGHUP.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.Load(configPath)
+			if err != nil {
+				return err
+			} else if settings.Certificates == "" {
+				return fmt.Errorf(`first add this line at the top of %s: certificates = "certs"`, configPath)
+			}
+			order.Hosts = settings.Hosts()
+			written, err := certificate.Make(settings.Locate(settings.Certificates), order)
+			for _, path := range written {
+				fmt.Fprintln(command.OutOrStdout(), "wrote", path)
+			}
+			if len(written) == 0 && err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "every certificate is there already, and valid")
+			}
+			return err
+		},
+	}
+	requireConfig(command, &configPath)
+	command.Flags().BoolVar(&order.Renew, "renew", false, "replace the certificates of the nodes and the operator, which last two years")
+	command.Flags().BoolVar(&order.NewAuthority, "new-authority", false, "sign with a new authority from now on, and add it to the end of ca.pem")
+	return command
+}
+
+func requireConfig(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "config", "", "the cluster's configuration file")
+	command.MarkFlagRequired("config")
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"crypto/tls"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/login"
+)
+
+// passwordVariable takes the place of a flag, which anyone could read in the list of processes.
+const passwordVariable = "TIDEMARK_PASSWORD"
+
+// loginFlags say how to get in to a secure cluster.
+type loginFlags struct{ trustPath, user, passwordPath string }
+
+// addLoginFlags puts a login in the command's context before it runs. What the
+// flags do not say comes from usual.
+func addLoginFlags(command *cobra.Command, usual func() (login.Login, error)) {
+	var f loginFlags
+	flags := command.Flags()
+	flags.StringVar(&f.trustPath, "ca", "", "use TLS, and trust the authorities in this `file`")
+	flags.StringVar(&f.user, "user", "", `log in as this user (default "default")`)
+	flags.StringVar(&f.passwordPath, "password-file", "", "read the password from this `file` (default $"+passwordVariable+")")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		entry, err := usual()
+		if err == nil {
+			err = f.amend(&entry)
+		}
+		command.SetContext(login.With(command.Context(), entry))
+		return err
+	}
+}
+
+func (f *loginFlags) amend(entry *login.Login) (err error) {
+	if f.user != "" {
+		entry.User, entry.Password = f.user, ""
+	}
+	if f.passwordPath != "" {
+		content, err := os.ReadFile(f.passwordPath)
+		if err != nil {
+			return err
+		}
+		entry.Password = strings.TrimSpace(string(content))
+	}
+	if f.trustPath != "" {
+		entry.TLS, err = trusting(f.trustPath)
+	}
+	// A variable that was set for a secure cluster must not go to another in the clear, unless a user is named.
+	if entry.Password == "" && (entry.TLS != nil || f.user != "") {
+		entry.Password = os.Getenv(passwordVariable)
+	}
+	return err
+}
+
+func trusting(path string) (*tls.Config, error) {
+	trusted, err := certificate.LoadTrust(path)
+	return &tls.Config{RootCAs: trusted}, err
+}
+
+func noLogin() (login.Login, error) { return login.Login{}, nil }
+
+// localLogin leaves a folder that is no cluster's for the command to complain of.
+func localLogin(dir string) (login.Login, error) {
+	local, err := dev.Open(dir)
+	if dir == "" || err != nil {
+		return noLogin()
+	}
+	return local.Login()
+}
+
+func configuredLogin(configPath string) (entry login.Login, err error) {
+	settings, err := config.Load(configPath)
+	if err == nil && settings.Certificates != "" {
+		entry.TLS, err = trusting(certificate.TrustPath(settings.Locate(settings.Certificates)))
+	}
+	return entry, err
+}
