@@ -51,6 +51,14 @@ var mutants = []mutant{
 	{"sweep", "TestOutcomeOfDeadCoordinatorIsPublished", "",
 		"replica/replica.go", "r.sweep()", ""},
 
+	// Strong-only prefixes.
+	{"last-moment-check", "TestAWriteThatWasWaitingIsCheckedAgain", "",
+		"replica/weak.go", "r.CheckWrite != nil", "false"},
+	{"fence-wait", "TestAFenceWaitsForAWriteThatMayBeSentAgain", "",
+		"replica/fence.go", "r.regionalLog.Awaits(earlier)", "r.regionalLog.Awaits(earlier) && false"},
+	{"fence-entry", "TestAFenceWaitsForAWriteThatEndedInDoubt", "",
+		"replica/fence.go", "r.regionalLog.Submit(", "func(_ []byte, _ any, done func(consensus.Fate)) { done(consensus.Applied) }("},
+
 	// Disks.
 	{"fsync-wait", "TestNoAcknowledgementBeforeTheDisks", "kill-all",
 		"consensus/raft.go", "g.log.Append(entries, g.writes.start(g.Clock.Elapsed()))", "g.log.Append(entries, nil)"},

@@ -1,0 +1,43 @@
+package certificate
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
+	folder, hosts := t.TempDir(), map[string][]string{"us-1": {"10.0.1.1"}}
+	expect := func(order Order, want ...string) {
+		t.Helper()
+		order.Hosts = hosts
+		written, err := Make(folder, order)
+		for index, path := range written {
+			written[index] = filepath.Base(path)
+			if info, _ := os.Stat(path); path != TrustPath(folder) && info.Mode().Perm() != 0o600 {
+				t.Errorf("%s holds a key, and has mode %v", path, info.Mode())
+			}
+		}
+		if err != nil || !slices.Equal(written, want) {
+			t.Fatalf("wrote %v (%v), want %v", written, err, want)
+		}
+	}
+	expect(Order{}, "ca.pem", "ca.key", "operator.pem", "us-1.pem")
+	expect(Order{})
+	hosts["us-2"] = []string{"us-2.example.com"}
+	expect(Order{}, "us-2.pem")
+	hosts["us-1"] = []string{"10.0.1.9"}
+	expect(Order{}, "us-1.pem")
+	expect(Order{NewAuthority: true}, "ca.pem", "ca.key")
+	expect(Order{Renew: true}, "operator.pem", "us-1.pem", "us-2.pem")
+
+	os.Rename(Node("us-1").path(folder), Node("us-2").path(folder))
+	if _, err := Load(folder, Node("us-2")); err == nil {
+		t.Error("us-2 could start with the certificate of us-1")
+	}
+	os.Remove(signerPath(folder))
+	if written, err := Make(folder, Order{Hosts: hosts}); err == nil || len(written) > 0 {
+		t.Errorf("without the authority's key, wrote %v (%v)", written, err)
+	}
+}

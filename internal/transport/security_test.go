@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// authority is a folder with certificates for nodes a, b and c.
+type authority string
+
+func newAuthority(t *testing.T) authority {
+	folder := authority(t.TempDir())
+	folder.make(t, certificate.Order{})
+	return folder
+}
+
+func (a authority) make(t *testing.T, order certificate.Order) {
+	order.Hosts = map[string][]string{"a": nil, "b": nil, "c": nil}
+	if _, err := certificate.Make(string(a), order); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (a authority) keys(t *testing.T, holder certificate.Holder) *certificate.Keys {
+	keys, err := certificate.Load(string(a), holder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return keys
+}
+
+func (a authority) dialer(t *testing.T, holder certificate.Holder) DialFunc {
+	return Dialer(certificate.NewKeyring(a.keys(t, holder)))
+}
+
+// secured is node b, which counts what reaches it.
+type secured struct {
+	address   string
+	keyring   *certificate.Keyring
+	questions atomic.Int32
+	heard     chan topology.NodeID
+}
+
+func startSecured(t *testing.T, keys *certificate.Keys) *secured {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &secured{address: listener.Addr().String(), keyring: certificate.NewKeyring(keys), heard: make(chan topology.NodeID, 16)}
+	endpoint := New(listener, Config{Name: "b", Keyring: s.keyring, Logger: slog.New(slog.DiscardHandler),
+		Answer: func(question json.RawMessage) (json.RawMessage, error) { s.questions.Add(1); return question, nil }})
+	t.Cleanup(endpoint.Close)
+	layout := &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	endpoint.Join("ours", layout, func(from topology.NodeID, _ [][]byte) { s.heard <- from })
+	return s
+}
+
+var oneFrame = []byte{0, 0, 0, 1, 'x'}
+
+// connect opens a connection for frames, claiming to be node a.
+func (s *secured) connect(t *testing.T, dial DialFunc) (net.Conn, error) {
+	connection, _, err := greet(t.Context(), dial, s.address, hello{To: "b", From: "a", Cluster: "ours"})
+	if err == nil {
+		t.Cleanup(func() { connection.Close() })
+	}
+	return connection, err
+}
+
+func (s *secured) expectHeard(t *testing.T, connection net.Conn) {
+	t.Helper()
+	connection.Write(oneFrame)
+	select {
+	case <-s.heard:
+	case <-time.After(patience):
+		t.Fatal("a frame from a trusted peer never arrived")
+	}
+}
+
+// careless dials without checking the other end, as an attacker would.
+func careless(certificates ...tls.Certificate) DialFunc {
+	return func(_ context.Context, _, address string) (net.Conn, error) {
+		return tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, Certificates: certificates})
+	}
+}
+
+func TestAStrangerCanNeitherAskNorSend(t *testing.T) {
+	ours, theirs := newAuthority(t), newAuthority(t)
+	b := startSecured(t, ours.keys(t, certificate.Node("b")))
+	forged, err := tls.LoadX509KeyPair(string(theirs)+"/nodes/a.pem", string(theirs)+"/nodes/a.pem")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for stranger, dial := range map[string]DialFunc{"plain TCP": DialTCP, "no certificate": careless(), "another authority": careless(forged)} {
+		if _, err := Ask(t.Context(), dial, "b", b.address, []byte("1")); err == nil {
+			t.Errorf("a caller with %s had a question answered", stranger)
+		}
+		if _, err := b.connect(t, dial); err == nil {
+			t.Errorf("a caller with %s was taken for a peer", stranger)
+		}
+	}
+	if b.questions.Load() != 0 {
+		t.Error("a stranger's question was acted on")
+	}
+	for _, holder := range []certificate.Holder{certificate.Operator, certificate.Node("c")} {
+		if _, err := Ask(t.Context(), ours.dialer(t, holder), "b", b.address, []byte("1")); err != nil {
+			t.Errorf("%v could not ask: %v", holder, err)
+		}
+	}
+}
+
+func TestEachEndMustBeTheNodeThatItClaims(t *testing.T) {
+	ours := newAuthority(t)
+	b := startSecured(t, ours.keys(t, certificate.Node("b")))
+	for _, impostor := range []certificate.Holder{certificate.Operator, certificate.Node("c")} {
+		if _, err := b.connect(t, ours.dialer(t, impostor)); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), `not to node "a"`) {
+			t.Errorf("%v, claiming to be a, got %v", impostor, err)
+		}
+	}
+	dial := ours.dialer(t, certificate.Node("a"))
+	for _, keys := range []*certificate.Keys{ours.keys(t, certificate.Node("c")), newAuthority(t).keys(t, certificate.Node("b"))} {
+		impostor := startSecured(t, keys)
+		if _, err := Ask(t.Context(), dial, "b", impostor.address, []byte("1")); !errors.Is(err, ErrRefused) || impostor.questions.Load() != 0 {
+			t.Errorf("a question for b went to an impostor: %v", err)
+		}
+	}
+	connection, err := b.connect(t, dial)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.expectHeard(t, connection)
+}
+
+func TestDroppingAnAuthorityHangsUpOnItsPeersAndNothingElseDoes(t *testing.T) {
+	ours := newAuthority(t)
+	b, stolen := startSecured(t, ours.keys(t, certificate.Node("b"))), ours.keys(t, certificate.Node("a"))
+	old, _ := os.ReadFile(certificate.TrustPath(string(ours)))
+	connection, err := b.connect(t, Dialer(certificate.NewKeyring(stolen)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ours.make(t, certificate.Order{NewAuthority: true, Renew: true})
+	b.keyring.Replace(ours.keys(t, certificate.Node("b")))
+	b.expectHeard(t, connection)
+
+	both, _ := os.ReadFile(certificate.TrustPath(string(ours)))
+	os.WriteFile(certificate.TrustPath(string(ours)), both[len(old):], 0o644)
+	b.keyring.Replace(ours.keys(t, certificate.Node("b")))
+	connection.SetReadDeadline(time.Now().Add(patience))
+	if _, err := connection.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("a peer whose authority was dropped is still connected")
+	}
+	if connection, err = b.connect(t, ours.dialer(t, certificate.Node("a"))); err != nil {
+		t.Fatal(err)
+	}
+	b.expectHeard(t, connection)
+}

@@ -1,0 +1,250 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/identity"
+	"github.com/quayside/tidemark/internal/login"
+)
+
+const secureSettings = "certificates = 'certs'\nusers = 'users.toml'"
+
+// secureMachines is a cluster set up as docs/security.md says.
+type secureMachines struct {
+	*machines
+	passwords map[string]string
+}
+
+func newSecureMachines(t *testing.T) *secureMachines {
+	m := &secureMachines{newMachines(t), map[string]string{}}
+	m.configure(secureSettings)
+	succeeds(t, "certs", "--config", m.config)
+	m.addUser("ann", "--admin")
+	m.addUser("shop", "--read", "*", "--write", "cart:")
+	return m
+}
+
+func (m *secureMachines) addUser(name string, rights ...string) {
+	printed := succeeds(m.t, append([]string{"user", "add", name, "--config", m.config}, rights...)...)
+	m.passwords[name] = strings.TrimSpace(printed)
+	must(m.t, os.WriteFile(m.folder(name+".password"), []byte(printed), 0o600))
+}
+
+// as returns a command line that logs in as a user.
+func (m *secureMachines) as(user string, words ...string) []string {
+	return append(words, "--config", m.config, "--user", user, "--password-file", m.folder(user+".password"))
+}
+
+func (m *secureMachines) login(user string) login.Login {
+	trusted, err := certificate.LoadTrust(m.folder("certs/ca.pem"))
+	must(m.t, err)
+	return login.Login{TLS: &tls.Config{RootCAs: trusted}, User: user, Password: m.passwords[user]}
+}
+
+// await sends a command to us-1 until its reply or error contains want.
+func (m *secureMachines) await(entry login.Login, command, want string) {
+	m.t.Helper()
+	eventually(m.t, func() error {
+		reply, err := admin.Call(login.With(m.t.Context(), entry), m.clients["us-1"], strings.Fields(command)...)
+		if got := fmt.Sprint(reply, err); !strings.Contains(got, want) {
+			return fmt.Errorf("%s gives %q, want %q", command, got, want)
+		}
+		return nil
+	})
+}
+
+func (m *secureMachines) found() {
+	m.start(machineNames...)
+	m.await(m.login("ann"), "PING", "this node is empty")
+	eventually(m.t, func() error { _, err := tidemark(m.t, "init", "--config", m.config); return err })
+	m.await(m.login("shop"), "STRONG - SET cart:ann teapot", "OK")
+}
+
+func (m *secureMachines) dial(user string) (*client.Client, error) {
+	entry := m.login(user)
+	dialled, err := client.Dial(m.t.Context(), client.Options{Addresses: []string{m.clients["us-1"]}, TLS: entry.TLS, User: user, Password: entry.Password})
+	if err == nil {
+		m.t.Cleanup(func() { dialled.Close() })
+	}
+	return dialled, err
+}
+
+func rewrite(t *testing.T, path, from, to string) {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if !strings.Contains(string(content), from) {
+		t.Fatalf("%s does not hold %q (%v)", path, from, err)
+	}
+	must(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), from, to)), 0o600))
+}
+
+func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
+	m := newSecureMachines(t)
+	m.found()
+	if _, err := admin.Call(t.Context(), m.clients["us-1"], "GET", "cart:ann"); err == nil {
+		t.Error("a client without TLS was served")
+	}
+	guess := m.login("shop")
+	guess.Password = m.passwords["ann"]
+	for _, command := range []string{"GET cart:ann", "STRONG - SET cart:ann x", "TIDEMARK STATUS", "TIDEMARK STRIKE ap-1"} {
+		m.await(m.login(""), command, "NOAUTH")
+		m.await(guess, command, "WRONGPASS")
+	}
+	m.await(m.login("shop"), "SET stock:teapot 0", "NOPERM")
+	m.await(m.login("ann"), "GET cart:ann", "NOPERM")
+	fails(t, "NOAUTH", "status", "--config", m.config)
+	fails(t, "NOPERM", m.as("shop", "reload")...)
+	fails(t, "ap-1 is running", m.as("ann", "strike", "ap-1")...)
+
+	// The impostor trusts the real authority too, so only the real nodes stand in its way.
+	m.stop("ap-1")
+	impostor := newSecureMachines(t)
+	must(t, os.WriteFile(impostor.config, []byte(contents(t, m.config)[m.config]), 0o600))
+	theirs := impostor.folder("certs/ca.pem")
+	must(t, os.WriteFile(theirs, []byte(contents(t, theirs)[theirs]+contents(t, m.dir)[m.folder("certs/ca.pem")]), 0o600))
+	fails(t, "bad certificate", "init", "--config", impostor.config)
+	impostor.start("ap-1")
+	eventually(t, func() error {
+		if log := m.folder("us-1") + ".log"; !strings.Contains(contents(t, log)[log], "unknown authority") {
+			return errors.New("us-1 has not turned the impostor down")
+		}
+		return nil
+	})
+	impostor.stop("ap-1")
+	if joined, _ := identity.Load(impostor.folder("ap-1"), "ap-1"); joined != nil {
+		t.Error("a node with another authority's certificate joined")
+	}
+	must(t, os.RemoveAll(m.folder("ap-1")))
+	m.start("ap-1")
+	eventually(t, func() error { _, err := tidemark(t, m.as("ann", "strong-only")...); return err })
+	m.expectNoSecretInLogs()
+}
+
+func (m *secureMachines) expectNoSecretInLogs() {
+	cluster, err := identity.Load(m.folder("us-1"), "us-1")
+	must(m.t, err)
+	secrets := []string{base64.StdEncoding.EncodeToString(cluster.Secret), fmt.Sprintf("%x", cluster.Secret), fmt.Sprint(cluster.Secret)}
+	for _, password := range m.passwords {
+		secrets = append(secrets, password)
+	}
+	files := contents(m.t, m.dir)
+	for path, content := range files {
+		if extension := filepath.Ext(path); extension == ".pem" || extension == ".key" || path == m.folder("users.toml") {
+			for word := range strings.FieldsSeq(strings.ReplaceAll(content, `"`, " ")) {
+				if len(word) == 64 { // a line of a key, or a hash
+					secrets = append(secrets, word)
+				}
+			}
+		}
+	}
+	for _, name := range machineNames {
+		for _, secret := range secrets {
+			if log := files[m.folder(name)+".log"]; log == "" || strings.Contains(log, secret) {
+				m.t.Errorf("the log of %s is empty, or holds %s", name, secret)
+			}
+		}
+	}
+}
+
+func TestUsersAndCertificatesChangeWithoutARestart(t *testing.T) {
+	m := newSecureMachines(t)
+	m.found()
+	ctx := t.Context()
+	if _, err := m.dial("nobody"); !errors.Is(err, client.ErrNoAuth) {
+		t.Errorf("the Go client without a password got %v", err)
+	}
+	shop, err := m.dial("shop")
+	must(t, err)
+	session := shop.Session()
+	must(t, session.Set(ctx, client.Strong, "cart:ann", "cups"))
+	if err := session.Set(ctx, client.Causal, "stock:cups", "0"); !errors.Is(err, client.ErrNoPermission) {
+		t.Errorf("a write outside the user's prefixes got %v", err)
+	}
+
+	// The authority is replaced in three steps, and a connected client notices none.
+	before, trust := m.login("shop"), m.folder("certs/ca.pem")
+	oldAuthority := contents(t, trust)[trust]
+	for _, step := range []func(){
+		func() { succeeds(t, "certs", "--config", m.config, "--new-authority") },
+		func() { succeeds(t, "certs", "--config", m.config, "--renew") },
+		func() { rewrite(t, trust, oldAuthority, "") },
+	} {
+		step()
+		succeeds(t, m.as("ann", "reload")...)
+		eventually(t, func() error { return session.Set(ctx, client.Strong, "cart:ann", "tray") })
+	}
+	m.await(before, "PING", "unknown authority")
+
+	// A mistake anywhere changes nothing.
+	m.addUser("audit", "--read", "cart:")
+	rewrite(t, m.folder("certs/nodes/us-1.pem"), "PRIVATE KEY", "PRIVET KEY")
+	fails(t, "us-1.pem cannot be used", m.as("ann", "reload")...)
+	if _, err := m.dial("audit"); !errors.Is(err, client.ErrWrongPassword) {
+		t.Errorf("a user from a failed reload got %v", err)
+	}
+	rewrite(t, m.folder("certs/nodes/us-1.pem"), "PRIVET KEY", "PRIVATE KEY")
+	rewrite(t, m.config, "users =", "#users =")
+	fails(t, "takes a restart", m.as("ann", "reload")...)
+	rewrite(t, m.config, "#users =", "users =")
+
+	succeeds(t, "user", "remove", "shop", "--config", m.config)
+	must(t, m.running["us-1"].Process.Signal(syscall.SIGHUP))
+	m.await(m.login("audit"), "STRONG - GET cart:ann", "tray")
+	if err := session.Set(ctx, client.Strong, "cart:ann", "x"); !errors.Is(err, client.ErrNoAuth) {
+		t.Errorf("a removed user's open connection got %v", err)
+	}
+	m.expectNoSecretInLogs()
+}
+
+func TestANodeStaysOnLoopbackUnlessSecuredOrTold(t *testing.T) {
+	m := newSecureMachines(t)
+	// An address kept for documentation is no machine's, so a node that is allowed it fails to listen.
+	const allowed = "cannot listen"
+	for settings, want := range map[string]string{
+		"": "no certificates or users", "users = 'users.toml'": "no certificates;", "certificates = 'certs'": "no users;", secureSettings: allowed,
+	} {
+		m.configure(settings)
+		rewrite(t, m.config, m.clients["us-1"], "192.0.2.1:7000")
+		fails(t, want, m.nodeCommand("us-1", m.folder("us-1"))...)
+		fails(t, allowed, append(m.nodeCommand("us-1", m.folder("us-1")), "--insecure")...)
+	}
+	m.configure("")
+	rewrite(t, m.config, "peer = '127.0.0.1", "peer = '0.0.0.0")
+	fails(t, "--insecure", m.nodeCommand("us-1", m.folder("us-1"))...)
+}
+
+func TestTheToolsWorkOnASecureLocalCluster(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{Secure: true})
+	nodes, err := cluster.Nodes()
+	must(t, err)
+	entry, err := cluster.Login()
+	must(t, err)
+	if _, err := admin.Call(login.With(context.Background(), login.Login{TLS: entry.TLS}), nodes[0].Addr, "PING"); err == nil {
+		t.Error("no password was needed")
+	}
+	succeeds(t, "status", "--dir", cluster.Dir())
+	succeeds(t, "bench", "--dir", cluster.Dir(), "--rate", "200", "--duration", "1s", "--warm-up", "0s", "--items", "100", "--users", "100", "--listing-bytes", "40000")
+
+	t.Setenv("TIDEMARK_PASSWORD", entry.Password)
+	trust := filepath.Join(cluster.Dir(), "certs", "ca.pem")
+	succeeds(t, "status", nodes[0].Addr, "--ca", trust)
+	var addresses []string
+	for _, node := range nodes {
+		addresses = append(addresses, node.Addr)
+	}
+	succeeds(t, "verify", "--addresses", strings.Join(addresses, ","), "--ca", trust, "--duration", "3s", "--clients", "24")
+}
