@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/meter"
@@ -12,12 +13,13 @@ import (
 // Unless the phase is Running, its Node has only a name and a region.
 type Report struct {
 	status.Node
-	Phase         Phase           `json:"phase"`
-	CPUSeconds    float64         `json:"cpu_seconds"`
-	ResidentBytes uint64          `json:"resident_bytes"`
-	Disk          Disk            `json:"disk"`
-	DiskFull      bool            `json:"disk_full,omitempty"` // or stuck; writes are refused
-	Requests      []meter.Reading `json:"requests"`
+	Phase              Phase           `json:"phase"`
+	CPUSeconds         float64         `json:"cpu_seconds"`
+	ResidentBytes      uint64          `json:"resident_bytes"`
+	Disk               Disk            `json:"disk"`
+	DiskFull           bool            `json:"disk_full,omitempty"` // or stuck; writes are refused
+	Requests           []meter.Reading `json:"requests"`
+	CertificateExpires time.Time       `json:"certificate_expires,omitzero"` // zero without TLS
 }
 
 // Phase says whether a node's core is taking events.

@@ -67,7 +67,12 @@ type Node struct {
 }
 
 // Addresses lists all that the node listens on.
-func (n Node) Addresses() []string { return []string{n.Client, n.Peer} }
+func (n Node) Addresses() []string {
+	if n.Admin == "" {
+		return []string{n.Client, n.Peer}
+	}
+	return []string{n.Client, n.Peer, n.Admin}
+}
 
 // Load reads and checks a configuration file.
 func Load(path string) (*Config, error) {

@@ -28,6 +28,7 @@ import (
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/monitor"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -37,6 +38,7 @@ type Cluster struct {
 	options   Options
 	layout    *topology.Map
 	login     login.Login
+	gate      monitor.Gate // for the console
 	lock      *os.File
 	boardFile *os.File
 	board     *faults.Board
@@ -70,6 +72,9 @@ func (c *Cluster) boot(ctx context.Context) (err error) {
 		return err
 	}
 	if c.login, err = c.Login(); err != nil {
+		return err
+	}
+	if c.gate, err = c.options.gate(); err != nil {
 		return err
 	}
 	c.processes = make([]*process, len(c.layout.Nodes))

@@ -14,7 +14,7 @@ func (c *Cluster) ConsoleURL() string { return "http://" + c.options.address(con
 
 func (c *Cluster) console() http.Handler {
 	members := func() []admin.Member { return admin.MembersOf(c.layout) }
-	return console.Guard(c.options.address(controlPorts, 0), console.New(console.Config{Members: members, Sandbox: sandbox{c}}))
+	return console.Guard(c.options.address(controlPorts, 0), c.gate.Admins(console.New(console.Config{Members: members, Sandbox: sandbox{c}})))
 }
 
 // sandbox is the little that the console may do without the control key.

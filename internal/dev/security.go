@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/monitor"
 )
 
 const (
@@ -38,6 +39,22 @@ func (o *Options) secure(settings *config.Config) error {
 		return err
 	}
 	return users.Save(filepath.Join(o.Dir, usersFile))
+}
+
+// gate admits to the supervisor's console whoever was an admin when it started.
+func (o *Options) gate() (monitor.Gate, error) {
+	gate := monitor.Gate{Guard: new(access.Guard)}
+	if !o.Secure {
+		return gate, nil
+	}
+	users, err := access.LoadUsers(filepath.Join(o.Dir, usersFile))
+	if err != nil {
+		return gate, err
+	}
+	keys, err := certificate.Load(filepath.Join(o.Dir, certificatesFolder), certificate.Operator)
+	gate.Guard.Enforce(&access.Policy{Users: users})
+	gate.Keyring = certificate.NewKeyring(keys)
+	return gate, err
 }
 
 // Login returns the way in to the cluster, which is the zero one unless it is secure.

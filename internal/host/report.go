@@ -20,6 +20,7 @@ func (h *host) startMonitor() (stop func() error, err error) {
 	}
 	return monitor.Serve(listener, monitor.Config{
 		Address: h.addresses.Admin, Report: h.report, Logger: h.Logger,
+		Gate:    monitor.Gate{Guard: &h.guard, Keyring: h.keyring},
 		Console: console.New(console.Config{Members: h.members}),
 	}), nil
 }
@@ -50,6 +51,7 @@ func (h *host) report() admin.Report {
 		report.Phase = h.askCore(&report)
 	}
 	report.Name, report.Region = h.Name, h.addresses.Region
+	report.CertificateExpires = h.certificateExpires()
 	return report
 }
 

@@ -54,6 +54,9 @@ func (c collector) Collect(into chan<- prometheus.Metric) {
 	s.gauge("ready", ready, truth(report.Obstacle(command.Strong) == ""), "level", "strong")
 	s.gauge("stalled", "1 if the node's core has stopped taking events, as on a stuck disk.", truth(report.Phase == admin.Stalled))
 	s.requests(report.Requests)
+	if expires := report.CertificateExpires; !expires.IsZero() {
+		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(expires.Unix()))
+	}
 	if report.Phase == admin.Starting {
 		return
 	}

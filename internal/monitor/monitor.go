@@ -6,10 +6,12 @@
 //	/debug/pprof/   Go's profiles
 //	/               the console
 //
+// Where the node has users, metrics need one, and all but the first three need an admin.
 // It does nothing until it is asked, and nothing here changes the node.
 package monitor
 
 import (
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -39,6 +41,7 @@ type Config struct {
 	Address string // as configured, perhaps with a host name
 	Report  func() admin.Report
 	Console http.Handler
+	Gate    Gate
 	Logger  *slog.Logger
 }
 
@@ -49,7 +52,11 @@ func Serve(listener net.Listener, config Config) (stop func() error) {
 		ReadTimeout: readTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug), // strangers must not fill the log
 	}
-	go server.Serve(netutil.LimitListener(listener, mostConnections))
+	listener = netutil.LimitListener(listener, mostConnections)
+	if keyring := config.Gate.Keyring; keyring != nil {
+		listener = tls.NewListener(listener, keyring.ForClients())
+	}
+	go server.Serve(listener)
 	return server.Close
 }
 
@@ -64,8 +71,8 @@ func (c Config) routes() http.Handler {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", c.health)
 	routes.HandleFunc("GET /readyz", c.readiness)
-	routes.Handle("GET /metrics", metrics.Handler(c.Report))
-	routes.Handle("/", console.Guard(c.Address, private))
+	routes.Handle("GET /metrics", c.Gate.Users(metrics.Handler(c.Report)))
+	routes.Handle("/", console.Guard(c.Address, c.Gate.Admins(private)))
 	return routes
 }
 

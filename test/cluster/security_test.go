@@ -6,6 +6,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -227,6 +229,39 @@ func TestANodeStaysOnLoopbackUnlessSecuredOrTold(t *testing.T) {
 	fails(t, "--insecure", m.nodeCommand("us-1", m.folder("us-1"))...)
 }
 
+func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Login) {
+	nodes, _ := cluster.Nodes()
+	printed := succeeds(t, "user", "add", "scraper", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"))
+	succeeds(t, "reload", "--dir", cluster.Dir())
+	passwords := map[string]string{"stranger": "guess", "scraper": strings.TrimSpace(printed), "default": entry.Password}
+	browser, node := http.Client{Transport: &http.Transport{TLSClientConfig: entry.TLS}}, "https://"+nodes[0].Debug
+	defer browser.CloseIdleConnections()
+	for _, visit := range []struct{ user, url, want string }{
+		{"stranger", node + "/healthz", "200"},
+		{"stranger", node + "/metrics", "401"},
+		{"scraper", node + "/metrics", "tidemark_certificate_expiry"},
+		{"stranger", node + "/debug/pprof/heap", "401"},
+		{"scraper", node + "/debug/pprof/heap", "403"},
+		{"scraper", node + "/api/cluster", "403"},
+		{"default", node + "/debug/pprof/", "goroutine"},
+		{"default", node + "/api/cluster", `"state":"ready"`},
+		{"stranger", cluster.ConsoleURL() + "/api/cluster", "401"},
+		{"default", cluster.ConsoleURL() + "/api/cluster", `"state":"ready"`},
+	} {
+		eventually(t, func() error {
+			request, _ := http.NewRequest(http.MethodGet, visit.url, nil)
+			request.SetBasicAuth(visit.user, passwords[visit.user])
+			response, err := browser.Do(request)
+			must(t, err)
+			defer response.Body.Close()
+			if body, _ := io.ReadAll(response.Body); !strings.HasPrefix(response.Status, visit.want) && !strings.Contains(string(body), visit.want) {
+				return fmt.Errorf("%+v gives %s: %.300s", visit, response.Status, body)
+			}
+			return nil
+		})
+	}
+}
+
 func TestTheToolsWorkOnASecureLocalCluster(t *testing.T) {
 	cluster := devtest.Start(t, dev.Options{Secure: true})
 	nodes, err := cluster.Nodes()
@@ -236,6 +271,7 @@ func TestTheToolsWorkOnASecureLocalCluster(t *testing.T) {
 	if _, err := admin.Call(login.With(context.Background(), login.Login{TLS: entry.TLS}), nodes[0].Addr, "PING"); err == nil {
 		t.Error("no password was needed")
 	}
+	expectPagesToNeedRights(t, cluster, entry)
 	succeeds(t, "status", "--dir", cluster.Dir())
 	succeeds(t, "bench", "--dir", cluster.Dir(), "--rate", "200", "--duration", "1s", "--warm-up", "0s", "--items", "100", "--users", "100", "--listing-bytes", "40000")
 
