@@ -36,6 +36,8 @@ func main() {
 		newUserCommand(),
 		newReloadCommand(),
 		newStrongOnlyCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 	)
 
 	// The first signal asks a command to stop, and a second one ends it.

@@ -7,6 +7,7 @@
 package access
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,6 +61,17 @@ func (r *Rights) Check(operation command.Operation, key []byte) *command.Error {
 		return command.Errorf(command.NoPermission, "this user may not write the key %.64q", key)
 	case reveals(operation) && !r.Read.Cover(key):
 		return command.Errorf(command.NoPermission, "this user may not read the key %.64q", key)
+	}
+	return nil
+}
+
+// CheckScan returns NOPERM unless the rights allow reading every key that a pattern can match.
+func (r *Rights) CheckScan(pattern []byte) *command.Error {
+	if special := bytes.IndexAny(pattern, `*?[\`); special >= 0 {
+		pattern = pattern[:special]
+	}
+	if !r.Read.Cover(pattern) {
+		return command.Errorf(command.NoPermission, "this user may not read every key that could match; start MATCH with a prefix that they may read")
 	}
 	return nil
 }

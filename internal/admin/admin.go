@@ -43,7 +43,12 @@ type Answer struct {
 
 // Call sends one command on a connection of its own, with the context's login. An error reply is an error.
 func Call(ctx context.Context, address string, words ...string) (resp.Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return CallWithin(ctx, callTimeout, address, words...)
+}
+
+// CallWithin is Call for a command that may take longer.
+func CallWithin(ctx context.Context, timeout time.Duration, address string, words ...string) (resp.Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection, err := login.From(ctx).Dial(ctx, address)
 	if err != nil {

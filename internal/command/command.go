@@ -48,14 +48,17 @@ const (
 	SetIfEqual       // Arguments: value, expected
 	DeleteIfEqual    // Arguments: expected
 	IncrementBounded // Number: the change; Lower, Upper: inclusive bounds on the result
+
+	Scan   // Key: any of the shard's; Cursor; Arguments: pattern, type or nothing; Number: keys to examine
+	Import // Arguments: a cell's name, its value, ...; only a restore sends it
 )
 
 // Writes reports whether the operation can change its key.
-func (o Operation) Writes() bool { return o >= Set }
+func (o Operation) Writes() bool { return o >= Set && o != Scan }
 
 // Conditional reports whether the operation is judged on the agreed state, and
 // so exists only at the strong level.
-func (o Operation) Conditional() bool { return o >= SetIfAbsent }
+func (o Operation) Conditional() bool { return SetIfAbsent <= o && o <= IncrementBounded }
 
 // Command is one operation on one key. Nobody changes its bytes once it is built.
 type Command struct {
@@ -68,6 +71,7 @@ type Command struct {
 	Number       int64
 	Lower, Upper int64   // the least and greatest int64 when not given
 	First, Last  EntryID // inclusive
+	Cursor       Cursor
 }
 
 // Bounded reports whether an IncrementBounded was given a bound on the side towards which it moves.

@@ -19,6 +19,8 @@ func (c *Command) Encode(w *wire.Writer) {
 	case IncrementBounded:
 		w.Int(c.Lower)
 		w.Int(c.Upper)
+	case Scan:
+		w.Uint(uint64(c.Cursor))
 	case ThreadRange, ThreadRevRange:
 		for _, id := range [...]EntryID{c.First, c.Last} {
 			w.Uint(id.Milliseconds)
@@ -37,6 +39,8 @@ func (c *Command) Decode(r *wire.Reader) {
 	switch c.Operation {
 	case IncrementBounded:
 		c.Lower, c.Upper = r.Int(), r.Int()
+	case Scan:
+		c.Cursor = Cursor(r.Uint())
 	case ThreadRange, ThreadRevRange:
 		c.First, c.Last = EntryID{r.Uint(), r.Uint()}, EntryID{r.Uint(), r.Uint()}
 	}
@@ -53,11 +57,11 @@ func (c *Command) hasItsArguments() bool {
 		return count == 0
 	case HashGet, Set, HashIncrement, SetIfAbsent, SetIfPresent, DeleteIfEqual:
 		return count == 1
-	case SetIfEqual:
+	case SetIfEqual, Scan:
 		return count == 2
 	case HashGetMany, HashDelete:
 		return count > 0
-	case HashSet, ThreadAdd:
+	case HashSet, ThreadAdd, Import:
 		return count > 0 && count%2 == 0
 	}
 	return false

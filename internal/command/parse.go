@@ -25,6 +25,7 @@ var Syntaxes = []Syntax{
 	{"DEL", -2, Delete, "Delete keys, each by itself, and count those that existed", parseKeys},
 	{"EXISTS", -2, Exists, "Count the keys that exist", parseKeys},
 	{"TYPE", 2, Type, "Name a key's type", nil},
+	{"SCAN", -2, Scan, "List the region's keys, a few at a time", parseScan},
 	{"DELIFEQ", 3, DeleteIfEqual, "Delete a key if it has this value", parseValue},
 	{"INCR", 2, Increment, "Add one to a count", parseStep(1)},
 	{"DECR", 2, Increment, "Take one from a count", parseStep(-1)},

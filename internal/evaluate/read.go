@@ -42,6 +42,11 @@ func kindOf(record *table.Record) kind {
 	return missing
 }
 
+// TypeName returns what Redis calls the key's type.
+func TypeName(record *table.Record) string {
+	return [...]string{"none", "string", "hash", "stream"}[kindOf(record)]
+}
+
 // suits reports whether an operation may act on a key of this kind.
 func (k kind) suits(operation command.Operation) bool {
 	switch operation {
@@ -89,7 +94,7 @@ func Read(buffer []byte, record *table.Record, c *command.Command) []byte {
 	case command.Exists:
 		return booleanReply(current != missing)
 	case command.Type:
-		return resp.AppendSimple(nil, [...]string{"none", "string", "hash", "stream"}[current])
+		return resp.AppendSimple(nil, TypeName(record))
 	case command.HashGet:
 		return appendCell(buffer, record.Cell(fieldName(c.Arguments[0])))
 	case command.HashGetMany:

@@ -62,6 +62,8 @@ func Write(record *table.Record, c *command.Command, by cell.Author) (parts []ce
 		reply = w.incrementField(c)
 	case command.ThreadAdd:
 		reply = w.addEntry(c)
+	case command.Import:
+		reply = w.importCells(c)
 	default:
 		panic("evaluate: Write was given a read")
 	}

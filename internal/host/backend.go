@@ -93,6 +93,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return "OK", h.reload()
 	case is("FENCE", 1):
 		return h.fence(ctx)
+	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
+		return h.backups.Run(ctx, words[1:])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, RELOAD, FENCE and STRIKE <node>")
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/access"
+	"github.com/quayside/tidemark/internal/backup/service"
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/config"
@@ -86,6 +87,7 @@ type host struct {
 	core      *node.Node // only inside the loop
 	malformed uint64     // only inside the loop
 
+	backups    *service.Service
 	endpoint   *transport.Endpoint
 	log, state *pebblestore.Store
 	diskFull   atomic.Bool
@@ -161,6 +163,7 @@ func (h *host) live(ctx context.Context) error {
 	if err := h.startCore(cluster); err != nil {
 		return err
 	}
+	h.backups = service.New(h.layout, h.self, h.core, h.loop.run)
 	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout, Self: h.self, Guard: &h.guard, Logger: h.Logger, Meter: &h.meter})
 	h.started.Store(true)
 	served := make(chan error, 1)

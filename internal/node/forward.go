@@ -183,7 +183,7 @@ func (n *Node) tickForwards() {
 
 func (n *Node) seemsLost(sent forwarded) bool {
 	patience, waited := 250*time.Millisecond, n.Clock.Since(sent.sentAt)
-	if sent.call.Level == command.Strong {
+	if sent.call.Level == command.Strong || sent.call.Operation == command.Scan {
 		patience = time.Second
 	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to {
 		patience = 4 * busyTick

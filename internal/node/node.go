@@ -154,6 +154,14 @@ func (n *Node) roster(shard topology.ShardID) []topology.NodeID {
 	return n.Cluster.Shards[shard].Rosters[n.region]
 }
 
+// Replica returns this node's replica of a shard, or nil. Calling its methods is an event of the node.
+func (n *Node) Replica(shard topology.ShardID) *replica.Replica {
+	if int(shard) >= len(n.replicas) {
+		return nil
+	}
+	return n.replicas[shard]
+}
+
 // SetTime tells the node the time. Call it before each run of events.
 func (n *Node) SetTime(now Time) {
 	n.Clock.Advance(now.Monotonic)

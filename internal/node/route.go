@@ -27,7 +27,7 @@ const longestWait = time.Minute
 // in memory. It is not an event: any goroutine may call it at any time, each with
 // a record of its own to work in. The reply is appended to buffer.
 func (n *Node) Glance(request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
-	if request.Level == command.Strong || request.Operation.Writes() {
+	if request.Level == command.Strong || request.Operation.Writes() || request.Operation == command.Scan {
 		return response, false
 	}
 	held := n.replicas[n.Cluster.ShardOf(request.Key)]

@@ -172,6 +172,7 @@ func (m *Machine) commit(record *table.Record, delta cell.Delta, stamp hlc.Times
 	streamed{own.Number, vector}.encode(&m.scratch)
 	delta.Encode(&m.scratch)
 	m.queues[m.region].Append(stamp, m.scratch.Bytes)
+	m.taps.note(m.region, m.scratch.Bytes)
 	m.merge(record, delta, vector)
 }
 

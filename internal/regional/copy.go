@@ -97,6 +97,7 @@ func (m *Machine) applyBeginCopy(r *wire.Reader) {
 	}
 	m.Withdraw()
 	m.abandonCopy()
+	m.taps.spoil()
 	next.afresh = m.recoverableFrom(source.streams)
 	m.copy, m.visible = next, m.visible.Join(source.visible)
 	if next.afresh {

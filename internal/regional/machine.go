@@ -47,6 +47,7 @@ type Machine struct {
 	retired []disk.Span                 // tables to delete at the next checkpoint
 
 	view    atomic.Pointer[view]
+	taps    taps
 	outcome Outcome
 	// Reused from one command to the next.
 	command command.Command
@@ -117,6 +118,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	if m.Withdraw(); m.table != nil {
 		m.abandonCopy()
 		m.table.Close()
+		m.taps.spoil()
 	}
 	m.space, m.header, m.retired = space, header{recovery: recovery{reconciling: true}}, nil
 	m.ledger, m.graves = once.New(space.Sub(onceSpace), m.onceWindow), backlog.New(space.Sub(gravesSpace))

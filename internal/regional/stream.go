@@ -210,6 +210,7 @@ func (m *Machine) reveal() {
 			m.delta.Decode(r)
 			r.Must()
 			m.merge(m.table.Record(m.delta.Key), m.delta, write.vector)
+			m.taps.note(hlc.Region(origin), record)
 			position.Revealed, position.RevealedNumber = stamp, write.number
 			return true
 		})

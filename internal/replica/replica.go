@@ -80,6 +80,7 @@ type Replica struct {
 	tidiedAt  time.Duration
 	sweeper   sweeper
 	collector collector
+	scans     scans
 }
 
 // progress changes whenever something that calls wait for may have happened.
@@ -137,6 +138,8 @@ func (r *Replica) Serve(c *Call) bool {
 		r.Counters["requests shed"]++
 		c.Fail(errCongested)
 		return true
+	case c.Operation == command.Scan:
+		return r.serveScan(c)
 	case c.Level == command.Strong:
 		return r.serveStrong(c)
 	case c.Operation.Writes():

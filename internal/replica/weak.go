@@ -34,7 +34,7 @@ func (r *Replica) Glance(request *command.Request, record *table.Record, buffer 
 
 // Read answers a causal or eventual read if it can do so at once, from memory.
 func (r *Replica) Read(request *command.Request) (response command.Response, answered bool) {
-	if !r.mayRead(request) {
+	if request.Operation == command.Scan || !r.mayRead(request) {
 		return response, false
 	}
 	record := r.regional.Peek(request.Key)

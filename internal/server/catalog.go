@@ -43,6 +43,8 @@ func describeData(syntax command.Syntax) description {
 		d.lastKey = -1
 	}
 	switch {
+	case d.name == "SCAN":
+		d.firstKey, d.lastKey, d.group = 0, 0, "generic"
 	case d.name[0] == 'H':
 		d.group = "hash"
 	case d.name[0] == 'X':
@@ -121,6 +123,7 @@ var usages = map[string]string{
 
 	"GET": "key", "MGET": "key...", "SET": "key, value, [NX|XX|IFEQ old]", "DELIFEQ": "key, old",
 	"DEL": "key...", "EXISTS": "key...", "TYPE": "key",
+	"SCAN": "cursor, [MATCH pattern], [COUNT n], [TYPE type]",
 
 	"INCR": "key", "DECR": "key", "INCRBY": "key, increment", "DECRBY": "key, decrement",
 	"INCREX": "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",

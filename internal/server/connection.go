@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxWireBytes leaves room for a level prefix around the largest command.
-	maxWireBytes = command.MaxCommandBytes + 4<<10
+	// maxWireBytes leaves room for a level prefix around the largest command, or
+	// for the framing of the largest thread entry, which a restore sends as one word.
+	maxWireBytes = command.MaxCommandBytes + 4*maxWireWords
 	maxWireWords = 1 << 16
 )
 

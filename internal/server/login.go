@@ -49,6 +49,9 @@ func (c *connection) countStranger() {
 
 // authorize checks a request, whose level must be set, against the user's rights and the strong-only prefixes.
 func (c *connection) authorize(request *command.Request) *command.Error {
+	if request.Operation == command.Scan {
+		return c.user.CheckScan(request.Arguments[0])
+	}
 	keys := [][]byte{request.Key}
 	if request.Several {
 		keys = request.Arguments

@@ -21,6 +21,18 @@ func Of(key []byte) int {
 	return int(sum % Count)
 }
 
+// Key returns a key that lies in a slot, which routes a request to the slot's shard.
+func Key(slot int) []byte { return bytes.Clone(keys[slot][:]) }
+
+// Two bytes give every sum, and are too few to hold a tag.
+var keys = func() (keys [Count][2]byte) {
+	for number := range 1 << 16 {
+		key := [2]byte{byte(number >> 8), byte(number)}
+		keys[Of(key[:])] = key
+	}
+	return keys
+}()
+
 // crcTable is for CRC-16/XMODEM.
 var crcTable = func() (table [256]uint16) {
 	const polynomial = 0x1021

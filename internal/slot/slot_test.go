@@ -18,3 +18,11 @@ func TestSlotsMatchRedis(t *testing.T) {
 		}
 	}
 }
+
+func TestEverySlotHasAKey(t *testing.T) {
+	for number := range slot.Count {
+		if got := slot.Of(slot.Key(number)); got != number {
+			t.Fatalf("the key for slot %d is in %d", number, got)
+		}
+	}
+}

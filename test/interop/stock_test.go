@@ -57,6 +57,7 @@ func TestAHealthyCluster(t *testing.T) {
 	t.Run("tokens", c.testTokensCrossRegions)
 	t.Run("once", c.testOnce)
 	t.Run("go-redis-helpers", c.testGoRedisHelpers)
+	t.Run("scan", c.testScan)
 	t.Run("cluster-clients", c.testClusterClients)
 	t.Run("redis-benchmark", c.testRedisBenchmark)
 	t.Run("bad-input", c.testBadInput)

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/backup"
+	"github.com/quayside/tidemark/internal/backup/archive"
+)
+
+func newBackupCommand() *cobra.Command {
+	var flags clusterFlags
+	var options backup.Options
+	command := &cobra.Command{
+		Use:   "backup FOLDER",
+		Short: "Write a consistent copy of all keys to a new folder, while the cluster serves",
+		Long: `Write a copy of all keys to a new folder, while the cluster serves. The copy is
+causally consistent, and has every write that was acknowledged before it began.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := openForBackup(command, &flags)
+			if err != nil {
+				return err
+			}
+			manifest, err := cluster.Take(command.Context(), arguments[0], options)
+			if err == nil {
+				describeBackup(command.OutOrStdout(), "Backed up", manifest)
+			}
+			return err
+		},
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&options.Region, "region", "", "the region to read from (default the first)")
+	command.Flags().StringVar(&options.Without, "without", "", "go on without this region, and without its latest causal and eventual writes")
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var flags clusterFlags
+	var onlyCheck bool
+	command := &cobra.Command{
+		Use:   "restore FOLDER",
+		Short: "Write a backup to a new, empty cluster of any size",
+		Long: `Write a backup to a new, empty cluster of any size. A damaged or incomplete
+backup is refused before anything is written. Keep clients away until this returns.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if onlyCheck {
+				manifest, err := archive.Verify(arguments[0])
+				if err == nil {
+					describeBackup(command.OutOrStdout(), "The backup is whole:", manifest)
+				}
+				return err
+			}
+			cluster, err := openForBackup(command, &flags)
+			if err != nil {
+				return err
+			}
+			manifest, err := cluster.Restore(command.Context(), arguments[0])
+			if err == nil {
+				describeBackup(command.OutOrStdout(), "Restored", manifest)
+			}
+			return err
+		},
+	}
+	flags.addTo(command)
+	command.Flags().BoolVar(&onlyCheck, "check", false, "only check the backup; this needs no cluster")
+	return command
+}
+
+func openForBackup(command *cobra.Command, flags *clusterFlags) (*backup.Cluster, error) {
+	members, err := flags.members(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := backup.Open(command.Context(), members)
+	if err == nil {
+		cluster.Progress = log.New(command.ErrOrStderr(), "", log.Ltime).Printf
+	}
+	return cluster, err
+}
+
+func describeBackup(out io.Writer, outcome string, manifest archive.Manifest) {
+	keys, bytes := manifest.Totals()
+	fmt.Fprintf(out, "%s %d keys, in %.1f MiB, as of %s.\n", outcome, keys, float64(bytes)/(1<<20), manifest.Began.Format(time.RFC3339))
+	if manifest.Absent != "" {
+		fmt.Fprintf(out, "Causal and eventual writes that only %s had then are missing.\n", manifest.Absent)
+	}
+}

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// write makes a backup of two keys, one of which spans two pages, and of an empty shard.
+func write(t *testing.T) (folder string) {
+	folder = t.TempDir()
+	field := func(key, name string) Item { return Item{[]byte(key), []byte("f" + name), []byte("value")} }
+	manifest := Manifest{Began: time.Now().UTC(), Region: "us", Cut: hlc.Vector{1, 2, 3}}
+	for shard, pages := range [][]Page{{Page{}.Append(field("", "a")).Append(field("k", "a")), Page{}.Append(field("k", "b"))}, {nil}} {
+		part, err := WritePart(folder, shard, func(yield func(Page, error) bool) {
+			for _, page := range pages {
+				yield(page, nil)
+			}
+		})
+		must(t, err)
+		manifest.Parts = append(manifest.Parts, part)
+	}
+	must(t, Complete(folder, manifest))
+	return folder
+}
+
+func TestEveryKindOfDamageIsFound(t *testing.T) {
+	folder := write(t)
+	manifest, err := Verify(folder)
+	must(t, err)
+	if keys, _ := manifest.Totals(); keys != 2 {
+		t.Errorf("counted %d keys", keys)
+	}
+	paths, _ := filepath.Glob(filepath.Join(folder, "*"))
+	for _, path := range paths {
+		original, err := os.ReadFile(path)
+		must(t, err)
+		refused := func(damage string, offset int, content []byte) {
+			must(t, os.WriteFile(path, content, 0o600))
+			if _, err := Verify(folder); err == nil {
+				t.Errorf("%s passed with %s at byte %d", filepath.Base(path), damage, offset)
+			}
+		}
+		for offset := range original {
+			flipped := bytes.Clone(original)
+			flipped[offset] ^= 1
+			refused("a flipped bit", offset, flipped)
+			refused("its end", offset, original[:offset])
+		}
+		refused("a second copy", len(original), bytes.Repeat(original, 2))
+		must(t, os.Remove(path))
+		if _, err := Verify(folder); err == nil {
+			t.Errorf("a backup passed without %s", filepath.Base(path))
+		}
+		must(t, os.WriteFile(path, original, 0o600))
+	}
+	if len(paths) != 3 || Create(folder) == nil {
+		t.Errorf("a folder with %v should not take another backup", paths)
+	}
+}

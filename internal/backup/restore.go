@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quayside/tidemark/internal/backup/archive"
+	"github.com/quayside/tidemark/internal/backup/service"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+const (
+	// importBytes bounds one IMPORT, unless it has a single larger item.
+	importBytes = 256 << 10
+	// importsPerNode is how many are in flight for each node of the region that takes them.
+	importsPerNode = 2
+)
+
+// Restore checks a whole backup and then writes it to a cluster, which must
+// have no keys and no clients. It returns once every region shows all of it.
+func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest, error) {
+	c.Progress("checking the backup")
+	manifest, err := archive.Verify(folder)
+	if err != nil {
+		return manifest, err
+	}
+	earlier, err := c.requireEmpty(ctx)
+	if err != nil {
+		return manifest, fmt.Errorf("%w\nNothing was restored", err)
+	}
+	written, err := c.importAll(ctx, folder, manifest.Parts, manifest.Cut.Join(earlier))
+	if err == nil {
+		c.Progress("waiting for every region to have it all")
+		err = c.spread(ctx, written)
+	}
+	if err != nil {
+		return manifest, fmt.Errorf("%w\nThe cluster may hold only part of the backup; found it anew and restore again", err)
+	}
+	return manifest, nil
+}
+
+// requireEmpty fails if any region has a key. It returns a vector that includes any deletions.
+func (c *Cluster) requireEmpty(ctx context.Context) (hlc.Vector, error) {
+	earlier, err := c.mark(ctx, allRegions())
+	if err == nil {
+		err = c.spread(ctx, earlier)
+	}
+	for cursor := "0"; err == nil; {
+		var reply resp.Value
+		_, err = c.persist(ctx, c.layout.NodesIn(c.layout.Home), func(address string) (err error) {
+			if reply, err = c.Call(ctx, address, "SCAN", cursor, "COUNT", "1000"); err == nil && len(reply.Elements) != 2 {
+				err = errors.New("the reply to SCAN is malformed")
+			}
+			return err
+		})
+		if err != nil {
+			break
+		} else if keys := reply.Elements[1].Elements; len(keys) > 0 {
+			return earlier, fmt.Errorf("the cluster is not empty: it has the key %.64q; restore into a new one", keys[0].Bytes)
+		} else if cursor = reply.Elements[0].String(); cursor == "0" {
+			break
+		}
+	}
+	return earlier, err
+}
+
+// importAll writes the parts in the home region, which is nearest to both others.
+func (c *Cluster) importAll(ctx context.Context, folder string, parts []archive.Part, above hlc.Vector) (hlc.Vector, error) {
+	nodes := c.layout.NodesIn(c.layout.Home)
+	importers, ctx := errgroup.WithContext(ctx)
+	importers.SetLimit(importsPerNode * len(nodes))
+	var written joiner
+	var finished atomic.Int64
+	for index, part := range parts {
+		first := index % len(nodes)
+		nodes := slices.Concat(nodes[first:], nodes[:first])
+		importers.Go(func() error {
+			err := part.Read(folder, func(items []archive.Item) error { return c.importItems(ctx, nodes, items, above, &written) })
+			if err == nil {
+				c.Progress("wrote %d of %d parts", finished.Add(1), len(parts))
+			}
+			return err
+		})
+	}
+	err := importers.Wait()
+	return written.vector, err
+}
+
+// importItems moves a node that answers to the front of nodes, so that a dead one is not tried for every page.
+func (c *Cluster) importItems(ctx context.Context, nodes []topology.NodeID, items []archive.Item, above hlc.Vector, written *joiner) error {
+	for len(items) > 0 {
+		request := service.Message{Vector: above}
+		request.Data, items = nextImport(items)
+		reply, by, err := c.ask(ctx, nodes, service.Import, request)
+		if err != nil {
+			return err
+		}
+		written.add(reply.Vector)
+		nodes[slices.Index(nodes, by)], nodes[0] = nodes[0], by
+	}
+	return nil
+}
+
+func nextImport(items []archive.Item) (page archive.Page, rest []archive.Item) {
+	for count, item := range items {
+		if count == service.MostImported || count > 0 && len(page)+len(item.Value) > importBytes {
+			return page, items[count:]
+		}
+		page = page.Append(item)
+	}
+	return page, nil
+}
+
+// spread waits until every working node shows all of a past, so that even a read with no token sees it.
+func (c *Cluster) spread(ctx context.Context, past hlc.Vector) error {
+	_, err := c.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
+		var settling errgroup.Group
+		for _, region := range allRegions() {
+			settling.Go(func() error { return c.settle(ctx, shard, region, past) })
+		}
+		return hlc.Vector{}, settling.Wait()
+	})
+	return err
+}
+
+// settle waits for a shard in one region for as long as it takes: a large restore leaves a backlog.
+func (c *Cluster) settle(ctx context.Context, shard topology.ShardID, region hlc.Region, past hlc.Vector) error {
+	request, holders := service.Message{Shard: shard, Vector: past}, c.holders(shard, region)
+	for {
+		_, by, err := c.ask(ctx, holders, service.Settle, request)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			c.Progress("still waiting for shard %d: %v", shard, err)
+			continue
+		}
+		for _, other := range holders {
+			if other != by {
+				// One that does not answer has lagged or stopped, and is like any such replica.
+				_, _ = c.send(ctx, c.layout.Nodes[other].ClientAddress, service.Settle, request)
+			}
+		}
+		return nil
+	}
+}

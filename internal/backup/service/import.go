@@ -1,0 +1,46 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
+)
+
+// MostImported bounds the items of one IMPORT, which the core starts in one event.
+const MostImported = 1000
+
+// importPage makes one eventual write for each key of a page. Such a write is
+// stamped above its token and does not wait for it, so the backup's cut serves
+// as the token: whatever is added to a restored thread then comes after its entries.
+func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, error) {
+	items, err := request.Data.Items()
+	if err != nil || len(items) > MostImported {
+		return hlc.Vector{}, fmt.Errorf("the page is malformed, or has more than %d items", MostImported)
+	}
+	var above command.Past
+	above.Vector[s.region] = request.Vector.Latest()
+	var writes []*command.Request
+	for _, item := range items {
+		if len(item.Key) > command.MaxKeyBytes {
+			return hlc.Vector{}, fmt.Errorf("the page has a key of %d bytes", len(item.Key))
+		}
+		if len(writes) == 0 || !bytes.Equal(writes[len(writes)-1].Key, item.Key) {
+			imported := command.Command{Operation: command.Import, Key: item.Key}
+			writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
+		}
+		write := writes[len(writes)-1]
+		write.Arguments = append(write.Arguments, item.Name, item.Value)
+	}
+	answers := make(chan command.Response, len(writes))
+	if !s.inCore(func() {
+		for _, write := range writes {
+			s.core.Serve(write, func(response command.Response) { answers <- response })
+		}
+	}) {
+		return hlc.Vector{}, errStopping
+	}
+	return collect(ctx, answers, len(writes))
+}

@@ -1,0 +1,50 @@
+package service
+
+import (
+	"github.com/quayside/tidemark/internal/backup/archive"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// Verb says what a node is asked to do. Each may be repeated.
+type Verb string
+
+// The verbs, with the fields of a Message that each uses and those that its reply fills.
+const (
+	Layout  Verb = "LAYOUT"  // → Data: the shard map, as JSON
+	Mark    Verb = "MARK"    // Shard → Vector, as in replica.Mark
+	Settle  Verb = "SETTLE"  // Shard, Vector → Vector, as in replica.Settle
+	Freeze  Verb = "FREEZE"  // Shard, Session, Vector to include → Vector: what the image shows
+	Cut     Verb = "CUT"     // Shard, Session, Vector: the cut
+	Read    Verb = "READ"    // Shard, Session, Place → Data: a page; Place: of the next, or empty
+	Release Verb = "RELEASE" // Shard, Session
+	Import  Verb = "IMPORT"  // Data: a page; Vector to stamp above → Vector: of the writes
+)
+
+// Message is a request or its reply.
+type Message struct {
+	Shard   topology.ShardID
+	Session uint64 // random, and chosen by the caller
+	Vector  hlc.Vector
+	Place   string
+	Data    archive.Page
+}
+
+// Encode returns the message as one word of a command, or as a reply.
+func (m Message) Encode() string {
+	var w wire.Writer
+	w.Uint(uint64(m.Shard))
+	w.Fixed(m.Session)
+	w.Vector(m.Vector)
+	w.String(m.Place)
+	w.Blob(m.Data)
+	return string(w.Bytes)
+}
+
+// Decode reads what Encode wrote. The message shares its memory.
+func Decode(encoded []byte) (Message, error) {
+	r := wire.NewReader(encoded)
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob()}
+	return m, r.Err()
+}

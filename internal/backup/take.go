@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/backup/archive"
+	"github.com/quayside/tidemark/internal/backup/service"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// mostAttempts bounds how often a backup starts from the beginning, which it must if it loses a node that it reads.
+const mostAttempts = 3
+
+// Options says where a backup is read from. Both are names of regions, and may be empty.
+type Options struct {
+	// Region is the one that is read. The default is the first.
+	Region string
+	// Without is not asked, so its latest causal and eventual writes may be missing.
+	Without string
+}
+
+// Take writes a backup to a new or empty folder, while the cluster serves.
+func (c *Cluster) Take(ctx context.Context, folder string, options Options) (archive.Manifest, error) {
+	source, asked, err := c.choose(options)
+	if err != nil {
+		return archive.Manifest{}, err
+	}
+	if err := archive.Create(folder); err != nil {
+		return archive.Manifest{}, err
+	}
+	manifest := archive.Manifest{Began: time.Now().UTC(), Region: c.layout.Regions[source], Absent: options.Without}
+	acknowledged, err := c.mark(ctx, asked)
+	if err != nil {
+		return manifest, fmt.Errorf("%w\nSee tidemark status. If one region is down or cut off, leave it out with --without", err)
+	}
+	for count := 1; ; count++ {
+		current := &attempt{Cluster: c, source: source, session: rand.Uint64()}
+		if manifest.Cut, manifest.Parts, err = current.run(ctx, folder, acknowledged); err == nil {
+			return manifest, archive.Complete(folder, manifest)
+		} else if count == mostAttempts || ctx.Err() != nil {
+			return manifest, fmt.Errorf("%w\nThe backup is incomplete; remove %s", err, folder)
+		}
+		c.Progress("starting again: %v", err)
+	}
+}
+
+func (c *Cluster) choose(options Options) (source hlc.Region, asked []hlc.Region, err error) {
+	asked = allRegions()
+	if options.Without != "" {
+		absent, err := c.region(options.Without)
+		if err != nil {
+			return 0, nil, err
+		}
+		asked = slices.Delete(asked, int(absent), int(absent)+1)
+	}
+	if options.Region == "" {
+		return asked[0], asked, nil
+	} else if options.Region == options.Without {
+		return 0, nil, fmt.Errorf("%s cannot be both read and left out", options.Region)
+	}
+	source, err = c.region(options.Region)
+	return source, asked, err
+}
+
+// attempt reads one replica of each shard of the source region.
+type attempt struct {
+	*Cluster
+	source  hlc.Region
+	session uint64
+	frozen  []topology.NodeID // by shard
+}
+
+// run freezes the shards, which happens at different moments, and then brings
+// them all forward to the least vector that includes every image.
+func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vector) (cut hlc.Vector, parts []archive.Part, err error) {
+	a.frozen = make([]topology.NodeID, len(a.layout.Shards))
+	defer a.release(context.WithoutCancel(ctx))
+	cut, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
+		request := service.Message{Shard: shard, Session: a.session, Vector: acknowledged}
+		reply, by, err := a.ask(ctx, a.holders(shard, a.source), service.Freeze, request)
+		a.frozen[shard] = by
+		return reply.Vector, err
+	})
+	if err != nil {
+		return cut, nil, err
+	}
+	a.Progress("reading %d shards in %s", len(a.frozen), a.layout.Regions[a.source])
+	parts = make([]archive.Part, len(a.frozen))
+	_, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (_ hlc.Vector, err error) {
+		if _, err = a.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: cut}); err == nil {
+			parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, shard))
+		}
+		return hlc.Vector{}, err
+	})
+	return cut, parts, err
+}
+
+func (a *attempt) askFrozen(ctx context.Context, verb service.Verb, request service.Message) (service.Message, error) {
+	request.Session = a.session
+	reply, _, err := a.ask(ctx, []topology.NodeID{a.frozen[request.Shard]}, verb, request)
+	return reply, err
+}
+
+func (a *attempt) pages(ctx context.Context, shard topology.ShardID) iter.Seq2[archive.Page, error] {
+	return func(yield func(archive.Page, error) bool) {
+		for place := ""; ; {
+			reply, err := a.askFrozen(ctx, service.Read, service.Message{Shard: shard, Place: place})
+			if place = reply.Place; !yield(reply.Data, err) || place == "" {
+				return
+			}
+		}
+	}
+}
+
+// release is a courtesy: a node that does not hear it lets go by itself.
+func (a *attempt) release(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, service.StepTimeout)
+	defer cancel()
+	_, _ = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
+		_, _ = a.send(ctx, a.layout.Nodes[a.frozen[shard]].ClientAddress, service.Release, service.Message{Shard: shard, Session: a.session})
+		return hlc.Vector{}, nil
+	})
+}

@@ -1,0 +1,32 @@
+package evaluate
+
+import (
+	"strings"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/table"
+)
+
+var replyBadName = errorReply(command.Invalid, "this is not the name of a value, a field or an entry")
+
+// importCells writes cells under the names that they had in a backup, which keeps
+// a thread's ids. It leaves live cells alone, so a repeat does no harm. It has no
+// limit on size: concurrent writes may have taken the original past the usual one.
+func (w *writer) importCells(c *command.Command) []byte {
+	for index := 0; index < len(c.Arguments); index += 2 {
+		name := string(c.Arguments[index])
+		if !namesCell(name) {
+			w.parts = nil
+			return replyBadName
+		}
+		if old := w.record.Cell(name); !old.Live() {
+			w.put(name, old.Set(w.by, c.Arguments[index+1]))
+		}
+	}
+	return replyOK
+}
+
+func namesCell(name string) bool {
+	isEntry := strings.HasPrefix(name, table.Entries) && len(name) == len(entryName(command.EntryID{}))
+	return name == "" || isEntry || strings.HasPrefix(name, table.Fields)
+}

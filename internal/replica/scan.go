@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/quayside/tidemark/internal/call"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/scan"
+	"github.com/quayside/tidemark/internal/slot"
+	"github.com/quayside/tidemark/internal/table"
+)
+
+// mostScans bounds the steps of scans that wait for one replica's disk. More are OVERLOADED.
+const mostScans = 64
+
+var (
+	errStrongScan    = command.Errorf(command.WrongLevel, "SCAN cannot be STRONG, since no level spans keys; send it as CAUSAL")
+	errForeignCursor = command.Errorf(command.Invalid, "this cursor is from another region; go on there, or start again from 0")
+	errTooManyScans  = command.Errorf(command.Overloaded, "too many scans are waiting for this node's disk; retry later")
+)
+
+type scans struct {
+	bookmarks scan.Bookmarks
+	waiting   int
+}
+
+// serveScan takes one step of a SCAN. The leader serves them all, so that each finds the last one's bookmark.
+//
+// Steps read only the disk. So a scan that comes to the shard first has a
+// checkpoint put there all that the region has acknowledged. One whose bookmark
+// is lost starts the shard again, which repeats keys and misses none.
+func (r *Replica) serveScan(c *Call) bool {
+	number := c.Cursor.Bookmark()
+	switch {
+	case c.Level == command.Strong:
+		c.Fail(errStrongScan)
+	case number != 0 && scan.RegionOf(number) != r.region:
+		c.Fail(errForeignCursor)
+	case !r.regionalLog.Leads():
+		return false
+	case r.scans.waiting >= mostScans:
+		c.Fail(errTooManyScans)
+	default:
+		if bookmark, found := r.scans.bookmarks.Find(number); found && bytes.Equal(bookmark.Table, r.regional.StoredAt()) {
+			r.scanFrom(c, bookmark)
+		} else {
+			r.startScan(c)
+		}
+	}
+	return true
+}
+
+func (r *Replica) startScan(c *Call) {
+	var past hlc.Vector
+	if c.Level == command.Causal {
+		past = c.Past.Vector
+		r.Clock.Observe(past[r.region])
+	}
+	settling := r.ownCall(c.Deadline-r.Clock.Elapsed(), func(failed command.Response) { c.Reroute(c, failed.Error) })
+	r.settle(settling, past, func() {
+		var start scan.Bookmark
+		saved := r.awaitDisk(c, func() {
+			if bytes.Equal(start.Table, r.regional.StoredAt()) {
+				r.scanFrom(c, start)
+			} else {
+				c.Reroute(c, errRepairing)
+			}
+		})
+		r.Freeze(func(image *regional.Image) {
+			start.Table = image.Prefix
+			image.Close()
+			saved()
+		})
+	})
+}
+
+func (r *Replica) scanFrom(c *Call, bookmark scan.Bookmark) {
+	view, step := r.State.Freeze(), scan.NewStep(&c.Command)
+	read := r.awaitDisk(c, func() {
+		_, last := r.Cluster.Slots(r.shard)
+		next := command.NewCursor((last+1)%slot.Count, 0)
+		if bookmark.Place = step.Next; bookmark.Place != "" {
+			next = command.NewCursor(c.Cursor.Slot(), r.scans.bookmarks.Advance(bookmark, r.region, r.Random))
+		}
+		c.Done(call.Answer(c.Request, step.Reply(next), r.regional.Visible(), r.region))
+	})
+	stored, from := table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}}, bookmark.Place
+	r.State.ReadLater(func() { step.Take(stored, from) }, func() {
+		view.Close()
+		read()
+	})
+}
+
+// awaitDisk runs next once finished has been called, unless the call runs out of time first.
+func (r *Replica) awaitDisk(c *Call, next func()) (finished func()) {
+	obstacle := errSlowDisk
+	r.scans.waiting++
+	r.waitlist.Park(&c.Call, func() *command.Error { return obstacle }, next)
+	return func() {
+		obstacle = nil
+		r.scans.waiting--
+		r.fetches++
+	}
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/call"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/transfer"
+)
+
+// This file is for those who read a whole shard: a backup, a restore and SCAN. It changes no key.
+
+var (
+	errNotSettled = command.Errorf(command.Behind, "this region has not yet received all that the others have acknowledged")
+	errNotSwept   = command.Errorf(command.Behind, "this region has not yet published every strong write")
+)
+
+// Settle answers once this replica shows every write within past, and all that
+// its region had acknowledged when Settle was called. No write within past can
+// come later. The response's vector includes all that is visible.
+func (r *Replica) Settle(past hlc.Vector, timeout time.Duration, done func(command.Response)) {
+	c := r.ownCall(timeout, done)
+	r.settle(c, past, func() { r.tellVisible(c) })
+}
+
+// Mark is Settle with no past, after the region has swept the strong log as far
+// as it now reaches. Of any two regions' marks, one includes each strong write
+// that was acknowledged earlier: the journal drops only what two regions have.
+func (r *Replica) Mark(timeout time.Duration, done func(command.Response)) {
+	c := r.ownCall(timeout, done)
+	r.strongLog.Read(c.Deadline, func(ok bool) {
+		if !ok {
+			c.Fail(errNoStrongQuorum)
+			return
+		}
+		reached := r.agreed.Clock()
+		r.waitlist.Await(c, func() (obstacle *command.Error) {
+			r.agreed.Unswept(r.region, 0, func(oldest hlc.Timestamp, _ []byte) bool {
+				if oldest <= reached {
+					obstacle = errNotSwept
+				}
+				return false
+			})
+			return obstacle
+		}, func() { r.settle(c, hlc.Vector{}, func() { r.tellVisible(c) }) })
+	})
+}
+
+// Freeze calls back, from a later event, with the table as of now or later.
+func (r *Replica) Freeze(ready func(*regional.Image)) {
+	r.regionalLog.Freeze(func(frozen transfer.Frozen) { ready(regional.ImageOf(frozen)) })
+}
+
+// OpenTap is as in regional.Machine.
+func (r *Replica) OpenTap(mostBytes int) *regional.Tap { return r.regional.OpenTap(mostBytes) }
+
+// CloseTap is as in regional.Machine.
+func (r *Replica) CloseTap(tap *regional.Tap) { r.regional.CloseTap(tap) }
+
+func (r *Replica) ownCall(timeout time.Duration, done func(command.Response)) *call.Call {
+	return &call.Call{Request: new(command.Request), Deadline: r.Clock.Elapsed() + timeout, Done: done}
+}
+
+func (r *Replica) tellVisible(c *call.Call) {
+	c.Done(command.Response{Past: command.Past{Vector: r.regional.Visible()}})
+}
+
+// settle commits an entry that closes local time and applies the frontier, both
+// as far as past. It goes no further than the region knows that there are writes.
+func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
+	r.waitlist.Await(c, func() *command.Error {
+		if !r.Frontier.Includes(past) || !r.received(past) || past[r.region] > max(r.Clock.Now(), r.Frontier.Wanted()) {
+			return errNotSettled
+		}
+		return r.notServing()
+	}, func() {
+		r.regionalLog.Submit(regional.Cover(past[r.region], past), c.Deadline, func(fate consensus.Fate) {
+			switch {
+			case fate != consensus.Applied:
+				c.Fail(errNoRegionalQuorum)
+			case !r.serving() || !r.regional.Passed(past):
+				c.Fail(errRepairing)
+			default:
+				next()
+			}
+		})
+	})
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/replica"
+	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// scanStep sends one SCAN, and repeats it at other machines until it is answered.
+func (s scene) scanStep(machines []*world.Machine, past command.Past, cursor string) (next string, keys []resp.Value) {
+	var response command.Response
+	s.expect(s.Until(recoveryBound, func() bool {
+		request := parse(command.Causal, "SCAN", cursor, "COUNT", "3")
+		request.Past = past
+		response = s.shuffled(machines)[0].Call(&request)
+		return response.Error == nil
+	}), "SCAN %s got %v", cursor, response.Error)
+	reply, _ := resp.NewReader(bytes.NewReader(response.Reply)).Read()
+	return reply.Elements[0].String(), reply.Elements[1].Elements
+}
+
+// Each step goes to any machine, two of which do not hold the shard.
+func TestScanMissesNoKeyWhileLeadersCrash(t *testing.T) {
+	stageWith(t, 5, func(shape *Shape) { shape.NodesPerRegion, shape.Shards = 5, 3 }, func(s scene) {
+		missing := map[string]bool{}
+		write := s.must(s.in(ap)[0], command.Causal, nil, "SET", "deleted", "v")
+		write = s.must(s.in(ap)[0], command.Causal, write, "DEL", "deleted")
+		for number := range 60 {
+			key := fmt.Sprint("key", number*number)
+			words := [][]string{{"SET", key, "v"}, {"HSET", key, "a", "1", "b", "2"}, {"XADD", key, "*", "a", "1"}}[number%3]
+			write, missing[key] = s.must(s.in(ap)[0], command.Causal, write, words...), true
+		}
+		past := s.tokens[write.ID].past
+		for step, cursor := 0, "0"; step == 0 || cursor != "0"; step++ {
+			var keys []resp.Value
+			cursor, keys = s.scanStep(s.in(us), past, cursor)
+			for _, key := range keys {
+				s.expect(key.String() != "deleted", "SCAN listed a key that was deleted before it began")
+				delete(missing, key.String())
+			}
+			if step == 2 {
+				foreign := parse(command.Causal, "SCAN", cursor)
+				s.expect(s.in(eu)[0].Call(&foreign).Error != nil, "another region took the cursor %s", cursor)
+			}
+			if step == 3 || step == 14 {
+				shard := s.Map.ShardOf(parse(command.Causal, "SCAN", cursor).Key)
+				_, leader := s.leaders(s.roster(shard, us)[0], shard)
+				leader.Crash()
+				s.Sleep(time.Second)
+				leader.Start()
+				s.Until(recoveryBound, s.allHealthy)
+			}
+		}
+		s.expect(len(missing) == 0, "SCAN missed %v", missing)
+	})
+}
+
+// survey runs one of a replica's steps of a backup, and waits for its answer.
+func (s scene) survey(machine *world.Machine, start func(*replica.Replica, func(command.Response))) (response command.Response) {
+	answered := false
+	machine.Visit(func(n *node.Node) {
+		start(n.Replica(0), func(answer command.Response) { response, answered = answer, true })
+	})
+	s.expect(s.Until(recoveryBound, func() bool { return answered }), "%v never answered", machine)
+	return response
+}
+
+func (s scene) mark(machine *world.Machine) hlc.Vector {
+	response := s.survey(machine, func(held *replica.Replica, done func(command.Response)) { held.Mark(5*time.Second, done) })
+	s.expect(response.Error == nil, "%v cannot mark: %v", machine, response.Error)
+	return response.Past.Vector
+}
+
+func (s scene) settled(machine *world.Machine, past hlc.Vector) bool {
+	return s.survey(machine, func(held *replica.Replica, done func(command.Response)) { held.Settle(past, 3*time.Second, done) }).Error == nil
+}
+
+// The region is cut off before its stream can carry the write that it has just acknowledged.
+func TestTwoRegionsMarksIncludeTheThirdsStrongWrite(t *testing.T) {
+	stage(t, func(s scene) {
+		s.must(s.in(ap)[0], command.Strong, nil, "SET", "k", "v")
+		heal := s.isolate(s.in(ap)...)
+		reader := s.in(us)[2]
+		var marks [2]hlc.Vector
+		s.Together(2, func(index int) { marks[index] = s.mark(s.in(hlc.Region(index))[1]) })
+		s.expect(s.settled(reader, marks[0].Join(marks[1])), "the marks never arrived")
+		s.expectValue(s.must(reader, command.Eventual, nil, "GET", "k"), "v")
+		heal()
+	})
+}
+
+func TestARegionDoesNotSettleOnAMarkThatItLacks(t *testing.T) {
+	stage(t, func(s scene) {
+		reader := s.in(us)[2]
+		heal := s.isolate(s.in(us)...)
+		s.must(s.in(ap)[0], command.Causal, nil, "SET", "k", "v")
+		mark := s.mark(s.in(ap)[1])
+		s.expect(!s.settled(reader, mark), "a region that is cut off settled on another's mark")
+		heal()
+		s.expect(s.settled(reader, mark), "the mark never arrived")
+		s.expectValue(s.must(reader, command.Eventual, nil, "GET", "k"), "v")
+	})
+}

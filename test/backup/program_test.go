@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/dev/devtest"
+)
+
+func tidemark(t *testing.T, succeeds bool, want string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), devtest.Binary(t), arguments...).CombinedOutput()
+	if (err == nil) != succeeds || !strings.Contains(string(output), want) {
+		t.Fatalf("tidemark %v should say %q, but gave %v:\n%s", arguments, want, err, output)
+	}
+}
+
+// patiently runs a command with time enough for a large one on a slow machine, and returns its reply.
+func patiently(t *testing.T, address, level string, words ...string) string {
+	t.Helper()
+	return ask(t, address, append([]string{level, "-", "TIMEOUT", "30000"}, words...)...).Elements[0].String()
+}
+
+// fill writes keys of every type, and returns the commands that read them.
+func fill(t *testing.T, address string) (reads [][]string) {
+	wideCart := []string{"HSET", "wide"}
+	for number := range 2500 {
+		wideCart = append(wideCart, fmt.Sprint(number), "v")
+	}
+	for _, words := range [][]string{
+		{"SET", "", ""}, {"SET", "\x00\xff\r\n", "\xff"}, {"SET", "deleted", "v"}, {"DEL", "deleted"},
+		wideCart, {"HDEL", "wide", "7"}, {"HINCRBY", "wide", "count", "3"},
+		{"XADD", "thread", "*", "says", "hello"}, {"XADD", "thread", "*", "says", "goodbye"}, {"INCRBY", "stock", "2"},
+	} {
+		patiently(t, address, "CAUSAL", words...)
+	}
+	patiently(t, address, "STRONG", "INCRBY", "stock", "3")
+	return [][]string{{"GET", ""}, {"GET", "\x00\xff\r\n"}, {"GET", "deleted"}, {"HGETALL", "wide"}, {"XRANGE", "thread", "-", "+"}, {"GET", "stock"}}
+}
+
+func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
+	source, folder := devtest.Start(t, dev.Options{NodesPerRegion: 1}), filepath.Join(t.TempDir(), "backup")
+	original := members(t, source)[2].Address
+	reads := fill(t, original)
+	token := ask(t, original, "CAUSAL", "-", "GET", "stock").Elements[1].String()
+	var want []string
+	for _, read := range reads {
+		want = append(want, patiently(t, original, "CAUSAL", read...))
+	}
+	tidemark(t, true, "Backed up 5 keys", "backup", "--dir", source.Dir(), folder)
+	tidemark(t, false, "is not empty", "backup", "--dir", source.Dir(), folder)
+	tidemark(t, true, "The backup is whole: 5 keys", "restore", "--check", folder)
+	source.Stop()
+
+	target := devtest.Start(t, dev.Options{NodesPerRegion: 4})
+	nodes := members(t, target)
+	for file, complaint := range map[string]string{"shard-00001.zst": "is damaged", "manifest.json": "never finished"} {
+		broken := t.TempDir()
+		must(t, os.CopyFS(broken, os.DirFS(folder)))
+		must(t, os.Remove(filepath.Join(broken, file)))
+		tidemark(t, false, complaint, "restore", "--dir", target.Dir(), broken)
+	}
+	patiently(t, nodes[0].Address, "CAUSAL", "SET", "stock", "stray")
+	tidemark(t, false, `not empty: it has the key "stock"`, "restore", "--dir", target.Dir(), folder)
+	patiently(t, nodes[0].Address, "STRONG", "DEL", "stock")
+
+	// This would be refused too, had a broken backup left anything behind.
+	tidemark(t, true, "Restored 5 keys", "restore", "--addr", nodes[0].Address, folder)
+	for _, node := range nodes {
+		for index, read := range reads {
+			if got := patiently(t, node.Address, "EVENTUAL", read...); got != want[index] {
+				t.Errorf("%q at %s gives %.60q, want %.60q", read, node.Name, got, want[index])
+			}
+		}
+	}
+	if got := patiently(t, nodes[11].Address, "STRONG", "INCREX", "stock", "BYINT", "-5", "LBOUND", "0"); got != "[0 -5]" {
+		t.Errorf("taking all the stock gave %s", got)
+	}
+	if _, err := admin.Call(t.Context(), nodes[0].Address, "CAUSAL", token, "GET", "stock"); !strings.HasPrefix(fmt.Sprint(err), "BADTOKEN") {
+		t.Errorf("a token from the old cluster got %v", err)
+	}
+}
+
+// move backs up a cluster, stops it, and returns the address of a node of a new one that holds the backup.
+func move(t *testing.T, source *dev.Cluster) (address string) {
+	folder := t.TempDir()
+	tidemark(t, true, "Backed up", "backup", "--dir", source.Dir(), folder)
+	source.Stop()
+	target := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	tidemark(t, true, "Restored", "restore", "--dir", target.Dir(), folder)
+	return members(t, target)[2].Address
+}
+
+// The tag puts both keys in one shard, which then takes more than one page.
+func TestTheLargestValueAndEntrySurvive(t *testing.T) {
+	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	original, value, entry := members(t, source)[0].Address, strings.Repeat("v", command.MaxValueBytes), []string{"XADD", "{a}thread", "*"}
+	const pairs = 30_000
+	for range pairs {
+		entry = append(entry, "f", value[:command.MaxCommandBytes/pairs-1])
+	}
+	patiently(t, original, "CAUSAL", "SET", "{a}value", value)
+	patiently(t, original, "CAUSAL", entry...)
+	thread := patiently(t, original, "CAUSAL", "XRANGE", "{a}thread", "-", "+")
+	restored := move(t, source)
+	if patiently(t, restored, "CAUSAL", "GET", "{a}value") != value || patiently(t, restored, "CAUSAL", "XRANGE", "{a}thread", "-", "+") != thread {
+		t.Error("the restored keys differ")
+	}
+}
+
+func TestANewEntryFollowsThoseFromAClusterWithFastClocks(t *testing.T) {
+	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	for _, node := range members(t, source) {
+		must(t, source.Fault(t.Context(), "skew", node.Name, "1h"))
+	}
+	restoredID := awaitEntryFromTheFuture(t, members(t, source)[0].Address)
+	if id := patiently(t, move(t, source), "CAUSAL", "XADD", "thread", "*", "a", "reply"); milliseconds(id) < milliseconds(restoredID) {
+		t.Errorf("the reply %s comes before %s", id, restoredID)
+	}
+}
+
+// awaitEntryFromTheFuture adds entries until the nodes believe their clocks.
+func awaitEntryFromTheFuture(t *testing.T, address string) (id string) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if id = patiently(t, address, "CAUSAL", "XADD", "thread", "*", "a", "question"); milliseconds(id) > deadline.UnixMilli() {
+			return id
+		}
+	}
+	t.Fatalf("the clocks never ran fast: the latest id is %s", id)
+	return ""
+}
+
+func milliseconds(id string) (number int64) {
+	fmt.Sscanf(id, "%d-", &number)
+	return number
+}
