@@ -104,3 +104,8 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The clock of {{ $labels.node }} is off by over 250 ms" }
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.node }} expires within 30 days" }

@@ -43,6 +43,8 @@ tests:
       - { series: 'tidemark_ready{node="b",level="strong"}', values: "0x60" }
       - { series: 'tidemark_clock_error_seconds{node="a"}', values: "-0.5x60" }
       - { series: 'tidemark_clock_error_seconds{node="b"}', values: "0.2x60" }
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{node="a"}', values: "2500000x60" }
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{node="b"}', values: "2700000x60" }
       - { series: 'tidemark_replicas{node="a"}', values: "12x60" }
       - { series: 'tidemark_replicas{node="b"}', values: "12x60" }
       - { series: 'tidemark_elections_total{node="a"}', values: "0+10x60" }
@@ -54,6 +56,7 @@ tests:
           - { value: 1, labels: '{alertname="TidemarkNodeStalled",node="a"}' }
           - { value: 1, labels: '{alertname="TidemarkNodeNotReady",node="a",level="causal"}' }
           - { value: 1, labels: '{alertname="TidemarkClockWrong",node="a"}' }
+          - { value: 1, labels: '{alertname="TidemarkCertificateExpiring",node="a"}' }
           - { value: 1, labels: '{alertname="TidemarkElectionsFrequent",node="a"}' }
 
   - name: a region is cut off, which is one alert however many nodes it has

@@ -41,6 +41,16 @@ func TestOnlyThePageItselfMayAct(t *testing.T) {
 	}
 }
 
+func TestAnotherSiteMayOnlyLinkToTheFrontPage(t *testing.T) {
+	for path, want := range map[string]int{"/": http.StatusOK, "/console.js": http.StatusForbidden} {
+		request, reply := httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil), httptest.NewRecorder()
+		request.Header.Set("Sec-Fetch-Site", "cross-site")
+		if Guard("localhost:80", New(Config{})).ServeHTTP(reply, request); reply.Code != want {
+			t.Errorf("%s gave %d, want %d", path, reply.Code, want)
+		}
+	}
+}
+
 func TestWithoutASandboxThereAreNoActions(t *testing.T) {
 	for _, path := range []string{"/api/cut/ap", "/api/heal", "/api/requests"} {
 		reply := httptest.NewRecorder()

@@ -20,6 +20,11 @@ func Guard(address string, next http.Handler) http.Handler {
 			http.Error(reply, "use the address "+address, http.StatusMisdirectedRequest)
 			return
 		}
+		// Even a GET can start a profile, so another site may only link to the front page.
+		if site := request.Header.Get("Sec-Fetch-Site"); (site == "cross-site" || site == "same-site") && request.URL.Path != "/" {
+			http.Error(reply, "another site may not ask for this", http.StatusForbidden)
+			return
+		}
 		header := reply.Header()
 		header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
 		header.Set("Cross-Origin-Resource-Policy", "same-origin")

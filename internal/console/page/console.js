@@ -1,6 +1,6 @@
 // Polls the cluster, and hands each view of it to the parts of the page.
 
-import { count, find, html, repeat, setPill, sum } from "./draw.js";
+import { api, count, find, html, repeat, setPill, sum } from "./draw.js";
 import { showLatency } from "./latency.js";
 import { showMap } from "./map.js";
 import { showNodes } from "./nodes.js";
@@ -10,8 +10,7 @@ let shownAt;
 
 async function fetchView() {
   try {
-    // The page's own address may hold a password, which fetch would refuse.
-    const response = await fetch(new URL("api/cluster", location.origin + location.pathname), { signal: AbortSignal.timeout(5000) });
+    const response = await api("cluster", { signal: AbortSignal.timeout(5000) });
     return response.ok ? await response.json() : null;
   } catch {
     return null;

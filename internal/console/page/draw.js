@@ -1,4 +1,4 @@
-// Making elements, and writing figures. Text from the cluster is only ever set as text.
+// Making elements, writing figures and polling. Text from the cluster is only ever set as text.
 
 export const find = (selector, within = document) => within.querySelector(selector);
 
@@ -36,6 +36,9 @@ export function bytes(size) {
 }
 
 export const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
+
+// The page's own address may hold a password, which fetch would refuse.
+export const api = (path, options) => fetch(new URL(`api/${path}`, location.origin + location.pathname), options);
 
 // repeat runs step for as long as the page is open, but not while it is hidden.
 export async function repeat(pauseMs, step) {

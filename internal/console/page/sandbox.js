@@ -1,6 +1,6 @@
 // The local cluster's playground: a shopper in each region, and that region's copy of what they share.
 
-import { duration, find, html, repeat, setPill } from "./draw.js";
+import { api, duration, find, html, repeat, setPill } from "./draw.js";
 
 const longestLog = 50;
 const stockUp = ["SET", "try:stock", "10"];
@@ -25,7 +25,7 @@ let regions;
 const tokens = {}; // each shopper's; several, if requests overlapped
 
 async function post(path, body) {
-  const response = await fetch(`api/${path}`, { method: "POST", body: JSON.stringify(body) });
+  const response = await api(path, { method: "POST", body: JSON.stringify(body) });
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
