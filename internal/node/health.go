@@ -105,14 +105,16 @@ func (n *Node) Status() status.Node {
 	for _, store := range n.disks {
 		report.SyncMicroseconds[store.name] = store.typical.Microseconds()
 	}
+	// A dozing peer is excused only at ticks, and a report may fall between two.
+	heard := func(id topology.NodeID) bool { return n.Peers.Alive(id) || n.Peers.Dozing(id) }
 	for _, id := range n.Peers.Neighbours() {
-		if !n.Peers.Alive(id) {
+		if !heard(id) {
 			report.Silent = append(report.Silent, n.Cluster.Name(id))
 		}
 	}
 	for _, other := range n.region.Others() {
 		behind := n.Frontier.Behind(other)
-		if there := n.Cluster.NodesIn(other); !slices.ContainsFunc(there, n.Peers.Alive) {
+		if there := n.Cluster.NodesIn(other); !slices.ContainsFunc(there, heard) {
 			behind = max(behind, n.Peers.Silence(there...))
 		}
 		report.BehindMilliseconds[n.Cluster.Regions[other]] = behind.Milliseconds()

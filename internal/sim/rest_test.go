@@ -33,6 +33,23 @@ func TestAnIdleClusterRestsAndWakesWithoutAnElection(t *testing.T) {
 	})
 }
 
+func TestARestingNodeReportsOnlyTheDeadAsSilent(t *testing.T) {
+	stage(t, func(s scene) {
+		s.Sleep(15 * time.Second)
+		for range 20 {
+			s.Sleep(s.Between(0, time.Second))
+			report := s.in(us)[0].Status()
+			s.expect(len(report.Silent) == 0 && report.BehindMilliseconds["eu"] == 0, "at rest it misses %v and trails by %v", report.Silent, report.BehindMilliseconds)
+		}
+		dead := s.in(us)[2]
+		dead.Crash()
+		s.Sleep(15 * time.Second)
+		silent := s.in(us)[0].Status().Silent
+		s.expect(len(silent) == 1 && silent[0] == dead.Name, "with %s dead it misses %v", dead.Name, silent)
+		dead.Start()
+	})
+}
+
 func TestRestingLeadersAreReplaced(t *testing.T) {
 	stage(t, func(s scene) {
 		s.Sleep(15*time.Second + s.Between(0, time.Second))
