@@ -12,7 +12,6 @@ package monitor
 
 import (
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,7 +21,6 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/console"
 	"github.com/quayside/tidemark/internal/metrics"
 )
@@ -69,36 +67,10 @@ func (c Config) routes() http.Handler {
 	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /healthz", c.health)
-	routes.HandleFunc("GET /readyz", c.readiness)
+	checks := &probes{report: c.Report}
+	routes.HandleFunc("GET /healthz", checks.health)
+	routes.HandleFunc("GET /readyz", checks.readiness)
 	routes.Handle("GET /metrics", c.Gate.Users(metrics.Handler(c.Report)))
 	routes.Handle("/", console.Guard(c.Address, c.Gate.Admins(private)))
 	return routes
-}
-
-// health fails only for what a restart might mend. A node may take long to start, and should be left to.
-func (c Config) health(reply http.ResponseWriter, _ *http.Request) {
-	phase := c.Report().Phase
-	if phase == admin.Stalled {
-		reply.WriteHeader(http.StatusServiceUnavailable)
-	}
-	fmt.Fprintln(reply, phase)
-}
-
-func (c Config) readiness(reply http.ResponseWriter, request *http.Request) {
-	level := command.Causal
-	switch request.URL.Query().Get("level") {
-	case "strong":
-		level = command.Strong
-	case "", "causal", "eventual":
-	default:
-		http.Error(reply, "level must be eventual, causal or strong", http.StatusBadRequest)
-		return
-	}
-	report := c.Report()
-	if obstacle := report.Obstacle(level); obstacle != "" {
-		http.Error(reply, "not ready: "+obstacle, http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(reply, "ready")
 }

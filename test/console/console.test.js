@@ -1,6 +1,7 @@
 // Drives the console of a real local cluster in a real browser. scripts/test-monitoring runs it.
 //
 // TIDEMARK and CHROMIUM name the two programs. With SCREENSHOTS naming a folder, pictures are left there.
+// The cluster takes 28 ports, from PORT up.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";

@@ -1,0 +1,36 @@
+package monitor
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/access"
+	"github.com/quayside/tidemark/internal/admin"
+)
+
+func TestANodeWhoseCoreDoesNotAnswerStillSaysWhy(t *testing.T) {
+	for _, c := range []struct {
+		phase      admin.Phase
+		path, want string
+	}{
+		{admin.Starting, "/healthz", "^200 starting"},
+		{admin.Starting, "/readyz", "^503 not ready: starting"},
+		{admin.Stalled, "/healthz", "^503 stalled"},
+		{admin.Stalled, "/metrics", `tidemark_stalled{.*} 1\n`},
+		{admin.Stalled, "/metrics", `tidemark_disk_full{.*} 1\n`},
+		{admin.Running, "/readyz?level=stong", "^400"},
+	} {
+		config := Config{
+			Report:  func() admin.Report { return admin.Report{Phase: c.phase, DiskFull: true} },
+			Console: http.NotFoundHandler(), Gate: Gate{Guard: new(access.Guard)},
+		}
+		reply := httptest.NewRecorder()
+		config.routes().ServeHTTP(reply, httptest.NewRequest(http.MethodGet, c.path, nil))
+		if got := fmt.Sprint(reply.Code, " ", reply.Body); !regexp.MustCompile(c.want).MatchString(got) {
+			t.Errorf("%s, while %s, does not match %s:\n%s", c.path, c.phase, c.want, got)
+		}
+	}
+}
