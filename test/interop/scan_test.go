@@ -39,10 +39,7 @@ func (c cluster) testScan(t *testing.T) {
 
 	client := redis.NewClient(&redis.Options{Addr: address})
 	defer client.Close()
-	var found []string
-	for keys := client.ScanType(t.Context(), 0, "scan:*", 7, "string").Iterator(); keys.Next(t.Context()); {
-		found = append(found, keys.Val())
-	}
+	found := slices.Collect(client.ScanType(t.Context(), 0, "scan:*", 7, "string").Iterator().Vals(t.Context()))
 	same("go-redis", found, values)
 
 	expect(t, send, "STRONG - SCAN 0", "(error) LEVEL …")
