@@ -29,6 +29,8 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Commands on several keys](several-keys.md)
 - [Collecting tombstones](tombstones.md)
 - [Founding a cluster, and knowing whose data a folder holds](founding.md)
+- [Certificates, passwords and rights](security.md)
+- [Knowing when a strong-only prefix is in force](strong-only.md)
 
 ## Speed
 

@@ -13,5 +13,5 @@ for at most a second, and stops if more of them share another identity than shar
 one disagreement would let a single wrong folder keep healthy nodes down. When too few answer to tell, the node
 starts, and the peer handshake keeps the two clusters apart.
 
-**Limit.** The identity includes the secret that signs tokens, and any caller on the peer port can ask for it.
-Peer ports belong on a private network until they have mutual TLS.
+**Limit.** The identity includes the secret that signs tokens, and any caller that the peer port admits can ask for it.
+With [certificates](security.md) that is the nodes and the operator. Without, it is anyone.

@@ -6,7 +6,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/quayside/tidemark/internal/login"
@@ -62,6 +65,8 @@ func CallWithin(ctx context.Context, timeout time.Duration, address string, word
 	reply, err := resp.NewReader(connection).Read()
 	if err == nil && reply.Kind == resp.Error {
 		err = errors.New(string(reply.Bytes))
+	} else if (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) && login.From(ctx).TLS == nil {
+		err = fmt.Errorf("%w; if the cluster uses TLS, give --ca", err)
 	}
 	return reply, err
 }
