@@ -8,10 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/topology"
@@ -42,6 +45,12 @@ type Answer struct {
 	Member
 	Report *Report `json:"status,omitempty"`
 	Error  string  `json:"error,omitempty"`
+}
+
+// turnedAway reports whether the member is running, but would not let the operator in.
+func (a *Answer) turnedAway() bool {
+	class, _, _ := strings.Cut(a.Error, " ")
+	return slices.Contains([]command.Class{command.NoAuth, command.WrongPassword, command.NoPermission}, command.Class(class))
 }
 
 // Call sends one command on a connection of its own, with the context's login. An error reply is an error.

@@ -153,7 +153,10 @@ func (o *Overview) findNodeProblems() {
 	hearers := map[string][]string{} // those who cannot hear the same running nodes
 	for _, answer := range o.Nodes {
 		report := answer.Report
-		if report == nil {
+		if answer.turnedAway() {
+			o.addProblem(fmt.Sprintf("%s turned you away: %s.", answer.Name, answer.Error), "Log in as an admin, with --user and --password-file.")
+			continue
+		} else if report == nil {
 			o.addProblem(fmt.Sprintf("%s does not answer: %s.", answer.Name, answer.Error), "Start it, or see its log. Restart no other node until it is back.")
 			continue
 		}

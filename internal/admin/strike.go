@@ -20,6 +20,8 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	switch index := slices.IndexFunc(answers, func(answer Answer) bool { return answer.Name == dead }); {
 	case index < 0:
 		return nil, fmt.Errorf("the cluster has no node called %q", dead)
+	case answers[index].turnedAway():
+		return nil, fmt.Errorf("%s is running, and turned you away: %s", dead, answers[index].Error)
 	case answers[index].Report != nil:
 		return nil, fmt.Errorf("%s is running; if other nodes cannot reach it, mend the network or stop it first", dead)
 	}

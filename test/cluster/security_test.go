@@ -108,9 +108,10 @@ func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
 	}
 	m.await(m.login("shop"), "SET stock:teapot 0", "NOPERM")
 	m.await(m.login("ann"), "GET cart:ann", "NOPERM")
-	fails(t, "NOAUTH", "status", "--config", m.config)
+	fails(t, "turned you away: NOAUTH", "status", "--config", m.config)
 	fails(t, "NOPERM", m.as("shop", "reload")...)
-	fails(t, "ap-1 is running", m.as("ann", "strike", "ap-1")...)
+	fails(t, "turned you away: NOPERM", m.as("shop", "strike", "ap-1")...)
+	fails(t, "ap-1 is running; ", m.as("ann", "strike", "ap-1")...)
 
 	// The impostor trusts the real authority too, so only the real nodes stand in its way.
 	m.stop("ap-1")
