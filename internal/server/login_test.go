@@ -100,11 +100,12 @@ func TestAChangeOfUsersReachesOpenConnections(t *testing.T) {
 func TestStrangersCannotHoldPlacesOrMemory(t *testing.T) {
 	g := startGuarded(t, Limits{Connections: 3, Stall: time.Hour})
 	user := g.dialAs("shop")
-	oldest, large := g.dial(), g.dial()
+	oldest := g.dial()
 	oldest.script("PING", "(error) NOAUTH…")
+	large := g.dial()
 	large.script("AUTH shop "+strings.Repeat("x", command.MaxValueBytes), "(error) OVERLOADED…")
 	g.dialAs("operator")
-	oldest.expect("(closed)…")
+	oldest.expect("(closed) EOF")
 	user.script("PING", "PONG")
 	for range maxStrangerCommands - 1 {
 		large.script("AUTH guess", "(error) WRONGPASS…")
