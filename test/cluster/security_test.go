@@ -285,3 +285,19 @@ func TestTheToolsWorkOnASecureLocalCluster(t *testing.T) {
 	}
 	succeeds(t, "verify", "--addresses", strings.Join(addresses, ","), "--ca", trust, "--duration", "3s", "--clients", "24")
 }
+
+func TestOnlyAnAdminBacksUpAndARestoreFillsStrongOnlyKeys(t *testing.T) {
+	from, to := newSecureMachines(t), newSecureMachines(t)
+	from.found()
+	backup := from.folder("backup")
+	fails(t, "NOPERM", from.as("shop", "backup", backup)...)
+	succeeds(t, from.as("ann", "backup", backup)...)
+
+	to.configure(secureSettings + "\nstrong_only = ['cart:']")
+	to.start(machineNames...)
+	eventually(t, func() error { _, err := tidemark(t, "init", "--config", to.config); return err })
+	to.await(to.login("shop"), "STRONG - EXISTS cart:ann", "[0")
+	fails(t, "NOPERM", to.as("shop", "restore", backup)...)
+	succeeds(t, to.as("ann", "restore", backup)...)
+	to.await(to.login("shop"), "GET cart:ann", "teapot")
+}
