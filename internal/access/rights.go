@@ -66,11 +66,12 @@ func (r *Rights) Check(operation command.Operation, key []byte) *command.Error {
 }
 
 // CheckScan returns NOPERM unless the rights allow reading every key that a pattern can match.
+// An admin may list them all, as a restore must and a backup does anyway.
 func (r *Rights) CheckScan(pattern []byte) *command.Error {
 	if special := bytes.IndexAny(pattern, `*?[\`); special >= 0 {
 		pattern = pattern[:special]
 	}
-	if !r.Read.Cover(pattern) {
+	if !r.Admin && !r.Read.Cover(pattern) {
 		return command.Errorf(command.NoPermission, "this user may not read every key that could match; start MATCH with a prefix that they may read")
 	}
 	return nil

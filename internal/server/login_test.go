@@ -76,7 +76,7 @@ func TestRightsGoByPrefix(t *testing.T) {
 		"CAUSAL - EXISTS cart:1 hold:1", "(error) NOPERM…",
 		"DEL cart:1 item:1", "(error) NOPERM…",
 		"SCAN 0", "(error) NOPERM…",
-		"CAUSAL - SCAN 0 MATCH cart:* MATCH *", "(error) …",
+		"CAUSAL - SCAN 0 MATCH cart:* MATCH *", "(error) NOPERM…",
 		"TIDEMARK BACKUP BEGIN", "(error) NOPERM…",
 		"SET log:1 x", "CAUSAL log:1…",
 		"GET log:1", "(error) NOPERM…",
