@@ -7,7 +7,9 @@
 //	tidemark.toml  their configuration
 //	identity.json  the cluster's identity, so that it outlives any data folder
 //	control.json   how a Handle reaches the supervisor
-//	certs/, users.toml, password  if it is secure; the password is of the user "default"
+//	certs/         if it is secure: its certificates,
+//	users.toml     its users,
+//	password       and the password of the user "default"
 //	us-1/          a node's data, and nothing else
 //	us-1.log       that node's log
 //

@@ -67,8 +67,8 @@ type Config struct {
 // Limits bounds what clients can make a server hold. A zero field takes its default.
 type Limits struct {
 	// Connections past this many are told OVERLOADED and closed, unless one that
-	// has not logged in can be closed instead. Each can hold
-	// about 100 KiB that TotalBytes does not count. Default 8192.
+	// has not logged in can be closed instead. Each can hold about 100 KiB,
+	// and more with TLS, that TotalBytes does not count. Default 8192.
 	Connections int
 	// A connection with this many unanswered requests is not read from. Default 1024.
 	Pending int

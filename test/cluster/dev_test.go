@@ -276,7 +276,7 @@ func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
 }
 
 func TestOnlyDevCanStartANodeThatTakesFaults(t *testing.T) {
-	output, err := exec.Command(devtest.Binary(t), dev.NodeCommand, t.TempDir(), "us-1", "127.0.0.1:0").CombinedOutput()
+	output, err := exec.Command(devtest.Binary(t), dev.NodeCommand, t.TempDir(), "us-1").CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "only `tidemark dev`") {
 		t.Errorf("got %v: %s", err, output)
 	}
