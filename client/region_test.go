@@ -91,6 +91,8 @@ type backend struct {
 	node int
 }
 
+func (backend) Glance(*command.Request, []byte) (_ command.Response, answered bool) { return }
+
 func (b backend) Serve(calls []server.Call) {
 	for _, call := range calls {
 		b.mutex.Lock()

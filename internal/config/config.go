@@ -46,6 +46,8 @@ type Config struct {
 	Home     string   `toml:"home,omitempty"`
 	Shards   int      `toml:"shards,omitzero"`
 	CacheMiB int      `toml:"cache_mib,omitzero"`
+	// VolumeSnapshots says that a data folder may go back in time without a trace.
+	VolumeSnapshots bool `toml:"volume_snapshots,omitempty"`
 	// Certificates and Users are paths for Locate, and empty when not in use.
 	Certificates string          `toml:"certificates,omitempty"`
 	Users        string          `toml:"users,omitempty"`

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/server"
 	"github.com/quayside/tidemark/internal/status"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -19,23 +21,31 @@ var (
 	errStalled  = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
 )
 
+var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
+
+// Glance implements server.Backend.
+func (h *host) Glance(request *command.Request, buffer []byte) (command.Response, bool) {
+	record := spareRecords.Get().(*table.Record)
+	defer spareRecords.Put(record)
+	return h.core.Glance(request, record, buffer)
+}
+
 // Serve implements server.Backend.
 func (h *host) Serve(calls []server.Call) {
-	served := h.loop.try(func() {
+	calls = slices.Clone(calls)
+	h.loop.offer(func() {
 		for _, call := range calls {
 			h.core.Serve(call.Request, call.Done)
 		}
+	}, func() {
+		reason := errStalled
+		if h.loop.halted.Load() {
+			reason = errStopping
+		}
+		for _, call := range calls {
+			call.Done(command.Response{Error: reason})
+		}
 	})
-	if served {
-		return
-	}
-	reason := errStalled
-	if h.loop.halted.Load() {
-		reason = errStopping
-	}
-	for _, call := range calls {
-		call.Done(command.Response{Error: reason})
-	}
 }
 
 // receive runs the frames that one read of a peer's connection brought.

@@ -32,6 +32,7 @@ import (
 	"github.com/quayside/tidemark/internal/token"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
+	"github.com/quayside/tidemark/internal/tuning"
 )
 
 const (
@@ -196,15 +197,15 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	if h.Config.CacheMiB != 0 {
 		limits.CacheBytes = h.Config.CacheMiB << 20
 	}
-	setMemoryPolicy(limits.CacheBytes)
+	setMemoryPolicy()
 	var seed [32]byte
 	crand.Read(seed[:])
 	err := h.loop.start(func(now node.Time) (_ driven, err error) {
 		h.endpoint.Join(cluster.ID, h.layout, h.Surroundings.Delay(h.receive))
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: h.layout, Log: h.log, State: h.state, Send: h.send,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits,
-			Restored: !durable.Sealed(h.sealedFolder()),
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
+			Restored: h.Config.VolumeSnapshots || !durable.Sealed(h.sealedFolder()),
 			CheckWrite: func(request *command.Request) *command.Error {
 				return h.guard.Policy().CheckLevel(request, request.Key)
 			},

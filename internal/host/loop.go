@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ const mostQueuedEvents = 256
 
 // loop runs a core's events one at a time, in turns.
 //
-// A goroutine that finds the core free takes a turn itself, so a read costs no
+// A goroutine that finds the core free takes a turn itself, which saves a
 // hand-off. One that finds it busy leaves its event in a queue, and the pump
 // takes turns until that is empty. Under load the core thus stays on one
 // goroutine, never waits for a sleeping one, and flushes once for many events.
@@ -33,7 +34,7 @@ type loop struct {
 
 	mutex   sync.Mutex
 	turned  sync.Cond
-	queue   []func()
+	queue   []event
 	taken   bool   // someone has the core
 	started uint64 // turns
 	ended   uint64
@@ -42,9 +43,15 @@ type loop struct {
 	watches int
 
 	// These belong to whoever has the core.
-	spare   []func()
+	spare   []event
 	timer   *time.Timer
 	timerAt time.Duration
+}
+
+type event struct {
+	run func()
+	// refuse, if not nil, is called instead if the core stalls or halts first.
+	refuse func()
 }
 
 func newLoop(skew func() time.Duration) *loop {
@@ -70,7 +77,7 @@ func (l *loop) start(build func(now node.Time) (driven, error)) error {
 	l.timer = time.AfterFunc(time.Hour, func() { l.post(func() { l.timerAt = 0 }) })
 	go func() {
 		for range l.passed {
-			for l.turn(true) {
+			for l.turn() {
 			}
 		}
 	}()
@@ -79,58 +86,57 @@ func (l *loop) start(build func(now node.Time) (driven, error)) error {
 }
 
 // post has an event run soon, unless the core halts first.
-func (l *loop) post(event func()) { l.submit(event, false, false) }
+func (l *loop) post(run func()) { l.submit(event{run: run}, false) }
+
+// offer is post for a client's event, which would rather be refused than wait for a stalled core.
+func (l *loop) offer(run, refuse func()) { l.submit(event{run, refuse}, false) }
 
 // run returns when an event has run, or reports that the core halted first.
-// It leaves any flush to the pump, since its caller has replies to send.
-func (l *loop) run(event func()) (ran bool) { return l.submit(event, true, false) }
+func (l *loop) run(run func()) (ran bool) { return l.submit(event{run: run}, true) }
 
-// try is run, but gives up on an event that has not begun when the core stalls.
-func (l *loop) try(event func()) (ran bool) { return l.submit(event, true, true) }
-
-// watch must be called a few times a second for try to notice a stall.
+// watch must be called a few times a second for the loop to notice a stall.
 func (l *loop) watch() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.watches++; !l.taken || l.watched != l.started {
 		l.watched, l.watches = l.started, 0
 	}
-	l.turned.Broadcast()
+	l.refuseIfStuck()
 }
 
-func (l *loop) stalled() bool { return l.taken && l.watched == l.started && l.watches >= 3 }
-
-func (l *loop) submit(event func(), wait, impatient bool) bool {
-	l.mutex.Lock()
-	if l.halted.Load() || impatient && l.stalled() {
-		l.mutex.Unlock()
-		return false
+func (l *loop) refuseIfStuck() {
+	if stalled := l.taken && l.watched == l.started && l.watches >= 3; stalled || l.halted.Load() {
+		l.queue = slices.DeleteFunc(l.queue, func(queued event) bool {
+			if queued.refuse != nil {
+				queued.refuse()
+			}
+			return queued.refuse != nil
+		})
+		l.turned.Broadcast()
 	}
-	l.queue = append(l.queue, event)
-	if !l.taken {
+}
+
+func (l *loop) submit(submitted event, wait bool) (ran bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	own := l.started + 1
+	l.queue = append(l.queue, submitted)
+	if l.refuseIfStuck(); !l.taken && !l.halted.Load() {
 		l.taken = true
-		own := l.started + 1
 		l.mutex.Unlock()
-		if l.turn(!wait) {
+		if l.turn() {
 			l.passed <- struct{}{}
 		}
 		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		return l.started >= own
 	}
-	defer l.mutex.Unlock()
-	own, place := l.started+1, len(l.queue)-1
-	for wait = wait || len(l.queue) > mostQueuedEvents; wait && l.ended < own; l.turned.Wait() {
-		if l.started < own && (l.halted.Load() || impatient && l.stalled()) {
-			l.queue[place] = func() {}
-			return false
-		}
+	for l.ended < own && (wait || len(l.queue) > mostQueuedEvents) && (l.started >= own || !l.halted.Load()) {
+		l.turned.Wait()
 	}
-	return true
+	return l.started >= own
 }
 
 // turn runs the queued events and perhaps a flush. It gives up the core unless there is more to do.
-func (l *loop) turn(mayFlush bool) (more bool) {
+func (l *loop) turn() (more bool) {
 	l.mutex.Lock()
 	if l.halted.Load() {
 		defer l.mutex.Unlock()
@@ -144,14 +150,13 @@ func (l *loop) turn(mayFlush bool) (more bool) {
 	l.mutex.Unlock()
 
 	l.core.SetTime(l.now())
-	for _, event := range events {
-		event()
+	for _, next := range events {
+		next.run()
 	}
 	clear(events)
 	l.spare = events[:0]
 	needsFlush := l.timerAt == 0 || l.core.NeedsFlush()
-	if needsFlush && mayFlush {
-		l.endTurn(true) // callers need not wait for the flush
+	if needsFlush {
 		l.flush()
 		needsFlush = l.core.NeedsFlush()
 	}
@@ -179,7 +184,7 @@ func (l *loop) halt() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.halted.Store(true)
-	l.turned.Broadcast()
+	l.refuseIfStuck()
 }
 
 // stop halts a core that has started, and waits for the turn under way.

@@ -73,21 +73,21 @@ func TestClientsAreTurnedAwayFromAStalledCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, _ := startTally(0)
 		defer l.stop()
-		disk, outcome, ran := make(chan struct{}), make(chan bool, 1), false
+		disk, ran, refused := make(chan struct{}), 0, 0
+		offer := func() { l.offer(func() { ran++ }, func() { refused++ }) }
 		go l.run(func() { <-disk })
 		synctest.Wait()
-		go func() { outcome <- l.try(func() { ran = true }) }()
-		synctest.Wait()
+		offer()
 		for range 4 {
 			l.watch()
 		}
-		if <-outcome || l.try(func() { ran = true }) {
-			t.Error("an event was said to have run during a stall")
+		if offer(); refused != 2 {
+			t.Errorf("%d of 2 events were refused during a stall", refused)
 		}
 		close(disk)
 		synctest.Wait()
-		if !l.try(func() {}) || ran {
-			t.Errorf("after the stall; a refused event ran: %v", ran)
+		if offer(); ran != 1 || refused != 2 {
+			t.Errorf("after the stall, %d events have run and %d were refused", ran, refused)
 		}
 	})
 }

@@ -21,15 +21,15 @@ const (
 	headroomInterval = 250 * time.Millisecond
 )
 
-// setMemoryPolicy spends memory to save CPU, up to a limit that follows the
-// cache's size. The stores take up to 400 MiB more, in Go's heap only without cgo.
+// setMemoryPolicy spends memory to save CPU, up to a limit. The cache is outside
+// Go's heap, as are the stores' 400 MiB with cgo.
 // GOGC and GOMEMLIMIT override it.
-func setMemoryPolicy(cacheBytes int) {
+func setMemoryPolicy() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(collectorPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		go keepHeadroom(int64(cacheBytes) + workingBytes + storeHeapBytes)
+		go keepHeadroom(workingBytes + storeHeapBytes)
 	}
 }
 

@@ -17,6 +17,9 @@ var (
 	forbiddenName   = regexp.MustCompile(`^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$|^rand\.(N|Perm|Shuffle|(Int|Uint|Float)\w*)$`)
 )
 
+// Glance runs beside the core's events, so what it reads needs a guard.
+var sharedWithReaders = map[string]string{"arena": "sync", "regional": "sync/atomic"}
+
 // The core is this package and all of ours that it imports.
 func TestTheCoreTouchesNothingOutsideItself(t *testing.T) {
 	const ours = "github.com/quayside/tidemark/internal/"
@@ -27,7 +30,7 @@ func TestTheCoreTouchesNothingOutsideItself(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, imported := range found.Imports {
-			if forbiddenImport.MatchString(imported) {
+			if forbiddenImport.MatchString(imported) && sharedWithReaders[queue[0]] != imported {
 				t.Errorf("package %s imports %s", queue[0], imported)
 			}
 			if name, isOurs := strings.CutPrefix(imported, ours); isOurs && !seen[name] {

@@ -46,7 +46,9 @@ type Machine struct {
 	graves  *backlog.Queue              // deletions, in the order in which they may be collected
 	retired []disk.Span                 // tables to delete at the next checkpoint
 
-	view    atomic.Pointer[view]
+	view        atomic.Pointer[view]
+	withdrawals uint64
+
 	taps    taps
 	outcome Outcome
 	// Reused from one command to the next.

@@ -13,6 +13,8 @@ import (
 // whatever starts one withdraws the view first.
 type view struct {
 	table *table.Table
+	// withdrawals tells views with no repair between them.
+	withdrawals uint64
 	// covered is a past of which the table shows every write.
 	covered hlc.Vector
 }
@@ -22,12 +24,15 @@ func (m *Machine) Share(closed hlc.Timestamp) {
 	covered := m.frontier
 	covered[m.region] = closed
 	if shared := m.view.Load(); shared == nil || shared.covered != covered {
-		m.view.Store(&view{m.table, covered})
+		m.view.Store(&view{m.table, m.withdrawals, covered})
 	}
 }
 
 // Withdraw makes Glance fail until the next Share.
-func (m *Machine) Withdraw() { m.view.Store(nil) }
+func (m *Machine) Withdraw() {
+	m.withdrawals++
+	m.view.Store(nil)
+}
 
 // Glance is as in table.Table, but fails unless the key's state includes all of past.
 func (m *Machine) Glance(key []byte, past hlc.Vector, into *table.Record) bool {
@@ -37,5 +42,5 @@ func (m *Machine) Glance(key []byte, past hlc.Vector, into *table.Record) bool {
 	}
 	before.table.Glance(key, into)
 	after := m.view.Load()
-	return after != nil && after.table == before.table && !into.Missed()
+	return after != nil && after.withdrawals == before.withdrawals && !into.Missed()
 }

@@ -14,6 +14,7 @@ const (
 	freeReplyBytes = 256
 	// A call with more storage than this is not reused.
 	reusedBytes, reusedArguments = 256, 8
+	reusedReplyBytes             = 4 << 10
 )
 
 type progress uint8
@@ -41,6 +42,7 @@ type call struct {
 	// These outlast reuse, so that a read allocates nothing.
 	token     []byte // as the client sent it, if it sent exactly one
 	storage   []byte
+	reply     []byte
 	arguments [][]byte
 	done      func(command.Response)
 }
@@ -62,7 +64,7 @@ func (c *call) recycle() {
 		return
 	}
 	clear(c.arguments)
-	*c = call{token: c.token[:0], storage: c.storage[:0], arguments: c.arguments[:0], done: c.done}
+	*c = call{token: c.token[:0], storage: c.storage[:0], reply: c.reply, arguments: c.arguments[:0], done: c.done}
 	spareCalls.Put(c)
 }
 

@@ -48,6 +48,15 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 
 // add queues a call for the backend, first waiting for room.
 func (p *pipeline) add(c *call) *command.Error {
+	if p.glance(c) {
+		if !p.enqueue(c, replyBytes(c.response)) {
+			return errNoMemory
+		}
+		if !c.prefixed && c.response.Error == nil {
+			p.session = c.response.Past
+		}
+		return nil
+	}
 	size := c.requestBytes()
 	if !p.enqueue(c, size+c.argumentOverhead()) {
 		return errNoMemory
@@ -57,6 +66,22 @@ func (p *pipeline) add(c *call) *command.Error {
 		p.dispatch()
 	}
 	return nil
+}
+
+// glance finishes a call if the backend can answer it there and then.
+func (p *pipeline) glance(c *call) (answered bool) {
+	if c.request.Several {
+		return false
+	}
+	if c.response, answered = p.server.config.Backend.Glance(&c.request, c.reply[:0]); !answered {
+		c.response = command.Response{}
+		return false
+	}
+	c.progress = finished
+	if room := len(c.response.Reply); room > cap(c.reply) && room <= reusedReplyBytes {
+		c.reply = make([]byte, 0, 2*room) // for the call's next use
+	}
+	return true
 }
 
 // addFinished queues a response, first waiting for room.

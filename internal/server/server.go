@@ -45,6 +45,8 @@ type Call struct {
 
 // Backend is the node behind the server. Its methods are called concurrently.
 type Backend interface {
+	// Glance answers a request if that takes no waiting, perhaps in buffer. It keeps nothing.
+	Glance(request *command.Request, buffer []byte) (response command.Response, answered bool)
 	// Serve starts the calls. It must not keep the slice.
 	Serve(calls []Call)
 	Locate(shard topology.ShardID) status.Location

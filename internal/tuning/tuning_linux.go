@@ -2,27 +2,55 @@ package tuning
 
 import (
 	"os"
-	"runtime"
-	"runtime/debug"
 	"strconv"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// PreferHugePages asks for huge pages under the heap. The cache is read at
-// random, so with small pages nearly every lookup misses the TLB.
+// Reserve returns a supply of memory outside Go's heap, for one goroutine that
+// will want about total bytes and keep them for good.
 //
-// Go has no setting for this, but it reuses address space: advice given for
-// untouched allocations outlives them. They are made in pieces, because Go
-// clears the whole of one that overlaps memory already used.
-func PreferHugePages(heapBytes int) {
-	const pieceBytes = 16 << 20
-	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a piece that was freed would be reused
-	for range heapBytes / pieceBytes {
-		_ = unix.Madvise(make([]byte, pieceBytes), unix.MADV_HUGEPAGE) // only advice
+// It is in huge pages, since a cache that is read at random would otherwise miss
+// the TLB at every lookup. On a virtual machine the first touch of one can take
+// a third of a second, so that is done in the background, ahead of need.
+func Reserve(total int) (supply func(size int) []byte) {
+	const hugePage, unhurried = 2 << 20, 8 << 20
+	mapped, err := unix.Mmap(-1, 0, total+hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil
 	}
-	runtime.GC()
+	space := mapped[-uintptr(unsafe.Pointer(&mapped[0]))%hugePage:][:total]
+	// A node with little data should not pay for any of this.
+	start := min(unhurried, total)
+	_ = unix.Madvise(space[start:], unix.MADV_HUGEPAGE) // only advice
+	var used, touched atomic.Int64
+	touched.Store(int64(start))
+	wanted := make(chan struct{}, 1)
+	go func() {
+		for range wanted {
+			const mostAhead = 64 << 20
+			for at := touched.Load(); at < min(2*used.Load(), used.Load()+mostAhead, int64(total)); at = touched.Load() {
+				end := min(at+hugePage, int64(total))
+				_ = unix.Madvise(space[at:end], unix.MADV_POPULATE_WRITE) // without it, the first use does the same
+				touched.Store(end)
+			}
+		}
+	}()
+	return func(size int) []byte {
+		from := int(used.Load())
+		if from+size > total {
+			return make([]byte, size)
+		}
+		used.Add(int64(size))
+		select {
+		case wanted <- struct{}{}:
+		default:
+		}
+		return space[from : from+size : from+size]
+	}
 }
 
 // AvoidInterrupts watches for a processor that takes all of a disk's interrupts,

@@ -2,8 +2,8 @@
 
 package tuning
 
-// PreferHugePages does nothing on this system.
-func PreferHugePages(int) {}
+// Reserve leaves memory to Go's heap on this system.
+func Reserve(int) (supply func(size int) []byte) { return nil }
 
 // AvoidInterrupts does nothing on this system.
 func AvoidInterrupts() {}

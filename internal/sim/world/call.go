@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/table"
 )
 
 const (
@@ -45,6 +46,10 @@ func (m *Machine) Call(request *command.Request) command.Response {
 func (c *call) serve() {
 	w := c.boot.machine.world
 	c.deadline = w.now + c.request.Timeout
+	if response, answered := c.boot.node.Glance(c.request, new(table.Record), nil); answered {
+		c.answer(response)
+		return
+	}
 	c.boot.node.Serve(c.request, c.answer)
 	if !c.answered {
 		c.watch()
