@@ -91,6 +91,13 @@ func (l *loop) post(run func()) { l.submit(event{run: run}, false) }
 // offer is post for a client's event, which would rather be refused than wait for a stalled core.
 func (l *loop) offer(run, refuse func()) { l.submit(event{run, refuse}, false) }
 
+// try is offer for a caller that waits, and reports whether the event ran.
+func (l *loop) try(run func()) (ran bool) {
+	outcome := make(chan bool, 1)
+	l.offer(func() { run(); outcome <- true }, func() { outcome <- false })
+	return <-outcome
+}
+
 // run returns when an event has run, or reports that the core halted first.
 func (l *loop) run(run func()) (ran bool) { return l.submit(event{run: run}, true) }
 
