@@ -49,6 +49,7 @@ func (s *Service) freeze(ctx context.Context, request Message) (visible hlc.Vect
 	if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
 		return visible, err
 	}
+	s.release(idOf(request)) // in case this is a repeat
 	opened, err := s.open(idOf(request))
 	if err != nil {
 		return visible, err
@@ -115,6 +116,9 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 	return s.use(idOf(request), func(found *session) error {
 		if found.snapshot != nil {
 			return nil
+		}
+		if !found.image.Visible.Within(request.Vector) {
+			return fmt.Errorf("%w: a repeated request has replaced it with a later one", ErrSessionLost)
 		}
 		if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
 			return err
