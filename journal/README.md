@@ -27,6 +27,8 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Coming back after a restart](restarts.md)
 - [A region that may have lost history](region-repair.md)
 - [Commands on several keys](several-keys.md)
+- [A numeric cursor over rows in key order](scan.md)
+- [A consistent backup from shards that freeze at different moments](backup.md)
 - [Collecting tombstones](tombstones.md)
 - [Founding a cluster, and knowing whose data a folder holds](founding.md)
 - [Certificates, passwords and rights](security.md)

@@ -1,0 +1,39 @@
+# A consistent backup from shards that freeze at different moments
+
+**Problem.** Shards checkpoint on their own, so their checkpoints together can hold a reply without its question.
+With the later writes left out, the test under load finds such a hole in most of its chains. And no one region
+is sure to have a strong write at the moment when another acknowledges it.
+
+**Options for the cut**, reasoned about.
+
+1. Stop writes, or stop revealing, until all shards have frozen. One slow disk then stalls a region.
+2. Keep old versions of cells and read as of a vector. Every write would pay for a rare job.
+3. Freeze, then bring each shard forward from its streams. They would have to be held back from trimming, which
+   is the leader's decision and is in the log: a lease, a new command, and a failover to handle.
+4. The same, but the replica that froze keeps the later writes itself, in memory.
+
+**Choice: 4** (`regional/image.go`). The cut is fixed before any page is read, so the writes are kept for seconds
+and not for the hours that a large copy takes. Nothing replicated changes, any follower can do it, and with no backup
+running it costs a loop over an empty list. Writes that the checkpoint already has are not merged again, since their
+tombstones may have been collected in between.
+
+**Options for the strong writes.** Asking all three regions what they show is enough, since a strong write is published
+at home before it is acknowledged. But then there is no backup while a region is down, which is when one is most wanted.
+So each region first waits for its sweep of the strong log, a second or two. One region's sweep is not enough:
+the journal forgets an outcome once the *other* two have it. Any two regions' are.
+
+**Restore** could have written table files directly, which would be faster, but would have to reach nine copies
+outside their logs. Ordinary writes need one new operation and work for any number of shards. Replaying `XADD`
+would not do, as it makes new ids.
+
+**Measured** once, on a busy machine, with three nodes, data in memory-backed files and random values of 4 KiB:
+
+| data | backup | its peak memory | restore | its peak memory |
+| --- | --- | --- | --- | --- |
+| 39 MiB | 0.5 s | 45 MiB | 1.1 s | 41 MiB |
+| 392 MiB | 3.8 s | 52 MiB | 8.2 s | 44 MiB |
+
+Not measured: data larger than a node's memory, and what a backup does to the latency of requests.
+
+The tests were each seen to fail with one thing taken out: the later writes, the filter by the cut, the marks, the
+wait for the sweep, the stamping above the cut, and the wait for the other regions.
