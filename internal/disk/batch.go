@@ -67,13 +67,18 @@ func (b *Batch) Changes() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		for _, rest := range b.pieces {
 			for len(rest) > 0 {
-				keyEnd := changeHeaderSize + int(binary.LittleEndian.Uint32(rest[1:]))
-				end := keyEnd + int(binary.LittleEndian.Uint32(rest[5:]))
-				if !yield(Change{Action(rest[0]), rest[changeHeaderSize:keyEnd:keyEnd], rest[keyEnd:end:end]}) {
+				change, size := changeAt(rest)
+				if !yield(change) {
 					return
 				}
-				rest = rest[end:]
+				rest = rest[size:]
 			}
 		}
 	}
+}
+
+func changeAt(packed []byte) (change Change, size int) {
+	keyEnd := changeHeaderSize + int(binary.LittleEndian.Uint32(packed[1:]))
+	size = keyEnd + int(binary.LittleEndian.Uint32(packed[5:]))
+	return Change{Action(packed[0]), packed[changeHeaderSize:keyEnd:keyEnd], packed[keyEnd:size:size]}, size
 }

@@ -77,7 +77,7 @@ func DefaultLimits() Limits {
 		BacklogBytes:       4 << 30,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
-		CheckpointInterval: 2 * time.Second,
+		CheckpointInterval: 4 * time.Second,
 		OnceWindow:         16 * time.Minute, // a minute more than promised, for clocks that run fast
 		TombstoneGrace:     5 * time.Second,
 	}

@@ -37,6 +37,7 @@ const (
 const (
 	memtableBytes   = 32 << 20
 	blockCacheBytes = 128 << 20
+	urgentSublevels = 32
 	maxTableBytes   = 32 << 20 // keeps the room that a compaction needs small
 	// Overlapping span deletions cost a memtable the square of their number, so
 	// one that has any is flushed after this long, however empty it is.
@@ -76,7 +77,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		options.CacheSize = 5 * memtableBytes
 	} else {
 		compression = pebble.DBCompressionFastest
-		options.CacheSize = blockCacheBytes + 2*memtableBytes
+		options.MemTableSize = memtableBytes / 2
+		options.CacheSize = blockCacheBytes + memtableBytes
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
 		options.LBaseMaxBytes = 1 << 30
 		for level := range options.Levels {
@@ -84,6 +86,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		}
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	options.EnsureDefaults()
 	return options
 }
 

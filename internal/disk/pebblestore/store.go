@@ -14,8 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quayside/tidemark/internal/disk"
 )
@@ -34,15 +37,20 @@ var ErrDamaged = errors.New("stored data is damaged")
 // Store implements disk.Store. It is safe for concurrent use.
 type Store struct {
 	reader
-	db       *pebble.DB
-	merged   *pebble.Batch // reused from one commit to the next
-	files    *patientFS
-	options  Options
-	failure  sync.Once
-	queued   atomic.Int64 // bytes not yet durable
-	finished chan struct{}
-	readers  sync.WaitGroup
-	reading  chan struct{} // has a place for each read in progress
+	db           *pebble.DB
+	merged       *pebble.Batch // reused from one commit to the next
+	folder       string
+	patient      *patientFS
+	files        vfs.FS
+	tableOptions sstable.WriterOptions
+	behind       atomic.Bool // compactions are not keeping up
+	watchedAt    time.Time
+	options      Options
+	failure      sync.Once
+	queued       atomic.Int64 // bytes not yet durable
+	finished     chan struct{}
+	readers      sync.WaitGroup
+	reading      chan struct{} // has a place for each read in progress
 
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -58,14 +66,19 @@ type write struct {
 
 // Open opens or creates the store in a folder. On a full disk it waits for space.
 func Open(folder string, options Options) (*Store, error) {
-	s := &Store{options: options, finished: make(chan struct{}), reading: make(chan struct{}, mostReads), views: map[*pebble.Snapshot]struct{}{}}
+	s := &Store{folder: folder, options: options, finished: make(chan struct{}), reading: make(chan struct{}, mostReads), views: map[*pebble.Snapshot]struct{}{}}
 	s.changed.L = &s.mutex
-	s.files = newPatientFS(options.FS, options.Logger, s.fail)
-	db, err := pebble.Open(folder, s.pebbleOptions())
+	s.patient = newPatientFS(options.FS, options.Logger, s.fail)
+	s.files = &directFS{s.patient, s.behind.Load}
+	s.behind.Store(true) // opening waits for compactions
+	settings := s.pebbleOptions()
+	db, err := pebble.Open(folder, settings)
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
 	s.db, s.reader, s.merged = db, reader{db, s.fail}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
+	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
+	s.behind.Store(false)
 	go s.commitQueued()
 	return s, nil
 }
@@ -112,7 +125,7 @@ func (s *Store) ReadLater(read, done func()) {
 func (s *Store) QueuedBytes() int64 { return s.queued.Load() }
 
 // OutOfSpace reports whether the store is waiting for room on its disk.
-func (s *Store) OutOfSpace() bool { return s.files.waiting.Load() > 0 }
+func (s *Store) OutOfSpace() bool { return s.patient.waiting.Load() > 0 }
 
 func (s *Store) commitQueued() {
 	defer close(s.finished)
@@ -123,6 +136,7 @@ func (s *Store) commitQueued() {
 			return
 		}
 		s.commit(writes)
+		s.watchCompactions()
 		for _, write := range writes {
 			s.queued.Add(-int64(write.batch.Size()))
 			if write.done != nil {
@@ -138,6 +152,14 @@ func (s *Store) commitQueued() {
 	}
 }
 
+// watchCompactions lets them go at full speed well before Pebble would stop writes for them.
+func (s *Store) watchCompactions() {
+	if time.Since(s.watchedAt) > time.Second {
+		s.watchedAt = time.Now()
+		s.behind.Store(s.db.Metrics().Levels[0].Sublevels > urgentSublevels)
+	}
+}
+
 // takeQueued waits for writes. It returns none once the store is closing and all are done.
 func (s *Store) takeQueued() []write {
 	s.mutex.Lock()
@@ -146,15 +168,29 @@ func (s *Store) takeQueued() []write {
 		s.changed.Wait()
 	}
 	count := 0
-	for size := 0; count < len(s.queue) && size < maxCommitBytes; count++ {
+	for size := 0; count < len(s.queue) && size < maxCommitBytes && !s.ingests(s.queue[count]); count++ {
 		size += s.queue[count].batch.Size()
+	}
+	if count == 0 && len(s.queue) > 0 {
+		count = 1
 	}
 	taken := s.queue[:count:count]
 	s.queue = s.queue[count:]
 	return taken
 }
 
+func (s *Store) ingests(queued write) bool {
+	const worthATable = 512 << 10
+	return s.options.Use == State && queued.batch.Size() >= worthATable
+}
+
 func (s *Store) commit(writes []write) {
+	if s.ingests(writes[0]) {
+		if err := s.ingest(writes[0].batch); err != nil {
+			s.fail(err)
+		}
+		return
+	}
 	merged := s.merged
 	defer merged.Reset()
 	for _, write := range writes {

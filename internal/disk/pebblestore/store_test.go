@@ -100,7 +100,7 @@ func list(reader disk.Reader, span disk.Span, order disk.Order, limit int) (rows
 func TestBehavesAsTheMemoryStoreDoes(t *testing.T) {
 	for _, use := range []Use{Log, State} {
 		random := rand.New(rand.NewPCG(1, uint64(use)))
-		key := func() []byte { return fmt.Append(nil, random.IntN(120)) }
+		key := func() []byte { return fmt.Append(nil, strings.Repeat("prefix", random.IntN(3)), random.IntN(40)) }
 		compare := func(step int, got, want disk.Reader) {
 			probe, span, order, limit := key(), disk.Span{Start: key(), End: key()}, disk.Order(random.IntN(2) == 0), random.IntN(8)
 			gotValue, gotFound := got.Get(probe)
@@ -111,11 +111,16 @@ func TestBehavesAsTheMemoryStoreDoes(t *testing.T) {
 				t.Fatalf("step %d: Scan(%s, %v) = %v, want %v", step, span, order, got, want)
 			}
 		}
-		store, model := open(t, vfs.NewMem(), "db", use), memory.New()
+		store, model := open(t, nil, t.TempDir(), use), memory.New()
 		view, modelView := store.Freeze(), model.Freeze()
 		for step := range 2000 {
 			var batch disk.Batch
-			for range random.IntN(6) {
+			count := random.IntN(6)
+			if step%50 == 0 { // enough for a table of its own
+				count = 200
+				batch.Put([]byte("~large"), bytes.Repeat(key(), 600<<10))
+			}
+			for range count {
 				switch random.IntN(20) {
 				case 0:
 					batch.DeleteSpan(disk.Span{Start: key(), End: key()})
@@ -130,7 +135,7 @@ func TestBehavesAsTheMemoryStoreDoes(t *testing.T) {
 			compare(step, store, model)
 			compare(step, view, modelView)
 			if step%97 == 0 {
-				store.db.Flush()
+				store.db.Compact(t.Context(), everything.Start, everything.End, false)
 				view.Close()
 				view, modelView = store.Freeze(), model.Freeze()
 			}

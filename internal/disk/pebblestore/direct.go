@@ -1,0 +1,135 @@
+package pebblestore
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	blockBytes = 4 << 10
+	// transferBytes is the most that a sync of the log can find ahead of it, from one table.
+	transferBytes = 128 << 10
+	// compactionBytesPerSecond is the pace of a compaction that is not urgent.
+	compactionBytesPerSecond = 24 << 20
+)
+
+// directFS writes tables, and reads those that are being compacted, past the
+// kernel's cache. Otherwise every byte takes fresh memory, which is slow to get on
+// a virtual machine, and reaches the disk in bursts that hold up the log.
+type directFS struct {
+	vfs.FS
+	urgent func() bool
+}
+
+var spareTransfers = sync.Pool{New: func() any {
+	room := make([]byte, transferBytes+blockBytes)
+	return (*[transferBytes]byte)(room[-uintptr(unsafe.Pointer(&room[0]))%blockBytes:])
+}}
+
+func (d *directFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") || !bypassCache(file) {
+		return file, err
+	}
+	writer := &directWriter{directFile: newDirectFile(file), urgent: func() bool { return true }, startedAt: time.Now()}
+	if category == "pebble-compaction" {
+		writer.urgent = d.urgent
+	}
+	return writer, nil
+}
+
+func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") || !slices.Contains(options, vfs.SequentialReadsOption) || !bypassCache(file) {
+		return file, err
+	}
+	return &directReader{newDirectFile(file)}, nil
+}
+
+func (d *directFS) Unwrap() vfs.FS { return d.FS }
+
+// directFile has a window on a file, which starts at a block.
+type directFile struct {
+	vfs.File
+	window []byte
+	start  int64
+}
+
+func newDirectFile(file vfs.File) directFile {
+	return directFile{File: file, window: spareTransfers.Get().(*[transferBytes]byte)[:0]}
+}
+
+func (f *directFile) Close() error {
+	if f.window != nil {
+		spareTransfers.Put((*[transferBytes]byte)(f.window[:transferBytes]))
+		f.window = nil
+	}
+	return f.File.Close()
+}
+
+// directWriter appends. What it has not synced when it is closed is lost, as Pebble expects.
+type directWriter struct {
+	directFile
+	urgent    func() bool
+	startedAt time.Time
+}
+
+func (w *directWriter) Write(content []byte) (int, error) {
+	for rest := content; len(rest) > 0; {
+		taken := min(len(rest), transferBytes-len(w.window))
+		if w.window, rest = append(w.window, rest[:taken]...), rest[taken:]; len(w.window) < transferBytes {
+			break
+		}
+		if _, err := w.WriteAt(w.window, w.start); err != nil {
+			return 0, err
+		}
+		if w.window, w.start = w.window[:0], w.start+transferBytes; !w.urgent() {
+			time.Sleep(time.Duration(w.start)*time.Second/compactionBytesPerSecond - time.Since(w.startedAt))
+		}
+	}
+	return len(content), nil
+}
+
+func (w *directWriter) SyncTo(int64) (whole bool, err error) { return false, nil }
+func (w *directWriter) SyncData() error                      { return w.Sync() }
+
+func (w *directWriter) Sync() error {
+	padded := w.window[:(len(w.window)+blockBytes-1)/blockBytes*blockBytes]
+	if _, err := w.WriteAt(padded, w.start); err != nil {
+		return err
+	}
+	if err := unix.Ftruncate(int(w.Fd()), w.start+int64(len(w.window))); err != nil {
+		return err
+	}
+	return w.File.Sync()
+}
+
+// directReader is for one goroutine, which mostly reads forwards.
+type directReader struct{ directFile }
+
+func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) {
+	for count < len(into) {
+		if offset < r.start || offset >= r.start+int64(len(r.window)) {
+			r.start, r.window = offset/blockBytes*blockBytes, r.window[:0]
+			filled, err := unix.Pread(int(r.Fd()), r.window[:transferBytes], r.start)
+			if err == unix.EINTR {
+				continue
+			} else if err != nil {
+				return count, err
+			}
+			if r.window = r.window[:filled]; offset >= r.start+int64(filled) {
+				return count, io.EOF
+			}
+		}
+		copied := copy(into[count:], r.window[offset-r.start:])
+		count, offset = count+copied, offset+int64(copied)
+	}
+	return count, nil
+}
