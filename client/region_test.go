@@ -55,7 +55,7 @@ func startRegion(t *testing.T, script func(node int, call server.Call)) *region 
 	}
 	r.layout = topology.New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 6)
 	for index, listener := range listeners {
-		s := server.New(server.Config{Backend: backend{r, index}, Tokens: signer, Map: r.layout, Self: topology.NodeID(index)})
+		s := server.New(server.Config{Backend: backend{r, index}, Tokens: signer, Map: func() *topology.Map { return r.layout }, Self: topology.NodeID(index)})
 		go s.Serve(listener)
 		t.Cleanup(func() { s.Close() })
 		r.servers = append(r.servers, s)

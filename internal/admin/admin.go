@@ -1,5 +1,5 @@
 // Package admin owns the operator's side of the TIDEMARK command: asking nodes
-// how they are, explaining their answers, and striking a dead machine.
+// how they are, explaining their answers, striking a dead machine, and adding and removing machines.
 package admin
 
 import (
@@ -31,13 +31,19 @@ type Member struct {
 	Address string `json:"addr"`
 }
 
-// MembersOf lists the nodes of a map.
-func MembersOf(layout *topology.Map) []Member {
-	members := make([]Member, len(layout.Nodes))
-	for index, node := range layout.Nodes {
-		members[index] = Member{node.Name, layout.Regions[node.Region], node.ClientAddress}
+// MembersOf lists the nodes of a map, but for those removed.
+func MembersOf(layout *topology.Map) (members []Member) {
+	for id, node := range layout.Nodes {
+		if node.State != topology.Removed {
+			members = append(members, memberOf(layout, topology.NodeID(id)))
+		}
 	}
 	return members
+}
+
+func memberOf(layout *topology.Map, id topology.NodeID) Member {
+	node := layout.Nodes[id]
+	return Member{node.Name, layout.Regions[node.Region], node.ClientAddress}
 }
 
 // Answer is what came of asking a member for its report: the report or an error.

@@ -7,6 +7,7 @@
 package agreed
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ const (
 	executeCommand byte = iota + 1
 	buryCommand
 	sweptCommand
+	mapCommand
 )
 
 // Machine implements consensus.Machine.
@@ -51,6 +53,10 @@ type Machine struct {
 	// floor is how far a region must have settled for its state to be merged.
 	// Below it there may be values whose tombstones are gone.
 	floor hlc.Timestamp
+
+	// The first shard's log also agrees on the shard map, which means nothing here.
+	mapVersion uint64
+	layout     []byte
 
 	outcome Outcome
 	command command.Command
@@ -114,6 +120,8 @@ func (m *Machine) Apply(encoded []byte) {
 		m.applyBury(r)
 	case sweptCommand:
 		m.applySwept(r.Region(), r.Stamp())
+	case mapCommand:
+		m.applyMap(r.Uint(), r.Rest())
 	default:
 		r.Fail()
 	}
@@ -253,11 +261,33 @@ func (m *Machine) applySwept(region hlc.Region, through hlc.Timestamp) {
 	m.journal.Trim(sorted[1])
 }
 
-// Restore implements consensus.Machine.
-func (m *Machine) Restore(space disk.Space, saved []byte) error {
+// Map returns the latest shard map agreed.
+func (m *Machine) Map() (version uint64, encoded []byte) { return m.mapVersion, m.layout }
+
+// OfferMap encodes the command that agrees on a map, unless its version is taken.
+func OfferMap(version uint64, encoded []byte) []byte {
+	w := wire.Writer{Bytes: []byte{mapCommand}}
+	w.Uint(version)
+	w.Raw(encoded)
+	return w.Bytes
+}
+
+func (m *Machine) applyMap(version uint64, encoded []byte) {
+	if m.outcome.Refused = version <= m.mapVersion; !m.outcome.Refused {
+		m.mapVersion, m.layout = version, bytes.Clone(encoded)
+	}
+}
+
+// Close gives up the machine's state.
+func (m *Machine) Close() {
 	if m.table != nil {
 		m.table.Close()
 	}
+}
+
+// Restore implements consensus.Machine.
+func (m *Machine) Restore(space disk.Space, saved []byte) error {
+	m.Close()
 	*m = Machine{
 		cache: m.cache, onceWindow: m.onceWindow,
 		table:   table.Open(space.Sub(tableSpace), m.cache),
@@ -269,6 +299,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	}
 	r := wire.NewReader(saved)
 	m.clock, m.epoch, m.floor, m.swept, m.table.Collected = r.Stamp(), r.Stamp(), r.Stamp(), r.Vector(), r.Vector()
+	m.mapVersion, m.layout = r.Uint(), bytes.Clone(r.Blob())
 	m.ledger.Restore(r)
 	m.journal.Restore(r)
 	return r.Err()
@@ -284,6 +315,8 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	w.Stamp(m.floor)
 	w.Vector(m.swept)
 	w.Vector(m.table.Collected)
+	w.Uint(m.mapVersion)
+	w.Blob(m.layout)
 	tableSaved, ledgerSaved := m.table.Checkpoint(batch), m.ledger.Checkpoint(batch, w)
 	m.journal.Checkpoint(batch, w)
 	return func() {

@@ -3,8 +3,10 @@
 //
 //	regions = ["us", "eu", "ap"]
 //	home = "eu"      # optional: where strong leaders prefer to be; default the second region
-//	shards = 12      # optional: default four for each node of a region
+//	shards = 12      # optional: default two for each node of a region
 //	cache_mib = 512  # optional: memory for recently used keys
+//	dead_after = "10m"                # optional: when a silent node's replicas are rebuilt elsewhere
+//	volume_snapshots = true           # optional: data folders may be rolled back by snapshot
 //	certificates = "certs"            # optional: a folder; turns on TLS
 //	users = "users.toml"              # optional: a file; turns on passwords
 //	strong_only = ["stock:", "hold:"] # optional: prefixes that refuse weaker writes
@@ -24,6 +26,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/BurntSushi/toml"
 
@@ -34,18 +37,19 @@ import (
 )
 
 const (
-	maxNodes    = 4096
 	maxCacheMiB = 1 << 20
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// Config describes a cluster. Once it is founded, its regions, home, shards and nodes may not change.
+// Config describes a cluster. Once it is founded, its regions, home and shards may not change.
 type Config struct {
 	Regions  []string `toml:"regions"`
 	Home     string   `toml:"home,omitempty"`
 	Shards   int      `toml:"shards,omitzero"`
 	CacheMiB int      `toml:"cache_mib,omitzero"`
+	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
+	DeadAfter time.Duration `toml:"dead_after,omitzero"`
 	// VolumeSnapshots says that a data folder may go back in time without a trace.
 	VolumeSnapshots bool `toml:"volume_snapshots,omitempty"`
 	// Certificates and Users are paths for Locate, and empty when not in use.
@@ -62,6 +66,8 @@ type Config struct {
 type Node struct {
 	Name   string `toml:"name"`
 	Region string `toml:"region"`
+	// Rack is optional. A shard's copies in a region avoid sharing one.
+	Rack   string `toml:"rack,omitempty"`
 	Client string `toml:"client"`
 	Peer   string `toml:"peer"`
 	// Admin is for HTTP: metrics, health, the console and profiles. It is optional.
@@ -112,6 +118,8 @@ func (c *Config) checkSettings() error {
 		return fmt.Errorf("home is %q, which is not one of the regions %v", c.Home, c.Regions)
 	case c.Shards < 0 || c.Shards > slot.Count:
 		return fmt.Errorf("shards must be from 1 to %d, not %d", slot.Count, c.Shards)
+	case c.DeadAfter != 0 && c.DeadAfter < time.Second:
+		return fmt.Errorf("dead_after must be a second or more, written as \"10m\", and is %v", c.DeadAfter)
 	case c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB:
 		return fmt.Errorf("cache_mib must be from 1 to %d, not %d", maxCacheMiB, c.CacheMiB)
 	}
@@ -119,8 +127,8 @@ func (c *Config) checkSettings() error {
 }
 
 func (c *Config) checkNodes() error {
-	if len(c.Nodes) > maxNodes {
-		return fmt.Errorf("there are %d nodes, and the limit is %d", len(c.Nodes), maxNodes)
+	if len(c.Nodes) > topology.MostNodes {
+		return fmt.Errorf("there are %d nodes, and the limit is %d", len(c.Nodes), topology.MostNodes)
 	}
 	named := map[string]bool{}
 	owners := map[string]string{}
@@ -197,39 +205,46 @@ func (c *Config) NewMap() *topology.Map {
 	}
 	nodes := make([]topology.Node, len(c.Nodes))
 	for index, node := range c.Nodes {
-		nodes[index] = topology.Node{Name: node.Name, Region: c.region(node.Region), ClientAddress: node.Client, PeerAddress: node.Peer}
+		nodes[index] = c.Describe(node)
 	}
 	return topology.New([hlc.Regions]string(c.Regions), home, nodes, c.Shards)
 }
 
+// Describe returns a node as a map has it.
+func (c *Config) Describe(node Node) topology.Node {
+	return topology.Node{Name: node.Name, Region: c.region(node.Region), Rack: node.Rack, ClientAddress: node.Client, PeerAddress: node.Peer}
+}
+
 func (c *Config) region(name string) hlc.Region { return hlc.Region(slices.Index(c.Regions, name)) }
 
-// Readdress returns the map with which a cluster was founded, with today's
-// addresses. It fails if the configuration differs in anything else.
-func (c *Config) Readdress(founded *topology.Map) (*topology.Map, error) {
+// Matches fails if the configuration cannot be that of the cluster with this map.
+// Either may have nodes that the other lacks, since nodes come and go.
+func (c *Config) Matches(founded *topology.Map) error {
 	switch home := founded.Regions[founded.Home]; {
 	case !slices.Equal(c.Regions, founded.Regions[:]):
-		return nil, disagreement("regions", c.Regions, founded.Regions)
+		return disagreement("regions", c.Regions, founded.Regions)
 	case c.Home != "" && c.Home != home:
-		return nil, disagreement("home", c.Home, home)
+		return disagreement("home", c.Home, home)
 	case c.Shards != 0 && c.Shards != len(founded.Shards):
-		return nil, disagreement("the number of shards", c.Shards, len(founded.Shards))
-	case len(c.Nodes) != len(founded.Nodes):
-		return nil, disagreement("the number of nodes", len(c.Nodes), len(founded.Nodes))
+		return disagreement("the number of shards", c.Shards, len(founded.Shards))
 	}
-	current := *founded
-	current.Nodes = slices.Clone(founded.Nodes)
 	for _, node := range c.Nodes {
-		id := founded.Find(node.Name)
-		if id == topology.Nobody {
-			return nil, disagreement("a node", node.Name, "no such node")
+		if id := founded.Find(node.Name); id != topology.Nobody && founded.Nodes[id].Region != c.region(node.Region) {
+			return disagreement("the region of "+node.Name, node.Region, founded.Regions[founded.Nodes[id].Region])
 		}
-		if region := founded.Regions[founded.Nodes[id].Region]; region != node.Region {
-			return nil, disagreement("the region of "+node.Name, node.Region, region)
-		}
-		current.Nodes[id].ClientAddress, current.Nodes[id].PeerAddress = node.Client, node.Peer
 	}
-	return &current, nil
+	return nil
+}
+
+// Readdress returns a copy of a map in which the nodes listed here have the addresses given here.
+func (c *Config) Readdress(agreed *topology.Map) *topology.Map {
+	current := agreed.Clone()
+	for _, node := range c.Nodes {
+		if id := current.Find(node.Name); id != topology.Nobody {
+			current.Nodes[id].ClientAddress, current.Nodes[id].PeerAddress = node.Client, node.Peer
+		}
+	}
+	return current
 }
 
 func disagreement(what string, configured, founded any) error {

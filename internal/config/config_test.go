@@ -47,7 +47,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	}
 }
 
-func TestOnlyAddressesMayChange(t *testing.T) {
+func TestOnlyNodesAndAddressesMayChange(t *testing.T) {
 	original, err := loadEdited(t, "", "")
 	if err != nil {
 		t.Fatal(err)
@@ -57,13 +57,11 @@ func TestOnlyAddressesMayChange(t *testing.T) {
 		{"", "home = \"us\"\n", "home as us, but the cluster was founded with eu"},
 		{"", "shards = 99\n", "number of shards"},
 		{`"us", "eu"`, `"eu", "us"`, "regions"},
-		{"us-2", "us-3", "us-3"},
 		{`region = "us"`, `region = "eu"`, "region of us-1"},
-		{`{ name = "us-2"`, "#", "number of nodes"},
 	} {
 		edited, err := loadEdited(t, edit.old, edit.replacement)
 		if err == nil {
-			_, err = edited.Readdress(founded)
+			err = edited.Matches(founded)
 		}
 		if err == nil || !strings.Contains(err.Error(), edit.want) {
 			t.Errorf("with %q for %q: got %v, want %q", edit.replacement, edit.old, err, edit.want)
@@ -72,7 +70,7 @@ func TestOnlyAddressesMayChange(t *testing.T) {
 
 	moved, _ := loadEdited(t, "b:7100", "elsewhere:1")
 	moved.Nodes[0], moved.Nodes[1] = moved.Nodes[1], moved.Nodes[0]
-	current, err := moved.Readdress(founded)
+	current, err := moved.Readdress(founded), moved.Matches(founded)
 	if err != nil || current.Nodes[1].Name != "us-2" || current.Nodes[1].PeerAddress != "elsewhere:1" {
 		t.Errorf("after a move and a reordering: %+v, %v", current, err)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
 // A checkpoint starts early once this much has changed, to bound memory.
 // At four times as much, applying waits for the disk.
@@ -43,9 +43,10 @@ func (g *Group) checkpointOverdue() bool {
 
 // mark is the row that says what a generation holds.
 type mark struct {
-	applied raftlog.Point
-	voters  *raftpb.ConfState
-	machine []byte
+	applied  raftlog.Point
+	voters   *raftpb.ConfState
+	placedBy uint64
+	machine  []byte
 }
 
 func (m mark) encode(w *wire.Writer) {
@@ -54,6 +55,7 @@ func (m mark) encode(w *wire.Writer) {
 	encodeIDs(w, m.voters.Voters)
 	encodeIDs(w, m.voters.VotersOutgoing)
 	w.Bool(m.voters.GetAutoLeave())
+	w.Uint(m.placedBy)
 	w.Raw(m.machine)
 }
 
@@ -64,7 +66,7 @@ func decodeMark(row []byte) (mark, error) {
 	}
 	m := mark{applied: raftlog.DecodePoint(r)}
 	m.voters = &raftpb.ConfState{Voters: decodeIDs(r), VotersOutgoing: decodeIDs(r), AutoLeave: new(r.Bool())}
-	m.machine = r.Rest()
+	m.placedBy, m.machine = r.Uint(), r.Rest()
 	return m, r.Err()
 }
 
@@ -88,7 +90,7 @@ func (g *Group) restore() error {
 	if !g.log.Holds(current.applied) {
 		return errors.New("the log and the state are from different times; restore a data folder only as a whole")
 	}
-	g.applied, g.voters = current.applied, current.voters
+	g.applied, g.voters, g.placedBy = current.applied, current.voters, current.placedBy
 	g.checkpoints.saved, g.checkpoints.unsavedBytes = current.applied.Index, 0
 	return g.config.Machine.Restore(space.Sub(machineSpace), current.machine)
 }
@@ -110,7 +112,7 @@ func (g *Group) discardOtherGenerations() {
 
 func (g *Group) maybeCheckpoint() {
 	c := &g.checkpoints
-	if c.saving || len(c.waiting) == 0 && c.saved == g.applied.Index {
+	if c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
 	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes {
@@ -124,7 +126,7 @@ func (g *Group) checkpoint() {
 	batch := new(disk.Batch)
 	var header, row wire.Writer
 	saved := g.config.Machine.Checkpoint(batch, &header)
-	mark{applied, g.voters, header.Bytes}.encode(&row)
+	mark{applied, g.voters, g.placedBy, header.Bytes}.encode(&row)
 	batch.Put(g.generation(generation).Sub(markRow).Prefix, row.Bytes)
 
 	waiting := c.waiting
@@ -132,13 +134,15 @@ func (g *Group) checkpoint() {
 	// The jitter keeps a node's groups from all saving at once.
 	c.dueAt = g.Clock.Elapsed() + g.CheckpointInterval/2 + time.Duration(g.Random.Int64N(int64(g.CheckpointInterval)+1))
 	g.State.Write(batch, func() {
-		saved()
+		if saved(); g.closed {
+			return
+		}
 		c.saving, g.dirty = false, true
 		if generation != g.log.Generation() {
 			c.waiting = append(c.waiting, waiting...)
 		} else {
 			c.saved = applied.Index
-			g.log.Truncate(g.everyoneHas, c.saved, g.logLimit())
+			g.truncateLog()
 			for _, wants := range waiting {
 				wants(g.State.Freeze(), generation, row.Bytes)
 			}
@@ -147,12 +151,16 @@ func (g *Group) checkpoint() {
 	})
 }
 
-// logLimit keeps what follows a snapshot that is on its way, or its receiver would need another.
-func (g *Group) logLimit() int {
-	if g.snapshots.Busy() {
-		return 8 * max(g.LogBytes, checkpointBytes)
+// truncateLog keeps what follows a snapshot that is on its way, or its receiver would need another.
+func (g *Group) truncateLog() {
+	unwanted, limit := g.everyoneHas, g.LogBytes
+	if g.config.moving() {
+		unwanted = 0 // the newcomer is not yet among everyone
 	}
-	return g.LogBytes
+	if g.snapshots.Busy() || g.config.moving() {
+		limit = 8 * max(g.LogBytes, checkpointBytes)
+	}
+	g.log.Truncate(unwanted, g.checkpoints.saved, limit)
 }
 
 func (g *Group) freeze(ready func(view disk.View, generation uint64, mark []byte)) {

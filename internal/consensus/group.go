@@ -6,7 +6,8 @@
 // a new ID, has the leader swap it for the old one, and catches up before it
 // votes (rejoin.go). If too few old IDs are left to elect a leader, the whole
 // roster founds the group again on the best log that any of them has
-// (refound.go). An acknowledged entry survives as long as one copy of it does.
+// (refound.go). A group moves to other machines in much the same way (move.go).
+// An acknowledged entry survives as long as one copy of it does.
 //
 // Any member may submit commands and learns their fate when it applies them.
 package consensus
@@ -14,7 +15,6 @@ package consensus
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -68,8 +68,7 @@ type Host struct {
 // Config describes one group.
 type Config struct {
 	Address peers.Address
-	// Roster lists the machines that hold the group's voters, the preferred leader first.
-	Roster []topology.NodeID
+	Placement
 	// Heartbeat sets the pace of all the group's timers.
 	Heartbeat time.Duration
 	Machine   Machine
@@ -88,10 +87,12 @@ type Group struct {
 	neighbours []topology.NodeID // the roster's members in this region, this one included
 	logger     *slog.Logger
 
-	log     *raftlog.Log
-	writes  writeQueue
-	applied raftlog.Point
-	voters  *raftpb.ConfState // as of applied
+	log         *raftlog.Log
+	writes      writeQueue
+	applied     raftlog.Point
+	voters      *raftpb.ConfState // as of applied
+	placedBy    uint64            // the latest version of the map that the group has been confirmed to match
+	movingSince time.Duration
 	// reconfiguredAt is an index after which the log has no change of voters.
 	reconfiguredAt uint64
 	// suspect means that the disk was new or restored, and has not caught up since.
@@ -109,7 +110,7 @@ type Group struct {
 	entry         []byte // reused from one proposal to the next
 	tickedAt      time.Duration
 	appliedAtTick raftlog.Point
-	dirty         bool
+	dirty, closed bool
 }
 
 // member is everything that dies with a Raft ID.
@@ -137,7 +138,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{Host: host, config: config, self: host.Peers.Self(), tickedAt: host.Clock.Elapsed()}
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, PageBytes: host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
-	g.neighbours = slices.DeleteFunc(slices.Clone(config.Roster), func(id topology.NodeID) bool { return !host.Peers.Near(id) })
+	g.Place(config.Placement)
 	if !g.regional() {
 		g.snapshots.PageBytes *= 8 // each page costs a round trip between regions
 	}
@@ -158,8 +159,7 @@ func Open(host *Host, config Config) (*Group, error) {
 
 // prefix starts the group's keys in both stores.
 func (g *Group) prefix() []byte {
-	address := g.config.Address
-	return []byte{byte(address.Shard >> 8), byte(address.Shard), byte(address.Channel)}
+	return append(shardPrefix(g.config.Address.Shard), byte(g.config.Address.Channel))
 }
 
 // takeNewID silences the current Raft ID for good.

@@ -32,6 +32,7 @@ type leading struct {
 	unappliedBytes int
 	joins          []join
 	swappedAt      uint64 // the index of the latest change of voters proposed
+	confirmed      uint64 // the latest version of the map that the group has been said to match
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	probes         probeRation
@@ -93,7 +94,7 @@ func (g *Group) turn() time.Duration {
 	}
 	ahead := time.Duration(0)
 	for _, other := range g.config.Roster[:slices.Index(g.config.Roster, g.self)] {
-		if g.Peers.Health(other) != peers.Unwell && g.Peers.Silence(other) < 2*g.config.Heartbeat {
+		if g.voterOn(other) != 0 && g.Peers.Health(other) != peers.Unwell && g.Peers.Silence(other) < 2*g.config.Heartbeat {
 			ahead++
 		}
 	}
@@ -111,6 +112,7 @@ func (g *Group) tickLeader() {
 		}
 		m.leading.probes = newProbeRation(m.raft)
 		g.swapVoters()
+		g.confirmPlacement()
 		g.handOver()
 		m.raft.Tick()
 		g.dirty = true
@@ -118,11 +120,11 @@ func (g *Group) tickLeader() {
 }
 
 // handOver passes leadership to a member that is preferred and well, or, if
-// this one is unwell, to any that is not.
+// this one is unwell or leaving, to any that is not.
 func (g *Group) handOver() {
 	m := g.member
-	candidates, needed, patience := g.config.Roster, peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
-	if g.Peers.Health(g.self) != peers.Unwell {
+	candidates, needed, patience := g.config.Roster[:g.config.Seats], peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
+	if g.Peers.Health(g.self) != peers.Unwell && !g.Leaving() {
 		candidates, needed, patience = candidates[:slices.Index(candidates, g.self)], peers.Well, 3*patience
 	}
 	if g.Clock.Since(m.leading.handedOverAt) < patience || len(g.voters.VotersOutgoing) > 0 {
@@ -130,7 +132,7 @@ func (g *Group) handOver() {
 	}
 	for _, candidate := range candidates {
 		if id := g.voterOn(candidate); candidate != g.self && g.Peers.Health(candidate) >= needed && g.keepsUp(id) {
-			g.logger.Info("handing over", "to", candidate, "because", g.Peers.Complaint())
+			g.logger.Info("handing over", "to", g.Peers.Name(candidate), "because", g.Peers.Complaint())
 			g.Counters["handovers"]++
 			m.leading.handedOverAt = g.Clock.Elapsed()
 			m.raft.TransferLeader(id)

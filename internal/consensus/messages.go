@@ -170,6 +170,7 @@ func decodeSighting(r *wire.Reader) sighting {
 // answer is a member's reply to a probe.
 type answer struct {
 	id, appends, term uint64
+	version           uint64 // of its placement
 	last, applied     raftlog.Point
 	leads, suspect    bool
 	voters, outgoing  []uint64 // empty unless the member runs Raft
@@ -179,6 +180,7 @@ func (a answer) encode(w *wire.Writer) {
 	w.Fixed(a.id)
 	w.Uint(a.appends)
 	w.Fixed(a.term)
+	w.Uint(a.version)
 	a.last.Encode(w)
 	a.applied.Encode(w)
 	w.Bool(a.leads)
@@ -188,7 +190,7 @@ func (a answer) encode(w *wire.Writer) {
 }
 
 func decodeAnswer(r *wire.Reader) answer {
-	return answer{r.Fixed(), r.Uint(), r.Fixed(), raftlog.DecodePoint(r), raftlog.DecodePoint(r), r.Bool(), r.Bool(), decodeIDs(r), decodeIDs(r)}
+	return answer{r.Fixed(), r.Uint(), r.Fixed(), r.Uint(), raftlog.DecodePoint(r), raftlog.DecodePoint(r), r.Bool(), r.Bool(), decodeIDs(r), decodeIDs(r)}
 }
 
 func encodeIDs(w *wire.Writer, ids []uint64) {

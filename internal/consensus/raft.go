@@ -34,6 +34,7 @@ const (
 const (
 	commandsEntry byte = iota + 1
 	foundingEntry
+	placedEntry
 )
 
 // startRaft lets the member's ID speak, once its log is durable.
@@ -312,9 +313,12 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	if !r.More() {
 		return
 	}
-	if r.Byte() == foundingEntry {
+	switch r.Byte() {
+	case foundingEntry:
 		g.applyFounding(r)
-	} else {
+	case placedEntry:
+		g.placedBy = max(g.placedBy, r.Uint())
+	default:
 		g.applyCommands(r)
 	}
 	r.Must()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -50,7 +51,7 @@ func (g *Group) startReadRound() {
 	started := &round{number: r.lastRound, startedAt: now, ends: make([]logEnd, 0, len(g.config.Roster)), reads: r.next}
 	started.ends = append(started.ends, logEnd{id: g.member.id, last: g.log.Last()})
 	r.rounds, r.next = append(r.rounds, started), nil
-	for _, other := range g.nearest(len(g.config.Roster) / 2) {
+	for _, other := range g.nearest(g.config.Seats / 2) {
 		g.send(other, endRequestMessage, endRequest{started.number}.encode)
 		started.widenAt = max(started.widenAt, now+g.Peers.RoundTrip(other)+g.config.Heartbeat/4)
 	}
@@ -60,7 +61,7 @@ func (g *Group) startReadRound() {
 // coarse measure, so that the same ones are asked each time and share frames.
 func (g *Group) nearest(count int) []topology.NodeID {
 	distance := func(id topology.NodeID) time.Duration {
-		if id == g.self || g.Peers.Health(id) == peers.Unwell {
+		if id == g.self || g.voterOn(id) == 0 || g.Peers.Health(id) == peers.Unwell {
 			return time.Hour
 		}
 		return g.Peers.RoundTrip(id) / (g.config.Heartbeat / 8)
@@ -132,6 +133,14 @@ func (g *Group) tickReads() {
 			open.widenAt = max(open.widenAt, now+g.config.Heartbeat)
 		}
 	}
+	g.expireReads(now)
+}
+
+// never is later than any deadline.
+const never = time.Duration(math.MaxInt64)
+
+func (g *Group) expireReads(now time.Duration) {
+	r := &g.reads
 	var expired []read
 	sift := func(reads []read) []read {
 		return slices.DeleteFunc(reads, func(waiting read) bool {

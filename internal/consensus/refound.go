@@ -47,14 +47,14 @@ func (g *Group) poll() (answers map[topology.NodeID]answer, absent []topology.No
 		case other == g.self:
 		case g.excused(other):
 			struck = append(struck, other)
-		case answered && g.Peers.Alive(other):
+		case answered && g.Peers.Alive(other) && a.version == g.config.Version:
 			answers[other] = a
 		default:
 			absent = append(absent, other)
 		}
 	}
 	// A struck machine keeps its seat, so that quorums stay as large as promised.
-	if len(absent) == 0 && len(answers) <= len(g.config.Roster)/2 {
+	if len(absent) == 0 && len(answers) <= g.config.Seats/2 {
 		absent = struck
 	}
 	return answers, absent
@@ -106,6 +106,10 @@ func (g *Group) tickRefound() {
 	}
 	answers, absent := g.poll()
 	if len(absent) > 0 || electable(answers) || !g.hasBestLog(answers) {
+		return
+	}
+	// Disks that have gone back may have forgotten a move. The other regions would know of it.
+	if len(g.Peers.Ahead()) > 0 || g.mayHaveLostHistory(answers) && !g.Peers.HearsEveryRegion() {
 		return
 	}
 	g.takeNewID()
@@ -175,8 +179,10 @@ func (g *Group) found() {
 	var data wire.Writer
 	data.Byte(foundingEntry)
 	data.Bool(g.mayHaveLostHistory(m.refound.polled))
-	for _, machine := range g.config.Roster {
-		founding.Term = max(founding.Term, m.refound.polled[machine].term)
+	for _, polled := range m.refound.polled {
+		founding.Term = max(founding.Term, polled.term)
+	}
+	for _, machine := range g.founders(m.refound.polled) {
 		id, fenced := m.refound.fresh[machine]
 		if !fenced {
 			id = g.randomID(machine) // nobody's: it holds the seat
@@ -201,7 +207,7 @@ func (g *Group) mayHaveLostHistory(answers map[topology.NodeID]answer) bool {
 			doubtful--
 		}
 	}
-	return doubtful > len(g.config.Roster)/2
+	return doubtful > g.config.Seats/2
 }
 
 // applyFounding replaces all voters, whatever they were.

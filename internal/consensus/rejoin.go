@@ -57,7 +57,7 @@ func (g *Group) tickRejoin() {
 
 func (g *Group) answer() answer {
 	m := g.member
-	a := answer{id: m.id, appends: m.appends, last: g.log.Last(), applied: g.applied, leads: m.leader == g.self, suspect: g.suspect}
+	a := answer{id: m.id, appends: m.appends, last: g.log.Last(), applied: g.applied, leads: m.leader == g.self, suspect: g.suspect, version: g.config.Version}
 	// A founding term outranks every earlier one, even one whose disks are all
 	// absent, because it is also later by the clock.
 	const termsPerMillisecond = 1 << 20
@@ -83,8 +83,25 @@ func (g *Group) onAnswer(from topology.NodeID, a answer) {
 			g.fetch(from)
 		}
 	case a.leads:
-		g.send(from, joinMessage, join{old: voterOn(a.voters, g.self), new: m.id}.encode)
+		g.askToJoin(from, g.seatFor(a.voters))
 	}
+}
+
+func (g *Group) askToJoin(leader topology.NodeID, seat uint64) {
+	switch source, wanted := g.source(); {
+	case seat == 0:
+	case machineOf(seat) != g.self && wanted:
+		g.startDownload(source, 0)
+		g.download.early = true
+	case machineOf(seat) != g.self && g.log.Last() == raftlog.Genesis && slices.ContainsFunc(g.neighbours, g.unheard):
+	default:
+		g.send(leader, joinMessage, join{old: seat, new: g.member.id}.encode)
+	}
+}
+
+func (g *Group) unheard(machine topology.NodeID) bool {
+	_, answered := g.member.rejoin.answers[machine]
+	return !answered && machine != g.self && g.Peers.Alive(machine)
 }
 
 func (a answer) lists(id uint64) bool {
@@ -112,12 +129,14 @@ func (g *Group) onJoin(from topology.NodeID, j join) {
 // voter that it replaces, so one delayed from an earlier boot changes nothing.
 func (g *Group) swapVoters() {
 	l := &g.member.leading
-	if len(l.joins) == 0 || !g.Leads() || len(g.voters.VotersOutgoing) > 0 || l.swappedAt > g.applied.Index || !g.mayPropose() {
+	if len(l.joins) == 0 || !g.mayReconfigure() {
 		return
 	}
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
+	replaced := map[uint64]bool{}
 	for _, j := range l.joins {
-		if j.old == g.voterOn(machineOf(j.new)) && j.old != j.new {
+		if g.allows(j) && !replaced[j.old] {
+			replaced[j.old] = true
 			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 		}
 	}
@@ -126,6 +145,10 @@ func (g *Group) swapVoters() {
 		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
 		g.dirty = true
 	}
+}
+
+func (g *Group) mayReconfigure() bool {
+	return g.Leads() && len(g.voters.VotersOutgoing) == 0 && g.member.leading.swappedAt <= g.applied.Index && g.mayPropose()
 }
 
 func replaceVoters(old, new []uint64) (changes []*raftpb.ConfChangeSingle) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,12 +14,19 @@ import (
 	"github.com/quayside/tidemark/internal/transfer"
 )
 
+// moveBytesPerSecond is the most at which a replica moves, so that requests keep their latency.
+const moveBytesPerSecond = 32 << 20
+
 // download is a snapshot on its way in. It is written to the next generation,
 // beside the current one, and a single write to the log switches between them.
 type download struct {
 	from topology.NodeID
 	term uint64 // the source's
 	pull *transfer.Pull
+	// early means that it is for a move, and comes before this machine has a vote.
+	// There is then no hurry, so it rests between pages.
+	early     bool
+	restUntil time.Duration
 }
 
 func (g *Group) freezeForSnapshot(ready func(transfer.Frozen)) {
@@ -69,6 +77,9 @@ func (g *Group) startDownload(from topology.NodeID, term uint64) {
 func (g *Group) tickDownload() {
 	if d := g.download; d != nil && (!d.pull.Tick() || g.Peers.Silence(d.from) > 8*g.config.Heartbeat) {
 		g.abandonDownload()
+	} else if d != nil && d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() {
+		d.restUntil = 0
+		d.pull.Continue()
 	}
 }
 
@@ -100,11 +111,13 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 	g.State.Write(batch, func() {
 		switch {
 		case g.download != d:
+		case len(page.Next) > 0 && d.early:
+			d.restUntil = g.Clock.Elapsed() + time.Second*time.Duration(len(page.Rows))/moveBytesPerSecond
 		case len(page.Next) > 0:
 			d.pull.Continue()
 		case g.needs(snapshot):
 			g.download = nil
-			g.install(snapshot, d.term)
+			g.install(snapshot, d)
 		default:
 			g.abandonDownload()
 		}
@@ -116,6 +129,9 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 // if the log goes through it, for later entries there may have been acknowledged.
 func (g *Group) needs(snapshot mark) bool {
 	m := g.member
+	if g.download.early { // any history will do, as an old disk would
+		return m.raft == nil && !m.rejoin.starting && g.log.Last() == raftlog.Genesis
+	}
 	listed := answer{voters: snapshot.voters.Voters, outgoing: snapshot.voters.VotersOutgoing}.lists(m.id)
 	if !listed || m.rejoin.starting || g.reaches(snapshot.applied) {
 		return false
@@ -124,13 +140,13 @@ func (g *Group) needs(snapshot mark) bool {
 }
 
 // install is, to Raft, a restart of this ID with its term and vote intact.
-func (g *Group) install(snapshot mark, sourceTerm uint64) {
+func (g *Group) install(snapshot mark, from *download) {
 	m, old := g.member, g.generation(g.log.Generation())
 	if m.raft != nil {
 		current := m.raft.BasicStatus()
 		m.term, m.election.vote = current.GetTerm(), current.GetVote()
 	}
-	term := max(m.term, sourceTerm, snapshot.applied.Term)
+	term := max(m.term, from.term, snapshot.applied.Term)
 	if term != m.term {
 		m.election.vote = raft.None
 	}
@@ -142,6 +158,9 @@ func (g *Group) install(snapshot mark, sourceTerm uint64) {
 	}
 	g.logger.Info("installed a snapshot", "index", snapshot.applied.Index)
 	g.Counters["snapshots installed"]++
+	if from.early {
+		return
+	}
 	m.rejoin.since = snapshot.applied
 	g.startRaft(term, snapshot.applied.Index)
 	g.submissions.doubtAll()

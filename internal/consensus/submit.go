@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -294,7 +293,7 @@ func (g *Group) tickSubmissions() {
 	if g.Clock.Elapsed() < s.dueAt && len(s.refused) == 0 {
 		return
 	}
-	s.dueAt = math.MaxInt64
+	s.dueAt = never
 	expired := func(waiting *submission) bool {
 		if waiting.deadline > g.Clock.Elapsed() {
 			s.dueAt = min(s.dueAt, waiting.deadline)

@@ -83,8 +83,7 @@ func (o *Options) prepareFolder() (*topology.Map, error) {
 		return nil, fmt.Errorf("%s holds a cluster with %d nodes to a region; use --nodes %d or another folder", o.Dir, count, count)
 	}
 	settings.Home = founded.Map.Regions[founded.Map.Home] // fixed at founding, whatever the round trips are now
-	layout, err := settings.Readdress(founded.Map)
-	if err != nil {
+	if err := settings.Matches(founded.Map); err != nil {
 		return nil, err
 	}
 	if err := founded.Save(o.Dir, folderOwner); err != nil {
@@ -102,7 +101,7 @@ func (o *Options) prepareFolder() (*topology.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return layout, durable.WriteFile(filepath.Join(o.Dir, configFile), content)
+	return settings.Readdress(founded.Map), durable.WriteFile(filepath.Join(o.Dir, configFile), content)
 }
 
 // earlierStrongOnly returns the one setting that is edited by hand, and so outlasts a restart.

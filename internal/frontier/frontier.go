@@ -57,14 +57,14 @@ type news struct {
 // New returns a tracker that knows nothing yet.
 func New(cluster *topology.Map, others *peers.Peers, clock *hlc.Clock) *Tracker {
 	region := cluster.Nodes[others.Self()].Region
-	t := &Tracker{cluster: cluster, peers: others, clock: clock, region: region, members: cluster.NodesIn(region)}
+	t := &Tracker{cluster: cluster, peers: others, clock: clock, region: region}
 	t.shards = make([]hlc.Vector, len(cluster.Shards))
-	for shard := range cluster.Shards {
-		if slices.Contains(cluster.Shards[shard].Rosters[region], others.Self()) {
-			t.held = append(t.held, topology.ShardID(shard))
-		}
-	}
 	return t
+}
+
+// FollowMap must be called at the start, and whenever the map has changed.
+func (t *Tracker) FollowMap() {
+	t.members, t.held = t.cluster.NodesIn(t.region), t.cluster.Held(t.peers.Self())
 }
 
 // Frontier returns the region's frontier. Its local entry is zero.

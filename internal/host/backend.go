@@ -63,7 +63,7 @@ func (h *host) receive(from topology.NodeID, frames [][]byte) {
 // noteMalformed logs at each power of two, which keeps a broken peer from filling the disk.
 func (h *host) noteMalformed(from topology.NodeID, err error) {
 	if h.malformed++; h.malformed&(h.malformed-1) == 0 {
-		h.Logger.Error("a peer sent a malformed frame", "peer", h.layout.Name(from), "error", err, "so_far", h.malformed)
+		h.Logger.Error("a peer sent a malformed frame", "peer", h.layout.Load().Name(from), "error", err, "so_far", h.malformed)
 	}
 }
 
@@ -96,9 +96,13 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	case is("STATUS", 1):
 		return h.status()
 	case is("NODES", 1):
-		return encode(admin.MembersOf(h.layout))
+		return encode(admin.MembersOf(h.layout.Load()))
 	case is("STRIKE", 2):
 		return h.strike(words[1])
+	case is("MAP", 1):
+		return encode(h.layout.Load())
+	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
+		return h.changeMap(ctx, words[0], words[1])
 	case is("RELOAD", 1):
 		return "OK", h.reload()
 	case is("FENCE", 1):
@@ -106,11 +110,11 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, RELOAD, FENCE and STRIKE <node>")
+	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, and STRIKE, ADD, DRAIN or REMOVE <node>")
 }
 
 func (h *host) strike(name string) (string, error) {
-	dead := h.layout.Find(name)
+	dead := h.layout.Load().Find(name)
 	switch {
 	case dead == topology.Nobody:
 		return "", fmt.Errorf("there is no node called %.64q", name)

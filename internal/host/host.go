@@ -7,6 +7,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"errors"
@@ -77,7 +78,8 @@ func (realWorld) Delay(deliver transport.ReceiveFunc) transport.ReceiveFunc { re
 type host struct {
 	Options
 	addresses config.Node
-	layout    *topology.Map
+	keeper    *identity.Keeper
+	layout    atomic.Pointer[topology.Map]
 	self      topology.NodeID
 
 	guard     access.Guard
@@ -164,8 +166,8 @@ func (h *host) live(ctx context.Context) error {
 	if err := h.startCore(cluster); err != nil {
 		return err
 	}
-	h.backups = service.New(h.layout, h.self, h.core, h.loop.run)
-	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout, Self: h.self, Guard: &h.guard, Logger: h.Logger, Meter: &h.meter})
+	h.backups = service.New(h.layout.Load, h.self, h.core, h.loop.run)
+	front := server.New(server.Config{Backend: h, Tokens: token.NewSigner(cluster.Secret), Map: h.layout.Load, Self: h.self, Guard: &h.guard, Logger: h.Logger, Meter: &h.meter})
 	h.started.Store(true)
 	served := make(chan error, 1)
 	go func() { served <- front.Serve(clients) }()
@@ -197,13 +199,14 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	if h.Config.CacheMiB != 0 {
 		limits.CacheBytes = h.Config.CacheMiB << 20
 	}
+	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	setMemoryPolicy()
 	var seed [32]byte
 	crand.Read(seed[:])
 	err := h.loop.start(func(now node.Time) (_ driven, err error) {
-		h.endpoint.Join(cluster.ID, h.layout, h.Surroundings.Delay(h.receive))
+		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.Surroundings.Delay(h.receive))
 		h.core, err = node.New(node.Config{
-			Self: h.self, Map: h.layout, Log: h.log, State: h.state, Send: h.send,
+			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
 			Restored: h.Config.VolumeSnapshots || !durable.Sealed(h.sealedFolder()),
 			CheckWrite: func(request *command.Request) *command.Error {

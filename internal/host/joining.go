@@ -33,6 +33,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 		return nil, err
 	}
 	keeper := identity.NewKeeper(h.Config, h.Name, h.Folder, stored)
+	h.keeper = keeper
 	// A foreign identity is found out before the port opens, so no empty peer can fetch it.
 	if stored != nil {
 		if err := h.checkIdentity(ctx, keeper); err != nil {
@@ -47,17 +48,14 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 	if h.Identity != nil {
 		err = keeper.Adopt(h.Identity)
 	} else if stored == nil {
-		const reason = "this node is empty and has not found its cluster; for a new cluster, start every node and run `tidemark init` once"
+		const reason = "this node is empty and has not found its cluster; for a new cluster, start every node and run `tidemark init` once; for a new machine, run `tidemark add`"
 		err = h.apologizeDuring(slowJoin, reason, func() error { return keeper.Await(ctx, h.dialPeers()) })
 	}
 	if err != nil {
 		return nil, err
 	}
 	cluster := keeper.Current()
-	if h.layout, err = h.Config.Readdress(cluster.Map); err != nil {
-		return nil, err
-	}
-	h.self = h.layout.Find(h.Name)
+	h.self = cluster.Map.Find(h.Name)
 	return cluster, nil
 }
 
@@ -77,7 +75,7 @@ func (h *host) checkIdentity(ctx context.Context, keeper *identity.Keeper) error
 	if h.Identity != nil && h.Identity.ID != stored.ID {
 		return fmt.Errorf("%s holds data of cluster %s, but this is cluster %s; give this node its own folder or an empty one", h.Folder, stored.ID, h.Identity.ID)
 	}
-	if _, err := h.Config.Readdress(stored.Map); err != nil {
+	if err := h.Config.Matches(stored.Map); err != nil {
 		return fmt.Errorf("%s does not match the configuration: %w", h.Folder, err)
 	}
 	if h.Identity != nil {

@@ -29,7 +29,7 @@ func (h *host) members() []admin.Member {
 	if !h.started.Load() {
 		return admin.MembersOf(h.Config.NewMap())
 	}
-	return admin.MembersOf(h.layout)
+	return admin.MembersOf(h.layout.Load())
 }
 
 // status answers TIDEMARK STATUS.

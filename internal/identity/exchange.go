@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
 )
 
@@ -51,17 +52,31 @@ func (k *Keeper) Adopt(offered *Identity) error {
 	if k.current != nil {
 		return nil
 	}
-	if offered.ID == "" || len(offered.Secret) == 0 || !wellFormed(offered.Map) {
+	if offered.ID == "" || len(offered.Secret) == 0 || !offered.Map.WellFormed() {
 		return errors.New("the offered identity is incomplete")
 	}
-	if _, err := k.config.Readdress(offered.Map); err != nil {
+	if err := k.config.Matches(offered.Map); err != nil {
 		return err
+	}
+	if offered.Map.Find(k.name) == topology.Nobody {
+		return fmt.Errorf("the cluster has no node called %s", k.name)
 	}
 	if err := offered.Save(k.folder, k.name); err != nil {
 		return err
 	}
 	k.current = offered
 	return nil
+}
+
+// Follow keeps a later map, from which empty and new nodes can then start.
+func (k *Keeper) Follow(layout *topology.Map) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if layout.Version <= k.current.Map.Version {
+		return nil
+	}
+	k.current = &Identity{ID: k.current.ID, Secret: k.current.Secret, Map: layout}
+	return k.current.Save(k.folder, k.name)
 }
 
 // Answer is the node's transport.Config.Answer.
@@ -78,10 +93,10 @@ func (k *Keeper) Answer(encoded json.RawMessage) (json.RawMessage, error) {
 	return json.Marshal(k.Current())
 }
 
-// Await returns once the node has an identity, asking its peers for as long as it takes.
+// Await returns once the node has an identity. It asks its peers until one has a map that lists it.
 func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 	for k.Current() == nil {
-		if found, _ := commonest(survey(ctx, dial, k.witnesses())); found != nil {
+		if found, _ := commonest(survey(ctx, dial, k.witnesses())); found != nil && found.Map != nil && found.Map.Find(k.name) != topology.Nobody {
 			return k.Adopt(found)
 		}
 		if err := sleep(ctx, pollInterval); err != nil {

@@ -1,7 +1,7 @@
 // Package identity owns what makes a set of machines one cluster: its id, the
-// secret that signs its tokens, and its shard map.
+// secret that signs its tokens, and a shard map to start from.
 //
-// An identity is made once, by Found, and never changes. A node that has none
+// An identity is made once, by Found, and only its map changes. A node that has none
 // never makes one up: it gets it from the founder or from a peer.
 package identity
 
@@ -13,10 +13,8 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/quayside/tidemark/internal/durable"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -41,23 +39,6 @@ func New(layout *topology.Map) *Identity {
 	secret := make([]byte, 32)
 	rand.Read(secret)
 	return &Identity{ID: rand.Text(), Secret: secret, Map: layout}
-}
-
-// wellFormed reports whether every number in a map refers to something in it.
-func wellFormed(layout *topology.Map) bool {
-	if layout == nil || layout.Home >= hlc.Regions || len(layout.Shards) == 0 ||
-		slices.ContainsFunc(layout.Nodes, func(node topology.Node) bool { return node.Region >= hlc.Regions }) {
-		return false
-	}
-	unknown := func(id topology.NodeID) bool { return int(id) >= len(layout.Nodes) }
-	for _, shard := range layout.Shards {
-		for _, roster := range shard.Rosters {
-			if len(roster) == 0 || slices.ContainsFunc(roster, unknown) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // envelope is the file. Its checksum covers the record, version included, so

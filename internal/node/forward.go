@@ -41,7 +41,7 @@ func newForwarder(shardCount int) forwarder {
 
 // leader returns a shard's regional leader as far as this node knows, or Nobody.
 func (n *Node) leader(shard topology.ShardID) topology.NodeID {
-	if held := n.replicas[shard]; held != nil {
+	if held := n.Replica(shard); held != nil {
 		leader, _ := held.Leaders()
 		return leader
 	}
@@ -97,7 +97,7 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	kind, id, leader, boot := r.Byte(), r.Uint(), topology.NodeID(r.Uint()), r.Fixed()
 	if kind == requestMessage {
 		request := new(command.Request)
-		if request.Decode(r); r.Err() != nil || n.replicas[shard] == nil || n.Cluster.ShardOf(request.Key) != shard {
+		if request.Decode(r); r.Err() != nil || n.Cluster.ShardOf(request.Key) != shard {
 			return wire.ErrMalformed
 		}
 		n.serveForwarded(from, boot, shard, id, request)
@@ -135,7 +135,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		kind = declineMessage
 		c.Fail(reason)
 	}
-	if !n.replicas[shard].Serve(c) {
+	if held := n.Replica(shard); held == nil || !held.Serve(c) {
 		c.Reroute(c, errNoReplica)
 	}
 }
@@ -152,7 +152,7 @@ func (n *Node) conclude(sent forwarded, declined bool, response command.Response
 		c.Done(response) // the command's own result, which a repeat would get too
 	case !declined || c.InDoubt && !c.Repeatable():
 		c.Fail(reason)
-	case leader != topology.Nobody && leader != sent.to && leader != n.self && n.Clock.Elapsed() < c.Deadline && n.replicas[sent.shard] == nil:
+	case leader != topology.Nobody && leader != sent.to && leader != n.self && n.Clock.Elapsed() < c.Deadline && n.Replica(sent.shard) == nil:
 		n.route(c, sent.shard, sent.to)
 	default:
 		n.park(c, reason, sent.to)

@@ -98,7 +98,7 @@ func (n *Node) Vouched() bool {
 func (n *Node) Status() status.Node {
 	report := status.Node{
 		Name: n.Cluster.Name(n.self), Region: n.Cluster.Regions[n.region],
-		Ready: true, Unwell: n.Peers.Complaint(),
+		MapVersion: n.Cluster.Version, Ready: true, Unwell: n.Peers.Complaint(),
 		BehindMilliseconds: map[string]int64{}, ClockErrorMilliseconds: n.Peers.ClockError().Milliseconds(),
 		InProgress: n.inProgress, SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),
 	}
@@ -134,7 +134,7 @@ func (n *Node) Locate(shard topology.ShardID) status.Location {
 			location.Replicas = append(location.Replicas, n.Cluster.Name(id))
 		}
 	}
-	if held := n.replicas[shard]; held != nil {
+	if held := n.Replica(shard); held != nil {
 		regional, strong := held.Leaders()
 		location.RegionalLeader, location.StrongLeader = n.Cluster.Name(regional), n.Cluster.Name(strong)
 	} else if leader := n.leader(shard); leader != topology.Nobody && n.Peers.Health(leader) != peers.Unwell {

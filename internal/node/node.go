@@ -7,15 +7,16 @@
 package node
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/directory"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/frontier"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -37,7 +38,10 @@ const (
 // Config is everything that a node is handed.
 type Config struct {
 	Self topology.NodeID
-	Map  *topology.Map
+	// Map is the layout to start from, unless the stores have a later one.
+	Map *topology.Map
+	// OnMap, if not nil, is given each map before the node acts on it.
+	OnMap func(*topology.Map)
 	// Log holds the Raft logs and State what has been applied from them.
 	Log, State disk.Store
 	// Send passes a frame to the network, which then owns it. It must not
@@ -66,6 +70,7 @@ type Limits struct {
 	Requests           int           // requests in progress; more are OVERLOADED
 	CheckpointInterval time.Duration // how often applied state is written out
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
+	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
 }
 
@@ -79,6 +84,7 @@ func DefaultLimits() Limits {
 		Requests:           32 << 10,
 		CheckpointInterval: 4 * time.Second,
 		OnceWindow:         16 * time.Minute, // a minute more than promised, for clocks that run fast
+		DeadAfter:          10 * time.Minute,
 		TombstoneGrace:     5 * time.Second,
 	}
 }
@@ -97,10 +103,12 @@ type Node struct {
 	region hlc.Region
 	limits Limits
 
-	held     []*replica.Replica
-	replicas []*replica.Replica // by shard; nil where this node has none
-	disks    [2]*watchedStore
-	pacers   [2]pacer // for the regional logs and the strong logs
+	held      []*replica.Replica
+	replicas  []atomic.Pointer[replica.Replica] // by shard; nil where this node has none
+	directory *directory.Directory
+	onMap     func(*topology.Map)
+	disks     [2]*watchedStore
+	pacers    [2]pacer // for the regional logs and the strong logs
 
 	inProgress int
 	arrivals   call.Waitlist // for the frontier
@@ -114,10 +122,14 @@ type Node struct {
 
 // New starts a node on whatever its stores hold. It fails if they are damaged.
 func New(config Config, now Time) (*Node, error) {
+	layout, err := directory.Load(config.Log, config.Map)
+	if err != nil {
+		return nil, err
+	}
 	clock := new(hlc.Clock)
 	clock.Advance(now.Monotonic)
-	others := peers.New(config.Self, config.Map, clock, config.Random.Uint64()|1, config.Send)
-	n := &Node{self: config.Self, region: config.Map.Nodes[config.Self].Region, limits: config.Limits, busyAt: now.Monotonic}
+	others := peers.New(config.Self, layout, clock, config.Random.Uint64()|1, config.Send)
+	n := &Node{self: config.Self, region: layout.Nodes[config.Self].Region, limits: config.Limits, onMap: config.OnMap, busyAt: now.Monotonic}
 	n.disks = [...]*watchedStore{watch(config.Log, clock, "log", logStuckAfter), watch(config.State, clock, "state", stateStuckAfter)}
 	n.Host = replica.Host{
 		Host: &consensus.Host{
@@ -125,41 +137,24 @@ func New(config Config, now Time) (*Node, error) {
 			Random: config.Random, Logger: config.Logger, Restored: config.Restored, Counters: status.Counters{}, Struck: map[topology.NodeID]bool{},
 			LogBytes: n.limits.LogBytes, ChunkBytes: n.limits.ChunkBytes, CheckpointInterval: n.limits.CheckpointInterval,
 		},
-		Cluster: config.Map, Frontier: frontier.New(config.Map, others, clock), Cache: table.NewCache(n.limits.CacheBytes, config.Memory),
+		Cluster: layout, Frontier: frontier.New(layout, others, clock), Cache: table.NewCache(n.limits.CacheBytes, config.Memory),
 		BacklogBytes: n.limits.BacklogBytes, OnceWindow: n.limits.OnceWindow, TombstoneGrace: n.limits.TombstoneGrace,
 		CheckWrite: config.CheckWrite,
 	}
 	n.pacers = [...]pacer{{every: regionalPace}, {every: strongPace}}
-	n.forwarder = newForwarder(len(config.Map.Shards))
+	n.forwarder = newForwarder(len(layout.Shards))
 	n.SetTime(now)
-	n.replicas = make([]*replica.Replica, len(config.Map.Shards))
-	for shard := range n.replicas {
-		if !slices.Contains(n.roster(topology.ShardID(shard)), n.self) {
-			continue
-		}
-		opened, err := replica.Open(&n.Host, topology.ShardID(shard))
-		if err != nil {
-			return nil, fmt.Errorf("shard %d: %w", shard, err)
-		}
-		n.replicas[shard], n.held = opened, append(n.held, opened)
-		for kind, log := range opened.Logs() {
-			n.pacers[kind].logs = append(n.pacers[kind].logs, log)
-		}
+	n.replicas = make([]atomic.Pointer[replica.Replica], len(layout.Shards))
+	if err := n.openReplicas(); err != nil {
+		return nil, err
 	}
+	n.directory = directory.New(n.Host.Host, layout, holdings{n}, n.limits.DeadAfter)
 	return n, nil
 }
 
 // roster lists a shard's holders in this region.
 func (n *Node) roster(shard topology.ShardID) []topology.NodeID {
-	return n.Cluster.Shards[shard].Rosters[n.region]
-}
-
-// Replica returns this node's replica of a shard, or nil. Calling its methods is an event of the node.
-func (n *Node) Replica(shard topology.ShardID) *replica.Replica {
-	if int(shard) >= len(n.replicas) {
-		return nil
-	}
-	return n.replicas[shard]
+	return n.Cluster.HoldersIn(shard, n.region)
 }
 
 // SetTime tells the node the time. Call it before each run of events.
@@ -175,14 +170,16 @@ func (n *Node) deliver(from topology.NodeID, address peers.Address, body []byte)
 	switch {
 	case address.Channel == peers.Frontier:
 		return n.Frontier.Receive(from, body)
+	case address.Channel == peers.Directory:
+		return n.directory.Receive(from, body)
 	case int(address.Shard) >= len(n.replicas):
 		return wire.ErrMalformed
 	case address.Channel == peers.Forwarding:
 		return n.receiveForwarding(from, address.Shard, body)
-	case n.replicas[address.Shard] == nil:
-		return wire.ErrMalformed
+	case n.Replica(address.Shard) == nil:
+		return nil // the sender has another map
 	}
-	return n.replicas[address.Shard].Receive(from, address.Channel, body)
+	return n.Replica(address.Shard).Receive(from, address.Channel, body)
 }
 
 // NeedsFlush reports whether events have left work for Flush.
@@ -266,6 +263,7 @@ func (n *Node) tick() {
 	n.parked.Poll(n.Clock.Elapsed())
 	n.tickForwards()
 	n.Frontier.Tick()
+	n.directory.Tick()
 	if n.Cache.Warm() {
 		n.busyAt = n.Clock.Elapsed()
 	}

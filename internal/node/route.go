@@ -30,7 +30,7 @@ func (n *Node) Glance(request *command.Request, record *table.Record, buffer []b
 	if request.Level == command.Strong || request.Operation.Writes() || request.Operation == command.Scan {
 		return response, false
 	}
-	held := n.replicas[n.Cluster.ShardOf(request.Key)]
+	held := n.Replica(topology.ShardOf(request.Key, len(n.replicas)))
 	if held == nil {
 		return response, false
 	}
@@ -71,7 +71,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 	if request.Past.CompleteIn(n.region) {
 		n.Frontier.Learn(request.Past.Vector)
 	}
-	held, writes := n.replicas[shard], request.Operation.Writes()
+	held, writes := n.Replica(shard), request.Operation.Writes()
 	if held != nil && held.Unconfirmed() && request.Level != command.Eventual && n.forgot(request.Past.Vector[n.region]) {
 		return command.Response{Error: errForgotten}, true
 	}
@@ -94,7 +94,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 // history, which means that all the region's disks went back. Only a node that
 // holds every shard can tell.
 func (n *Node) forgot(stamp hlc.Timestamp) bool {
-	return !slices.ContainsFunc(n.replicas, func(held *replica.Replica) bool { return held == nil || !held.Skipped(stamp) })
+	return len(n.held) == len(n.replicas) && !slices.ContainsFunc(n.held, func(held *replica.Replica) bool { return !held.Skipped(stamp) })
 }
 
 // weight counts a large request as several, so that the limit also bounds memory.
@@ -114,7 +114,7 @@ func (n *Node) begin(request *command.Request, done func(command.Response)) *rep
 
 // route gives a call to the replica here, or failing that to another, but not to one that has just declined it.
 func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.NodeID) {
-	if held := n.replicas[shard]; held != nil && held.Serve(c) {
+	if held := n.Replica(shard); held != nil && held.Serve(c) {
 		return
 	}
 	if target := n.target(shard, declined); target != topology.Nobody {

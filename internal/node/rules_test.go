@@ -18,7 +18,7 @@ var (
 )
 
 // Glance runs beside the core's events, so what it reads needs a guard.
-var sharedWithReaders = map[string]string{"arena": "sync", "regional": "sync/atomic"}
+var sharedWithReaders = map[string]string{"arena": "sync", "regional": "sync/atomic", "node": "sync/atomic"}
 
 // The core is this package and all of ours that it imports.
 func TestTheCoreTouchesNothingOutsideItself(t *testing.T) {

@@ -11,18 +11,19 @@ import (
 )
 
 // formatVersion covers frames and every message in them.
-const formatVersion = 1
+const formatVersion = 2
 
 // Channel says which part of a node a message is for.
 type Channel uint8
 
-// The channels. All but Frontier belong to a shard.
+// The channels. All but Frontier and Directory belong to a shard.
 const (
 	RegionalLog Channel = iota
 	StrongLog
 	Stream
 	Forwarding
 	Frontier
+	Directory
 )
 
 // Address is a channel of one shard.
@@ -33,20 +34,20 @@ type Address struct {
 
 // header starts every frame. A frame with nothing else in it is a ping.
 type header struct {
-	from, to         topology.NodeID
-	fromBoot, toBoot uint64 // random at each start, so that no message outlives a restart
-	sequence         uint64
-	detoured         bool
-	hearsYou         bool // the sender's frames from the receiver arrive directly
-	abroad           bool // the sender hears from another region
-	health           Health
-	activity         activity
-	sentAt           time.Duration // on the sender's monotonic clock
-	echo             time.Duration // the receiver's latest sentAt, plus the time since it arrived
-	wall, clock      hlc.Timestamp
+	from, to             topology.NodeID
+	fromBoot, toBoot     uint64 // random at each start, so that no message outlives a restart
+	sequence, mapVersion uint64
+	detoured             bool
+	hearsYou             bool // the sender's frames from the receiver arrive directly
+	abroad               bool // the sender hears from another region
+	health               Health
+	activity             activity
+	sentAt               time.Duration // on the sender's monotonic clock
+	echo                 time.Duration // the receiver's latest sentAt, plus the time since it arrived
+	wall, clock          hlc.Timestamp
 }
 
-const headerSize = 1 + 2*2 + 3*8 + 5 + 4*8
+const headerSize = 1 + 2*2 + 4*8 + 5 + 4*8
 
 // put writes the header over the start of frame.
 func (h *header) put(frame []byte) {
@@ -57,6 +58,7 @@ func (h *header) put(frame []byte) {
 	w.Fixed(h.fromBoot)
 	w.Fixed(h.toBoot)
 	w.Fixed(h.sequence)
+	w.Fixed(h.mapVersion)
 	w.Bool(h.detoured)
 	w.Bool(h.hearsYou)
 	w.Bool(h.abroad)
@@ -68,7 +70,7 @@ func (h *header) put(frame []byte) {
 	w.Stamp(h.clock)
 }
 
-func parseHeader(frame []byte, nodeCount int) (header, error) {
+func parseHeader(frame []byte) (header, error) {
 	if len(frame) < headerSize {
 		return header{}, wire.ErrMalformed
 	}
@@ -78,11 +80,11 @@ func parseHeader(frame []byte, nodeCount int) (header, error) {
 	r := wire.NewReader(frame[5:])
 	h := header{
 		from: topology.NodeID(binary.BigEndian.Uint16(frame[1:])), to: topology.NodeID(binary.BigEndian.Uint16(frame[3:])),
-		fromBoot: r.Fixed(), toBoot: r.Fixed(), sequence: r.Fixed(),
+		fromBoot: r.Fixed(), toBoot: r.Fixed(), sequence: r.Fixed(), mapVersion: r.Fixed(),
 		detoured: r.Bool(), hearsYou: r.Bool(), abroad: r.Bool(), health: Health(r.Byte()), activity: activity(r.Byte()),
 		sentAt: time.Duration(r.Fixed()), echo: time.Duration(r.Fixed()), wall: r.Stamp(), clock: r.Stamp(),
 	}
-	if int(h.from) >= nodeCount || int(h.to) >= nodeCount || h.from == h.to {
+	if h.from == h.to {
 		return header{}, wire.ErrMalformed
 	}
 	return h, nil

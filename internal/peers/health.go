@@ -50,8 +50,10 @@ func (p *Peers) Tick(complaint string) {
 		p.Work()
 	}
 	p.tickRest()
-	alone := len(p.cluster.Shards[0].Rosters[p.regionOf(p.self)]) == 1
-	if complaint == "" && !alone && now-p.vitals.promptAt > slowAfter {
+	if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.all[id].pingEvery == regionalPing }) {
+		p.vitals.promptAt = now // there is nobody to be slower than
+	}
+	if complaint == "" && now-p.vitals.promptAt > slowAfter {
 		complaint = "no node of its region answers it promptly"
 	}
 	if p.stranded() && complaint == "" {
@@ -119,8 +121,17 @@ func (p *Peers) Complaint() string { return p.vitals.complaint }
 // Alive reports whether a node has been heard from lately. This node always has.
 func (p *Peers) Alive(id topology.NodeID) bool {
 	const missedPings = 4
-	other := &p.all[id]
-	return id == p.self || p.clock.Since(other.heardAt) < missedPings*other.pingEvery
+	return id == p.self || int(id) < len(p.all) && p.clock.Since(p.all[id].heardAt) < missedPings*p.all[id].pingEvery
+}
+
+// HearsEveryRegion reports whether some neighbour in each other region is Alive.
+func (p *Peers) HearsEveryRegion() bool {
+	for _, region := range p.regionOf(p.self).Others() {
+		if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.regionOf(id) == region && p.Alive(id) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // Health returns a node's health. One that is not alive is Unwell.

@@ -45,6 +45,7 @@ type Peers struct {
 
 	all        []peer
 	neighbours []topology.NodeID // those that are pinged
+	ahead      []topology.NodeID
 	pending    []topology.NodeID // those with a frame to send
 
 	wall   hlc.Timestamp
@@ -54,13 +55,15 @@ type Peers struct {
 }
 
 type peer struct {
-	pingEvery time.Duration // zero for a stranger
-	outbox    wire.Writer
-	dueAt     time.Duration
-	sequence  uint64
-	sentAt    time.Duration // directly
-	boot      uint64
-	windows   []window // of its latest boots
+	pingEvery  time.Duration // zero for a stranger
+	metAt      time.Duration
+	mapVersion uint64
+	outbox     wire.Writer
+	dueAt      time.Duration
+	sequence   uint64
+	sentAt     time.Duration // directly
+	boot       uint64
+	windows    []window // of its latest boots
 
 	heardAt      time.Duration // by any route
 	directAt     time.Duration
@@ -83,33 +86,68 @@ const never = -time.Hour
 
 // New returns the peers of self. Boot must differ at every start.
 func New(self topology.NodeID, cluster *topology.Map, clock *hlc.Clock, boot uint64, send func(topology.NodeID, []byte)) *Peers {
-	p := &Peers{self: self, cluster: cluster, clock: clock, send: send, boot: boot, all: make([]peer, len(cluster.Nodes))}
-	region := p.regionOf(self)
-	for _, id := range cluster.NodesIn(region) {
-		p.all[id].pingEvery = distantPing
+	p := &Peers{self: self, cluster: cluster, clock: clock, send: send, boot: boot}
+	p.FollowMap()
+	now := clock.Elapsed()
+	p.vitals = vitals{startedAt: now, promptAt: now, inTouchAt: now, unwellAt: now}
+	return p
+}
+
+// FollowMap must be called whenever the map has changed.
+func (p *Peers) FollowMap() {
+	pings := make([]time.Duration, len(p.cluster.Nodes))
+	for _, id := range p.cluster.NodesIn(p.regionOf(p.self)) {
+		pings[id] = distantPing
 	}
-	for index, shard := range cluster.Shards {
-		if !slices.Contains(shard.Rosters[region], self) {
-			continue
-		}
-		for _, id := range cluster.Holders(topology.ShardID(index)) {
-			if p.all[id].pingEvery = strongPing; p.regionOf(id) == region {
-				p.all[id].pingEvery = regionalPing
+	for _, shard := range p.cluster.Held(p.self) {
+		for _, id := range p.cluster.Holders(shard) {
+			if pings[id] = strongPing; p.Near(id) {
+				pings[id] = regionalPing
 			}
 		}
 	}
-	now := clock.Elapsed()
-	for id := range p.all {
+	now := p.clock.Elapsed()
+	for len(p.all) < len(pings) {
+		p.all = append(p.all, peer{sentAt: now + never, heardAt: now + never, directAt: now + never})
+	}
+	p.neighbours = nil
+	for id, every := range pings {
 		other := &p.all[id]
-		other.sentAt, other.heardAt, other.directAt, other.linkAt = now+never, now+never, now+never, now
-		if other.pingEvery != 0 && topology.NodeID(id) != self {
+		if other.pingEvery == 0 {
+			other.metAt, other.linkAt = now, now
+		}
+		if other.pingEvery = every; every != 0 && topology.NodeID(id) != p.self {
 			p.neighbours = append(p.neighbours, topology.NodeID(id))
 		}
 	}
-	p.vitals = vitals{startedAt: now, promptAt: now, inTouchAt: now, unwellAt: now}
 	p.Work()
-	return p
 }
+
+// MapVersion returns the version of the map that a node last said it has on its disk.
+func (p *Peers) MapVersion(id topology.NodeID) uint64 {
+	switch {
+	case id == p.self:
+		return p.cluster.Version
+	case int(id) >= len(p.all):
+		return 0
+	}
+	return p.all[id].mapVersion
+}
+
+// Ahead lists the nodes that have lately said that they have a later map.
+func (p *Peers) Ahead() []topology.NodeID {
+	const lately = 2 * time.Second
+	p.ahead = slices.DeleteFunc(p.ahead, func(id topology.NodeID) bool {
+		return p.all[id].mapVersion <= p.cluster.Version || p.clock.Since(p.all[id].spokeAt) > lately
+	})
+	return p.ahead
+}
+
+// MetAt returns when a node became a neighbour.
+func (p *Peers) MetAt(id topology.NodeID) time.Duration { return p.all[id].metAt }
+
+// Name returns a node's name.
+func (p *Peers) Name(id topology.NodeID) string { return p.cluster.Name(id) }
 
 // Self returns this node.
 func (p *Peers) Self() topology.NodeID { return p.self }
@@ -121,12 +159,17 @@ func (p *Peers) Boot() uint64 { return p.boot }
 func (p *Peers) Neighbours() []topology.NodeID { return p.neighbours }
 
 // Near reports whether a node is in this one's region.
-func (p *Peers) Near(id topology.NodeID) bool { return p.regionOf(id) == p.regionOf(p.self) }
+func (p *Peers) Near(id topology.NodeID) bool {
+	return int(id) < len(p.cluster.Nodes) && p.regionOf(id) == p.regionOf(p.self)
+}
 
 func (p *Peers) regionOf(id topology.NodeID) hlc.Region { return p.cluster.Nodes[id].Region }
 
 // Send queues a message, which encode writes, for another node.
 func (p *Peers) Send(to topology.NodeID, address Address, encode func(*wire.Writer)) {
+	if int(to) >= len(p.all) {
+		return // it is in a later map
+	}
 	other := p.open(to)
 	if appendMessage(&other.outbox, address, encode); len(other.outbox.Bytes) >= frameBytes {
 		p.transmit(to)
@@ -178,7 +221,7 @@ func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {
 	other, now := &p.all[to], p.clock.Elapsed()
 	other.sequence++
 	h := header{
-		from: p.self, to: to, fromBoot: p.boot, toBoot: other.boot, sequence: other.sequence,
+		from: p.self, to: to, fromBoot: p.boot, toBoot: other.boot, sequence: other.sequence, mapVersion: p.cluster.Version,
 		detoured: via != to, hearsYou: now-other.directAt < linkTimeout, abroad: p.vitals.abroad, health: p.health, activity: p.rest.activity,
 		sentAt: now, echo: now + other.echo, wall: p.wall, clock: p.clock.Now(),
 	}
@@ -224,8 +267,8 @@ func (p *Peers) ping(to topology.NodeID) {
 
 // Receive takes a frame and passes on the messages in it that are due here.
 func (p *Peers) Receive(frame []byte, deliver func(from topology.NodeID, address Address, body []byte) error) error {
-	h, err := parseHeader(frame, len(p.all))
-	if err != nil {
+	h, err := parseHeader(frame)
+	if err != nil || int(max(h.from, h.to)) >= len(p.all) { // a later map may have more nodes
 		return err
 	}
 	if h.to != p.self {
@@ -238,6 +281,9 @@ func (p *Peers) Receive(frame []byte, deliver func(from topology.NodeID, address
 	if p.hear(&h); h.toBoot != p.boot {
 		p.open(h.from) // so that it learns of this boot
 		return nil
+	}
+	if h.mapVersion < p.cluster.Version {
+		p.open(h.from) // so that it learns of the map, even if it is no neighbour in it
 	}
 	for messages := frame[headerSize:]; len(messages) > 0; {
 		address, body, rest, ok := cutMessage(messages)
@@ -267,6 +313,9 @@ func (p *Peers) hear(h *header) {
 	other.boot, other.health, other.heardAt, other.echo = h.fromBoot, h.health, now, h.sentAt-now
 	other.wallOrigin, other.abroad = h.wall.Add(-now), h.abroad
 	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
+	if other.mapVersion = h.mapVersion; h.mapVersion > p.cluster.Version && !slices.Contains(p.ahead, h.from) {
+		p.ahead = append(p.ahead, h.from)
+	}
 	if h.activity == active {
 		p.rest.alertedAt = now
 	}

@@ -49,7 +49,7 @@ func (p *Peers) Beat(period time.Duration) time.Duration {
 
 // Dozing reports whether a peer's silence is excused.
 func (p *Peers) Dozing(id topology.NodeID) bool {
-	if id == topology.Nobody {
+	if int(id) >= len(p.all) {
 		return false
 	}
 	other := &p.all[id]

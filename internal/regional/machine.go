@@ -115,13 +115,18 @@ func (m *Machine) Latest() hlc.Timestamp {
 // Remembers reports whether there are ONCE ids that need time to pass.
 func (m *Machine) Remembers() bool { return !m.ledger.Empty() }
 
-// Restore implements consensus.Machine.
-func (m *Machine) Restore(space disk.Space, saved []byte) error {
-	if m.Withdraw(); m.table != nil {
+// Close gives up the machine's state.
+func (m *Machine) Close() {
+	m.Withdraw()
+	if m.taps.spoil(); m.table != nil {
 		m.abandonCopy()
 		m.table.Close()
-		m.taps.spoil()
 	}
+}
+
+// Restore implements consensus.Machine.
+func (m *Machine) Restore(space disk.Space, saved []byte) error {
+	m.Close()
 	m.space, m.header, m.retired = space, header{recovery: recovery{reconciling: true}}, nil
 	m.ledger, m.graves = once.New(space.Sub(onceSpace), m.onceWindow), backlog.New(space.Sub(gravesSpace))
 	for origin := range m.queues {

@@ -30,7 +30,18 @@ type outcome struct {
 // now holds. Its token then names only what is in this region, so a cut cannot
 // leave the client waiting.
 func (r *Replica) publish(c *Call, reply []byte) {
-	r.waitlist.Await(&c.Call, r.notServing, func() {
+	// A replica that has lost its seat will never serve again, but a repeat elsewhere publishes too.
+	abandoned := func() bool { return !r.serving() && r.regionalLog.Leaving() && c.Reroute != nil }
+	r.waitlist.Await(&c.Call, func() *command.Error {
+		if abandoned() {
+			return nil
+		}
+		return r.notServing()
+	}, func() {
+		if abandoned() {
+			retry(c, consensus.Dropped, errRepairing)
+			return
+		}
 		ours, theirs := r.regional.Record(c.Key), r.agreed.Record(c.Key)
 		lacking := regional.Publication{
 			Delta:  cell.Delta{Key: c.Key, Parts: theirs.Beyond(ours)},

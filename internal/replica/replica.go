@@ -92,18 +92,19 @@ type progress struct {
 
 // Open starts this node's replica of a shard on whatever its stores hold.
 func Open(host *Host, shard topology.ShardID) (*Replica, error) {
-	r := &Replica{Host: host, shard: shard, region: host.Cluster.Nodes[host.Peers.Self()].Region, holders: host.Cluster.Holders(shard)}
+	r := &Replica{Host: host, shard: shard, region: host.Cluster.Nodes[host.Peers.Self()].Region}
 	r.regional, r.agreed = regional.New(r.region, host.Cache, host.OnceWindow), agreed.New(host.Cache, host.OnceWindow)
 	r.lease = regional.NewLease(host.Clock, r.regional)
+	regionalPlacement, strongPlacement := r.placements()
 	var err error
 	if r.regionalLog, err = consensus.Open(host.Host, consensus.Config{
-		Address: peers.Address{Channel: peers.RegionalLog, Shard: shard}, Roster: host.Cluster.Shards[shard].Rosters[r.region],
+		Address: peers.Address{Channel: peers.RegionalLog, Shard: shard}, Placement: regionalPlacement,
 		Heartbeat: regionalHeartbeat, Machine: r.regional, Preamble: r.regionalPreamble,
 	}); err != nil {
 		return nil, err
 	}
 	if r.strongLog, err = consensus.Open(host.Host, consensus.Config{
-		Address: peers.Address{Channel: peers.StrongLog, Shard: shard}, Roster: r.holders,
+		Address: peers.Address{Channel: peers.StrongLog, Shard: shard}, Placement: strongPlacement,
 		Heartbeat: strongHeartbeat, Machine: r.agreed, Preamble: r.strongPreamble, Admits: r.admits,
 	}); err != nil {
 		return nil, err
@@ -160,7 +161,7 @@ func (r *Replica) serving() bool { return r.regionalLog.CaughtUp() && r.regional
 
 // fit reports whether this replica would see a command of its own applied promptly.
 func (r *Replica) fit() bool {
-	return r.regionalLog.Leads() || r.regionalLog.Current() && r.Peers.Health(r.Peers.Self()) != peers.Unwell
+	return r.regionalLog.Leads() || r.regionalLog.Current() && !r.regionalLog.Leaving() && r.Peers.Health(r.Peers.Self()) != peers.Unwell
 }
 
 // Leaders returns who leads the two logs, as far as this replica knows.

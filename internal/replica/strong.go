@@ -31,7 +31,7 @@ func (r *Replica) serveStrong(c *Call) bool {
 		c.Fail(errNoStrongQuorum)
 		return true
 	}
-	if !r.fit() || !r.strongLog.Current() {
+	if !r.fit() || !r.strongLog.Current() || r.strongLog.Leaving() {
 		return false
 	}
 	r.whenCovered(c, func() { r.offer(c) })
@@ -45,7 +45,7 @@ func (r *Replica) majorityHeardWithin(limit time.Duration) bool {
 			heard++
 		}
 	}
-	return heard > len(r.holders)/2
+	return heard > (len(r.holders)-len(r.Cluster.Shards[r.shard].Leaving))/2
 }
 
 func (r *Replica) offer(c *Call) {

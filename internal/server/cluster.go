@@ -28,7 +28,7 @@ func (c *connection) cluster(arguments [][]byte) ([]byte, *command.Error) {
 	case subcommand == "MYID" && count == 1:
 		return resp.AppendBulkString(nil, c.endpoint(config.Self).id), nil
 	case subcommand == "INFO" && count == 1:
-		nodes := len(config.Map.NodesIn(config.Map.Nodes[config.Self].Region))
+		nodes := len(config.Map().NodesIn(config.Map().Nodes[config.Self].Region))
 		return resp.AppendBulk(nil, fmt.Appendf(nil,
 			"cluster_state:ok\r\ncluster_slots_assigned:%d\r\ncluster_known_nodes:%d\r\n", slot.Count, nodes)), nil
 	}
@@ -42,7 +42,7 @@ type endpoint struct {
 }
 
 func (c *connection) endpoint(id topology.NodeID) endpoint {
-	node := c.server.config.Map.Nodes[id]
+	node := c.server.config.Map().Nodes[id]
 	host, portText, _ := net.SplitHostPort(node.ClientAddress)
 	port, _ := strconv.ParseInt(portText, 10, 64)
 	// Clients expect an id of forty hexadecimal digits.
@@ -52,12 +52,12 @@ func (c *connection) endpoint(id topology.NodeID) endpoint {
 // holders lists a shard's nodes in this region, the leader first if it is known.
 func (c *connection) holders(shard topology.ShardID) []endpoint {
 	config := &c.server.config
-	roster := config.Map.Shards[shard].Rosters[config.Map.Nodes[config.Self].Region]
+	roster := config.Map().HoldersIn(shard, config.Map().Nodes[config.Self].Region)
 	leader := config.Backend.Locate(shard).RegionalLeader
 	var holders []endpoint
 	for _, id := range roster {
 		place := len(holders)
-		if config.Map.Name(id) == leader {
+		if config.Map().Name(id) == leader {
 			place = 0
 		}
 		holders = slices.Insert(holders, place, c.endpoint(id))
@@ -66,12 +66,12 @@ func (c *connection) holders(shard topology.ShardID) []endpoint {
 }
 
 func (c *connection) appendSlotRange(dst []byte, shard topology.ShardID) []byte {
-	first, last := c.server.config.Map.Slots(shard)
+	first, last := c.server.config.Map().Slots(shard)
 	return resp.AppendInteger(resp.AppendInteger(dst, int64(first)), int64(last))
 }
 
 func (c *connection) clusterSlots() []byte {
-	count := len(c.server.config.Map.Shards)
+	count := len(c.server.config.Map().Shards)
 	reply := resp.AppendArray(nil, count)
 	for shard := range topology.ShardID(count) {
 		holders := c.holders(shard)
@@ -85,7 +85,7 @@ func (c *connection) clusterSlots() []byte {
 }
 
 func (c *connection) clusterShards() []byte {
-	count := len(c.server.config.Map.Shards)
+	count := len(c.server.config.Map().Shards)
 	reply := resp.AppendArray(nil, count)
 	for shard := range topology.ShardID(count) {
 		holders := c.holders(shard)

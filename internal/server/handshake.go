@@ -150,13 +150,13 @@ func (c *connection) configuration(arguments [][]byte) ([]byte, *command.Error) 
 
 func (c *connection) info(arguments [][]byte) ([]byte, *command.Error) {
 	s := c.server
-	self := s.config.Map.Nodes[s.config.Self]
+	self := s.config.Map().Nodes[s.config.Self]
 	s.mutex.Lock()
 	connections, accepted := s.connections, s.accepted
 	s.mutex.Unlock()
 	sections := [][]string{
 		{"Server", "redis_version:" + redisVersion, "redis_mode:standalone", "server_name:tidemark",
-			"node:" + self.Name, "region:" + s.config.Map.Regions[self.Region],
+			"node:" + self.Name, "region:" + s.config.Map().Regions[self.Region],
 			fmt.Sprint("process_id:", os.Getpid()), fmt.Sprint("uptime_in_seconds:", int(time.Since(s.started).Seconds()))},
 		{"Clients", fmt.Sprint("connected_clients:", connections), fmt.Sprint("maxclients:", s.config.Limits.Connections),
 			fmt.Sprint("client_buffer_bytes:", int64(s.config.Limits.TotalBytes)-s.memory.free.Load())},

@@ -78,7 +78,7 @@ func start(t testing.TB, limits Limits, serve backend) *harness {
 		t.Fatal(err)
 	}
 	h := &harness{t: t, address: listener.Addr().String()}
-	h.Server = New(Config{Backend: serve, Tokens: signer, Map: layout, Limits: limits})
+	h.Server = New(Config{Backend: serve, Tokens: signer, Map: func() *topology.Map { return layout }, Limits: limits})
 	go h.Serve(countingListener{listener, &h.writes})
 	t.Cleanup(func() {
 		h.Close()

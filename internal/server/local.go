@@ -96,7 +96,7 @@ func (c *connection) session(arguments [][]byte) ([]byte, *command.Error) {
 
 func (c *connection) locate(arguments [][]byte) ([]byte, *command.Error) {
 	config := &c.server.config
-	text, err := json.Marshal(config.Backend.Locate(config.Map.ShardOf(arguments[0])))
+	text, err := json.Marshal(config.Backend.Locate(config.Map().ShardOf(arguments[0])))
 	if err != nil {
 		return nil, command.Errorf(command.Invalid, "%v", err)
 	}

@@ -58,7 +58,7 @@ type Backend interface {
 type Config struct {
 	Backend Backend
 	Tokens  *token.Signer
-	Map     *topology.Map
+	Map     func() *topology.Map // the current one
 	Self    topology.NodeID
 	Guard   *access.Guard // nil lets everyone do everything
 	Logger  *slog.Logger

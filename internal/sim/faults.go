@@ -42,6 +42,13 @@ func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
 // injectFaults returns once the last fault has ended.
 func (r *run) injectFaults() {
 	end := r.Now() + r.shape.FaultTime
+	moving := r.result.Options.Moves
+	if moving {
+		r.Go(func() {
+			r.keepMoving(end)
+			moving = false
+		})
+	}
 	if len(r.shape.Faults) > 0 {
 		r.Together(r.shape.Overlap, func(int) {
 			for r.rest(); r.Now() < end; r.rest() {
@@ -52,6 +59,7 @@ func (r *run) injectFaults() {
 		})
 	}
 	r.Sleep(max(end-r.Now(), 0))
+	r.Until(time.Minute, func() bool { return !moving })
 }
 
 func (r *run) rest() { r.Sleep(spread(r.Random, 20*time.Millisecond, 1500*time.Millisecond)) }

@@ -65,7 +65,7 @@ func healthy(m *world.Machine) bool {
 	return report.Ready && len(report.Silent) == 0 && !repairing
 }
 
-func (r *run) allHealthy() bool { return all(r.Machines, healthy) }
+func (r *run) allHealthy() bool { return all(r.Machines, healthy) && r.placed() }
 
 func all[T any](items []T, holds func(T) bool) bool {
 	return !slices.ContainsFunc(items, func(item T) bool { return !holds(item) })

@@ -51,6 +51,7 @@ func (r *run) awaitHealthy(kind string) bool {
 		return true
 	}
 	var detail strings.Builder
+	fmt.Fprintf(&detail, "  map %d: %v\n", r.Map.Version, r.Map.Shards)
 	for _, machine := range r.Machines {
 		if report := machine.Status(); !healthy(machine) {
 			fmt.Fprintf(&detail, "  %v: ready %v, unwell %q, silent %v, %+v\n", machine, report.Ready, report.Unwell, report.Silent, report.Replicas)

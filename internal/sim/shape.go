@@ -62,6 +62,10 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		FaultTime:  spread(random, 2*time.Second, 7*time.Second),
 		DeletesAll: random.IntN(3) == 0,
 	}
+	if options.Moves {
+		s.NodesPerRegion, s.FaultTime = pick(random, 4, 4, 5, 6), s.FaultTime+3*time.Second
+		s.Limits.DeadAfter = spread(random, 700*ms, 10*time.Second)
+	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion
 	}
@@ -126,7 +130,8 @@ func (s Shape) layout() *topology.Map {
 	var nodes []topology.Node
 	for region, name := range regions {
 		for number := range s.NodesPerRegion {
-			nodes = append(nodes, topology.Node{Name: fmt.Sprintf("%s-%d", name, number+1), Region: hlc.Region(region)})
+			name := fmt.Sprintf("%s-%d", name, number+1)
+			nodes = append(nodes, topology.Node{Name: name, Region: hlc.Region(region), ClientAddress: name, PeerAddress: name})
 		}
 	}
 	return topology.New(regions, s.Home, nodes, s.Shards)

@@ -27,6 +27,8 @@ type Options struct {
 	Faults         []string // from FaultNames, if not nil
 	// Unnoticed hides from a region that all its disks went back, as volume snapshots do.
 	Unnoticed bool
+	// Moves has shards move between machines all through the run.
+	Moves bool
 	// Trace, if not nil, gets the nodes' logs, every request and every fault.
 	// It does not change the run.
 	Trace io.Writer
@@ -62,6 +64,9 @@ func (r Result) Replay() string {
 	}
 	if r.Options.Unnoticed {
 		line += " --unnoticed"
+	}
+	if r.Options.Moves {
+		line += " --moves"
 	}
 	return line + " --verbose"
 }

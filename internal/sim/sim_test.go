@@ -45,6 +45,19 @@ func TestUnnoticedRollbacks(t *testing.T) {
 	}
 }
 
+func TestSeedsWithMoves(t *testing.T) {
+	seeds := uint64(60)
+	if testing.Short() {
+		seeds = 6
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expectPass(t, Run(seed, Options{Moves: true}))
+		})
+	}
+}
+
 func TestNoErrorsWithoutFaults(t *testing.T) {
 	for seed := range uint64(10) {
 		expectPass(t, Run(seed, Options{NodesPerRegion: 1 + int(seed%5), Faults: []string{}}))

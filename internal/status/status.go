@@ -5,8 +5,9 @@ import "github.com/quayside/tidemark/internal/hlc"
 
 // Node is one node's view of itself and its surroundings.
 type Node struct {
-	Name   string `json:"name"`
-	Region string `json:"region"`
+	Name       string `json:"name"`
+	Region     string `json:"region"`
+	MapVersion uint64 `json:"map_version"`
 	// Ready means that every replica here has caught up and can serve all three levels.
 	Ready bool `json:"ready"`
 	// Unwell says why this node is avoiding leadership. It is empty on a healthy node.

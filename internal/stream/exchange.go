@@ -88,6 +88,9 @@ func New(config Config) *Exchange {
 	return e
 }
 
+// Close gives up what the exchange holds of the disk.
+func (e *Exchange) Close() { e.source.Close() }
+
 // active reports whether this replica leads, and starts afresh if the term is new.
 func (e *Exchange) active() bool {
 	if !e.Group.Leads() {

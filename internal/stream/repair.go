@@ -86,7 +86,7 @@ func (e *Exchange) reconciled() (ready, confirmed bool) {
 		r, waited := &e.remotes[region], e.Clock.Since(e.startedAt)
 		switch {
 		case r.term == 0:
-			silent := e.Peers.Silence(e.Cluster.Shards[e.Shard].Rosters[region]...) >= silentRegionGrace
+			silent := e.Peers.Silence(e.Cluster.HoldersIn(e.Shard, region)...) >= silentRegionGrace
 			if e.Machine.Suspect() || waited < silentRegionGrace || waited < leaderlessGrace && !silent {
 				return false, false
 			}

@@ -68,7 +68,7 @@ func (e *Exchange) ownReport() report {
 // sendReport goes to all of a region's replicas while it is not known which leads.
 func (e *Exchange) sendReport(region hlc.Region) {
 	e.reports++
-	for _, node := range e.Cluster.Shards[e.Shard].Rosters[region] {
+	for _, node := range e.Cluster.HoldersIn(e.Shard, region) {
 		if !e.heard(region) || node == e.remotes[region].node {
 			e.send(node, reportMessage, func(w *wire.Writer) {
 				w.Uint(e.reports)

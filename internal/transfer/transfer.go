@@ -146,6 +146,9 @@ func (s *Source) Tick() {
 	s.close(func(open *session) bool { return s.Clock.Since(open.usedAt) > abandonAfter })
 }
 
+// Close ends every transfer.
+func (s *Source) Close() { s.close(func(*session) bool { return true }) }
+
 func (s *Source) close(doomed func(*session) bool) {
 	s.sessions = slices.DeleteFunc(s.sessions, func(open *session) bool {
 		if open.closed = doomed(open); open.closed && open.View != nil {

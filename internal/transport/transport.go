@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -67,17 +68,31 @@ func New(listener net.Listener, config Config) *Endpoint {
 
 // Join starts the exchange of frames with a cluster's nodes. Call it once, before Send.
 func (e *Endpoint) Join(cluster string, layout *topology.Map, receive ReceiveFunc) {
-	joined := &membership{cluster: cluster, layout: layout, receive: receive}
-	for _, peer := range layout.Nodes {
-		box := &outbox{logger: e.config.Logger.With("peer", peer.Name), filled: make(chan struct{}, 1)}
-		box.connect = func(ctx context.Context) (net.Conn, error) {
-			connection, _, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: cluster})
-			return connection, err
-		}
-		joined.outboxes = append(joined.outboxes, box)
+	e.join(membership{cluster: cluster, layout: layout, receive: receive})
+}
+
+// Follow takes a later map, which may have more nodes or other addresses. It must not overlap Join or itself.
+func (e *Endpoint) Follow(layout *topology.Map) {
+	joined := *e.membership.Load()
+	joined.layout = layout
+	e.join(joined)
+}
+
+func (e *Endpoint) join(joined membership) {
+	for id := len(joined.outboxes); id < len(joined.layout.Nodes); id++ {
+		box := &outbox{logger: e.config.Logger.With("peer", joined.layout.Nodes[id].Name), filled: make(chan struct{}, 1)}
+		box.connect = func(ctx context.Context) (net.Conn, error) { return e.connect(ctx, topology.NodeID(id)) }
+		joined.outboxes = append(slices.Clip(joined.outboxes), box)
 		go box.run(e.ctx)
 	}
-	e.membership.Store(joined)
+	e.membership.Store(&joined)
+}
+
+func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, error) {
+	joined := e.membership.Load()
+	peer := joined.layout.Nodes[to]
+	connection, _, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster})
+	return connection, err
 }
 
 // Send takes ownership of frame and queues it, or drops it if the peer's queue is full.

@@ -32,11 +32,13 @@ func newMachines(t *testing.T) *machines {
 }
 
 // configure writes the configuration, with new addresses each time.
-func (m *machines) configure(settings string) {
-	port := devtest.Ports(m.t, 2*len(machineNames))
+func (m *machines) configure(settings string) { m.configureWith(settings, machineNames) }
+
+func (m *machines) configureWith(settings string, names []string) {
+	port := devtest.Ports(m.t, 2*len(names))
 	text := settings + "\nregions = ['us', 'eu', 'ap']\n"
 	m.clients = map[string]string{}
-	for index, name := range machineNames {
+	for index, name := range names {
 		m.clients[name] = fmt.Sprint("127.0.0.1:", port+2*index)
 		text += fmt.Sprintf("[[nodes]]\nname = %q\nregion = %q\nclient = %q\npeer = '127.0.0.1:%d'\n", name, name[:2], m.clients[name], port+2*index+1)
 	}

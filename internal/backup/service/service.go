@@ -27,7 +27,7 @@ var errStopping = errors.New("this node is stopping")
 
 // Service is safe for concurrent use.
 type Service struct {
-	layout *topology.Map
+	layout func() *topology.Map
 	region hlc.Region
 	core   *node.Node
 	inCore func(event func()) (ran bool)
@@ -37,8 +37,8 @@ type Service struct {
 }
 
 // New returns the service of a core, whose events inCore runs and waits for.
-func New(layout *topology.Map, self topology.NodeID, core *node.Node, inCore func(event func()) (ran bool)) *Service {
-	return &Service{layout: layout, region: layout.Nodes[self].Region, core: core, inCore: inCore, sessions: map[sessionID]*session{}}
+func New(layout func() *topology.Map, self topology.NodeID, core *node.Node, inCore func(event func()) (ran bool)) *Service {
+	return &Service{layout: layout, region: layout().Nodes[self].Region, core: core, inCore: inCore, sessions: map[sessionID]*session{}}
 }
 
 // Run runs the words that follow BACKUP.
@@ -50,7 +50,7 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 	var reply Message
 	switch verb := Verb(words[0]); verb {
 	case Layout:
-		reply.Data, err = json.Marshal(s.layout)
+		reply.Data, err = json.Marshal(s.layout())
 	case Mark:
 		reply.Vector, err = s.await(ctx, request.Shard, func(held *replica.Replica, done func(command.Response)) { held.Mark(StepTimeout, done) })
 	case Settle:

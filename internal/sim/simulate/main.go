@@ -28,6 +28,7 @@ var (
 	parallel  = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	nodes     = flag.Int("nodes", 0, "nodes in each region; by default each seed picks")
 	faults    = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
+	moves     = flag.Bool("moves", false, "move shards between machines all through each run")
 	unnoticed = flag.Bool("unnoticed", false, "do not let a region tell that all its disks went back")
 	verbose   = flag.Bool("verbose", false, "print the nodes' logs, every request and the nodes' last status, one seed at a time")
 	examples  = flag.Int("examples", 1, "how many failures of each kind to print in full")
@@ -46,7 +47,7 @@ func main() {
 func simulate() (passed bool) {
 	// A seed's live memory is small and its garbage is not.
 	debug.SetGCPercent(400)
-	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Unnoticed: *unnoticed}
+	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Unnoticed: *unnoticed, Moves: *moves}
 	if *verbose {
 		options.Trace, *parallel = os.Stdout, 1
 	}

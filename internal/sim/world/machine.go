@@ -76,7 +76,7 @@ func (m *Machine) Start() {
 	b.log, b.state = &drive{Store: m.image.log.Image(0), boot: b}, &drive{Store: m.image.state.Image(0), boot: b}
 	var err error
 	b.node, err = node.New(node.Config{
-		Self: m.ID, Map: w.Map, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored,
+		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored,
 		Send:   func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], frame) },
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 	}, b.time())

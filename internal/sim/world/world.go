@@ -19,8 +19,9 @@ import (
 	"github.com/quayside/tidemark/internal/topology"
 )
 
-// Config is what stays fixed during a run.
+// Config describes a run.
 type Config struct {
+	// Map starts as the founding one, and is then the latest that any node has taken.
 	Map    *topology.Map
 	Limits node.Limits
 	// RoundTrips gives the delay between each region and the next, in a ring.
@@ -51,6 +52,7 @@ type World struct {
 	// Counters sums those of every node that has stopped.
 	Counters map[string]uint64
 
+	founded   *topology.Map
 	now       time.Duration
 	agenda    agenda
 	halted    bool
@@ -60,12 +62,19 @@ type World struct {
 
 // New returns a world whose machines have empty disks and are switched off.
 func New(config Config) *World {
-	w := &World{Config: config, Counters: map[string]uint64{}}
+	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}}
 	w.Network = newNetwork(w)
 	for id := range config.Map.Nodes {
 		w.Machines = append(w.Machines, newMachine(w, topology.NodeID(id)))
 	}
 	return w
+}
+
+func (w *World) noteMap(taken *topology.Map) {
+	if taken.Version > w.Map.Version {
+		w.Map = taken
+		w.Tracef("MAP", "%d: %v", taken.Version, taken.Shards)
+	}
 }
 
 // Now returns the true time since the world began.

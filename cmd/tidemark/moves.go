@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// moveWork is what one of the commands that move shards does, given the nodes named.
+type moveWork func(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error
+
+func newMoveCommand(use, short string, arguments cobra.PositionalArgs, work moveWork) *cobra.Command {
+	var cluster clusterFlags
+	command := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Long:  short + ".\nThe cluster serves throughout, and carries on if this command is interrupted.",
+		Args:  arguments,
+		RunE: func(command *cobra.Command, names []string) error {
+			members, err := cluster.members(command.Context())
+			if err != nil {
+				return err
+			}
+			return work(command.Context(), &admin.Mover{Members: members, Progress: command.OutOrStdout()}, &cluster, names)
+		},
+	}
+	cluster.addTo(command)
+	return command
+}
+
+func newAddCommand() *cobra.Command {
+	return newMoveCommand("add NODE...", "Bring in machines that --config describes, and even out the shards", cobra.MinimumNArgs(1),
+		func(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
+			if err := addNodes(ctx, mover, cluster, names); err != nil {
+				return err
+			}
+			return mover.AwaitEven(ctx, names)
+		})
+}
+
+func newDrainCommand() *cobra.Command {
+	return newMoveCommand("drain NODE...", "Move every replica off machines; add takes them back", cobra.MinimumNArgs(1),
+		func(ctx context.Context, mover *admin.Mover, _ *clusterFlags, names []string) error {
+			return mover.Drain(ctx, names)
+		})
+}
+
+func newRemoveCommand() *cobra.Command {
+	return newMoveCommand("remove NODE...", "Drain machines, living or dead, and take them out of the cluster", cobra.MinimumNArgs(1),
+		func(ctx context.Context, mover *admin.Mover, _ *clusterFlags, names []string) error {
+			return mover.Remove(ctx, names)
+		})
+}
+
+func newReplaceCommand() *cobra.Command {
+	return newMoveCommand("replace OLD NEW", "Bring in a machine that --config describes, and remove another, living or dead", cobra.ExactArgs(2),
+		func(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
+			if err := addNodes(ctx, mover, cluster, names[1:]); err != nil {
+				return err
+			}
+			return mover.Remove(ctx, names[:1])
+		})
+}
+
+func addNodes(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
+	if cluster.configPath == "" {
+		return errors.New("give --config, with the new machines in it")
+	}
+	settings, err := config.Load(cluster.configPath)
+	if err != nil {
+		return err
+	}
+	var nodes []topology.Node
+	for _, name := range names {
+		node, err := settings.Find(name)
+		if err != nil {
+			return err
+		}
+		nodes = append(nodes, settings.Describe(node))
+	}
+	return mover.Add(ctx, nodes)
+}

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quayside/tidemark/internal/directory"
+	"github.com/quayside/tidemark/internal/placement"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+const (
+	mapPollInterval = 250 * time.Millisecond
+	changePatience  = 30 * time.Second
+)
+
+// Mover changes which machines a cluster has, and tells of its progress. The
+// cluster does the work, so a Mover may be interrupted and started again.
+type Mover struct {
+	Members  []Member
+	Progress io.Writer
+
+	layout *topology.Map
+}
+
+// refresh asks the members in turn for the map. It stops at a holder of the first shard, which has the latest.
+func (m *Mover) refresh(ctx context.Context) (err error) {
+	for _, member := range m.askingOrder() {
+		var theirs *topology.Map
+		if err = ask(ctx, member.Address, "MAP", &theirs); err != nil || !theirs.WellFormed() {
+			continue
+		}
+		if m.layout == nil || theirs.Version >= m.layout.Version {
+			m.layout = theirs
+		}
+		if id := m.layout.Find(member.Name); id != topology.Nobody && m.layout.Holds(id, directory.Shard) {
+			return nil
+		}
+	}
+	if m.layout == nil {
+		return fmt.Errorf("no node gave the shard map: %w", err)
+	}
+	return ctx.Err()
+}
+
+func (m *Mover) askingOrder() (members []Member) {
+	if m.layout == nil {
+		return m.Members
+	}
+	for _, id := range m.layout.Holders(directory.Shard) {
+		members = append(members, memberOf(m.layout, id))
+	}
+	return members
+}
+
+// change has the map changed, by whichever holder of the first shard can.
+func (m *Mover) change(ctx context.Context, verb, argument string) error {
+	for deadline := time.Now().Add(changePatience); ; time.Sleep(mapPollInterval) {
+		err := m.refresh(ctx)
+		if err != nil {
+			return err
+		}
+		for _, holder := range m.askingOrder() {
+			if _, err = Call(ctx, holder.Address, "TIDEMARK", verb, argument); err == nil || isVerdict(err) {
+				return err
+			}
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the map may not have changed; look at `tidemark status`, and run this again: %w", err)
+		}
+	}
+}
+
+// isVerdict reports whether any other node would refuse a change too.
+func isVerdict(err error) bool {
+	text := err.Error()
+	passing := func(reason error) bool { return strings.HasSuffix(text, reason.Error()) }
+	return strings.HasPrefix(text, "NOPERM ") ||
+		strings.HasPrefix(text, "ERR ") && !passing(directory.ErrElsewhere) && !passing(directory.ErrContended)
+}
+
+// Add brings in machines, which may be started before or after.
+func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
+	for _, node := range nodes {
+		described, err := json.Marshal(node)
+		if err = errors.Join(err, m.change(ctx, "ADD", string(described))); err != nil {
+			return err
+		}
+		fmt.Fprintf(m.Progress, "%s is a member.\n", node.Name)
+	}
+	return nil
+}
+
+// Drain returns when the named machines hold nothing.
+func (m *Mover) Drain(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if err := m.change(ctx, "DRAIN", name); err != nil {
+			return err
+		}
+	}
+	return m.await(ctx, names, func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return m.holds(name) > 0 })
+	})
+}
+
+// Remove drains machines and takes them out of the cluster.
+func (m *Mover) Remove(ctx context.Context, names []string) error {
+	if err := m.Drain(ctx, names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := m.change(ctx, "REMOVE", name); err != nil {
+			return err
+		}
+		fmt.Fprintf(m.Progress, "%s is removed. Stop it, and take it out of the configuration.\n", name)
+	}
+	return nil
+}
+
+// AwaitEven returns when the named machines are members and no shard has any further to go.
+func (m *Mover) AwaitEven(ctx context.Context, names []string) error {
+	return m.await(ctx, names, func() bool {
+		known := !slices.ContainsFunc(names, func(name string) bool { return m.layout.Find(name) == topology.Nobody })
+		return known && m.moving() == 0 && !placement.Improve(m.layout.Clone())
+	})
+}
+
+func (m *Mover) await(ctx context.Context, names []string, finished func() bool) error {
+	for told := ""; ; time.Sleep(mapPollInterval) {
+		if err := m.refresh(ctx); err != nil {
+			return fmt.Errorf("stopped watching, and the cluster carries on: %w", err)
+		}
+		line := fmt.Sprintf("%d shards moving; replicas held:", m.moving())
+		for _, name := range names {
+			line += fmt.Sprintf(" %s %d", name, m.holds(name))
+		}
+		if line != told {
+			told = line
+			fmt.Fprintln(m.Progress, line)
+		}
+		if finished() {
+			return nil
+		}
+	}
+}
+
+func (m *Mover) holds(name string) int {
+	if id := m.layout.Find(name); id != topology.Nobody {
+		return len(m.layout.Held(id))
+	}
+	return 0
+}
+
+func (m *Mover) moving() (shards int) {
+	for _, shard := range m.layout.Shards {
+		shards += min(len(shard.Leaving), 1)
+	}
+	return shards
+}

@@ -1,0 +1,157 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/placement"
+	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+const (
+	reportEvery = 250 * time.Millisecond
+	// A report counts for this long.
+	reportLife    = 2 * time.Second
+	offerPatience = 2 * time.Second
+)
+
+// ErrElsewhere and ErrContended are the reasons for which a change may be tried again.
+var (
+	ErrElsewhere = errors.New("this node does not hold the first shard; ask one that does")
+	ErrContended = errors.New("the map changed meanwhile, or the first shard has no majority; try again")
+)
+
+// report is what a node has to say of one version of the map. Most have nothing, and send none.
+type report struct {
+	version uint64
+	placed  []topology.ShardID
+	silent  []topology.NodeID
+	heardAt time.Duration
+}
+
+type planner struct {
+	reports  map[topology.NodeID]report
+	offering bool
+	// settled is a version that placement has found nothing to do with.
+	settled uint64
+}
+
+func (d *Directory) report() {
+	self := d.Peers.Self()
+	own := report{version: d.layout.Version, placed: d.node.Placed()}
+	for _, id := range d.Peers.Neighbours() {
+		if d.Peers.Near(id) && d.Peers.Silence(id) > d.deadAfter && !d.layout.Nodes[id].Dead && d.Clock.Since(d.Peers.MetAt(id)) > d.deadAfter {
+			own.silent = append(own.silent, id)
+		}
+	}
+	if len(own.placed) == 0 && len(own.silent) == 0 && !d.layout.Nodes[self].Dead {
+		return
+	}
+	var w wire.Writer
+	w.Uint(own.version)
+	topology.EncodeIDs(&w, own.placed)
+	topology.EncodeIDs(&w, own.silent)
+	for _, holder := range d.layout.Holders(Shard) {
+		if holder == self {
+			d.hear(self, own)
+		} else {
+			d.send(holder, reportMessage, w.Bytes)
+		}
+	}
+}
+
+func decodeReport(r *wire.Reader) report {
+	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), silent: topology.DecodeIDs[topology.NodeID](r)}
+}
+
+func (d *Directory) hear(from topology.NodeID, theirs report) {
+	theirs.heardAt = d.Clock.Elapsed()
+	d.planner.reports[from] = theirs
+}
+
+// Change has the map changed, and calls done with the reason if it was not, or may not have been.
+func (d *Directory) Change(change placement.Change, done func(error)) {
+	register, next := d.node.Register(), d.layout.Clone()
+	if register == nil {
+		done(ErrElsewhere)
+		return
+	}
+	next.Version++
+	if err := change(next); err != nil {
+		done(err)
+		return
+	}
+	register.OfferMap(next.Version, next.Encode(), d.Clock.Elapsed()+offerPatience, func(agreed bool) {
+		if agreed {
+			done(nil)
+		} else {
+			done(ErrContended)
+		}
+	})
+}
+
+var errNothingToDo = errors.New("the map needs no change")
+
+func (d *Directory) plan() {
+	p := &d.planner
+	for id, kept := range p.reports {
+		if d.Clock.Since(kept.heardAt) > reportLife {
+			delete(p.reports, id)
+		}
+	}
+	if p.offering || d.changing || len(p.reports) == 0 && p.settled == d.layout.Version {
+		return
+	}
+	p.offering = true
+	d.Change(func(next *topology.Map) error {
+		judged, finished := d.judgeNodes(next), d.finishMoves(next)
+		if placement.Improve(next) || judged || finished {
+			return nil
+		}
+		p.settled = d.layout.Version
+		return errNothingToDo
+	}, func(error) { p.offering = false })
+}
+
+// judgeNodes calls a node dead when most of its region says so, and alive when it says so itself.
+func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
+	accusers := map[topology.NodeID]int{}
+	for _, heard := range d.planner.reports {
+		for _, id := range heard.silent {
+			accusers[id]++
+		}
+	}
+	for region := range hlc.Region(hlc.Regions) {
+		members := next.NodesIn(region)
+		for _, id := range members {
+			own, speaks := d.planner.reports[id]
+			if node := &next.Nodes[id]; node.Dead && speaks && own.version == d.layout.Version || !node.Dead && accusers[id] > len(members)/2 {
+				node.Dead, changed = !node.Dead, true
+			}
+		}
+	}
+	return changed
+}
+
+// finishMoves lets go of a shard's leavers once every living node that stays beside one has seen it replaced.
+func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
+	for index := range next.Shards {
+		shard, confirmed, awaited := &next.Shards[index], 0, 0
+		for _, leaver := range shard.Leaving {
+			for _, id := range shard.Rosters[next.Nodes[leaver].Region] {
+				if heard := d.planner.reports[id]; heard.version >= shard.Since && heard.version <= d.layout.Version && slices.Contains(heard.placed, topology.ShardID(index)) {
+					confirmed++
+				} else if !next.Nodes[id].Dead {
+					awaited++
+				}
+			}
+		}
+		if awaited == 0 && confirmed > len(shard.Leaving) {
+			shard.Leaving, shard.Since, changed = nil, next.Version, true
+		}
+	}
+	return changed
+}

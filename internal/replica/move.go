@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/quayside/tidemark/internal/agreed"
+	"github.com/quayside/tidemark/internal/consensus"
+)
+
+// placements reads where the two logs should be from the map.
+func (r *Replica) placements() (regional, strong consensus.Placement) {
+	shard := &r.Cluster.Shards[r.shard]
+	r.holders = r.Cluster.Holders(r.shard)
+	regional = consensus.Placement{Roster: r.Cluster.HoldersIn(r.shard, r.region), Seats: len(shard.Rosters[r.region]), Version: shard.Since}
+	return regional, consensus.Placement{Roster: r.holders, Seats: len(r.holders) - len(shard.Leaving), Version: shard.Since}
+}
+
+// FollowMap is called when the map has changed.
+func (r *Replica) FollowMap() {
+	regional, strong := r.placements()
+	r.regionalLog.Place(regional)
+	r.strongLog.Place(strong)
+}
+
+// Placed reports whether the shard is moving in this region, and both logs have finished.
+func (r *Replica) Placed() bool {
+	return len(r.Cluster.Shards[r.shard].Leaving) > 0 && r.regionalLog.Placed() && r.strongLog.Placed()
+}
+
+// Close ends the replica, and answers or gives back every call that it has.
+func (r *Replica) Close() {
+	for again := true; again; {
+		r.submitPublications()
+		regional, strong := r.regionalLog.Close(), r.strongLog.Close()
+		again = regional || strong || !r.waitlist.Empty()
+		r.waitlist.Poll(math.MaxInt64)
+	}
+	r.exchange.Close()
+	r.regional.Close()
+	r.agreed.Close()
+}
+
+// AgreedMap implements directory.Register.
+func (r *Replica) AgreedMap() (version uint64, encoded []byte) { return r.agreed.Map() }
+
+// LeadsStrongLog implements directory.Register.
+func (r *Replica) LeadsStrongLog() bool { return r.strongLog.Leads() }
+
+// OfferMap implements directory.Register.
+func (r *Replica) OfferMap(version uint64, encoded []byte, deadline time.Duration, done func(agreed bool)) {
+	r.strongLog.Submit(agreed.OfferMap(version, encoded), deadline, func(fate consensus.Fate) {
+		done(fate == consensus.Applied && !r.agreed.Outcome().Refused)
+	})
+}
