@@ -17,8 +17,8 @@ import (
 const stateFormatVersion = 2
 
 // A checkpoint starts early once this much has changed, to bound memory.
-// At four times as much, applying waits for the disk.
-const checkpointBytes = 8 << 20
+// At twice as much, applying waits for the disk.
+const checkpointBytes = 16 << 20
 
 // The two parts of a generation, which is one complete copy of the group's state.
 const (
@@ -38,7 +38,7 @@ type checkpoints struct {
 func (g *Group) unsaved() int { return max(g.checkpoints.unsavedBytes, g.config.Machine.Unsaved()) }
 
 func (g *Group) checkpointOverdue() bool {
-	return g.checkpoints.saving && g.unsaved() > 4*checkpointBytes
+	return g.checkpoints.saving && g.unsaved() > 2*checkpointBytes
 }
 
 // mark is the row that says what a generation holds.
@@ -158,7 +158,7 @@ func (g *Group) truncateLog() {
 		unwanted = 0 // the newcomer is not yet among everyone
 	}
 	if g.snapshots.Busy() || g.config.moving() {
-		limit = 8 * max(g.LogBytes, checkpointBytes)
+		limit = max(8*g.LogBytes, 4*checkpointBytes)
 	}
 	g.log.Truncate(unwanted, g.checkpoints.saved, limit)
 }

@@ -278,9 +278,17 @@ func (g *Group) Tick() {
 // Flush carries out what Raft asks for.
 func (g *Group) Flush() {
 	if g.dirty && g.member.raft != nil {
-		g.drain()
+		g.drain(true)
 	}
 	g.dirty = false
+	g.forward()
+}
+
+// Dispatch is Flush without applying anything, which the next Flush still does.
+func (g *Group) Dispatch() {
+	if g.dirty && g.member.raft != nil {
+		g.drain(false)
+	}
 	g.forward()
 }
 

@@ -190,10 +190,12 @@ func (g *Group) repeatsAcknowledgement(message *raftpb.Message) bool {
 }
 
 // drain carries out everything that Raft has ready.
-func (g *Group) drain() {
+func (g *Group) drain(applying bool) {
 	m := g.member
 	for {
-		g.applyCommitted()
+		if applying {
+			g.applyCommitted()
+		}
 		if !m.raft.HasReady() {
 			// Only now does the log hold all that Raft does.
 			if g.commitWitnessed(); !m.raft.HasReady() {

@@ -104,7 +104,7 @@ func (g *Group) Propose() {
 	if !g.Proposing() {
 		return
 	}
-	g.Flush() // so that the leader is known
+	g.Dispatch() // so that the leader is known
 	m, s := g.member, &g.submissions
 	g.startReadRound()
 	g.dirty = true

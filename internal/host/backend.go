@@ -73,10 +73,10 @@ func (h *host) send(to topology.NodeID, frame []byte) {
 	}
 }
 
-// complete runs the callbacks of writes that one fsync made durable.
+// complete runs the callbacks of writes that one fsync made durable. The next is waiting to start.
 func (h *host) complete(callbacks []func()) {
 	callbacks = slices.Clone(callbacks)
-	h.loop.post(func() {
+	h.loop.hand(func() {
 		for _, done := range callbacks {
 			done()
 		}

@@ -52,6 +52,8 @@ type event struct {
 	run func()
 	// refuse, if not nil, is called instead if the core stalls or halts first.
 	refuse func()
+	// hurried means that the event's goroutine must not be kept for a turn.
+	hurried bool
 }
 
 func newLoop(skew func() time.Duration) *loop {
@@ -88,8 +90,11 @@ func (l *loop) start(build func(now node.Time) (driven, error)) error {
 // post has an event run soon, unless the core halts first.
 func (l *loop) post(run func()) { l.submit(event{run: run}, false) }
 
+// hand is post for a goroutine that has more urgent work than the core's.
+func (l *loop) hand(run func()) { l.submit(event{run: run, hurried: true}, false) }
+
 // offer is post for a client's event, which would rather be refused than wait for a stalled core.
-func (l *loop) offer(run, refuse func()) { l.submit(event{run, refuse}, false) }
+func (l *loop) offer(run, refuse func()) { l.submit(event{run: run, refuse: refuse}, false) }
 
 // try is offer for a caller that waits, and reports whether the event ran.
 func (l *loop) try(run func()) (ran bool) {
@@ -131,7 +136,7 @@ func (l *loop) submit(submitted event, wait bool) (ran bool) {
 	if l.refuseIfStuck(); !l.taken && !l.halted.Load() {
 		l.taken = true
 		l.mutex.Unlock()
-		if l.turn() {
+		if submitted.hurried || l.turn() {
 			l.passed <- struct{}{}
 		}
 		l.mutex.Lock()

@@ -82,7 +82,7 @@ func DefaultLimits() Limits {
 		BacklogBytes:       4 << 30,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
-		CheckpointInterval: 4 * time.Second,
+		CheckpointInterval: 10 * time.Second,
 		OnceWindow:         16 * time.Minute, // a minute more than promised, for clocks that run fast
 		DeadAfter:          10 * time.Minute,
 		TombstoneGrace:     5 * time.Second,
@@ -199,6 +199,9 @@ func (n *Node) arrivalsDue() bool { return !n.arrivals.Empty() && n.Frontier.Fro
 // NeedsFlush says so sooner.
 func (n *Node) Flush() (next time.Duration) {
 	now := n.Clock.Elapsed()
+	// Applying takes longest, so the region's disks and peers get their work first.
+	n.pacers[peers.RegionalLog].dispatch(now)
+	n.Peers.FlushNear()
 	n.flushReplicas()
 	if n.busy() {
 		n.busyAt = now

@@ -41,3 +41,11 @@ func (p *pacer) propose(now time.Duration) (started bool) {
 	}
 	return true
 }
+
+// dispatch starts a round if one is due, and passes on what the logs have to write and send.
+func (p *pacer) dispatch(now time.Duration) {
+	p.propose(now)
+	for _, log := range p.logs {
+		log.Dispatch()
+	}
+}

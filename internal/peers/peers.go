@@ -195,10 +195,15 @@ func (p *Peers) Earlier(limit time.Duration) time.Duration {
 }
 
 // Flush sends what is queued and due.
-func (p *Peers) Flush() {
+func (p *Peers) Flush() { p.flush(true) }
+
+// FlushNear is Flush within the region.
+func (p *Peers) FlushNear() { p.flush(false) }
+
+func (p *Peers) flush(abroadToo bool) {
 	p.pending = slices.DeleteFunc(p.pending, func(to topology.NodeID) bool {
 		other := &p.all[to]
-		if other.outbox.Bytes != nil && other.dueAt <= p.clock.Elapsed() {
+		if other.outbox.Bytes != nil && other.dueAt <= p.clock.Elapsed() && (abroadToo || p.Near(to)) {
 			p.transmit(to)
 		}
 		return other.outbox.Bytes == nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/directory"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/sim/world"
@@ -244,7 +245,11 @@ func (r *run) expectAbsent(reads [][]string) {
 func (r *run) awaitCollection() {
 	const bytesPerReplica = 1 << 10
 	bloated := func(machine *world.Machine) bool {
-		return machine.StateBytes() > bytesPerReplica*max(len(machine.Status().Replicas), 1)
+		allowed := bytesPerReplica * max(len(machine.Status().Replicas), 1)
+		if r.Map.Version > 0 && r.Map.Holds(machine.ID, directory.Shard) {
+			allowed += len(r.Map.Encode())
+		}
+		return machine.StateBytes() > allowed
 	}
 	for deadline := r.Now() + 2*shortOnceWindow + recoveryBound; r.Now() < deadline; r.Sleep(time.Second) {
 		if !slices.ContainsFunc(r.Machines, bloated) {

@@ -23,6 +23,10 @@ func writeFrame(writer *bufio.Writer, frame []byte) {
 	writer.Write(frame)
 }
 
+func appendFrame(buffer, frame []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(frame))), frame...)
+}
+
 func readFrame(reader *bufio.Reader, limit int) ([]byte, error) {
 	header, err := reader.Peek(headerBytes)
 	if err != nil {

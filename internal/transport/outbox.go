@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -36,7 +37,7 @@ type outbox struct {
 	queue [][]byte
 	bytes int // queued or being written
 
-	// Only run uses these.
+	// The link is run's while bytes is not zero.
 	link      *link
 	complaint string
 }
@@ -45,21 +46,41 @@ type outbox struct {
 type link struct {
 	connection net.Conn
 	writer     *bufio.Writer
+	socket     syscall.RawConn // nil under TLS
 	closed     atomic.Bool
 }
 
 func (o *outbox) add(frame []byte) (kept bool) {
 	o.mutex.Lock()
-	if kept = o.bytes < maxQueuedBytes; kept {
+	defer o.mutex.Unlock()
+	switch {
+	case o.bytes >= maxQueuedBytes:
+		return false
+	case o.bytes == 0 && o.link.sendNow(frame):
+		if o.bytes = o.link.writer.Buffered(); o.bytes == 0 {
+			return true
+		}
+	default:
 		o.queue = append(o.queue, frame)
 		o.bytes += len(frame) + frameOverheadBytes
 	}
-	o.mutex.Unlock()
 	select {
 	case o.filled <- struct{}{}:
 	default:
 	}
-	return kept
+	return true
+}
+
+// sendNow gives a small frame to the kernel without waiting, which saves waking
+// the outbox's goroutine. Whatever the kernel has no room for is left in the writer.
+func (l *link) sendNow(frame []byte) (taken bool) {
+	if l == nil || l.socket == nil || l.closed.Load() || headerBytes+len(frame) > l.writer.Available() {
+		return false
+	}
+	framed, written := appendFrame(l.writer.AvailableBuffer(), frame), 0
+	_ = l.socket.Control(func(descriptor uintptr) { written = writeNow(descriptor, framed) }) // the next flush meets any failure
+	l.writer.Write(framed[written:])
+	return true
 }
 
 func (o *outbox) run(ctx context.Context) {
@@ -75,6 +96,9 @@ func (o *outbox) run(ctx context.Context) {
 		taken := o.bytes
 		o.mutex.Unlock()
 
+		if taken == 0 {
+			continue
+		}
 		err := o.write(ctx, frames)
 		clear(frames)
 		o.mutex.Lock()
@@ -88,15 +112,15 @@ func (o *outbox) run(ctx context.Context) {
 }
 
 func (o *outbox) write(ctx context.Context, frames [][]byte) error {
-	if len(frames) == 0 {
-		return nil
-	}
 	if o.link == nil || o.link.closed.Load() {
 		connection, err := o.connect(ctx)
 		if err != nil {
 			return err
 		}
 		o.link = &link{connection: connection, writer: bufio.NewWriterSize(stallWriter{connection}, writeBufferBytes)}
+		if plain, isPlain := connection.(syscall.Conn); isPlain {
+			o.link.socket, _ = plain.SyscallConn()
+		}
 		go o.link.watch(ctx)
 		if o.complaint != "" {
 			o.logger.Info("reached a peer")

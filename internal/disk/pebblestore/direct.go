@@ -15,9 +15,9 @@ import (
 const (
 	blockBytes = 4 << 10
 	// transferBytes is the most that a sync of the log can find ahead of it, from one table.
-	transferBytes = 128 << 10
+	transferBytes = 64 << 10
 	// compactionBytesPerSecond is the pace of a compaction that is not urgent.
-	compactionBytesPerSecond = 24 << 20
+	compactionBytesPerSecond = 16 << 20
 )
 
 // directFS writes tables, and reads those that are being compacted, past the

@@ -37,8 +37,8 @@ const (
 const (
 	memtableBytes   = 32 << 20
 	blockCacheBytes = 128 << 20
-	urgentSublevels = 32
-	maxTableBytes   = 32 << 20 // keeps the room that a compaction needs small
+	urgentSublevels = 40
+	maxTableBytes   = 16 << 20 // keeps the room that a compaction needs small
 	// Overlapping span deletions cost a memtable the square of their number, so
 	// one that has any is flushed after this long, however empty it is.
 	spanDeletionLifetime = 20 * time.Second
@@ -55,7 +55,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FlushDelayDeleteRange:       spanDeletionLifetime,
 		// The core's cache answers most reads, so trade their speed for rewriting
 		// less: the disk's bandwidth is what keeps the log's fsyncs short.
-		L0CompactionThreshold: 24,
+		L0CompactionThreshold: 48, // half as many sublevels
+		TargetByteDeletionRate: 32 << 20,
 		L0StopWritesThreshold: 96,
 		CacheSize:             3 * memtableBytes, // memtables are charged to the cache
 		EventListener: &pebble.EventListener{
@@ -74,12 +75,17 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	compression := pebble.DBCompressionNone
 	if s.options.Use == Log {
 		options.MemTableSize, options.MemTableStopWritesThreshold = 2*memtableBytes, 3
-		options.CacheSize = 5 * memtableBytes
+		options.CacheSize, options.L0CompactionThreshold = 5*memtableBytes, 24
 	} else {
 		compression = pebble.DBCompressionFastest
 		options.MemTableSize = memtableBytes / 2
 		options.CacheSize = blockCacheBytes + memtableBytes
-		options.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
+		options.CompactionConcurrencyRange = func() (int, int) {
+			if s.behind.Load() {
+				return 2, 2
+			}
+			return 1, 1
+		}
 		options.LBaseMaxBytes = 1 << 30
 		for level := range options.Levels {
 			options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)

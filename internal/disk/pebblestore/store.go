@@ -180,7 +180,7 @@ func (s *Store) takeQueued() []write {
 }
 
 func (s *Store) ingests(queued write) bool {
-	const worthATable = 512 << 10
+	const worthATable = 128 << 10
 	return s.options.Use == State && queued.batch.Size() >= worthATable
 }
 
