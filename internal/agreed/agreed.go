@@ -128,6 +128,17 @@ func (m *Machine) Apply(encoded []byte) {
 	r.Must()
 }
 
+// Strained implements consensus.Machine.
+func (m *Machine) Strained() bool { return m.table.Strained() }
+
+// Expect implements consensus.Machine.
+func (m *Machine) Expect(store disk.Store, encoded []byte) {
+	if r := wire.NewReader(encoded); r.Byte() == executeCommand {
+		_, _, _ = decodeBarrier(r), r.Stamp(), r.Vector()
+		m.table.Expect(store, cell.KeyOf(r))
+	}
+}
+
 // Offer is some of a region's state of one key.
 type Offer struct {
 	Delta  cell.Delta

@@ -39,7 +39,9 @@ const (
 )
 
 // A read earns an entry credit, and each lap in which space is short spends one.
+// A small entry, which is cheaper to keep than to read again, earns some by being rewritten too.
 const (
+	smallEntry      = 256
 	mostCredit byte = 3
 	dead       byte = 0xff
 )
@@ -160,6 +162,9 @@ func (a *Arena) Put(owner Owner, key, content []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if old, where := a.find(hashed, owner, key); old != nil {
+		if len(old) <= smallEntry && old[creditOffset] == 0 {
+			old[creditOffset] = 1
+		}
 		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
 			old.fill(content)
 			return

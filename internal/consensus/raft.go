@@ -229,6 +229,7 @@ func (g *Group) drain(applying bool) {
 func (g *Group) persist(message *raftpb.Message) {
 	if len(message.Entries) > 0 {
 		g.appendToLog(message.Entries)
+		g.expect(message.Entries)
 	}
 	m, node := g.member, g.member.raft
 	g.writes.after(func() {

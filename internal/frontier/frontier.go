@@ -21,6 +21,8 @@ const (
 	aggregatorCount = 3
 	// refreshEvery repeats news that has not changed, in case it was lost.
 	refreshEvery = 200 * time.Millisecond
+	// roundPerMember makes news less frequent in a larger region, so that an aggregator's work does not grow.
+	roundPerMember = time.Millisecond / 3
 )
 
 // Tracker is one node's knowledge.
@@ -40,9 +42,9 @@ type Tracker struct {
 	exportGoal  hlc.Timestamp
 	exportSetAt time.Duration
 
-	told       news
-	shardsNews bool
-	toldAt     time.Duration
+	told           news
+	shardsNews     bool
+	toldAt, toldIn time.Duration
 }
 
 // news is what nodes tell each other.
@@ -123,6 +125,12 @@ func (t *Tracker) raise(shard topology.ShardID, closed hlc.Vector) bool {
 	return true
 }
 
+// Round returns the start of the present round. The frontier moves once a round,
+// so there is no use in closing a stream more often.
+func (t *Tracker) Round() time.Duration {
+	return t.clock.Elapsed().Truncate(time.Duration(len(t.members)) * roundPerMember)
+}
+
 // Untold reports whether there is news for the next Tick.
 func (t *Tracker) Untold() bool {
 	t.Frontier()
@@ -135,9 +143,10 @@ func (t *Tracker) Tick() {
 		t.exportGoal, t.exportSetAt = t.Wanted(), t.clock.Elapsed()
 	}
 	refresh := t.peers.Beat(refreshEvery) != t.toldAt
-	if !t.Untold() && !refresh {
+	if (!t.Untold() || t.toldIn == t.Round()) && !refresh {
 		return
 	}
+	t.toldIn = t.Round()
 	aggregators := t.choose(t.members)
 	aggregating := slices.Contains(aggregators, t.peers.Self())
 	for _, member := range t.members {

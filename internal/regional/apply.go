@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/table"
@@ -97,6 +98,25 @@ func (m *Machine) Apply(encoded []byte) {
 	r.Must()
 }
 
+// Strained implements consensus.Machine.
+func (m *Machine) Strained() bool { return m.table.Strained() }
+
+// Expect implements consensus.Machine.
+func (m *Machine) Expect(store disk.Store, encoded []byte) {
+	switch r := wire.NewReader(encoded); r.Byte() {
+	case writeCommand:
+		var c command.Command
+		decodeWrite(r, &c)
+		m.table.Expect(store, c.Key)
+	case receiveCommand:
+		for records := wire.NewReader(DecodeBatch(r).Records); records.More(); {
+			record := wire.NewReader(records.Blob())
+			decodeStreamed(record)
+			m.table.Expect(store, cell.KeyOf(record))
+		}
+	}
+}
+
 // Cover encodes a command that closes local time up to clock and applies a frontier.
 func Cover(clock hlc.Timestamp, frontier hlc.Vector) []byte {
 	var w wire.Writer
@@ -120,13 +140,19 @@ func Write(request *command.Request) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyWrite(r *wire.Reader) {
-	above, dependencies := r.Stamp(), hlc.Vector{}
-	if r.Bool() {
+func decodeWrite(r *wire.Reader, c *command.Command) (above hlc.Timestamp, dependencies hlc.Vector, id []byte) {
+	if above = r.Stamp(); r.Bool() {
 		dependencies = r.Vector()
 	}
-	id, c := r.Blob(), &m.command
-	if c.Decode(r); !m.admit(above, dependencies) {
+	id = r.Blob()
+	c.Decode(r)
+	return above, dependencies, id
+}
+
+func (m *Machine) applyWrite(r *wire.Reader) {
+	c := &m.command
+	above, dependencies, id := decodeWrite(r, c)
+	if !m.admit(above, dependencies) {
 		return
 	}
 	record := m.table.Record(c.Key)

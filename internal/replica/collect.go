@@ -38,10 +38,10 @@ func (r *Replica) collect() {
 			return false
 		}
 		through, size = grave.Place, size+len(grave.Delta.Parts)
-		// An outdated tombstone must not reach the agreed state, which would go on from its old tallies.
-		if !r.agreed.Haunted(grave.Delta) {
+		if !r.agreed.Haunted(grave.Delta) { // as for most, which spares a look at the region's copy
 			return size < roundKeys
 		}
+		// An outdated tombstone must not reach the agreed state, which would go on from its old tallies.
 		record := r.regional.Record(grave.Delta.Key)
 		grave.Delta.Parts = slices.DeleteFunc(grave.Delta.Parts, func(tombstone cell.Part) bool {
 			held := record.Cell(tombstone.Name)

@@ -59,6 +59,7 @@ type tenure struct {
 	remotes   [hlc.Regions]remote
 	intakes   [hlc.Regions]intake
 
+	round      time.Duration
 	reports    uint64
 	reported   report
 	reportedAt time.Duration
@@ -122,15 +123,22 @@ func (e *Exchange) Tick() {
 	for origin := range e.intakes {
 		e.feed(&e.intakes[origin])
 	}
-	own := e.ownReport()
-	changed := own != e.reported || e.Peers.Beat(reportEvery) != e.reportedAt
-	e.reported, e.reportedAt = own, e.Peers.Beat(reportEvery)
+	newRound := e.round != e.Frontier.Round()
+	if e.round = e.Frontier.Round(); newRound {
+		e.report()
+	}
 	for _, region := range e.region.Others() {
-		if changed {
-			e.sendReport(region)
-		}
 		if e.heard(region) {
-			e.ship(region)
+			e.ship(region, newRound)
+		}
+	}
+}
+
+func (e *Exchange) report() {
+	if own, beat := e.ownReport(), e.Peers.Beat(reportEvery); own != e.reported || beat != e.reportedAt {
+		e.reported, e.reportedAt = own, beat
+		for _, region := range e.region.Others() {
+			e.sendReport(region)
 		}
 	}
 }

@@ -13,14 +13,13 @@ const (
 	// The window cannot deadlock: the earliest hidden write depends only on
 	// earlier ones, which every window has passed.
 	windowChunks = 16
-	// chunksPerTick leaves room for live traffic while a backlog drains.
-	chunksPerTick = 1
-	resendAfter   = 500 * time.Millisecond
+	resendAfter  = 500 * time.Millisecond
 )
 
 // flow is one stream on its way to one region.
 type flow struct {
 	sent       hlc.Timestamp
+	draining   bool // the last batch left more to send
 	unrevealed []shipment
 	progressAt time.Duration // when the region last received more, or was owed nothing
 	revealedAt time.Duration // when it last revealed more
@@ -57,8 +56,9 @@ func (f *flow) windowUsed() (size int) {
 	return size
 }
 
-// ship sends a region the next part of each stream that it should get from here.
-func (e *Exchange) ship(region hlc.Region) {
+// ship sends a region the next part of each stream that it should get from here:
+// once a round, or one chunk a tick of a backlog, which leaves room for live traffic.
+func (e *Exchange) ship(region hlc.Region, newRound bool) {
 	r, now := &e.remotes[region], e.Clock.Elapsed()
 	for origin := range hlc.Region(hlc.Regions) {
 		theirs, f := r.streams[origin], &r.flows[origin]
@@ -66,7 +66,7 @@ func (e *Exchange) ship(region hlc.Region) {
 			f.rewind(theirs.Closed, now)
 		}
 		retainedAfter, last, _ := e.Machine.Retained(origin)
-		if origin != e.region && !theirs.wanted || f.sent < retainedAfter {
+		if origin != e.region && !theirs.wanted || f.sent < retainedAfter || !newRound && !f.draining {
 			continue
 		}
 		closed := e.Machine.Position(origin).Closed
@@ -77,9 +77,9 @@ func (e *Exchange) ship(region hlc.Region) {
 			}
 			closed = e.Lease.Close(max(e.Clock.Now(), e.Frontier.Wanted()))
 		}
-		for chunk := 0; chunk < chunksPerTick && f.sent < closed && f.windowUsed() < windowChunks*e.ChunkBytes; chunk++ {
+		if f.sent < closed && f.windowUsed() < windowChunks*e.ChunkBytes {
 			batch, last := e.Machine.ReadBatch(origin, f.sent, closed, e.ChunkBytes)
-			if f.sent = batch.Closed; last != 0 {
+			if f.sent, f.draining = batch.Closed, batch.Closed < closed; last != 0 {
 				f.unrevealed = append(f.unrevealed, shipment{last, len(batch.Records)})
 			}
 			if origin == e.region.Third(region) {

@@ -73,6 +73,7 @@ func (r *Record) search(name string) (index int, found bool) {
 // stored reads the row of an element that is not in memory.
 func (r *Record) stored(name string) (row []byte) {
 	if name < r.knownFrom && entryRank(name) <= r.latestEntry && r.mayWait() {
+		r.table.noteWait()
 		row, _ = r.table.space.Get(r.table.keyOf(r.key, name))
 	}
 	return row

@@ -11,7 +11,27 @@ const mostFetches = 1024
 
 // Fetch reads a key into the cache without holding up the core, and then calls
 // done. It only saves time: the key may be evicted again, or not be kept at all.
-func (t *Table) Fetch(store disk.Store, key []byte, done func()) {
+func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.fetch(store, key, true, done) }
+
+// Strained reports whether the table has lately had to wait for the disk often enough to make Expect worth its cost.
+func (t *Table) Strained() bool { return t.strainedUntil > t.begun }
+
+func (t *Table) noteWait() {
+	const often = 64 // in one checkpoint's time
+	if t.waits++; t.waits > often {
+		t.strainedUntil = t.begun + 2
+	}
+}
+
+// Expect starts to fetch what a write to a key is likely to need.
+func (t *Table) Expect(store disk.Store, key []byte) {
+	if record, cached := t.cached(key, t.cache.packed.Get); cached && record.knownFrom != "" && record.liveEntries == 0 && record.small() || !cached && t.mayStore(key) {
+		t.noteWait()
+		t.fetch(store, key, false, func() {})
+	}
+}
+
+func (t *Table) fetch(store disk.Store, key []byte, threadsToo bool, done func()) {
 	name, durable := string(key), t.durable
 	waiting := t.fetches[name]
 	if waiting == nil && len(t.fetches) >= mostFetches {
@@ -22,7 +42,7 @@ func (t *Table) Fetch(store disk.Store, key []byte, done func()) {
 		return
 	}
 	fetched := &Record{key: bytes.Clone(key)}
-	store.ReadLater(func() { fetched.read(t.space) }, func() {
+	store.ReadLater(func() { fetched.read(t.space, threadsToo) }, func() {
 		// The cache keeps every change until a checkpoint is durable. So if none
 		// has become so, whatever the disk lacked or has since got is cached.
 		if t.durable == durable && t.cache.tables[t.owner] == t {
@@ -37,8 +57,8 @@ func (t *Table) Fetch(store disk.Store, key []byte, done func()) {
 }
 
 // read runs in the background.
-func (r *Record) read(space disk.Space) {
-	if r.loadHead(space.Get(appendRowKey(nil, space, r.key, ""))); r.elementCount > 0 {
+func (r *Record) read(space disk.Space, threadsToo bool) {
+	if r.loadHead(space.Get(appendRowKey(nil, space, r.key, ""))); r.elementCount > 0 && (threadsToo || r.liveEntries == 0) {
 		r.elements, r.knownFrom = readElements(space, r.key, &r.head)
 	}
 }

@@ -33,8 +33,10 @@ type Table struct {
 	fetches map[string][]func()
 	// Once every row has been read into the cache, a key that is neither
 	// cached nor evicted does not exist.
-	coldFrom []byte
-	evicted  bloom.Filter
+	coldFrom      []byte
+	evicted       bloom.Filter
+	waits         int
+	strainedUntil checkpoint
 
 	changes        disk.Batch
 	begun, durable checkpoint
@@ -67,7 +69,7 @@ func (t *Table) Unsaved() int { return t.changes.Size() }
 // before the next checkpoint.
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	batch.Take(&t.changes)
-	t.begun++
+	t.begun, t.waits = t.begun+1, 0
 	return func() { t.durable = t.begun }
 }
 
@@ -76,6 +78,7 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 func (t *Table) Record(key []byte) *Record {
 	record, cached := t.cached(key, t.cache.packed.Get)
 	if !cached && t.mayStore(key) {
+		t.noteWait()
 		record.loadHead(t.space.Get(t.keyOf(key, "")))
 		record.store()
 	}

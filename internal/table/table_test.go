@@ -173,6 +173,8 @@ func (t *trial) step() {
 		t.cache.Warm()
 	case choice < 77:
 		t.open(t.store.Image(0))
+	case choice < 81:
+		t.table.Expect(t.store, []byte(key))
 	case choice < 88:
 		t.table.Fetch(t.store, []byte(key), func() {})
 	case choice < 91:

@@ -55,10 +55,10 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FlushDelayDeleteRange:       spanDeletionLifetime,
 		// The core's cache answers most reads, so trade their speed for rewriting
 		// less: the disk's bandwidth is what keeps the log's fsyncs short.
-		L0CompactionThreshold: 48, // half as many sublevels
+		L0CompactionThreshold:  48, // half as many sublevels
 		TargetByteDeletionRate: 32 << 20,
-		L0StopWritesThreshold: 96,
-		CacheSize:             3 * memtableBytes, // memtables are charged to the cache
+		L0StopWritesThreshold:  96,
+		CacheSize:              3 * memtableBytes, // memtables are charged to the cache
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				go s.fail(fmt.Errorf("%s: %w", info.Path, info.Details))
