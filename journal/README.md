@@ -26,6 +26,8 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Strong requests in one round trip](one-round-trip.md)
 - [Coming back after a restart](restarts.md)
 - [A region that may have lost history](region-repair.md)
+- [Moving shards](moves.md)
+- [A rollback that leaves no trace](rollbacks.md)
 - [Commands on several keys](several-keys.md)
 - [A numeric cursor over rows in key order](scan.md)
 - [A consistent backup from shards that freeze at different moments](backup.md)
@@ -38,6 +40,9 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 
 - [The write path and the cache](cache.md)
 - [One core, run in turns](one-loop.md)
+- [Reads outside the core, on one form of each key](glance.md)
+- [What a write waits for](write-latency.md)
+- [Memory that is slow to touch](fresh-memory.md)
 - [Draining a backlog without starving live traffic](draining.md)
 - [An idle cluster rests](resting.md)
 - [Two Pebble stores, and what happens when the disk fails](stores.md)

@@ -19,6 +19,8 @@ var mutants = []mutant{
 		"replica/weak.go", "r.lease.Close(past[r.region]) >= past[r.region]", "true"},
 	{"cover-remote", "TestReadWithTheToken", "lag",
 		"replica/weak.go", "r.regional.Shows(request.Key, past)", "true"},
+	{"cover-glance", "TestReadWithTheToken", "lag",
+		"regional/view.go", "!past.Within(before.covered)", "false"},
 	{"frontier-wait", "TestTokenFromAcrossACutIsBehind", "cut",
 		"node/route.go", "command.Eventual || n.Frontier.Includes(request.Past.Vector)", "command.Eventual || true"},
 	{"visibility-gate", "TestEffectIsHiddenUntilItsCauseArrives", "cut",
@@ -76,6 +78,12 @@ var mutants = []mutant{
 		"stream/repair.go", "e.reconciled()", "true, true"},
 	{"table-copy", "TestRegionAwayPastItsBacklogCopiesATable", "empty-region",
 		"stream/repair.go", "e.lacks(origin, r.streams[origin])", "e.lacks(origin, holding{})"},
+
+	// Moves.
+	{"leaver-in-roster", "TestALeaverMayHoldTheOnlyCopy", "",
+		"replica/move.go", "r.Cluster.HoldersIn(r.shard, r.region)", "shard.Rosters[r.region]"},
+	{"forgotten-move", "TestDisksFromBeforeAMoveFoundNothing", "",
+		"consensus/refound.go", "!g.Peers.HearsEveryRegion()", "false"},
 
 	// Deletions.
 	{"tombstone-horizon", "TestTombstoneWaitsForEveryRegionToSeeIt", "",
