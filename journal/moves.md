@@ -30,4 +30,10 @@ pairs, against 120 for a fresh ring and about 330 at random (`go test ./internal
 **What the simulator found.** A leaver lost its vote while it still had strong writes to publish, and they ended `UNKNOWN` with no fault
 in the run (seed 17). Leavers now take on nothing new, get a second's grace, and pass what is left to another replica.
 
+**What a review found**, that 200 random seeds had not. We had asked the other regions only when *most* disks were suspect; with one
+empty, one rolled back unnoticed and one that slept through the move, an old roster founded a rival group and lost a write. Now one
+suspect disk is enough to need word from the other regions or the whole of this one. Also: a move stuck when all three holders were
+leaving; empty newcomers counted as lost history; removed machines voted living ones dead; and a machine that could reach only other
+regions was buried and revived twice a second. Each has a script in `internal/sim/moves_test.go`.
+
 **Not built:** splitting shards, and changing the number of copies in a region.

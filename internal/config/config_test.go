@@ -68,6 +68,12 @@ func TestOnlyNodesAndAddressesMayChange(t *testing.T) {
 		}
 	}
 
+	for _, edit := range [][2]string{{"us-2", "us-3"}, {`{ name = "us-2"`, "#"}} {
+		if edited, err := loadEdited(t, edit[0], edit[1]); err != nil || edited.Matches(founded) != nil {
+			t.Errorf("a configuration with %q for %q is refused", edit[1], edit[0])
+		}
+	}
+
 	moved, _ := loadEdited(t, "b:7100", "elsewhere:1")
 	moved.Nodes[0], moved.Nodes[1] = moved.Nodes[1], moved.Nodes[0]
 	current, err := moved.Readdress(founded), moved.Matches(founded)

@@ -123,6 +123,7 @@ type member struct {
 	appends uint64 // changes to the log under this ID; a fence holds only if there were no more
 	rejoin  rejoin
 	refound refound
+	named   namedMachines
 
 	raft     *raft.RawNode // nil until the ID has caught up
 	term     uint64
@@ -202,6 +203,12 @@ func (g *Group) CaughtUp() bool { return g.member.progress.caughtUp }
 func (g *Group) Current() bool {
 	p := &g.member.progress
 	return p.caughtUp && (p.goal <= g.applied.Index || g.Clock.Since(p.goalSetAt) < 5*g.config.Heartbeat)
+}
+
+// AwaitsRegions reports whether the group cannot be founded again until the other regions are heard.
+func (g *Group) AwaitsRegions() bool {
+	answers, absent := g.poll()
+	return g.adrift() && len(absent) == 0 && !electable(answers) && g.awaitsRegions(answers)
 }
 
 // Applied returns the index of the latest entry applied.

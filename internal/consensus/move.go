@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/raftlog"
@@ -52,17 +55,18 @@ func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 // Placed reports whether the group has no more need of those leaving, and this member has seen so.
 func (g *Group) Placed() bool { return g.placedBy >= g.config.Version && g.CaughtUp() }
 
-// seatFor returns the voter whose place this machine should take, or zero.
-func (g *Group) seatFor(voters []uint64) uint64 {
-	if own := voterOn(voters, g.self); own != 0 || g.Leaving() {
+// seatFor returns the voter whose place this machine should take, or zero. A
+// leader's is the last to go, so that it has someone to hand over to.
+func (g *Group) seatFor(leader answer) (seat uint64) {
+	if own := voterOn(leader.voters, g.self); own != 0 || g.Leaving() {
 		return own
 	}
-	for _, id := range voters {
-		if machine := machineOf(id); !g.config.seated(machine) && g.Peers.Near(machine) {
-			return id
+	for _, id := range leader.voters {
+		if machine := machineOf(id); !g.config.seated(machine) && g.Peers.Near(machine) && (seat == 0 || seat == leader.id) {
+			seat = id
 		}
 	}
-	return 0
+	return seat
 }
 
 // source returns a current member to copy before joining, if this machine has nothing yet.
@@ -120,6 +124,60 @@ func (g *Group) founders(answers map[topology.NodeID]answer) []topology.NodeID {
 		seats[slices.Index(seats, worst)] = g.self
 	}
 	return seats
+}
+
+// A disk that is new or restored may have forgotten a move, so a founding first
+// needs word from those who would remember. The strong log's roster is such word.
+
+// mayKnowBetter lists the silent machines of the region, if a disk is suspect and no other region can be asked instead.
+func (g *Group) mayKnowBetter(answers map[topology.NodeID]answer) (silent []topology.NodeID) {
+	suspect := func(machine topology.NodeID) bool { return answers[machine].suspect }
+	if !g.regional() || !slices.ContainsFunc(g.config.Roster, suspect) || g.Peers.HearsEveryRegion() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.Peers.Neighbours()), func(id topology.NodeID) bool {
+		return !g.Peers.Near(id) || g.Peers.Alive(id) || g.excused(id)
+	})
+}
+
+// awaitsRegions holds back a founding that could not serve without the other regions anyway.
+func (g *Group) awaitsRegions(answers map[topology.NodeID]answer) bool {
+	return g.regional() && !g.Peers.HearsEveryRegion() && g.mayHaveLostHistory(answers)
+}
+
+// namedMachines is those to which the log gives a vote at some point after applied.
+type namedMachines struct {
+	last     raftlog.Point
+	machines []topology.NodeID
+}
+
+// mayHaveVoted is false for a newcomer that this log has never given a vote, and whose empty disk is thus no loss.
+func (g *Group) mayHaveVoted(machine topology.NodeID) bool {
+	if !g.config.moving() || g.log.Last() == raftlog.Genesis || g.voterOn(machine) != 0 || voterOn(g.voters.VotersOutgoing, machine) != 0 {
+		return true
+	}
+	named := &g.member.named
+	if named.last != g.log.Last() {
+		*named = namedMachines{last: g.log.Last()}
+		entries, _ := g.log.Entries(g.applied.Index+1, named.last.Index+1, math.MaxUint64) // the log holds both ends
+		for _, entry := range entries {
+			named.machines = append(named.machines, g.namedBy(entry)...)
+		}
+	}
+	return slices.Contains(named.machines, machine)
+}
+
+func (g *Group) namedBy(entry *raftpb.Entry) (machines []topology.NodeID) {
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		for _, change := range decodeSwap(entry.Data).Changes {
+			machines = append(machines, machineOf(change.GetNodeId()))
+		}
+	} else if r := wire.NewReader(entry.Data); r.Byte() == foundingEntry {
+		for r.Bool(); r.More(); {
+			machines = append(machines, machineOf(r.Fixed()))
+		}
+	}
+	return machines
 }
 
 // Close ends the member for good, and fails what waits for it. It reports whether

@@ -53,6 +53,9 @@ func (g *Group) poll() (answers map[topology.NodeID]answer, absent []topology.No
 			absent = append(absent, other)
 		}
 	}
+	if len(absent) == 0 {
+		absent = g.mayKnowBetter(answers)
+	}
 	// A struck machine keeps its seat, so that quorums stay as large as promised.
 	if len(absent) == 0 && len(answers) <= g.config.Seats/2 {
 		absent = struck
@@ -108,8 +111,7 @@ func (g *Group) tickRefound() {
 	if len(absent) > 0 || electable(answers) || !g.hasBestLog(answers) {
 		return
 	}
-	// Disks that have gone back may have forgotten a move. The other regions would know of it.
-	if len(g.Peers.Ahead()) > 0 || g.mayHaveLostHistory(answers) && !g.Peers.HearsEveryRegion() {
+	if len(g.Peers.Ahead()) > 0 || g.awaitsRegions(answers) {
 		return
 	}
 	g.takeNewID()
@@ -201,10 +203,10 @@ func (g *Group) found() {
 
 // mayHaveLostHistory reports whether some majority of the roster has no disk that seems intact.
 func (g *Group) mayHaveLostHistory(answers map[topology.NodeID]answer) bool {
-	doubtful := len(g.config.Roster)
-	for _, a := range answers {
-		if !a.suspect {
-			doubtful--
+	doubtful := 0
+	for _, machine := range g.config.Roster {
+		if a, answered := answers[machine]; (!answered || a.suspect) && g.mayHaveVoted(machine) {
+			doubtful++
 		}
 	}
 	return doubtful > g.config.Seats/2

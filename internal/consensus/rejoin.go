@@ -83,7 +83,7 @@ func (g *Group) onAnswer(from topology.NodeID, a answer) {
 			g.fetch(from)
 		}
 	case a.leads:
-		g.askToJoin(from, g.seatFor(a.voters))
+		g.askToJoin(from, g.seatFor(a))
 	}
 }
 
@@ -161,11 +161,16 @@ func replaceVoters(old, new []uint64) (changes []*raftpb.ConfChangeSingle) {
 	return changes
 }
 
-func (g *Group) applySwap(data []byte) {
+func decodeSwap(data []byte) *raftpb.ConfChangeV2 {
 	change := new(raftpb.ConfChangeV2)
 	if err := proto.Unmarshal(data, change); err != nil {
 		panic(fmt.Sprintf("consensus: a change of voters in the log is unreadable: %v", err))
 	}
+	return change
+}
+
+func (g *Group) applySwap(data []byte) {
+	change := decodeSwap(data)
 	if g.voters = g.member.raft.ApplyConfChange(change); len(change.Changes) > 0 && g.Leads() {
 		g.announce()
 	}

@@ -28,8 +28,9 @@ var (
 type report struct {
 	version uint64
 	placed  []topology.ShardID
-	silent  []topology.NodeID
-	heardAt time.Duration
+	// misjudged lists the nodes of its region that the map wrongly calls dead, or alive.
+	misjudged []topology.NodeID
+	heardAt   time.Duration
 }
 
 type planner struct {
@@ -42,18 +43,19 @@ type planner struct {
 func (d *Directory) report() {
 	self := d.Peers.Self()
 	own := report{version: d.layout.Version, placed: d.node.Placed()}
-	for _, id := range d.Peers.Neighbours() {
-		if d.Peers.Near(id) && d.Peers.Silence(id) > d.deadAfter && !d.layout.Nodes[id].Dead && d.Clock.Since(d.Peers.MetAt(id)) > d.deadAfter {
-			own.silent = append(own.silent, id)
+	for _, id := range d.layout.NodesIn(d.layout.Nodes[self].Region) {
+		silent := min(d.Peers.Silence(id), d.Clock.Since(d.Peers.MetAt(id))) > d.deadAfter
+		if dead := d.layout.Nodes[id].Dead; dead && d.Peers.Alive(id) || !dead && silent {
+			own.misjudged = append(own.misjudged, id)
 		}
 	}
-	if len(own.placed) == 0 && len(own.silent) == 0 && !d.layout.Nodes[self].Dead {
+	if len(own.placed) == 0 && len(own.misjudged) == 0 || d.layout.Nodes[self].State == topology.Removed {
 		return
 	}
 	var w wire.Writer
 	w.Uint(own.version)
 	topology.EncodeIDs(&w, own.placed)
-	topology.EncodeIDs(&w, own.silent)
+	topology.EncodeIDs(&w, own.misjudged)
 	for _, holder := range d.layout.Holders(Shard) {
 		if holder == self {
 			d.hear(self, own)
@@ -64,7 +66,7 @@ func (d *Directory) report() {
 }
 
 func decodeReport(r *wire.Reader) report {
-	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), silent: topology.DecodeIDs[topology.NodeID](r)}
+	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), misjudged: topology.DecodeIDs[topology.NodeID](r)}
 }
 
 func (d *Directory) hear(from topology.NodeID, theirs report) {
@@ -116,19 +118,22 @@ func (d *Directory) plan() {
 	}, func(error) { p.offering = false })
 }
 
-// judgeNodes calls a node dead when most of its region says so, and alive when it says so itself.
+// judgeNodes calls a node dead when most of its region says so, and alive again when most of the living do.
 func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
-	accusers := map[topology.NodeID]int{}
+	witnesses := map[topology.NodeID]int{}
 	for _, heard := range d.planner.reports {
-		for _, id := range heard.silent {
-			accusers[id]++
+		for _, id := range heard.misjudged {
+			if heard.version == d.layout.Version {
+				witnesses[id]++
+			}
 		}
 	}
 	for region := range hlc.Region(hlc.Regions) {
 		members := next.NodesIn(region)
+		living := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool { return next.Nodes[id].Dead })
 		for _, id := range members {
-			own, speaks := d.planner.reports[id]
-			if node := &next.Nodes[id]; node.Dead && speaks && own.version == d.layout.Version || !node.Dead && accusers[id] > len(members)/2 {
+			// One that has returned is a witness for itself.
+			if node := &next.Nodes[id]; witnesses[id] > len(members)/2 || node.Dead && witnesses[id] > (len(living)+1)/2 {
 				node.Dead, changed = !node.Dead, true
 			}
 		}

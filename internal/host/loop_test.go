@@ -81,12 +81,12 @@ func TestClientsAreTurnedAwayFromAStalledCore(t *testing.T) {
 		for range 4 {
 			l.watch()
 		}
-		if offer(); refused != 2 {
+		if offer(); refused != 2 || l.try(func() { ran++ }) {
 			t.Errorf("%d of 2 events were refused during a stall", refused)
 		}
 		close(disk)
 		synctest.Wait()
-		if offer(); ran != 1 || refused != 2 {
+		if offer(); ran != 1 || refused != 2 || !l.try(func() {}) {
 			t.Errorf("after the stall, %d events have run and %d were refused", ran, refused)
 		}
 	})

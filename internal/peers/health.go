@@ -84,7 +84,7 @@ func (p *Peers) stranded() bool {
 		v.abroad = v.abroad || !p.Near(id) && p.Alive(id)
 		othersAbroad = othersAbroad || p.Near(id) && p.Alive(id) && p.all[id].abroad
 	}
-	if v.abroad || !othersAbroad {
+	if v.abroad || !othersAbroad || !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return !p.Near(id) }) {
 		v.inTouchAt = p.clock.Elapsed()
 	}
 	return p.clock.Since(v.inTouchAt) > patience

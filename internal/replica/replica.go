@@ -262,7 +262,7 @@ func (r *Replica) tidy() {
 func (r *Replica) Status() (report status.Replica, ready bool) {
 	report = status.Replica{
 		Shard: int(r.shard), Regional: r.regionalLog.Status(r.Cluster), Strong: r.strongLog.Status(r.Cluster),
-		Repairing: r.regionalLog.CaughtUp() && !r.regional.Serving(),
+		Repairing: r.regionalLog.CaughtUp() && !r.regional.Serving() || r.regionalLog.AwaitsRegions(),
 	}
 	for origin := range hlc.Region(hlc.Regions) {
 		_, _, size := r.regional.Retained(origin)

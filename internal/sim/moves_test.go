@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/sim/world"
 )
@@ -92,5 +93,131 @@ func TestAMoveGoesElsewhereWhenItsNewcomerDies(t *testing.T) {
 			s.expectValue(s.must(machine, command.Strong, write, "GET", "k"), "kept")
 		}
 		newcomer.Start()
+	})
+}
+
+func quickToBury(nodes, shards int) func(*Shape) {
+	return func(shape *Shape) {
+		usualLimits(shape)
+		shape.NodesPerRegion, shape.Shards, shape.Limits.DeadAfter, shape.DeletesAll = nodes, shards, 2*time.Second, false
+	}
+}
+
+// Of the old roster one is rolled back unnoticed, one is empty, and one was dead through the move.
+func TestAnOldRosterWaitsForTheRestOfItsRegion(t *testing.T) {
+	for name, staysCut := range map[string]bool{"cut": true, "healed": false} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, quickToBury(4, 1), func(s scene) {
+				region := s.in(us)
+				rolledBack, emptied, dead, heir := region[0], region[1], region[2], region[3]
+				s.must(rolledBack, command.Causal, nil, "SET", "k", "old")
+				s.Sleep(time.Second)
+				image := rolledBack.Backup()
+				dead.Crash()
+				s.expect(s.Until(recoveryBound, func() bool { return !s.Map.Holds(dead.ID, 0) }), "nothing moves")
+				s.Sleep(time.Second)
+				heal := s.isolate(region...)
+				write := s.must(rolledBack, command.Causal, nil, "SET", "k", "new")
+				s.Sleep(200 * time.Millisecond)
+				heir.Crash()
+				rolledBack.ReplaceDisk(image)
+				emptied.ReplaceDisk(world.EmptyImage())
+				if !staysCut {
+					heal()
+				}
+				for _, machine := range region[:3] {
+					machine.Start()
+				}
+				s.Sleep(time.Second)
+				if heir.Start(); staysCut {
+					heal()
+				}
+				s.Sleep(10 * time.Second)
+				s.expectValue(s.must(rolledBack, command.Causal, write, "GET", "k"), "new")
+			})
+		})
+	}
+}
+
+func TestAWholeRosterCanLeaveAtOnce(t *testing.T) {
+	stageWith(t, 6, quickToBury(8, 1), func(s scene) {
+		heal := s.isolate(s.roster(0, us)...)
+		s.expect(s.Until(recoveryBound, func() bool { return len(s.Map.Shards[0].Leaving) == 3 }), "nothing moves")
+		heal()
+		s.awaitMove()
+	})
+}
+
+func TestEmptyNewcomersAreNoLossOfHistory(t *testing.T) {
+	stageWith(t, 2, quickToBury(6, 1), func(s scene) {
+		roster := s.roster(0, us)
+		write := s.must(roster[0], command.Causal, nil, "SET", "k", "kept")
+		roster[1].Crash()
+		roster[2].Crash()
+		s.Sleep(5 * time.Second)
+		heal := s.isolate(s.in(us)...)
+		s.Sleep(2 * time.Second)
+		roster[1].Start()
+		roster[2].Start()
+		s.expectValue(s.must(roster[0], command.Causal, write, "GET", "k"), "kept")
+		heal()
+	})
+}
+
+func TestTheStrongLogIsFoundedWithoutARegionThatIsStruck(t *testing.T) {
+	stageWith(t, 2, usualLimits, func(s scene) {
+		s.must(s.in(us)[0], command.Strong, nil, "SET", "k", "kept")
+		s.settlesOn("GET k", "kept")
+		for _, machine := range s.in(ap) {
+			machine.Crash()
+		}
+		for _, machine := range s.in(us)[1:] {
+			machine.ReplaceDisk(world.EmptyImage())
+			machine.Start()
+		}
+		s.Sleep(time.Second)
+		for _, dead := range s.in(ap) {
+			for _, machine := range s.Machines {
+				machine.Visit(func(n *node.Node) { n.Strike(dead.ID) })
+			}
+		}
+		s.expectValue(s.must(s.in(eu)[0], command.Strong, nil, "GET", "k"), "kept")
+		for _, machine := range s.in(ap) {
+			machine.Start()
+		}
+	})
+}
+
+func (s scene) expectTheMapToRest() {
+	s.Sleep(20 * time.Second)
+	version := s.Map.Version
+	s.Sleep(10 * time.Second)
+	s.expect(s.Map.Version == version, "the map went from version %d to %d", version, s.Map.Version)
+}
+
+func TestAMachineCutOffFromOnlyItsRegionStaysDead(t *testing.T) {
+	stageWith(t, 1, quickToBury(5, 5), func(s scene) {
+		region := s.in(us)
+		heal := s.Network.Separate(region[:1], region[1:])
+		s.expectTheMapToRest()
+		s.expect(len(s.Map.Held(region[0].ID)) == 0, "its replicas were not rebuilt")
+		heal()
+	})
+}
+
+func TestRemovedMachinesAccuseNobody(t *testing.T) {
+	stageWith(t, 1, quickToBury(7, 4), func(s scene) {
+		removed := s.in(us)[4:]
+		for _, machine := range removed {
+			s.expect(s.changeMap(placement.Drain(machine.Name)), "%v cannot be drained", machine)
+			s.expect(s.Until(recoveryBound, func() bool { return len(s.Map.Held(machine.ID)) == 0 }), "%v is not drained", machine)
+		}
+		for _, machine := range removed {
+			s.expect(s.changeMap(placement.Remove(machine.Name)), "%v cannot be removed", machine)
+		}
+		s.expectTheMapToRest()
+		for _, machine := range removed {
+			s.takeBack(machine)
+		}
 	})
 }

@@ -31,6 +31,7 @@ type trial struct {
 	*testing.T
 	random *rand.Rand
 	names  int // how many elements a collection may have
+	hits   map[string]int
 	clock  hlc.Timestamp
 
 	store *memory.Store
@@ -99,11 +100,12 @@ func same(a, b cell.Part) bool {
 
 func (t *trial) compare(key string) {
 	record, cells, name := new(table.Record), t.current[key], t.name()
+	way := "Glance"
 	switch t.random.IntN(3) {
 	case 0:
-		record = t.table.Record([]byte(key))
+		record, way = t.table.Record([]byte(key)), "Record"
 	case 1:
-		record = t.table.Peek([]byte(key))
+		record, way = t.table.Peek([]byte(key)), "Peek"
 	default:
 		t.table.Glance([]byte(key), record)
 	}
@@ -129,9 +131,12 @@ func (t *trial) compare(key string) {
 		got = append(got, part)
 		return len(got) < most
 	})
-	if record.Missed() {
+	if record.Missed() && way == "Record" {
+		t.Fatal("only Peek and Glance may miss")
+	} else if record.Missed() {
 		return
 	}
+	t.hits[way]++
 	if want = want[:min(len(want), most)]; !slices.EqualFunc(got, want, same) {
 		t.Fatalf("a scan of %q from %q to %q gives %d elements, which are not the %d wanted", key, start, end, len(got), len(want))
 	}
@@ -191,13 +196,16 @@ func TestTableBehavesAsAMapDoes(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			trial := &trial{T: t, random: random, names: size.names, cache: table.NewCache(size.cache, nil), durable: model{}}
+			trial := &trial{T: t, random: random, hits: map[string]int{}, names: size.names, cache: table.NewCache(size.cache, nil), durable: model{}}
 			for _, key := range keys {
 				trial.durable[key] = map[string]cell.Cell{}
 			}
 			trial.open(memory.New())
 			for range 3000 {
 				trial.step()
+			}
+			if roomy := size.cache >= 1000*size.names; roomy && (trial.hits["Peek"] == 0 || trial.hits["Glance"] == 0) {
+				t.Errorf("the reads that found their answers were %v", trial.hits)
 			}
 		})
 	}

@@ -161,8 +161,10 @@ func (s *Service) release(id sessionID) {
 	found.mutex.Unlock()
 	if image != nil {
 		// This fails only on a node that is stopping, whose store closes its own views.
-		_ = s.withReplica(id.shard, func(held *replica.Replica) {
-			held.CloseTap(tap)
+		s.inCore(func() {
+			if held := s.core.Replica(id.shard); held != nil { // it may have moved away
+				held.CloseTap(tap)
+			}
 			image.Close()
 		})
 	}

@@ -146,18 +146,25 @@ func TestBehavesAsTheMemoryStoreDoes(t *testing.T) {
 	}
 }
 
-func TestPowerLossKeepsAPrefixWithAllThatWasAcknowledged(t *testing.T) {
+func TestPowerLossKeepsAPrefixWithAllThatWasAcknowledged(t *testing.T) { losePower(t, Log, 30) }
+
+func TestPowerLossKeepsAPrefixOfTablesAndLoggedWrites(t *testing.T) { losePower(t, State, 12) }
+
+func losePower(t *testing.T, use Use, rounds int) {
 	files := vfs.NewCrashableMem()
-	store := open(t, files, "data/stores/log", Log)
+	store := open(t, files, "data/stores/log", use)
 	defer store.Close()
 	var acknowledged atomic.Int64
 	written := int64(0)
-	for round := range 30 {
+	for round := range rounds {
 		var durable chan struct{}
 		for index := range 100 {
 			written++
 			number := written
 			batch := put(fmt.Sprintf("row %08d", number), strings.Repeat("x", 500))
+			if use == State && index%7 == 0 {
+				batch.Put([]byte("~large"), make([]byte, 130<<10))
+			}
 			batch.Put([]byte("count"), fmt.Append(nil, number))
 			store.Write(batch, func() {
 				if previous := acknowledged.Swap(number); previous != number-1 {
@@ -172,7 +179,7 @@ func TestPowerLossKeepsAPrefixWithAllThatWasAcknowledged(t *testing.T) {
 		promised := int(acknowledged.Load())
 		// Some unsynced blocks survive too, and a torn end must not be taken for damage.
 		loss := vfs.CrashCloneCfg{UnsyncedDataPercent: round % 3 * 45, RNG: rand.New(rand.NewPCG(uint64(round), 0))}
-		survivor := open(t, files.CrashClone(loss), "data/stores/log", Log)
+		survivor := open(t, files.CrashClone(loss), "data/stores/log", use)
 		count, _ := survivor.Get([]byte("count"))
 		rows := len(list(survivor, disk.Prefixed([]byte("row")), disk.Ascending, 0))
 		if rows < promised || string(count) != fmt.Sprint(rows) {
