@@ -78,6 +78,9 @@ func New(cache *table.Cache, onceWindow time.Duration) *Machine {
 // Record returns a key's agreed state.
 func (m *Machine) Record(key []byte) *table.Record { return m.table.Record(key) }
 
+// Table returns the agreed keys, to be read.
+func (m *Machine) Table() *table.Table { return m.table }
+
 // Outcome returns the result of the command just applied.
 func (m *Machine) Outcome() Outcome { return m.outcome }
 
@@ -314,6 +317,14 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.ledger.Restore(r)
 	m.journal.Restore(r)
 	return r.Err()
+}
+
+// TableRow returns a row's name in the table, given that in the machine's space, or nil.
+func TableRow(name []byte) []byte {
+	if len(name) > 0 && name[0] == tableSpace {
+		return name[1:]
+	}
+	return nil
 }
 
 // Unsaved implements consensus.Machine.

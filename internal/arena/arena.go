@@ -38,10 +38,9 @@ const (
 	alignment         = 16
 )
 
-// A read earns an entry credit, and each lap in which space is short spends one.
-// A small entry, which is cheaper to keep than to read again, earns some by being rewritten too.
+// A use earns an entry credit, and each lap in which space is short spends one.
 const (
-	smallEntry      = 256
+	smallEntry      = 2 << 10
 	mostCredit byte = 3
 	dead       byte = 0xff
 )
@@ -92,7 +91,7 @@ func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
 
 // Roomy reports whether more can be added without evicting anything. Past this
 // point, keeping everything would mean moving several bytes for each one freed.
-func (a *Arena) Roomy() bool { return a.live < a.budget/5*4 }
+func (a *Arena) Roomy() bool { return a.live < a.budget/6*5 }
 
 // Largest returns the most bytes of key and content that an entry may have.
 func (a *Arena) Largest() int { return a.segmentSize/2 - headerSize }
@@ -118,15 +117,15 @@ func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where
 
 // Read appends an entry's content to buffer, and gives the entry credit.
 func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
-	return a.get(owner, key, buffer, 1)
+	return a.get(owner, key, buffer, true)
 }
 
-// Get is Read for a use that is no reason to keep the entry.
+// Get is Read for a writer. That is less reason to keep an entry, and none to keep a large one.
 func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool) {
-	return a.get(owner, key, buffer, 0)
+	return a.get(owner, key, buffer, false)
 }
 
-func (a *Arena) get(owner Owner, key, buffer []byte, credit byte) ([]byte, bool) {
+func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool) {
 	hashed := hash(owner, key)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -134,8 +133,8 @@ func (a *Arena) get(owner Owner, key, buffer []byte, credit byte) ([]byte, bool)
 	if e == nil {
 		return buffer, false
 	}
-	if credit > 0 && e[creditOffset] < mostCredit {
-		e[creditOffset] += credit
+	if credit := e[creditOffset]; reading && credit < mostCredit || len(e) <= smallEntry && credit < mostCredit-1 {
+		e[creditOffset]++
 	}
 	return append(buffer, e.content()...), true
 }
@@ -162,9 +161,6 @@ func (a *Arena) Put(owner Owner, key, content []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if old, where := a.find(hashed, owner, key); old != nil {
-		if len(old) <= smallEntry && old[creditOffset] == 0 {
-			old[creditOffset] = 1
-		}
 		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
 			old.fill(content)
 			return

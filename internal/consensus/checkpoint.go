@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transfer"
@@ -74,6 +75,15 @@ func (g *Group) generation(number uint64) disk.Space {
 	w := wire.Writer{Bytes: g.prefix()}
 	w.Bytes = append(w.Bytes, byte(number>>24), byte(number>>16), byte(number>>8), byte(number))
 	return disk.Space{Reader: g.State, Prefix: w.Bytes}
+}
+
+// MachineRow returns whose a row of the state store is, and its name in the machine's space, or nil.
+func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
+	const logAt, partAt = 2, 7
+	if len(rowKey) <= partAt || rowKey[partAt] != machineSpace {
+		return 0, nil
+	}
+	return peers.Channel(rowKey[logAt]), rowKey[partAt+1:]
 }
 
 // restore loads the generation that the log continues.

@@ -93,7 +93,7 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	command.SysProcAttr = childAttributes()
 	// Each node would otherwise take the whole machine for its own, and spin on
 	// every core. A setting in the environment comes later, and wins.
-	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.GOMAXPROCS(0)/len(c.processes)))}, os.Environ()...)
+	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(5, runtime.GOMAXPROCS(0)/len(c.processes)))}, os.Environ()...)
 
 	child := &process{lifeline: ours, ended: make(chan struct{})}
 	started := make(chan error)

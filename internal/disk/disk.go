@@ -35,6 +35,11 @@ type View interface {
 	Close()
 }
 
+// Family returns how much of the start of a key it shares with the rows that are
+// scanned with it, which lets a store skip files that have none of them. It must
+// give the same for any longer key that starts so, unless it returned the whole length.
+type Family func(key []byte) int
+
 // Order is the direction of a scan.
 type Order bool
 

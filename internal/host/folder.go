@@ -9,9 +9,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/identity"
+	"github.com/quayside/tidemark/internal/replica"
 )
 
 // A data folder holds the identity file and these. Both stores are in one
@@ -42,13 +44,13 @@ func (h *host) hasStores() bool {
 }
 
 func (h *host) openStores() (err error) {
-	open := func(name string, use pebblestore.Use) (*pebblestore.Store, error) {
+	open := func(name string, use pebblestore.Use, family disk.Family) (*pebblestore.Store, error) {
 		return pebblestore.Open(filepath.Join(h.Folder, storesFolder, name), pebblestore.Options{
-			Use: use, Complete: h.complete, Fail: h.fail, Logger: h.Logger.With("store", name),
+			Use: use, Family: family, Complete: h.complete, Fail: h.fail, Logger: h.Logger.With("store", name),
 		})
 	}
-	if h.log, err = open("log", pebblestore.Log); err == nil {
-		h.state, err = open("state", pebblestore.State)
+	if h.log, err = open("log", pebblestore.Log, nil); err == nil {
+		h.state, err = open("state", pebblestore.State, replica.Family)
 	}
 	return err
 }

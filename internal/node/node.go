@@ -77,7 +77,7 @@ type Limits struct {
 // DefaultLimits suits a machine with 2 GiB to spare.
 func DefaultLimits() Limits {
 	return Limits{
-		CacheBytes:         896 << 20,
+		CacheBytes:         1120 << 20,
 		LogBytes:           128 << 20,
 		BacklogBytes:       4 << 30,
 		ChunkBytes:         256 << 10,

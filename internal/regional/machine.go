@@ -97,11 +97,8 @@ func New(region hlc.Region, cache *table.Cache, onceWindow time.Duration) *Machi
 // Record returns a key's visible state.
 func (m *Machine) Record(key []byte) *table.Record { return m.table.Record(key) }
 
-// Peek is as in table.Table.
-func (m *Machine) Peek(key []byte) *table.Record { return m.table.Peek(key) }
-
-// Fetch is as in table.Table.
-func (m *Machine) Fetch(store disk.Store, key []byte, done func()) { m.table.Fetch(store, key, done) }
+// Table returns the visible keys, to be read. A repair may replace it.
+func (m *Machine) Table() *table.Table { return m.table }
 
 // Outcome returns the result of the command just applied.
 func (m *Machine) Outcome() Outcome { return m.outcome }
@@ -149,6 +146,16 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 }
 
 func tableName(number uint64) []byte { return binary.AppendUvarint([]byte{tableSpace}, number) }
+
+// TableRow returns a row's name in its table, given that in the machine's space, or nil.
+func TableRow(name []byte) []byte {
+	if len(name) > 0 && name[0] == tableSpace {
+		if _, size := binary.Uvarint(name[1:]); size > 0 {
+			return name[1+size:]
+		}
+	}
+	return nil
+}
 
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int { return m.table.Unsaved() }

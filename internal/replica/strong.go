@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -34,8 +35,18 @@ func (r *Replica) serveStrong(c *Call) bool {
 	if !r.fit() || !r.strongLog.Current() || r.strongLog.Leaving() {
 		return false
 	}
-	r.whenCovered(c, func() { r.offer(c) })
+	r.whenCached(c, r.regional.Table(), func() {
+		r.whenCached(c, r.agreed.Table(), func() { r.whenCovered(c, func() { r.offer(c) }) })
+	})
 	return true
+}
+
+func (r *Replica) whenCached(c *Call, in *table.Table, next func()) {
+	if in.Cached(c.Key) {
+		next()
+	} else {
+		r.fetch(c, in, next)
+	}
 }
 
 func (r *Replica) majorityHeardWithin(limit time.Duration) bool {

@@ -37,7 +37,7 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 	if request.Operation == command.Scan || !r.mayRead(request) {
 		return response, false
 	}
-	record := r.regional.Peek(request.Key)
+	record := r.regional.Table().Peek(request.Key)
 	return r.answer(request, record, nil), !record.Missed()
 }
 
@@ -75,16 +75,20 @@ func (r *Replica) fetchAndRead(c *Call) {
 		c.Done(response)
 		return
 	}
-	r.Counters["reads from disk"]++
-	obstacle := errSlowDisk
-	r.regional.Fetch(r.State, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
-	r.waitlist.Await(&c.Call, func() *command.Error { return obstacle }, func() {
+	r.fetch(c, r.regional.Table(), func() {
 		if r.mayRead(c.Request) {
 			c.Done(r.answer(c.Request, r.regional.Record(c.Key), nil))
 		} else {
 			c.Reroute(c, errRepairing)
 		}
 	})
+}
+
+func (r *Replica) fetch(c *Call, from *table.Table, next func()) {
+	r.Counters["reads from disk"]++
+	obstacle := errSlowDisk
+	from.Fetch(r.State, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
+	r.waitlist.Await(&c.Call, func() *command.Error { return obstacle }, next)
 }
 
 // whenCovered runs next when this replica covers the call's token.

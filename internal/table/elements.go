@@ -195,8 +195,11 @@ func scanStored(space disk.Space, key []byte, start, end string, order disk.Orde
 
 // readElements reads what is worth caching of a key's elements: all those from the name that it returns.
 func readElements(space disk.Space, key []byte, h *head) (elements []element, from string) {
-	size := 0
-	scanStored(space, key, firstName, afterLastName, disk.Descending, func(stored element) bool {
+	size, order := 0, disk.Ascending // which a store does faster
+	if !h.small() {
+		order = disk.Descending
+	}
+	scanStored(space, key, firstName, afterLastName, order, func(stored element) bool {
 		if elements, size = append(elements, stored), size+stored.size(); !h.small() && (len(elements) == tailElements || size >= tailBytes) {
 			from = stored.name
 		}

@@ -13,6 +13,12 @@ const mostFetches = 1024
 // done. It only saves time: the key may be evicted again, or not be kept at all.
 func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.fetch(store, key, true, done) }
 
+// Cached reports whether a Fetch would bring nothing that is needed to compare a key with another copy.
+func (t *Table) Cached(key []byte) bool {
+	record, cached := t.cached(key, t.cache.packed.Get)
+	return cached && (record.knownFrom == "" || !record.small()) || !cached && !t.mayStore(key)
+}
+
 // Strained reports whether the table has lately had to wait for the disk often enough to make Expect worth its cost.
 func (t *Table) Strained() bool { return t.strainedUntil > t.begun }
 

@@ -145,6 +145,14 @@ func splitRowName(rowName []byte) (key []byte, element string) {
 	return rowName[2:keyEnd], string(rowName[keyEnd:])
 }
 
+// ElementNameSize returns how much of the end of a row's name, less the table's prefix, names an element.
+func ElementNameSize(rowName []byte) int {
+	if len(rowName) < 2 {
+		return 0
+	}
+	return max(0, len(rowName)-2-int(binary.BigEndian.Uint16(rowName)))
+}
+
 // write adds a row to the next checkpoint, or deletes it if it is empty.
 func (t *Table) write(key []byte, name string, row []byte) {
 	if len(row) == 0 {

@@ -8,9 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quayside/tidemark/internal/disk"
 )
 
-// Options is what a store is handed. Only FS may be left out.
+// Options is what a store is handed. Only Family and FS may be left out.
 type Options struct {
 	Use Use
 	// Complete is given the callbacks of writes that have become durable, to call
@@ -20,6 +22,7 @@ type Options struct {
 	// failure, a read included, never returns.
 	Fail   func(error)
 	Logger *slog.Logger
+	Family disk.Family
 	FS     vfs.FS
 }
 
@@ -71,6 +74,11 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(4<<20)<<level, maxTableBytes)
+	}
+	if s.options.Family != nil {
+		comparer := *pebble.DefaultComparer
+		comparer.Name, comparer.Split = "tidemark.families", pebble.Split(s.options.Family)
+		options.Comparer = &comparer
 	}
 	compression := pebble.DBCompressionNone
 	if s.options.Use == Log {

@@ -11,8 +11,9 @@ import (
 
 // reader implements disk.Reader on a database or a snapshot of one.
 type reader struct {
-	rows pebble.Reader
-	fail func(error)
+	rows   pebble.Reader
+	fail   func(error)
+	family disk.Family
 }
 
 // Get implements disk.Reader.
@@ -39,6 +40,8 @@ func (r reader) Scan(span disk.Span, order disk.Order, visit func(key, value []b
 	first, next := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if order == disk.Descending {
 		first, next = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+	} else if r.withinFamily(span) {
+		first = func(rows *pebble.Iterator) bool { return rows.SeekPrefixGE(span.Start) }
 	}
 	for found := first(rows); found; found = next(rows) {
 		value, err := rows.ValueAndErr()
@@ -52,4 +55,13 @@ func (r reader) Scan(span disk.Span, order disk.Order, visit func(key, value []b
 	if err := rows.Close(); err != nil {
 		r.fail(err) // the scan ended early, and must not pass for a whole one
 	}
+}
+
+// withinFamily reports whether the files' filters can speak for a span.
+func (r reader) withinFamily(span disk.Span) bool {
+	if r.family == nil {
+		return false
+	}
+	size := r.family(span.Start)
+	return size < len(span.Start) && bytes.HasPrefix(span.End, span.Start[:size])
 }

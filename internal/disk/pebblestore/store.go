@@ -76,7 +76,7 @@ func Open(folder string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
-	s.db, s.reader, s.merged = db, reader{db, s.fail}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
+	s.db, s.reader, s.merged = db, reader{db, s.fail, options.Family}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
 	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
 	s.behind.Store(false)
 	go s.commitQueued()
@@ -223,7 +223,7 @@ func (s *Store) Freeze() disk.View {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.views[snapshot] = struct{}{}
-	return view{reader{snapshot, s.fail}, s, snapshot}
+	return view{reader{snapshot, s.fail, s.family}, s, snapshot}
 }
 
 type view struct {

@@ -35,7 +35,8 @@ type fixture struct {
 func tryOpen(files vfs.FS, folder string, use Use) (fixture, error) {
 	failed := make(chan error, 1)
 	store, err := Open(folder, Options{
-		Use: use, FS: files, Logger: slog.New(slog.DiscardHandler),
+		Family: func(key []byte) int { return min(len(key), len("prefix1")) },
+		Use:    use, FS: files, Logger: slog.New(slog.DiscardHandler),
 		Fail: func(err error) { failed <- err },
 		Complete: func(callbacks []func()) {
 			for _, done := range callbacks {
