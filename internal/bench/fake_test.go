@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -30,6 +31,7 @@ type fake struct {
 	carts     map[string]map[string]string
 	threads   map[string][]entry
 	lastID    int
+	claimedBy string
 	loaded    bool
 	seen      map[string]int // by level, verb and kind of key, since the load
 	byNode    map[int]int
@@ -145,8 +147,9 @@ func (f *fake) answer(node int, words []string) []byte {
 		return fmt.Appendf(nil, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n%s:%d\r\n", bulk("127.0.0.1"), owner.Port)
 	}
 	command := words[2:]
+	once := ""
 	if command[0] == "ONCE" {
-		command = command[2:]
+		once, command = command[1], command[2:]
 	}
 	q := query{node: node, region: regionOf[node], level: words[0], verb: command[0], key: command[1], arguments: command[2:]}
 	q.kind, _, _ = strings.Cut(q.key, ":")
@@ -154,6 +157,12 @@ func (f *fake) answer(node int, words []string) []byte {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var reply []byte
+	if q.kind == "claimed" { // the one request that is retried and would mind
+		if once == f.claimedBy {
+			reply = ok
+		}
+		f.claimedBy = cmp.Or(f.claimedBy, once)
+	}
 	if f.loaded && q.kind != "loaded" {
 		f.seen[q.level+" "+q.verb+" "+q.kind]++
 		f.byNode[node]++

@@ -54,8 +54,15 @@ func TestDisksFromBeforeAMoveFoundNothing(t *testing.T) {
 		region := s.in(us)
 		old, newcomer := region[:3], region[3]
 		s.must(old[0], command.Causal, nil, "SET", "k", "before")
+		// The old disks do not even know that the newcomer is in their region.
+		s.expect(s.changeMap(placement.Drain(newcomer.Name)), "%v cannot be drained", newcomer)
+		s.Sleep(time.Second)
+		s.expect(s.changeMap(placement.Remove(newcomer.Name)), "%v cannot be removed", newcomer)
+		s.Sleep(time.Second)
 		s.awaitDurable(old...)
 		images := []world.Image{old[0].Backup(), old[1].Backup(), old[2].Backup()}
+		s.takeBack(newcomer)
+		s.Sleep(time.Second)
 		s.drain(old[2])
 		s.awaitMove()
 

@@ -83,7 +83,9 @@ var mutants = []mutant{
 	{"leaver-in-roster", "TestALeaverMayHoldTheOnlyCopy", "",
 		"replica/move.go", "r.Cluster.HoldersIn(r.shard, r.region)", "shard.Rosters[r.region]"},
 	{"forgotten-move", "TestDisksFromBeforeAMoveFoundNothing", "",
-		"consensus/refound.go", "!g.Peers.HearsEveryRegion()", "false"},
+		"consensus/refound.go", "g.awaitsRegions(answers)", "false"},
+	{"old-roster", "TestAnOldRosterWaitsForTheRestOfItsRegion", "",
+		"consensus/refound.go", "absent = g.mayKnowBetter(answers)", ""},
 
 	// Deletions.
 	{"tombstone-horizon", "TestTombstoneWaitsForEveryRegionToSeeIt", "",
