@@ -7,7 +7,6 @@
 package replica
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/agreed"
@@ -66,8 +65,6 @@ type Replica struct {
 
 	strongLog *consensus.Group
 	agreed    *agreed.Machine
-
-	leading atomic.Bool // as of the latest Flush
 
 	waitlist     call.Waitlist
 	fetches      uint64 // finished
@@ -219,7 +216,6 @@ func (r *Replica) Flush() {
 		}
 		r.submitPublications()
 	}
-	r.leading.Store(r.regionalLog.Leads())
 	if r.serving() && !r.regional.Unconfirmed() {
 		r.regional.Share(r.lease.Close(r.Clock.Now()))
 	} else {

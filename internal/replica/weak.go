@@ -26,7 +26,7 @@ func (r *Replica) Glance(request *command.Request, record *table.Record, buffer 
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
 	}
-	if request.Level == command.Causal && !r.leading.Load() || !r.regional.Glance(request.Key, needed, record) {
+	if !r.regional.Glance(request.Key, needed, record) {
 		return response, false
 	}
 	return r.answer(request, record, buffer), !record.Missed()
@@ -42,7 +42,7 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
-	return r.serving() && (request.Level == command.Eventual || r.regionalLog.Leads() && r.covers(request))
+	return r.serving() && (request.Level == command.Eventual || r.covers(request))
 }
 
 func (r *Replica) answer(request *command.Request, record *table.Record, buffer []byte) command.Response {
