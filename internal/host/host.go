@@ -201,6 +201,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	}
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	setMemoryPolicy()
+	tuning.CalmMonitor()
 	var seed [32]byte
 	crand.Read(seed[:])
 	err := h.loop.start(func(now node.Time) (_ driven, err error) {

@@ -28,7 +28,7 @@ const (
 // Sending and receiving a frame costs far more than most of what is in it. So
 // one follows another to the same peer no sooner than this, unless it is full.
 const (
-	regionalSpacing = 500 * time.Microsecond
+	regionalSpacing = time.Millisecond
 	remoteSpacing   = 2 * time.Millisecond
 )
 

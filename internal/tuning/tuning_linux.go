@@ -1,7 +1,10 @@
 package tuning
 
 import (
+	"fmt"
 	"os"
+	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -75,9 +78,33 @@ func AvoidInterrupts() {
 		}
 		before = now
 	}
-	threads, _ := os.ReadDir("/proc/self/task") // later threads inherit the setting
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
+	for _, id := range threads() { // later threads inherit the setting
 		_ = unix.SchedSetaffinity(id, &allowed) // only advice
 	}
+}
+
+// CalmMonitor lets the runtime's monitor thread oversleep, if the process has
+// threads to spare. Each fsync otherwise keeps it waking every 70 µs to look
+// for a thread whose work it could pass on, at a twentieth of a node's CPU.
+// It is the first thread that Go starts. Only a privileged process may do this.
+func CalmMonitor() {
+	const plenty, slack = 6, 2 * time.Millisecond
+	var ids []int
+	for _, id := range threads() {
+		if id > os.Getpid() {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) > 0 && runtime.GOMAXPROCS(0) >= plenty {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", slices.Min(ids)), fmt.Append(nil, slack.Nanoseconds()), 0) // only advice
+	}
+}
+
+func threads() (ids []int) {
+	entries, _ := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		id, _ := strconv.Atoi(entry.Name())
+		ids = append(ids, id)
+	}
+	return ids
 }

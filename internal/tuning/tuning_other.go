@@ -7,3 +7,6 @@ func Reserve(int) (supply func(size int) []byte) { return nil }
 
 // AvoidInterrupts does nothing on this system.
 func AvoidInterrupts() {}
+
+// CalmMonitor does nothing on this system.
+func CalmMonitor() {}
