@@ -76,6 +76,9 @@ func (w *Waitlist) Park(c *Call, obstacle Obstacle, next func()) {
 	w.waiting = append(w.waiting, waiter{c, obstacle, next})
 }
 
+// Len returns how many calls wait.
+func (w *Waitlist) Len() int { return len(w.waiting) }
+
 // Empty reports whether nothing waits.
 func (w *Waitlist) Empty() bool { return len(w.waiting) == 0 }
 

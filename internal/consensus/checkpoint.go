@@ -63,7 +63,7 @@ func (m mark) encode(w *wire.Writer) {
 func decodeMark(row []byte) (mark, error) {
 	r := wire.NewReader(row)
 	if version := r.Byte(); version != stateFormatVersion {
-		return mark{}, fmt.Errorf("the state has format %d and this release reads %d", version, stateFormatVersion)
+		return mark{}, fmt.Errorf("the state has format %d, not %d: %w", version, stateFormatVersion, disk.ErrFormat)
 	}
 	m := mark{applied: raftlog.DecodePoint(r)}
 	m.voters = &raftpb.ConfState{Voters: decodeIDs(r), VotersOutgoing: decodeIDs(r), AutoLeave: new(r.Bool())}

@@ -92,7 +92,8 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	command.ExtraFiles = []*os.File{theirs, c.boardFile} // lifelineDescriptor and boardDescriptor
 	command.SysProcAttr = childAttributes()
 	// Each node would otherwise take the whole machine for its own, and spin on
-	// every core. With only its share, it queues behind its own fsyncs. A setting in the environment comes later, and wins.
+	// every core. With only its share, it queues behind its own fsyncs.
+	// A setting in the environment comes later, and wins.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(3, 2*runtime.GOMAXPROCS(0)/(len(c.processes)+1)))}, os.Environ()...)
 
 	child := &process{lifeline: ours, ended: make(chan struct{})}

@@ -5,6 +5,11 @@
 // sees as a slow disk; one that cannot read stops the node.
 package disk
 
+import "errors"
+
+// ErrFormat means that stored data is sound, but another release's. It must be left as it is.
+var ErrFormat = errors.New("the data is in another release's format; run that release, or restore a backup into a new cluster")
+
 // Reader reads rows.
 type Reader interface {
 	// Get returns a row's value, which is the caller's to keep.

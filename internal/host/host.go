@@ -24,6 +24,7 @@ import (
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/identity"
@@ -216,10 +217,10 @@ func (h *host) startCore(cluster *identity.Identity) error {
 		}, now)
 		return h.core, err
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, disk.ErrFormat) {
 		return fmt.Errorf("%w: %w", pebblestore.ErrDamaged, err)
 	}
-	return nil
+	return err
 }
 
 func (h *host) retire() {

@@ -111,6 +111,7 @@ type Node struct {
 	pacers    [2]pacer // for the regional logs and the strong logs
 
 	inProgress int
+	strain     strain
 	arrivals   call.Waitlist // for the frontier
 	polled     hlc.Vector
 	parked     call.Waitlist // for somewhere to go

@@ -81,7 +81,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		}
 	}
 	switch {
-	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0:
+	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0, n.strain.refuses(n.inProgress-n.arrivals.Len(), n.Clock.Elapsed()):
 		n.Counters["requests shed"]++
 		return command.Response{Error: errTooManyRequests}, true
 	case writes && n.diskFull:
@@ -104,10 +104,13 @@ func weight(request *command.Request) int { return 1 + request.Size()>>12 }
 func (n *Node) begin(request *command.Request, done func(command.Response)) *replica.Call {
 	load := weight(request)
 	n.inProgress += load
+	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
 	// Deadlines are noticed only at ticks.
 	deadline := n.Clock.Elapsed() + min(request.Timeout, longestWait) - min(2*busyTick, request.Timeout/4)
 	return &replica.Call{Call: call.Call{Request: request, Deadline: deadline, Done: func(response command.Response) {
-		n.inProgress -= load
+		if n.inProgress -= load; local && response.Error == nil {
+			n.strain.note(began, n.Clock.Elapsed())
+		}
 		done(response)
 	}}}
 }

@@ -70,7 +70,7 @@ func Open(store disk.Store, prefix []byte) (*Log, error) {
 	if row, found := store.Get(l.rowKey(0)); found {
 		r := wire.NewReader(row)
 		if version := r.Byte(); version != formatVersion {
-			return nil, fmt.Errorf("the log has format %d and this release reads %d", version, formatVersion)
+			return nil, fmt.Errorf("the log has format %d, not %d: %w", version, formatVersion, disk.ErrFormat)
 		}
 		if l.base, l.generation = DecodePoint(r), r.Uint(); r.Err() != nil {
 			return nil, fmt.Errorf("the log's base: %w", r.Err())

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -86,6 +87,10 @@ func Open(folder string, options Options) (*Store, error) {
 // classifyOpen blames the files unless the system gave some other reason.
 // Pebble does not mark all damage as such: a garbled options file, say.
 func classifyOpen(err error) error {
+	// The manifest has checksums, so what it says is no accident.
+	if text := err.Error(); strings.Contains(text, "manifest file") && strings.Contains(text, "comparer name") || strings.Contains(text, "format major version") {
+		return fmt.Errorf("%w: %w", disk.ErrFormat, err)
+	}
 	if _, fromSystem := errors.AsType[syscall.Errno](err); fromSystem && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

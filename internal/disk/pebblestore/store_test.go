@@ -385,3 +385,15 @@ func TestTheSystemsErrorsAreNotDamage(t *testing.T) {
 		t.Errorf("with no descriptors left, Open gave %v", err)
 	}
 }
+
+func TestAnotherFormatIsNotDamage(t *testing.T) {
+	folder := t.TempDir()
+	other, err := Open(folder, Options{Use: State, Logger: slog.New(slog.DiscardHandler)}) // with no families
+	if err != nil {
+		t.Fatal(err)
+	}
+	other.Close()
+	if _, err := tryOpen(nil, folder, State); !errors.Is(err, disk.ErrFormat) || errors.Is(err, ErrDamaged) {
+		t.Errorf("Open gave %v", err)
+	}
+}
