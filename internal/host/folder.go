@@ -159,9 +159,17 @@ func (h *host) measureDisk() diskUsage {
 	return usage
 }
 
+// watchCore has a goroutine of its own, since a stuck disk can hold up any other.
+func (h *host) watchCore(ctx context.Context, stalled func()) {
+	for ; ctx.Err() == nil; time.Sleep(diskWatchInterval) {
+		if h.loop.watch() {
+			stalled()
+		}
+	}
+}
+
 func (h *host) watchDisk(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(diskWatchInterval) {
-		h.loop.watch()
 		usage := h.measureDisk()
 		full := usage.full(h.diskFull.Load())
 		if h.diskFull.Swap(full) == full {

@@ -172,6 +172,7 @@ func (h *host) live(ctx context.Context) error {
 	h.started.Store(true)
 	served := make(chan error, 1)
 	go func() { served <- front.Serve(clients) }()
+	go h.watchCore(ctx, front.FailOverdue)
 	go h.watchDisk(ctx)
 	go h.sealWhenVouched(ctx)
 	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID)

@@ -107,17 +107,20 @@ func (l *loop) try(run func()) (ran bool) {
 func (l *loop) run(run func()) (ran bool) { return l.submit(event{run: run}, true) }
 
 // watch must be called a few times a second for the loop to notice a stall.
-func (l *loop) watch() {
+func (l *loop) watch() (stalled bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.watches++; !l.taken || l.watched != l.started {
 		l.watched, l.watches = l.started, 0
 	}
 	l.refuseIfStuck()
+	return l.stalled()
 }
 
+func (l *loop) stalled() bool { return l.taken && l.watched == l.started && l.watches >= 3 }
+
 func (l *loop) refuseIfStuck() {
-	if stalled := l.taken && l.watched == l.started && l.watches >= 3; stalled || l.halted.Load() {
+	if l.stalled() || l.halted.Load() {
 		l.queue = slices.DeleteFunc(l.queue, func(queued event) bool {
 			if queued.refuse != nil {
 				queued.refuse()

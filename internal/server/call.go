@@ -32,12 +32,14 @@ type call struct {
 	response command.Response
 	progress progress
 	prefixed bool
-	sent     command.Past // what the client's token said
-	resp3    bool
-	charged  int
-	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
-	pipeline *pipeline
-	next     *call
+	// abandoned means that the client has its answer, and the backend still has the request.
+	abandoned bool
+	sent      command.Past // what the client's token said
+	resp3     bool
+	charged   int
+	readAt    time.Duration // on the server's clock; zero unless the call is for the backend
+	pipeline  *pipeline
+	next      *call
 
 	// These outlast reuse, so that a read allocates nothing.
 	token     []byte // as the client sent it, if it sent exactly one
@@ -60,7 +62,7 @@ func newCall(resp3 bool) *call {
 }
 
 func (c *call) recycle() {
-	if cap(c.storage) > reusedBytes || cap(c.arguments) > reusedArguments {
+	if c.abandoned || cap(c.storage) > reusedBytes || cap(c.arguments) > reusedArguments {
 		return
 	}
 	clear(c.arguments)

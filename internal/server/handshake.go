@@ -152,7 +152,7 @@ func (c *connection) info(arguments [][]byte) ([]byte, *command.Error) {
 	s := c.server
 	self := s.config.Map().Nodes[s.config.Self]
 	s.mutex.Lock()
-	connections, accepted := s.connections, s.accepted
+	connections, accepted := len(s.pipelines), s.accepted
 	s.mutex.Unlock()
 	sections := [][]string{
 		{"Server", "redis_version:" + redisVersion, "redis_mode:standalone", "server_name:tidemark",

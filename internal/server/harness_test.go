@@ -94,7 +94,7 @@ func (h *harness) lent() int { return h.config.Limits.TotalBytes - int(h.memory.
 func (h *harness) connected() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.connections
+	return len(h.pipelines)
 }
 
 func (h *harness) eventually(what string, condition func() bool) {

@@ -200,7 +200,7 @@ func (p *pipeline) flush() {
 func (p *pipeline) finish(c *call, response command.Response) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.aborted {
+	if p.aborted || c.abandoned {
 		return
 	}
 	switch bytes := replyBytes(response); {
@@ -214,6 +214,11 @@ func (p *pipeline) finish(c *call, response command.Response) {
 		c.progress = dropped
 		return
 	}
+	p.conclude(c, response)
+}
+
+// conclude gives a running call its response. The mutex is held.
+func (p *pipeline) conclude(c *call, response command.Response) {
 	c.response, c.progress = response, finished
 	if !c.prefixed {
 		if response.Error == nil {

@@ -106,10 +106,10 @@ type Server struct {
 
 	failedLogins atomic.Uint64
 
-	mutex       sync.Mutex
-	connections int
-	accepted    int64
-	strangers   list.List // the sockets of clients that have not logged in, oldest first
+	mutex     sync.Mutex
+	pipelines map[*pipeline]struct{} // one for each connection
+	accepted  int64
+	strangers list.List // the sockets of clients that have not logged in, oldest first
 }
 
 // New returns a server that is not yet listening.
@@ -118,7 +118,7 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Guard = cmp.Or(config.Guard, new(access.Guard))
 	config.Meter = cmp.Or(config.Meter, new(meter.Meter))
-	s := &Server{config: config, started: time.Now()}
+	s := &Server{config: config, started: time.Now(), pipelines: map[*pipeline]struct{}{}}
 	s.memory.free.Store(int64(config.Limits.TotalBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -161,20 +161,20 @@ func (s *Server) welcome(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	if s.connections >= s.config.Limits.Connections && !s.evictStranger() {
+	if len(s.pipelines) >= s.config.Limits.Connections && !s.evictStranger() {
 		// A new socket's buffer is empty, so only a TLS handshake waits for the client.
 		socket.SetDeadline(time.Now().Add(10 * time.Millisecond))
 		socket.Write(resp.AppendError(nil, string(command.Overloaded), "max number of clients reached"))
 		socket.Close()
 		return
 	}
-	s.connections++
 	s.accepted++
 	c := newConnection(s, socket, s.accepted)
+	s.pipelines[c.pipeline] = struct{}{}
 	s.running.Go(func() {
 		c.run()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.connections--
+		delete(s.pipelines, c.pipeline)
 	})
 }

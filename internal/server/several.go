@@ -80,7 +80,7 @@ func (g *gathering) finish() {
 	p.mutex.Lock()
 	if !p.aborted {
 		p.memory.refund(g.charged)
-		if g.starved {
+		if g.starved && !c.abandoned {
 			c.progress = dropped
 			p.writeIfFirst(c)
 		}
