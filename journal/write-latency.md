@@ -21,7 +21,8 @@ The switches were scaffolding, and are not in the history.
 **The finding that mattered was in the noise.** The second run of every series was bad, whatever it tested: 20 s after the load, all nine nodes
 compacted. Pebble starts at *half* of `L0CompactionThreshold` sublevels, so each shard was rewritten every 48 s, 66 MB for as little as 5 MB of news.
 Checkpoints are now ten seconds apart and written as tables of their own, with no second log and no memtable; compaction waits for 24 of them,
-and goes at 16 MiB/s unless it is falling behind. The price is a restart that replays up to fifteen seconds of log, and a log store that
+and is paced unless it is falling behind. We first paced its *output*, which left the log's store free to read
+its 800 MB of deleted entries at full speed; now its input is paced. The price is a restart that replays up to fifteen seconds of log, and a log store that
 now writes most entries twice.
 
 **Not built.** A log of our own with direct writes would save two hand-offs of the 0.6 ms commit, and that second write; we kept the library.

@@ -2,7 +2,10 @@ package server
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/access"
@@ -60,6 +63,11 @@ func (c *connection) authorize(request *command.Request) *command.Error {
 		if err := cmp.Or(c.user.Check(request.Operation, key), c.policy.CheckLevel(request, key)); err != nil {
 			return err
 		}
+	}
+	// A repeat gets the first reply, so one who may not read must not be able to repeat another's id.
+	if len(request.Once) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return c.user.Check(command.Get, key) != nil }) {
+		private := sha256.Sum256(fmt.Appendf(nil, "%s %s", c.user.Name(), request.Once))
+		request.Once = private[:]
 	}
 	return nil
 }

@@ -87,6 +87,21 @@ func TestRightsGoByPrefix(t *testing.T) {
 	g.dialAs("operator").script("TIDEMARK STATUS", "STATUS", "GET item:1", "(error) NOPERM…")
 }
 
+func TestOneWhoMayNotReadCannotRepeatAnothersID(t *testing.T) {
+	shop := startGuarded(t, Limits{}).dialAs("shop")
+	seen := func(key string) string {
+		shop.send("CAUSAL - ONCE order-1 SET " + key + " x")
+		reply, err := shop.replies.Read()
+		if err != nil || len(reply.Elements) == 0 {
+			t.Fatal(reply, err)
+		}
+		return string(reply.Elements[0].Bytes)
+	}
+	if readable, blind := seen("cart:1"), seen("log:1"); !strings.Contains(readable, "order-1") || strings.Contains(blind, "order-1") || blind != seen("log:1") {
+		t.Errorf("the backend saw %q and %q", readable, blind)
+	}
+}
+
 func TestAChangeOfUsersReachesOpenConnections(t *testing.T) {
 	g := startGuarded(t, Limits{})
 	narrowed, removed, rekeyed := g.dialAs("shop"), g.dialAs("operator"), g.dialAs("default")

@@ -16,8 +16,9 @@ const (
 	blockBytes = 4 << 10
 	// transferBytes is the most that a sync of the log can find ahead of it, from one table.
 	transferBytes = 64 << 10
-	// compactionBytesPerSecond is the pace of a compaction that is not urgent.
-	compactionBytesPerSecond = 16 << 20
+	// compactionBytesPerSecond is the pace at which a compaction reads, unless it is urgent.
+	// Pacing its output would not do: most of what the log's store reads has been deleted.
+	compactionBytesPerSecond = 24 << 20
 )
 
 // directFS writes tables, and reads those that are being compacted, past the
@@ -38,11 +39,7 @@ func (d *directFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !strings.HasSuffix(name, ".sst") || !bypassCache(file) {
 		return file, err
 	}
-	writer := &directWriter{directFile: newDirectFile(file), urgent: func() bool { return true }, startedAt: time.Now()}
-	if category == "pebble-compaction" {
-		writer.urgent = d.urgent
-	}
-	return writer, nil
+	return &directWriter{newDirectFile(file)}, nil
 }
 
 func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -50,7 +47,7 @@ func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil || !strings.HasSuffix(name, ".sst") || !slices.Contains(options, vfs.SequentialReadsOption) || !bypassCache(file) {
 		return file, err
 	}
-	return &directReader{newDirectFile(file)}, nil
+	return &directReader{newDirectFile(file), d.urgent}, nil
 }
 
 func (d *directFS) Unwrap() vfs.FS { return d.FS }
@@ -75,11 +72,7 @@ func (f *directFile) Close() error {
 }
 
 // directWriter appends. What it has not synced when it is closed is lost, as Pebble expects.
-type directWriter struct {
-	directFile
-	urgent    func() bool
-	startedAt time.Time
-}
+type directWriter struct{ directFile }
 
 func (w *directWriter) Write(content []byte) (int, error) {
 	for rest := content; len(rest) > 0; {
@@ -90,9 +83,7 @@ func (w *directWriter) Write(content []byte) (int, error) {
 		if _, err := w.WriteAt(w.window, w.start); err != nil {
 			return 0, err
 		}
-		if w.window, w.start = w.window[:0], w.start+transferBytes; !w.urgent() {
-			time.Sleep(time.Duration(w.start)*time.Second/compactionBytesPerSecond - time.Since(w.startedAt))
-		}
+		w.window, w.start = w.window[:0], w.start+transferBytes
 	}
 	return len(content), nil
 }
@@ -111,8 +102,11 @@ func (w *directWriter) Sync() error {
 	return w.File.Sync()
 }
 
-// directReader is for one goroutine, which mostly reads forwards.
-type directReader struct{ directFile }
+// directReader is for one compaction, which mostly reads forwards.
+type directReader struct {
+	directFile
+	urgent func() bool
+}
 
 func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) {
 	for count < len(into) {
@@ -126,6 +120,9 @@ func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) 
 			}
 			if r.window = r.window[:filled]; offset >= r.start+int64(filled) {
 				return count, io.EOF
+			}
+			if !r.urgent() {
+				time.Sleep(time.Duration(filled) * time.Second / compactionBytesPerSecond)
 			}
 		}
 		copied := copy(into[count:], r.window[offset-r.start:])

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quayside/tidemark/internal/disk"
@@ -75,6 +76,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(4<<20)<<level, maxTableBytes)
 	}
+	// Only compactions may open a table for sequential reads, since those are paced.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	if s.options.Family != nil {
 		comparer := *pebble.DefaultComparer
 		comparer.Name, comparer.Split = "tidemark.families", pebble.Split(s.options.Family)

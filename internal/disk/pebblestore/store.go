@@ -256,6 +256,7 @@ func (s *Store) Close() error {
 	s.changed.Signal()
 	<-s.finished
 	s.readers.Wait()
+	s.behind.Store(true) // closing waits for compactions
 	for snapshot := range s.views {
 		snapshot.Close()
 	}
