@@ -30,6 +30,7 @@ const (
 type checkpoints struct {
 	saved        uint64 // the index applied as of the latest checkpoint
 	dueAt        time.Duration
+	keepUntil    time.Duration
 	unsavedBytes int
 	saving       bool
 	// waiting is those who want a view as of a checkpoint not yet started.
@@ -161,14 +162,20 @@ func (g *Group) checkpoint() {
 	})
 }
 
-// truncateLog keeps what follows a snapshot that is on its way, or its receiver would need another.
+// truncateLog keeps what follows a snapshot until its receiver has caught up, or it would need another.
 func (g *Group) truncateLog() {
+	const catchUpPatience = time.Minute
 	unwanted, limit := g.everyoneHas, g.LogBytes
 	if g.config.moving() {
 		unwanted = 0 // the newcomer is not yet among everyone
 	}
-	if g.snapshots.Busy() || g.config.moving() {
-		limit = max(8*g.LogBytes, 4*checkpointBytes)
+	if c := &g.checkpoints; g.snapshots.Busy() || g.config.moving() {
+		c.keepUntil = g.Clock.Elapsed() + catchUpPatience
+	} else if g.Clock.Elapsed() < c.keepUntil && g.everyoneHas > g.log.Base().Index {
+		c.keepUntil = g.Clock.Elapsed() + catchUpPatience // it is still making progress
+	}
+	if g.Clock.Elapsed() < g.checkpoints.keepUntil {
+		limit = max(32*g.LogBytes, 4*checkpointBytes)
 	}
 	g.log.Truncate(unwanted, g.checkpoints.saved, limit)
 }

@@ -69,6 +69,7 @@ func (g *Group) onSnapshotOffer(from topology.NodeID, offer *raftpb.Message) {
 
 func (g *Group) startDownload(from topology.NodeID, term uint64) {
 	if g.download == nil {
+		g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
 		ask := func(request transfer.Request) { g.send(from, pageRequestMessage, request.Encode) }
 		g.download = &download{from: from, term: term, pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
 	}

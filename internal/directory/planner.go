@@ -141,7 +141,8 @@ func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
 	return changed
 }
 
-// finishMoves lets go of a shard's leavers once every living node that stays beside one has seen it replaced.
+// finishMoves lets go of a shard's leavers once those who stay have seen them replaced. It does
+// not wait for a node that is itself to go, which may be down, and would be waiting for this move.
 func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
 	for index := range next.Shards {
 		shard, confirmed, awaited := &next.Shards[index], 0, 0
@@ -149,7 +150,7 @@ func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
 			for _, id := range shard.Rosters[next.Nodes[leaver].Region] {
 				if heard := d.planner.reports[id]; heard.version >= shard.Since && heard.version <= d.layout.Version && slices.Contains(heard.placed, topology.ShardID(index)) {
 					confirmed++
-				} else if !next.Nodes[id].Dead {
+				} else if next.Nodes[id].Usable() {
 					awaited++
 				}
 			}

@@ -67,6 +67,9 @@ func New(cluster *topology.Map, others *peers.Peers, clock *hlc.Clock) *Tracker 
 // FollowMap must be called at the start, and whenever the map has changed.
 func (t *Tracker) FollowMap() {
 	t.members, t.held = t.cluster.NodesIn(t.region), t.cluster.Held(t.peers.Self())
+	// Aggregators come from the front, and only one that holds a shard talks to the other regions.
+	holders := slices.DeleteFunc(slices.Clone(t.members), func(id topology.NodeID) bool { return len(t.cluster.Held(id)) == 0 })
+	t.members = append(holders, slices.DeleteFunc(t.members, func(id topology.NodeID) bool { return slices.Contains(holders, id) })...)
 }
 
 // Frontier returns the region's frontier. Its local entry is zero.

@@ -26,6 +26,7 @@ type forwarder struct {
 	pending map[uint64]forwarded
 	// leaders is who last claimed to lead each shard that this node does not hold.
 	leaders []topology.NodeID
+	serving int // requests that others have passed here
 }
 
 type forwarded struct {
@@ -51,7 +52,7 @@ func (n *Node) leader(shard topology.ShardID) topology.NodeID {
 // target picks the leader, which can serve anything, or else any fit replica.
 func (n *Node) target(shard topology.ShardID, declined topology.NodeID) topology.NodeID {
 	usable := func(id topology.NodeID) bool { return id != n.self && id != declined && n.Peers.Alive(id) }
-	if leader := n.leader(shard); leader != topology.Nobody && usable(leader) {
+	if leader := n.leader(shard); leader != topology.Nobody && usable(leader) && (n.Replica(shard) != nil || n.Peers.Health(leader) != peers.Unwell) {
 		return leader
 	}
 	roster, fallback := n.roster(shard), topology.Nobody
@@ -130,7 +131,11 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		reply(response)
 		return
 	}
-	c := n.begin(request, reply)
+	n.forwarder.serving++
+	c := n.begin(request, func(response command.Response) {
+		n.forwarder.serving--
+		reply(response)
+	})
 	c.Reroute = func(c *replica.Call, reason *command.Error) {
 		kind = declineMessage
 		c.Fail(reason)

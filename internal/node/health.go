@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -77,15 +78,17 @@ func (n *Node) SetDiskFull(full bool) { n.diskFull = full }
 // loss of writes that only it still holds. It lasts until that machine is heard from.
 func (n *Node) Strike(dead topology.NodeID) { n.Struck[dead] = true }
 
-// Retire makes the node hand over what it leads, and reports whether it is done.
+// Retire makes the node hand over what it leads and finish what others have
+// forwarded to it, and reports whether it is done.
 func (n *Node) Retire() bool {
-	n.retiring = true
-	for _, held := range n.held {
-		if regional, strong := held.Leaders(); regional == n.self || strong == n.self {
-			return false
-		}
+	const noticePeriod = 300 * time.Millisecond // by when the whole region has heard
+	if !n.retiring {
+		n.retiring, n.retiringSince = true, n.Clock.Elapsed()
 	}
-	return true
+	return n.Clock.Since(n.retiringSince) > noticePeriod && n.forwarder.serving == 0 && !slices.ContainsFunc(n.held, func(held *replica.Replica) bool {
+		regional, strong := held.Leaders()
+		return regional == n.self || strong == n.self
+	})
 }
 
 // Vouched reports whether every regional log here has caught up, so that the
@@ -114,7 +117,8 @@ func (n *Node) Status() status.Node {
 	}
 	for _, other := range n.region.Others() {
 		behind := n.Frontier.Behind(other)
-		if there := n.Cluster.NodesIn(other); !slices.ContainsFunc(there, heard) {
+		// A node that holds nothing talks to no other region.
+		if there := n.Cluster.NodesIn(other); len(n.held) > 0 && !slices.ContainsFunc(there, heard) {
 			behind = max(behind, n.Peers.Silence(there...))
 		}
 		report.BehindMilliseconds[n.Cluster.Regions[other]] = behind.Milliseconds()

@@ -117,8 +117,8 @@ type Node struct {
 	parked     call.Waitlist // for somewhere to go
 	forwarder  forwarder
 
-	tickedAt, busyAt, flushAt time.Duration
-	diskFull, retiring        bool
+	tickedAt, busyAt, flushAt, retiringSince time.Duration
+	diskFull, retiring                       bool
 }
 
 // New starts a node on whatever its stores hold. It fails if they are damaged.

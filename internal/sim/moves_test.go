@@ -228,3 +228,40 @@ func TestRemovedMachinesAccuseNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveDoesNotWaitForAMachineThatIsItselfDrained(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { shape.NodesPerRegion = 5 }, func(s scene) {
+		roster := s.roster(0, us)
+		roster[0].Crash()
+		s.drain(roster[1])
+		s.expect(s.changeMap(placement.Drain(roster[0].Name)), "%v cannot be drained", roster[0])
+		s.expect(s.Until(recoveryBound, func() bool { return !s.Map.Holds(roster[0].ID, 0) }), "the shard is on %v", s.Map.Shards[0])
+		roster[0].Start()
+		s.awaitMove()
+		s.Sleep(3 * time.Second)
+		s.expect(roster[1].Status().BehindMilliseconds["eu"] < 1000, "a drained machine says that its region is behind")
+	})
+}
+
+func TestAMachineThatRetiresLeavesNoForwardedWriteInDoubt(t *testing.T) {
+	stageWith(t, 5, withASpare, func(s scene) {
+		leader, spare, stopped := s.roster(0, us)[0], s.in(us)[3], false
+		s.Go(func() {
+			s.Sleep(3 * time.Second)
+			s.Until(2*time.Second, func() (done bool) {
+				leader.Visit(func(n *node.Node) { done = n.Retire() })
+				return done
+			})
+			leader.Crash()
+			s.Sleep(2 * time.Second)
+			stopped = true
+		})
+		for !stopped {
+			write := parse(command.Eventual, "INCR", "steady")
+			write.Timeout = 2 * time.Second
+			failure := spare.Call(&write).Error
+			s.expect(failure == nil, "a write got %v", failure)
+		}
+		leader.Start()
+	})
+}
