@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,8 @@ type Mover struct {
 	Members  []Member
 	Progress io.Writer
 
-	layout *topology.Map
+	layout    *topology.Map
+	changedTo uint64 // a version that has this Mover's changes is no earlier
 }
 
 // refresh asks the members in turn for the map. It stops at a holder of the first shard, which has the latest.
@@ -67,7 +69,14 @@ func (m *Mover) change(ctx context.Context, verb, argument string) error {
 			return err
 		}
 		for _, holder := range m.askingOrder() {
-			if _, err = Call(ctx, holder.Address, "TIDEMARK", verb, argument); err == nil || isVerdict(err) {
+			// One that is behind would judge the change by an old map.
+			var theirs topology.Map
+			if err = ask(ctx, holder.Address, "MAP", &theirs); err != nil || theirs.Version < max(m.layout.Version, m.changedTo) {
+				err = cmp.Or(err, directory.ErrContended)
+			} else if _, err = Call(ctx, holder.Address, "TIDEMARK", verb, argument); err == nil {
+				m.changedTo = theirs.Version + 1
+				return nil
+			} else if isVerdict(err) {
 				return err
 			}
 		}
@@ -144,7 +153,7 @@ func (m *Mover) await(ctx context.Context, names []string, finished func() bool)
 			told = line
 			fmt.Fprintln(m.Progress, line)
 		}
-		if finished() {
+		if m.layout.Version >= m.changedTo && finished() {
 			return nil
 		}
 	}
