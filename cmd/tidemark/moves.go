@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/dev"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -68,10 +70,10 @@ func newReplaceCommand() *cobra.Command {
 }
 
 func addNodes(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
-	if cluster.configPath == "" {
+	if cluster.address != "" {
 		return errors.New("give --config, with the new machines in it")
 	}
-	settings, err := config.Load(cluster.configPath)
+	settings, err := config.Load(cmp.Or(cluster.configPath, dev.ConfigPath(cluster.dir)))
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,9 @@ const (
 
 var regions = [hlc.Regions]string{"us", "eu", "ap"}
 
+// ConfigPath returns where the cluster in a folder has its configuration.
+func ConfigPath(dir string) string { return filepath.Join(dir, configFile) }
+
 // Ports come in blocks, with one port in each for every node. The last block
 // has only the supervisor's.
 const (
@@ -101,13 +104,13 @@ func (o *Options) prepareFolder() (*topology.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return settings.Readdress(founded.Map), durable.WriteFile(filepath.Join(o.Dir, configFile), content)
+	return settings.Readdress(founded.Map), durable.WriteFile(ConfigPath(o.Dir), content)
 }
 
 // earlierStrongOnly returns the one setting that is edited by hand, and so outlasts a restart.
 // It is never nil, so that the file has a line to edit.
 func (o *Options) earlierStrongOnly() (access.Prefixes, error) {
-	earlier, err := config.Load(filepath.Join(o.Dir, configFile))
+	earlier, err := config.Load(ConfigPath(o.Dir))
 	if errors.Is(err, os.ErrNotExist) {
 		return access.Prefixes{}, nil
 	} else if err != nil {

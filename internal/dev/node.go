@@ -39,7 +39,7 @@ func RunNode(ctx context.Context, dir, name string) error {
 	if err != nil {
 		return err
 	}
-	settings, err := config.Load(filepath.Join(dir, configFile))
+	settings, err := config.Load(ConfigPath(dir))
 	if err != nil {
 		return err
 	}
