@@ -1,5 +1,7 @@
 # The write path and the cache
 
+*Partly superseded: the cache now has [one form of each key](glance.md), and checkpoints are [ten seconds apart](write-latency.md).*
+
 **Problem.** Every write is applied on nine replicas, and at `baseline` each cost one or more Pebble reads. In a profile of the
 load phase they were 46% of the core's time, at 10 to 20 µs each. Decoded records overflowed a 600 MiB cache with 300 MiB of
 data, and the garbage collector walked all of them. 150,000 ops/s had a read p50 of 127 ms.

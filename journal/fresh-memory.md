@@ -3,7 +3,7 @@
 **Problem.** An independent check that had passed began to report replies a second late, and then 18 lost writes. The machine seemed four
 times slower, with an old binary too, so we blamed the machine and could not prove the loss harmless.
 
-It was partly us. This virtual machine hands freed memory back to its host, and getting it again is slow:
+It was partly us. The virtual machine that we measured on hands freed memory back to its host, and getting it again is slow:
 
 | first touch of a gigabyte | total | longest stall |
 | --- | --- | --- |
@@ -17,7 +17,7 @@ The page cache pays the same price: in one profile `write` to a table took 28% o
 
 | option | |
 | --- | --- |
-| No huge pages (measured) | Sound, but a random read of memory took 920 ns here against 490. |
+| No huge pages (measured) | Sound, but a random read of memory took 920 ns against 490. |
 | **Huge pages for the cache alone, touched by a background goroutine up to 64 MiB ahead of need** | The first 8 MiB are small pages, so a small cluster pays nothing. |
 | **Tables written, and read for compaction, past the page cache** | Their 28% fell to 3%. A cache miss now always reaches the disk. |
 

@@ -17,5 +17,5 @@ Sharing one connection would halve the sockets, but needs a rule for simultaneou
   | first frame after the heal, s | 0.73 | 0.50 | 0.94 | 0.96 | 0.48 | 0.77 |
 
   A ten-minute cut was not run. After 2 s the sender is in the same state however long the cut lasts.
-- `Send` only queues, and a goroutine for each peer writes. Writing from `Send` would save that hand-off, but
-  would make a system call for each peer with the core's lock held (reasoned, not measured).
+- At first `Send` only queued, and a goroutine for each peer wrote, to keep system calls out of the core (reasoned).
+  [Measuring](write-latency.md) overturned that: without TLS, `Send` now writes a small frame itself if none is waiting.

@@ -1,5 +1,7 @@
 # Two Pebble stores, and what happens when the disk fails
 
+*Partly superseded: [checkpoints are now tables of their own, and most log entries outlive the memtable](write-latency.md).*
+
 **Problem.** Raft logs want a fast fsync and are deleted within seconds. Applied state wants large batches and
 fast misses. In one database a checkpoint would delay log writes, since they share a write-ahead log
 (reasoned). And Pebble treats any failed commit as fatal, including a full disk.
@@ -25,7 +27,7 @@ delete a few known rows one by one.
 | no space for a write | a slow disk: wait, and go on from the last byte written | a crash would come back to the same full disk |
 | a failed fsync, for any reason | a restart | the kernel may drop the pages and report success next time |
 | damaged files | a restart with an empty disk; the files move to `damaged-N` | they may hold the last copy of something, so they are never deleted; at eight such folders the node stops |
-| other errors at start, such as permissions | an exit | the data may be fine |
+| other errors at start, such as permissions or another release's format | an exit | the data may be fine |
 
 A restart replaces the process and keeps its pid. Reopening in place would mean unwinding a core stopped in
 mid-event, and Pebble goroutines stopped holding locks (reasoned).

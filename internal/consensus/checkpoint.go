@@ -162,7 +162,8 @@ func (g *Group) checkpoint() {
 	})
 }
 
-// truncateLog keeps what follows a snapshot until its receiver has caught up, or it would need another.
+// truncateLog drops the saved entries that no member lacks, and more past a limit. The limit is higher
+// during a snapshot or a move, and while the receiver catches up, or that would need another snapshot.
 func (g *Group) truncateLog() {
 	const catchUpPatience = time.Minute
 	unwanted, limit := g.everyoneHas, g.LogBytes

@@ -145,7 +145,7 @@ func (g *Group) awaitsRegions(answers map[topology.NodeID]answer) bool {
 	return g.regional() && !g.Peers.HearsEveryRegion() && g.mayHaveLostHistory(answers)
 }
 
-// namedMachines is those to which the log gives a vote at some point after applied.
+// namedMachines caches the machines that the unapplied entries, up to last, give or deny a vote.
 type namedMachines struct {
 	last     raftlog.Point
 	machines []topology.NodeID

@@ -31,8 +31,8 @@ type Options struct {
 type Use int
 
 const (
-	// Log is for small appends that are deleted within seconds and seldom read.
-	// Most die in the memtable, so they reach the disk once, in Pebble's own log.
+	// Log is for small appends that are seldom read, and are deleted at the next
+	// checkpoint. Under heavy load most outlive the memtable, and are written twice.
 	Log Use = iota
 	// State is for large batches and for point reads, many of absent keys.
 	State
