@@ -163,9 +163,10 @@ type Pull struct {
 	clock *hlc.Clock
 	send  func(Request)
 
-	request        Request
-	awaiting       bool
-	askedAt, since time.Duration
+	request          Request
+	header           []byte // of the first page
+	awaiting, spoilt bool
+	askedAt, since   time.Duration
 }
 
 // Start asks for the first page. Session must be random.
@@ -179,6 +180,13 @@ func Start(session uint64, clock *hlc.Clock, send func(Request)) *Pull {
 // unless it is the last, call Continue.
 func (p *Pull) Accept(page Page) bool {
 	if !p.awaiting || page.Session != p.request.Session || !bytes.Equal(page.From, p.request.From) {
+		return false
+	}
+	if len(page.From) == 0 {
+		p.header = bytes.Clone(page.Header)
+	}
+	// A request for the first page that comes very late can make the source freeze again.
+	if p.spoilt = !bytes.Equal(page.Header, p.header); p.spoilt {
 		return false
 	}
 	p.awaiting, p.request.From = false, bytes.Clone(page.Next)
@@ -197,5 +205,5 @@ func (p *Pull) Tick() bool {
 		p.askedAt = p.clock.Elapsed()
 		p.send(p.request)
 	}
-	return !p.awaiting || p.clock.Since(p.since) < abandonAfter
+	return !p.spoilt && (!p.awaiting || p.clock.Since(p.since) < abandonAfter)
 }

@@ -95,3 +95,27 @@ func TestViewsAreBoundedAndBothEndsGiveUp(t *testing.T) {
 		t.Errorf("after a minute's silence %d views are open, or the receiver still waits", open)
 	}
 }
+
+func TestPagesOfTwoMomentsAreNotMixed(t *testing.T) {
+	store, clock, freezes := memory.New(), new(hlc.Clock), byte(0)
+	put(store, "b1")
+	put(store, "b2")
+	var latest transfer.Page
+	source := transfer.Source{
+		Clock: clock, PageBytes: 1, Send: func(_ topology.NodeID, page transfer.Page) { latest = page },
+		Freeze: func(ready func(transfer.Frozen)) {
+			freezes++
+			ready(transfer.Frozen{View: store.Freeze(), Prefix: []byte("b"), Header: []byte{freezes}})
+		},
+	}
+	pull := transfer.Start(2, clock, func(request transfer.Request) { source.Serve(0, request) })
+	if !pull.Accept(latest) {
+		t.Fatal("the first page was refused")
+	}
+	// The opening requests of an earlier copy, and then of this one, come again.
+	source.Serve(0, transfer.Request{Session: 1})
+	source.Serve(0, transfer.Request{Session: 2})
+	if pull.Continue(); pull.Accept(latest) || pull.Tick() {
+		t.Error("the copy goes on with a page of another moment")
+	}
+}
