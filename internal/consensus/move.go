@@ -89,11 +89,15 @@ func (g *Group) allows(j join) bool {
 	if !slices.Contains(g.voters.Voters, j.old) || j.old == j.new {
 		return false
 	}
+	if old == newcomer {
+		return true // a restart
+	}
 	// A leaver takes on nothing new, and is given time to finish what it has.
 	const grace = time.Second
+	mayLeave := old != g.self && !g.config.seated(old) && g.Clock.Since(g.movingSince) >= grace
+	mayEnter := g.config.seated(newcomer) && g.voterOn(newcomer) == 0
 	informed := func(id uint64) bool { return g.Peers.MapVersion(machineOf(id)) >= g.config.Version }
-	return old == newcomer || old != g.self && !g.config.seated(old) && g.config.seated(newcomer) && g.voterOn(newcomer) == 0 &&
-		g.config.Version >= g.placedBy && g.Clock.Since(g.movingSince) >= grace && g.majorityOfVoters(informed)
+	return mayLeave && mayEnter && g.config.Version >= g.placedBy && g.majorityOfVoters(informed)
 }
 
 // confirmPlacement is the last step of a move.

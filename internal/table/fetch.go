@@ -16,8 +16,14 @@ func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.fetch(store
 // Cached reports whether a Fetch would bring nothing that is needed to compare a key with another copy.
 func (t *Table) Cached(key []byte) bool {
 	record, cached := t.cached(key, t.cache.packed.Get)
-	return cached && (record.knownFrom == "" || !record.small()) || !cached && !t.mayStore(key)
+	if !cached {
+		return !t.mayStore(key)
+	}
+	return !record.lacksElements()
 }
+
+// lacksElements reports whether a collection that is worth having whole is not.
+func (r *Record) lacksElements() bool { return r.knownFrom != "" && r.small() }
 
 // Strained reports whether the table has lately had to wait for the disk often enough to make Expect worth its cost.
 func (t *Table) Strained() bool { return t.strainedUntil > t.begun }
@@ -31,7 +37,10 @@ func (t *Table) noteWait() {
 
 // Expect starts to fetch what a write to a key is likely to need.
 func (t *Table) Expect(store disk.Store, key []byte) {
-	if record, cached := t.cached(key, t.cache.packed.Get); cached && record.knownFrom != "" && record.liveEntries == 0 && record.small() || !cached && t.mayStore(key) {
+	record, cached := t.cached(key, t.cache.packed.Get)
+	lacksHead := !cached && t.mayStore(key)
+	lacksFields := record.lacksElements() && record.liveEntries == 0 // a thread's new entry needs none of the old
+	if lacksHead || lacksFields {
 		t.noteWait()
 		t.fetch(store, key, false, func() {})
 	}
