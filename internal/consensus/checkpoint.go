@@ -181,9 +181,10 @@ func (g *Group) truncateLog() {
 	g.log.Truncate(unwanted, g.checkpoints.saved, limit)
 }
 
+// freeze leaves the checkpoint to Flush. Its caller may be a command's callback,
+// and a checkpoint from the middle of an entry would claim commands that it lacks.
 func (g *Group) freeze(ready func(view disk.View, generation uint64, mark []byte)) {
-	g.checkpoints.waiting = append(g.checkpoints.waiting, ready)
-	g.maybeCheckpoint()
+	g.checkpoints.waiting, g.dirty = append(g.checkpoints.waiting, ready), true
 }
 
 // Freeze calls back with the machine's space and header as of now or later.

@@ -211,8 +211,8 @@ func (g *Group) AwaitsRegions() bool {
 	return g.adrift() && len(absent) == 0 && !electable(answers) && g.awaitsRegions(answers)
 }
 
-// Applied returns the index of the latest entry applied.
-func (g *Group) Applied() uint64 { return g.applied.Index }
+// Applied returns the latest entry applied.
+func (g *Group) Applied() raftlog.Point { return g.applied }
 
 // Dirty reports whether Flush has work to do.
 func (g *Group) Dirty() bool { return g.dirty || g.forwarding() }
@@ -293,6 +293,7 @@ func (g *Group) Flush() {
 	}
 	g.dirty = false
 	g.forward()
+	g.maybeCheckpoint()
 }
 
 // Dispatch is Flush without applying anything, which the next Flush still does.

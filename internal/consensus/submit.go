@@ -56,6 +56,7 @@ type submission struct {
 
 // Submit gets a command into the log, through whoever leads, at most once.
 // It calls done once, from a later event and at the latest soon after deadline.
+// The machine may then be partway through an entry.
 func (g *Group) Submit(command []byte, deadline time.Duration, done func(Fate)) {
 	s := &g.submissions
 	s.lastTicket, s.dueAt = s.lastTicket+1, min(s.dueAt, deadline)

@@ -199,7 +199,7 @@ func (r *Replica) Dirty() bool {
 }
 
 func (r *Replica) progress() progress {
-	return progress{r.regionalLog.Applied(), r.strongLog.Applied(), r.fetches, r.Frontier.Frontier(), r.Frontier.Abroad()}
+	return progress{r.regionalLog.Applied().Index, r.strongLog.Applied().Index, r.fetches, r.Frontier.Frontier(), r.Frontier.Abroad()}
 }
 
 // Flush applies what has been committed, resumes the calls that waited for it,

@@ -183,6 +183,7 @@ func (b *boot) flush() {
 	const longestSleep = time.Hour
 	b.flushAt = never
 	next := b.node.Flush()
+	b.compareWithTwins()
 	b.machine.Restored = b.machine.Restored && !b.node.Vouched()
 	if !b.node.NeedsFlush() {
 		b.flushBy(b.origin + min(next, b.time().Monotonic+longestSleep))

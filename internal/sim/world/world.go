@@ -56,13 +56,14 @@ type World struct {
 	now       time.Duration
 	agenda    agenda
 	halted    bool
+	twins     twins
 	processes []*process
 	running   *process
 }
 
 // New returns a world whose machines have empty disks and are switched off.
 func New(config Config) *World {
-	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}}
+	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}, twins: twins{}}
 	w.Network = newNetwork(w)
 	for id := range config.Map.Nodes {
 		w.Machines = append(w.Machines, newMachine(w, topology.NodeID(id)))
