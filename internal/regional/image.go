@@ -24,10 +24,10 @@ type Image struct {
 }
 
 // ImageOf takes over a frozen checkpoint of the machine.
-func ImageOf(frozen transfer.Frozen) *Image {
+func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 	h, _ := decodeHeader(frozen.Header) // the caller's own checkpoint wrote it
 	space := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}.Sub(tableName(h.tableNumber)...)
-	return &Image{Stored: table.Stored{Space: space}, Visible: h.visible, view: frozen.View, revealed: revealed(h.streams)}
+	return &Image{Stored: table.Stored{Space: space}, Visible: h.shown(m.region), view: frozen.View, revealed: revealed(h.streams)}
 }
 
 // Close gives back the disk space that the image holds.
@@ -57,9 +57,13 @@ type tapped struct {
 
 type taps []*Tap
 
-// OpenTap returns a tap that fails once it has collected about mostBytes.
+// OpenTap returns a tap that fails once it has collected about mostBytes, or
+// at once if a repair is under way.
 func (m *Machine) OpenTap(mostBytes int) *Tap {
 	tap := &Tap{room: mostBytes}
+	if !m.Serving() {
+		tap.err = errTapBypassed
+	}
 	m.taps = append(m.taps, tap)
 	return tap
 }
@@ -103,7 +107,14 @@ func (t *Tap) Between(image *Image, cut hlc.Vector) (deltas []cell.Delta, err er
 }
 
 // Visible returns the join of the vectors of all the writes that have been revealed.
-func (m *Machine) Visible() hlc.Vector { return m.visible }
+func (m *Machine) Visible() hlc.Vector { return m.shown(m.region) }
+
+// shown leaves out what visible has from the source of a copy that has not finished, and may never.
+func (h *header) shown(region hlc.Region) hlc.Vector {
+	shown := h.visible.Meet(h.frontier)
+	shown[region] = h.visible[region]
+	return shown
+}
 
 // Passed reports whether every write within past has been revealed, and no more can come.
 func (m *Machine) Passed(past hlc.Vector) bool {

@@ -68,7 +68,7 @@ type header struct {
 	// frontier is the region's, as far as this shard has received. Every write
 	// whose vector is within it, the local entry aside, has been revealed.
 	frontier hlc.Vector
-	visible  hlc.Vector // the join of all revealed writes' vectors
+	visible  hlc.Vector // the join of all revealed writes' vectors, and of those in any table that it began to copy
 	written  hlc.Vector // of the latest local write
 	streams  [hlc.Regions]Position
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/sim/world"
@@ -107,5 +108,61 @@ func TestARegionDoesNotSettleOnAMarkThatItLacks(t *testing.T) {
 		heal()
 		s.expect(s.settled(reader, mark), "the mark never arrived")
 		s.expectValue(s.must(reader, command.Eventual, nil, "GET", "k"), "v")
+	})
+}
+
+// copyingInUs runs a script once us, having been away past its backlog, is partway through a copy of another region's table.
+func copyingInUs(t *testing.T, script func(s scene, leader *world.Machine)) {
+	stageAtFullSize(t, func(limits *node.Limits) { limits.ChunkBytes, limits.BacklogBytes = 200, 1<<10 }, func(s scene) {
+		s.must(s.in(us)[0], command.Causal, nil, "SET", "near", "v")
+		s.Sleep(time.Second)
+		heal := s.isolate(s.in(us)...)
+		for index := range 300 {
+			s.raw(s.in(eu)[0], command.Causal, "SET", fmt.Sprint("far", index), "v")
+		}
+		s.Sleep(4 * time.Second)
+		leader, _, _ := s.cast(us)
+		heal()
+		s.expect(s.Until(recoveryBound, func() bool { return leader.Status().Replicas[0].Repairing }), "us does not copy")
+		script(s, leader)
+	})
+}
+
+// The region has heard how far the source had come, but has none of its writes.
+func TestAnAbandonedCopyLeavesNoTraceInScansOrBackups(t *testing.T) {
+	copyingInUs(t, func(s scene, leader *world.Machine) {
+		defer s.isolate(s.in(us)...)()
+		s.expect(s.Until(recoveryBound, func() bool { return !leader.Status().Replicas[0].Repairing }), "us does not give up the copy")
+
+		var cut *hlc.Vector
+		leader.Visit(func(n *node.Node) {
+			n.Replica(0).Freeze(func(image *regional.Image) {
+				cut = &image.Visible
+				image.Close()
+			})
+		})
+		s.expect(s.Until(recoveryBound, func() bool { return cut != nil }) && s.settled(leader, *cut), "a backup cannot reach its own cut")
+
+		read := parse(command.Causal, "GET", "near")
+		read.Past = s.raw(leader, command.Causal, "SCAN", "0").Past
+		response := leader.Call(&read)
+		s.expect(response.Error == nil, "a client that stayed in its region got %v", response.Error)
+	})
+}
+
+// The rest of the copy's rows will reach the table by no stream, so the tap cannot bring an image forward.
+func TestABackupThatStartsDuringACopyIsRefused(t *testing.T) {
+	copyingInUs(t, func(s scene, leader *world.Machine) {
+		var tap *regional.Tap
+		var image *regional.Image
+		leader.Visit(func(n *node.Node) {
+			tap = n.Replica(0).OpenTap(1 << 20)
+			n.Replica(0).Freeze(func(frozen *regional.Image) { image = frozen })
+		})
+		s.expect(s.Until(recoveryBound, s.allHealthy), "the copy does not finish")
+		leader.Visit(func(n *node.Node) { n.Replica(0).CloseTap(tap) })
+		later, err := tap.Between(image, s.mark(leader))
+		s.expect(err != nil, "the tap claims that only %d writes followed the image", len(later))
+		image.Close()
 	})
 }
