@@ -164,8 +164,11 @@ func (g *Group) packOwn(w *wire.Writer) {
 	s.unsent = slices.Delete(s.unsent, 0, count)
 }
 
-func (g *Group) onProposal(_ topology.NodeID, p proposal) {
-	if m := g.member; m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
+// onProposal ignores a machine that has lost its vote. It may have dropped its
+// replica, and could then not wait out the commands that it has sent.
+func (g *Group) onProposal(from topology.NodeID, p proposal) {
+	votes := g.voterOn(from) != 0 || voterOn(g.voters.VotersOutgoing, from) != 0
+	if m := g.member; votes && m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
 		g.accept(p.commands)
 	}
 }

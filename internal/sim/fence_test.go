@@ -76,3 +76,22 @@ func TestAWriteThatWasWaitingIsCheckedAgain(t *testing.T) {
 		}
 	})
 }
+
+// The write is still on its way to the leader when its submitter loses the replica, and with it anything to fence.
+func TestAWriteFromAReplicaThatHasMovedAwayIsLost(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) { usualLimits(shape); withASpare(shape) }, func(s scene) {
+		leader, leaver, key := s.in(us)[0], s.in(us)[2], s.probeKeys[0]
+		s.Until(recoveryBound, func() bool { return leader.Status().Replicas[0].Regional.Role == "leader" })
+		s.must(leaver, causal, nil, "SET", key, "first")
+		release := s.Network.Hold(leaver, leader)
+		stray := s.try(leaver, causal, nil, "SET", key, "stray")
+		s.expect(stray.InDoubt(), "the write should be in doubt: %v", stray)
+		s.drain(leaver)
+		s.expect(s.Until(recoveryBound, func() bool { return len(leaver.Status().Replicas) == 0 }), "the replica does not move")
+		s.Sleep(time.Second)
+		fenced := s.fence(leader)
+		release()
+		s.Sleep(time.Second)
+		s.expect(s.fence(leader).Held == fenced.Held, "the write took effect after every fence had passed")
+	})
+}
