@@ -34,17 +34,20 @@ func AwaitStrongOnly(ctx context.Context, members []Member) ([]string, error) {
 	var obstacle error
 	for {
 		fences, err := fenceAll(ctx, members)
-		if err == nil {
-			if first == nil || !slices.Equal(first[0].StrongOnly, fences[0].StrongOnly) {
+		if err != nil || first != nil && !slices.Equal(first[0].StrongOnly, fences[0].StrongOnly) {
+			first = nil // a node may have been taking such writes meanwhile
+		}
+		if err == nil && first == nil {
+			if err = checkOneMap(members, fences); err == nil {
 				first = fences
 			}
+		}
+		if err == nil {
 			if err = checkShown(members, first, fences); err == nil {
 				return fences[0].StrongOnly, nil
 			}
-		} else {
-			first = nil // a node may have been taking such writes meanwhile
 		}
-		if obstacle == nil || ctx.Err() == nil { // a round that was cut short explains nothing
+		if obstacle == nil || !ended(ctx) { // a round that was cut short explains nothing
 			obstacle = err
 		}
 		select {
@@ -55,7 +58,25 @@ func AwaitStrongOnly(ctx context.Context, members []Member) ([]string, error) {
 	}
 }
 
-// fenceAll fails unless every member answers, with the same prefixes.
+// ended does not wait for the context's timer, since a dial does not.
+func ended(ctx context.Context) bool {
+	deadline, set := ctx.Deadline()
+	return ctx.Err() != nil || set && !time.Now().Before(deadline)
+}
+
+// checkOneMap fails unless the fences began under one map. A node whose replica has
+// moved away fences nothing, and relies on the remaining holders' doing so afterwards.
+func checkOneMap(members []Member, fences []status.Fence) error {
+	for index, fence := range fences {
+		if fence.MapVersion != fences[0].MapVersion {
+			return fmt.Errorf("%s has shard map %d but %s has shard map %d; try again when fewer shards are moving",
+				members[0].Name, fences[0].MapVersion, members[index].Name, fence.MapVersion)
+		}
+	}
+	return nil
+}
+
+// fenceAll fails unless every member answers, with the same prefixes, and knows of no other member.
 func fenceAll(ctx context.Context, members []Member) ([]status.Fence, error) {
 	fences := make([]status.Fence, len(members))
 	if err := withEach(members, func(index int) error {
@@ -65,7 +86,14 @@ func fenceAll(ctx context.Context, members []Member) ([]status.Fence, error) {
 	}); err != nil {
 		return nil, err
 	}
+	asked := map[string]bool{}
+	for _, member := range members {
+		asked[member.Name] = true
+	}
 	for index, fence := range fences {
+		if missed := slices.IndexFunc(fence.Members, func(name string) bool { return !asked[name] }); missed >= 0 {
+			return nil, fmt.Errorf("%s is a member too; add it to this configuration, or give --addr", fence.Members[missed])
+		}
 		if !slices.Equal(fence.StrongOnly, fences[0].StrongOnly) {
 			return nil, fmt.Errorf("%s has the prefixes %q but %s has %q; give all the same configuration, and run `tidemark reload`",
 				members[0].Name, fences[0].StrongOnly, members[index].Name, fence.StrongOnly)

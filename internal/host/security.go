@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/access"
+	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/status"
@@ -129,6 +130,11 @@ func (h *host) fence(ctx context.Context) (string, error) {
 	fence := status.Fence{StrongOnly: h.guard.Policy().StrongOnly}
 	outcome := make(chan error, 1)
 	if !h.loop.try(func() {
+		layout := h.layout.Load()
+		fence.MapVersion = layout.Version
+		for _, member := range admin.MembersOf(layout) {
+			fence.Members = append(fence.Members, member.Name)
+		}
 		h.core.Fence(fenceTimeout, func(replicas []status.Progress, err error) {
 			fence.Replicas = replicas
 			outcome <- err

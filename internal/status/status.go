@@ -55,6 +55,8 @@ type Group struct {
 // replicas once no write that it let through before it had them is under way.
 type Fence struct {
 	StrongOnly []string   `json:"strong_only"`
+	MapVersion uint64     `json:"map_version"` // as the fence began
+	Members    []string   `json:"members"`     // in that map
 	Replicas   []Progress `json:"replicas"`
 }
 
