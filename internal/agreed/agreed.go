@@ -90,6 +90,9 @@ func (m *Machine) Clock() hlc.Timestamp { return m.clock }
 // Floor returns how far a region must have settled to take part.
 func (m *Machine) Floor() hlc.Timestamp { return m.floor }
 
+// ReadAhead is as in once.Ledger.
+func (m *Machine) ReadAhead(store disk.Store) { m.ledger.ReadAhead(store) }
+
 // Remembers reports whether there are ONCE ids that need time to pass.
 func (m *Machine) Remembers() bool { return !m.ledger.Empty() }
 

@@ -7,7 +7,6 @@
 package backlog
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 
@@ -19,8 +18,6 @@ import (
 const (
 	chunkBytes   = 64 << 10
 	framingBytes = 12 // of one record, at most
-	// cachedChunks gives each of a queue's readers a chunk read back from disk.
-	cachedChunks = 4
 )
 
 // Queue holds records in the order of their timestamps, which only grow.
@@ -37,7 +34,7 @@ type Queue struct {
 	unsaved int
 	// older is the last record that is on disk and in no recent chunk.
 	older hlc.Timestamp
-	cache []*chunk
+	cache cache
 
 	storedFrom hlc.Timestamp // no row is for a chunk that ends before this
 	storedTo   hlc.Timestamp // or after this
@@ -49,6 +46,7 @@ type chunk struct {
 	last    hlc.Timestamp
 	packed  []byte
 	records []record
+	read    bool // in the cache: some reader has reached it
 }
 
 type record struct {
@@ -115,26 +113,7 @@ func (q *Queue) chunkAfter(after hlc.Timestamp) *chunk {
 	if after >= q.older {
 		return q.recent[sort.Search(len(q.recent), func(index int) bool { return q.recent[index].last > after })]
 	}
-	for _, cached := range q.cache {
-		if cached.after <= after && after < cached.last {
-			return cached
-		}
-	}
-	loaded := &chunk{after: after}
-	q.space.Scan(disk.Span{Start: q.rowKey(after + 1), End: q.space.Span().End}, disk.Ascending, func(_, row []byte) bool {
-		loaded.packed = bytes.Clone(row)
-		return false
-	})
-	r := wire.NewReader(loaded.packed)
-	for r.More() {
-		stamp, content := r.Stamp(), r.Blob()
-		end := len(loaded.packed) - r.Remaining()
-		loaded.records = append(loaded.records, record{stamp, uint32(end - len(content)), uint32(end)})
-		loaded.last = stamp
-	}
-	r.Must()
-	q.cache = append(q.cache[max(0, len(q.cache)-cachedChunks+1):], loaded)
-	return loaded
+	return q.storedAfter(after)
 }
 
 func (q *Queue) rowKey(last hlc.Timestamp) []byte {
@@ -160,6 +139,7 @@ func (q *Queue) Trim(through hlc.Timestamp) {
 		gone++
 	}
 	q.release(gone)
+	q.cache.forget(q.trimmed)
 }
 
 // release drops the oldest recent chunks from memory.
@@ -175,7 +155,8 @@ func (q *Queue) release(count int) {
 func (q *Queue) SkipTo(stamp hlc.Timestamp) {
 	q.release(len(q.recent))
 	q.last = max(q.last, stamp)
-	q.trimmed, q.size, q.cache = q.last, 0, nil
+	q.trimmed, q.size = q.last, 0
+	q.cache.forget(q.trimmed)
 }
 
 // Checkpoint adds every change to batch, and what Restore needs to header.

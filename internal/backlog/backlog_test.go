@@ -78,6 +78,9 @@ func TestQueueBehavesAsASliceDoes(t *testing.T) {
 				queue.Restore(wire.NewReader(header.Bytes))
 			}
 
+			if queue.ReadAhead(store); random.IntN(10) == 0 {
+				store.Sync(store.Unsynced())
+			}
 			var got []record
 			want, most := current.after(somewhere/2*2), 1+random.IntN(20)
 			queue.Read(somewhere/2*2, func(stamp hlc.Timestamp, content []byte) bool {
@@ -95,5 +98,43 @@ func TestQueueBehavesAsASliceDoes(t *testing.T) {
 		if checkpoint(); store.Size() != 0 {
 			t.Errorf("seed %d: an empty queue has %d bytes on disk", seed, store.Size())
 		}
+	}
+}
+
+// counted counts searches of the disk.
+type counted struct {
+	disk.Reader
+	scans int
+}
+
+func (c *counted) Scan(span disk.Span, order disk.Order, visit func(key, value []byte) bool) {
+	c.scans++
+	c.Reader.Scan(span, order, visit)
+}
+
+func TestTwoReadersOfALongQueueWaitForTheDiskOnlyAtFirst(t *testing.T) {
+	const records, apart = 2000, 1000
+	store := memory.New()
+	reader := &counted{Reader: store}
+	queue := backlog.New(disk.Space{Reader: reader, Prefix: []byte("q")})
+	for stamp := range hlc.Timestamp(records) {
+		queue.Append(stamp+1, make([]byte, 10<<10))
+	}
+	for range 2 { // the second drops the chunks from memory
+		batch := new(disk.Batch)
+		queue.Checkpoint(batch, new(wire.Writer))
+		store.Write(batch, nil)
+	}
+	waits := 0
+	for place := range hlc.Timestamp(records - apart) {
+		before := reader.scans
+		queue.Read(place+apart, func(hlc.Timestamp, []byte) bool { return false })
+		queue.Trim(place + 1)
+		waits += reader.scans - before
+		queue.ReadAhead(store)
+		store.Sync(store.Unsynced())
+	}
+	if waits > 3 {
+		t.Errorf("the readers waited %d times", waits)
 	}
 }

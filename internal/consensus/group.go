@@ -110,6 +110,7 @@ type Group struct {
 	checkpoints checkpoints
 	snapshots   transfer.Source
 	download    *download
+	share       share
 
 	entry         []byte // reused from one proposal to the next
 	tickedAt      time.Duration
@@ -129,7 +130,7 @@ type member struct {
 	term     uint64
 	leader   topology.NodeID
 	leaderID uint64
-	// unapplied is committed entries that wait for the state's disk.
+	// unapplied is committed entries that wait for the state's disk, or for the group's next share.
 	unapplied    []*raftpb.Message
 	progress     progress
 	acknowledged acknowledgement
@@ -142,10 +143,10 @@ type member struct {
 func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{Host: host, config: config, self: host.Peers.Self(), tickedAt: host.Clock.Elapsed()}
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
-	g.snapshots = transfer.Source{Clock: host.Clock, PageBytes: host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
+	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.Place(config.Placement)
 	if !g.regional() {
-		g.snapshots.PageBytes *= 8 // each page costs a round trip between regions
+		g.snapshots.PageBytes *= 2 // each page costs a round trip between regions
 	}
 	// An answer meant for this node's previous run must not pass for one to this.
 	g.reads.lastRound = host.Random.Uint64() >> 1
@@ -261,7 +262,7 @@ func (g *Group) Tick() {
 	if stall := g.Clock.Since(g.tickedAt); stall > 2*g.config.Heartbeat && !g.Peers.Resting() {
 		g.member.election.excuse(stall, g.Clock.Elapsed())
 	}
-	g.tickedAt = g.Clock.Elapsed()
+	g.tickedAt, g.dirty = g.Clock.Elapsed(), g.dirty || g.Applying()
 	if e := &g.member.election; g.Peers.Dozing(g.member.leader) && g.Clock.Since(e.spokeAt) < 3*peers.RestingBeat {
 		e.heardAt = g.Clock.Elapsed()
 	}

@@ -285,22 +285,40 @@ func (q *writeQueue) after(action func()) {
 	}
 }
 
-// applyCommitted applies entries, unless too much already waits for a checkpoint.
+// applyCommitted applies entries, unless too much already waits for a checkpoint. It
+// stops after about a chunk until time has moved on, so that a group that is catching up
+// does not keep the node from its requests and its other groups' heartbeats.
 func (g *Group) applyCommitted() {
-	m := g.member
-	for len(m.unapplied) > 0 && !g.checkpointOverdue() {
+	const leastShare = 4 << 10
+	m, share := g.member, &g.share
+	if share.at != g.Clock.Elapsed() {
+		share.at, share.bytes = g.Clock.Elapsed(), max(g.ChunkBytes, leastShare)
+	}
+	for len(m.unapplied) > 0 && share.bytes > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
-		m.unapplied = slices.Delete(m.unapplied, 0, 1)
-		for _, entry := range message.Entries {
-			g.apply(entry)
+		for ; len(message.Entries) > 0 && share.bytes > 0; message.Entries = message.Entries[1:] {
+			share.bytes -= len(message.Entries[0].Data)
+			g.apply(message.Entries[0])
 		}
-		for _, response := range message.Responses {
-			g.step(response)
+		if len(message.Entries) == 0 {
+			m.unapplied = slices.Delete(m.unapplied, 0, 1)
+			for _, response := range message.Responses {
+				g.step(response)
+			}
 		}
 		g.log.Evict(g.applied.Index)
 		g.maybeCheckpoint()
 	}
 }
+
+// share is what a group may still apply at one reading of the clock.
+type share struct {
+	at    time.Duration
+	bytes int
+}
+
+// Applying reports whether committed entries wait for a later Flush.
+func (g *Group) Applying() bool { return len(g.member.unapplied) > 0 }
 
 func (g *Group) apply(entry *raftpb.Entry) {
 	if entry.GetTerm() != g.applied.Term {

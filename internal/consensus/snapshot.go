@@ -17,16 +17,27 @@ import (
 // moveBytesPerSecond is the most at which a replica moves, so that requests keep their latency.
 const moveBytesPerSecond = 32 << 20
 
+// mostStagedPages bounds what a download gathers while the disk is busy. It then stops asking.
+const mostStagedPages = 8
+
 // download is a snapshot on its way in. It is written to the next generation,
 // beside the current one, and a single write to the log switches between them.
 type download struct {
-	from topology.NodeID
-	term uint64 // the source's
-	pull *transfer.Pull
+	from      topology.NodeID
+	term      uint64 // the source's
+	startedAt time.Duration
+	pull      *transfer.Pull
 	// early means that it is for a move, and comes before this machine has a vote.
-	// There is then no hurry, so it rests between pages.
+	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
 	early     bool
 	restUntil time.Duration
+
+	// Pages that come during one write go together in the next, since a busy
+	// store takes much the same time over a small write as over a large one.
+	staged      *disk.Batch
+	stagedPages int
+	writing     bool
+	whole       *mark // once the last page has come
 }
 
 func (g *Group) freezeForSnapshot(ready func(transfer.Frozen)) {
@@ -71,17 +82,22 @@ func (g *Group) startDownload(from topology.NodeID, term uint64) {
 	if g.download == nil {
 		g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
 		ask := func(request transfer.Request) { g.send(from, pageRequestMessage, request.Encode) }
-		g.download = &download{from: from, term: term, pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
+		g.download = &download{from: from, term: term, startedAt: g.Clock.Elapsed(), pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
 	}
 }
 
 func (g *Group) tickDownload() {
-	if d := g.download; d != nil && (!d.pull.Tick() || g.Peers.Silence(d.from) > 8*g.config.Heartbeat) {
+	if d := g.download; d != nil && (!d.pull.Tick() || g.sourceGone(d)) {
 		g.abandonDownload()
-	} else if d != nil && d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() {
+	} else if d != nil && d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() && d.stagedPages < mostStagedPages {
 		d.restUntil = 0
 		d.pull.Continue()
 	}
+}
+
+// sourceGone is slower to say so the more there is to lose by starting again.
+func (g *Group) sourceGone(d *download) bool {
+	return g.Peers.Silence(d.from) > 8*g.config.Heartbeat+g.Clock.Since(d.startedAt)/4
 }
 
 func (g *Group) abandonDownload() {
@@ -107,18 +123,38 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		g.abandonDownload()
 		return
 	}
-	staging, batch := g.generation(g.log.Generation()+1), new(disk.Batch)
-	transfer.EachRow(page.Rows, func(name, value []byte) { batch.Put(staging.Key(name), value) })
+	if d.stagedPages++; d.staged == nil {
+		d.staged = new(disk.Batch)
+	}
+	staging := g.generation(g.log.Generation() + 1)
+	transfer.EachRow(page.Rows, func(name, value []byte) { d.staged.Put(staging.Key(name), value) })
+	switch {
+	case len(page.Next) == 0:
+		d.whole = &snapshot
+	case d.early:
+		d.restUntil = g.Clock.Elapsed() + time.Second*time.Duration(len(page.Rows))/moveBytesPerSecond
+	case d.stagedPages == mostStagedPages:
+		d.restUntil = g.Clock.Elapsed()
+	default:
+		d.pull.Continue()
+	}
+	if !d.writing {
+		g.writeStaged(d)
+	}
+}
+
+func (g *Group) writeStaged(d *download) {
+	batch := d.staged
+	d.staged, d.stagedPages, d.writing = nil, 0, true
 	g.State.Write(batch, func() {
-		switch {
+		switch d.writing = false; {
 		case g.download != d:
-		case len(page.Next) > 0 && d.early:
-			d.restUntil = g.Clock.Elapsed() + time.Second*time.Duration(len(page.Rows))/moveBytesPerSecond
-		case len(page.Next) > 0:
-			d.pull.Continue()
-		case g.needs(snapshot):
+		case d.staged != nil:
+			g.writeStaged(d)
+		case d.whole == nil:
+		case g.needs(*d.whole):
 			g.download = nil
-			g.install(snapshot, d)
+			g.install(*d.whole, d)
 		default:
 			g.abandonDownload()
 		}

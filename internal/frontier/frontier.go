@@ -21,8 +21,6 @@ const (
 	aggregatorCount = 3
 	// refreshEvery repeats news that has not changed, in case it was lost.
 	refreshEvery = 200 * time.Millisecond
-	// roundPerMember makes news less frequent in a larger region, so that an aggregator's work does not grow.
-	roundPerMember = time.Millisecond / 3
 )
 
 // Tracker is one node's knowledge.
@@ -37,14 +35,18 @@ type Tracker struct {
 	shards []hlc.Vector // the best closed timestamps heard of, for each
 	held   []topology.ShardID
 	stale  bool // shards has changed since the frontier was computed
+	// complete is the least of shards. The frontier is the same, except in a drain.
+	complete hlc.Vector
+	drains   [hlc.Regions]drain
 
 	// exportGoal is what was wanted at exportSetAt, and was not yet abroad.
 	exportGoal  hlc.Timestamp
 	exportSetAt time.Duration
 
-	told           news
-	shardsNews     bool
-	toldAt, toldIn time.Duration
+	told                news
+	shardsNews          bool
+	toldAt, refreshedAt time.Duration
+	pace                pace
 }
 
 // news is what nodes tell each other.
@@ -75,11 +77,11 @@ func (t *Tracker) FollowMap() {
 // Frontier returns the region's frontier. Its local entry is zero.
 func (t *Tracker) Frontier() hlc.Vector {
 	if t.stale {
-		least := t.shards[0]
+		t.complete = t.shards[0]
 		for _, closed := range t.shards {
-			least = least.Meet(closed)
+			t.complete = t.complete.Meet(closed)
 		}
-		t.frontier, t.stale = t.frontier.Join(least), false
+		t.frontier, t.stale = t.frontier.Join(t.inStep(t.complete)), false
 	}
 	return t.frontier
 }
@@ -128,12 +130,6 @@ func (t *Tracker) raise(shard topology.ShardID, closed hlc.Vector) bool {
 	return true
 }
 
-// Round returns the start of the present round. The frontier moves once a round,
-// so there is no use in closing a stream more often.
-func (t *Tracker) Round() time.Duration {
-	return t.clock.Elapsed().Truncate(time.Duration(len(t.members)) * roundPerMember)
-}
-
 // Untold reports whether there is news for the next Tick.
 func (t *Tracker) Untold() bool {
 	t.Frontier()
@@ -145,24 +141,30 @@ func (t *Tracker) Tick() {
 	if t.exportGoal <= t.abroad[t.region] {
 		t.exportGoal, t.exportSetAt = t.Wanted(), t.clock.Elapsed()
 	}
-	refresh := t.peers.Beat(refreshEvery) != t.toldAt
-	if (!t.Untold() || t.toldIn == t.Round()) && !refresh {
+	draining := t.tickDrains()
+	refresh := t.peers.Beat(refreshEvery) != t.refreshedAt
+	if !t.Untold() && !refresh {
 		return
 	}
-	t.toldIn = t.Round()
 	aggregators := t.choose(t.members)
-	aggregating := slices.Contains(aggregators, t.peers.Self())
-	for _, member := range t.members {
-		if isAggregator := slices.Contains(aggregators, member); member != t.peers.Self() && (isAggregator || aggregating) {
+	place := slices.Index(aggregators, t.peers.Self())
+	aggregating := place >= 0
+	if !t.due(aggregating) && !refresh {
+		return
+	}
+	sharing := aggregating && !refresh && t.sharesOut(aggregators)
+	for index, member := range t.members {
+		isAggregator := slices.Contains(aggregators, member)
+		if member != t.peers.Self() && (isAggregator || aggregating && (!sharing || index%aggregatorCount == place)) {
 			t.tell(member, isAggregator)
 		}
 	}
 	for _, other := range t.region.Others() {
-		if aggregating && (refresh || t.frontier[other] != t.told.frontier[other]) {
+		if aggregating && (refresh || draining || t.frontier[other] != t.told.frontier[other]) {
 			t.tellAbroad(other)
 		}
 	}
-	t.told, t.shardsNews, t.toldAt = t.news, false, t.peers.Beat(refreshEvery)
+	t.told, t.shardsNews, t.toldAt, t.refreshedAt = t.news, false, t.clock.Elapsed(), t.peers.Beat(refreshEvery)
 }
 
 // choose returns the first few nodes that are fit, or failing that any.
@@ -194,7 +196,13 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 	t.peers.Send(to, peers.Address{Channel: peers.Frontier}, func(w *wire.Writer) {
 		w.Vector(t.frontier)
 		w.Vector(t.wanted)
-		if w.Vector(t.abroad); withShards {
+		w.Vector(t.abroad)
+		if t.peers.Near(to) {
+			w.Vector(hlc.Vector{t.drains[0].matched, t.drains[1].matched, t.drains[2].matched})
+		} else {
+			w.Vector(t.complete.Join(t.frontier))
+		}
+		if withShards {
 			for _, shard := range t.held {
 				w.Uint(uint64(shard))
 				w.Vector(t.shards[shard])
@@ -206,11 +214,15 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 // Receive takes another node's news.
 func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 	r := wire.NewReader(body)
-	theirs := news{r.Vector(), r.Vector(), r.Vector()}
+	theirs, matched := news{r.Vector(), r.Vector(), r.Vector()}, r.Vector()
 	if origin := t.cluster.Nodes[from].Region; origin != t.region {
 		t.abroad = t.abroad.Join(theirs.frontier)
 		t.wanted[origin] = max(t.wanted[origin], theirs.wanted[origin])
+		t.match(t.region.Third(origin), matched)
 		return r.Err()
+	}
+	for _, origin := range t.region.Others() {
+		t.match(origin, matched)
 	}
 	t.news = news{t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad)}
 	for r.More() {

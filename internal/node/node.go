@@ -268,7 +268,7 @@ func (n *Node) tick() {
 	n.tickForwards()
 	n.Frontier.Tick()
 	n.directory.Tick()
-	if n.Cache.Warm() {
+	if n.Cache.Warm() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
 		n.busyAt = n.Clock.Elapsed()
 	}
 }

@@ -24,6 +24,7 @@ type Ledger struct {
 
 	unsaved, saving map[string][]byte // by row key
 	expired         bool              // a generation awaits deletion
+	reading         bool              // part of a filter is on its way from the disk
 }
 
 // New returns an empty ledger that will live in space.
@@ -105,7 +106,9 @@ func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func(
 // Restore resumes from a checkpoint's header.
 func (l *Ledger) Restore(header *wire.Reader) {
 	l.number, l.age, l.current.count, l.previous.count = header.Uint(), time.Duration(header.Int()), header.Uint(), header.Uint()
-	if l.current.count > 0 {
-		l.current.filter = nil
+	for age, g := range [...]*generation{&l.current, &l.previous} {
+		if g.count > 0 {
+			g.filter, g.unread = new(bloom.Filter), l.rowKey(l.number-uint64(age), nil, nil)
+		}
 	}
 }

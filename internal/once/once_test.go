@@ -22,7 +22,7 @@ func TestAReplyLastsBetweenOneAndTwoWindows(t *testing.T) {
 	checkpoint := func() {
 		batch, header := new(disk.Batch), new(wire.Writer)
 		store.Write(batch, ledger.Checkpoint(batch, header))
-		if store.Sync(1); random.IntN(2) == 0 {
+		if store.Sync(store.Unsynced()); random.IntN(2) == 0 {
 			ledger = once.New(space, window)
 			ledger.Restore(wire.NewReader(header.Bytes))
 		}
@@ -32,6 +32,9 @@ func TestAReplyLastsBetweenOneAndTwoWindows(t *testing.T) {
 		ledger.Remember([]byte("k"), id(now), id(-now))
 		if ledger.Age(step); random.IntN(5) == 0 {
 			checkpoint()
+		}
+		if store.Sync(store.Unsynced()); random.IntN(3) == 0 {
+			ledger.ReadAhead(store)
 		}
 		for then := range now + 1 {
 			age := time.Duration(now+1-then) * step
@@ -57,5 +60,45 @@ func TestAnIDBelongsToItsKey(t *testing.T) {
 		if _, found := ledger.Recall([]byte(pair[0]), []byte(pair[1])); found != want {
 			t.Errorf("key and id %q found: %v", pair, found)
 		}
+	}
+}
+
+// counted counts searches of the disk.
+type counted struct {
+	disk.Reader
+	gets int
+}
+
+func (c *counted) Get(key []byte) ([]byte, bool) {
+	c.gets++
+	return c.Reader.Get(key)
+}
+
+func TestARestoredLedgerSoonStopsSearchingTheDisk(t *testing.T) {
+	const ids = 40_000
+	store, key := memory.New(), []byte("k")
+	reader := &counted{Reader: store}
+	space := disk.Space{Reader: reader, Prefix: []byte("o")}
+	ledger, batch, header := once.New(space, window), new(disk.Batch), new(wire.Writer)
+	for number := range ids {
+		if ledger.Remember(key, fmt.Append(nil, number), key); number == ids/2 {
+			ledger.Age(window)
+		}
+	}
+	ledger.Checkpoint(batch, header)
+	store.Write(batch, nil)
+	ledger = once.New(space, window)
+	ledger.Restore(wire.NewReader(header.Bytes))
+	for range 4 {
+		ledger.ReadAhead(store)
+		store.Sync(store.Unsynced())
+	}
+	for number := range 2 * ids {
+		if _, found := ledger.Recall(key, fmt.Append(nil, number)); found != (number < ids) {
+			t.Fatalf("id %d found: %v", number, found)
+		}
+	}
+	if reader.gets > ids*11/10 {
+		t.Errorf("%d searches of the disk for %d ids that are there", reader.gets, ids)
 	}
 }

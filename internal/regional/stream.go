@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/quayside/tidemark/internal/cell"
+	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -73,6 +74,15 @@ func (m *Machine) Position(origin hlc.Region) Position { return m.streams[origin
 func (m *Machine) Retained(origin hlc.Region) (after, last hlc.Timestamp, size uint64) {
 	queue := m.queues[origin]
 	return queue.Trimmed(), queue.Last(), queue.Size()
+}
+
+// ReadAhead starts, in the background, reads that would soon hold up the core.
+func (m *Machine) ReadAhead(store disk.Store) {
+	m.ledger.ReadAhead(store)
+	m.graves.ReadAhead(store)
+	for _, queue := range m.queues {
+		queue.ReadAhead(store)
+	}
 }
 
 // TrimPoint returns how far an origin's queue must be trimmed to fit in limit bytes.
@@ -220,16 +230,16 @@ func (m *Machine) reveal() {
 	}
 }
 
-// Step returns as much of frontier as one entry should apply. A backlog is
-// revealed a little at a time, so that requests are served in between.
-func (m *Machine) Step(frontier hlc.Vector) hlc.Vector {
-	const mostRevealed = 512 // of each stream
+// Step returns as much of frontier as one entry should apply, after one that had previous.
+// A backlog is revealed a little at a time, so that requests are served in between.
+func (m *Machine) Step(previous, frontier hlc.Vector) hlc.Vector {
+	const mostRevealed = 1024 // of each stream
 	for _, origin := range m.region.Others() {
 		position, count := &m.streams[origin], 0
 		if position.Number-position.RevealedNumber <= mostRevealed {
 			continue
 		}
-		m.queues[origin].Read(position.Revealed, func(stamp hlc.Timestamp, _ []byte) bool {
+		m.queues[origin].Read(max(position.Revealed, previous[origin]), func(stamp hlc.Timestamp, _ []byte) bool {
 			if count++; count == mostRevealed {
 				frontier[origin] = min(frontier[origin], stamp)
 			}

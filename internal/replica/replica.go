@@ -73,6 +73,11 @@ type Replica struct {
 	covering     bool       // a command is on its way to bring this replica up to date
 	publications []*publication
 
+	// stepped is the frontier in the latest entry proposed. While that is short of the
+	// region's, the next does not wait for it to commit, or slow commits would slow a drain.
+	stepped  hlc.Vector
+	stepping bool
+
 	strongProposed struct {
 		term uint64
 		at   time.Duration
@@ -117,7 +122,9 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 }
 
 func (r *Replica) regionalPreamble(w *wire.Writer) {
-	r.lease.Preamble(w, r.regionalLog.Term(), r.regional.Step(r.Frontier.Frontier()), r.exchange.Trim())
+	r.stepped = r.regional.Step(r.stepped, r.Frontier.Frontier())
+	r.stepping = r.stepped != r.Frontier.Frontier()
+	r.lease.Preamble(w, r.regionalLog.Term(), r.stepped, r.exchange.Trim())
 }
 
 func (r *Replica) strongPreamble(w *wire.Writer) {
@@ -193,6 +200,9 @@ func (r *Replica) Receive(from topology.NodeID, channel peers.Channel, body []by
 	return wire.ErrMalformed
 }
 
+// Applying reports whether committed entries wait for a later Flush.
+func (r *Replica) Applying() bool { return r.regionalLog.Applying() || r.strongLog.Applying() }
+
 // Dirty reports whether Flush has work to do.
 func (r *Replica) Dirty() bool {
 	return r.regionalLog.Dirty() || r.strongLog.Dirty() || len(r.publications) > 0 || (!r.waitlist.Empty() || r.strongLog.Holding()) && r.progress() != r.polled
@@ -229,11 +239,13 @@ func (r *Replica) Tick() {
 	r.strongLog.Tick()
 	r.waitlist.Poll(r.Clock.Elapsed())
 	r.exchange.Tick()
+	r.regional.ReadAhead(r.State)
+	r.agreed.ReadAhead(r.State)
 	r.tidy()
 	if !r.regionalLog.Leads() {
 		return
 	}
-	if r.lease.Idle() && (r.lease.Expiring(r.Frontier.Wanted()) || r.regional.Awaits(r.Frontier.Frontier())) {
+	if r.stepping || r.lease.Idle() && (r.lease.Expiring(r.Frontier.Wanted()) || r.regional.Awaits(r.Frontier.Frontier())) {
 		r.regionalLog.Nudge()
 	}
 	if r.serving() && r.strongLog.Current() {

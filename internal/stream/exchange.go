@@ -58,8 +58,9 @@ type tenure struct {
 	startedAt time.Duration
 	remotes   [hlc.Regions]remote
 	intakes   [hlc.Regions]intake
+	trims     [hlc.Regions]trim
 
-	round      time.Duration
+	round      frontier.Round
 	reports    uint64
 	reported   report
 	reportedAt time.Duration
@@ -85,7 +86,7 @@ type remote struct {
 func New(config Config) *Exchange {
 	e := &Exchange{Config: config, Host: config.Group.Host, address: peers.Address{Channel: peers.Stream, Shard: config.Shard}}
 	e.region = config.Cluster.Nodes[e.Peers.Self()].Region
-	e.source = transfer.Source{Clock: e.Clock, PageBytes: 4 * e.ChunkBytes, Freeze: e.freezeTable, Send: e.sendPage}
+	e.source = transfer.Source{Clock: e.Clock, Store: e.State, PageBytes: 4 * e.ChunkBytes, Freeze: e.freezeTable, Send: e.sendPage}
 	return e
 }
 
@@ -123,8 +124,8 @@ func (e *Exchange) Tick() {
 	for origin := range e.intakes {
 		e.feed(&e.intakes[origin])
 	}
-	newRound := e.round != e.Frontier.Round()
-	if e.round = e.Frontier.Round(); newRound {
+	newRound := e.Frontier.Begins(&e.round)
+	if newRound {
 		e.report()
 	}
 	for _, region := range e.region.Others() {
@@ -172,28 +173,6 @@ func (e *Exchange) Receive(from topology.NodeID, body []byte) error {
 		r.Fail()
 	}
 	return r.Err()
-}
-
-// Trim returns how much of each stream may be discarded: what every region has
-// revealed, and beyond the bound what only a stalled region lacks.
-func (e *Exchange) Trim() (through hlc.Vector) {
-	if !e.active() {
-		return through
-	}
-	for origin := range hlc.Region(hlc.Regions) {
-		through[origin] = e.Machine.Position(origin).Revealed
-		for _, region := range e.region.Others() {
-			r := &e.remotes[region]
-			needed := r.streams[origin].Revealed
-			const stalledAfter = 2 * time.Second
-			copying := r.wantsCopy && e.heard(region)
-			if !copying && e.Clock.Since(max(e.startedAt, r.flows[origin].revealedAt)) > stalledAfter {
-				needed = max(needed, e.Machine.TrimPoint(origin, uint64(e.BacklogBytes)))
-			}
-			through[origin] = min(through[origin], needed)
-		}
-	}
-	return through
 }
 
 // Horizon returns a time such that every region shows all writes up to it, and

@@ -2,7 +2,8 @@
 // another. Snapshots and the repair of a region both use it.
 //
 // The receiver pulls one page at a time and repeats a request that gets no
-// answer, so each end holds at most a page and lost messages only cost time.
+// answer, so lost messages only cost time. The source reads in the background,
+// and holds at most the page that it expects to be asked for next.
 package transfer
 
 import (
@@ -76,6 +77,7 @@ type Frozen struct {
 // Source serves pages.
 type Source struct {
 	Clock     *hlc.Clock
+	Store     disk.Store
 	PageBytes int
 	// Freeze calls back, now or later, with a view that the source will close.
 	Freeze func(func(Frozen))
@@ -90,13 +92,18 @@ type session struct {
 	receiver topology.NodeID
 	usedAt   time.Duration
 	closed   bool
+
+	asked   *Request // and not yet answered
+	ready   *Page
+	reading bool
 }
 
 // Serve answers a request.
 func (s *Source) Serve(from topology.NodeID, request Request) {
 	if index := slices.IndexFunc(s.sessions, func(open *session) bool { return open.id == request.Session }); index >= 0 {
-		s.sessions[index].usedAt = s.Clock.Elapsed()
-		s.sendPage(s.sessions[index], request)
+		open := s.sessions[index]
+		open.usedAt, open.asked = s.Clock.Elapsed(), &Request{request.Session, bytes.Clone(request.From)}
+		s.answer(open)
 		return
 	}
 	if len(request.From) > 0 {
@@ -105,7 +112,7 @@ func (s *Source) Serve(from topology.NodeID, request Request) {
 	if s.close(func(open *session) bool { return open.receiver == from }); len(s.sessions) == mostSessions {
 		return
 	}
-	opened := &session{id: request.Session, receiver: from, usedAt: s.Clock.Elapsed()}
+	opened := &session{id: request.Session, receiver: from, usedAt: s.Clock.Elapsed(), asked: &Request{Session: request.Session}}
 	s.sessions = append(s.sessions, opened)
 	s.Freeze(func(frozen Frozen) {
 		if opened.closed {
@@ -113,20 +120,42 @@ func (s *Source) Serve(from topology.NodeID, request Request) {
 			return
 		}
 		opened.Frozen = frozen
-		s.sendPage(opened, Request{Session: opened.id})
+		s.answer(opened)
 	})
 }
 
-func (s *Source) sendPage(to *session, request Request) {
-	if to.View == nil {
-		return
+func (s *Source) answer(to *session) {
+	switch page := to.ready; {
+	case to.View == nil || to.reading || to.asked == nil:
+	case page == nil || !bytes.Equal(page.From, to.asked.From):
+		s.readLater(to, *to.asked)
+	default:
+		to.asked, to.ready = nil, nil
+		if s.Send(to.receiver, *page); len(page.Next) > 0 {
+			s.readLater(to, Request{to.id, page.Next})
+		}
 	}
-	page := Page{Request: request, Header: to.Header}
+}
+
+func (s *Source) readLater(from *session, request Request) {
+	var page Page
+	from.reading = true
+	s.Store.ReadLater(func() { page = from.read(request, s.PageBytes) }, func() {
+		if from.ready, from.reading = &page, false; from.closed {
+			from.View.Close()
+		} else {
+			s.answer(from)
+		}
+	})
+}
+
+func (f *Frozen) read(request Request, mostBytes int) Page {
+	page := Page{Request: request, Header: f.Header}
 	var rows wire.Writer
-	span := disk.Span{Start: slices.Concat(to.Prefix, request.From), End: disk.Prefixed(to.Prefix).End}
-	to.View.Scan(span, disk.Ascending, func(key, value []byte) bool {
-		name := key[len(to.Prefix):]
-		if len(rows.Bytes) >= s.PageBytes {
+	span := disk.Span{Start: slices.Concat(f.Prefix, request.From), End: disk.Prefixed(f.Prefix).End}
+	f.View.Scan(span, disk.Ascending, func(key, value []byte) bool {
+		name := key[len(f.Prefix):]
+		if len(rows.Bytes) >= mostBytes {
 			page.Next = bytes.Clone(name)
 			return false
 		}
@@ -135,7 +164,7 @@ func (s *Source) sendPage(to *session, request Request) {
 		return true
 	})
 	page.Rows = rows.Bytes
-	s.Send(to.receiver, page)
+	return page
 }
 
 // Busy reports whether a copy is under way, or has only just ended.
@@ -151,7 +180,7 @@ func (s *Source) Close() { s.close(func(*session) bool { return true }) }
 
 func (s *Source) close(doomed func(*session) bool) {
 	s.sessions = slices.DeleteFunc(s.sessions, func(open *session) bool {
-		if open.closed = doomed(open); open.closed && open.View != nil {
+		if open.closed = doomed(open); open.closed && open.View != nil && !open.reading {
 			open.View.Close()
 		}
 		return open.closed

@@ -57,7 +57,7 @@ func TestACopyIsExactDespiteLossRepeatsAndLaterWrites(t *testing.T) {
 		}
 	}
 	source := transfer.Source{
-		Clock: clock, PageBytes: 50,
+		Clock: clock, Store: store, PageBytes: 50,
 		Freeze: func(ready func(transfer.Frozen)) { ready(transfer.Frozen{View: store.Freeze(), Prefix: []byte("b")}) },
 		Send:   func(_ topology.NodeID, page transfer.Page) { carry(page.Encode, receive) },
 	}
@@ -66,6 +66,7 @@ func TestACopyIsExactDespiteLossRepeatsAndLaterWrites(t *testing.T) {
 	})
 	for !done && pull.Tick() {
 		clock.Advance(clock.Elapsed() + 10*time.Millisecond)
+		store.Sync(random.IntN(store.Unsynced() + 1))
 		if source.Tick(); len(inFlight) > 0 {
 			next := inFlight[0]
 			inFlight = inFlight[1:]
@@ -78,8 +79,8 @@ func TestACopyIsExactDespiteLossRepeatsAndLaterWrites(t *testing.T) {
 }
 
 func TestViewsAreBoundedAndBothEndsGiveUp(t *testing.T) {
-	clock, open := new(hlc.Clock), 0
-	source := transfer.Source{Clock: clock, Send: func(topology.NodeID, transfer.Page) {}, Freeze: func(ready func(transfer.Frozen)) {
+	store, clock, open := memory.New(), new(hlc.Clock), 0
+	source := transfer.Source{Clock: clock, Store: store, Send: func(topology.NodeID, transfer.Page) {}, Freeze: func(ready func(transfer.Frozen)) {
 		open++
 		ready(transfer.Frozen{View: countedView{memory.New().Freeze(), &open}, Prefix: []byte("b")})
 	}}
@@ -87,7 +88,7 @@ func TestViewsAreBoundedAndBothEndsGiveUp(t *testing.T) {
 	for session := range uint64(100) {
 		pull = transfer.Start(session, clock, func(request transfer.Request) { source.Serve(topology.NodeID(session/2), request) })
 	}
-	if open == 0 || open > 10 {
+	if store.Sync(store.Unsynced()); open == 0 || open > 10 {
 		t.Errorf("%d views are open", open)
 	}
 	clock.Advance(time.Minute)
@@ -102,20 +103,50 @@ func TestPagesOfTwoMomentsAreNotMixed(t *testing.T) {
 	put(store, "b2")
 	var latest transfer.Page
 	source := transfer.Source{
-		Clock: clock, PageBytes: 1, Send: func(_ topology.NodeID, page transfer.Page) { latest = page },
+		Clock: clock, Store: store, PageBytes: 1, Send: func(_ topology.NodeID, page transfer.Page) { latest = page },
 		Freeze: func(ready func(transfer.Frozen)) {
 			freezes++
 			ready(transfer.Frozen{View: store.Freeze(), Prefix: []byte("b"), Header: []byte{freezes}})
 		},
 	}
-	pull := transfer.Start(2, clock, func(request transfer.Request) { source.Serve(0, request) })
+	serve := func(request transfer.Request) {
+		for source.Serve(0, request); store.Unsynced() > 0; {
+			store.Sync(1)
+		}
+	}
+	pull := transfer.Start(2, clock, serve)
 	if !pull.Accept(latest) {
 		t.Fatal("the first page was refused")
 	}
 	// The opening requests of an earlier copy, and then of this one, come again.
-	source.Serve(0, transfer.Request{Session: 1})
-	source.Serve(0, transfer.Request{Session: 2})
+	serve(transfer.Request{Session: 1})
+	serve(transfer.Request{Session: 2})
 	if pull.Continue(); pull.Accept(latest) || pull.Tick() {
 		t.Error("the copy goes on with a page of another moment")
+	}
+}
+
+func TestTheNextPageIsReadBeforeItIsAskedFor(t *testing.T) {
+	store, open, sent := memory.New(), 1, 0
+	for _, key := range []string{"b1", "b2", "b3"} {
+		put(store, key)
+	}
+	source := transfer.Source{
+		Clock: new(hlc.Clock), Store: store, PageBytes: 1, Send: func(topology.NodeID, transfer.Page) { sent++ },
+		Freeze: func(ready func(transfer.Frozen)) {
+			ready(transfer.Frozen{View: countedView{store.Freeze(), &open}, Prefix: []byte("b")})
+		},
+	}
+	for source.Serve(0, transfer.Request{}); store.Unsynced() > 0; {
+		store.Sync(1)
+	}
+	if source.Serve(0, transfer.Request{From: []byte("2")}); sent != 2 {
+		t.Errorf("%d pages were sent", sent)
+	}
+	if source.Close(); open != 1 {
+		t.Error("the view was closed under a read")
+	}
+	if store.Sync(1); open != 0 {
+		t.Error("the view outlasts its read")
 	}
 }

@@ -1,0 +1,101 @@
+package backlog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+const (
+	// aheadChunks is how many are read ahead at once, which shares the cost of finding the first.
+	aheadChunks = 16
+	// cachedChunks lets one region trail another by a stream's window. Past it, the least recently used go.
+	cachedChunks = 8 * aheadChunks
+	// mostReaders is how many places are read ahead of. Further readers wait for the disk.
+	mostReaders = 4
+)
+
+// cache is chunks that have been read back from disk. Their rows never change.
+type cache struct {
+	chunks  []*chunk        // the most recently used last
+	readers []hlc.Timestamp // the ends of chunks that have just been reached
+	loading bool
+}
+
+func (c *cache) find(after hlc.Timestamp) (index int) {
+	for index = len(c.chunks) - 1; index >= 0; index-- {
+		if cached := c.chunks[index]; cached.after <= after && after < cached.last {
+			break
+		}
+	}
+	return index
+}
+
+func (c *cache) add(loaded []*chunk) {
+	for _, next := range loaded {
+		if c.find(next.after) < 0 {
+			c.chunks = append(c.chunks, next)
+		}
+	}
+	c.chunks = slices.Delete(c.chunks, 0, max(0, len(c.chunks)-cachedChunks))
+}
+
+func (c *cache) forget(through hlc.Timestamp) {
+	c.chunks = slices.DeleteFunc(c.chunks, func(cached *chunk) bool { return cached.last <= through })
+}
+
+// storedAfter is chunkAfter for a chunk that is on disk.
+func (q *Queue) storedAfter(after hlc.Timestamp) *chunk {
+	c := &q.cache
+	if c.find(after) < 0 {
+		c.add(q.load(after, 1))
+	}
+	index := c.find(after)
+	found := c.chunks[index]
+	c.chunks = append(slices.Delete(c.chunks, index, index+1), found)
+	if !found.read {
+		found.read, c.readers = true, append(c.readers[max(0, len(c.readers)-mostReaders+1):], found.last)
+	}
+	return found
+}
+
+// load reads only the store, so it may run in the background.
+func (q *Queue) load(after hlc.Timestamp, count int) (loaded []*chunk) {
+	q.space.Scan(disk.Span{Start: q.rowKey(after + 1), End: q.space.Span().End}, disk.Ascending, func(_, row []byte) bool {
+		next := &chunk{after: after, packed: bytes.Clone(row)}
+		r := wire.NewReader(next.packed)
+		for r.More() {
+			stamp, content := r.Stamp(), r.Blob()
+			end := len(next.packed) - r.Remaining()
+			next.last, next.records = stamp, append(next.records, record{stamp, uint32(end - len(content)), uint32(end)})
+		}
+		r.Must()
+		after, loaded = next.last, append(loaded, next)
+		return len(loaded) < count
+	})
+	return loaded
+}
+
+// ReadAhead starts to fetch what the queue's readers will want next, so that they
+// need not hold up the core. It only saves time.
+func (q *Queue) ReadAhead(store disk.Store) {
+	for c := &q.cache; !c.loading && len(c.readers) > 0; c.readers = c.readers[1:] {
+		after, ahead := max(c.readers[0], q.trimmed), 0
+		for index := c.find(after); index >= 0 && ahead < aheadChunks; index = c.find(after) {
+			after, ahead = c.chunks[index].last, ahead+1
+		}
+		if ahead == aheadChunks || after >= q.older {
+			continue
+		}
+		var loaded []*chunk
+		c.loading = true
+		store.ReadLater(func() { loaded = q.load(after, aheadChunks) }, func() {
+			c.loading = false
+			c.add(loaded)
+			c.forget(q.trimmed)
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// withALaggard plays a script from the moment that a follower starts to need a snapshot of some 200 pages.
+// The script is given a way to wait for it.
+func withALaggard(t *testing.T, script func(s scene, laggard *world.Machine, installs func(within time.Duration) bool)) {
+	stageWith(t, 2, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Limits.ChunkBytes, shape.Limits.LogBytes, shape.Limits.CheckpointInterval = 250, 1000, 100*time.Millisecond
+		shape.FlushDelay, shape.SyncTime = 0, time.Millisecond
+	}, func(s scene) {
+		leader, laggard, _ := s.cast(us)
+		heal := s.isolate(laggard)
+		for count := range 200 {
+			s.must(leader, command.Causal, nil, "SET", fmt.Sprint(count), strings.Repeat("v", 1000))
+		}
+		s.Sleep(2 * time.Second)
+		heal()
+		script(s, laggard, func(within time.Duration) bool {
+			return s.Until(within, func() bool { return laggard.Status().Counters["snapshots installed"] > 0 })
+		})
+		laggard.DiskDelay, laggard.Lag = 0, 0
+	})
+}
+
+func TestASnapshotDoesNotWaitForTheDiskAtEachPage(t *testing.T) {
+	withALaggard(t, func(s scene, laggard *world.Machine, installs func(time.Duration) bool) {
+		laggard.DiskDelay = 50 * time.Millisecond
+		s.expect(installs(3*time.Second), "no snapshot has been installed")
+	})
+}
+
+func TestASnapshotOutlastsAShortSilence(t *testing.T) {
+	withALaggard(t, func(s scene, laggard *world.Machine, installs func(time.Duration) bool) {
+		laggard.Lag = 20 * time.Millisecond
+		s.expect(!installs(3*time.Second), "the snapshot came before the silence")
+		heal := s.isolate(laggard)
+		s.Sleep(500 * time.Millisecond)
+		heal()
+		s.expect(installs(3*time.Second), "the snapshot began again")
+	})
+}

@@ -1,0 +1,50 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+)
+
+// Every replica reads what it trims. A backlog that is on disk is therefore trimmed
+// only a few times faster than it was written, and mostly after the drain.
+const trimSpeed = 4
+
+// trim is the latest that was allowed of one stream.
+type trim struct {
+	through hlc.Timestamp
+	at      time.Duration
+}
+
+// Trim returns how much of each stream may be discarded: what every region has
+// revealed, and beyond the bound what only a stalled region lacks.
+func (e *Exchange) Trim() (through hlc.Vector) {
+	if !e.active() {
+		return through
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		through[origin] = e.Machine.Position(origin).Revealed
+		for _, region := range e.region.Others() {
+			r := &e.remotes[region]
+			needed := r.streams[origin].Revealed
+			const stalledAfter = 2 * time.Second
+			copying := r.wantsCopy && e.heard(region)
+			if !copying && e.Clock.Since(max(e.startedAt, r.flows[origin].revealedAt)) > stalledAfter {
+				needed = max(needed, e.Machine.TrimPoint(origin, uint64(e.BacklogBytes)))
+			}
+			through[origin] = min(through[origin], needed)
+		}
+		through[origin] = e.paceTrim(origin, through[origin])
+	}
+	return through
+}
+
+func (e *Exchange) paceTrim(origin hlc.Region, through hlc.Timestamp) hlc.Timestamp {
+	last := &e.trims[origin]
+	if _, _, size := e.Machine.Retained(origin); size > uint64(windowChunks*e.ChunkBytes) && size <= uint64(e.BacklogBytes) {
+		oldest := e.Machine.TrimPoint(origin, size-1)
+		through = min(through, max(last.through, oldest).Add(trimSpeed*min(e.Clock.Since(last.at), time.Second)))
+	}
+	*last = trim{through, e.Clock.Elapsed()}
+	return through
+}
