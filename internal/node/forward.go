@@ -26,6 +26,8 @@ type forwarder struct {
 	pending map[uint64]forwarded
 	// leaders is who last claimed to lead each shard that this node does not hold.
 	leaders []topology.NodeID
+	// askedAt is, for each node, when it was first sent a request that nothing from it has followed.
+	askedAt map[topology.NodeID]time.Duration
 	serving int // requests that others have passed here
 }
 
@@ -37,7 +39,10 @@ type forwarded struct {
 }
 
 func newForwarder(shardCount int) forwarder {
-	return forwarder{pending: map[uint64]forwarded{}, leaders: slices.Repeat([]topology.NodeID{topology.Nobody}, shardCount)}
+	return forwarder{
+		pending: map[uint64]forwarded{}, askedAt: map[topology.NodeID]time.Duration{},
+		leaders: slices.Repeat([]topology.NodeID{topology.Nobody}, shardCount),
+	}
 }
 
 // leader returns a shard's regional leader as far as this node knows, or Nobody.
@@ -52,19 +57,32 @@ func (n *Node) leader(shard topology.ShardID) topology.NodeID {
 // target picks the leader, which can serve anything, or else any fit replica.
 func (n *Node) target(shard topology.ShardID, declined topology.NodeID) topology.NodeID {
 	usable := func(id topology.NodeID) bool { return id != n.self && id != declined && n.Peers.Alive(id) }
-	if leader := n.leader(shard); leader != topology.Nobody && usable(leader) && (n.Replica(shard) != nil || n.Peers.Health(leader) != peers.Unwell) {
+	if leader := n.leader(shard); leader != topology.Nobody && usable(leader) && !n.ignores(leader) && (n.Replica(shard) != nil || n.Peers.Health(leader) != peers.Unwell) {
 		return leader
 	}
 	roster, fallback := n.roster(shard), topology.Nobody
 	first := n.Random.IntN(len(roster))
 	for offset := range roster {
 		if id := roster[(first+offset)%len(roster)]; usable(id) {
-			if fallback = id; n.Peers.Health(id) != peers.Unwell {
+			if fallback = id; n.Peers.Health(id) != peers.Unwell && !n.ignores(id) {
 				return id
 			}
 		}
 	}
 	return fallback
+}
+
+// unanswered returns how long a node has been silent since it was sent a request.
+func (n *Node) unanswered(id topology.NodeID) (waited time.Duration, asked bool) {
+	askedAt, asked := n.forwarder.askedAt[id]
+	return n.Clock.Since(askedAt), asked && n.Peers.Silence(id) > n.Clock.Since(askedAt)
+}
+
+// ignores is quicker than the pings to doubt a node. A write that is sent to a dead one can only end UNKNOWN.
+func (n *Node) ignores(id topology.NodeID) bool {
+	const patience = 100 * time.Millisecond
+	waited, asked := n.unanswered(id)
+	return asked && waited > patience
 }
 
 func (n *Node) sendForwarding(to topology.NodeID, shard topology.ShardID, kind byte, id uint64, encode func(*wire.Writer)) {
@@ -78,6 +96,9 @@ func (n *Node) sendForwarding(to topology.NodeID, shard topology.ShardID, kind b
 
 func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.NodeID) {
 	f := &n.forwarder
+	if _, asked := n.unanswered(to); !asked {
+		f.askedAt[to] = n.Clock.Elapsed()
+	}
 	f.lastID++
 	f.pending[f.lastID] = forwarded{c, shard, to, n.Clock.Elapsed()}
 	n.Counters["requests forwarded"]++
