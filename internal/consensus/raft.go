@@ -28,6 +28,8 @@ const (
 	// repeated one, keeps a whole frame in memory.
 	mostQueuedWrites = 4096
 	longestWrite     = time.Second
+	// It also does while it is behind in applying and holds this much, since entries stay in memory until then.
+	mostCachedBytes = 8 << 20
 )
 
 // The first byte of an ordinary entry. Raft's own are empty.
@@ -102,7 +104,7 @@ func (g *Group) step(message *raftpb.Message) {
 
 func (g *Group) onRaft(from topology.NodeID, e envelope) {
 	m, message := g.member, e.message
-	if m.raft == nil || message.GetTo() != m.id || len(message.Entries) > 0 && g.writes.backedUp(g.Clock.Elapsed()) {
+	if m.raft == nil || message.GetTo() != m.id || len(message.Entries) > 0 && g.backedUp() {
 		return
 	}
 	switch message.GetType() {
@@ -127,6 +129,10 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 	}
 	g.witness(message)
 	g.step(message)
+}
+
+func (g *Group) backedUp() bool {
+	return g.writes.backedUp(g.Clock.Elapsed()) || g.Applying() && g.log.CachedBytes() > mostCachedBytes
 }
 
 // probeRation holds the followers whose place in the log the leader has yet to

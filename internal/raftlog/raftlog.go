@@ -159,6 +159,9 @@ func (l *Log) Evict(durable uint64) {
 	}
 }
 
+// CachedBytes returns the size of the entries that are in memory.
+func (l *Log) CachedBytes() int { return l.cachedSize }
+
 // Truncate discards the entries up to unwanted, and more while the log is
 // larger than limit, but none after saved.
 func (l *Log) Truncate(unwanted, saved uint64, limit int) {

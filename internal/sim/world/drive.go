@@ -45,6 +45,9 @@ func (d *drive) startSync() {
 	d.syncing = true
 	m, count := d.boot.machine, d.written-d.synced
 	usual := m.world.SyncTime + m.DiskDelay
+	if d == d.boot.state {
+		usual += m.StateDelay
+	}
 	m.world.After(m.world.Between(usual/2, usual*3/2), func() { d.finishSync(count) })
 }
 
@@ -100,6 +103,9 @@ func (m *Machine) Durability() func() bool {
 
 // State returns the running node's state store.
 func (m *Machine) State() disk.Reader { return m.boot.state }
+
+// LogBytes returns the size of the running node's log store.
+func (m *Machine) LogBytes() int { return m.boot.log.Size() }
 
 // StateBytes returns the size of the running node's state store.
 func (m *Machine) StateBytes() int { return m.boot.state.Size() }

@@ -25,6 +25,8 @@ type Machine struct {
 	Lag time.Duration
 	// DiskDelay is added to each sync.
 	DiskDelay time.Duration
+	// StateDelay is added to those of the state store alone.
+	StateDelay time.Duration
 	// Restored is what a host learns from a broken seal. It lasts until the node is vouched for.
 	Restored bool
 
