@@ -71,15 +71,15 @@ func Open(folder string, options Options) (*Store, error) {
 	s.changed.L = &s.mutex
 	s.patient = newPatientFS(options.FS, options.Logger, s.fail)
 	s.files = &directFS{s.patient, s.behind.Load}
-	s.behind.Store(true) // opening waits for compactions
-	settings := s.pebbleOptions()
+	settings, compactions := s.pebbleOptions(), newScheduler()
+	settings.Experimental.CompactionScheduler = compactions
 	db, err := pebble.Open(folder, settings)
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
 	s.db, s.reader, s.merged = db, reader{db, s.fail, options.Family}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
 	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
-	s.behind.Store(false)
+	compactions.allow()
 	go s.commitQueued()
 	return s, nil
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -370,6 +371,44 @@ func TestDamageIsFoundByACompaction(t *testing.T) {
 	go store.db.Compact(t.Context(), everything.Start, everything.End, false)
 	if err := store.awaitFailure(t); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the failure was %v", err)
+	}
+}
+
+func TestOpeningDoesNotWaitForACompaction(t *testing.T) {
+	files := vfs.NewMem()
+	store := open(t, files, "store", State)
+	store.Close()
+	// Leave more tables on top of each other than a store puts up with.
+	settings := store.pebbleOptions()
+	settings.DisableAutomaticCompactions = true
+	db, err := pebble.Open("store", settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range settings.L0CompactionThreshold {
+		err = errors.Join(err, db.Set([]byte("k"), nil, pebble.Sync), db.Flush())
+	}
+	if err = errors.Join(err, db.Set([]byte("k"), nil, pebble.Sync), db.Close()); err != nil {
+		t.Fatal(err)
+	}
+	// Only a compaction reads a table here.
+	opened := make(chan struct{})
+	store = open(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst") {
+			select {
+			case <-opened:
+			case <-time.After(patience):
+				t.Error("opening waits for a table to be read")
+			}
+		}
+		return nil
+	})), "store", State)
+	close(opened)
+	defer store.Close()
+	for deadline := time.Now().Add(patience); store.db.Metrics().Compact.Count == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the compaction never ran")
+		}
 	}
 }
 
