@@ -91,11 +91,17 @@ func (r *run) loseTwoOfThree() {
 // commitEverywhere writes to every strong log, and to every log of the regions.
 func (r *run) commitEverywhere(regions []hlc.Region) bool {
 	committed := true
+	// The shards go at once, so one's success must not overwrite another's failure.
+	commit := func(at []*world.Machine, shard int, level command.Level) {
+		if committed && r.insist(at, r.probeWrite(shard, level), preparation).Error != nil {
+			committed = false
+		}
+	}
 	r.Together(r.shape.Shards, func(shard int) {
 		for _, region := range regions {
-			committed = committed && r.insist(r.in(region), r.probeWrite(shard, command.Causal), preparation).Error == nil
+			commit(r.in(region), shard, command.Causal)
 		}
-		committed = committed && r.insist(r.Machines, r.probeWrite(shard, command.Strong), preparation).Error == nil
+		commit(r.Machines, shard, command.Strong)
 	})
 	return committed
 }
