@@ -333,8 +333,14 @@ func TableRow(name []byte) []byte {
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int { return m.table.Unsaved() }
 
-// Checkpoint implements consensus.Machine.
-func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
+// Summarize writes the header that a checkpoint would, and changes nothing.
+func (m *Machine) Summarize(w *wire.Writer) {
+	m.encodeOwn(w)
+	m.ledger.Summarize(w)
+	m.journal.Summarize(w)
+}
+
+func (m *Machine) encodeOwn(w *wire.Writer) {
 	w.Stamp(m.clock)
 	w.Stamp(m.epoch)
 	w.Stamp(m.floor)
@@ -342,6 +348,11 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	w.Vector(m.table.Collected)
 	w.Uint(m.mapVersion)
 	w.Blob(m.layout)
+}
+
+// Checkpoint implements consensus.Machine.
+func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
+	m.encodeOwn(w)
 	tableSaved, ledgerSaved := m.table.Checkpoint(batch), m.ledger.Checkpoint(batch, w)
 	m.journal.Checkpoint(batch, w)
 	return func() {

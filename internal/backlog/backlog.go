@@ -172,6 +172,11 @@ func (q *Queue) Checkpoint(batch *disk.Batch, header *wire.Writer) {
 		q.storedTo = unsaved.last
 	}
 	q.unsaved = len(q.recent)
+	q.Summarize(header)
+}
+
+// Summarize writes the header alone.
+func (q *Queue) Summarize(header *wire.Writer) {
 	header.Stamp(q.trimmed)
 	header.Stamp(q.last)
 	header.Uint(q.size)

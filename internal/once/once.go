@@ -96,11 +96,16 @@ func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func(
 		batch.DeleteSpan(disk.Span{Start: l.space.Prefix, End: l.rowKey(l.number-1, nil, nil)})
 	}
 	l.unsaved, l.saving, l.expired = map[string][]byte{}, l.unsaved, false
+	l.Summarize(header)
+	return func() { l.saving = nil }
+}
+
+// Summarize writes the header alone.
+func (l *Ledger) Summarize(header *wire.Writer) {
 	header.Uint(l.number)
 	header.Int(int64(l.age))
 	header.Uint(l.current.count)
 	header.Uint(l.previous.count)
-	return func() { l.saving = nil }
 }
 
 // Restore resumes from a checkpoint's header.

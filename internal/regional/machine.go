@@ -183,6 +183,18 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	}
 }
 
+// Summarize writes the header that a checkpoint would, and changes nothing.
+func (m *Machine) Summarize(w *wire.Writer) {
+	current := m.header
+	current.collected = m.table.Collected
+	current.encode(w)
+	m.ledger.Summarize(w)
+	m.graves.Summarize(w)
+	for _, queue := range m.queues {
+		queue.Summarize(w)
+	}
+}
+
 func (h *header) stamps() []*hlc.Timestamp {
 	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.epoch, &h.horizon, &h.fence, &h.resumedFrom, &h.forkedAt}
 }

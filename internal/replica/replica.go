@@ -182,6 +182,15 @@ func (r *Replica) Unconfirmed() bool { return r.regional.Unconfirmed() }
 // Skipped is as in regional.Machine.
 func (r *Replica) Skipped(stamp hlc.Timestamp) bool { return r.regional.Skipped(stamp) }
 
+// Summarize writes what every member of one of the Logs has alike at the same point in it.
+func (r *Replica) Summarize(log peers.Channel, w *wire.Writer) {
+	if log == peers.RegionalLog {
+		r.regional.Summarize(w)
+	} else {
+		r.agreed.Summarize(w)
+	}
+}
+
 // Logs returns the replica's regional and strong logs.
 func (r *Replica) Logs() [2]*consensus.Group {
 	return [...]*consensus.Group{r.regionalLog, r.strongLog}

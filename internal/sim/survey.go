@@ -2,9 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/resp"
@@ -14,24 +17,51 @@ import (
 )
 
 // surveyShards does what SCAN, a backup and a change of policy ask of the core.
-// Scripts check what those return. Here they must only do no harm to anything else.
 func (r *run) surveyShards() {
 	machine := pick(r.Random, r.Machines...)
-	pick(r.Random, r.scanAWhile, r.scanAWhile, r.beginBackup, r.fence)(machine)
+	pick(r.Random, r.scan, r.scan, r.beginBackup, r.compareBackups, r.fence)(machine)
 	r.Sleep(r.Between(0, 300*time.Millisecond))
 }
 
-func (r *run) scanAWhile(machine *world.Machine) {
-	const mostSteps = 6
-	for step, cursor := 0, "0"; step == 0 || step < mostSteps && cursor != "0"; step++ {
-		request := parse(pick(r.Random, command.Eventual, command.Causal), "SCAN", cursor, "COUNT", "20")
-		response := machine.Call(&request)
+// scan lists a region's keys. If it gets to the end, it must have missed none that was there throughout.
+func (r *run) scan(machine *world.Machine) {
+	const mostSteps = 40
+	level := pick(r.Random, command.Eventual, command.Causal)
+	owed, past := r.lastingKeys(machine.Region, level == command.Causal)
+	for step, cursor := 0, "0"; step < mostSteps && !r.stopping; step++ {
+		request := parse(level, "SCAN", cursor, "COUNT", pick(r.Random, "2", "20"))
+		request.Past = past
+		response := pick(r.Random, r.in(machine.Region)...).Call(&request)
 		if response.Error != nil {
-			return
+			step += mostSteps / 4
+			continue
 		}
 		reply, _ := resp.NewReader(bytes.NewReader(response.Reply)).Read() // the core wrote it
-		cursor = reply.Elements[0].String()
+		for _, key := range reply.Elements[1].Elements {
+			delete(owed, key.String())
+		}
+		if cursor = reply.Elements[0].String(); cursor == "0" {
+			r.Counters["simulator: scans finished"]++
+			if len(owed) > 0 && !r.result.Options.Unnoticed {
+				r.Failf("SCAN missed a key", "%v, in %s: %q", level, r.Map.Regions[machine.Region], slices.Sorted(maps.Keys(owed)))
+			}
+			return
+		}
 	}
+}
+
+// lastingKeys returns the keys that are never deleted, and that a region has acknowledged
+// a write to. With others, it adds those of the other regions, and a token for them.
+func (r *run) lastingKeys(region hlc.Region, others bool) (keys map[string]bool, past command.Past) {
+	keys = map[string]bool{}
+	for _, operation := range r.traffic.History().Operations {
+		adds := operation.Words[0] == "XADD" || operation.Words[0] == "INCRBY" && shapeOf(operation.Key()) != "reset"
+		if adds && operation.Answered() && (others || operation.Region == r.Map.Regions[region]) {
+			keys[operation.Key()] = true
+			past.Vector = past.Vector.Join(r.tokens[operation.ID].past.Vector)
+		}
+	}
+	return keys, past
 }
 
 func (r *run) beginBackup(machine *world.Machine) {

@@ -166,3 +166,22 @@ func TestABackupThatStartsDuringACopyIsRefused(t *testing.T) {
 		image.Close()
 	})
 }
+
+// The writes share an entry with the scan's own command, and the leader restarts from the scan's checkpoint.
+func TestAScansCheckpointHoldsWholeEntries(t *testing.T) {
+	stageWith(t, 3, usualLimits, func(s scene) {
+		leader, _, _ := s.cast(us)
+		const writes = 8
+		s.Together(1+writes, func(index int) {
+			if index == 0 {
+				s.raw(leader, command.Causal, "SCAN", "0")
+			} else {
+				s.raw(leader, command.Causal, "INCR", "n")
+			}
+		})
+		leader.Crash()
+		leader.Start()
+		s.Until(recoveryBound, s.allHealthy)
+		s.settlesOn("GET n", fmt.Sprint(writes))
+	})
+}

@@ -68,7 +68,7 @@ var mutants = []mutant{
 		"consensus/witness.go", "reached(len(g.voters.Voters),", "reached(1,"},
 	{"fsync-call", "TestPowerLossKeepsAPrefixWithAllThatWasAcknowledged", "kill-all",
 		"disk/pebblestore/store.go", "pebble.Sync", "pebble.NoSync"},
-	{"whole-entries", "TestFixedSeeds", "",
+	{"whole-entries", "TestAScansCheckpointHoldsWholeEntries", "",
 		"consensus/checkpoint.go", "g.checkpoints.waiting, g.dirty = append(g.checkpoints.waiting, ready), true", "g.checkpoints.waiting = append(g.checkpoints.waiting, ready); g.maybeCheckpoint()"},
 	{"fresh-ids", "TestWriteSurvivesOnOneCopy", "last-copy",
 		"consensus/group.go", "g.Random.Uint64()>>18|1<<45", "1<<45"},

@@ -10,12 +10,15 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 )
 
-// Store keeps rows in memory. Like Pebble, it shows a write before it is durable.
+// Store keeps rows in memory. It shows a write before it is durable, as Pebble may.
 type Store struct {
 	rows
 	durable rows
 	queue   []write
 }
+
+// ShowOnlyDurable has a store with no unsynced writes go to the other extreme from now on.
+func (s *Store) ShowOnlyDurable() { s.rows = s.durable }
 
 type write struct {
 	batch *disk.Batch
@@ -29,7 +32,9 @@ func New() *Store {
 
 // Write implements disk.Store. The batch waits for Sync.
 func (s *Store) Write(batch *disk.Batch, done func()) {
-	s.apply(batch)
+	if s.rows != s.durable {
+		s.apply(batch)
+	}
 	s.queue = append(s.queue, write{batch, done})
 }
 
@@ -98,13 +103,17 @@ func (r rows) Get(key []byte) ([]byte, bool) {
 // Scan implements disk.Reader.
 func (r rows) Scan(span disk.Span, order disk.Order, visit func(key, value []byte) bool) {
 	start, end := string(span.Start), string(span.End)
+	// The row is wiped afterwards, so that a visitor that keeps it is found out.
+	lend := func(key string, value []byte) bool {
+		row := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+		defer clear(row)
+		return visit(row[:len(key):len(key)], row[len(key):])
+	}
 	if order == disk.Ascending {
-		r.tree.Ascend(start, func(key string, value []byte) bool { return key < end && visit([]byte(key), value) })
+		r.tree.Ascend(start, func(key string, value []byte) bool { return key < end && lend(key, value) })
 		return
 	}
-	r.tree.Descend(end, func(key string, value []byte) bool {
-		return key == end || key >= start && visit([]byte(key), value)
-	})
+	r.tree.Descend(end, func(key string, value []byte) bool { return key == end || key >= start && lend(key, value) })
 }
 
 // Size returns the bytes in all rows.

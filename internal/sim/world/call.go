@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/table"
 )
 
 const (
@@ -46,13 +45,31 @@ func (m *Machine) Call(request *command.Request) command.Response {
 func (c *call) serve() {
 	w := c.boot.machine.world
 	c.deadline = w.now + c.request.Timeout
-	if response, answered := c.boot.node.Glance(c.request, new(table.Record), nil); answered {
+	if response, answered := c.boot.node.Glance(c.request, &c.boot.glanced, nil); answered {
 		c.answer(response)
 		return
 	}
-	c.boot.node.Serve(c.request, c.answer)
+	lent, wipe := lend(*c.request)
+	c.boot.node.Serve(lent, func(response command.Response) {
+		c.answer(response)
+		wipe()
+	})
 	if !c.answered {
 		c.watch()
+	}
+}
+
+// lend returns a copy of a request to wipe once it is answered, since the server then reuses its bytes.
+func lend(request command.Request) (lent *command.Request, wipe func()) {
+	request.Key, request.Once, request.Arguments = bytes.Clone(request.Key), bytes.Clone(request.Once), slices.Clone(request.Arguments)
+	for index, argument := range request.Arguments {
+		request.Arguments[index] = bytes.Clone(argument)
+	}
+	return &request, func() {
+		for _, word := range append(request.Arguments, request.Key, request.Once) {
+			clear(word)
+		}
+		request = command.Request{}
 	}
 }
 

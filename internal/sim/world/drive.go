@@ -21,6 +21,15 @@ type drive struct {
 	syncing         bool
 }
 
+// mount gives a drive that shows its writes either as early or as late as a store may.
+func (b *boot) mount(image *memory.Store) *drive {
+	store := image.Image(0)
+	if b.lateReads {
+		store.ShowOnlyDurable()
+	}
+	return &drive{Store: store, boot: b}
+}
+
 // Write implements disk.Store.
 func (d *drive) Write(batch *disk.Batch, done func()) {
 	d.Store.Write(batch, done)

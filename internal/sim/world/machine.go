@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/status"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -45,7 +46,9 @@ type boot struct {
 	origin      time.Duration // when the monotonic clock read zero
 	flushAt     time.Duration
 	pausedUntil time.Duration
+	lateReads   bool
 	calls       []*call
+	glanced     table.Record // reused, as a connection's is
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -72,10 +75,10 @@ func (m *Machine) Start() {
 	}
 	w := m.world
 	b := &boot{machine: m, flushAt: never, origin: w.now}
-	if w.Chance(0.5) {
+	if b.lateReads = w.Chance(0.5); w.Chance(0.5) {
 		b.origin -= w.Between(0, time.Hour)
 	}
-	b.log, b.state = &drive{Store: m.image.log.Image(0), boot: b}, &drive{Store: m.image.state.Image(0), boot: b}
+	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
 	var err error
 	b.node, err = node.New(node.Config{
 		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored,

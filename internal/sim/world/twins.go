@@ -1,25 +1,31 @@
 package world
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
-	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/wire"
 )
 
-// twins checks that a region's replicas of a shard are alike at each point of
-// their log. Clients notice a difference only by luck, and long afterwards.
-type twins map[logPoint]sighting
+// twins checks that the members of a log are alike at each point of it.
+// Clients notice a difference only by luck, and long afterwards.
+type twins struct {
+	seen    map[logPoint]sighting
+	summary wire.Writer
+}
 
 type logPoint struct {
-	shard  topology.ShardID
-	region hlc.Region
+	peers.Address
+	region hlc.Region // zero for a strong log
 	raftlog.Point
 }
 
 type sighting struct {
-	on       *Machine
-	progress status.Progress
+	on     *Machine
+	digest uint64
 }
 
 func (b *boot) compareWithTwins() {
@@ -29,12 +35,17 @@ func (b *boot) compareWithTwins() {
 		if held == nil {
 			continue
 		}
-		point, ours := logPoint{shard, m.Region, held.Logs()[0].Applied()}, sighting{m, held.Progress()}
-		if first, seen := w.twins[point]; !seen {
-			w.twins[point] = ours
-		} else if first.progress != ours.progress {
-			w.Failf("replicas differ", "at %+v, %v had %+v and %v has %+v", point, first.on, first.progress, m, ours.progress)
-			w.halted = true
+		for log, region := range [...]hlc.Region{peers.RegionalLog: m.Region, peers.StrongLog: 0} {
+			point := logPoint{peers.Address{Channel: peers.Channel(log), Shard: shard}, region, held.Logs()[log].Applied()}
+			w.twins.summary.Bytes = w.twins.summary.Bytes[:0]
+			held.Summarize(point.Channel, &w.twins.summary)
+			ours := sighting{m, xxhash.Sum64(w.twins.summary.Bytes)}
+			if first, seen := w.twins.seen[point]; !seen {
+				w.twins.seen[point] = ours
+			} else if first.digest != ours.digest {
+				w.Failf("replicas differ", "%v is not as %v was at %+v", m, first.on, point)
+				w.halted = true
+			}
 		}
 	}
 }

@@ -63,7 +63,7 @@ type World struct {
 
 // New returns a world whose machines have empty disks and are switched off.
 func New(config Config) *World {
-	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}, twins: twins{}}
+	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}, twins: twins{seen: map[logPoint]sighting{}}}
 	w.Network = newNetwork(w)
 	for id := range config.Map.Nodes {
 		w.Machines = append(w.Machines, newMachine(w, topology.NodeID(id)))
