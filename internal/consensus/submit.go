@@ -164,9 +164,12 @@ func (g *Group) packOwn(w *wire.Writer) {
 	s.unsent = slices.Delete(s.unsent, 0, count)
 }
 
-// onProposal ignores a machine that has lost its vote. It may have dropped its
-// replica, and could then not wait out the commands that it has sent.
+// onProposal lets a member wait out the commands that it has sent. So it ignores one that has
+// lost its vote and may have dropped its replica, and within a region it keeps commands in order.
 func (g *Group) onProposal(from topology.NodeID, p proposal) {
+	if g.regional() && g.Peers.Overtaken(from) {
+		return
+	}
 	votes := g.voterOn(from) != 0 || voterOn(g.voters.VotersOutgoing, from) != 0
 	if m := g.member; votes && m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
 		g.accept(p.commands)

@@ -64,6 +64,7 @@ type peer struct {
 	sentAt     time.Duration // directly
 	boot       uint64
 	windows    []window // of its latest boots
+	overtaken  bool     // its latest frame came after one that it had sent later
 
 	heardAt      time.Duration // by any route
 	directAt     time.Duration
@@ -310,8 +311,12 @@ func (o *peer) admit(boot, sequence uint64) bool {
 		o.windows = slices.Insert(o.windows[:min(len(o.windows), bootsRemembered-1)], 0, window{boot: boot})
 		index = 0
 	}
+	o.overtaken = sequence < o.windows[index].latest
 	return o.windows[index].admit(sequence)
 }
+
+// Overtaken reports whether the message that is being delivered comes after one that was sent later.
+func (p *Peers) Overtaken(from topology.NodeID) bool { return p.all[from].overtaken }
 
 func (p *Peers) hear(h *header) {
 	other, now := &p.all[h.from], p.clock.Elapsed()

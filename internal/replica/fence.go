@@ -14,8 +14,8 @@ var errNoFence = command.Errorf(command.NoQuorum, "a shard's replicas in this re
 // has been applied here, or never will be.
 //
 // A submission that is still awaited could be sent again, so those must end
-// first. One that ended in doubt may yet be on its way, but a region's frames
-// are not reordered: if it ever enters the log, it is ahead of the next one.
+// first. One that ended in doubt may yet be on its way, but the leader drops
+// one that has been overtaken: if it ever enters the log, it is ahead of the next one.
 func (r *Replica) Fence(c *Call) {
 	earlier := r.regionalLog.Submitted()
 	r.waitlist.Await(&c.Call, func() *command.Error {

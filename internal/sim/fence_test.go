@@ -39,6 +39,22 @@ func TestAFenceWaitsForAWriteThatEndedInDoubt(t *testing.T) {
 	})
 }
 
+// The same, but the fence overtakes the write, as it could over a new connection.
+func TestAWriteThatAFenceOvertookIsLost(t *testing.T) {
+	stageWith(t, 3, usualLimits, func(s scene) {
+		leader, follower, _ := s.cast(us)
+		s.must(follower, causal, nil, "SET", s.probeKeys[0], "first")
+		release := s.Network.SetAside(follower, leader, func() {
+			stray := s.try(follower, causal, nil, "SET", s.probeKeys[0], "stray")
+			s.expect(stray.InDoubt(), "the write should be in doubt: %v", stray)
+		})
+		fenced := s.fence(follower)
+		release()
+		s.Sleep(time.Second)
+		s.expect(s.fence(follower).Held == fenced.Held, "the write took effect after the fence had passed")
+	})
+}
+
 // The write was lost on its way to the leader, so a change of leader would send it again.
 func TestAFenceWaitsForAWriteThatMayBeSentAgain(t *testing.T) {
 	stageWith(t, 3, usualLimits, func(s scene) {

@@ -80,6 +80,20 @@ func (n *Network) Hold(from, to *Machine) (release func()) {
 	}
 }
 
+// SetAside is Hold for only what is sent during a spell, so that later frames overtake it.
+func (n *Network) SetAside(from, to *Machine, spell func()) (release func()) {
+	link := n.link(from, to)
+	link.holding = true
+	spell()
+	aside := link.held
+	link.holding, link.held = false, nil
+	return func() {
+		for _, frame := range aside {
+			n.carry(from, to, frame)
+		}
+	}
+}
+
 func (n *Network) link(from, to *Machine) *link {
 	return &n.links[int(from.ID)*len(n.world.Machines)+int(to.ID)]
 }
