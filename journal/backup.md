@@ -26,6 +26,11 @@ the journal forgets an outcome once the *other* two have it. Any two regions' ar
 outside their logs. Ordinary writes need one new operation and work for any number of shards. Replaying `XADD`
 would not do, as it makes new ids.
 
+**A late import.** One that timed out and was repeated elsewhere can still run, when a paused node wakes, after clients
+have deleted its keys. Options, reasoned about: a `ONCE` id costs a second row for every key, and is forgotten; a
+deadline does not survive forwarding; waiting for the silent node's word lets one dead machine stop a restore. So the
+log decides. An import skips a tombstone from after the restore began, and is refused once any such has been collected.
+
 **Measured** once, on a busy machine, with three nodes, data in memory-backed files and random values of 4 KiB:
 
 | data | backup | its peak memory | restore | its peak memory |

@@ -74,6 +74,9 @@ func (c Cell) Live() bool { return c.present || c.counted() }
 // Tombstone reports whether the cell records only a deletion.
 func (c Cell) Tombstone() bool { return !c.IsZero() && !c.Live() }
 
+// Stamp returns when the value was written or deleted. A retraction keeps that of what it retracts.
+func (c Cell) Stamp() hlc.Timestamp { return c.stamp }
+
 func (c Cell) counted() bool {
 	return slices.ContainsFunc(c.tallies, func(t tally) bool { return t.total.stamp > t.reset.stamp })
 }

@@ -50,7 +50,7 @@ const (
 	IncrementBounded // Number: the change; Lower, Upper: inclusive bounds on the result
 
 	Scan   // Key: any of the shard's; Cursor; Arguments: pattern, type or nothing; Number: keys to examine
-	Import // Arguments: a cell's name, its value, ...; only a restore sends it
+	Import // Arguments: a cell's name, its value, ...; Number: a timestamp between earlier writes and the restore's
 )
 
 // Writes reports whether the operation can change its key.

@@ -4,14 +4,19 @@ import (
 	"strings"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/table"
 )
 
 var replyBadName = errorReply(command.Invalid, "this is not the name of a value, a field or an entry")
 
+// ReplyLateImport is for an import that could bring back a key whose tombstone is gone.
+var ReplyLateImport = errorReply(command.Invalid, "keys have been deleted since the restore began; keep clients away until it ends")
+
 // importCells writes cells under the names that they had in a backup, which keeps
-// a thread's ids. It leaves live cells alone, so a repeat does no harm. It has no
-// limit on size: concurrent writes may have taken the original past the usual one.
+// a thread's ids. It leaves alone what has been written or deleted since the
+// restore began, so a late repeat does no harm. It has no limit on size:
+// concurrent writes may have taken the original past the usual one.
 func (w *writer) importCells(c *command.Command) []byte {
 	for index := 0; index < len(c.Arguments); index += 2 {
 		name := string(c.Arguments[index])
@@ -19,7 +24,7 @@ func (w *writer) importCells(c *command.Command) []byte {
 			w.parts = nil
 			return replyBadName
 		}
-		if old := w.record.Cell(name); !old.Live() {
+		if old := w.record.Cell(name); !old.Live() && old.Stamp() <= hlc.Timestamp(c.Number) {
 			w.put(name, old.Set(w.by, c.Arguments[index+1]))
 		}
 	}

@@ -155,6 +155,10 @@ func (m *Machine) applyWrite(r *wire.Reader) {
 	if !m.admit(above, dependencies) {
 		return
 	}
+	if c.Operation == command.Import && m.horizon > hlc.Timestamp(c.Number) {
+		m.outcome.Reply = evaluate.ReplyLateImport
+		return
+	}
 	record := m.table.Record(c.Key)
 	reply, repeated := m.ledger.Recall(c.Key, id)
 	if !repeated {

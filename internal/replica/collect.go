@@ -30,14 +30,14 @@ func (r *Replica) collect() {
 	horizon := r.collector.horizon.follow(r.exchange.Horizon(), r.Clock.Elapsed(), r.TombstoneGrace)
 	floor := min(horizon, r.agreed.Floor())
 	var haunted []agreed.Offer
-	var through hlc.Timestamp
+	var through, lastDugAt hlc.Timestamp
 	floorTooLow, size := false, 0
 	r.regional.Graves(func(grave regional.Grave) bool {
 		if grave.DugAt > floor {
 			floorTooLow = grave.DugAt <= horizon
 			return false
 		}
-		through, size = grave.Place, size+len(grave.Delta.Parts)
+		through, lastDugAt, size = grave.Place, grave.DugAt, size+len(grave.Delta.Parts)
 		if !r.agreed.Haunted(grave.Delta) { // as for most, which spares a look at the region's copy
 			return size < roundKeys
 		}
@@ -58,7 +58,8 @@ func (r *Replica) collect() {
 		r.collectStep(r.strongLog, agreed.Bury(horizon, r.regional.Settled(), haunted))
 	case through != 0:
 		r.Counters["tombstones collected"] += uint64(size)
-		r.collectStep(r.regionalLog, regional.Collect(through, floor, r.agreed.Clock()))
+		// The least horizon that is true, so that earlier deletions do not stop a restore.
+		r.collectStep(r.regionalLog, regional.Collect(through, lastDugAt, r.agreed.Clock()))
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 			return hlc.Vector{}, fmt.Errorf("the page has a key of %d bytes", len(item.Key))
 		}
 		if len(writes) == 0 || !bytes.Equal(writes[len(writes)-1].Key, item.Key) {
-			imported := command.Command{Operation: command.Import, Key: item.Key}
+			imported := command.Command{Operation: command.Import, Key: item.Key, Number: int64(request.Vector.Latest())}
 			writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
 		}
 		write := writes[len(writes)-1]
