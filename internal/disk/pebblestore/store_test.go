@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -392,18 +393,17 @@ func TestOpeningDoesNotWaitForACompaction(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Only a compaction reads a table here.
-	opened := make(chan struct{})
+	waiting, opened := context.WithTimeout(t.Context(), patience)
 	store = open(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst") {
-			select {
-			case <-opened:
-			case <-time.After(patience):
-				t.Error("opening waits for a table to be read")
-			}
+			<-waiting.Done()
 		}
 		return nil
 	})), "store", State)
-	close(opened)
+	if waiting.Err() != nil {
+		t.Error("opening waited for a table to be read")
+	}
+	opened()
 	defer store.Close()
 	for deadline := time.Now().Add(patience); store.db.Metrics().Compact.Count == 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
