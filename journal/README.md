@@ -44,6 +44,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [What a write waits for](write-latency.md)
 - [Memory that is slow to touch](fresh-memory.md)
 - [Draining a backlog without starving live traffic](draining.md)
+- [The frontier's rounds in a large region](rounds.md)
 - [Refusing work at the door](overload.md)
 - [An idle cluster rests](resting.md)
 - [Two Pebble stores, and what happens when the disk fails](stores.md)

@@ -28,7 +28,22 @@ be chance. We have no profile of that stall.
 3. Keep the window, but hold it in the receiving leader's memory and submit the next chunk when the last has
    committed. A local write waits behind one chunk a stream, and the pace follows the region's own speed. Chosen.
 
-Tying the two receiving regions' windows together was designed and not built, as nothing measured called for it.
+**The second look.** On 180 machines the drain took 34 s and strong requests failed on the majority side; on eighteen a
+profiled run took 42 s. We then rehearsed with a 78 s cut that took about as many writes, and logged the stack of any long turn.
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| Each 64 KiB of a backlog was found on disk inside the core, once to send it and once to trim it | 10 to 20% of the core's time | `backlog` reads a megabyte ahead in the background, and a long backlog is trimmed mostly after the drain |
+| A snapshot or restart left the `ONCE` ledger without its filter, so every new id searched the disk, for up to half an hour | nearly all long turns, of up to 600 ms, and the only weaker failures | the filter is rebuilt in the background, and a group applies about a chunk at a time |
+| One region showed more of the backlog than the other, and its strong writes then depended on what the other lacked | reasoned from the `BEHIND` errors; reproduced in the simulator | `frontier/drain.go` keeps the two in step |
+| A step of 512 writes waited for the last to commit, which caps a hot shard at about 35,000 a second on a slow network | reasoned | steps of 1,024, which do not wait |
+| One hiccup of a node's network made it refuse a second's requests | its peers found it silent while it ran | [it refuses only when slowness lasts](overload.md) |
+
+**What failed.** Keeping in step whenever a frontier was a second behind let one slow region hold back the other two, and stop their
+strong writes, for as long as a bulk load lasted. It now begins only when a gap appears all at once, and lasts no longer than that gap or a minute.
+A limit of 12,000 hidden writes on a stream gave the same 25 s and much the same latency as none, so it was dropped.
+
+**What is left** on eighteen machines is revealing itself: about 2.7 µs a write, on one core, for the half of all writes that a node holds.
 
 **A full disk.** These runs also found a follower's memory growing without bound while its log could not be written. Its
 acknowledgements wait for the disk; each points into the message that it answers, and so keeps that whole frame.

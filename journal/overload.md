@@ -11,6 +11,9 @@ over 250 ms. Either alone is normal: a flash sale is a crowd, and a slow disk is
 | each log for itself | 69,000 | 294 | 3,524 | 3,493 | 6,482 |
 | the node as a whole too | 115,000 | 51,321 | 1,244 | 235 | 0 |
 
+Since then the slowness must also have lasted half a second, because the writes that one hiccup held up had a node refuse those that followed.
+The table has not been measured again.
+
 **Rejected, by reasoning.** Refusing reads that are in the cache: the refusal costs as much as the answer. Judging by how late timers
 run: one pause would then refuse the burst that follows it.
 

@@ -36,3 +36,6 @@ Writes are refused 256 MiB before the disk is full. Tried by hand on a 200 MiB t
 core: filling it under writes, starting on it full, and scribbling on live tables each recovered without help.
 
 **Known cost.** One bad block empties the whole node, which then copies everything from its peers.
+
+**Opening waited for a compaction.** Pebble starts one as it replays its log, and then waits for it before it sweeps old files. With 8 GB
+a node that took up to 3 s, and it grows with the data. Pebble's switch for compactions cannot be turned back on, so `scheduler.go` refuses them until the store is open.
