@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/server"
 	"github.com/quayside/tidemark/internal/status"
@@ -56,7 +57,7 @@ func startRegion(t *testing.T, script func(node int, call server.Call)) *region 
 	r.layout = topology.New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 6)
 	for index, listener := range listeners {
 		s := server.New(server.Config{Backend: backend{r, index}, Tokens: signer, Map: func() *topology.Map { return r.layout }, Self: topology.NodeID(index)})
-		go s.Serve(listener)
+		go s.Serve(reactor.Listener{Listener: listener})
 		t.Cleanup(func() { s.Close() })
 		r.servers = append(r.servers, s)
 	}

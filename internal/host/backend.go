@@ -48,16 +48,13 @@ func (h *host) Serve(calls []server.Call) {
 	})
 }
 
-// receive runs the frames that one read of a peer's connection brought.
+// receive takes the frames that one read of a peer's connection brought. It runs within a turn.
 func (h *host) receive(from topology.NodeID, frames [][]byte) {
-	frames = slices.Clone(frames)
-	h.loop.post(func() {
-		for _, frame := range frames {
-			if err := h.core.Receive(frame); err != nil {
-				h.noteMalformed(from, err)
-			}
+	for _, frame := range frames {
+		if err := h.core.Receive(frame); err != nil {
+			h.noteMalformed(from, err)
 		}
-	})
+	}
 }
 
 // noteMalformed logs at each power of two, which keeps a broken peer from filling the disk.
@@ -76,7 +73,7 @@ func (h *host) send(to topology.NodeID, frame []byte) {
 // complete runs the callbacks of writes that one fsync made durable. The next is waiting to start.
 func (h *host) complete(callbacks []func()) {
 	callbacks = slices.Clone(callbacks)
-	h.loop.hand(func() {
+	h.loop.post(func() {
 		for _, done := range callbacks {
 			done()
 		}

@@ -30,6 +30,7 @@ import (
 	"github.com/quayside/tidemark/internal/identity"
 	"github.com/quayside/tidemark/internal/meter"
 	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/server"
 	"github.com/quayside/tidemark/internal/token"
 	"github.com/quayside/tidemark/internal/topology"
@@ -67,14 +68,19 @@ type Options struct {
 type Surroundings interface {
 	Skew() time.Duration
 	Reaches(peer topology.NodeID) bool
-	Delay(deliver transport.ReceiveFunc) transport.ReceiveFunc
+	// Delay returns a way to deliver frames late, and one to release those that are
+	// due, which says how soon to call it again.
+	Delay(deliver transport.ReceiveFunc) (receive transport.ReceiveFunc, release func() time.Duration)
 }
 
 type realWorld struct{}
 
-func (realWorld) Skew() time.Duration                                       { return 0 }
-func (realWorld) Reaches(topology.NodeID) bool                              { return true }
-func (realWorld) Delay(deliver transport.ReceiveFunc) transport.ReceiveFunc { return deliver }
+func (realWorld) Skew() time.Duration          { return 0 }
+func (realWorld) Reaches(topology.NodeID) bool { return true }
+
+func (realWorld) Delay(deliver transport.ReceiveFunc) (transport.ReceiveFunc, func() time.Duration) {
+	return deliver, nothingHeld
+}
 
 type host struct {
 	Options
@@ -119,7 +125,7 @@ func Run(ctx context.Context, options Options) error {
 		options.Listening = func() {}
 	}
 	options.Listening = sync.OnceFunc(options.Listening)
-	h := &host{Options: options, addresses: addresses, loop: newLoop(options.Surroundings.Skew), failed: make(chan error, 1)}
+	h := &host{Options: options, addresses: addresses, loop: newLoop(reactor.New(), options.Surroundings.Skew), failed: make(chan error, 1)}
 	if err := h.secure(); err != nil {
 		return err
 	}
@@ -203,11 +209,14 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	}
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	setMemoryPolicy()
+	ensureThreads()
 	tuning.CalmMonitor()
 	var seed [32]byte
 	crand.Read(seed[:])
 	err := h.loop.start(func(now node.Time) (_ driven, err error) {
-		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.Surroundings.Delay(h.receive))
+		var receive transport.ReceiveFunc
+		receive, h.loop.release = h.Surroundings.Delay(h.receive)
+		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), receive)
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),

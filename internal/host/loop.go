@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/reactor"
 )
 
 // driven is what the loop needs of a core. It is node.Node outside tests.
@@ -16,51 +17,50 @@ type driven interface {
 	Flush() (next time.Duration)
 }
 
-// mostQueuedEvents is how many events may wait before post waits too.
-const mostQueuedEvents = 256
+// mostQueuedEvents is how many events may wait before those who bring more wait too.
+const mostQueuedEvents = 4096
 
-// loop runs a core's events one at a time, in turns.
+// loop runs a core on one goroutine, in turns. A turn takes all that has come
+// from peers, clients and disks, and then flushes once.
 //
-// A goroutine that finds the core free takes a turn itself, which saves a
-// hand-off. One that finds it busy leaves its event in a queue, and the pump
-// takes turns until that is empty. Under load the core thus stays on one
-// goroutine, never waits for a sleeping one, and flushes once for many events.
+// Peers' connections are read within the turn, by the loop's reactor.
 type loop struct {
-	core   driven
-	halted atomic.Bool
-	origin time.Time
-	skew   func() time.Duration
-	passed chan struct{} // gives the pump the core
+	core    driven
+	reactor *reactor.Reactor
+	// release runs any events that were held back until now, and says how soon to ask again.
+	release func() time.Duration
+	skew    func() time.Duration
+	origin  time.Time
+	halted  atomic.Bool
+	stopped chan struct{}
 
 	mutex   sync.Mutex
 	turned  sync.Cond
 	queue   []event
-	taken   bool   // someone has the core
 	started uint64 // turns
 	ended   uint64
 	// A turn that is still going at several watches running has stalled, as on a stuck disk.
 	watched uint64
 	watches int
 
-	// These belong to whoever has the core.
+	// These belong to the loop's goroutine.
 	spare   []event
-	timer   *time.Timer
-	timerAt time.Duration
+	flushAt time.Duration
 }
 
 type event struct {
 	run func()
 	// refuse, if not nil, is called instead if the core stalls or halts first.
 	refuse func()
-	// hurried means that the event's goroutine must not be kept for a turn.
-	hurried bool
 }
 
-func newLoop(skew func() time.Duration) *loop {
-	l := &loop{passed: make(chan struct{}, 1), origin: time.Now(), skew: skew, taken: true}
+func newLoop(rounds *reactor.Reactor, skew func() time.Duration) *loop {
+	l := &loop{reactor: rounds, release: nothingHeld, skew: skew, origin: time.Now(), stopped: make(chan struct{})}
 	l.turned.L = &l.mutex
 	return l
 }
+
+func nothingHeld() time.Duration { return reactor.Forever }
 
 func (l *loop) now() node.Time {
 	now := time.Now()
@@ -68,33 +68,28 @@ func (l *loop) now() node.Time {
 	return node.Time{Monotonic: now.Sub(l.origin), Wall: now.Round(0).Add(l.skew())}
 }
 
-// start builds the core and starts the pump. Events wait until it returns.
-func (l *loop) start(build func(now node.Time) (driven, error)) error {
-	core, err := build(l.now())
-	if err != nil {
+// start builds the core and starts its turns. Events wait until it returns.
+func (l *loop) start(build func(now node.Time) (driven, error)) (err error) {
+	if l.core, err = build(l.now()); err != nil {
 		l.halt()
 		return err
 	}
-	l.core = core
-	l.timer = time.AfterFunc(time.Hour, func() { l.post(func() { l.timerAt = 0 }) })
 	go func() {
-		for range l.passed {
-			for l.turn() {
-			}
+		defer close(l.stopped)
+		for events, ok := l.beginTurn(); ok; events, ok = l.beginTurn() {
+			dueAt := l.turn(events)
+			l.endTurn()
+			l.reactor.Wait(dueAt - time.Since(l.origin))
 		}
 	}()
-	l.passed <- struct{}{}
 	return nil
 }
 
 // post has an event run soon, unless the core halts first.
 func (l *loop) post(run func()) { l.submit(event{run: run}, false) }
 
-// hand is post for a goroutine that has more urgent work than the core's.
-func (l *loop) hand(run func()) { l.submit(event{run: run, hurried: true}, false) }
-
 // offer is post for a client's event, which would rather be refused than wait for a stalled core.
-func (l *loop) offer(run, refuse func()) { l.submit(event{run: run, refuse: refuse}, false) }
+func (l *loop) offer(run, refuse func()) { l.submit(event{run, refuse}, false) }
 
 // try is offer for a caller that waits, and reports whether the event ran.
 func (l *loop) try(run func()) (ran bool) {
@@ -110,14 +105,14 @@ func (l *loop) run(run func()) (ran bool) { return l.submit(event{run: run}, tru
 func (l *loop) watch() (stalled bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.watches++; !l.taken || l.watched != l.started {
+	if l.watches++; l.ended == l.started || l.watched != l.started {
 		l.watched, l.watches = l.started, 0
 	}
 	l.refuseIfStuck()
 	return l.stalled()
 }
 
-func (l *loop) stalled() bool { return l.taken && l.watched == l.started && l.watches >= 3 }
+func (l *loop) stalled() bool { return l.ended < l.started && l.watched == l.started && l.watches >= 3 }
 
 func (l *loop) refuseIfStuck() {
 	if l.stalled() || l.halted.Load() {
@@ -136,13 +131,8 @@ func (l *loop) submit(submitted event, wait bool) (ran bool) {
 	defer l.mutex.Unlock()
 	own := l.started + 1
 	l.queue = append(l.queue, submitted)
-	if l.refuseIfStuck(); !l.taken && !l.halted.Load() {
-		l.taken = true
-		l.mutex.Unlock()
-		if submitted.hurried || l.turn() {
-			l.passed <- struct{}{}
-		}
-		l.mutex.Lock()
+	if l.refuseIfStuck(); len(l.queue) == 1 && l.ended == l.started {
+		l.askForTurn()
 	}
 	for l.ended < own && (wait || len(l.queue) > mostQueuedEvents) && (l.started >= own || !l.halted.Load()) {
 		l.turned.Wait()
@@ -150,47 +140,45 @@ func (l *loop) submit(submitted event, wait bool) (ran bool) {
 	return l.started >= own
 }
 
-// turn runs the queued events and perhaps a flush. It gives up the core unless there is more to do.
-func (l *loop) turn() (more bool) {
-	l.mutex.Lock()
-	if l.halted.Load() {
-		defer l.mutex.Unlock()
-		l.taken = false
-		l.turned.Broadcast()
-		return false
-	}
-	events := l.queue
-	l.queue = l.spare
-	l.started++
-	l.mutex.Unlock()
+func (l *loop) askForTurn() { l.reactor.Post(func() {}) }
 
-	l.core.SetTime(l.now())
+func (l *loop) beginTurn() (events []event, ok bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.halted.Load() {
+		return nil, false
+	}
+	events, l.queue = l.queue, l.spare
+	l.started++
+	return events, true
+}
+
+// turn returns when the next one is due, if nothing comes meanwhile.
+func (l *loop) turn(events []event) (dueAt time.Duration) {
+	now := l.now()
+	l.core.SetTime(now)
+	l.reactor.Run(0)
+	heldFor := l.release()
 	for _, next := range events {
 		next.run()
 	}
 	clear(events)
 	l.spare = events[:0]
-	needsFlush := l.timerAt == 0 || l.core.NeedsFlush()
-	if needsFlush {
-		l.flush()
-		needsFlush = l.core.NeedsFlush()
+	if l.flushAt <= now.Monotonic || l.core.NeedsFlush() {
+		if l.flushAt = l.core.Flush(); l.core.NeedsFlush() {
+			l.flushAt = now.Monotonic
+		}
 	}
-	return l.endTurn(needsFlush)
+	return now.Monotonic + min(l.flushAt-now.Monotonic, heldFor)
 }
 
-func (l *loop) endTurn(keep bool) (kept bool) {
+func (l *loop) endTurn() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.ended, l.taken = l.started, keep || len(l.queue) > 0
-	l.turned.Broadcast()
-	return l.taken
-}
-
-func (l *loop) flush() {
-	if next := l.core.Flush(); next != l.timerAt {
-		l.timerAt = next
-		l.timer.Reset(next - time.Since(l.origin))
+	if l.ended = l.started; len(l.queue) > 0 || l.halted.Load() {
+		l.askForTurn()
 	}
+	l.turned.Broadcast()
 }
 
 // halt lets no more turns start. It does not wait, since the one under way
@@ -200,16 +188,11 @@ func (l *loop) halt() {
 	defer l.mutex.Unlock()
 	l.halted.Store(true)
 	l.refuseIfStuck()
+	l.askForTurn()
 }
 
 // stop halts a core that has started, and waits for the turn under way.
 func (l *loop) stop() {
 	l.halt()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.taken {
-		l.turned.Wait()
-	}
-	l.timer.Stop()
-	close(l.passed)
+	<-l.stopped
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/reactor"
 )
 
 // tally is a core that counts. The race detector checks that its events do not overlap.
@@ -30,7 +31,7 @@ func (c *tally) Flush() time.Duration {
 }
 
 func startTally(skew time.Duration) (*loop, *tally) {
-	l, core := newLoop(func() time.Duration { return skew }), new(tally)
+	l, core := newLoop(reactor.NewPortable(), func() time.Duration { return skew }), new(tally)
 	l.start(func(node.Time) (driven, error) { return core, nil })
 	return l, core
 }
@@ -86,7 +87,8 @@ func TestClientsAreTurnedAwayFromAStalledCore(t *testing.T) {
 		}
 		close(disk)
 		synctest.Wait()
-		if offer(); ran != 1 || refused != 2 || !l.try(func() {}) {
+		offer()
+		if synctest.Wait(); ran != 1 || refused != 2 || !l.try(func() {}) {
 			t.Errorf("after the stall, %d events have run and %d were refused", ran, refused)
 		}
 	})

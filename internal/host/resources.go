@@ -44,6 +44,15 @@ func keepHeadroom(limit int64) {
 	}
 }
 
+// ensureThreads gives Go enough threads to run on, however few the cores. The two
+// reactors keep theirs while they nap, and the stores theirs through an fsync.
+func ensureThreads() {
+	const least = 5
+	if runtime.GOMAXPROCS(0) < least {
+		runtime.GOMAXPROCS(least)
+	}
+}
+
 func cpuSeconds() float64 {
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)

@@ -15,6 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/transport"
 )
@@ -155,10 +156,13 @@ func (h *host) fence(ctx context.Context) (string, error) {
 
 func (h *host) listenForClients() (net.Listener, error) {
 	listener, err := listen("clients", h.addresses.Client)
-	if err == nil && h.keyring != nil {
+	if err != nil {
+		return nil, err
+	}
+	if listener = (reactor.Listener{Listener: listener}); h.keyring != nil {
 		listener = h.keyring.AcceptClients(listener)
 	}
-	return listener, err
+	return listener, nil
 }
 
 func (h *host) dialPeers() transport.DialFunc { return transport.Dialer(h.keyring) }

@@ -3,6 +3,7 @@ package server
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -58,6 +59,13 @@ func (c *connection) run() {
 	defer c.pipeline.close()
 	defer c.server.setStranger(c, false)
 	c.followPolicy()
+	// A handshake takes long enough to hold up other clients.
+	if secure, isSecure := c.socket.(*tls.Conn); !isSecure || secure.Handshake() == nil {
+		c.server.reactor.Serve(c.pipeline.beneath, c.converse)
+	}
+}
+
+func (c *connection) converse() {
 	parser := resp.NewParser(c, maxWireBytes, maxWireWords, c)
 	for !c.quitting {
 		words, err := parser.Next()

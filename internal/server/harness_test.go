@@ -12,6 +12,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/token"
@@ -79,7 +80,7 @@ func start(t testing.TB, limits Limits, serve backend) *harness {
 	}
 	h := &harness{t: t, address: listener.Addr().String()}
 	h.Server = New(Config{Backend: serve, Tokens: signer, Map: func() *topology.Map { return layout }, Limits: limits})
-	go h.Serve(countingListener{listener, &h.writes})
+	go h.Serve(countingListener{reactor.Listener{Listener: listener}, &h.writes})
 	t.Cleanup(func() {
 		h.Close()
 		if lent := h.lent(); lent != 0 {
@@ -116,17 +117,19 @@ func (l countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingSocket{socket.(*net.TCPConn), l.writes}, nil
+	return countingSocket{socket.(*reactor.Connection), l.writes}, nil
 }
 
 type countingSocket struct {
-	*net.TCPConn
+	*reactor.Connection
 	writes *atomic.Int64
 }
 
+func (s countingSocket) NetConn() net.Conn { return s.Connection }
+
 func (s countingSocket) Write(data []byte) (int, error) {
 	s.writes.Add(1)
-	return s.TCPConn.Write(data)
+	return s.Connection.Write(data)
 }
 
 type peer struct {

@@ -58,6 +58,7 @@ func (c *connection) runLocal(local *localCommand, words [][]byte) *command.Erro
 	if !command.FitsArity(len(words), local.arity) {
 		return command.WrongArity(local.name)
 	}
+	c.pipeline.beneath.StepAside() // some wait for the core, or hash a password
 	reply, err := local.run(c, words[1:])
 	if err == nil {
 		c.answer(reply)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/reactor"
 )
 
 // maxBatch bounds how long one connection occupies the backend.
@@ -14,13 +15,14 @@ const maxBatch = 128
 //
 // One goroutine at a time is the writer. The reading goroutine takes that role
 // before it calls the backend, so responses that come at once wake nobody. A
-// late response starts a goroutine only if it heads the queue and the role is free.
+// late response posts a writer only if it heads the queue and the role is free.
 //
 // The mutex is never held over I/O or a call to the backend, because finish
 // takes it while the backend is locked.
 type pipeline struct {
-	server *Server
-	output output
+	server  *Server
+	output  output
+	beneath *reactor.Connection
 
 	// Only the reading goroutine uses these.
 	batch        []Call
@@ -40,7 +42,7 @@ type pipeline struct {
 }
 
 func newPipeline(s *Server, socket net.Conn) *pipeline {
-	p := &pipeline{server: s, memory: account{pool: &s.memory}}
+	p := &pipeline{server: s, beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
 	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
 	p.changed.L = &p.mutex
 	return p
@@ -167,6 +169,7 @@ func (p *pipeline) await(ready func() bool) {
 	}
 	p.mutex.Unlock()
 	p.flush()
+	p.beneath.StepAside()
 	p.mutex.Lock()
 	for !p.aborted && !ready() {
 		p.changed.Wait()
@@ -234,7 +237,7 @@ func (p *pipeline) conclude(c *call, response command.Response) {
 func (p *pipeline) writeIfFirst(c *call) {
 	if c == p.head && !p.writing {
 		p.writing = true
-		go p.write()
+		p.server.reactor.Post(p.write)
 	}
 }
 
@@ -245,8 +248,8 @@ func (p *pipeline) write() {
 	for !p.aborted && p.head != nil && p.head.progress != running {
 		if p.head.progress == dropped {
 			p.repeatHead()
-		} else {
-			p.sendFinished()
+		} else if !p.sendFinished() {
+			return
 		}
 		p.changed.Broadcast()
 	}
@@ -262,8 +265,9 @@ func (p *pipeline) repeatHead() {
 	p.server.config.Backend.Serve(c.appendTo(nil))
 }
 
-// sendFinished sends the finished calls that head the queue.
-func (p *pipeline) sendFinished() {
+// sendFinished sends the finished calls that head the queue. If the client is
+// not ready for them it reports false, and passes the writer's role to a goroutine that can wait.
+func (p *pipeline) sendFinished() (sent bool) {
 	first := p.head
 	var last *call
 	var count, bytes int
@@ -273,10 +277,26 @@ func (p *pipeline) sendFinished() {
 	last.next = nil
 
 	p.mutex.Unlock()
-	if err := p.output.send(first); err != nil {
+	defer p.mutex.Lock()
+	err := p.output.send(first)
+	if err == nil && p.beneath.Backlogged() {
+		go func() {
+			p.releaseSent(count, bytes, p.beneath.Drain())
+			p.write()
+		}()
+		return false
+	}
+	p.releaseSent(count, bytes, err)
+	return true
+}
+
+// releaseSent frees the room of calls that have been sent, or could not be.
+func (p *pipeline) releaseSent(count, bytes int, err error) {
+	if err != nil {
 		p.abort()
 	}
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.pending -= count
 	p.memory.refund(bytes)
 }

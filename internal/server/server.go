@@ -7,9 +7,11 @@
 // A request passes through these files in turn: connection.go reads it,
 // request.go parses it, pipeline.go queues it and waits for its response, and
 // reply.go writes that. All the requests that one read delivered go to the
-// backend together. If they finish there and then, the goroutine that read them
-// answers them with one write. several.go splits a command on several keys into
-// a request for each, so a backend never sees one.
+// backend together, and those that it can answer at once share one write.
+// several.go splits a command on several keys into a request for each, so a
+// backend never sees one.
+//
+// All connections run in one reactor's rounds, so each must step aside before it waits.
 //
 // No client can make the server hold more memory than Limits allows.
 package server
@@ -21,6 +23,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +31,7 @@ import (
 	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/meter"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/token"
@@ -99,6 +103,9 @@ type Server struct {
 	config  Config
 	started time.Time
 	memory  pool
+
+	reactor     *reactor.Reactor
+	stopReactor func()
 	// ctx ends at Close, and takes every listener and connection with it.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -119,12 +126,15 @@ func New(config Config) *Server {
 	config.Guard = cmp.Or(config.Guard, new(access.Guard))
 	config.Meter = cmp.Or(config.Meter, new(meter.Meter))
 	s := &Server{config: config, started: time.Now(), pipelines: map[*pipeline]struct{}{}}
+	s.reactor = reactor.New()
+	s.stopReactor = sync.OnceFunc(s.reactor.Start(runtime.GOMAXPROCS(0) / 2))
 	s.memory.free.Store(int64(config.Limits.TotalBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
 
 // Serve accepts clients until Close, which closes the listener and makes Serve return nil.
+// The listener must be a reactor.Listener, or be built on one.
 func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
 	for {
@@ -151,6 +161,7 @@ func (s *Server) Close() error {
 	s.cancel()
 	s.mutex.Unlock()
 	s.running.Wait()
+	s.stopReactor()
 	return nil
 }
 

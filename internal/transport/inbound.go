@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -48,9 +49,12 @@ func (e *Endpoint) serve(connection accepted) {
 	defer context.AfterFunc(e.ctx, func() { connection.Close() })()
 	reader := bufio.NewReaderSize(connection.Conn, readBufferBytes)
 	from := e.handshake(connection.Conn, reader)
-	if !e.admit(connection, from) {
-		return
+	if e.admit(connection, from) {
+		e.config.Reactor.Serve(reactor.Beneath(connection.Conn), func() { e.readFrames(from, reader) })
 	}
+}
+
+func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader) {
 	receive := e.membership.Load().receive
 	var frames [][]byte
 	for {

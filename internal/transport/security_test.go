@@ -59,7 +59,7 @@ func startSecured(t *testing.T, keys *certificate.Keys) *secured {
 		t.Fatal(err)
 	}
 	s := &secured{address: listener.Addr().String(), keyring: certificate.NewKeyring(keys), heard: make(chan topology.NodeID, 16)}
-	endpoint := New(listener, Config{Name: "b", Keyring: s.keyring, Logger: slog.New(slog.DiscardHandler),
+	endpoint := New(listener, Config{Name: "b", Keyring: s.keyring, Reactor: startReactor(t), Logger: slog.New(slog.DiscardHandler),
 		Answer: func(question json.RawMessage) (json.RawMessage, error) { s.questions.Add(1); return question, nil }})
 	t.Cleanup(endpoint.Close)
 	layout := &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}}

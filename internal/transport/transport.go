@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -27,11 +28,13 @@ type Config struct {
 	Keyring *certificate.Keyring
 	// Answer replies to Ask. Its error is passed to the asker as a refusal.
 	Answer func(question json.RawMessage) (json.RawMessage, error)
-	Logger *slog.Logger
+	// Reactor reads the peers' connections, once they have said who they are.
+	Reactor *reactor.Reactor
+	Logger  *slog.Logger
 }
 
 // ReceiveFunc is given the frames that one read brought, and owns them, but
-// not the slice. It is called from one goroutine for each connection.
+// not the slice. It is called in the reactor's rounds.
 type ReceiveFunc = func(from topology.NodeID, frames [][]byte)
 
 // Endpoint is one node's end of all its peer connections.
@@ -57,7 +60,7 @@ type membership struct {
 
 // New starts answering questions on listener, which it then owns.
 func New(listener net.Listener, config Config) *Endpoint {
-	if config.Keyring != nil {
+	if listener = (reactor.Listener{Listener: listener}); config.Keyring != nil {
 		listener = config.Keyring.AcceptPeers(listener)
 	}
 	e := &Endpoint{config: config, listener: listener, inbound: map[topology.NodeID]accepted{}}

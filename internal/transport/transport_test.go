@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -54,7 +55,7 @@ func start(t *testing.T, name, address string) (*Endpoint, string) {
 		t.Fatal(err)
 	}
 	echo := func(question json.RawMessage) (json.RawMessage, error) { return question, nil }
-	endpoint := New(listener, Config{Name: name, Dial: DialTCP, Answer: echo, Logger: slog.New(slog.DiscardHandler)})
+	endpoint := New(listener, Config{Name: name, Dial: DialTCP, Answer: echo, Reactor: startReactor(t), Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(endpoint.Close)
 	return endpoint, listener.Addr().String()
 }
@@ -220,4 +221,10 @@ func FuzzIncomingBytes(f *testing.F) {
 			}
 		}
 	})
+}
+
+func startReactor(t testing.TB) *reactor.Reactor {
+	rounds := reactor.New()
+	t.Cleanup(rounds.Start(0))
+	return rounds
 }

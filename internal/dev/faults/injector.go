@@ -1,7 +1,8 @@
 package faults
 
 import (
-	"sync"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
@@ -14,11 +15,8 @@ const (
 	maxHeldBytes = 96 << 20
 	// frameOverheadBytes is charged for each frame, so that tiny ones are bounded too.
 	frameOverheadBytes = 64
-	// shortestNap lets arrivals that are close together share a wake-up. It is
-	// also the most that this adds to a delay.
-	shortestNap = 150 * time.Microsecond
-	// longestNap is how long it can take to notice that a lag has ended.
-	longestNap = 20 * time.Millisecond
+	// longestWait is how long it can take to notice that a lag has ended.
+	longestWait = 20 * time.Millisecond
 )
 
 // Injector applies a board to one node. Frames wait at the receiver, so those
@@ -33,10 +31,8 @@ type Injector struct {
 // line holds what one region has sent. All of it is equally delayed, so the
 // oldest arrival is always the next due.
 type line struct {
-	mutex    sync.Mutex
-	arrivals []arrival // an arrival stays here until it has been delivered
+	arrivals []arrival
 	bytes    int
-	filled   chan struct{}
 }
 
 type arrival struct {
@@ -64,81 +60,57 @@ func (i *Injector) delay(from hlc.Region) time.Duration {
 	return time.Duration(i.board.links[from][i.nodes[i.self].Region].oneWay.Load() + i.board.nodes[i.self].lag.Load())
 }
 
-// Delay returns a function that passes frames on to deliver when they are due,
-// in order, unless their link is cut by then. Call it once: it starts
-// goroutines that last as long as the process.
-func (i *Injector) Delay(deliver func(topology.NodeID, [][]byte)) func(topology.NodeID, [][]byte) {
-	unlessCut := func(from topology.NodeID, frames [][]byte) {
-		if i.Reaches(from) {
-			deliver(from, frames)
-		}
-	}
-	for region := range hlc.Region(hlc.Regions) {
-		i.lines[region].filled = make(chan struct{}, 1)
-		go i.release(region, unlessCut)
-	}
-	return func(from topology.NodeID, frames [][]byte) {
+// Delay returns a way to receive frames, and one to release those that are due,
+// which says how soon to call it again. Frames go to deliver in order, unless
+// their link is cut by then. Only one goroutine at a time may use the two.
+func (i *Injector) Delay(deliver func(topology.NodeID, [][]byte)) (receive func(topology.NodeID, [][]byte), release func() time.Duration) {
+	receive = func(from topology.NodeID, frames [][]byte) {
 		region := i.nodes[from].Region
-		if line := &i.lines[region]; i.delay(region) == 0 && line.empty() {
-			unlessCut(from, frames)
-		} else if i.Reaches(from) {
+		switch line := &i.lines[region]; {
+		case !i.Reaches(from):
+		case i.delay(region) == 0 && len(line.arrivals) == 0:
+			deliver(from, frames)
+		default:
 			line.hold(from, frames)
 		}
+	}
+	return receive, func() time.Duration {
+		next := time.Duration(math.MaxInt64)
+		for region := range hlc.Region(hlc.Regions) {
+			next = min(next, i.release(region, deliver))
+		}
+		return next
 	}
 }
 
 // release works out when an arrival is due from the delay now in force, not
 // the one when it came, so ending a lag frees everything that it held.
-func (i *Injector) release(region hlc.Region, deliver func(topology.NodeID, [][]byte)) {
-	line, sleep := &i.lines[region], newSleeper()
-	for {
-		oldest := line.awaitOldest()
-		if early := i.delay(region) - time.Since(oldest.at); early > 0 {
-			sleep(min(max(early, shortestNap), longestNap))
-			continue
+func (i *Injector) release(region hlc.Region, deliver func(topology.NodeID, [][]byte)) (next time.Duration) {
+	const mostAtOnce = 256 // so that what a lag held comes no faster than a network would bring it
+	line, now := &i.lines[region], time.Now()
+	for range mostAtOnce {
+		if len(line.arrivals) == 0 {
+			return math.MaxInt64
 		}
-		deliver(oldest.from, oldest.frames)
-		line.dropOldest()
+		oldest := line.arrivals[0]
+		if early := i.delay(region) - now.Sub(oldest.at); early > 0 {
+			return min(early, longestWait)
+		}
+		line.arrivals[0] = arrival{}
+		if line.arrivals, line.bytes = line.arrivals[1:], line.bytes-oldest.bytes; i.Reaches(oldest.from) {
+			deliver(oldest.from, oldest.frames)
+		}
 	}
-}
-
-func (l *line) empty() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return len(l.arrivals) == 0
+	return 0
 }
 
 func (l *line) hold(from topology.NodeID, frames [][]byte) {
-	held := arrival{at: time.Now(), from: from, frames: append([][]byte(nil), frames...)}
-	for _, frame := range frames {
-		held.bytes += len(frame) + frameOverheadBytes
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if l.bytes >= maxHeldBytes {
 		return
 	}
-	l.arrivals = append(l.arrivals, held)
-	l.bytes += held.bytes
-	select {
-	case l.filled <- struct{}{}:
-	default:
+	held := arrival{at: time.Now(), from: from, frames: slices.Clone(frames)}
+	for _, frame := range frames {
+		held.bytes += len(frame) + frameOverheadBytes
 	}
-}
-
-func (l *line) awaitOldest() arrival {
-	for l.empty() {
-		<-l.filled
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.arrivals[0]
-}
-
-func (l *line) dropOldest() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.bytes -= l.arrivals[0].bytes
-	l.arrivals[0] = arrival{}
-	l.arrivals = l.arrivals[1:]
+	l.arrivals, l.bytes = append(l.arrivals, held), l.bytes+held.bytes
 }

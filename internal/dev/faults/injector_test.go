@@ -17,6 +17,7 @@ type rig struct {
 	*Injector
 	supervisor *Board // a second mapping, as in the supervisor's process
 	receive    func(topology.NodeID, [][]byte)
+	release    func() time.Duration
 	delivered  chan string
 }
 
@@ -33,7 +34,7 @@ func newRig(t *testing.T) *rig {
 		}
 	}
 	r := &rig{Injector: NewInjector(boards[0], nodes, 0), supervisor: boards[1], delivered: make(chan string, 10_000)}
-	r.receive = r.Delay(func(_ topology.NodeID, frames [][]byte) {
+	r.receive, r.release = r.Delay(func(_ topology.NodeID, frames [][]byte) {
 		for _, frame := range frames {
 			r.delivered <- string(frame[:min(len(frame), 40)])
 		}
@@ -45,12 +46,18 @@ func (r *rig) send(from topology.NodeID, text string) { r.receive(from, [][]byte
 
 func (r *rig) next(t *testing.T) string {
 	t.Helper()
-	select {
-	case text := <-r.delivered:
-		return text
-	case <-time.After(30 * time.Second):
-		t.Fatal("nothing was delivered")
-		return ""
+	for wait := r.release(); len(r.delivered) == 0; wait = r.release() {
+		if wait > forever {
+			t.Fatal("nothing was delivered")
+		}
+		time.Sleep(wait)
+	}
+	return <-r.delivered
+}
+
+func (r *rig) releaseAll() {
+	for wait := r.release(); wait < forever; wait = r.release() {
+		time.Sleep(wait)
 	}
 }
 
@@ -92,9 +99,7 @@ func TestACutTakesFramesInFlight(t *testing.T) {
 	r.supervisor.Cut(1, 0)
 	r.send(2, "during the cut")
 	r.supervisor.Lag(0, 0)
-	for !r.lines[1].empty() {
-		time.Sleep(time.Millisecond)
-	}
+	r.releaseAll()
 	r.supervisor.Heal()
 	r.send(2, "after")
 	if got := r.next(t); got != "after" {
@@ -130,9 +135,7 @@ func TestHeldFramesAreBounded(t *testing.T) {
 		r.receive(2, [][]byte{frame})
 	}
 	r.supervisor.Heal()
-	for !r.lines[1].empty() {
-		time.Sleep(time.Millisecond)
-	}
+	r.releaseAll()
 	if kept := len(r.delivered); kept != maxHeldBytes>>20 {
 		t.Errorf("%d MiB were kept, want %d", kept, maxHeldBytes>>20)
 	}
