@@ -1,5 +1,5 @@
 // Package host turns the protocol core into a process. It gives the core a
-// clock, two stores, peers and clients, and runs its events one at a time.
+// clock, two stores, peers and clients, and runs it on one goroutine, in turns.
 //
 // A host refuses a data folder that is not its own, and changes nothing in it.
 // When its stored data proves damaged it moves that aside, never deleting it,
@@ -216,7 +216,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	err := h.loop.start(func(now node.Time) (_ driven, err error) {
 		var receive transport.ReceiveFunc
 		receive, h.loop.release = h.Surroundings.Delay(h.receive)
-		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), receive)
+		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.loop.timed(receive))
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),

@@ -8,6 +8,8 @@ import (
 
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/reactor"
+	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/transport"
 )
 
 // driven is what the loop needs of a core. It is node.Node outside tests.
@@ -17,8 +19,9 @@ type driven interface {
 	Flush() (next time.Duration)
 }
 
-// mostQueuedEvents is how many events may wait before those who bring more wait too.
-const mostQueuedEvents = 4096
+// mostQueuedEvents is how many events may wait. Past it a client's is refused, and others
+// wait with theirs. The core would shed as many requests as this anyway.
+const mostQueuedEvents = 32 << 10
 
 // loop runs a core on one goroutine, in turns. A turn takes all that has come
 // from peers, clients and disks, and then flushes once.
@@ -50,7 +53,7 @@ type loop struct {
 
 type event struct {
 	run func()
-	// refuse, if not nil, is called instead if the core stalls or halts first.
+	// refuse, if not nil, is called instead if the queue is full, or the core stalls or halts first.
 	refuse func()
 }
 
@@ -85,10 +88,19 @@ func (l *loop) start(build func(now node.Time) (driven, error)) (err error) {
 	return nil
 }
 
+// timed tells the core the time before it gives it frames. They may have been sent since the
+// turn began, and after a pause their senders' clocks would then seem to be ahead by all of it.
+func (l *loop) timed(receive transport.ReceiveFunc) transport.ReceiveFunc {
+	return func(from topology.NodeID, frames [][]byte) {
+		l.core.SetTime(l.now())
+		receive(from, frames)
+	}
+}
+
 // post has an event run soon, unless the core halts first.
 func (l *loop) post(run func()) { l.submit(event{run: run}, false) }
 
-// offer is post for a client's event, which would rather be refused than wait for a stalled core.
+// offer is post for a client's event. It never waits, as its caller serves all the other clients too.
 func (l *loop) offer(run, refuse func()) { l.submit(event{run, refuse}, false) }
 
 // try is offer for a caller that waits, and reports whether the event ran.
@@ -129,6 +141,10 @@ func (l *loop) refuseIfStuck() {
 func (l *loop) submit(submitted event, wait bool) (ran bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if submitted.refuse != nil && len(l.queue) >= mostQueuedEvents {
+		submitted.refuse()
+		return false
+	}
 	own := l.started + 1
 	l.queue = append(l.queue, submitted)
 	if l.refuseIfStuck(); len(l.queue) == 1 && l.ended == l.started {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/reactor"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // tally is a core that counts. The race detector checks that its events do not overlap.
@@ -90,6 +91,44 @@ func TestClientsAreTurnedAwayFromAStalledCore(t *testing.T) {
 		offer()
 		if synctest.Wait(); ran != 1 || refused != 2 || !l.try(func() {}) {
 			t.Errorf("after the stall, %d events have run and %d were refused", ran, refused)
+		}
+	})
+}
+
+func TestAClientIsRefusedRatherThanKeptAtAFullQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := startTally(0)
+		defer l.stop()
+		disk, ran, refused := make(chan struct{}), 0, 0
+		go l.run(func() { <-disk })
+		synctest.Wait()
+		go func() {
+			for range mostQueuedEvents + 3 {
+				l.offer(func() { ran++ }, func() { refused++ })
+			}
+		}()
+		if synctest.Wait(); refused != 3 {
+			t.Errorf("%d of the 3 events past the bound were refused", refused)
+		}
+		close(disk)
+		if synctest.Wait(); ran != mostQueuedEvents {
+			t.Errorf("%d events ran", ran)
+		}
+	})
+}
+
+func TestFramesReadAfterAPauseDoNotComeFromTheFuture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, core := startTally(0)
+		defer l.stop()
+		var toldAt time.Duration
+		receive := l.timed(func(topology.NodeID, [][]byte) { toldAt = core.now.Monotonic })
+		l.reactor.Post(func() {
+			time.Sleep(time.Minute)
+			receive(0, nil)
+		})
+		if l.run(func() {}); l.run(func() {}) && toldAt != time.Minute {
+			t.Errorf("a frame read after a minute reached a core whose clock said %v", toldAt)
 		}
 	})
 }

@@ -6,19 +6,22 @@ import (
 	"time"
 )
 
+// mostBacklogBytes is the backlog past which a connection is not read from.
+// It bounds what TLS writes by itself, in answer to a client that never reads.
+const mostBacklogBytes = 256 << 10
+
 // Connection is an ordinary net.Conn until it is served. From then on only the
 // served code may Read, and Write never blocks.
 type Connection struct {
 	net.Conn
 	task *task
 
-	mutex        sync.Mutex
-	socket       socket
-	readDeadline time.Time
-	backlog      []byte // written, and not yet taken by the system or by Drain
-	draining     bool
-
-	drainer sync.Mutex
+	mutex                       sync.Mutex
+	socket                      socket
+	readDeadline, writeDeadline time.Time
+	backlog                     []byte        // written, and not yet taken by the system or by drain
+	drained                     chan struct{} // nil unless drain is running
+	failure                     error         // of drain; nothing may follow a gap
 }
 
 // Listener makes a Connection of all that another accepts. TLS goes on top.
@@ -41,41 +44,44 @@ func Beneath(connection net.Conn) *Connection {
 	return connection.(*Connection)
 }
 
-// Serve runs body in the reactor's rounds, and returns when it has ended.
-// Body may wait in Read. Before it waits for anything else it must StepAside.
-func (r *Reactor) Serve(c *Connection, body func()) {
-	served := newTask(r, body)
+// Serve runs body in the reactor's rounds, and returns when it has ended. Once it
+// has read roundBytes in a round, its next Read waits for the next round.
+//
+// Body may wait in Read. Before it waits for anything else, or works for long, it must StepAside.
+func (r *Reactor) Serve(c *Connection, roundBytes int, body func()) {
+	served := newTask(r, roundBytes, body)
 	c.mutex.Lock()
 	c.task, c.socket = served, r.poller.adopt(c.Conn, served)
 	c.socket.SetReadDeadline(c.readDeadline)
+	c.socket.SetWriteDeadline(c.writeDeadline)
 	c.mutex.Unlock()
 	r.Post(served.resume)
 	<-served.ended
 }
 
-// StepAside moves the served code to a goroutine of its own, until its next Read.
-func (c *Connection) StepAside() {
-	if c.task != nil {
-		c.task.stepAside()
-	}
-}
+// StepAside moves the served code to a goroutine of its own, until its next Read or StepBack.
+func (c *Connection) StepAside() { c.task.stepAside() }
 
-// Read takes one turn in each round. It first waits out any backlog, so that a
-// client which never reads cannot make that grow.
+// StepBack returns in one of the reactor's rounds.
+func (c *Connection) StepBack() { c.task.stepBack() }
+
+// Read always returns in one of the reactor's rounds, once the connection is served.
 func (c *Connection) Read(buffer []byte) (int, error) {
 	if c.task == nil {
 		return c.Conn.Read(buffer)
 	}
-	if c.Backlogged() {
+	c.mutex.Lock()
+	overfull := len(c.backlog) > mostBacklogBytes
+	c.mutex.Unlock()
+	if overfull {
 		c.StepAside()
-		if err := c.Drain(); err != nil {
-			return 0, err
-		}
+		_ = c.Drain() // the next Write meets any failure
 	}
 	return c.socket.read(buffer)
 }
 
-// Write keeps what the system has no room for. The writer must then Drain before it writes much more.
+// Write keeps what the system has no room for, and sends it in the background.
+// The writer must then Drain before it writes much more.
 func (c *Connection) Write(content []byte) (written int, err error) {
 	c.mutex.Lock()
 	if c.task == nil {
@@ -83,39 +89,52 @@ func (c *Connection) Write(content []byte) (written int, err error) {
 		return c.Conn.Write(content)
 	}
 	defer c.mutex.Unlock()
-	if len(c.backlog) == 0 && !c.draining {
-		if written, err = c.socket.writeNow(content); err != nil {
+	if c.failure != nil {
+		return 0, c.failure
+	}
+	if c.drained == nil {
+		if written, err = c.socket.writeNow(content); err != nil || written == len(content) {
 			return written, err
 		}
+		c.drained = make(chan struct{})
+		go c.drain()
 	}
 	c.backlog = append(c.backlog, content[written:]...)
 	return len(content), nil
 }
 
-// Backlogged reports whether Drain would wait.
+func (c *Connection) drain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.backlog) > 0 && c.failure == nil {
+		content := c.backlog
+		c.backlog = nil
+		c.mutex.Unlock()
+		err := c.socket.writeAll(content)
+		c.mutex.Lock()
+		c.failure = err
+	}
+	close(c.drained)
+	c.backlog, c.drained = nil, nil
+}
+
+// Backlogged reports whether Drain would wait or fail.
 func (c *Connection) Backlogged() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.backlog) > 0 || c.draining
+	return c.drained != nil || c.failure != nil
 }
 
 // Drain blocks until the system has taken all that was written, or the write deadline has passed.
-func (c *Connection) Drain() (err error) {
-	c.drainer.Lock()
-	defer c.drainer.Unlock()
+func (c *Connection) Drain() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.backlog) > 0 && err == nil {
-		content, socket := c.backlog, c.socket
-		c.backlog, c.draining = nil, true
+	if drained := c.drained; drained != nil {
 		c.mutex.Unlock()
-		if err = socket.writeAll(content); err != nil {
-			socket.Close() // nothing may follow a gap
-		}
+		<-drained
 		c.mutex.Lock()
-		c.draining = false
 	}
-	return err
+	return c.failure
 }
 
 func (c *Connection) with(use func(socket) error) error {
@@ -146,5 +165,8 @@ func (c *Connection) SetReadDeadline(deadline time.Time) error {
 
 // SetWriteDeadline implements net.Conn.
 func (c *Connection) SetWriteDeadline(deadline time.Time) error {
-	return c.with(func(s socket) error { return s.SetWriteDeadline(deadline) })
+	return c.with(func(s socket) error {
+		c.writeDeadline = deadline
+		return s.SetWriteDeadline(deadline)
+	})
 }

@@ -96,8 +96,9 @@ func ready(descriptor uintptr, events []unix.EpollEvent) []unix.EpollEvent {
 
 func (p *epoll) poll() {
 	for more := true; more; {
-		events := ready(uintptr(p.sockets), p.events[:])
+		// Under the mutex, a closed socket's event cannot reach the next holder of its descriptor.
 		p.mutex.Lock()
+		events := ready(uintptr(p.sockets), p.events[:])
 		for _, event := range events {
 			if s := p.watched[event.Fd]; s != nil {
 				s.notice(event.Events)

@@ -22,7 +22,7 @@ type poller interface {
 
 // socket is what a connection needs of the system.
 type socket interface {
-	// read is for the task, and returns in a later round than it was called in.
+	// read is for the task, and returns in one of the reactor's rounds.
 	read([]byte) (int, error)
 	writeNow([]byte) (int, error)
 	writeAll([]byte) error
@@ -40,7 +40,7 @@ func (portablePoller) adopt(connection net.Conn, reader *task) socket {
 }
 
 func (portablePoller) poll()             {}
-func (portablePoller) nap(time.Duration) {} // Go's timers are too coarse
+func (portablePoller) nap(time.Duration) {}
 func (portablePoller) close()            {}
 
 func (p portablePoller) park(limit time.Duration) {
@@ -65,7 +65,7 @@ type portableSocket struct {
 
 func (s *portableSocket) read(buffer []byte) (int, error) {
 	s.reader.stepAside()
-	defer s.reader.pause(untilNextRound)
+	defer s.reader.stepBack()
 	return s.Read(buffer)
 }
 

@@ -5,6 +5,9 @@
 // machine, and the sender pays too. So a busy reactor is never woken: it naps
 // until its next round, and then takes all that has come. A quiet one waits as
 // any goroutine would, and adds no delay.
+//
+// Whatever waits in a round holds up every connection, so writes never block,
+// and served code steps aside to a goroutine of its own for anything slow.
 package reactor
 
 import (
@@ -27,6 +30,7 @@ type Reactor struct {
 	parked  bool
 	hurried bool // a job is the rest of one that was cut short
 
+	naps      bool // Go's timers are too coarse for that
 	pace      pace
 	spare     []func()
 	jobTime   time.Duration // typical
@@ -36,7 +40,7 @@ type Reactor struct {
 // New returns a reactor that uses the best that the system offers.
 func New() *Reactor {
 	if native := newNativePoller(); native != nil {
-		return &Reactor{poller: native}
+		return &Reactor{poller: native, naps: true}
 	}
 	return NewPortable()
 }
@@ -105,7 +109,9 @@ func (r *Reactor) Run(helpers int) {
 	r.mutex.Unlock()
 
 	began := time.Now()
-	r.pace.note(began, len(jobs))
+	if r.naps {
+		r.pace.note(began, len(jobs))
+	}
 	count := len(jobs)
 	if helpers = min(helpers, count-1, int(time.Duration(count)*r.jobTime/longRound)); helpers > 0 {
 		count, r.spare = share(jobs, helpers), nil

@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// mostReadBytes keeps one read short, since not even the collector can interrupt it.
+const mostReadBytes = 256 << 10
+
 // nativeSocket is told only of changes, so it may sleep only once it has found that there is nothing to read.
 type nativeSocket struct {
 	poller   *epoll
@@ -51,13 +54,15 @@ func (s *nativeSocket) wakeWriter() {
 }
 
 func (s *nativeSocket) read(buffer []byte) (count int, err error) {
-	for {
+	buffer = buffer[:min(len(buffer), mostReadBytes)]
+	for reader := s.reader; ; {
 		if s.emptied {
-			s.reader.pause(untilWoken)
-		} else {
-			s.reader.pause(untilNextRound)
+			reader.sleep()
+		} else if reader.aside || reader.read >= reader.roundBytes {
+			reader.pause(untilNextRound)
 		}
 		count, err = s.readNow(buffer)
+		reader.read += count
 		// A short read empties the socket, but for an end that came with the data.
 		if s.emptied = err == unix.EAGAIN || err == nil && count < len(buffer) && !s.hungUp.Load(); err != unix.EAGAIN {
 			return count, err

@@ -1,7 +1,9 @@
 package reactor
 
 import (
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"sync/atomic"
 )
 
@@ -12,10 +14,13 @@ type task struct {
 	resume  func() // on the reactor
 	next    func() (stop, bool)
 	ended   chan struct{}
+	// roundBytes is how much it may read before it gives way.
+	roundBytes int
 
 	// These belong to the coroutine.
 	yield func(stop) bool
 	aside bool
+	read  int // bytes, in this round
 }
 
 // The states of a task.
@@ -34,14 +39,22 @@ const (
 	forOwnThread
 )
 
-func newTask(reactor *Reactor, body func()) *task {
-	t := &task{reactor: reactor, ended: make(chan struct{})}
+func newTask(reactor *Reactor, roundBytes int, body func()) *task {
+	t := &task{reactor: reactor, roundBytes: roundBytes, ended: make(chan struct{})}
 	t.resume = t.drive
 	t.next, _ = iter.Pull(func(yield func(stop) bool) { // it always runs to its end
+		defer keepStack()
 		t.yield = yield
 		body()
 	})
 	return t
+}
+
+// keepStack says where a panic began. iter.Pull raises it again on the reactor's stack.
+func keepStack() {
+	if cause := recover(); cause != nil {
+		panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+	}
 }
 
 // drive runs the coroutine until it next stops.
@@ -63,11 +76,21 @@ func (t *task) wake() {
 	}
 }
 
-// pause returns in a later round of the reactor. Wakes until then are used up.
+// sleep returns in a round after the task is woken. Wakes until then are used up, so a read must follow.
+func (t *task) sleep() {
+	t.pause(untilWoken)
+	t.state.Store(running)
+}
+
 func (t *task) pause(why stop) {
 	t.yield(why)
-	t.aside = false
-	t.state.Store(running)
+	t.aside, t.read = false, 0
+}
+
+func (t *task) stepBack() {
+	if t.aside {
+		t.pause(untilNextRound)
+	}
 }
 
 func (t *task) stepAside() {

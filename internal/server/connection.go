@@ -3,7 +3,6 @@ package server
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -19,6 +18,8 @@ const (
 	// for the framing of the largest thread entry, which a restore sends as one word.
 	maxWireBytes = command.MaxCommandBytes + 4*maxWireWords
 	maxWireWords = 1 << 16
+	// roundBytes is how much of one client's input is read before others get their turn.
+	roundBytes = 16 << 10
 )
 
 var (
@@ -60,8 +61,8 @@ func (c *connection) run() {
 	defer c.server.setStranger(c, false)
 	c.followPolicy()
 	// A handshake takes long enough to hold up other clients.
-	if secure, isSecure := c.socket.(*tls.Conn); !isSecure || secure.Handshake() == nil {
-		c.server.reactor.Serve(c.pipeline.beneath, c.converse)
+	if secure, isSecure := c.socket.(interface{ Handshake() error }); !isSecure || secure.Handshake() == nil {
+		c.server.reactor.Serve(c.pipeline.beneath, roundBytes, c.converse)
 	}
 }
 

@@ -8,8 +8,12 @@ import (
 	"github.com/quayside/tidemark/internal/reactor"
 )
 
-// maxBatch bounds how long one connection occupies the backend.
-const maxBatch = 128
+const (
+	// maxBatch bounds how long one connection occupies the backend.
+	maxBatch = 128
+	// maxPromptBytes bounds the replies that are written at once in a round, each counted with framingBytes more.
+	maxPromptBytes, framingBytes = 128 << 10, 128
+)
 
 // pipeline is a connection's queue of calls, from parsing until their replies are sent.
 //
@@ -265,29 +269,41 @@ func (p *pipeline) repeatHead() {
 	p.server.config.Backend.Serve(c.appendTo(nil))
 }
 
-// sendFinished sends the finished calls that head the queue. If the client is
-// not ready for them it reports false, and passes the writer's role to a goroutine that can wait.
+// sendFinished sends the finished calls that head the queue. If they are large, or the client
+// is not ready for them, it reports false and passes the writer's role to a goroutine that can wait.
 func (p *pipeline) sendFinished() (sent bool) {
 	first := p.head
 	var last *call
-	var count, bytes int
+	var count, bytes, wireBytes int
 	for ; p.head != nil && p.head.progress == finished; p.head = p.head.next {
 		last, count, bytes = p.head, count+1, bytes+p.head.charged
+		wireBytes += len(p.head.response.Reply) + framingBytes
 	}
 	last.next = nil
+	if wireBytes > maxPromptBytes {
+		go p.sendPatiently(first, count, bytes)
+		return false
+	}
 
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
-	err := p.output.send(first)
+	err := p.output.send(first, p.output.socket)
 	if err == nil && p.beneath.Backlogged() {
-		go func() {
-			p.releaseSent(count, bytes, p.beneath.Drain())
-			p.write()
-		}()
+		go p.sendPatiently(nil, count, bytes)
 		return false
 	}
 	p.releaseSent(count, bytes, err)
 	return true
+}
+
+// sendPatiently holds the writer's role until the client has taken any backlog and the unsent calls.
+func (p *pipeline) sendPatiently(unsent *call, count, bytes int) {
+	err := p.beneath.Drain()
+	if err == nil && unsent != nil {
+		err = p.output.send(unsent, patientWriter{p.output.socket, p.beneath})
+	}
+	p.releaseSent(count, bytes, err)
+	p.write()
 }
 
 // releaseSent frees the room of calls that have been sent, or could not be.

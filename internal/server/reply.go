@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"io"
 	"net"
 	"strconv"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/meter"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/token"
 )
@@ -28,7 +30,7 @@ type output struct {
 }
 
 // send writes the replies of a list of calls, and recycles the calls.
-func (o *output) send(calls *call) error {
+func (o *output) send(calls *call, through io.Writer) error {
 	now := time.Since(o.started)
 	// Moving a deadline costs about as much as a reply does, so it moves in steps.
 	if o.deadline.Sub(o.started) < now+o.stall {
@@ -36,7 +38,7 @@ func (o *output) send(calls *call) error {
 		o.socket.SetWriteDeadline(o.deadline)
 	}
 	writer := spareWriters.Get().(*bufio.Writer)
-	writer.Reset(o.socket)
+	writer.Reset(through)
 	for calls != nil {
 		c := calls
 		calls = c.next
@@ -50,6 +52,24 @@ func (o *output) send(calls *call) error {
 	writer.Reset(nil)
 	spareWriters.Put(writer)
 	return err
+}
+
+// patientWriter waits for the client after each piece, so that little is ever copied into a backlog.
+type patientWriter struct {
+	socket  net.Conn
+	beneath *reactor.Connection
+}
+
+func (w patientWriter) Write(content []byte) (written int, err error) {
+	const pieceBytes = 128 << 10
+	for written < len(content) && err == nil {
+		var count int
+		if count, err = w.socket.Write(content[written:min(written+pieceBytes, len(content))]); err == nil {
+			err = w.beneath.Drain()
+		}
+		written += count
+	}
+	return written, err
 }
 
 func (o *output) writeReply(writer *bufio.Writer, c *call) {

@@ -11,7 +11,8 @@
 // several.go splits a command on several keys into a request for each, so a
 // backend never sees one.
 //
-// All connections run in one reactor's rounds, so each must step aside before it waits.
+// All connections run in one reactor's rounds, so each must step aside before it waits
+// or works for long. TLS handshakes and large replies have goroutines of their own.
 //
 // No client can make the server hold more memory than Limits allows.
 package server
@@ -48,6 +49,7 @@ type Call struct {
 }
 
 // Backend is the node behind the server. Its methods are called concurrently.
+// Glance and Serve must not wait, since every client would wait with them.
 type Backend interface {
 	// Glance answers a request if that takes no waiting, perhaps in buffer. It keeps nothing.
 	Glance(request *command.Request, buffer []byte) (response command.Response, answered bool)

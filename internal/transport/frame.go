@@ -28,6 +28,11 @@ func appendFrame(buffer, frame []byte) []byte {
 }
 
 func readFrame(reader *bufio.Reader, limit int) ([]byte, error) {
+	return readGrowingFrame(reader, limit, slices.Grow)
+}
+
+// readGrowingFrame calls grow for the room that a frame needs beyond trustedBytes.
+func readGrowingFrame(reader *bufio.Reader, limit int, grow func(frame []byte, more int) []byte) ([]byte, error) {
 	header, err := reader.Peek(headerBytes)
 	if err != nil {
 		return nil, err
@@ -47,7 +52,7 @@ func readFrame(reader *bufio.Reader, limit int) ([]byte, error) {
 			return frame, nil
 		}
 		more := min(size-filled, 3*filled)
-		frame = slices.Grow(frame, more)[:filled+more]
+		frame = grow(frame, more)[:filled+more]
 	}
 }
 

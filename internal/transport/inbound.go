@@ -19,6 +19,8 @@ const (
 	maxStrangers        = 256
 	readBufferBytes     = 64 << 10
 	acceptRetryInterval = 50 * time.Millisecond
+	// roundBytes is a peer's share of a round. Its heartbeats wait behind whatever that leaves unread.
+	roundBytes = 256 << 10
 )
 
 // accepted is an incoming connection, numbered in order of arrival.
@@ -50,15 +52,22 @@ func (e *Endpoint) serve(connection accepted) {
 	reader := bufio.NewReaderSize(connection.Conn, readBufferBytes)
 	from := e.handshake(connection.Conn, reader)
 	if e.admit(connection, from) {
-		e.config.Reactor.Serve(reactor.Beneath(connection.Conn), func() { e.readFrames(from, reader) })
+		beneath := reactor.Beneath(connection.Conn)
+		e.config.Reactor.Serve(beneath, roundBytes, func() { e.readFrames(from, reader, beneath) })
 	}
 }
 
-func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader) {
+func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader, beneath *reactor.Connection) {
 	receive := e.membership.Load().receive
+	// Clearing and copying tens of megabytes would hold up the round.
+	grow := func(frame []byte, more int) []byte {
+		beneath.StepAside()
+		defer beneath.StepBack()
+		return slices.Grow(frame, more)
+	}
 	var frames [][]byte
 	for {
-		frame, err := readFrame(reader, MaxFrameBytes)
+		frame, err := readGrowingFrame(reader, MaxFrameBytes, grow)
 		if err != nil {
 			return
 		}

@@ -3,7 +3,8 @@
 // Each node dials the peers that it has something to say to, and a connection
 // carries frames one way. A frame arrives whole or not at all, and only at the
 // named node of the same cluster. Frames are lost when a peer is unreachable or
-// too slow, and Send never waits.
+// too slow, and Send never waits. Incoming frames are read in a reactor's rounds,
+// so while those stand still nothing is read, and peers come to drop what they send.
 package transport
 
 import (

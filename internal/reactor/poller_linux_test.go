@@ -1,0 +1,68 @@
+package reactor
+
+import (
+	"io"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestAReaderTakesItsShareOfARoundAndNoMore(t *testing.T) {
+	r := drive(t, New())
+	c, far := connect(t)
+	const shares = 8
+	far.Write(make([]byte, shares*testRoundBytes))
+	far.CloseWrite()
+	time.Sleep(20 * time.Millisecond) // for all of it to arrive
+	taken := map[int64]int{}
+	expectEnd(t, serve(r.Reactor, c, func() error {
+		for {
+			count, err := c.Read(make([]byte, testRoundBytes/8))
+			if err != nil {
+				return err
+			}
+			taken[r.count.Load()] += count
+		}
+	}), io.EOF)
+	for _, bytes := range taken {
+		if bytes != testRoundBytes {
+			t.Fatalf("the rounds read %v", taken)
+		}
+	}
+}
+
+func TestIdleConnectionsCauseNoRounds(t *testing.T) {
+	r := drive(t, New())
+	c, far := connect(t)
+	outcome := serve(r.Reactor, c, func() error { _, err := io.Copy(c, c); return err })
+	far.Write([]byte("a"))
+	far.Read(make([]byte, 1))
+	time.Sleep(100 * time.Millisecond)
+	if count := r.count.Load(); count > 10 {
+		t.Errorf("one request took %d rounds", count)
+	}
+	far.Close()
+	expectEnd(t, outcome, nil)
+}
+
+func TestNoDescriptorIsLeftOpen(t *testing.T) {
+	open := func() int {
+		entries, err := os.ReadDir("/proc/self/fd")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(entries)
+	}
+	before := open()
+	r := New()
+	stop := r.Start(0)
+	for range 20 {
+		c, far := connect(t)
+		far.Close()
+		expectEnd(t, serve(r, c, func() error { return readByte(c) }), io.EOF)
+		c.Close()
+	}
+	if stop(); open() > before || len(r.poller.(*epoll).watched) > 0 {
+		t.Errorf("%d descriptors were open before, and %d are now", before, open())
+	}
+}
