@@ -82,7 +82,7 @@ func (r *Record) store() {
 // pack puts a record in the arena, if it belongs there.
 func (c *Cache) pack(r *Record) bool {
 	room := c.packed.Largest() - len(r.key)
-	if len(r.elements) > mostWholeElements || r.value.Size()+r.elementBytes > room {
+	if r.unwieldy() || r.value.Size()+r.elementBytes > room {
 		return false
 	}
 	c.scratch.Bytes = c.scratch.Bytes[:0]
@@ -91,6 +91,12 @@ func (c *Cache) pack(r *Record) bool {
 	}
 	c.packed.Put(r.table.owner, r.key, c.scratch.Bytes)
 	return true
+}
+
+// unwieldy reports whether a record has too many elements to unpack for each use.
+// A long thread has more than its tail only while it is being written to often.
+func (r *Record) unwieldy() bool {
+	return len(r.elements) > mostWholeElements || len(r.elements) > 2*tailElements && !r.small()
 }
 
 // release stops keeping a record as a large one, if it was.

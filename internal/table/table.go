@@ -93,6 +93,8 @@ func (t *Table) Peek(key []byte) *Record {
 	record.inherit()
 	if record.peeking, record.missed = true, !cached && t.mayStore(key); !cached && !record.missed {
 		record.store() // so that the next Glance finds that it is missing
+	} else if record.memory != 0 && record.shedAt != t.durable && len(record.elements) > 0 {
+		record.store() // it may now shed enough to be packed
 	}
 	return record
 }
