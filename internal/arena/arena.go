@@ -3,7 +3,7 @@
 //
 // An entry is rewritten in place if it fits, and otherwise appended. To make
 // room the oldest segment is emptied: its live entries move to the newest,
-// except that when space is short those idle for longest are evicted.
+// except that when space is short those not read lately are evicted.
 //
 // One goroutine changes an arena, and any number may Read it meanwhile.
 package arena
@@ -29,7 +29,7 @@ type Keeper interface {
 
 // An entry is this header, its key, its content and some room to grow.
 const (
-	idleOffset        = 0
+	creditOffset      = 0
 	ownerOffset       = 1
 	keySizeOffset     = 5
 	contentSizeOffset = 7
@@ -38,13 +38,11 @@ const (
 	alignment         = 16
 )
 
-// Each entry counts the laps for which it has been idle.
+// A use earns an entry credit, and each lap in which space is short spends one.
 const (
-	smallEntry = 2 << 10
-	// unproven is where a new entry starts, so that it goes before one that has been read.
-	unproven    byte = 2
-	longestIdle byte = 32
-	dead        byte = 0xff
+	smallEntry      = 2 << 10
+	mostCredit byte = 3
+	dead       byte = 0xff
 )
 
 // SegmentBytes is the size of a large arena's segments. Emptying one must not hold up requests.
@@ -91,16 +89,9 @@ func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
 	return &Arena{budget: budget, segmentSize: min(budget/8, SegmentBytes) / alignment * alignment, keeper: keeper, supply: supply}
 }
 
-// Roomy reports whether more can be added without evicting anything.
-func (a *Arena) Roomy() bool { return a.patience() > int(longestIdle) }
-
-// patience is the idleness at which entries are evicted. It falls as the arena
-// fills, and so settles where just enough of the idlest go. It reaches zero
-// where keeping more would mean moving several bytes for each one freed.
-func (a *Arena) patience() int {
-	full, band := a.budget/7*6, a.budget/14
-	return (full - a.live) * int(longestIdle) / band
-}
+// Roomy reports whether more can be added without evicting anything. Past this
+// point, keeping everything would mean moving several bytes for each one freed.
+func (a *Arena) Roomy() bool { return a.live < a.budget/6*5 }
 
 // Largest returns the most bytes of key and content that an entry may have.
 func (a *Arena) Largest() int { return a.segmentSize/2 - headerSize }
@@ -124,7 +115,7 @@ func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where
 	return nil, 0
 }
 
-// Read appends an entry's content to buffer, and counts as a use.
+// Read appends an entry's content to buffer, and gives the entry credit.
 func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
 	return a.get(owner, key, buffer, true)
 }
@@ -142,8 +133,8 @@ func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool
 	if e == nil {
 		return buffer, false
 	}
-	if reading || len(e) <= smallEntry {
-		e[idleOffset] = 0
+	if credit := e[creditOffset]; reading && credit < mostCredit || len(e) <= smallEntry && credit < mostCredit-1 {
+		e[creditOffset]++
 	}
 	return append(buffer, e.content()...), true
 }
@@ -159,14 +150,14 @@ func (a *Arena) Delete(owner Owner, key []byte) {
 }
 
 func (a *Arena) kill(hashed uint64, e entry, where place) {
-	e[idleOffset] = dead
+	e[creditOffset] = dead
 	a.live -= len(e)
 	a.index.remove(hashed, where)
 }
 
 // Put adds or replaces an entry, which must be no larger than Largest.
 func (a *Arena) Put(owner Owner, key, content []byte) {
-	hashed, idle, room := hash(owner, key), unproven, 0
+	hashed, credit, room := hash(owner, key), byte(0), 0
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if old, where := a.find(hashed, owner, key); old != nil {
@@ -175,15 +166,15 @@ func (a *Arena) Put(owner Owner, key, content []byte) {
 			return
 		}
 		// What has grown will probably grow again, and each move shortens the lap of all the rest.
-		idle, room = old[idleOffset], min(len(content)/8, a.Largest()-len(key)-len(content))
+		credit, room = old[creditOffset], min(len(content)/8, a.Largest()-len(key)-len(content))
 		a.kill(hashed, old, where)
 	}
-	a.add(hashed, owner, key, content, idle, room)
+	a.add(hashed, owner, key, content, credit, room)
 }
 
-func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, idle byte, room int) {
+func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, credit byte, room int) {
 	e, where := a.allocate((headerSize + len(key) + len(content) + room + alignment - 1) / alignment * alignment)
-	e[idleOffset] = idle
+	e[creditOffset] = credit
 	binary.LittleEndian.PutUint32(e[ownerOffset:], uint32(owner))
 	binary.LittleEndian.PutUint16(e[keySizeOffset:], uint16(len(key)))
 	binary.LittleEndian.PutUint32(e[entrySizeOffset:], uint32(len(e)))
@@ -236,20 +227,24 @@ func (a *Arena) vacate(where place) int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	e := a.at(where)
-	idle, owner, key, content := e[idleOffset], e.owner(), e.key(), e.content()
-	if idle == dead {
+	credit, owner, key, content := e[creditOffset], e.owner(), e.key(), e.content()
+	if credit == dead {
 		return len(e)
 	}
-	if a.keeper.Gone(owner) {
+	switch {
+	case a.keeper.Gone(owner):
 		content = nil
-	} else if int(idle) < a.patience() || idle == 0 {
-		idle = min(idle+1, longestIdle)
-	} else if keep := a.keeper.Evict(owner, key, content); keep < len(content) {
-		content, idle = content[:keep], 0 // a stub costs little to keep
+	case a.Roomy():
+	case credit > 0:
+		credit--
+	default:
+		if keep := a.keeper.Evict(owner, key, content); keep < len(content) {
+			content, credit = content[:keep], mostCredit // a stub costs little to keep
+		}
 	}
 	hashed := hash(owner, key)
 	if a.kill(hashed, e, where); len(content) > 0 {
-		a.add(hashed, owner, key, content, idle, 0)
+		a.add(hashed, owner, key, content, credit, 0)
 	}
 	return len(e)
 }
