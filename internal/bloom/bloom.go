@@ -12,8 +12,8 @@ type Filter struct {
 }
 
 const (
-	hashesPerWord   = 4
-	firstLayerWords = 256
+	hashesPerWord   = 2
+	firstLayerWords = 512
 	// The last layer is 4 MiB. Past its capacity it only answers "perhaps" more often.
 	mostLayers, mostWords = 5, 512 << 10
 )
