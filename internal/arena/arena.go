@@ -58,6 +58,9 @@ type Arena struct {
 	free  []uint32
 	live  int
 
+	touching []uint64
+	touched  byte // only so that the reads are not optimized away
+
 	mutex    sync.Mutex
 	index    index
 	segments [][]byte
@@ -137,6 +140,25 @@ func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool
 		e[creditOffset]++
 	}
 	return append(buffer, e.content()...), true
+}
+
+// Touch brings entries into the processor's cache. Finding one takes two trips to
+// memory, and these loops are tight enough for many trips to overlap.
+func (a *Arena) Touch(owner Owner, keys [][]byte) {
+	a.touching = a.touching[:0]
+	for _, key := range keys {
+		a.touching = append(a.touching, hash(owner, key))
+	}
+	for _, hashed := range a.touching {
+		a.touched += byte(a.index.home(hashed))
+	}
+	for _, hashed := range a.touching {
+		for where := range a.index.candidates(hashed) {
+			const line = 64
+			rest := a.segments[where/placesInSegment][where%placesInSegment*alignment+ownerOffset:]
+			a.touched += rest[0] + rest[min(line, len(rest)-1)]
+		}
+	}
 }
 
 // Delete removes an entry, if there is one.

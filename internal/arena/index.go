@@ -22,6 +22,15 @@ func slotOf(hashed uint64, where place) slot {
 func (s slot) tag() int     { return int(s >> placeBits) }
 func (s slot) place() place { return place(s&(1<<placeBits-1)) - 1 }
 
+// home returns the slot where the search for a hash starts.
+func (x *index) home(hashed uint64) slot {
+	slots := x[byte(hashed)].slots
+	if len(slots) == 0 {
+		return 0
+	}
+	return slots[slot(hashed).tag()&(len(slots)-1)]
+}
+
 // candidates yields the places that may be for a hash.
 func (x *index) candidates(hashed uint64) iter.Seq[place] {
 	return func(yield func(place) bool) {

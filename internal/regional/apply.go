@@ -65,7 +65,10 @@ func (m *Machine) advance(clock hlc.Timestamp, frontier hlc.Vector) {
 	if m.clock = max(m.clock, clock); !m.reconciling {
 		m.streams[m.region].Closed = m.clock
 	}
-	m.frontier = m.frontier.Join(frontier.Meet(m.Closed()).Without(m.region))
+	if frontier = frontier.Meet(m.Closed()).Without(m.region); !frontier.Within(m.frontier) {
+		m.frontier = m.frontier.Join(frontier)
+		m.touchRevealed()
+	}
 	m.reveal()
 }
 

@@ -230,6 +230,23 @@ func (m *Machine) reveal() {
 	}
 }
 
+// touchRevealed readies the keys that reveal is about to change.
+func (m *Machine) touchRevealed() {
+	var room [128][]byte
+	keys := room[:0]
+	for origin, queue := range m.queues {
+		queue.Read(m.streams[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
+			r := wire.NewReader(record)
+			if len(keys) == len(room) || !decodeStreamed(r).vector.Without(m.region).Within(m.frontier) {
+				return false
+			}
+			keys = append(keys, cell.KeyOf(r))
+			return true
+		})
+	}
+	m.table.Touch(keys)
+}
+
 // Step returns as much of frontier as one entry should apply, after one that had previous.
 // A backlog is revealed a little at a time, so that requests are served in between.
 func (m *Machine) Step(previous, frontier hlc.Vector) hlc.Vector {

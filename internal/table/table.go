@@ -106,6 +106,9 @@ func (t *Table) Glance(key []byte, into *Record) {
 	into.peeking = true
 }
 
+// Touch makes the next use of some keys quicker.
+func (t *Table) Touch(keys [][]byte) { t.cache.packed.Touch(t.owner, keys) }
+
 // cached returns a key's record from the cache, or else an empty one.
 func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
 	record = t.working
