@@ -106,7 +106,7 @@ func decodeEntries(r *wire.Reader, after uint64) (entries []*raftpb.Entry) {
 
 // proposal is commands, packed as in an entry, for the leader of one term.
 type proposal struct {
-	term     uint64
+	term, id uint64 // id is the sender's Raft ID
 	commands []byte
 }
 
@@ -123,7 +123,7 @@ func eachCommand(commands []byte, visit func(packed, command []byte)) bool {
 }
 
 func decodeProposal(r *wire.Reader) proposal {
-	p := proposal{r.Fixed(), r.Rest()}
+	p := proposal{r.Fixed(), r.Fixed(), r.Rest()}
 	if !eachCommand(p.commands, func(_, _ []byte) {}) {
 		r.Fail()
 	}

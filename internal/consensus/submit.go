@@ -133,6 +133,7 @@ func (g *Group) forward() {
 	for g.forwarding() {
 		g.send(g.member.leader, proposalMessage, func(w *wire.Writer) {
 			w.Fixed(g.member.term)
+			w.Fixed(g.member.id)
 			g.packOwn(w)
 		})
 	}
@@ -164,14 +165,14 @@ func (g *Group) packOwn(w *wire.Writer) {
 	s.unsent = slices.Delete(s.unsent, 0, count)
 }
 
-// onProposal lets a member wait out the commands that it has sent. So it ignores one that has
-// lost its vote and may have dropped its replica, and within a region it keeps commands in order.
+// onProposal lets a machine wait out the commands that it has sent. So it ignores an ID whose machine
+// has since restarted or may have dropped its replica, and within a region it keeps commands in order.
 func (g *Group) onProposal(from topology.NodeID, p proposal) {
 	if g.regional() && g.Peers.Overtaken(from) {
 		return
 	}
-	votes := g.voterOn(from) != 0 || voterOn(g.voters.VotersOutgoing, from) != 0
-	if m := g.member; votes && m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
+	latest := cmp.Or(g.voterOn(from), voterOn(g.voters.VotersOutgoing, from))
+	if m := g.member; latest != 0 && p.id == latest && m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
 		g.accept(p.commands)
 	}
 }

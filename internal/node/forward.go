@@ -110,6 +110,7 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 	}
 	n.sendForwarding(to, shard, requestMessage, f.lastID, func(w *wire.Writer) {
 		w.Fixed(n.Peers.Boot())
+		w.Bool(c.InDoubt)
 		request.Encode(w)
 	})
 }
@@ -118,11 +119,11 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	r := wire.NewReader(body)
 	kind, id, leader, boot := r.Byte(), r.Uint(), topology.NodeID(r.Uint()), r.Fixed()
 	if kind == requestMessage {
-		request := new(command.Request)
+		inDoubt, request := r.Bool(), new(command.Request)
 		if request.Decode(r); r.Err() != nil || n.Cluster.ShardOf(request.Key) != shard {
 			return wire.ErrMalformed
 		}
-		n.serveForwarded(from, boot, shard, id, request)
+		n.serveForwarded(from, boot, shard, id, request, inDoubt)
 		return nil
 	}
 	var response command.Response
@@ -140,7 +141,7 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	return nil
 }
 
-func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.ShardID, id uint64, request *command.Request) {
+func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.ShardID, id uint64, request *command.Request, inDoubt bool) {
 	kind := responseMessage
 	reply := func(response command.Response) {
 		n.sendForwarding(from, shard, kind, id, func(w *wire.Writer) {
@@ -157,6 +158,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		n.forwarder.serving--
 		reply(response)
 	})
+	c.InDoubt = inDoubt // so that no refusal from here passes for the command's own result
 	c.Reroute = func(c *replica.Call, reason *command.Error) {
 		kind = declineMessage
 		c.Fail(reason)

@@ -111,3 +111,24 @@ func TestAWriteFromAReplicaThatHasMovedAwayIsLost(t *testing.T) {
 		s.expect(s.fence(leader).Held == fenced.Held, "the write took effect after every fence had passed")
 	})
 }
+
+// The write is still on its way to the leader when its submitter restarts, and forgets it.
+func TestAWriteFromAnEarlierBootIsLost(t *testing.T) {
+	stageWith(t, 3, usualLimits, func(s scene) {
+		leader, key := s.in(us)[0], s.probeKeys[0]
+		s.Until(recoveryBound, func() bool { return leader.Status().Replicas[0].Regional.Role == "leader" })
+		follower := s.in(us)[2]
+		s.must(follower, causal, nil, "SET", key, "first")
+		release := s.Network.SetAside(follower, leader, func() {
+			stray := s.try(follower, causal, nil, "SET", key, "stray")
+			s.expect(stray.InDoubt(), "the write should be in doubt: %v", stray)
+			follower.Crash()
+		})
+		follower.Start()
+		s.Until(recoveryBound, s.allHealthy)
+		fenced := s.fence(follower)
+		release()
+		s.Sleep(time.Second)
+		s.expect(s.fence(follower).Held == fenced.Held, "the write took effect after the fence had passed")
+	})
+}
