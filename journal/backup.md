@@ -22,6 +22,11 @@ at home before it is acknowledged. But then there is no backup while a region is
 So each region first waits for its sweep of the strong log, a second or two. One region's sweep is not enough:
 the journal forgets an outcome once the *other* two have it. Any two regions' are.
 
+**A region that was rolled back** closes time over the writes that it lost, and so does a third that never had them, until
+each has copied a table. Vectors then claim too much; a script shows it. Options, reasoned about: refusing while a region
+is unconfirmed misses the third region, and refuses honest restarts. So marks and fences carry each stream's epoch and count
+of strays, and the program compares them. The simulator requires that they converge.
+
 **Restore** could have written table files directly, which would be faster, but would have to reach nine copies
 outside their logs. Ordinary writes need one new operation and work for any number of shards. Replaying `XADD`
 would not do, as it makes new ids.

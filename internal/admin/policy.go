@@ -43,6 +43,9 @@ func AwaitStrongOnly(ctx context.Context, members []Member) ([]string, error) {
 			}
 		}
 		if err == nil {
+			err = checkOneHistory(members, fences)
+		}
+		if err == nil {
 			if err = checkShown(members, first, fences); err == nil {
 				return fences[0].StrongOnly, nil
 			}
@@ -100,6 +103,21 @@ func fenceAll(ctx context.Context, members []Member) ([]status.Fence, error) {
 		}
 	}
 	return fences, nil
+}
+
+// checkOneHistory fails while a replica may yet get writes by a repair, and not by a stream.
+func checkOneHistory(members []Member, fences []status.Fence) error {
+	lineages := map[int][hlc.Regions]status.Lineage{}
+	for index, fence := range fences {
+		for _, replica := range fence.Replicas {
+			if others, seen := lineages[replica.Shard]; seen && others != replica.Lineages {
+				return fmt.Errorf("every node has the prefixes, but the regions are still comparing or repairing shard %d after a restart, as %s shows; try again later",
+					replica.Shard, members[index].Name)
+			}
+			lineages[replica.Shard] = replica.Lineages
+		}
+	}
+	return nil
 }
 
 // checkShown fails unless every replica now shows all that any of its shard's held at first.

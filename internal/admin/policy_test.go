@@ -43,7 +43,11 @@ func TestWhatKeepsStrongOnlyFromBeingInForce(t *testing.T) {
 	for want, fences := range map[string][2]status.Fence{
 		"us-3 is a member too": {{Members: both}, {Members: append(both, "us-3")}},
 		"shard map 4":          {{Members: both, MapVersion: 3}, {Members: both, MapVersion: 4}},
-		"us-2 has []":          {{Members: both, StrongOnly: []string{"stock:"}}, {Members: both}},
+		"repairing shard 7": {
+			{Members: both, Replicas: []status.Progress{{Shard: 7}}},
+			{Members: both, Replicas: []status.Progress{{Shard: 7, Lineages: [3]status.Lineage{{Strays: 1}}}}},
+		},
+		"us-2 has []": {{Members: both, StrongOnly: []string{"stock:"}}, {Members: both}},
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()

@@ -22,6 +22,7 @@ import (
 	"github.com/quayside/tidemark/internal/backup/service"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -134,9 +135,13 @@ func (j *joiner) add(vector hlc.Vector) {
 	j.vector = j.vector.Join(vector)
 }
 
+// lineages is what each region's replica of one shard has of each region's history.
+type lineages [hlc.Regions][hlc.Regions]status.Lineage
+
 // mark returns a vector that includes all that the regions have acknowledged,
 // and, given two regions or more, every strong write that any has.
-func (c *Cluster) mark(ctx context.Context, regions []hlc.Region) (hlc.Vector, error) {
+func (c *Cluster) mark(ctx context.Context, regions []hlc.Region) (_ hlc.Vector, byShard []lineages, _ error) {
+	byShard = make([]lineages, len(c.layout.Shards))
 	var all joiner
 	var marking sync.WaitGroup
 	failures := make([]error, len(regions))
@@ -144,6 +149,9 @@ func (c *Cluster) mark(ctx context.Context, regions []hlc.Region) (hlc.Vector, e
 		marking.Go(func() {
 			vector, err := c.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
 				reply, _, err := c.ask(ctx, c.holders(shard, region), service.Mark, service.Message{Shard: shard})
+				if err == nil {
+					err = json.Unmarshal(reply.Data, &byShard[shard][region])
+				}
 				return reply.Vector, err
 			})
 			if all.add(vector); err != nil {
@@ -152,7 +160,7 @@ func (c *Cluster) mark(ctx context.Context, regions []hlc.Region) (hlc.Vector, e
 		})
 	}
 	marking.Wait()
-	return all.vector, errors.Join(failures...)
+	return all.vector, byShard, errors.Join(failures...)
 }
 
 func (c *Cluster) region(name string) (hlc.Region, error) {

@@ -48,7 +48,7 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 
 // requireEmpty fails if any region has a key. It returns a vector that includes any deletions.
 func (c *Cluster) requireEmpty(ctx context.Context) (hlc.Vector, error) {
-	earlier, err := c.mark(ctx, allRegions())
+	earlier, _, err := c.mark(ctx, allRegions())
 	if err == nil {
 		err = c.spread(ctx, earlier)
 	}

@@ -35,9 +35,9 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 		return archive.Manifest{}, err
 	}
 	manifest := archive.Manifest{Began: time.Now().UTC(), Region: c.layout.Regions[source], Absent: options.Without}
-	acknowledged, err := c.mark(ctx, asked)
+	acknowledged, err := c.markFor(ctx, source, asked)
 	if err != nil {
-		return manifest, fmt.Errorf("%w\nSee tidemark status. If one region is down or cut off, leave it out with --without", err)
+		return manifest, err
 	}
 	for count := 1; ; count++ {
 		current := &attempt{Cluster: c, source: source, session: rand.Uint64()}
@@ -48,6 +48,44 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 		}
 		c.Progress("starting again: %v", err)
 	}
+}
+
+// markFor marks the asked regions, at a time when streams alone can bring source all that they have.
+func (c *Cluster) markFor(ctx context.Context, source hlc.Region, asked []hlc.Region) (hlc.Vector, error) {
+	for began := time.Now(); ; {
+		acknowledged, byShard, err := c.mark(ctx, asked)
+		if err != nil {
+			return acknowledged, fmt.Errorf("%w\nSee tidemark status. If one region is down or cut off, leave it out with --without", err)
+		}
+		shard := slices.IndexFunc(byShard, func(l lineages) bool { return l.needsRepair(source, asked) })
+		if shard < 0 {
+			return acknowledged, nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryPause):
+		}
+		if time.Since(began) > patience || ctx.Err() != nil {
+			return acknowledged, fmt.Errorf("%s may lack writes to shard %d that another region has, until they have compared or repaired their copies; "+
+				"try again later, or read another with --region", c.layout.Regions[source], shard)
+		}
+	}
+}
+
+// needsRepair reports whether source may lack writes that another of the asked regions has, and no stream carries.
+func (l lineages) needsRepair(source hlc.Region, asked []hlc.Region) bool {
+	for _, region := range asked {
+		for origin, theirs := range l[region] {
+			ours := l[source][origin]
+			if !slices.Contains(asked, hlc.Region(origin)) {
+				ours.Epoch = theirs.Epoch // an absent region may have told only one of its founding
+			}
+			if ours.MayLack(theirs) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c *Cluster) choose(options Options) (source hlc.Region, asked []hlc.Region, err error) {

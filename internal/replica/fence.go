@@ -39,7 +39,12 @@ func (r *Replica) Progress() status.Progress {
 	progress := status.Progress{Shard: int(r.shard)}
 	for origin := range hlc.Region(hlc.Regions) {
 		trimmed, last, _ := r.regional.Retained(origin)
-		progress.Held[origin], progress.Shown[origin] = max(trimmed, last), r.regional.Position(origin).Revealed
+		position := r.regional.Position(origin)
+		progress.Held[origin], progress.Shown[origin] = max(trimmed, last), position.Revealed
+		if position.Closed >= position.Epoch {
+			progress.Lineages[origin].Epoch = position.Epoch
+		}
+		progress.Lineages[origin].Strays = position.Strays
 	}
 	return progress
 }

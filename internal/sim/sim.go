@@ -144,7 +144,7 @@ func (r *run) play(trouble func(*run)) Result {
 		r.Go(r.keepBackups)
 		trouble(r)
 		r.note("faults are over")
-		if r.recover() && r.converge() && (r.shape.DeletesAll || r.shape.patient()) {
+		if r.recover() && r.converge() && r.awaitOneHistory() && (r.shape.DeletesAll || r.shape.patient()) {
 			r.deleteEverything()
 		}
 	})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -75,4 +76,30 @@ func (r *run) beginBackup(machine *world.Machine) {
 
 func (r *run) fence(machine *world.Machine) {
 	machine.Visit(func(n *node.Node) { n.Fence(time.Second, func([]status.Progress, error) {}) })
+}
+
+// awaitOneHistory requires that a shard's replicas come to have the same lineages, which backups and fences wait for.
+func (r *run) awaitOneHistory() bool {
+	var odd string
+	alike := r.Until(recoveryBound, func() bool {
+		odd = ""
+		for shard := range topology.ShardID(r.shape.Shards) {
+			seen := map[[hlc.Regions]status.Lineage]string{}
+			for _, machine := range r.machines(r.Map.Holders(shard)) {
+				machine.Visit(func(n *node.Node) {
+					if held := n.Replica(shard); held != nil {
+						seen[held.Progress().Lineages] = machine.Name
+					}
+				})
+			}
+			if len(seen) > 1 {
+				odd = fmt.Sprintf("shard %d: %v", shard, seen)
+			}
+		}
+		return odd == ""
+	})
+	if !alike {
+		r.Failf("stuck: lineages differ", "%s", odd)
+	}
+	return alike
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
 )
 
 // scanStep sends one SCAN, and repeats it at other machines until it is answered.
@@ -184,4 +185,60 @@ func TestAScansCheckpointHoldsWholeEntries(t *testing.T) {
 		s.Until(recoveryBound, s.allHealthy)
 		s.settlesOn("GET n", fmt.Sprint(writes))
 	})
+}
+
+// us is rolled back in a cut, and loses a write that only eu has. After the heal, us and ap
+// close time over it before they have copied it, so only their lineages show that it is missing.
+func TestALineageShowsWritesThatOnlyARepairCanBring(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.must(s.in(us)[0], command.Causal, nil, "SET", "k", "old")
+		s.Sleep(time.Second)
+		backups, healAp := backUp(s.in(us)), s.isolate(s.in(ap)...)
+		s.must(s.in(us)[0], command.Causal, nil, "SET", "k", "new")
+		s.Sleep(time.Second)
+		healUs := s.isolate(s.in(us)...)
+		s.restartOn(us, backups)
+		s.Sleep(5 * time.Second)
+		healEu := s.Network.Separate(s.in(eu), s.in(ap))
+		healUs()
+		healAp()
+		s.After(time.Second, healEu)
+
+		timesMisled, witness := 0, s.in(eu)[0]
+		s.expect(s.Until(recoveryBound, func() bool {
+			repaired, theirs := true, s.progress(witness)
+			for _, machine := range s.Machines {
+				ours, read := s.progress(machine), parse(command.Eventual, "GET", "k")
+				response := machine.Call(&read)
+				stale := response.Error == nil && string(response.Reply) != "$3\r\nnew\r\n"
+				if stale && theirs.Held.Within(ours.Shown) {
+					timesMisled++
+				}
+				alike := ours.Lineages == theirs.Lineages
+				s.expect(!stale || ours.Lineages[us].MayLack(theirs.Lineages[us]) || !theirs.Held.Within(ours.Shown), "%v lacks the write, and nothing shows it", machine)
+				repaired = repaired && alike && !stale
+			}
+			return repaired
+		}), "the lineages never agree")
+		s.expect(timesMisled > 0, "the script does not show that times alone mislead")
+	})
+}
+
+// A region that restarts while another is away cannot be sure that it lost nothing, yet it may be scanned.
+// It cannot mark, since the strong log has lost its majority.
+func TestAnHonestRestartLeavesOneLineage(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.must(s.in(us)[0], command.Causal, nil, "SET", "k", "v")
+		defer s.isolate(s.in(ap)...)()
+		s.restartOn(us, (*world.Machine).Backup)
+		s.Sleep(5 * time.Second)
+		_, keys := s.scanStep(s.in(us), command.Past{}, "0")
+		s.expect(len(keys) == 1, "SCAN gives %v", keys)
+		s.expect(s.progress(s.in(us)[0]).Lineages == s.progress(s.in(eu)[0]).Lineages, "us and eu differ")
+	})
+}
+
+func (s scene) progress(machine *world.Machine) (progress status.Progress) {
+	machine.Visit(func(n *node.Node) { progress = n.Replica(0).Progress() })
+	return progress
 }

@@ -63,9 +63,24 @@ type Fence struct {
 // Progress gives, for each region, the time up to which a replica holds its
 // writes, and the time up to which they are all visible.
 type Progress struct {
-	Shard int        `json:"shard"`
-	Held  hlc.Vector `json:"held"`
-	Shown hlc.Vector `json:"shown"`
+	Shard    int                  `json:"shard"`
+	Held     hlc.Vector           `json:"held"`
+	Shown    hlc.Vector           `json:"shown"`
+	Lineages [hlc.Regions]Lineage `json:"lineages"`
+}
+
+// Lineage says which history of one region's writes a replica has. A region that was
+// rolled back closes time over the writes that it lost, so times alone cannot show that they are missing.
+type Lineage struct {
+	// Epoch is the region's latest founding, or zero until the replica has all that came before it.
+	Epoch hlc.Timestamp `json:"epoch"`
+	// Strays counts writes that no stream carries, as in regional.Position.
+	Strays int64 `json:"strays"`
+}
+
+// MayLack reports whether the other replica may have such writes that this one has not.
+func (l Lineage) MayLack(other Lineage) bool {
+	return l.Epoch != other.Epoch || l.Strays < other.Strays
 }
 
 // Location says where a key lives, as one node knows it.

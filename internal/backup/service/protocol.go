@@ -13,7 +13,7 @@ type Verb string
 // The verbs, with the fields of a Message that each uses and those that its reply fills.
 const (
 	Layout  Verb = "LAYOUT"  // → Data: the shard map, as JSON
-	Mark    Verb = "MARK"    // Shard → Vector, as in replica.Mark
+	Mark    Verb = "MARK"    // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
 	Settle  Verb = "SETTLE"  // Shard, Vector → Vector, as in replica.Settle
 	Freeze  Verb = "FREEZE"  // Shard, Session, Vector to include → Vector: what the image shows
 	Cut     Verb = "CUT"     // Shard, Session, Vector: the cut

@@ -17,6 +17,7 @@ import (
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/replica"
+	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -52,7 +53,7 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 	case Layout:
 		reply.Data, err = json.Marshal(s.layout())
 	case Mark:
-		reply.Vector, err = s.await(ctx, request.Shard, func(held *replica.Replica, done func(command.Response)) { held.Mark(StepTimeout, done) })
+		reply, err = s.mark(ctx, request.Shard)
 	case Settle:
 		reply.Vector, err = s.settle(ctx, request.Shard, request.Vector)
 	case Freeze:
@@ -114,6 +115,19 @@ func collect(ctx context.Context, answers <-chan command.Response, count int) (j
 		}
 	}
 	return joined, nil
+}
+
+func (s *Service) mark(ctx context.Context, shard topology.ShardID) (reply Message, err error) {
+	progress := make(chan status.Progress, 1)
+	if reply.Vector, err = s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
+		held.Mark(StepTimeout, func(response command.Response) {
+			progress <- held.Progress()
+			done(response)
+		})
+	}); err == nil {
+		reply.Data, err = json.Marshal((<-progress).Lineages)
+	}
+	return reply, err
 }
 
 func (s *Service) settle(ctx context.Context, shard topology.ShardID, past hlc.Vector) (hlc.Vector, error) {
