@@ -41,6 +41,8 @@ profiled run took 42 s. We then rehearsed with a 78 s cut that took about as man
 
 **What failed.** Keeping in step whenever a frontier was a second behind let one slow region hold back the other two, and stop their
 strong writes, for as long as a bulk load lasted. It now begins only when a gap appears all at once, and lasts no longer than that gap or a minute.
+Waiting 250 ms before holding back gave one region a head start that could take the other seconds to make up. The script failed on
+3 seeds of 20 with that wait, and on none without, so after a cut there is no wait.
 A limit of 12,000 hidden writes on a stream gave the same 25 s and much the same latency as none, so it was dropped.
 
 **What is left** on eighteen machines is revealing itself: about 2.7 µs a write, on one core, for the half of all writes that a node holds.

@@ -13,7 +13,8 @@ import (
 const (
 	// A drain begins when the frontier turns out to be this much further behind than was known.
 	drainLag = time.Second
-	// Holding back starts only after this long, since the first write after a lull looks the same.
+	// Unless a region has just been silent, holding back starts only after this
+	// long, since the first write after a lull looks the same.
 	drainAfter = 250 * time.Millisecond
 	// drainPatience is how long to wait for a third region that receives no more.
 	drainPatience = 2 * time.Second
@@ -31,6 +32,7 @@ type drain struct {
 	beganAt, endAt time.Duration
 	from           hlc.Timestamp // the frontier at beganAt
 	holding        bool
+	returningUntil time.Duration // a gap that appears before then follows a cut
 }
 
 func (t *Tracker) match(origin hlc.Region, received hlc.Vector) {
@@ -41,17 +43,20 @@ func (t *Tracker) match(origin hlc.Region, received hlc.Vector) {
 
 // tickDrains reports whether the frontier is being held back.
 func (t *Tracker) tickDrains() (holding bool) {
-	now := t.clock.Elapsed()
+	now, connected := t.clock.Elapsed(), t.peers.HearsEveryRegion()
 	for _, origin := range t.region.Others() {
 		d, behind := &t.drains[origin], t.Behind(origin)
+		if !connected {
+			d.returningUntil = now + drainPatience
+		}
 		if gap := behind - d.behind; gap > drainLag {
 			d.beganAt, d.endAt, d.from = now, now+min(gap, longestDrain), t.frontier[origin]
 		} else if behind <= drainLag {
 			d.endAt = 0
 		}
 		// A third region that was already further behind has a drain of its own, and is not waited for.
-		hold := now < d.endAt && now-d.beganAt > drainAfter && d.matched.Add(drainLag) >= d.from &&
-			now-max(d.matchedAt, d.beganAt) < drainPatience && t.peers.HearsEveryRegion()
+		hold := now < d.endAt && (d.beganAt < d.returningUntil || now-d.beganAt > drainAfter) && d.matched.Add(drainLag) >= d.from &&
+			now-max(d.matchedAt, d.beganAt) < drainPatience && connected
 		d.behind, d.holding, t.stale = behind, hold, t.stale || hold != d.holding
 		holding = holding || hold
 	}
