@@ -46,6 +46,7 @@ Waiting 250 ms before holding back gave one region a head start that could take 
 A limit of 12,000 hidden writes on a stream gave the same 25 s and much the same latency as none, so it was dropped.
 
 **What is left** on eighteen machines is revealing itself: about 2.7 µs a write, on one core, for the half of all writes that a node holds.
+Ninety two-core machines still took 33 s, and refused 1,327 weaker requests in one second of it. We have no profile of that run.
 
 **A full disk.** These runs also found a follower's memory growing without bound while its log could not be written. Its
 acknowledgements wait for the disk; each points into the message that it answers, and so keeps that whole frame.
