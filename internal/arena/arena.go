@@ -149,15 +149,19 @@ func (a *Arena) Touch(owner Owner, keys [][]byte) {
 	for _, key := range keys {
 		a.touching = append(a.touching, hash(owner, key))
 	}
-	for _, hashed := range a.touching {
-		a.touched += byte(a.index.home(hashed))
-	}
+	a.touchIndex()
 	for _, hashed := range a.touching {
 		for where := range a.index.candidates(hashed) {
 			const line = 64
 			rest := a.segments[where/placesInSegment][where%placesInSegment*alignment+ownerOffset:]
 			a.touched += rest[0] + rest[min(line, len(rest)-1)]
 		}
+	}
+}
+
+func (a *Arena) touchIndex() {
+	for _, hashed := range a.touching {
+		a.touched += byte(a.index.home(hashed))
 	}
 }
 
@@ -237,6 +241,12 @@ func (a *Arena) Trim() {
 
 func (a *Arena) emptyOldest() {
 	oldest := a.queue[0]
+	a.touching = a.touching[:0]
+	for offset := 0; offset < len(a.segments[oldest]); {
+		e := a.at(placeOf(oldest, offset))
+		a.touching, offset = append(a.touching, hash(e.owner(), e.key())), offset+len(e)
+	}
+	a.touchIndex()
 	for offset := 0; offset < len(a.segments[oldest]); {
 		offset += a.vacate(placeOf(oldest, offset))
 	}
