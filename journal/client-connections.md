@@ -36,8 +36,8 @@ the pool, ordinary requests go on. In the test, 24 clients ask for 960 MiB and n
 pool the heap stays within 22 MiB. Our first measurement said 79 MiB. It was taken while the backend was
 still making replies, and the collector counts those as live.
 
-**Left open.** This bounds memory and not work: the core still makes each dropped reply once, under its
-lock. A read that is run again starts its `TIMEOUT` again.
+**Left open.** After one reply is dropped, the later reads of its batch are postponed unmade, but those already waiting in the core
+are still made twice. A read that is run again starts its `TIMEOUT` again.
 
 ## Bare commands
 

@@ -35,7 +35,9 @@ func (h *host) Serve(calls []server.Call) {
 	calls = slices.Clone(calls)
 	h.loop.offer(func() {
 		for _, call := range calls {
-			h.core.Serve(call.Request, call.Done)
+			if !call.Postponed() {
+				h.core.Serve(call.Request, call.Done)
+			}
 		}
 	}, func() {
 		reason := errStalled

@@ -35,7 +35,9 @@ func (backend) Glance(*command.Request, []byte) (_ command.Response, answered bo
 
 func (b backend) Serve(calls []Call) {
 	for _, call := range calls {
-		b(call)
+		if !call.Postponed() {
+			b(call)
+		}
 	}
 }
 

@@ -54,6 +54,19 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	}
 }
 
+func TestRepliesThatWouldBeDroppedAreNotMade(t *testing.T) {
+	const reads = 40
+	var made atomic.Int64
+	client := start(t, Limits{ConnectionBytes: 3 << 20}, func(call Call) {
+		made.Add(1)
+		serveLarge(call)
+	}).dial()
+	client.script(slices.Repeat([]string{"CAUSAL - GET large", "[" + largeValue + " …"}, reads)...)
+	if made.Load() > reads*3/2 {
+		t.Errorf("%d replies were made for %d reads", made.Load(), reads)
+	}
+}
+
 func TestAClientThatNeverReadsIsDisconnected(t *testing.T) {
 	h := start(t, Limits{Stall: 200 * time.Millisecond}, serveLarge)
 	client := h.dial()

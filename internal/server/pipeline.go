@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/reactor"
@@ -31,6 +32,9 @@ type pipeline struct {
 	// Only the reading goroutine uses these.
 	batch        []Call
 	readerWrites bool
+
+	// crowded means that a reply has been dropped since the last was made again.
+	crowded atomic.Bool
 
 	mutex      sync.Mutex
 	changed    sync.Cond
@@ -219,9 +223,23 @@ func (p *pipeline) finish(c *call, response command.Response) {
 		response = command.Response{Error: errNoMemory}
 	default:
 		c.progress = dropped
+		p.crowded.Store(true)
 		return
 	}
 	p.conclude(c, response)
+}
+
+// postpone drops a read before it has run, if an earlier reply has found no room.
+func (p *pipeline) postpone(c *call) (postponed bool) {
+	if !p.crowded.Load() || c.request.Operation.Writes() {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if postponed = c != p.head && !c.abandoned; postponed {
+		c.progress = dropped
+	}
+	return postponed
 }
 
 // conclude gives a running call its response. The mutex is held.
@@ -264,6 +282,7 @@ func (p *pipeline) write() {
 func (p *pipeline) repeatHead() {
 	c := p.head
 	c.progress = running
+	p.crowded.Store(false)
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
 	p.server.config.Backend.Serve(c.appendTo(nil))

@@ -46,7 +46,13 @@ type Call struct {
 	// Done must be called once, inside Serve or later on any goroutine. It
 	// does not block. It keeps the response's Reply, which must never change.
 	Done func(command.Response)
+
+	whole *call // nil for one key of several
 }
+
+// Postponed reports whether the server has taken the call back, because its reply
+// would find no room. The backend should ask just before it starts, and must then not call Done.
+func (c Call) Postponed() bool { return c.whole != nil && c.whole.pipeline.postpone(c.whole) }
 
 // Backend is the node behind the server. Its methods are called concurrently.
 // Glance and Serve must not wait, since every client would wait with them.

@@ -30,7 +30,7 @@ type gathering struct {
 // appendTo adds to a batch what the backend must do for this call.
 func (c *call) appendTo(batch []Call) []Call {
 	if !c.request.Several {
-		return append(batch, Call{&c.request, c.done})
+		return append(batch, Call{&c.request, c.done, c})
 	}
 	keys := c.request.Arguments
 	if c.request.Operation == command.Delete {
@@ -41,7 +41,7 @@ func (c *call) appendTo(batch []Call) []Call {
 	for index, key := range keys {
 		part := c.request
 		part.Several, part.Key, part.Arguments = false, key, nil
-		batch = append(batch, Call{&part, func(response command.Response) {
+		batch = append(batch, Call{Request: &part, Done: func(response command.Response) {
 			if g.keep(index, response) {
 				g.finish()
 			}
