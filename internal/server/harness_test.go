@@ -41,6 +41,15 @@ func (b backend) Serve(calls []Call) {
 	}
 }
 
+// eager runs even the calls that could be postponed, as when they were under way before room ran out.
+type eager struct{ backend }
+
+func (e eager) Serve(calls []Call) {
+	for _, call := range calls {
+		e.backend(call)
+	}
+}
+
 func (backend) Locate(shard topology.ShardID) status.Location {
 	return status.Location{Shard: int(shard), RegionalLeader: "us-2"}
 }
@@ -70,7 +79,9 @@ type harness struct {
 	writes  atomic.Int64
 }
 
-func start(t testing.TB, limits Limits, serve backend) *harness {
+func start(t testing.TB, limits Limits, serve backend) *harness { return startOn(t, limits, serve) }
+
+func startOn(t testing.TB, limits Limits, serve Backend) *harness {
 	var nodes []topology.Node
 	for index, name := range []string{"us-1", "us-2", "eu-1", "ap-1"} {
 		nodes = append(nodes, topology.Node{Name: name, Region: hlc.Region(max(index-1, 0)), ClientAddress: fmt.Sprint("host:", index+1)})

@@ -33,13 +33,18 @@ func liveBytes() int {
 }
 
 func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
-	const hostile, total = 24, 16 << 20
+	t.Run("replies that are not made", func(t *testing.T) { neverRead(t, 24, func(b backend) Backend { return b }) })
+	t.Run("replies that are dropped", func(t *testing.T) { neverRead(t, 4, func(b backend) Backend { return eager{b} }) })
+}
+
+func neverRead(t *testing.T, hostile int, wrap func(backend) Backend) {
+	const total = 16 << 20
 	var serving sync.RWMutex
-	h := start(t, Limits{TotalBytes: total, Stall: time.Minute}, func(call Call) {
+	h := startOn(t, Limits{TotalBytes: total, Stall: time.Minute}, wrap(func(call Call) {
 		serving.RLock()
 		defer serving.RUnlock()
 		serveLarge(call)
-	})
+	}))
 	before := liveBytes()
 	for range hostile {
 		h.dial().send(slices.Repeat([]string{"CAUSAL - GET large"}, 40)...)
@@ -65,6 +70,50 @@ func TestRepliesThatWouldBeDroppedAreNotMade(t *testing.T) {
 	if made.Load() > reads*3/2 {
 		t.Errorf("%d replies were made for %d reads", made.Load(), reads)
 	}
+}
+
+func TestAnMGETThatFindsNoRoomReadsNoMoreKeys(t *testing.T) {
+	const commands, keys = 6, 15
+	var made atomic.Int64
+	client := start(t, Limits{TotalBytes: 3 << 20}, func(call Call) {
+		made.Add(1)
+		serveLarge(call)
+	}).dial()
+	client.script(slices.Repeat([]string{"CAUSAL - MGET" + strings.Repeat(" large", keys), "(error) OVERLOADED …"}, commands)...)
+	if made.Load() > commands*keys/2 {
+		t.Errorf("%d values were read, of which two at a time fit", made.Load())
+	}
+}
+
+func TestCallsThatABackendKeepsHoldNoValues(t *testing.T) {
+	var kept []Call
+	client := start(t, Limits{}, func(call Call) {
+		kept = append(kept, call)
+		serveLarge(call)
+	}).dial()
+	before := liveBytes()
+	for range 3 {
+		client.script("CAUSAL - MGET"+strings.Repeat(" large", 17), "(error) ERR …")
+	}
+	if grown := liveBytes() - before; grown > 20<<20 {
+		t.Errorf("%d finished calls hold %d MiB", len(kept), grown>>20)
+	}
+}
+
+func TestStrongReadsStillRunTogetherAfterADroppedReply(t *testing.T) {
+	const strong = 5
+	var waiting []Call
+	client := start(t, Limits{ConnectionBytes: 3 << 20}, func(call Call) {
+		if call.Request.Level != command.Strong {
+			serveLarge(call)
+		} else if waiting = append(waiting, call); len(waiting) == strong {
+			for _, call := range waiting {
+				describe(call)
+			}
+		}
+	}).dial()
+	client.script(append(slices.Repeat([]string{"CAUSAL - GET large", "[" + largeValue + " …"}, 4),
+		slices.Repeat([]string{"STRONG - GET k", "[STRONG k…"}, strong)...)...)
 }
 
 func TestAClientThatNeverReadsIsDisconnected(t *testing.T) {

@@ -230,16 +230,22 @@ func (p *pipeline) finish(c *call, response command.Response) {
 }
 
 // postpone drops a read before it has run, if an earlier reply has found no room.
-func (p *pipeline) postpone(c *call) (postponed bool) {
-	if !p.crowded.Load() || c.request.Operation.Writes() {
+func (c *call) postpone() (postponed bool) {
+	p := c.pipeline
+	if !p.crowded.Load() {
 		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if postponed = c != p.head && !c.abandoned; postponed {
+	if postponed = c.mayWaitItsTurn(); postponed {
 		c.progress = dropped
 	}
 	return postponed
+}
+
+// mayWaitItsTurn leaves out strong reads, which would then take a round trip each. The mutex is held.
+func (c *call) mayWaitItsTurn() bool {
+	return c != c.pipeline.head && !c.abandoned && !c.request.Operation.Writes() && c.request.Level != command.Strong
 }
 
 // conclude gives a running call its response. The mutex is held.

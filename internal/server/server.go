@@ -47,12 +47,12 @@ type Call struct {
 	// does not block. It keeps the response's Reply, which must never change.
 	Done func(command.Response)
 
-	whole *call // nil for one key of several
+	owner interface{ postpone() bool }
 }
 
 // Postponed reports whether the server has taken the call back, because its reply
 // would find no room. The backend should ask just before it starts, and must then not call Done.
-func (c Call) Postponed() bool { return c.whole != nil && c.whole.pipeline.postpone(c.whole) }
+func (c Call) Postponed() bool { return c.owner.postpone() }
 
 // Backend is the node behind the server. Its methods are called concurrently.
 // Glance and Serve must not wait, since every client would wait with them.

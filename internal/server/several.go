@@ -25,6 +25,7 @@ type gathering struct {
 	gathered  int  // the size of the replies so far, kept or not
 	charged   int  // the memory taken for those that are kept
 	starved   bool // a reply found no room, so the call must run again at its turn
+	refused   bool // the client will get an error, whatever the other keys hold
 }
 
 // appendTo adds to a batch what the backend must do for this call.
@@ -41,7 +42,7 @@ func (c *call) appendTo(batch []Call) []Call {
 	for index, key := range keys {
 		part := c.request
 		part.Several, part.Key, part.Arguments = false, key, nil
-		batch = append(batch, Call{Request: &part, Done: func(response command.Response) {
+		batch = append(batch, Call{Request: &part, owner: g, Done: func(response command.Response) {
 			if g.keep(index, response) {
 				g.finish()
 			}
@@ -63,16 +64,33 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	case g.call.request.Operation.Writes():
 		g.responses[index] = response // it is small, and paid for
 	case g.gathered > maxGatheredBytes:
-		g.responses[index].Error = errReplyTooLarge
+		g.responses[index].Error, g.refused = errReplyTooLarge, true
 	case size == 0 || p.charge(size, g.call == p.head):
 		g.responses[index], g.charged = response, g.charged+size
 	case g.call == p.head:
-		g.responses[index].Error = errNoMemory
+		g.responses[index].Error, g.refused = errNoMemory, true
 	default:
 		g.starved = true
+		p.crowded.Store(true)
 	}
 	g.waiting--
 	return g.waiting == 0
+}
+
+// postpone skips a key whose value would only be thrown away.
+func (g *gathering) postpone() (postponed bool) {
+	p := g.call.pipeline
+	p.mutex.Lock()
+	g.starved = g.starved || p.crowded.Load() && g.call.mayWaitItsTurn()
+	if postponed = g.starved || g.refused; postponed {
+		g.waiting--
+	}
+	last := postponed && g.waiting == 0
+	p.mutex.Unlock()
+	if last {
+		g.finish()
+	}
+	return postponed
 }
 
 func (g *gathering) finish() {
@@ -89,6 +107,7 @@ func (g *gathering) finish() {
 	if !g.starved {
 		p.finish(c, combine(&c.request, g.responses, c.resp3))
 	}
+	g.responses = nil // they are no longer paid for, and the backend may keep its calls a while
 }
 
 // combine makes one response of those for each key. Its past includes them all.
