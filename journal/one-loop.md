@@ -1,6 +1,6 @@
 # One core, run in turns
 
-*Partly superseded: most reads now [run outside the loop](glance.md), and [later runs](write-latency.md) chose six threads.*
+*Partly superseded: most reads now [run outside the loop](glance.md), and [later runs](write-latency.md) chose six threads. The core now has [a thread of its own](reactor.md).*
 
 **Problem.** At 20,000 ops/s `baseline` used 14 cores and a write took 6 ms at p50, against an fsync of under 1 ms. The profile was
 system calls and the scheduler: a write crossed about 25 goroutine hand-offs, and on a virtual machine waking a thread is dear.

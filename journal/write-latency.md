@@ -28,4 +28,7 @@ now writes most entries twice.
 **Not built.** A log of our own with direct writes would save two hand-offs of the 0.6 ms commit, and that second write; we kept the library.
 Prefetching keys before applying them needs batches, and an entry holds three or four writes.
 
-**Causal reads at the leader, or at any replica that covers.** LEADER
+**Causal reads at the leader, or at any replica that covers.** Both were built, and run alternately three times at 250,000 ops/s.
+With reads at the leader only (`6e635b9`), their p50 was 2.6, 2.3 and 2.1 ms and their p99 7.5, 6.0 and 5.3. At any replica that covers, p50 was 0.6, 0.6 and 1.2,
+and p99 2.9, 2.4 and 7.1, the last on a busy host. CPU was much the same. Any replica it is. Only about one read in a thousand is then forwarded, so tokens
+that name shards were not built.
