@@ -41,6 +41,8 @@ type Host struct {
 	OnceWindow     time.Duration
 	TombstoneGrace time.Duration
 	CheckWrite     func(*command.Request) *command.Error // as in node.Config
+
+	carried int // by strong calls in progress
 }
 
 // Call is a request in progress, with the way to give it back.

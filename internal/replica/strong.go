@@ -14,10 +14,11 @@ import (
 )
 
 var (
-	errNoStrongQuorum = command.Errorf(command.NoQuorum, "a majority of this key's replicas across regions cannot be reached; retry later, or use a weaker level")
-	errNotExported    = command.Errorf(command.NoQuorum, "no other region has yet received the writes that this request depends on; retry")
-	errTooLarge       = command.Errorf(command.Invalid, "concurrent writes have made this key too large for a strong request; remove from it at a weaker level")
-	errDraining       = command.Errorf(command.Behind, "this region has not yet received the writes that this key's agreed value depends on; retry")
+	errNoStrongQuorum  = command.Errorf(command.NoQuorum, "a majority of this key's replicas across regions cannot be reached; retry later, or use a weaker level")
+	errNotExported     = command.Errorf(command.NoQuorum, "no other region has yet received the writes that this request depends on; retry")
+	errTooLarge        = command.Errorf(command.Invalid, "concurrent writes have made this key too large for a strong request; remove from it at a weaker level")
+	errCarryingTooMuch = command.Errorf(command.Overloaded, "this node has too many strong requests for large keys in progress; retry later")
+	errDraining        = command.Errorf(command.Behind, "this region has not yet received the writes that this key's agreed value depends on; retry")
 )
 
 // serveStrong merges the region's state of the key with the agreed state, both ways:
@@ -61,6 +62,15 @@ func (r *Replica) majorityHeardWithin(limit time.Duration) bool {
 
 func (r *Replica) offer(c *Call) {
 	ours, theirs, settled := r.regional.Record(c.Key), r.agreed.Record(c.Key), r.regional.Settled()
+	size := max(ours.Size(), theirs.Size())
+	if size > lightBytes && r.carried > mostCarriedBytes {
+		r.Counters["requests shed"]++
+		c.Fail(errCarryingTooMuch)
+		return
+	}
+	if !c.Operation.Writes() {
+		r.carry(c, size) // for the reply
+	}
 	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: ours.Beyond(theirs)}}
 	if len(offer.Delta.Parts) > 0 {
 		offer.Vector = ours.Vector()
@@ -78,7 +88,26 @@ func (r *Replica) offer(c *Call) {
 		c.Fail(errTooLarge)
 		return
 	}
+	r.carry(c, len(operation))
 	r.when(c, func() { r.agree(c, operation, settled) }, func() *command.Error { return r.likelyToFail(barrier, agreedVector) })
+}
+
+// A small strong request may hold a copy of a large key, which the limit on requests knows nothing of.
+const (
+	lightBytes       = 4 << 10
+	mostCarriedBytes = 128 << 20
+)
+
+// carry counts memory against the node until the call is answered.
+func (r *Replica) carry(c *Call, bytes int) {
+	if bytes > lightBytes {
+		done := c.Done
+		r.carried += bytes
+		c.Done = func(response command.Response) {
+			r.carried -= bytes
+			done(response)
+		}
+	}
 }
 
 // admits is the barrier. It keeps the agreed state from depending on writes that

@@ -3,6 +3,7 @@ package server
 import (
 	"io"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +36,12 @@ func liveBytes() int {
 func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	t.Run("replies that are not made", func(t *testing.T) { neverRead(t, 24, func(b backend) Backend { return b }) })
 	t.Run("replies that are dropped", func(t *testing.T) { neverRead(t, 4, func(b backend) Backend { return eager{b} }) })
+	t.Run("a gigabyte that is dropped", func(t *testing.T) {
+		if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+			t.Skip("the race detector takes half a minute to shadow it, and the other cases share its code")
+		}
+		neverRead(t, 24, func(b backend) Backend { return eager{b} })
+	})
 }
 
 func neverRead(t *testing.T, hostile int, wrap func(backend) Backend) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -251,5 +252,27 @@ func TestACopyGivesUpNothingUntilItIsComplete(t *testing.T) {
 		s.restartOn(ap, emptyDisks)
 		s.expect(s.Until(2*time.Minute, s.allHealthy), "not healthy after two minutes")
 		s.settlesOn("GET early299", "kept")
+	})
+}
+
+func TestStrongReadsOfALargeKeyHoldBoundedMemory(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		const readers = 200
+		machine, refused := s.in(us)[0], 0
+		s.must(machine, command.Strong, nil, "SET", "large", strings.Repeat("v", command.MaxValueBytes))
+		for range readers {
+			s.Go(func() {
+				request := parse(command.Strong, "GET", "large")
+				request.Timeout = 2 * time.Second
+				if err := machine.Call(&request).Error; err != nil && err.Class == command.Overloaded {
+					refused++
+				}
+			})
+		}
+		s.Sleep(3 * time.Second)
+		if served := readers - refused; served < 100 || served > 130 {
+			t.Errorf("%d of %d reads of a mebibyte were under way at once", served, readers)
+		}
+		s.must(machine, command.Strong, nil, "GET", "large")
 	})
 }

@@ -44,6 +44,9 @@ func (r *Record) LiveEntries() int { return r.liveEntries }
 // LiveBytes returns the size of the key's collections.
 func (r *Record) LiveBytes() int { return r.liveBytes }
 
+// Size returns that of the key's value and collections together.
+func (r *Record) Size() int { return r.value.Size() + r.liveBytes }
+
 // DeadBytes returns the size of their tombstones.
 func (r *Record) DeadBytes() int { return r.deadBytes }
 
