@@ -39,6 +39,13 @@ still making replies, and the collector counts those as live.
 **Left open.** After one reply is dropped, the later reads of its batch are postponed unmade, but those already waiting in the core
 are still made twice. A read that is run again starts its `TIMEOUT` again.
 
+**What that missed.** Floods of 1 MiB values by an independent check took a node to 8 GiB in two ways (measured, 100 connections):
+
+- A finished `MGET` kept its values until the core's turn ended. We first guessed that reading doomed keys was the cause, and skipping
+  them changed nothing; freeing the values brought it to 560 MiB.
+- Each strong read holds a copy of its key inside the core. Postponing those too made 50 of them take 4 s in place of 0.1, so the core
+  bounds the copies itself, at 128 MiB. The peak is now about 450 MiB.
+
 ## Bare commands
 
 Each needs the token of the one before, so they reach the core one at a time. Pipelined bare reads still

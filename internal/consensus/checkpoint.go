@@ -170,12 +170,12 @@ func (g *Group) truncateLog() {
 	if g.config.moving() {
 		unwanted = 0 // the newcomer is not yet among everyone
 	}
-	if c := &g.checkpoints; g.snapshots.Busy() || g.config.moving() {
-		c.keepUntil = g.Clock.Elapsed() + catchUpPatience
-	} else if g.Clock.Elapsed() < c.keepUntil && g.everyoneHas > g.log.Base().Index {
-		c.keepUntil = g.Clock.Elapsed() + catchUpPatience // it is still making progress
+	c, now := &g.checkpoints, g.Clock.Elapsed()
+	catchingUp := now < c.keepUntil && g.everyoneHas > g.log.Base().Index
+	if g.snapshots.Busy() || g.config.moving() || catchingUp {
+		c.keepUntil = now + catchUpPatience
 	}
-	if g.Clock.Elapsed() < g.checkpoints.keepUntil {
+	if now < c.keepUntil {
 		limit = max(32*g.LogBytes, 4*checkpointBytes)
 	}
 	g.log.Truncate(unwanted, g.checkpoints.saved, limit)

@@ -230,17 +230,24 @@ func (m *Machine) reveal() {
 	}
 }
 
+// eachHidden visits, in order, the keys of an origin's writes that frontier would reveal, until visit returns false.
+func (m *Machine) eachHidden(origin hlc.Region, frontier hlc.Vector, visit func(key []byte) bool) {
+	m.queues[origin].Read(m.streams[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
+		r := wire.NewReader(record)
+		return decodeStreamed(r).vector.Without(m.region).Within(frontier) && visit(cell.KeyOf(r))
+	})
+}
+
 // touchRevealed readies the keys that reveal is about to change.
 func (m *Machine) touchRevealed() {
-	var room [128][]byte
-	keys := room[:0]
-	for origin, queue := range m.queues {
-		queue.Read(m.streams[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
-			r := wire.NewReader(record)
-			if len(keys) == len(room) || !decodeStreamed(r).vector.Without(m.region).Within(m.frontier) {
+	const mostTouched = 128
+	keys := make([][]byte, 0, mostTouched)
+	for origin := range hlc.Region(hlc.Regions) {
+		m.eachHidden(origin, m.frontier, func(key []byte) bool {
+			if len(keys) == mostTouched {
 				return false
 			}
-			keys = append(keys, cell.KeyOf(r))
+			keys = append(keys, key)
 			return true
 		})
 	}
@@ -269,9 +276,9 @@ func (m *Machine) Step(previous, frontier hlc.Vector) hlc.Vector {
 // Awaits reports whether an entry carrying frontier would reveal anything, or end a repair.
 func (m *Machine) Awaits(frontier hlc.Vector) (awaits bool) {
 	frontier = m.frontier.Join(frontier.Meet(m.Closed()).Without(m.region))
-	for origin, queue := range m.queues {
-		queue.Read(m.streams[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
-			awaits = awaits || decodeStreamed(wire.NewReader(record)).vector.Without(m.region).Within(frontier)
+	for origin := range hlc.Region(hlc.Regions) {
+		m.eachHidden(origin, frontier, func([]byte) bool {
+			awaits = true
 			return false
 		})
 	}
@@ -293,13 +300,9 @@ func (m *Machine) Shows(key []byte, past hlc.Vector) bool {
 	const mostExamined = 256
 	examined, hidden := 0, false
 	for _, origin := range m.region.Others() {
-		m.queues[origin].Read(m.streams[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
-			r := wire.NewReader(record)
-			if !decodeStreamed(r).vector.Without(m.region).Within(past) {
-				return false
-			}
+		m.eachHidden(origin, past, func(written []byte) bool {
 			examined++
-			hidden = hidden || examined > mostExamined || bytes.Equal(cell.KeyOf(r), key)
+			hidden = hidden || examined > mostExamined || bytes.Equal(written, key)
 			return !hidden
 		})
 	}

@@ -93,7 +93,9 @@ func startOn(t testing.TB, limits Limits, serve Backend) *harness {
 	}
 	h := &harness{t: t, address: listener.Addr().String()}
 	h.Server = New(Config{Backend: serve, Tokens: signer, Map: func() *topology.Map { return layout }, Limits: limits})
-	go h.Serve(countingListener{reactor.Listener{Listener: listener}, &h.writes})
+	go h.Serve(wrappingListener{reactor.Listener{Listener: listener}, func(socket net.Conn) net.Conn {
+		return countingSocket{reactor.Beneath(socket), &h.writes}
+	}})
 	t.Cleanup(func() {
 		h.Close()
 		if lent := h.lent(); lent != 0 {
@@ -120,17 +122,17 @@ func (h *harness) eventually(what string, condition func() bool) {
 	}
 }
 
-type countingListener struct {
+type wrappingListener struct {
 	net.Listener
-	writes *atomic.Int64
+	wrap func(net.Conn) net.Conn
 }
 
-func (l countingListener) Accept() (net.Conn, error) {
+func (l wrappingListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return countingSocket{socket.(*reactor.Connection), l.writes}, nil
+	return l.wrap(socket), nil
 }
 
 type countingSocket struct {

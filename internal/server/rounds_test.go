@@ -14,19 +14,6 @@ import (
 	"github.com/quayside/tidemark/internal/resp"
 )
 
-type wrappingListener struct {
-	net.Listener
-	wrap func(net.Conn) net.Conn
-}
-
-func (l wrappingListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return l.wrap(socket), nil
-}
-
 // dialWrapped connects a client whose socket the server sees through wrap.
 func (h *harness) dialWrapped(wrap func(net.Conn) net.Conn) *peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
