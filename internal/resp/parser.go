@@ -58,7 +58,7 @@ func NewParser(source io.Reader, maxBytes, maxWords int, budget Budget) *Parser 
 // Next returns a command of at least one word, valid until the next call.
 func (p *Parser) Next() ([][]byte, error) {
 	p.reset()
-	if err := p.skipRefused(); err != nil {
+	if err := p.SkipRefused(); err != nil {
 		return nil, err
 	}
 	for len(p.ends) == 0 {
@@ -83,7 +83,8 @@ func (p *Parser) reset() {
 	p.text, p.ends, p.words = p.text[:0], p.ends[:0], p.words[:0]
 }
 
-func (p *Parser) skipRefused() error {
+// SkipRefused reads the rest of a refused command, as Next would before anything else.
+func (p *Parser) SkipRefused() error {
 	for p.unreadBytes > 0 || p.unreadWords > 0 {
 		if p.unreadBytes == 0 {
 			if err := p.openWord(); err != nil {

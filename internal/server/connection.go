@@ -45,8 +45,8 @@ type connection struct {
 	level    command.Level // of bare commands
 	resp3    bool
 	quitting bool
-	// parsing is the memory taken for a large command that is still arriving.
-	parsing int
+	// timed means that a large command is arriving, and must do so by a deadline.
+	timed bool
 	// readAt is when the input in hand came. Its requests share this one reading of the clock.
 	readAt time.Duration
 }
@@ -72,11 +72,15 @@ func (c *connection) converse() {
 		words, err := parser.Next()
 		switch {
 		case err == nil:
+			c.stopClock()
 			c.execute(words)
 		case err == resp.ErrTooLarge:
-			c.fail(errTooLarge)
+			err = c.refuse(parser, errTooLarge)
 		case err == resp.ErrNoMemory:
-			c.fail(errNoMemory)
+			err = c.refuse(parser, errNoMemory)
+		}
+		switch {
+		case err == nil:
 		case errors.Is(err, resp.ErrProtocol):
 			c.fail(command.Errorf(command.Invalid, "%v", err))
 			c.quitting = true
@@ -91,6 +95,16 @@ func (c *connection) converse() {
 	}
 	c.pipeline.awaitEmpty()
 	c.linger()
+}
+
+// refuse answers a command at once, and gives the rest of it as long to arrive as any large one.
+func (c *connection) refuse(parser *resp.Parser, reason *command.Error) error {
+	c.startClock()
+	defer c.stopClock()
+	if c.fail(reason); c.quitting {
+		return nil
+	}
+	return parser.SkipRefused()
 }
 
 // linger lets the client read its last reply. Closing a socket that has unread
@@ -116,18 +130,24 @@ func (c *connection) Reserve(bytes int) bool {
 	if c.user == nil || !c.pipeline.reserve(bytes) {
 		return false
 	}
-	if c.parsing == 0 {
-		c.socket.SetReadDeadline(time.Now().Add(c.server.config.Limits.Stall))
-	}
-	c.parsing += bytes
+	c.startClock()
 	return true
 }
 
 // Release takes back all that Reserve lent.
-func (c *connection) Release(bytes int) {
-	c.pipeline.release(bytes)
-	c.parsing = 0
-	if c.user != nil { // a stranger's clock runs on
+func (c *connection) Release(bytes int) { c.pipeline.release(bytes) }
+
+// startClock leaves alone a stranger's, which is running already.
+func (c *connection) startClock() {
+	if !c.timed && c.user != nil {
+		c.timed = true
+		c.socket.SetReadDeadline(time.Now().Add(c.server.config.Limits.Stall))
+	}
+}
+
+func (c *connection) stopClock() {
+	if c.timed {
+		c.timed = false
 		c.socket.SetReadDeadline(time.Time{})
 	}
 }

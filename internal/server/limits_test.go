@@ -161,6 +161,19 @@ func TestUnfinishedLargeCommands(t *testing.T) {
 	client.expect("(closed) EOF")
 }
 
+func TestARefusedCommandMustStillArriveInTime(t *testing.T) {
+	const stall = time.Second
+	h := start(t, Limits{Stall: stall, TotalBytes: 100 << 10}, describe)
+	finished := h.dial()
+	finished.script("SET k "+largeValue[:200000], "(error) OVERLOADED …")
+	for announced, refusal := range map[string]string{"1048576": "(error) OVERLOADED …", "99999999": "(error) ERR …"} {
+		client := h.dial()
+		io.WriteString(client, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$"+announced+"\r\n"+largeValue[:200000])
+		client.expect(refusal, "(closed) EOF")
+	}
+	finished.script("PING", "PONG") // its clock stopped, two stalls ago
+}
+
 func TestPendingRequestsAreBounded(t *testing.T) {
 	const limit, count = 10, 200
 	var running atomic.Int64
