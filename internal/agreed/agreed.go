@@ -61,6 +61,7 @@ type Machine struct {
 	outcome Outcome
 	command command.Command
 	delta   cell.Delta
+	writer  evaluate.Writer
 }
 
 // Outcome is the result of a command.
@@ -133,9 +134,6 @@ func (m *Machine) Apply(encoded []byte) {
 	}
 	r.Must()
 }
-
-// Strained implements consensus.Machine.
-func (m *Machine) Strained() bool { return m.table.Strained() }
 
 // Expect implements consensus.Machine.
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
@@ -210,7 +208,7 @@ func (m *Machine) applyExecute(r *wire.Reader) {
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
 		var parts []cell.Part
-		if parts, reply = evaluate.Write(record, c, cell.Author{Origin: cell.Strong, Stamp: m.clock, Epoch: m.epoch}); len(parts) > 0 {
+		if parts, reply = m.writer.Write(record, c, cell.Author{Origin: cell.Strong, Stamp: m.clock, Epoch: m.epoch}); len(parts) > 0 {
 			record.Merge(parts, token)
 			m.journal.Append(m.clock, c.Key)
 		}

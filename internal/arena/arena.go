@@ -5,14 +5,17 @@
 // room the oldest segment is emptied: its live entries move to the newest,
 // except that when space is short those not read lately are evicted.
 //
-// One goroutine changes an arena, and any number may Read it meanwhile.
+// One goroutine changes an arena, and any number may Read it meanwhile. Each
+// entry is guarded by the mutex of its part of the index, so they seldom meet.
 package arena
 
 import (
 	"encoding/binary"
-	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quayside/tidemark/internal/prefetch"
 )
 
 // Owner tells apart the users of one arena, whose keys may be alike.
@@ -58,12 +61,12 @@ type Arena struct {
 	free  []uint32
 	live  int
 
-	touching []uint64
-	touched  byte // only so that the reads are not optimized away
+	filled []int // of each segment
+	// expected is the hashes of entries whose slots in the index are on their way from memory.
+	expected []uint64
 
-	mutex    sync.Mutex
 	index    index
-	segments [][]byte
+	segments atomic.Pointer[[][]byte]
 }
 
 // place is a segment's number and an offset in it.
@@ -87,9 +90,11 @@ func (e entry) fill(content []byte) {
 	copy(e[e.keyEnd():], content)
 }
 
-// New returns an arena of about budget bytes. It gets its memory from supply, and never gives it back.
+// New returns an arena of about budget bytes. It gets zeroed memory from supply, and never gives it back.
 func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
-	return &Arena{budget: budget, segmentSize: min(budget/8, SegmentBytes) / alignment * alignment, keeper: keeper, supply: supply}
+	a := &Arena{budget: budget, segmentSize: min(budget/8, SegmentBytes) / alignment * alignment, keeper: keeper, supply: supply}
+	a.segments.Store(new([][]byte))
+	return a
 }
 
 // Roomy reports whether more can be added without evicting anything. Past this
@@ -104,8 +109,13 @@ func hash(owner Owner, key []byte) uint64 {
 	return xxhash.Sum64(key) + uint64(owner)*goldenRatio
 }
 
+// from returns the rest of a segment.
+func (a *Arena) from(where place) []byte {
+	return (*a.segments.Load())[where/placesInSegment][where%placesInSegment*alignment:]
+}
+
 func (a *Arena) at(where place) entry {
-	rest := entry(a.segments[where/placesInSegment][where%placesInSegment*alignment:])
+	rest := entry(a.from(where))
 	return rest[:rest.number(entrySizeOffset)]
 }
 
@@ -130,8 +140,7 @@ func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool
 
 func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool) {
 	hashed := hash(owner, key)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.index.lock(hashed).Unlock()
 	e, _ := a.find(hashed, owner, key)
 	if e == nil {
 		return buffer, false
@@ -142,34 +151,33 @@ func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool
 	return append(buffer, e.content()...), true
 }
 
-// Touch brings entries into the processor's cache. Finding one takes two trips to
-// memory, and these loops are tight enough for many trips to overlap.
-func (a *Arena) Touch(owner Owner, keys [][]byte) {
-	a.touching = a.touching[:0]
-	for _, key := range keys {
-		a.touching = append(a.touching, hash(owner, key))
-	}
-	a.touchIndex()
-	for _, hashed := range a.touching {
-		for where := range a.index.candidates(hashed) {
-			const line = 64
-			rest := a.segments[where/placesInSegment][where%placesInSegment*alignment+ownerOffset:]
-			a.touched += rest[0] + rest[min(line, len(rest)-1)]
-		}
+// Expect starts to bring an entry into the processor's cache, without waiting. That takes
+// two trips to memory: this starts the one to the index, and Advance the one to the entry.
+func (a *Arena) Expect(owner Owner, key []byte) {
+	const mostExpected = 128
+	if len(a.expected) < mostExpected {
+		hashed := hash(owner, key)
+		a.index.expect(hashed)
+		a.expected = append(a.expected, hashed)
 	}
 }
 
-func (a *Arena) touchIndex() {
-	for _, hashed := range a.touching {
-		a.touched += byte(a.index.home(hashed))
+// Advance goes on with all that is expected.
+func (a *Arena) Advance() {
+	const usualBytes = 4 * prefetch.LineBytes
+	for _, hashed := range a.expected {
+		for where := range a.index.candidates(hashed) {
+			rest := a.from(where)
+			prefetch.Bytes(rest[:min(len(rest), usualBytes)])
+		}
 	}
+	a.expected = a.expected[:0]
 }
 
 // Delete removes an entry, if there is one.
 func (a *Arena) Delete(owner Owner, key []byte) {
 	hashed := hash(owner, key)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.index.lock(hashed).Unlock()
 	if e, where := a.find(hashed, owner, key); e != nil {
 		a.kill(hashed, e, where)
 	}
@@ -184,8 +192,7 @@ func (a *Arena) kill(hashed uint64, e entry, where place) {
 // Put adds or replaces an entry, which must be no larger than Largest.
 func (a *Arena) Put(owner Owner, key, content []byte) {
 	hashed, credit, room := hash(owner, key), byte(0), 0
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.index.lock(hashed).Unlock()
 	if old, where := a.find(hashed, owner, key); old != nil {
 		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
 			old.fill(content)
@@ -207,20 +214,21 @@ func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, credit byte
 	copy(e[headerSize:], key)
 	e.fill(content)
 	a.live += len(e)
-	a.index.add(hashed, where)
+	a.index.add(hashed, where, a.supply)
 }
 
 func (a *Arena) allocate(size int) (entry, place) {
-	if len(a.queue) == 0 || len(a.segments[a.queue[len(a.queue)-1]])+size > a.segmentSize {
+	if len(a.queue) == 0 || a.filled[a.queue[len(a.queue)-1]]+size > a.segmentSize {
 		if len(a.free) == 0 {
-			a.free, a.segments = append(a.free, uint32(len(a.segments))), append(a.segments, a.supply(a.segmentSize)[:0])
+			a.free, a.filled = append(a.free, uint32(len(a.filled))), append(a.filled, 0)
+			a.segments.Store(new(append(*a.segments.Load(), a.supply(a.segmentSize))))
 		}
 		a.queue, a.free = append(a.queue, a.free[len(a.free)-1]), a.free[:len(a.free)-1]
 	}
 	newest := a.queue[len(a.queue)-1]
-	offset := len(a.segments[newest])
-	a.segments[newest] = a.segments[newest][:offset+size]
-	return a.segments[newest][offset:], placeOf(newest, offset)
+	where := placeOf(newest, a.filled[newest])
+	a.filled[newest] += size
+	return a.from(where)[:size], where
 }
 
 func placeOf(segment uint32, offset int) place {
@@ -241,25 +249,25 @@ func (a *Arena) Trim() {
 
 func (a *Arena) emptyOldest() {
 	oldest := a.queue[0]
-	a.touching = a.touching[:0]
-	for offset := 0; offset < len(a.segments[oldest]); {
+	for offset := 0; offset < a.filled[oldest]; {
 		e := a.at(placeOf(oldest, offset))
-		a.touching, offset = append(a.touching, hash(e.owner(), e.key())), offset+len(e)
+		a.index.expect(hash(e.owner(), e.key()))
+		offset += len(e)
 	}
-	a.touchIndex()
-	for offset := 0; offset < len(a.segments[oldest]); {
+	for offset := 0; offset < a.filled[oldest]; {
 		offset += a.vacate(placeOf(oldest, offset))
 	}
-	a.segments[oldest] = a.segments[oldest][:0] // no reader can get to it now
+	a.filled[oldest] = 0 // no reader can get to it now
 	a.queue, a.free = a.queue[1:], append(a.free, oldest)
 }
 
 // vacate moves or evicts one entry, and returns its size.
 func (a *Arena) vacate(where place) int {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	e := a.at(where)
-	credit, owner, key, content := e[creditOffset], e.owner(), e.key(), e.content()
+	owner, key, content := e.owner(), e.key(), e.content()
+	hashed := hash(owner, key)
+	defer a.index.lock(hashed).Unlock()
+	credit := e[creditOffset]
 	if credit == dead {
 		return len(e)
 	}
@@ -274,7 +282,6 @@ func (a *Arena) vacate(where place) int {
 			content, credit = content[:keep], mostCredit // a stub costs little to keep
 		}
 	}
-	hashed := hash(owner, key)
 	if a.kill(hashed, e, where); len(content) > 0 {
 		a.add(hashed, owner, key, content, credit, 0)
 	}

@@ -48,6 +48,8 @@ type tally struct {
 	reset  sum // the latest total that a SET or DEL saw
 }
 
+const tallyBytes = 48
+
 // sum is a running total as of one of its increments.
 type sum struct {
 	stamp  hlc.Timestamp
@@ -115,11 +117,11 @@ func (c Cell) Value() []byte {
 }
 
 // Size returns about how many bytes the cell refers to.
-func (c Cell) Size() int { return len(c.value) + 48*len(c.tallies) }
+func (c Cell) Size() int { return len(c.value) + tallyBytes*len(c.tallies) }
 
-// Clone returns the cell with a value of its own.
+// Clone returns the cell in memory of its own.
 func (c Cell) Clone() Cell {
-	c.value = bytes.Clone(c.value)
+	c.value, c.tallies = bytes.Clone(c.value), slices.Clone(c.tallies)
 	return c
 }
 
@@ -197,12 +199,18 @@ func (c Cell) Includes(other Cell) bool {
 
 // Merge returns the least cell that includes both. It shares no memory with
 // other, which may therefore point into a buffer.
-func (c Cell) Merge(other Cell) Cell {
+func (c Cell) Merge(other Cell) Cell { return c.MergeIn(nil, other) }
+
+// MergeIn is Merge, with a room for whatever must be copied.
+func (c Cell) MergeIn(room *Room, other Cell) Cell {
 	if other.supersedes(c) {
-		c.stamp, c.origin, c.present, c.value = other.stamp, other.origin, other.present, bytes.Clone(other.value)
+		c.stamp, c.origin, c.present, c.value = other.stamp, other.origin, other.present, nil
+		if len(other.value) > 0 {
+			c.value = append(room.Bytes(len(other.value)), other.value...)
+		}
 	}
 	if len(other.tallies) > 0 {
-		c.tallies = slices.Clone(c.tallies)
+		c.tallies = append(room.takeTallies(len(c.tallies)+len(other.tallies)), c.tallies...)
 	}
 	for _, theirs := range other.tallies {
 		index, found := slices.BinarySearchFunc(c.tallies, theirs, compareIdentity)

@@ -27,11 +27,14 @@ func (c Cell) Encode(w *wire.Writer) {
 }
 
 // Decode reads a cell, whose value aliases the input.
-func Decode(r *wire.Reader) Cell {
+func Decode(r *wire.Reader) Cell { return DecodeIn(nil, r) }
+
+// DecodeIn is Decode, with a room for the rest of the cell.
+func DecodeIn(room *Room, r *wire.Reader) Cell {
 	c := Cell{stamp: stampOf(r), origin: Origin(r.Byte()), present: r.Bool()}
 	count := r.Count()
 	if count > 0 {
-		c.tallies = make([]tally, 0, min(count, 16))
+		c.tallies = room.takeTallies(min(count, 16))
 	}
 	for ; count > 0 && r.More(); count-- {
 		c.tallies = append(c.tallies, tally{
@@ -95,10 +98,13 @@ func (d Delta) Encode(w *wire.Writer) {
 }
 
 // Decode reads what Encode wrote. It reuses the delta's list of parts.
-func (d *Delta) Decode(r *wire.Reader) {
+func (d *Delta) Decode(r *wire.Reader) { d.DecodeIn(nil, r) }
+
+// DecodeIn is Decode, with a room for the cells.
+func (d *Delta) DecodeIn(room *Room, r *wire.Reader) {
 	d.Key, d.Parts = r.Blob(), d.Parts[:0]
 	for count := r.Count(); count > 0 && r.More(); count-- {
-		d.Parts = append(d.Parts, Part{string(r.Blob()), Decode(r)})
+		d.Parts = append(d.Parts, Part{string(r.Blob()), DecodeIn(room, r)})
 	}
 }
 

@@ -38,9 +38,7 @@ type Machine interface {
 	// Found marks a point before which history may have been lost. Suspect
 	// means that there is reason to think so: a majority of disks were new or restored.
 	Found(term uint64, suspect bool)
-	// Strained reports whether applying often waits for the disk. Expect is then
-	// shown each command as it enters the log, and may start to read from store.
-	Strained() bool
+	// Expect is shown each command as it enters the log, and may start to fetch what it will need.
 	Expect(store disk.Store, command []byte)
 	// Begin starts an entry, with the preamble that its leader gave it.
 	Begin(term uint64, preamble []byte)

@@ -252,7 +252,7 @@ func (g *Group) leastMatch() uint64 {
 
 func (g *Group) expect(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		if r := wire.NewReader(entry.Data); g.config.Machine.Strained() && entry.GetType() == raftpb.EntryNormal && r.Byte() == commandsEntry {
+		if r := wire.NewReader(entry.Data); entry.GetType() == raftpb.EntryNormal && r.Byte() == commandsEntry {
 			_, _ = r.Uint(), r.Blob()
 			eachCommand(r.Rest(), func(_, command []byte) { g.config.Machine.Expect(g.State, command) })
 		}

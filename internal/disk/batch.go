@@ -24,8 +24,8 @@ type Change struct {
 // Batch is a list of changes, packed in a few buffers. It copies what it is
 // given. The zero value is an empty batch.
 type Batch struct {
-	pieces [][]byte
-	size   int
+	pieces      [][]byte
+	size, count int
 }
 
 // Put stores value under key.
@@ -39,7 +39,8 @@ func (b *Batch) DeleteSpan(span Span) { b.add(DeleteSpan, span.Start, span.End) 
 
 // Take moves all of other's changes to the end of the batch.
 func (b *Batch) Take(other *Batch) {
-	b.pieces, b.size, *other = append(b.pieces, other.pieces...), b.size+other.size, Batch{}
+	b.pieces, b.size, b.count = append(b.pieces, other.pieces...), b.size+other.size, b.count+other.count
+	*other = Batch{}
 }
 
 // Size returns about how many bytes the batch will write.
@@ -59,7 +60,7 @@ func (b *Batch) add(action Action, key, value []byte) {
 	*piece = binary.LittleEndian.AppendUint32(*piece, uint32(len(key)))
 	*piece = binary.LittleEndian.AppendUint32(*piece, uint32(len(value)))
 	*piece = append(append(*piece, key...), value...)
-	b.size += size
+	b.size, b.count = b.size+size, b.count+1
 }
 
 // Changes yields the changes in the order in which they were added.

@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+
+	"github.com/quayside/tidemark/internal/prefetch"
 )
 
 // Settle returns a batch's net effect: the spans that it deletes, in order and
 // apart, and then the last change to each row that outlives them, in order.
 func (b *Batch) Settle() (spans []Span, rows iter.Seq[Change]) {
-	var changes []located
+	changes := make([]located, 0, b.count)
 	var deletions []located
 	for piece, content := range b.pieces {
 		for offset := 0; offset < len(content); {
@@ -27,6 +29,7 @@ func (b *Batch) Settle() (spans []Span, rows iter.Seq[Change]) {
 	b.sort(changes, 0)
 	return unite(spans), func(yield func(Change) bool) {
 		for index, at := range changes {
+			b.readAhead(changes, index)
 			change := b.change(at)
 			replaced := index+1 < len(changes) && bytes.Equal(change.Key, b.change(changes[index+1]).Key)
 			deleted := slices.ContainsFunc(deletions, func(deletion located) bool {
@@ -55,11 +58,22 @@ func (b *Batch) change(at located) Change {
 	return change
 }
 
+// readAhead is for a walk through sorted changes, which are scattered over megabytes.
+func (b *Batch) readAhead(changes []located, index int) {
+	const distance = 8
+	if index+distance < len(changes) {
+		at := changes[index+distance]
+		rest := b.pieces[at.piece][at.offset:]
+		prefetch.Bytes(rest[:min(len(rest), 2*prefetch.LineBytes)])
+	}
+}
+
 // sort orders changes whose keys agree up to depth. It takes seven more bytes at a
 // time, because keys share long prefixes and comparing them whole misses the cache.
 func (b *Batch) sort(changes []located, depth int) {
 	const step = 7
 	for index := range changes {
+		b.readAhead(changes, index)
 		var digits [step + 1]byte
 		digits[step] = byte(copy(digits[:step], b.change(changes[index]).Key[depth:]))
 		changes[index].digits = binary.BigEndian.Uint64(digits[:])

@@ -141,7 +141,7 @@ func run(t *testing.T, record *table.Record, by cell.Author, text string) string
 	var parts []cell.Part
 	var reply []byte
 	if parsed.Operation.Writes() {
-		parts, reply = evaluate.Write(record, &parsed, by)
+		parts, reply = new(evaluate.Writer).Write(record, &parsed, by)
 	} else {
 		reply = evaluate.Read(nil, record, &parsed)
 	}

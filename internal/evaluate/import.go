@@ -17,7 +17,7 @@ var ReplyLateImport = errorReply(command.Invalid, "keys have been deleted since 
 // a thread's ids. It leaves alone what has been written or deleted since the
 // restore began, so a late repeat does no harm. It has no limit on size:
 // concurrent writes may have taken the original past the usual one.
-func (w *writer) importCells(c *command.Command) []byte {
+func (w *Writer) importCells(c *command.Command) []byte {
 	for index := 0; index < len(c.Arguments); index += 2 {
 		name := string(c.Arguments[index])
 		if !namesCell(name) {

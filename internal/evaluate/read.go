@@ -71,7 +71,9 @@ func errorReply(class command.Class, message string) []byte {
 	return []byte("-" + string(class) + " " + message + "\r\n")
 }
 
-func integerReply(number int) []byte { return resp.AppendInteger(nil, int64(number)) }
+func integerReply[Number int | int64](number Number) []byte {
+	return resp.AppendInteger(make([]byte, 0, 16), int64(number))
+}
 
 func booleanReply(truth bool) []byte {
 	if truth {

@@ -25,14 +25,25 @@ var (
 	replyFull       = errorReply(command.Invalid, "the key would hold more than 16 MiB or 65,536 elements, or has too many recent deletions; remove from it, wait, or use another key")
 )
 
-// Write evaluates a command that writes. It returns the cells to merge into
-// the record, none if a condition failed or the reply is a RESP error.
-func Write(record *table.Record, c *command.Command, by cell.Author) (parts []cell.Part, reply []byte) {
+// Writer gathers the cells of one write at a time.
+type Writer struct {
+	record *table.Record
+	by     cell.Author
+	parts  []cell.Part
+}
+
+// Write evaluates a command that writes. It returns the cells to merge into the record,
+// none if a condition failed or the reply is a RESP error. The next Write reuses their list.
+func (w *Writer) Write(record *table.Record, c *command.Command, by cell.Author) (parts []cell.Part, reply []byte) {
 	current := kindOf(record)
 	if !current.suits(c.Operation) {
 		return nil, replyWrongType
 	}
-	w := writer{record: record, by: by}
+	const mostReused = 64
+	if clear(w.parts); cap(w.parts) > mostReused {
+		w.parts = nil
+	}
+	w.record, w.by, w.parts = record, by, w.parts[:0]
 	switch c.Operation {
 	case command.Set:
 		reply = w.setIf(true, c.Arguments[0])
@@ -70,19 +81,12 @@ func Write(record *table.Record, c *command.Command, by cell.Author) (parts []ce
 	return w.parts, reply
 }
 
-// writer gathers the cells of one write.
-type writer struct {
-	record *table.Record
-	by     cell.Author
-	parts  []cell.Part
-}
-
-func (w *writer) put(name string, written cell.Cell) {
+func (w *Writer) put(name string, written cell.Cell) {
 	w.parts = append(w.parts, cell.Part{Name: name, Cell: written})
 }
 
 // keepOnly retracts whatever the key holds that is not of one kind.
-func (w *writer) keepOnly(kept kind) {
+func (w *Writer) keepOnly(kept kind) {
 	retract := func(part cell.Part) { w.put(part.Name, part.Cell.Retract()) }
 	if plain := w.record.Cell(""); kept != value && plain.Live() {
 		retract(cell.Part{Cell: plain})
@@ -95,12 +99,12 @@ func (w *writer) keepOnly(kept kind) {
 	}
 }
 
-func (w *writer) holds(expected []byte) bool {
+func (w *Writer) holds(expected []byte) bool {
 	plain := w.record.Cell("")
 	return plain.Live() && bytes.Equal(plain.Value(), expected)
 }
 
-func (w *writer) fits(c *command.Command) bool {
+func (w *Writer) fits(c *command.Command) bool {
 	elements := w.record.LiveFields() + w.record.LiveEntries() + 1
 	if c.Operation == command.HashSet {
 		elements += len(c.Arguments)/2 - 1
@@ -109,7 +113,7 @@ func (w *writer) fits(c *command.Command) bool {
 	return elements <= MaxCollectionElements && size <= MaxCollectionBytes && size+w.record.DeadBytes() <= MaxCollectionBytes*5/4
 }
 
-func (w *writer) setIf(condition bool, content []byte) []byte {
+func (w *Writer) setIf(condition bool, content []byte) []byte {
 	if !condition {
 		return replyNil
 	}
@@ -119,7 +123,7 @@ func (w *writer) setIf(condition bool, content []byte) []byte {
 }
 
 // delete leaves a tombstone even on a missing key, to beat an earlier SET that is still on its way.
-func (w *writer) delete() {
+func (w *Writer) delete() {
 	w.keepOnly(value)
 	w.put("", w.record.Cell("").Delete(w.by))
 }
@@ -129,7 +133,7 @@ func add(count, change int64) (sum int64, ok bool) {
 	return sum, sum >= count == (change >= 0)
 }
 
-func (w *writer) increment(name string, change int64, notInteger []byte) []byte {
+func (w *Writer) increment(name string, change int64, notInteger []byte) []byte {
 	old := w.record.Cell(name)
 	count, isInteger := old.Integer()
 	if !isInteger {
@@ -140,10 +144,10 @@ func (w *writer) increment(name string, change int64, notInteger []byte) []byte 
 		return replyOverflow
 	}
 	w.put(name, old.Add(w.by, change))
-	return resp.AppendInteger(nil, sum)
+	return integerReply(sum)
 }
 
-func (w *writer) incrementBounded(c *command.Command) []byte {
+func (w *Writer) incrementBounded(c *command.Command) []byte {
 	old := w.record.Cell("")
 	count, isInteger := old.Integer()
 	if !isInteger {
@@ -158,10 +162,10 @@ func (w *writer) incrementBounded(c *command.Command) []byte {
 	case !ok && !c.Bounded():
 		return replyOverflow
 	}
-	return resp.AppendInteger(resp.AppendInteger(resp.AppendArray(nil, 2), count), change)
+	return resp.AppendInteger(resp.AppendInteger(resp.AppendArray(make([]byte, 0, 32), 2), count), change)
 }
 
-func (w *writer) setFields(c *command.Command) []byte {
+func (w *Writer) setFields(c *command.Command) []byte {
 	if !w.fits(c) {
 		return replyFull
 	}
@@ -185,7 +189,7 @@ func (w *writer) setFields(c *command.Command) []byte {
 }
 
 // deleteFields leaves tombstones for missing fields too, as delete does, while there is room.
-func (w *writer) deleteFields(c *command.Command) []byte {
+func (w *Writer) deleteFields(c *command.Command) []byte {
 	w.keepOnly(cart)
 	removed, roomy := map[string]bool{}, w.fits(c)
 	for _, field := range c.Arguments {
@@ -201,7 +205,7 @@ func (w *writer) deleteFields(c *command.Command) []byte {
 	return integerReply(len(removed))
 }
 
-func (w *writer) incrementField(c *command.Command) []byte {
+func (w *Writer) incrementField(c *command.Command) []byte {
 	if !w.fits(c) {
 		return replyFull
 	}
@@ -214,7 +218,7 @@ func (w *writer) incrementField(c *command.Command) []byte {
 
 // addEntry derives the id from the write's timestamp and origin, which makes
 // it unique across regions and later than every entry that the writer has seen.
-func (w *writer) addEntry(c *command.Command) []byte {
+func (w *Writer) addEntry(c *command.Command) []byte {
 	if !w.fits(c) {
 		return replyFull
 	}
@@ -231,5 +235,5 @@ func (w *writer) addEntry(c *command.Command) []byte {
 		body.Blob(argument)
 	}
 	w.put(name, cell.Cell{}.Set(w.by, body.Bytes))
-	return appendEntryID(nil, name)
+	return appendEntryID(make([]byte, 0, 32), name)
 }

@@ -42,7 +42,9 @@ func newCluster(t testing.TB) *cluster {
 		log, state := memory.New(), memory.New()
 		started, err := node.New(node.Config{
 			Self: topology.NodeID(id), Map: layout, Log: log, State: state, Limits: limits,
-			Send:   func(to topology.NodeID, bytes []byte) { c.inFlight = append(c.inFlight, frame{to, bytes}) },
+			Send: func(to topology.NodeID, bytes []byte) {
+				c.inFlight = append(c.inFlight, frame{to, slices.Clone(bytes)})
+			},
 			Random: rand.New(rand.NewPCG(uint64(id), 0)), Logger: slog.New(slog.DiscardHandler),
 		}, c.time())
 		if err != nil {

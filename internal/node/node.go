@@ -44,8 +44,8 @@ type Config struct {
 	OnMap func(*topology.Map)
 	// Log holds the Raft logs and State what has been applied from them.
 	Log, State disk.Store
-	// Send passes a frame to the network, which then owns it. It must not
-	// block. Frames may be lost, delayed, reordered or duplicated.
+	// Send passes a copy of a frame to the network. It must not block.
+	// Frames may be lost, delayed, reordered or duplicated.
 	Send func(to topology.NodeID, frame []byte)
 	// Random must be seeded differently at every start.
 	Random *rand.Rand
@@ -219,6 +219,7 @@ func (n *Node) Flush() (next time.Duration) {
 		}
 	}
 	n.Peers.Flush()
+	n.Cache.Advance()
 	n.Cache.Trim()
 	n.flushAt = n.nextFlush()
 	return n.flushAt

@@ -7,6 +7,7 @@ import (
 	"go/token"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -18,7 +19,7 @@ var (
 )
 
 // Glance runs beside the core's events, so what it reads needs a guard.
-var sharedWithReaders = map[string]string{"arena": "sync", "regional": "sync/atomic", "node": "sync/atomic"}
+var sharedWithReaders = map[string][]string{"arena": {"sync", "sync/atomic"}, "regional": {"sync/atomic"}, "node": {"sync/atomic"}}
 
 // The core is this package and all of ours that it imports.
 func TestTheCoreTouchesNothingOutsideItself(t *testing.T) {
@@ -30,7 +31,7 @@ func TestTheCoreTouchesNothingOutsideItself(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, imported := range found.Imports {
-			if forbiddenImport.MatchString(imported) && sharedWithReaders[queue[0]] != imported {
+			if forbiddenImport.MatchString(imported) && !slices.Contains(sharedWithReaders[queue[0]], imported) {
 				t.Errorf("package %s imports %s", queue[0], imported)
 			}
 			if name, isOurs := strings.CutPrefix(imported, ours); isOurs && !seen[name] {

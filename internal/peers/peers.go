@@ -35,6 +35,9 @@ const (
 // frameBytes is the size at which a frame is sent without waiting for the flush.
 const frameBytes = 1 << 20
 
+// reusedFrameBytes bounds the storage that is kept for each peer's next frame.
+const reusedFrameBytes = 128 << 10
+
 // Peers is one node's view of all the others.
 type Peers struct {
 	self    topology.NodeID
@@ -66,15 +69,15 @@ type peer struct {
 	windows    []window // of its latest boots
 	overtaken  bool     // its latest frame came after one that it had sent later
 
-	heardAt      time.Duration // by any route
-	directAt     time.Duration
-	linkAt       time.Duration // when the direct link last worked both ways
-	echo         time.Duration // its monotonic clock less ours, as of its latest frame
-	health       Health
-	abroad       bool
-	wallOrigin   hlc.Timestamp // its wall clock when our monotonic clock was zero
-	roundTrip    time.Duration
-	nextCapacity int
+	heardAt    time.Duration // by any route
+	directAt   time.Duration
+	linkAt     time.Duration // when the direct link last worked both ways
+	echo       time.Duration // its monotonic clock less ours, as of its latest frame
+	health     Health
+	abroad     bool
+	wallOrigin hlc.Timestamp // its wall clock when our monotonic clock was zero
+	roundTrip  time.Duration
+	spare      []byte // the last frame's storage
 
 	// While it dozes, the times above move on without it. These do not.
 	activity                activity
@@ -85,7 +88,7 @@ type peer struct {
 // never is a time so long ago that every timer has run out.
 const never = -time.Hour
 
-// New returns the peers of self. Boot must differ at every start.
+// New returns the peers of self. Boot must differ at every start, and send must not keep its frame.
 func New(self topology.NodeID, cluster *topology.Map, clock *hlc.Clock, boot uint64, send func(topology.NodeID, []byte)) *Peers {
 	p := &Peers{self: self, cluster: cluster, clock: clock, send: send, boot: boot}
 	p.FollowMap()
@@ -181,7 +184,7 @@ func (p *Peers) Send(to topology.NodeID, address Address, encode func(*wire.Writ
 func (p *Peers) open(to topology.NodeID) *peer {
 	other := &p.all[to]
 	if other.outbox.Bytes == nil {
-		other.outbox.Bytes = make([]byte, headerSize, max(headerSize, other.nextCapacity))
+		other.outbox.Bytes = append(other.spare[:0], make([]byte, headerSize)...)
 		p.pending = append(p.pending, to)
 	}
 	return other
@@ -214,7 +217,9 @@ func (p *Peers) flush(abroadToo bool) {
 func (p *Peers) transmit(to topology.NodeID) {
 	other := &p.all[to]
 	frame := other.outbox.Bytes
-	other.outbox.Bytes, other.nextCapacity = nil, min(len(frame)*5/4, 64<<10)
+	if other.outbox.Bytes = nil; cap(frame) <= reusedFrameBytes {
+		other.spare = frame
+	}
 	spacing := regionalSpacing
 	if !p.Near(to) {
 		spacing = remoteSpacing

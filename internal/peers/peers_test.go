@@ -50,7 +50,7 @@ func newNetwork(t *testing.T, skews [3]time.Duration) *network {
 func (n *network) start(id topology.NodeID) {
 	n.boots++
 	n.nodes[id] = peers.New(id, n.layout, &n.clocks[id], n.boots, func(to topology.NodeID, bytes []byte) {
-		n.inFlight = append(n.inFlight, frame{id, to, bytes})
+		n.inFlight = append(n.inFlight, frame{id, to, slices.Clone(bytes)})
 	})
 }
 

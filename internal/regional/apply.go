@@ -101,9 +101,6 @@ func (m *Machine) Apply(encoded []byte) {
 	r.Must()
 }
 
-// Strained implements consensus.Machine.
-func (m *Machine) Strained() bool { return m.table.Strained() }
-
 // Expect implements consensus.Machine.
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	switch r := wire.NewReader(encoded); r.Byte() {
@@ -111,8 +108,12 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		var c command.Command
 		decodeWrite(r, &c)
 		m.table.Expect(store, c.Key)
+	case publishCommand:
+		_, _, _ = r.Vector(), r.Stamp(), r.Stamp()
+		m.table.Expect(store, cell.KeyOf(r))
 	case receiveCommand:
-		for records := wire.NewReader(DecodeBatch(r).Records); records.More(); {
+		// These are revealed too much later for the processor's cache, but not for the node's.
+		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.table.Strained(); {
 			record := wire.NewReader(records.Blob())
 			decodeStreamed(record)
 			m.table.Expect(store, cell.KeyOf(record))
@@ -167,7 +168,7 @@ func (m *Machine) applyWrite(r *wire.Reader) {
 	if !repeated {
 		author := m.author(record)
 		var parts []cell.Part
-		parts, reply = evaluate.Write(record, c, author)
+		parts, reply = m.writer.Write(record, c, author)
 		m.commit(record, cell.Delta{Key: c.Key, Parts: parts}, author.Stamp, dependencies)
 		m.ledger.Remember(c.Key, id, reply)
 	}

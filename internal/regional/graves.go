@@ -25,17 +25,18 @@ func (m *Machine) Settled() hlc.Timestamp {
 }
 
 func (m *Machine) digGrave(record *table.Record, written cell.Delta) {
-	grave := cell.Delta{Key: written.Key}
+	grave := cell.Delta{Key: written.Key, Parts: make([]cell.Part, 0, 4)}
 	for _, part := range written.Parts {
 		if merged := record.Cell(part.Name); merged.Tombstone() {
 			grave.Parts = append(grave.Parts, cell.Part{Name: part.Name, Cell: merged})
 		}
 	}
 	if len(grave.Parts) > 0 {
-		var w wire.Writer
+		w := &m.scratch
+		w.Bytes = w.Bytes[:0]
 		w.Stamp(m.visible.Latest())
 		w.Vector(record.Vector())
-		grave.Encode(&w)
+		grave.Encode(w)
 		m.graves.Append(m.graves.Last()+1, w.Bytes)
 	}
 }

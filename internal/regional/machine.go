@@ -17,6 +17,7 @@ import (
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/once"
 	"github.com/quayside/tidemark/internal/table"
@@ -54,6 +55,8 @@ type Machine struct {
 	// Reused from one command to the next.
 	command command.Command
 	delta   cell.Delta
+	room    cell.Room
+	writer  evaluate.Writer
 	scratch wire.Writer
 }
 

@@ -135,10 +135,11 @@ func DecodeBatch(r *wire.Reader) Batch {
 // in the log, stop all of the shard's replicas at every start.
 func (b Batch) Readable() bool {
 	var delta cell.Delta
-	for records := wire.NewReader(b.Records); records.More(); {
+	var room cell.Room
+	for records := wire.NewReader(b.Records); records.More(); room.Reset() {
 		r := wire.NewReader(records.Blob())
 		decodeStreamed(r)
-		if delta.Decode(r); r.Err() != nil {
+		if delta.DecodeIn(&room, r); r.Err() != nil {
 			return false
 		}
 	}
@@ -217,7 +218,8 @@ func (m *Machine) reveal() {
 			if !write.vector.Without(m.region).Within(m.frontier) {
 				return false
 			}
-			m.delta.Decode(r)
+			m.room.Reset()
+			m.delta.DecodeIn(&m.room, r)
 			r.Must()
 			m.merge(m.table.Record(m.delta.Key), m.delta, write.vector)
 			m.taps.note(hlc.Region(origin), record)
@@ -241,17 +243,15 @@ func (m *Machine) eachHidden(origin hlc.Region, frontier hlc.Vector, visit func(
 // touchRevealed readies the keys that reveal is about to change.
 func (m *Machine) touchRevealed() {
 	const mostTouched = 128
-	keys := make([][]byte, 0, mostTouched)
+	touched := 0
 	for origin := range hlc.Region(hlc.Regions) {
 		m.eachHidden(origin, m.frontier, func(key []byte) bool {
-			if len(keys) == mostTouched {
-				return false
-			}
-			keys = append(keys, key)
-			return true
+			m.table.Touch(key)
+			touched++
+			return touched < mostTouched
 		})
 	}
-	m.table.Touch(keys)
+	m.cache.Advance()
 }
 
 // Step returns as much of frontier as one entry should apply, after one that had previous.

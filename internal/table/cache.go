@@ -75,7 +75,7 @@ func (r *Record) store() {
 			r.table.working = new(Record)
 		}
 	}
-	size := recordOverhead + len(r.key) + len(r.packed) + r.value.Size() + r.elementBytes + elementOverhead*len(r.elements)
+	size := recordOverhead + len(r.key) + len(r.packed) + r.room.Size() + r.value.Size() + r.elementBytes + elementOverhead*len(r.elements)
 	c.largeSize, r.memory = c.largeSize+size-r.memory, size
 }
 
@@ -106,6 +106,9 @@ func (c *Cache) release(r *Record) {
 		delete(r.table.large, string(r.key))
 	}
 }
+
+// Advance is as in arena.Arena.
+func (c *Cache) Advance() { c.packed.Advance() }
 
 // Trim moves towards the budget, by a bounded amount of work. It gives each
 // large record a second chance if it was used since it last had one.

@@ -32,11 +32,11 @@ type element struct {
 
 func (e element) size() int { return len(e.name) + len(e.row) }
 
-func encodeElement(encoded cell.Cell) []byte {
+func encodeElement(room *cell.Room, encoded cell.Cell) []byte {
 	if encoded.IsZero() {
 		return nil
 	}
-	w := wire.Writer{Bytes: make([]byte, 0, encoded.Size()+ElementFraming)}
+	w := wire.Writer{Bytes: room.Bytes(encoded.Size() + ElementFraming)}
 	encoded.Encode(&w)
 	return w.Bytes
 }

@@ -25,7 +25,7 @@ func (t *Table) Cached(key []byte) bool {
 // lacksElements reports whether a collection that is worth having whole is not.
 func (r *Record) lacksElements() bool { return r.knownFrom != "" && r.small() }
 
-// Strained reports whether the table has lately had to wait for the disk often enough to make Expect worth its cost.
+// Strained reports whether the table has lately had to wait for the disk often enough to make it worth looking ahead.
 func (t *Table) Strained() bool { return t.strainedUntil > t.begun }
 
 func (t *Table) noteWait() {
@@ -37,6 +37,10 @@ func (t *Table) noteWait() {
 
 // Expect starts to fetch what a write to a key is likely to need.
 func (t *Table) Expect(store disk.Store, key []byte) {
+	if !t.Strained() {
+		t.Touch(key)
+		return
+	}
 	record, cached := t.cached(key, t.cache.packed.Get)
 	lacksHead := !cached && t.mayStore(key)
 	lacksFields := record.lacksElements() && record.liveEntries == 0 // a thread's new entry needs none of the old

@@ -46,8 +46,8 @@ func (h *head) encode(w *wire.Writer) {
 	}
 }
 
-func (h *head) decode(r *wire.Reader) {
-	h.vector, h.value, h.elementCount = r.Vector(), cell.Decode(r), int(r.Uint())
+func (h *head) decode(room *cell.Room, r *wire.Reader) {
+	h.vector, h.value, h.elementCount = r.Vector(), cell.DecodeIn(room, r), int(r.Uint())
 	if h.elementCount > 0 {
 		h.liveFields, h.liveEntries, h.liveBytes, h.deadBytes = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Uint())
 		h.latestEntry, h.digest = r.Uint(), r.Fixed()
@@ -56,7 +56,7 @@ func (h *head) decode(r *wire.Reader) {
 
 func (h *head) load(row []byte) {
 	r := wire.NewReader(row)
-	h.decode(r)
+	h.decode(nil, r)
 	r.Must()
 }
 

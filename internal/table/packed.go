@@ -19,7 +19,7 @@ func (r *Record) packStub(w *wire.Writer) {
 
 func (r *Record) unpackStub(reader *wire.Reader) {
 	r.savedBy = checkpoint(reader.Uint())
-	r.head.decode(reader)
+	r.head.decode(&r.room, reader)
 }
 
 func (r *Record) pack(w *wire.Writer) {
@@ -43,7 +43,8 @@ type getter func(owner arena.Owner, key, buffer []byte) ([]byte, bool)
 
 // unpack makes r a key's record from the arena, or an empty one, reusing its storage.
 func (r *Record) unpack(get getter, owner arena.Owner, key []byte) (found bool) {
-	*r = Record{key: append(r.key[:0], key...), elements: r.elements[:0], packed: r.packed[:0]}
+	r.room.Reset()
+	*r = Record{key: append(r.key[:0], key...), elements: r.elements[:0], packed: r.packed[:0], room: r.room}
 	if r.packed, found = get(owner, key, r.packed); !found {
 		return false
 	}

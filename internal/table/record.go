@@ -22,8 +22,9 @@ type Record struct {
 	shedAt          checkpoint // that was durable at the last shed
 	peeking, missed bool
 
-	// packed is the storage of a record that came from the arena. Its cells alias it.
+	// packed is the storage of a record that came from the arena. Its cells alias it, and room.
 	packed []byte
+	room   cell.Room
 	// memory is what the cache charges for a large record, and zero for any other.
 	memory, elementBytes int
 	used                 bool
@@ -66,7 +67,7 @@ func (r *Record) Merge(parts []cell.Part, vector hlc.Vector) (changed bool) {
 	r.makeRoom(parts)
 	for _, part := range parts {
 		if old := r.Cell(part.Name); !old.Includes(part.Cell) {
-			r.replace(part.Name, old, old.Merge(part.Cell))
+			r.replace(part.Name, old, old.MergeIn(&r.room, part.Cell))
 			changed = true
 		}
 	}
@@ -98,7 +99,7 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 	}
 	r.count(cell.Part{Name: name, Cell: old}, -1)
 	r.count(cell.Part{Name: name, Cell: updated}, 1)
-	row := encodeElement(updated)
+	row := encodeElement(&r.room, updated)
 	r.table.write(r.key, name, row)
 	r.putElement(element{name, row, r.table.begun + 1})
 }

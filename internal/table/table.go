@@ -106,8 +106,8 @@ func (t *Table) Glance(key []byte, into *Record) {
 	into.peeking = true
 }
 
-// Touch makes the next use of some keys quicker.
-func (t *Table) Touch(keys [][]byte) { t.cache.packed.Touch(t.owner, keys) }
+// Touch makes a use of a key quicker, if that comes soon after the cache's next Advance.
+func (t *Table) Touch(key []byte) { t.cache.packed.Expect(t.owner, key) }
 
 // cached returns a key's record from the cache, or else an empty one.
 func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {

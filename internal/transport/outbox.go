@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -61,7 +62,7 @@ func (o *outbox) add(frame []byte) (kept bool) {
 			return true
 		}
 	default:
-		o.queue = append(o.queue, frame)
+		o.queue = append(o.queue, bytes.Clone(frame))
 		o.bytes += len(frame) + frameOverheadBytes
 	}
 	select {

@@ -99,7 +99,7 @@ func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, e
 	return connection, err
 }
 
-// Send takes ownership of frame and writes or queues it, or drops it if the peer's queue is full.
+// Send writes a frame or queues a copy, or drops it if the peer's queue is full.
 func (e *Endpoint) Send(to topology.NodeID, frame []byte) {
 	if len(frame) > MaxFrameBytes {
 		e.config.Logger.Error("dropped a frame that is too large to send", "bytes", len(frame))

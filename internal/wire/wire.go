@@ -7,6 +7,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"github.com/quayside/tidemark/internal/hlc"
 )
@@ -124,6 +125,19 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		return uint64(r.Take(1)[0])
+	}
+	if len(r.rest) >= 8 {
+		// A timestamp takes eight bytes, which are quicker to gather all at once.
+		word := binary.LittleEndian.Uint64(r.rest)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.rest, word = r.rest[bits.TrailingZeros64(ends)/8+1:], word&(ends^(ends-1))
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
 	value, size := binary.Uvarint(r.rest)
 	if size <= 0 {
 		r.Fail()

@@ -49,3 +49,17 @@ func TestAppendingToABlobSparesTheInput(t *testing.T) {
 		t.Error("the next byte was overwritten")
 	}
 }
+
+func TestNumbersOfEveryWidthReadBack(t *testing.T) {
+	for shift := range 64 {
+		for _, pattern := range []uint64{math.MaxUint64, 1 << 63, 0xa5c3_96f0_1e78_d24b} {
+			var w wire.Writer
+			w.Uint(pattern >> shift)
+			w.Fixed(math.MaxUint64)
+			r := wire.NewReader(w.Bytes)
+			if got := r.Uint(); got != pattern>>shift || r.Remaining() != 8 {
+				t.Errorf("%x read as %x, leaving %d bytes", pattern>>shift, got, r.Remaining())
+			}
+		}
+	}
+}

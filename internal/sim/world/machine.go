@@ -1,6 +1,7 @@
 package world
 
 import (
+	"bytes"
 	"encoding/json"
 	"log/slog"
 	"math"
@@ -82,7 +83,7 @@ func (m *Machine) Start() {
 	var err error
 	b.node, err = node.New(node.Config{
 		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored,
-		Send:   func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], frame) },
+		Send:   func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 	}, b.time())
 	if err != nil {
