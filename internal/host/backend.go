@@ -31,23 +31,12 @@ func (h *host) Glance(request *command.Request, buffer []byte) (command.Response
 }
 
 // Serve implements server.Backend.
-func (h *host) Serve(calls []server.Call) {
-	calls = slices.Clone(calls)
-	h.loop.offer(func() {
-		for _, call := range calls {
-			if !call.Postponed() {
-				h.core.Serve(call.Request, call.Done)
-			}
-		}
-	}, func() {
-		reason := errStalled
-		if h.loop.halted.Load() {
-			reason = errStopping
-		}
-		for _, call := range calls {
-			call.Done(command.Response{Error: reason})
-		}
-	})
+func (h *host) Serve(calls []server.Call) { h.intake.offer(slices.Clone(calls)) }
+
+func (h *host) startCall(call server.Call) {
+	if !call.Postponed() {
+		h.core.Serve(call.Request, call.Done)
+	}
 }
 
 // receive takes the frames that one read of a peer's connection brought. It runs within a turn.

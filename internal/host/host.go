@@ -94,6 +94,7 @@ type host struct {
 	reloading sync.Mutex
 
 	loop      *loop
+	intake    intake
 	core      *node.Node // only inside the loop
 	malformed uint64     // only inside the loop
 
@@ -126,6 +127,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Listening = sync.OnceFunc(options.Listening)
 	h := &host{Options: options, addresses: addresses, loop: newLoop(reactor.New(), options.Surroundings.Skew), failed: make(chan error, 1)}
+	h.intake = intake{loop: h.loop, start: h.startCall}
 	if err := h.secure(); err != nil {
 		return err
 	}

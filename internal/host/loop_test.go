@@ -1,6 +1,8 @@
 package host
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/reactor"
+	"github.com/quayside/tidemark/internal/server"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -129,6 +132,31 @@ func TestFramesReadAfterAPauseDoNotComeFromTheFuture(t *testing.T) {
 		})
 		if l.run(func() {}); l.run(func() {}) && toldAt != time.Minute {
 			t.Errorf("a frame read after a minute reached a core whose clock said %v", toldAt)
+		}
+	})
+}
+
+func TestAFloodOfCallsIsSpreadOverTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batches, batchSize, each = 10, 128, time.Millisecond
+		l, _ := startTally(0)
+		defer l.stop()
+		inTurn, started := map[uint64]int{}, 0
+		calls := &intake{loop: l, start: func(server.Call) {
+			time.Sleep(each)
+			inTurn[l.started]++
+			started++
+		}}
+		l.run(func() {
+			for range batches {
+				calls.offer(make([]server.Call, batchSize))
+			}
+		})
+		time.Sleep(time.Minute)
+		l.run(func() {})
+		most := slices.Max(slices.Collect(maps.Values(inTurn)))
+		if started != batches*batchSize || most > int(turnTime/each)+(batches+1)*callsPerLook {
+			t.Errorf("%d calls started, %d of them in one turn", started, most)
 		}
 	})
 }

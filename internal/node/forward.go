@@ -158,6 +158,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		n.forwarder.serving--
 		reply(response)
 	})
+	c.Forwarded = true
 	c.InDoubt = inDoubt // so that no refusal from here passes for the command's own result
 	c.Reroute = func(c *replica.Call, reason *command.Error) {
 		kind = declineMessage

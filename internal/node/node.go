@@ -266,10 +266,11 @@ func (n *Node) tick() {
 	}
 	n.arrivals.Poll(n.Clock.Elapsed())
 	n.parked.Poll(n.Clock.Elapsed())
+	n.Rations.Repay(busyTick/4, n.Clock.Elapsed())
 	n.tickForwards()
 	n.Frontier.Tick()
 	n.directory.Tick()
-	if n.Cache.Warm() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
+	if n.Cache.Warm() || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
 		n.busyAt = n.Clock.Elapsed()
 	}
 }

@@ -81,7 +81,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		}
 	}
 	switch {
-	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0, n.strain.refuses(n.inProgress-n.arrivals.Len(), n.Clock.Elapsed()):
+	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
 		n.Counters["requests shed"]++
 		return command.Response{Error: errTooManyRequests}, true
 	case writes && n.diskFull:
@@ -98,7 +98,15 @@ func (n *Node) forgot(stamp hlc.Timestamp) bool {
 }
 
 // weight counts a large request as several, so that the limit also bounds memory.
-func weight(request *command.Request) int { return 1 + request.Size()>>12 }
+func weight(request *command.Request) int { return 1 + request.Size()/weightBytes }
+
+const weightBytes = 4 << 10
+
+// working is the weight of the requests in progress, less about that of those held back on purpose.
+func (n *Node) working() int {
+	count, size := n.Rations.Waiting()
+	return n.inProgress - n.arrivals.Len() - count - size/weightBytes
+}
 
 // begin counts a request as in progress until it is answered.
 func (n *Node) begin(request *command.Request, done func(command.Response)) *replica.Call {
@@ -107,12 +115,14 @@ func (n *Node) begin(request *command.Request, done func(command.Response)) *rep
 	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
 	// Deadlines are noticed only at ticks.
 	deadline := n.Clock.Elapsed() + min(request.Timeout, longestWait) - min(2*busyTick, request.Timeout/4)
-	return &replica.Call{Call: call.Call{Request: request, Deadline: deadline, Done: func(response command.Response) {
-		if n.inProgress -= load; local && response.Error == nil {
+	c := &replica.Call{Call: call.Call{Request: request, Deadline: deadline}}
+	c.Done = func(response command.Response) {
+		if n.inProgress -= load; local && response.Error == nil && !c.PutOff {
 			n.strain.note(began, n.Clock.Elapsed())
 		}
 		done(response)
-	}}}
+	}
+	return c
 }
 
 // route gives a call to the replica here, or failing that to another, but not to one that has just declined it.

@@ -62,6 +62,9 @@ func (r *Reactor) Serve(c *Connection, roundBytes int, body func()) {
 // StepAside moves the served code to a goroutine of its own, until its next Read or StepBack.
 func (c *Connection) StepAside() { c.task.stepAside() }
 
+// GiveWay returns in the reactor's next round.
+func (c *Connection) GiveWay() { c.task.pause(untilNextRound) }
+
 // StepBack returns in one of the reactor's rounds.
 func (c *Connection) StepBack() { c.task.stepBack() }
 

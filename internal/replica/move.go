@@ -28,8 +28,9 @@ func (r *Replica) Placed() bool {
 	return len(r.Cluster.Shards[r.shard].Leaving) > 0 && r.regionalLog.Placed() && r.strongLog.Placed()
 }
 
-// Close ends the replica, and answers or gives back every call that it has.
+// Close ends the replica, and answers or gives back every call that it has. Those that wait for a ration go at the next tick.
 func (r *Replica) Close() {
+	r.closed = true
 	for again := true; again; {
 		r.submitPublications()
 		regional, strong := r.regionalLog.Close(), r.strongLog.Close()

@@ -42,6 +42,7 @@ type Host struct {
 	TombstoneGrace time.Duration
 	CheckWrite     func(*command.Request) *command.Error // as in node.Config
 
+	Rations Rations
 	carried int // by strong calls in progress
 }
 
@@ -51,6 +52,10 @@ type Call struct {
 	// Reroute has the request tried again from the start, here or elsewhere.
 	// Reason is its answer if there is no time left.
 	Reroute func(c *Call, reason *command.Error)
+	// Forwarded means that another node waits for the answer.
+	Forwarded bool
+	// PutOff means that it has waited for a ration.
+	PutOff bool
 }
 
 // Replica is a member of a shard's regional log and of its strong log.
@@ -59,6 +64,7 @@ type Replica struct {
 	shard   topology.ShardID
 	region  hlc.Region
 	holders []topology.NodeID
+	closed  bool
 
 	regionalLog *consensus.Group
 	regional    *regional.Machine

@@ -36,6 +36,10 @@ func (r *Replica) serveStrong(c *Call) bool {
 	if !r.fit() || !r.strongLog.Current() || r.strongLog.Leaving() {
 		return false
 	}
+	// offer asks too, but getting that far costs too much in a flood.
+	if r.Rations.Owing() && r.putOff(c, r.Rations.of(strongCost(&c.Command, r.regional.Table().Known(c.Key), r.agreed.Table().Known(c.Key)))) {
+		return true
+	}
 	r.whenCached(c, r.regional.Table(), func() {
 		r.whenCached(c, r.agreed.Table(), func() { r.whenCovered(c, func() { r.offer(c) }) })
 	})
@@ -62,6 +66,11 @@ func (r *Replica) majorityHeardWithin(limit time.Duration) bool {
 
 func (r *Replica) offer(c *Call) {
 	ours, theirs, settled := r.regional.Record(c.Key), r.agreed.Record(c.Key), r.regional.Settled()
+	cost := strongCost(&c.Command, ours, theirs)
+	share := r.Rations.of(cost)
+	if r.putOff(c, share) {
+		return
+	}
 	size := max(ours.Size(), theirs.Size())
 	if size > lightBytes && r.carried > mostCarriedBytes {
 		r.Counters["requests shed"]++
@@ -72,8 +81,9 @@ func (r *Replica) offer(c *Call) {
 		r.carry(c, size) // for the reply
 	}
 	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: ours.Beyond(theirs)}}
-	if len(offer.Delta.Parts) > 0 {
+	if share.spend(cost); len(offer.Delta.Parts) > 0 {
 		offer.Vector = ours.Vector()
+		share.spend(evaluate.MergeCost(len(offer.Delta.Parts), 0))
 	} else if !c.Operation.Writes() {
 		r.readAgreed(c, settled)
 		return
@@ -90,6 +100,20 @@ func (r *Replica) offer(c *Call) {
 	}
 	r.carry(c, len(operation))
 	r.when(c, func() { r.agree(c, operation, settled) }, func() *command.Error { return r.likelyToFail(barrier, agreedVector) })
+}
+
+// strongCost leaves out merging the two copies, which is not known until they have been compared.
+func strongCost(c *command.Command, ours, theirs *table.Record) (cost time.Duration) {
+	if c.Operation.Writes() || !ours.SameElements(theirs) {
+		cost = 2 * (evaluate.ScanCost(ours) + evaluate.ScanCost(theirs)) // to offer, and to publish
+	}
+	if !c.Operation.Writes() {
+		return cost + max(evaluate.ReadCost(ours, c), evaluate.ReadCost(theirs, c))
+	}
+	if evaluate.Clears(c.Operation) {
+		cost += 2 * max(evaluate.ClearCost(ours), evaluate.ClearCost(theirs))
+	}
+	return cost + 2*evaluate.WriteCost(c) // in each log
 }
 
 // A small strong request may hold a copy of a large key, which the limit on requests knows nothing of.

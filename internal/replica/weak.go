@@ -26,27 +26,37 @@ func (r *Replica) Glance(request *command.Request, record *table.Record, buffer 
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
 	}
-	if !r.regional.Glance(request.Key, needed, record) {
+	if !r.regional.Glance(request.Key, needed, record) || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
-	return r.answer(request, record, buffer), !record.Missed()
+	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), record.Vector(), r.region), !record.Missed()
 }
 
-// Read answers a causal or eventual read if it can do so at once, from memory.
+// Read answers a causal or eventual read if it can do so at once, quickly and from memory.
 func (r *Replica) Read(request *command.Request) (response command.Response, answered bool) {
 	if request.Operation == command.Scan || !r.mayRead(request) {
 		return response, false
 	}
 	record := r.regional.Table().Peek(request.Key)
-	return r.answer(request, record, nil), !record.Missed()
+	cost := evaluate.ReadCost(record, &request.Command)
+	share := r.Rations.of(cost)
+	if cost >= quickCost || !share.affords() {
+		return response, false
+	}
+	return r.answerOn(share, request, record), !record.Missed()
+}
+
+// answerOn reads at a ration's expense.
+func (r *Replica) answerOn(share *ration, request *command.Request, record *table.Record) command.Response {
+	reply := evaluate.Read(nil, record, &request.Command)
+	if share != nil {
+		share.spend(evaluate.ReplyCost(record, &request.Command, reply))
+	}
+	return call.Answer(request, reply, record.Vector(), r.region)
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
 	return r.serving() && (request.Level == command.Eventual || r.covers(request))
-}
-
-func (r *Replica) answer(request *command.Request, record *table.Record, buffer []byte) command.Response {
-	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), record.Vector(), r.region)
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.
@@ -71,17 +81,30 @@ func (r *Replica) serveRead(c *Call) bool {
 
 // fetchAndRead lets other requests go on while the key comes from the disk, if it must.
 func (r *Replica) fetchAndRead(c *Call) {
-	if response, answered := r.Read(c.Request); answered {
-		c.Done(response)
+	keys := r.regional.Table()
+	cost := evaluate.ReadCost(keys.Known(c.Key), &c.Command)
+	if r.putOff(c, r.Rations.of(cost)) {
 		return
 	}
-	r.fetch(c, r.regional.Table(), func() {
-		if r.mayRead(c.Request) {
-			c.Done(r.answer(c.Request, r.regional.Record(c.Key), nil))
-		} else {
-			c.Reroute(c, errRepairing)
-		}
-	})
+	if response, answered := r.Read(c.Request); answered {
+		c.Done(response)
+	} else if cost >= quickCost && keys.Cached(c.Key) {
+		r.readFetched(c)
+	} else {
+		r.fetch(c, keys, func() { r.readFetched(c) })
+	}
+}
+
+// readFetched waits for the disk, for whatever the cache still lacks.
+func (r *Replica) readFetched(c *Call) {
+	if !r.mayRead(c.Request) {
+		c.Reroute(c, errRepairing)
+		return
+	}
+	record := r.regional.Record(c.Key)
+	if share := r.Rations.of(evaluate.ReadCost(record, &c.Command)); !r.putOff(c, share) {
+		c.Done(r.answerOn(share, c.Request, record))
+	}
 }
 
 func (r *Replica) fetch(c *Call, from *table.Table, next func()) {
@@ -164,6 +187,15 @@ func (r *Replica) serveWrite(c *Call) bool {
 }
 
 func (r *Replica) submitWrite(c *Call) {
+	cost := evaluate.WriteCost(&c.Command)
+	if evaluate.Clears(c.Operation) {
+		cost += evaluate.ClearCost(r.regional.Table().Known(c.Key))
+	}
+	share := r.Rations.of(cost)
+	if r.putOff(c, share) {
+		return
+	}
+	share.spend(cost)
 	if r.CheckWrite != nil {
 		if refusal := r.CheckWrite(c.Request); refusal != nil {
 			c.Fail(refusal)

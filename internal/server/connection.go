@@ -20,6 +20,8 @@ const (
 	maxWireWords = 1 << 16
 	// roundBytes is how much of one client's input is read before others get their turn.
 	roundBytes = 16 << 10
+	// Small requests can be slow to answer, so a turn also ends after roundTime. The clock is read once in commandsPerLook.
+	roundTime, commandsPerLook = 500 * time.Microsecond, 8
 )
 
 var (
@@ -49,6 +51,9 @@ type connection struct {
 	timed bool
 	// readAt is when the input in hand came. Its requests share this one reading of the clock.
 	readAt time.Duration
+	// The connection's turn began at turnAt, and has had this many commands.
+	turnAt       time.Duration
+	turnCommands int
 }
 
 func newConnection(s *Server, socket net.Conn, id int64) *connection {
@@ -74,6 +79,7 @@ func (c *connection) converse() {
 		case err == nil:
 			c.stopClock()
 			c.execute(words)
+			c.shareRound()
 		case err == resp.ErrTooLarge:
 			err = c.refuse(parser, errTooLarge)
 		case err == resp.ErrNoMemory:
@@ -95,6 +101,15 @@ func (c *connection) converse() {
 	}
 	c.pipeline.awaitEmpty()
 	c.linger()
+}
+
+// shareRound lets the other connections go first, if this one has had its time.
+func (c *connection) shareRound() {
+	if c.turnCommands++; c.turnCommands%commandsPerLook == 0 && time.Since(c.server.started)-c.turnAt > roundTime {
+		c.pipeline.flush()
+		c.pipeline.beneath.GiveWay()
+		c.turnAt = time.Since(c.server.started)
+	}
 }
 
 // refuse answers a command at once, and gives the rest of it as long to arrive as any large one.
@@ -122,6 +137,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.pipeline.flush()
 	count, err := c.socket.Read(buffer)
 	c.readAt = time.Since(c.server.started)
+	c.turnAt, c.turnCommands = c.readAt, 0
 	return count, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +75,39 @@ func TestALargeReplyHoldsUpNobodyElse(t *testing.T) {
 	h, f := start(t, Limits{}, serveLarge), newFreezer(t)
 	h.dialWrapped(func(socket net.Conn) net.Conn { return hookedSocket{socket, f.freeze} }).send("GET large")
 	f.expectOthersServed(h)
+}
+
+// slowGlancer takes a whole turn's time over each read.
+type slowGlancer struct {
+	backend
+	glances *atomic.Int64
+}
+
+func (s slowGlancer) Glance(*command.Request, []byte) (command.Response, bool) {
+	time.Sleep(2 * roundTime)
+	s.glances.Add(1)
+	return command.Response{Reply: []byte(":1\r\n")}, true
+}
+
+func TestAPipelineOfSlowReadsGivesWay(t *testing.T) {
+	const count = 200
+	var glances atomic.Int64
+	h := startOn(t, Limits{}, slowGlancer{describe, &glances})
+	// A job that posts itself runs once in each round. Sharing a round among threads would only start the next sooner.
+	var most, last atomic.Int64
+	var watch func()
+	watch = func() {
+		now := glances.Load()
+		if most.Store(max(most.Load(), now-last.Swap(now))); now < count && t.Context().Err() == nil {
+			h.reactor.Post(watch)
+		}
+	}
+	h.reactor.Post(watch)
+	h.dial().script(slices.Repeat([]string{"EVENTUAL - HLEN k", "[…"}, count)...)
+	h.eventually("a round has followed the last read", func() bool { return last.Load() == count })
+	if most.Load() > count/2 {
+		t.Errorf("one round waited for %d of %d reads", most.Load(), count)
+	}
 }
 
 // Many clients send a whole pipeline before they read any of its replies.

@@ -260,6 +260,9 @@ func TestStrongReadsOfALargeKeyHoldBoundedMemory(t *testing.T) {
 		const readers = 200
 		machine, refused := s.in(us)[0], 0
 		s.must(machine, command.Strong, nil, "SET", "large", strings.Repeat("v", command.MaxValueBytes))
+		// The reads start at their ration's pace. None may finish before the last has had its turn.
+		heal := s.isolate(s.in(us)...)
+		s.Go(func() { s.Sleep(900 * time.Millisecond); heal() })
 		for range readers {
 			s.Go(func() {
 				request := parse(command.Strong, "GET", "large")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/wire"
 )
 
 // mostFetches bounds a table's reads in the background. Past it, readers go to the disk themselves.
@@ -20,6 +21,18 @@ func (t *Table) Cached(key []byte) bool {
 		return !t.mayStore(key)
 	}
 	return !record.lacksElements()
+}
+
+// Known returns a key's head if that is cached, and else an empty record. It is good only for judging the key's size.
+func (t *Table) Known(key []byte) *Record {
+	record, found := t.working, false
+	record.head = head{}
+	if record.packed, found = t.cache.packed.Get(t.owner, key, record.packed[:0]); found {
+		record.unpackStub(wire.NewReader(record.packed))
+	} else if large := t.large[string(key)]; large != nil {
+		return large
+	}
+	return record
 }
 
 // lacksElements reports whether a collection that is worth having whole is not.

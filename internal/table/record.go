@@ -45,6 +45,15 @@ func (r *Record) LiveEntries() int { return r.liveEntries }
 // LiveBytes returns the size of the key's collections.
 func (r *Record) LiveBytes() int { return r.liveBytes }
 
+// Elements returns how many elements the key has, tombstones included.
+func (r *Record) Elements() int { return r.elementCount }
+
+// Small reports whether they are few enough to be cached whole.
+func (r *Record) Small() bool { return r.small() }
+
+// SameElements reports whether Beyond can compare two records without visiting their elements.
+func (r *Record) SameElements(other *Record) bool { return r.digest == other.digest }
+
 // Size returns that of the key's value and collections together.
 func (r *Record) Size() int { return r.value.Size() + r.liveBytes }
 
@@ -144,7 +153,7 @@ func (r *Record) Beyond(other *Record) []cell.Part {
 	if !other.value.Includes(r.value) {
 		keep(cell.Part{Cell: r.value})
 	}
-	if r.digest == other.digest {
+	if r.SameElements(other) {
 		return parts
 	}
 	theirs := other.allElements()

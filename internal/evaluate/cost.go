@@ -1,0 +1,113 @@
+package evaluate
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/table"
+)
+
+// About how long each thing takes one replica. The core reads no clock, so it goes by these.
+const (
+	readByte      = time.Nanosecond
+	cachedElement = 100 * time.Nanosecond
+	storedElement = 600 * time.Nanosecond // in a scan
+	storedLookup  = 5 * time.Microsecond
+
+	writtenByte    = 8 * time.Nanosecond // logged, streamed and checkpointed
+	writtenElement = 4 * time.Microsecond
+)
+
+// Negligible is a cost that is not worth counting.
+const Negligible = 25 * time.Microsecond
+
+func times(count int, each time.Duration) time.Duration { return time.Duration(count) * each }
+
+func elementCosts(record *table.Record) (scanned, lookedUp time.Duration) {
+	if record.Small() {
+		return cachedElement, cachedElement
+	}
+	return storedElement, storedLookup
+}
+
+// ScanCost is that of visiting all a key's elements, tombstones included.
+func ScanCost(record *table.Record) time.Duration {
+	scanned, _ := elementCosts(record)
+	return times(record.Elements(), scanned) + times(record.LiveBytes(), readByte)
+}
+
+// ReadCost estimates a read before it is done. If it says less than Negligible, that is certain.
+func ReadCost(record *table.Record, c *command.Command) time.Duration {
+	switch c.Operation {
+	case command.Get:
+		return times(record.Size()-record.LiveBytes(), readByte)
+	case command.HashGet, command.HashGetMany:
+		return readCost(record, c, 0, len(c.Arguments)*min(record.LiveBytes(), command.MaxValueBytes))
+	case command.HashGetAll:
+		return ScanCost(record)
+	case command.ThreadRange, command.ThreadRevRange:
+		whole, length := ScanCost(record), record.LiveEntries()
+		if whole < Negligible || c.Number < 0 || c.Number >= int64(length) {
+			return whole
+		}
+		// The entries that it finds may be far larger than the average.
+		return max(readCost(record, c, int(c.Number), int(c.Number)*(record.LiveBytes()/length)), Negligible)
+	}
+	return 0
+}
+
+// ReplyCost is what a read turned out to cost.
+func ReplyCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
+	entries := 0
+	if header, _, _ := bytes.Cut(reply, []byte("\r")); header[0] == '*' {
+		entries, _ = strconv.Atoi(string(header[1:]))
+	}
+	return readCost(record, c, entries, len(reply))
+}
+
+func readCost(record *table.Record, c *command.Command, entries, replyBytes int) time.Duration {
+	scanned, lookedUp := elementCosts(record)
+	cost := times(replyBytes, readByte) + times(len(c.Arguments), lookedUp)
+	switch c.Operation {
+	case command.HashGetAll:
+		cost += times(record.Elements(), scanned)
+	case command.ThreadRange, command.ThreadRevRange:
+		cost += times(entries+record.Elements()-record.LiveEntries(), scanned)
+	}
+	return cost
+}
+
+// WriteCost estimates a write from the command alone. Add ClearCost if it Clears.
+func WriteCost(c *command.Command) time.Duration {
+	elements := 1
+	switch c.Operation {
+	case command.HashSet:
+		elements = len(c.Arguments) / 2
+	case command.HashDelete:
+		elements = len(c.Arguments)
+	case command.Import:
+		return 0 // a restore paces itself, and must not be refused
+	}
+	return MergeCost(elements, c.Size())
+}
+
+// MergeCost is that of writing some cells.
+func MergeCost(cells, size int) time.Duration {
+	return times(cells, writtenElement) + times(size, writtenByte)
+}
+
+// Clears reports whether an operation may delete a whole cart or thread.
+func Clears(operation command.Operation) bool {
+	return operation == command.Set || operation == command.Delete || operation == command.SetIfPresent
+}
+
+// ClearCost is that of deleting a key's cart or thread.
+func ClearCost(record *table.Record) time.Duration {
+	live := record.LiveFields() + record.LiveEntries()
+	if live == 0 {
+		return 0
+	}
+	return ScanCost(record) + MergeCost(live, 0)
+}
