@@ -28,7 +28,7 @@ const (
 // Sending and receiving a frame costs far more than most of what is in it. So
 // one follows another to the same peer no sooner than this, unless it is full.
 const (
-	regionalSpacing = time.Millisecond
+	regionalSpacing = 250 * time.Microsecond
 	remoteSpacing   = 2 * time.Millisecond
 )
 
