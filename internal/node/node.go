@@ -270,7 +270,7 @@ func (n *Node) tick() {
 	n.tickForwards()
 	n.Frontier.Tick()
 	n.directory.Tick()
-	if n.Cache.Warm() || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
+	if n.Cache.Warm() || n.Cache.Census(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
 		n.busyAt = n.Clock.Elapsed()
 	}
 }

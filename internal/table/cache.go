@@ -27,7 +27,8 @@ type Cache struct {
 
 	tables    map[arena.Owner]*Table
 	lastOwner arena.Owner
-	cold      []*Table // those not yet read into the arena
+	cold      []*Table // those not yet read whole
+	counting  bool     // a page of the census is being read
 	scratch   wire.Writer
 }
 

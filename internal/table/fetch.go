@@ -120,7 +120,7 @@ func (t *Table) firstRow() (rowKey []byte) {
 // a tenth of what looking the same keys up would, so a node that has restarted
 // is soon as fast as it was.
 func (c *Cache) Warm() (worked bool) {
-	if len(c.cold) == 0 || !c.packed.Roomy() {
+	if len(c.cold) == 0 || c.counting || !c.packed.Roomy() {
 		return false
 	}
 	const rowsAtOnce = 512

@@ -9,6 +9,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,8 +32,8 @@ type Table struct {
 	working *Record
 	large   map[string]*Record
 	fetches map[string][]func()
-	// Once every row has been read into the cache, a key that is neither
-	// cached nor evicted does not exist.
+	// The rows before coldFrom, or all if it is nil, have been read once. A key
+	// among them that is neither cached nor evicted does not exist.
 	coldFrom      []byte
 	evicted       bloom.Filter
 	waits         int
@@ -123,11 +124,13 @@ func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
 
 // mayStore reports whether a key that is not cached may be on disk.
 func (t *Table) mayStore(key []byte) bool {
-	return t.coldFrom != nil || t.evicted.MayHold(xxhash.Sum64(key))
+	return t.coldFrom != nil && bytes.Compare(t.keyOf(key, ""), t.coldFrom) >= 0 || t.evicted.MayHold(xxhash.Sum64(key))
 }
 
-func (t *Table) noteEvicted(key []byte) {
-	if hashed := xxhash.Sum64(key); !t.evicted.MayHold(hashed) {
+func (t *Table) noteEvicted(key []byte) { t.noteEvictedHash(xxhash.Sum64(key)) }
+
+func (t *Table) noteEvictedHash(hashed uint64) {
+	if !t.evicted.MayHold(hashed) {
 		t.evicted.Add(hashed)
 	}
 }

@@ -176,6 +176,7 @@ func (t *trial) step() {
 		t.cache.Trim()
 	case choice < 75:
 		t.cache.Warm()
+		t.cache.Census(t.store)
 	case choice < 77:
 		t.open(t.store.Image(0))
 	case choice < 81:
@@ -227,5 +228,59 @@ func TestADroppedKeyLeavesItsVectorAndNoRows(t *testing.T) {
 	save()
 	if store.Size() != 0 || keys.Collected != vector || keys.Record([]byte("any")).Vector() != vector {
 		t.Errorf("%d bytes remain, and a missing key has the vector %v", store.Size(), keys.Record([]byte("any")).Vector())
+	}
+}
+
+// searched counts lookups.
+type searched struct {
+	disk.Reader
+	gets int
+}
+
+func (s *searched) Get(key []byte) ([]byte, bool) {
+	s.gets++
+	return s.Reader.Get(key)
+}
+
+func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
+	const stored, each = 30_000, 1000
+	store := memory.New()
+	reader := &searched{Reader: store}
+	space, cache := disk.Space{Reader: reader, Prefix: []byte("t")}, table.NewCache(256<<10, nil)
+	keys, written := table.Open(space, cache), 0
+	nameOf := func(number int) []byte { return fmt.Appendf(nil, "%08x", uint32(number)*0x9e3779b1) }
+	writeNew := func() (searches int) {
+		before := reader.gets
+		for range each {
+			written++
+			part := cell.Part{Name: []string{"", table.Fields + "x"}[written%2], Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, []byte("v"))}
+			keys.Record(nameOf(written)).Merge([]cell.Part{part}, hlc.Vector{1})
+			cache.Trim()
+		}
+		cache.Warm()
+		cache.Census(store)
+		batch := new(disk.Batch)
+		store.Write(batch, keys.Checkpoint(batch))
+		store.Sync(store.Unsynced())
+		return reader.gets - before
+	}
+	for written < stored {
+		writeNew()
+	}
+	keys.Close()
+	cache = table.NewCache(256<<10, nil)
+	keys = table.Open(space, cache)
+	first, last := writeNew(), 0
+	for range 20 {
+		last = writeNew()
+	}
+	if first < each/2 || last > each/10 {
+		t.Errorf("%d new keys cost %d searches at first, and %d later", each, first, last)
+	}
+	for number := 1; number <= written; number++ {
+		if record := keys.Record(nameOf(number)); record.Size() == 0 {
+			t.Fatalf("key %d is missing", number)
+		}
+		cache.Trim()
 	}
 }

@@ -1,0 +1,57 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quayside/tidemark/internal/disk"
+)
+
+// Census takes over from Warm when the arena is full. It reads on in the background, and counts the
+// keys that it finds as evicted. Until a table has been read whole, a new key may cost a search of the disk.
+//
+// Checkpoints may come between its pages: a key written since the table was opened is cached or evicted already.
+func (c *Cache) Census(store disk.Store) (working bool) {
+	if len(c.cold) == 0 || c.counting || c.packed.Roomy() {
+		return c.counting
+	}
+	index := slices.IndexFunc(c.cold, (*Table).Strained)
+	if index < 0 {
+		return false
+	}
+	table := c.cold[index]
+	from := table.coldFrom
+	var hashes []uint64
+	var next []byte
+	c.counting = true
+	store.ReadLater(func() { hashes, next = readKeyHashes(table.space, from) }, func() {
+		c.counting = false
+		for _, hashed := range hashes {
+			table.noteEvictedHash(hashed)
+		}
+		if table.coldFrom = next; next == nil {
+			c.cold = slices.DeleteFunc(c.cold, func(cold *Table) bool { return cold == table })
+		}
+	})
+	return true
+}
+
+// readKeyHashes reads a page, which ends before a key's head so that Warm can go on from there. Next is nil after the last.
+func readKeyHashes(space disk.Space, from []byte) (hashes []uint64, next []byte) {
+	const pageBytes, rowOverhead = 2 << 20, 256
+	size := 0
+	space.Scan(disk.Span{Start: from, End: space.Span().End}, disk.Ascending, func(rowKey, row []byte) bool {
+		if key, name := splitRowName(rowKey[len(space.Prefix):]); name == "" {
+			if size >= pageBytes {
+				next = bytes.Clone(rowKey)
+				return false
+			}
+			hashes = append(hashes, xxhash.Sum64(key))
+		}
+		size += rowOverhead + len(row)
+		return true
+	})
+	return hashes, next
+}
