@@ -16,9 +16,8 @@ const (
 	blockBytes = 4 << 10
 	// transferBytes is the most that a sync of the log can find ahead of it, from one table.
 	transferBytes = 64 << 10
-	// compactionBytesPerSecond is the pace at which a compaction reads, unless it is urgent.
-	// Pacing its output would not do: most of what the log's store reads has been deleted.
-	compactionBytesPerSecond = 24 << 20
+	// flushCategory is what Pebble calls the tables that it writes from memtables.
+	flushCategory = "pebble-memtable-flush"
 )
 
 // directFS writes tables, and reads those that are being compacted, past the
@@ -26,7 +25,7 @@ const (
 // a virtual machine, and reaches the disk in bursts that hold up the log.
 type directFS struct {
 	vfs.FS
-	urgent func() bool
+	pace *pace
 }
 
 var spareTransfers = sync.Pool{New: func() any {
@@ -39,7 +38,7 @@ func (d *directFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !strings.HasSuffix(name, ".sst") || !bypassCache(file) {
 		return file, err
 	}
-	return &directWriter{newDirectFile(file)}, nil
+	return &directWriter{newDirectFile(file, d.pace), category == flushCategory}, nil
 }
 
 func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -47,7 +46,7 @@ func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil || !strings.HasSuffix(name, ".sst") || !slices.Contains(options, vfs.SequentialReadsOption) || !bypassCache(file) {
 		return file, err
 	}
-	return &directReader{newDirectFile(file), d.urgent}, nil
+	return &directReader{newDirectFile(file, d.pace)}, nil
 }
 
 func (d *directFS) Unwrap() vfs.FS { return d.FS }
@@ -57,10 +56,11 @@ type directFile struct {
 	vfs.File
 	window []byte
 	start  int64
+	pace   *pace
 }
 
-func newDirectFile(file vfs.File) directFile {
-	return directFile{File: file, window: spareTransfers.Get().(*[transferBytes]byte)[:0]}
+func newDirectFile(file vfs.File, pace *pace) directFile {
+	return directFile{File: file, pace: pace, window: spareTransfers.Get().(*[transferBytes]byte)[:0]}
 }
 
 func (f *directFile) Close() error {
@@ -72,7 +72,10 @@ func (f *directFile) Close() error {
 }
 
 // directWriter appends. What it has not synced when it is closed is lost, as Pebble expects.
-type directWriter struct{ directFile }
+type directWriter struct {
+	directFile
+	flushing bool
+}
 
 func (w *directWriter) Write(content []byte) (int, error) {
 	for rest := content; len(rest) > 0; {
@@ -80,8 +83,12 @@ func (w *directWriter) Write(content []byte) (int, error) {
 		if w.window, rest = append(w.window, rest[:taken]...), rest[taken:]; len(w.window) < transferBytes {
 			break
 		}
+		began := time.Now()
 		if _, err := w.WriteAt(w.window, w.start); err != nil {
 			return 0, err
+		}
+		if w.flushing {
+			w.pace.keep(&w.pace.flush, transferBytes, began)
 		}
 		w.window, w.start = w.window[:0], w.start+transferBytes
 	}
@@ -103,15 +110,13 @@ func (w *directWriter) Sync() error {
 }
 
 // directReader is for one compaction, which mostly reads forwards.
-type directReader struct {
-	directFile
-	urgent func() bool
-}
+type directReader struct{ directFile }
 
 func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) {
 	for count < len(into) {
 		if offset < r.start || offset >= r.start+int64(len(r.window)) {
 			r.start, r.window = offset/blockBytes*blockBytes, r.window[:0]
+			began := time.Now()
 			filled, err := unix.Pread(int(r.Fd()), r.window[:transferBytes], r.start)
 			if err == unix.EINTR {
 				continue
@@ -121,9 +126,7 @@ func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) 
 			if r.window = r.window[:filled]; offset >= r.start+int64(filled) {
 				return count, io.EOF
 			}
-			if !r.urgent() {
-				time.Sleep(time.Duration(filled) * time.Second / compactionBytesPerSecond)
-			}
+			r.pace.keep(&r.pace.compaction, len(r.window), began)
 		}
 		copied := copy(into[count:], r.window[offset-r.start:])
 		count, offset = count+copied, offset+int64(copied)

@@ -41,7 +41,6 @@ const (
 const (
 	memtableBytes   = 32 << 20
 	blockCacheBytes = 128 << 20
-	urgentSublevels = 40
 	maxTableBytes   = 16 << 20 // keeps the room that a compaction needs small
 	// Overlapping span deletions cost a memtable the square of their number, so
 	// one that has any is flushed after this long, however empty it is.
@@ -93,7 +92,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		options.MemTableSize = memtableBytes / 2
 		options.CacheSize = blockCacheBytes + memtableBytes
 		options.CompactionConcurrencyRange = func() (int, int) {
-			if s.behind.Load() {
+			if s.pace.urgent.Load() {
 				return 2, 2
 			}
 			return 1, 1

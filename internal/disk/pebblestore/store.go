@@ -15,7 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -38,20 +37,20 @@ var ErrDamaged = errors.New("stored data is damaged")
 // Store implements disk.Store. It is safe for concurrent use.
 type Store struct {
 	reader
-	db           *pebble.DB
-	merged       *pebble.Batch // reused from one commit to the next
-	folder       string
-	patient      *patientFS
-	files        vfs.FS
-	tableOptions sstable.WriterOptions
-	behind       atomic.Bool // compactions are not keeping up
-	watchedAt    time.Time
-	options      Options
-	failure      sync.Once
-	queued       atomic.Int64 // bytes not yet durable
-	finished     chan struct{}
-	readers      sync.WaitGroup
-	reading      chan struct{} // has a place for each read in progress
+	db             *pebble.DB
+	merged         *pebble.Batch // reused from one commit to the next
+	folder         string
+	patient        *patientFS
+	files          vfs.FS
+	tableOptions   sstable.WriterOptions
+	pace           pace
+	usualSublevels int
+	options        Options
+	failure        sync.Once
+	queued         atomic.Int64 // bytes not yet durable
+	finished       chan struct{}
+	readers        sync.WaitGroup
+	reading        chan struct{} // has a place for each read in progress
 
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -70,7 +69,7 @@ func Open(folder string, options Options) (*Store, error) {
 	s := &Store{folder: folder, options: options, finished: make(chan struct{}), reading: make(chan struct{}, mostReads), views: map[*pebble.Snapshot]struct{}{}}
 	s.changed.L = &s.mutex
 	s.patient = newPatientFS(options.FS, options.Logger, s.fail)
-	s.files = &directFS{s.patient, s.behind.Load}
+	s.files = &directFS{s.patient, &s.pace}
 	settings, compactions := s.pebbleOptions(), newScheduler()
 	settings.Experimental.CompactionScheduler = compactions
 	db, err := pebble.Open(folder, settings)
@@ -78,7 +77,7 @@ func Open(folder string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
 	s.db, s.reader, s.merged = db, reader{db, s.fail, options.Family}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
-	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
+	s.tableOptions, s.usualSublevels = settings.MakeWriterOptions(0, db.TableFormat()), settings.L0CompactionThreshold/2
 	compactions.allow()
 	go s.commitQueued()
 	return s, nil
@@ -141,9 +140,12 @@ func (s *Store) commitQueued() {
 			return
 		}
 		s.commit(writes)
-		s.watchCompactions()
+		if s.pace.due() {
+			s.pace.adjust(int(s.db.Metrics().Levels[0].Sublevels), s.usualSublevels)
+		}
 		for _, write := range writes {
 			s.queued.Add(-int64(write.batch.Size()))
+			s.pace.committed += write.batch.Size()
 			if write.done != nil {
 				callbacks = append(callbacks, write.done)
 			}
@@ -154,14 +156,6 @@ func (s *Store) commitQueued() {
 		clear(writes)
 		clear(callbacks)
 		callbacks = callbacks[:0]
-	}
-}
-
-// watchCompactions lets them go at full speed well before Pebble would stop writes for them.
-func (s *Store) watchCompactions() {
-	if time.Since(s.watchedAt) > time.Second {
-		s.watchedAt = time.Now()
-		s.behind.Store(s.db.Metrics().Levels[0].Sublevels > urgentSublevels)
 	}
 }
 
@@ -256,7 +250,7 @@ func (s *Store) Close() error {
 	s.changed.Signal()
 	<-s.finished
 	s.readers.Wait()
-	s.behind.Store(true) // closing waits for compactions
+	s.pace.urgent.Store(true) // closing waits for compactions
 	for snapshot := range s.views {
 		snapshot.Close()
 	}
