@@ -3,7 +3,7 @@
 //
 // An entry is rewritten in place if it fits, and otherwise appended. To make
 // room the oldest segment is emptied: its live entries move to the newest,
-// except that when space is short those not read lately are evicted.
+// except that when space is short those with no credit are evicted (credit.go).
 //
 // One goroutine changes an arena, and any number may Read it meanwhile. Each
 // entry is guarded by the mutex of its part of the index, so they seldom meet.
@@ -25,7 +25,7 @@ type Owner uint32
 type Keeper interface {
 	// Gone reports whether nobody wants an owner's entries any more.
 	Gone(owner Owner) bool
-	// Evict is offered an entry that has not been read lately. It returns how
+	// Evict is offered an entry that has no credit. It returns how
 	// much of the start of its content must stay, which may be all or nothing.
 	Evict(owner Owner, key, content []byte) (keep int)
 }
@@ -33,19 +33,13 @@ type Keeper interface {
 // An entry is this header, its key, its content and some room to grow.
 const (
 	creditOffset      = 0
-	ownerOffset       = 1
-	keySizeOffset     = 5
-	contentSizeOffset = 7
-	entrySizeOffset   = 11
-	headerSize        = 15
+	epochOffset       = 1
+	ownerOffset       = 2
+	keySizeOffset     = 6
+	contentSizeOffset = 8
+	entrySizeOffset   = 12
+	headerSize        = 16
 	alignment         = 16
-)
-
-// A use earns an entry credit, and each lap in which space is short spends one.
-const (
-	smallEntry      = 2 << 10
-	mostCredit byte = 3
-	dead       byte = 0xff
 )
 
 // SegmentBytes is the size of a large arena's segments. Emptying one must not hold up requests.
@@ -57,9 +51,12 @@ type Arena struct {
 	keeper              Keeper
 	supply              func(size int) []byte
 
-	queue []uint32 // the numbers of the segments in use, oldest first
-	free  []uint32
-	live  int
+	queue    []uint32 // the numbers of the segments in use, oldest first
+	free     []uint32
+	live     int
+	liveTiny int
+	added    int // in this epoch
+	epoch    atomic.Uint32
 
 	filled []int // of each segment
 	// expected is the hashes of entries whose slots in the index are on their way from memory.
@@ -128,12 +125,12 @@ func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where
 	return nil, 0
 }
 
-// Read appends an entry's content to buffer, and gives the entry credit.
+// Read appends an entry's content to buffer, and counts as a Use.
 func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
 	return a.get(owner, key, buffer, true)
 }
 
-// Get is Read for a writer. That is less reason to keep an entry, and none to keep a large one.
+// Get is Read without the Use.
 func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool) {
 	return a.get(owner, key, buffer, false)
 }
@@ -145,8 +142,8 @@ func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool
 	if e == nil {
 		return buffer, false
 	}
-	if credit := e[creditOffset]; reading && credit < mostCredit || len(e) <= smallEntry && credit < mostCredit-1 {
-		e[creditOffset]++
+	if reading {
+		a.reward(e)
 	}
 	return append(buffer, e.content()...), true
 }
@@ -185,13 +182,13 @@ func (a *Arena) Delete(owner Owner, key []byte) {
 
 func (a *Arena) kill(hashed uint64, e entry, where place) {
 	e[creditOffset] = dead
-	a.live -= len(e)
+	a.count(e, -1)
 	a.index.remove(hashed, where)
 }
 
 // Put adds or replaces an entry, which must be no larger than Largest.
 func (a *Arena) Put(owner Owner, key, content []byte) {
-	hashed, credit, room := hash(owner, key), byte(0), 0
+	hashed, standing, room := hash(owner, key), a.newcomer(), 0
 	defer a.index.lock(hashed).Unlock()
 	if old, where := a.find(hashed, owner, key); old != nil {
 		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
@@ -199,21 +196,21 @@ func (a *Arena) Put(owner Owner, key, content []byte) {
 			return
 		}
 		// What has grown will probably grow again, and each move shortens the lap of all the rest.
-		credit, room = old[creditOffset], min(len(content)/8, a.Largest()-len(key)-len(content))
+		standing, room = old.standing(), min(len(content)/8, a.Largest()-len(key)-len(content))
 		a.kill(hashed, old, where)
 	}
-	a.add(hashed, owner, key, content, credit, room)
+	a.add(hashed, owner, key, content, standing, room)
 }
 
-func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, credit byte, room int) {
+func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, standing standing, room int) {
 	e, where := a.allocate((headerSize + len(key) + len(content) + room + alignment - 1) / alignment * alignment)
-	e[creditOffset] = credit
+	e[creditOffset], e[epochOffset] = standing.credit, standing.epoch
 	binary.LittleEndian.PutUint32(e[ownerOffset:], uint32(owner))
 	binary.LittleEndian.PutUint16(e[keySizeOffset:], uint16(len(key)))
 	binary.LittleEndian.PutUint32(e[entrySizeOffset:], uint32(len(e)))
 	copy(e[headerSize:], key)
 	e.fill(content)
-	a.live += len(e)
+	a.count(e, 1)
 	a.index.add(hashed, where, a.supply)
 }
 
@@ -267,23 +264,23 @@ func (a *Arena) vacate(where place) int {
 	owner, key, content := e.owner(), e.key(), e.content()
 	hashed := hash(owner, key)
 	defer a.index.lock(hashed).Unlock()
-	credit := e[creditOffset]
-	if credit == dead {
+	standing := e.standing()
+	if standing.credit == dead {
 		return len(e)
 	}
 	switch {
 	case a.keeper.Gone(owner):
 		content = nil
-	case a.Roomy():
-	case credit > 0:
-		credit--
+	case a.Roomy() || a.spares(e):
+	case standing.credit > 0:
+		standing.credit = a.aged(standing.credit)
 	default:
 		if keep := a.keeper.Evict(owner, key, content); keep < len(content) {
-			content, credit = content[:keep], mostCredit // a stub costs little to keep
+			content, standing.credit = content[:keep], useCredit // a stub costs little to keep
 		}
 	}
 	if a.kill(hashed, e, where); len(content) > 0 {
-		a.add(hashed, owner, key, content, credit, 0)
+		a.add(hashed, owner, key, content, standing, 0)
 	}
 	return len(e)
 }

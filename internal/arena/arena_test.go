@@ -57,3 +57,39 @@ func TestArenaHoldsAllButWhatItEvicted(t *testing.T) {
 		t.Errorf("%d entries remain, which does not suit the budget", len(held))
 	}
 }
+
+// The keys that are wanted take half of the arena, and each is used about once a lap.
+func TestWhatIsUsedAgainOutlastsWhatIsUsedInOneBurst(t *testing.T) {
+	const budget, wanted, tiny = 4 << 20, 2000, 2000
+	held, random := model{}, rand.New(rand.NewPCG(1, 2))
+	cache, misses := arena.New(budget, held, supply), 0
+	use := func(key string, size int) (missed bool) {
+		_, found := cache.Read(1, []byte(key), nil)
+		if !found {
+			held[key] = make([]byte, size)
+			cache.Put(1, []byte(key), held[key])
+		}
+		cache.Trim()
+		return !found
+	}
+	for number := range tiny {
+		use(fmt.Sprint("tiny ", number), 50)
+	}
+	const steps = 60_000
+	for step := range steps {
+		for range 3 {
+			use(fmt.Sprint("burst ", step/2), 1000)
+		}
+		if use(fmt.Sprint("wanted ", random.IntN(wanted)), 1000) && step > steps/2 {
+			misses++
+		}
+	}
+	if misses > steps/2/20 {
+		t.Errorf("%d of the last %d uses of wanted keys missed", misses, steps/2)
+	}
+	for number := range tiny {
+		if held[fmt.Sprint("tiny ", number)] == nil {
+			t.Fatalf("tiny key %d was evicted, which freed next to nothing", number)
+		}
+	}
+}

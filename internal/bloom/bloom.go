@@ -5,41 +5,47 @@ package bloom
 
 // Filter is a set of hashes that may wrongly claim to hold one, and never
 // wrongly denies it. It grows by adding layers, with each hash's bits in one
-// word of one layer. The zero value is empty.
+// block of one layer. The zero value is empty.
 type Filter struct {
-	layers [][]uint64
+	layers [][]block
 	room   int // in the newest layer
 }
 
+// block is one line of the processor's cache. A hash sets a bit in each word.
+type block [8]uint64
+
 const (
-	hashesPerWord   = 2
-	firstLayerWords = 512
+	hashesPerBlock   = 16
+	firstLayerBlocks = 64
 	// The last layer is 4 MiB. Past its capacity it only answers "perhaps" more often.
-	mostLayers, mostWords = 5, 512 << 10
+	mostLayers, mostBlocks = 5, 64 << 10
 )
 
-func locate(layer []uint64, hash uint64) (word *uint64, mask uint64) {
-	for shift := 0; shift < 30; shift += 6 {
-		mask |= 1 << (hash >> shift & 63)
-	}
-	return &layer[hash>>32%uint64(len(layer))], mask
-}
+func blockOf(layer []block, hash uint64) *block { return &layer[hash>>48%uint64(len(layer))] }
+
+func bitOf(hash uint64, word int) uint64 { return 1 << (hash >> (6 * word) & 63) }
 
 // Add adds a hash.
 func (f *Filter) Add(hash uint64) {
 	if f.room == 0 && len(f.layers) < mostLayers {
-		words := min(firstLayerWords<<(3*len(f.layers)), mostWords)
-		f.layers, f.room = append(f.layers, make([]uint64, words)), words*hashesPerWord
+		blocks := min(firstLayerBlocks<<(3*len(f.layers)), mostBlocks)
+		f.layers, f.room = append(f.layers, make([]block, blocks)), blocks*hashesPerBlock
 	}
-	word, mask := locate(f.layers[len(f.layers)-1], hash)
-	*word |= mask
+	words := blockOf(f.layers[len(f.layers)-1], hash)
+	for word := range words {
+		words[word] |= bitOf(hash, word)
+	}
 	f.room--
 }
 
 // MayHold reports false only if the hash was never added.
 func (f *Filter) MayHold(hash uint64) bool {
 	for _, layer := range f.layers {
-		if word, mask := locate(layer, hash); *word&mask == mask {
+		var lacking uint64
+		for word, bits := range blockOf(layer, hash) {
+			lacking |= bitOf(hash, word) &^ bits
+		}
+		if lacking == 0 {
 			return true
 		}
 	}

@@ -20,6 +20,8 @@ import (
 type collector struct {
 	horizon delayed
 	busy    bool
+	// fetched is the last grave whose agreed state has been sent for. Up to there, a round waits for the disk if it must.
+	fetched hlc.Timestamp
 }
 
 // collect takes whichever step the oldest graves need next.
@@ -31,13 +33,20 @@ func (r *Replica) collect() {
 	floor := min(horizon, r.agreed.Floor())
 	var haunted []agreed.Offer
 	var through, lastDugAt hlc.Timestamp
-	floorTooLow, size := false, 0
+	floorTooLow, fetching, size, taken := false, false, 0, 0
 	r.regional.Graves(func(grave regional.Grave) bool {
 		if grave.DugAt > floor {
 			floorTooLow = grave.DugAt <= horizon
 			return false
 		}
-		through, lastDugAt, size = grave.Place, grave.DugAt, size+len(grave.Delta.Parts)
+		if keys := r.agreed.Table(); grave.Place > r.collector.fetched && !keys.Cached(grave.Delta.Key) {
+			keys.Fetch(r.State, grave.Delta.Key, func() {})
+			fetching, r.collector.fetched = true, grave.Place
+		}
+		if size += len(grave.Delta.Parts); fetching { // the next round will take it
+			return size < roundKeys
+		}
+		through, lastDugAt, taken = grave.Place, grave.DugAt, size
 		if !r.agreed.Haunted(grave.Delta) { // as for most, which spares a look at the region's copy
 			return size < roundKeys
 		}
@@ -57,7 +66,7 @@ func (r *Replica) collect() {
 		r.Counters["graves buried"] += uint64(len(haunted))
 		r.collectStep(r.strongLog, agreed.Bury(horizon, r.regional.Settled(), haunted))
 	case through != 0:
-		r.Counters["tombstones collected"] += uint64(size)
+		r.Counters["tombstones collected"] += uint64(taken)
 		// The least horizon that is true, so that earlier deletions do not stop a restore.
 		r.collectStep(r.regionalLog, regional.Collect(through, lastDugAt, r.agreed.Clock()))
 	}

@@ -17,7 +17,7 @@ const (
 // packed into an arena. Those that do not fit, or would take too long to unpack
 // for each use, are kept as large records.
 //
-// Past its budget each part drops what has not been read lately. Unsaved
+// Past its budget each part drops what has not been used lately. Unsaved
 // records cannot be dropped; checkpoints bound those.
 type Cache struct {
 	packed *arena.Arena

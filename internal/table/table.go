@@ -82,6 +82,8 @@ func (t *Table) Record(key []byte) *Record {
 		t.noteWait()
 		record.loadHead(t.space.Get(t.keyOf(key, "")))
 		record.store()
+	} else if cached && record.liveEntries == 0 { // a thread's new entry needs none of the old
+		t.cache.packed.Use(t.owner, key)
 	}
 	record.inherit()
 	return record
