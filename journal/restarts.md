@@ -20,3 +20,9 @@ that, since a third copy that has the entry but not its successor could lose a f
 we promise have both, and refusing would make every graceful handover answer `UNKNOWN` for what was in flight.
 
 **A struck machine keeps its seat**, under an ID that nobody has, so a write still needs two real disks.
+
+**Ready comes later than serving.** The swap of IDs is a joint change, and until it ends the old ID is a voter that is down.
+With a region away, a second restart in those last milliseconds blocked the strong logs (14 of 20 tries on real processes).
+A newcomer now reports ready once a majority has answered that the swap is over. Its own word would be a round trip sooner,
+but the others might not yet know if the leader went next. Having every node report unready during any swap would
+take them all from a load balancer at once.

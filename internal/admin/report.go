@@ -63,7 +63,7 @@ func (r *Report) Obstacle(level command.Level) string {
 		}
 	}
 	if level == command.Strong && !r.Ready {
-		return "not every log here is in touch with its leader"
+		return "not every log here has its vote back and is in touch with its leader"
 	}
 	return ""
 }

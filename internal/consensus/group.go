@@ -307,7 +307,7 @@ func (g *Group) Dispatch() {
 func (g *Group) Status(cluster *topology.Map) status.Group {
 	report := status.Group{Role: "follower", Leader: cluster.Name(g.Leader()), Applied: g.applied.Index}
 	switch {
-	case g.member.raft == nil:
+	case g.member.raft == nil || !g.Rejoined():
 		report.Role = "joining"
 	case !g.Current():
 		report.Role = "catching up"

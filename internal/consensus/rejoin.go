@@ -20,6 +20,9 @@ import (
 //     member's state if their logs do not meet.
 //  4. Only then does it start Raft. It holds all that the old ID could have
 //     acknowledged, whatever disk it came back on.
+//
+// The swap is a joint change, in which the old ID still counts as a voter that
+// is down. So the member goes on probing until a majority is done with that ID.
 type rejoin struct {
 	answers  map[topology.NodeID]answer // the latest from each machine
 	probeAt  time.Duration
@@ -28,6 +31,8 @@ type rejoin struct {
 	starting bool
 	// since is a point in the log at which this ID was a voter.
 	since raftlog.Point
+	// finished means that the group can again spare as many members as before.
+	finished bool
 }
 
 func newRejoin() rejoin { return rejoin{answers: map[topology.NodeID]answer{}} }
@@ -40,7 +45,8 @@ func (g *Group) adrift() bool {
 
 func (g *Group) tickRejoin() {
 	r := &g.member.rejoin
-	if !g.adrift() {
+	r.finished = r.finished || g.member.raft != nil && g.majorityOfVoters(g.sawSwapEnd)
+	if r.finished && !g.adrift() {
 		clear(r.answers)
 		return
 	}
@@ -54,6 +60,18 @@ func (g *Group) tickRejoin() {
 		}
 	}
 }
+
+// sawSwapEnd reports whether every quorum that a voter would ask for counts this member's ID.
+func (g *Group) sawSwapEnd(voter uint64) bool {
+	own, a := g.member.id, g.member.rejoin.answers[machineOf(voter)]
+	if voter == own {
+		a = g.answer()
+	}
+	return a.id == voter && slices.Contains(a.voters, own) && (len(a.outgoing) == 0 || slices.Contains(a.outgoing, own))
+}
+
+// Rejoined reports whether this member's latest restart no longer weakens the group.
+func (g *Group) Rejoined() bool { return g.member.rejoin.finished }
 
 func (g *Group) answer() answer {
 	m := g.member

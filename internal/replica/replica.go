@@ -287,7 +287,7 @@ func (r *Replica) tidy() {
 	}
 }
 
-// Status describes the replica, and says whether it is ready for all three levels.
+// Status describes the replica, and says whether it is ready as in status.Node.
 func (r *Replica) Status() (report status.Replica, ready bool) {
 	report = status.Replica{
 		Shard: int(r.shard), Regional: r.regionalLog.Status(r.Cluster), Strong: r.strongLog.Status(r.Cluster),
@@ -297,6 +297,6 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 		_, _, size := r.regional.Retained(origin)
 		report.BacklogBytes += size
 	}
-	ready = r.serving() && r.regionalLog.Current() && r.strongLog.Current()
+	ready = r.serving() && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()
 	return report, ready && report.Regional.Leader != "" && report.Strong.Leader != ""
 }

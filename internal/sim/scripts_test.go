@@ -190,3 +190,24 @@ func TestBlockedRegionDoesNotHoldUpTheBarrier(t *testing.T) {
 		absent.Start()
 	})
 }
+
+// With a region away, a strong log has one member to spare, and none until a
+// restarted machine's old ID has left the voters for good.
+func TestReadyMeansThatTheNextMachineMayRestart(t *testing.T) {
+	stage(t, func(s scene) {
+		heal := s.cutOff(eu)
+		for _, machine := range s.shuffled(s.except(s.in(eu))) {
+			machine.Crash()
+			s.Sleep(s.Between(0, 2*time.Second))
+			machine.Start()
+			for deadline := s.Now() + recoveryBound; !machine.Status().Ready; s.Sleep(time.Millisecond) {
+				if s.Now() > deadline {
+					s.expect(false, "%v does not rejoin: %+v", machine, machine.Status().Replicas)
+					break
+				}
+			}
+		}
+		s.visit(us).gets(strong, "SET k v", "OK")
+		heal()
+	})
+}

@@ -8,7 +8,8 @@ type Node struct {
 	Name       string `json:"name"`
 	Region     string `json:"region"`
 	MapVersion uint64 `json:"map_version"`
-	// Ready means that every replica here has caught up and can serve all three levels.
+	// Ready means that every replica here has caught up and can serve all three levels,
+	// and has its votes back, so that another machine may restart.
 	Ready bool `json:"ready"`
 	// Unwell says why this node is avoiding leadership. It is empty on a healthy node.
 	Unwell string `json:"unwell,omitempty"`
