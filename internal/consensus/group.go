@@ -187,6 +187,11 @@ func machineOf(id uint64) topology.NodeID { return topology.NodeID(id) }
 // Leader returns the leader as far as this member knows, or Nobody.
 func (g *Group) Leader() topology.NodeID { return g.member.leader }
 
+// Leaderless reports whether this member has known no leader for longer than limit.
+func (g *Group) Leaderless(limit time.Duration) bool {
+	return g.member.leader == topology.Nobody && g.Clock.Since(g.member.election.heardAt) > limit
+}
+
 // Leads reports whether this member believes that it leads, and has applied all
 // that came before its term. It may have been deposed without knowing.
 func (g *Group) Leads() bool { return g.member.leader == g.self && g.applied.Term == g.member.term }

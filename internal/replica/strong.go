@@ -21,6 +21,9 @@ var (
 	errDraining        = command.Errorf(command.Behind, "this region has not yet received the writes that this key's agreed value depends on; retry")
 )
 
+// After this much silence, waiting only lengthens queues.
+const refuseAfter = time.Second
+
 // serveStrong merges the region's state of the key with the agreed state, both ways:
 //
 //  1. Cover the token, and take what the region has that the agreed state lacks.
@@ -28,9 +31,12 @@ var (
 //  3. Agree: merge it in the strong log, and evaluate the command there.
 //  4. Publish the outcome in the region, as an ordinary causal write.
 func (r *Replica) serveStrong(c *Call) bool {
-	const refuseAfter = time.Second // after this much silence, waiting only lengthens queues
 	if !r.majorityHeardWithin(refuseAfter) {
 		c.Fail(errNoStrongQuorum)
+		return true
+	}
+	if c.Operation.Writes() && r.regionalLog.Leaderless(refuseAfter) {
+		c.Fail(errNoRegionalQuorum)
 		return true
 	}
 	if !r.fit() || !r.strongLog.Current() || r.strongLog.Leaving() {
@@ -99,7 +105,7 @@ func (r *Replica) offer(c *Call) {
 		return
 	}
 	r.carry(c, len(operation))
-	r.when(c, func() { r.agree(c, operation, settled) }, func() *command.Error { return r.likelyToFail(barrier, agreedVector) })
+	r.when(c, func() { r.agree(c, operation, settled) }, func() *command.Error { return r.likelyToFail(c, barrier, agreedVector) })
 }
 
 // strongCost leaves out merging the two copies, which is not known until they have been compared.
@@ -145,7 +151,7 @@ func (r *Replica) admits(operation []byte) bool {
 
 // likelyToFail holds back an operation that would not pass the barrier soon, or
 // could not be published, while refusing it still means that nothing happened.
-func (r *Replica) likelyToFail(barrier agreed.Barrier, agreedVector hlc.Vector) *command.Error {
+func (r *Replica) likelyToFail(c *Call, barrier agreed.Barrier, agreedVector hlc.Vector) *command.Error {
 	switch {
 	case barrier.Through > r.Frontier.Abroad()[r.region] && !r.Frontier.Exporting():
 		return errNotExported
@@ -153,6 +159,8 @@ func (r *Replica) likelyToFail(barrier agreed.Barrier, agreedVector hlc.Vector) 
 		return errNoStrongQuorum
 	case !r.Frontier.Includes(agreedVector):
 		return errDraining
+	case c.Operation.Writes() && r.regionalLog.Leader() == topology.Nobody:
+		return errNoRegionalQuorum
 	}
 	return nil
 }

@@ -211,3 +211,36 @@ func TestReadyMeansThatTheNextMachineMayRestart(t *testing.T) {
 		heal()
 	})
 }
+
+// A strong write is acknowledged only once its region's log has it.
+func TestBlockedRegionRefusesStrongWritesBeforeTheyAreAgreed(t *testing.T) {
+	stage(t, func(s scene) {
+		s.visit(us).gets(strong, "SET stock 100", "OK")
+		machines := s.shuffled(s.in(us))
+		absent, restarted, bystander := machines[0], machines[1], machines[2]
+		absent.Crash()
+		restarted.Crash()
+		restarted.Start()
+		s.Sleep(600 * time.Millisecond) // by when a leader has seen that it is alone
+		for _, machine := range []*world.Machine{bystander, restarted} {
+			for _, line := range []string{"INCRBY stock -1", "ONCE id INCRBY stock -1"} {
+				(&visitor{scene: s, machine: machine}).gets(strong, line, "NOQUORUM")
+			}
+		}
+		s.visit(eu).gets(strong, "GET stock", "100")
+		absent.Start()
+	})
+}
+
+func TestStrongWriteWaitsOutARegionalElection(t *testing.T) {
+	stage(t, func(s scene) {
+		leader, follower, _ := s.cast(us)
+		leader.Crash()
+		for follower.Status().Replicas[0].Regional.Leader == leader.Name {
+			s.Sleep(time.Millisecond)
+		}
+		s.expect(follower.Status().Replicas[0].Regional.Leader == "", "the script missed the election")
+		(&visitor{scene: s, machine: follower}).gets(strong, "SET k v", "OK")
+		leader.Start()
+	})
+}
