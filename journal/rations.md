@@ -31,6 +31,9 @@ repeats a small `SET` and `GET`. The first column had its data on disk and the s
 | `DEL` of twelve carts of 60,000 | 1 error, worst 2.8 s | 38 and 258 ms |
 | `SET` of 1 MiB | 5 errors, median 1.8 s | 168 and 414 ms |
 
+That column is from just before the last two mends below. At 14c348b the machine was busier, with a median of 19 ms under no flood. The worst pairs were then
+0.2 to 0.8 s with no errors, but for the flood of `HSET`: 1.7 s, and four `OVERLOADED`.
+
 **What rations alone missed** (measured).
 
 - Large writes that waited took all the node's places for requests. Now 32 MiB of them may wait.
