@@ -15,7 +15,7 @@ const (
 	// collection, so long as the memory limit allows.
 	collectorPercent = 400
 	// workingBytes is the heap allowed besides the cache: requests, logs and queues.
-	workingBytes = 400 << 20
+	workingBytes = 350 << 20
 	// headroomBytes is the least room left for garbage.
 	headroomBytes    = 256 << 20
 	headroomInterval = 250 * time.Millisecond

@@ -21,10 +21,6 @@ type generation struct {
 
 func hash(key, id []byte) uint64 { return bits.RotateLeft64(xxhash.Sum64(key), 17) ^ xxhash.Sum64(id) }
 
-func (g *generation) mayHold(hashed uint64) bool {
-	return g.count > 0 && (g.unread != nil || g.filter.MayHold(hashed))
-}
-
 func (g *generation) add(hashed uint64) {
 	g.count++
 	g.filter.Add(hashed)

@@ -6,6 +6,7 @@
 package once
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quayside/tidemark/internal/bloom"
@@ -22,14 +23,15 @@ type Ledger struct {
 	age               time.Duration // of the current generation
 	current, previous generation
 
-	unsaved, saving map[string][]byte // by row key
-	expired         bool              // a generation awaits deletion
-	reading         bool              // part of a filter is on its way from the disk
+	unsaved, saving recent
+	rowKey          wire.Writer
+	expired         bool // a generation awaits deletion
+	reading         bool // part of a filter is on its way from the disk
 }
 
 // New returns an empty ledger that will live in space.
 func New(space disk.Space, window time.Duration) *Ledger {
-	return &Ledger{space: space, window: window, number: 1, current: generation{filter: new(bloom.Filter)}, unsaved: map[string][]byte{}}
+	return &Ledger{space: space, window: window, number: 1, current: generation{filter: new(bloom.Filter)}}
 }
 
 // Empty reports whether there is nothing left to forget.
@@ -50,36 +52,42 @@ func (l *Ledger) Recall(key, id []byte) (reply []byte, found bool) {
 		return nil, false
 	}
 	hashed := hash(key, id)
-	if l.current.mayHold(hashed) {
-		reply, found = l.read(l.rowKey(l.number, key, id))
-	}
-	if !found && l.previous.mayHold(hashed) {
-		reply, found = l.read(l.rowKey(l.number-1, key, id))
+	if reply, found = l.read(&l.current, l.number, hashed, key, id); !found {
+		reply, found = l.read(&l.previous, l.number-1, hashed, key, id)
 	}
 	return reply, found
 }
 
-func (l *Ledger) read(rowKey []byte) ([]byte, bool) {
-	if reply, found := l.unsaved[string(rowKey)]; found {
-		return reply, true
+func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (reply []byte, found bool) {
+	if from.count == 0 {
+		return nil, false
 	}
-	if reply, found := l.saving[string(rowKey)]; found {
-		return reply, true
+	// Even a filter that is still being read has all that came since the restore.
+	if from.filter.MayHold(hashed) {
+		for _, rows := range [...]recent{l.unsaved, l.saving} {
+			if reply, found = rows.find(hashed, l.keyOf(number, key, id)); found {
+				return reply, true
+			}
+		}
+	} else if from.unread == nil {
+		return nil, false
 	}
-	return l.space.Get(rowKey)
+	return l.space.Get(l.keyOf(number, key, id))
 }
 
 // Remember records an id's reply, unless the id is empty.
 func (l *Ledger) Remember(key, id, reply []byte) {
 	if len(id) > 0 {
-		l.unsaved[string(l.rowKey(l.number, key, id))] = reply
-		l.current.add(hash(key, id))
+		hashed := hash(key, id)
+		l.unsaved.add(hashed, l.keyOf(l.number, key, id), reply)
+		l.current.add(hashed)
 	}
 }
 
-func (l *Ledger) rowKey(number uint64, key, id []byte) []byte {
-	w := wire.Writer{Bytes: make([]byte, 0, len(l.space.Prefix)+len(key)+len(id)+12)}
-	w.Raw(l.space.Prefix)
+// keyOf names a row, until it is next called.
+func (l *Ledger) keyOf(number uint64, key, id []byte) []byte {
+	w := &l.rowKey
+	w.Bytes = append(w.Bytes[:0], l.space.Prefix...)
 	w.Fixed(number)
 	w.Blob(key)
 	w.Raw(id)
@@ -89,13 +97,11 @@ func (l *Ledger) rowKey(number uint64, key, id []byte) []byte {
 // Checkpoint adds every change to batch, and what Restore needs to header.
 // Call saved once the batch is durable, and before the next checkpoint.
 func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func()) {
-	for rowKey, reply := range l.unsaved {
-		batch.Put([]byte(rowKey), reply)
-	}
+	l.unsaved.share(batch)
 	if l.expired {
-		batch.DeleteSpan(disk.Span{Start: l.space.Prefix, End: l.rowKey(l.number-1, nil, nil)})
+		batch.DeleteSpan(disk.Span{Start: l.space.Prefix, End: l.keyOf(l.number-1, nil, nil)})
 	}
-	l.unsaved, l.saving, l.expired = map[string][]byte{}, l.unsaved, false
+	l.unsaved, l.saving, l.expired = nil, l.unsaved, false
 	l.Summarize(header)
 	return func() { l.saving = nil }
 }
@@ -113,7 +119,7 @@ func (l *Ledger) Restore(header *wire.Reader) {
 	l.number, l.age, l.current.count, l.previous.count = header.Uint(), time.Duration(header.Int()), header.Uint(), header.Uint()
 	for age, g := range [...]*generation{&l.current, &l.previous} {
 		if g.count > 0 {
-			g.filter, g.unread = new(bloom.Filter), l.rowKey(l.number-uint64(age), nil, nil)
+			g.filter, g.unread = new(bloom.Filter), bytes.Clone(l.keyOf(l.number-uint64(age), nil, nil))
 		}
 	}
 }
