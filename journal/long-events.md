@@ -12,7 +12,16 @@ sleeper answered 250 at once, in each group. Measured in the simulator: 53 MB se
 | --- | --- |
 | drop the repeated appends as they are sent | reasoned: too late, as the log has been read for each |
 | thin out all answers to heartbeats | reasoned: strong reads wait for them |
-| let a probed follower's answer through once a beat | chosen; `TestWakingFollowerIsNotFlooded` holds it under 2 MB |
+| let a probed follower's answer through once a beat | built first; it missed a follower that was found to lag only in the middle of a beat |
+| ration the bytes of applied entries that a leader sends | chosen; `TestWakingFollowerIsNotFlooded` holds it under 2 MB |
+
+With the first mend, neighbours' replies were still up to 700 ms late after a pause. Their turns showed why: a waking follower
+that has missed an entry rejects the next, and each heartbeat that it answers after that is another chunk. One turn sent 22 MB,
+nearly all repeats, and took 150 to 375 ms. A real backlog went in one event too, up to the 16 MiB window of each group.
+
+Now a group sends 32 KiB of applied entries a millisecond, and as much more as its new entries cost it, so that a laggard gains
+on any log. In the same runs no turn after a pause then sent over 420 kB. The price, in the simulator, is that three members 120 ms away
+fetch 16 MB in 1.25 s, not 0.65 s. A smaller window was only reasoned about: it would not stop repeats, and would slow a distant log always.
 
 **A cart of tiny fields.** The 16 MiB limit was thought to bound the work on one key. It admits 1.8 million
 fields. With nine nodes on two cores, `HGETALL` of those took 12 s, and after a few strong `HLEN`s and a `DEL` four

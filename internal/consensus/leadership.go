@@ -35,7 +35,7 @@ type leading struct {
 	confirmed      uint64 // the latest version of the map that the group has been said to match
 	beatAt         time.Duration
 	handedOverAt   time.Duration
-	probes         probeRation
+	catchUp        catchUp
 }
 
 // noteLeader follows a change of term or leader.
@@ -104,13 +104,13 @@ func (g *Group) turn() time.Duration {
 func (g *Group) tickLeader() {
 	m := g.member
 	m.election.hear(g.Clock.Elapsed())
+	g.tickCatchUp()
 	if beat := g.Peers.Beat(g.config.Heartbeat); beat != m.leading.beatAt {
 		m.leading.beatAt = beat
 		g.remindLaggards()
 		if len(g.voters.VotersOutgoing) > 0 {
 			g.Nudge() // Raft leaves a joint configuration only on applying something
 		}
-		m.leading.probes = newProbeRation(m.raft)
 		g.swapVoters()
 		g.confirmPlacement()
 		g.handOver()

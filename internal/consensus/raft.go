@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quayside/tidemark/internal/raftlog"
@@ -118,14 +117,6 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 			g.onSnapshotOffer(from, message)
 		}
 		return
-	case raftpb.MsgHeartbeatResp:
-		if !m.leading.probes.allows(message.GetFrom()) {
-			return
-		}
-	case raftpb.MsgAppResp:
-		if !message.GetReject() {
-			delete(m.leading.probes, message.GetFrom())
-		}
 	}
 	g.witness(message)
 	g.step(message)
@@ -133,33 +124,6 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 
 func (g *Group) backedUp() bool {
 	return g.writes.backedUp(g.Clock.Elapsed()) || g.Applying() && g.log.CachedBytes() > mostCachedBytes
-}
-
-// probeRation holds the followers whose place in the log the leader has yet to
-// find, and whether each has had its probe in this beat.
-//
-// Raft sends such a follower a chunk of entries for every heartbeat that it
-// answers. One that wakes from a pause answers hundreds at once, and the
-// leader would stall for seconds, sending the same chunk each time.
-type probeRation map[uint64]bool
-
-func newProbeRation(node *raft.RawNode) probeRation {
-	ration := probeRation{}
-	node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateProbe {
-			ration[id] = false
-		}
-	})
-	return ration
-}
-
-// allows reports whether Raft may hear a follower's answer to a heartbeat.
-func (p probeRation) allows(follower uint64) bool {
-	probed, rationed := p[follower]
-	if rationed {
-		p[follower] = true
-	}
-	return !probed
 }
 
 func (g *Group) sendRaft(message *raftpb.Message) {

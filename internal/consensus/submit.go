@@ -235,6 +235,7 @@ func (g *Group) proposeEntry() {
 	l.inbox = slices.Delete(l.inbox, 0, count)
 	g.submissions.nudged = false
 	l.unappliedBytes += len(w.Bytes)
+	g.allowCatchUp(len(w.Bytes))
 	// Raft refuses only if this ID has just been removed. The next term's first
 	// entry then tells the submitters to send again.
 	_ = g.member.raft.Propose(w.Bytes) // it makes its own copy

@@ -85,8 +85,8 @@ func Open(store disk.Store, prefix []byte) (*Log, error) {
 			err = fmt.Errorf("log entry %d is missing or damaged", next)
 			return false
 		}
-		l.slots = append(l.slots, slot{term: entry.GetTerm(), size: sizeOf(entry)})
-		l.size += sizeOf(entry)
+		l.slots = append(l.slots, slot{term: entry.GetTerm(), size: SizeOf(entry)})
+		l.size += SizeOf(entry)
 		return true
 	})
 	l.evicted = len(l.slots)
@@ -134,9 +134,9 @@ func (l *Log) Append(entries []*raftpb.Entry, durable func()) {
 		row.Bytes = row.Bytes[:0]
 		EncodeEntry(row, entry)
 		batch.Put(l.rowKey(entry.GetIndex()), row.Bytes)
-		l.slots = append(l.slots, slot{entry.GetTerm(), sizeOf(entry), entry})
-		l.size += sizeOf(entry)
-		l.cachedSize += sizeOf(entry)
+		l.slots = append(l.slots, slot{entry.GetTerm(), SizeOf(entry), entry})
+		l.size += SizeOf(entry)
+		l.cachedSize += SizeOf(entry)
 	}
 	l.store.Write(batch, durable)
 }
@@ -242,7 +242,8 @@ func (l *Log) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
 // LastIndex is as in raft.Storage.
 func (l *Log) LastIndex() (uint64, error) { return l.Last().Index, nil }
 
-func sizeOf(entry *raftpb.Entry) int {
+// SizeOf returns what an entry counts for against a limit in bytes.
+func SizeOf(entry *raftpb.Entry) int {
 	const overhead = 64
 	return len(entry.Data) + overhead
 }

@@ -244,3 +244,53 @@ func TestStrongWriteWaitsOutARegionalElection(t *testing.T) {
 		leader.Start()
 	})
 }
+
+// The same, but the leader learns of a gap only from the first of those answers.
+func TestWakingFollowerThatMissedAnEntryIsNotFlooded(t *testing.T) {
+	stageWith(t, 5, usualLimits, func(s scene) {
+		const writes, valueBytes = 50, 4 << 10
+		leader, sleeper, _ := s.cast(us)
+		writer, line := &visitor{scene: s, machine: leader}, "SET k "+strings.Repeat("x", valueBytes)
+		release := s.Network.Hold(sleeper, leader) // in the order in which one that wakes sends them
+		heal := s.isolate(sleeper)
+		writer.gets(causal, line, "OK")
+		heal()
+		for range writes {
+			writer.gets(causal, line, "OK")
+		}
+		s.Sleep(5 * time.Second)
+		before := s.Network.Bytes
+		release()
+		s.Sleep(time.Second)
+		sent := s.Network.Bytes - before
+		s.expect(sent < 10*writes*valueBytes, "%d bytes were sent to catch up on %d", sent, writes*valueBytes)
+	})
+}
+
+// Once it has found a follower's place, Raft asks for all that the follower lacks in one event.
+func TestALaggardIsCaughtUpALittleAtATime(t *testing.T) {
+	stageWith(t, 5, usualLimits, func(s scene) {
+		const writes, valueBytes = 256, 16 << 10
+		sleeper, witness, _ := s.cast(us)
+		sleeper.Pause(10 * time.Second)
+		s.awaitSuccessor(sleeper, witness, false)
+		writer := &visitor{scene: s, machine: witness}
+		for range writes {
+			writer.gets(causal, "SET k "+strings.Repeat("x", valueBytes), "OK")
+		}
+		applied := func(machine *world.Machine) uint64 { return machine.Status().Replicas[0].Regional.Applied }
+		goal, most := applied(witness), uint64(0)
+		s.Sleep(time.Second)
+		s.expect(!sleeper.Awake(), "the script needs a longer pause")
+		for !sleeper.Awake() {
+			s.Sleep(time.Millisecond)
+		}
+		for deadline := s.Now() + time.Second; applied(sleeper) < goal && s.Now() < deadline; {
+			before := s.Network.Bytes
+			s.Sleep(time.Millisecond)
+			most = max(most, s.Network.Bytes-before)
+		}
+		s.expect(applied(sleeper) >= goal, "%v has not caught up in a second", sleeper)
+		s.expect(most < 512<<10, "%d bytes were sent in one millisecond", most)
+	})
+}
