@@ -68,8 +68,10 @@ func (s *Store) pebbleOptions() *pebble.Options {
 			},
 			BackgroundError: func(err error) { go s.fail(err) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				s.pace.stalled.Store(true)
 				s.options.Logger.Warn("writes are waiting for the disk to catch up", "reason", info.Reason)
 			},
+			WriteStallEnd: func() { s.pace.stalled.Store(false) },
 		},
 	}
 	for level := range options.TargetFileSizes {

@@ -436,3 +436,19 @@ func TestAnotherFormatIsNotDamage(t *testing.T) {
 		t.Errorf("Open gave %v", err)
 	}
 }
+
+// The pace is set between commits, so one that waits for a flush cannot raise it.
+func TestWritesDoNotWaitForAPacedFlush(t *testing.T) {
+	f := open(t, nil, t.TempDir(), Log)
+	defer f.Close()
+	defer f.pace.urgent.Store(true) // so that a failure need not wait for the flush either
+	f.pace.since = time.Now().Add(time.Hour)
+	f.pace.flush.Store(256 << 10)
+	value := strings.Repeat("v", maxCommitBytes)
+	for index := range 8 * memtableBytes / len(value) { // more than its memtables hold
+		f.await(t, f.start(put(fmt.Sprint(index), value)))
+	}
+	if f.pace.stalled.Load() {
+		t.Error("the pace was not resumed")
+	}
+}
