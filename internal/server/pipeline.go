@@ -59,11 +59,13 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 // add queues a call for the backend, first waiting for room.
 func (p *pipeline) add(c *call) *command.Error {
 	if p.glance(c) {
+		// Once it is queued, a writer may send and recycle it.
+		past, inSession := c.response.Past, !c.prefixed && c.response.Error == nil
 		if !p.enqueue(c, replyBytes(c.response)) {
 			return errNoMemory
 		}
-		if !c.prefixed && c.response.Error == nil {
-			p.session = c.response.Past
+		if inSession {
+			p.session = past
 		}
 		return nil
 	}
