@@ -40,8 +40,10 @@ history, between unchanged runs whose p99 was 10 to 17 ms.
 
 ## A cache that is full
 
+*Superseded: [this model was wrong](full-cache.md), and is gone.*
+
 A thread was appended to the arena whole at every write. That churn shortened each lap of the arena, and so the time for which an unread key was kept.
-`go test ./internal/arena -run - -bench Shop` counts misses for each million requests, in a model of one node over twenty minutes:
+`BenchmarkShop` counted misses for each million requests, in a model of one node over twenty minutes:
 
 | | the default budget | 85% of it | 70% |
 | --- | ---: | ---: | ---: |
