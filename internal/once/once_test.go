@@ -63,21 +63,10 @@ func TestAnIDBelongsToItsKey(t *testing.T) {
 	}
 }
 
-// counted counts searches of the disk.
-type counted struct {
-	disk.Reader
-	gets int
-}
-
-func (c *counted) Get(key []byte) ([]byte, bool) {
-	c.gets++
-	return c.Reader.Get(key)
-}
-
 func TestARestoredLedgerSoonStopsSearchingTheDisk(t *testing.T) {
 	const ids = 40_000
 	store, key := memory.New(), []byte("k")
-	reader := &counted{Reader: store}
+	reader := &memory.Counted{Reader: store}
 	space := disk.Space{Reader: reader, Prefix: []byte("o")}
 	ledger, batch, header := once.New(space, window), new(disk.Batch), new(wire.Writer)
 	for number := range ids {
@@ -98,7 +87,7 @@ func TestARestoredLedgerSoonStopsSearchingTheDisk(t *testing.T) {
 			t.Fatalf("id %d found: %v", number, found)
 		}
 	}
-	if reader.gets > ids*11/10 {
-		t.Errorf("%d searches of the disk for %d ids that are there", reader.gets, ids)
+	if reader.Gets > ids*11/10 {
+		t.Errorf("%d searches of the disk for %d ids that are there", reader.Gets, ids)
 	}
 }

@@ -151,6 +151,16 @@ func TestCutOffRegionRestartsAlone(t *testing.T) {
 	})
 }
 
+// expectModestCatchUp lets heartbeats pile up, and then bounds what is sent in the second after wake.
+func (s scene) expectModestCatchUp(missedBytes uint64, wake func()) {
+	s.Sleep(5 * time.Second)
+	before := s.Network.Bytes
+	wake()
+	s.Sleep(time.Second)
+	sent := s.Network.Bytes - before
+	s.expect(sent < 10*missedBytes, "%d bytes were sent to catch up on %d", sent, missedBytes)
+}
+
 // A follower that wakes answers every heartbeat that has piled up. Raft takes
 // each answer as a reason to send the missing entries again.
 func TestWakingFollowerIsNotFlooded(t *testing.T) {
@@ -163,12 +173,7 @@ func TestWakingFollowerIsNotFlooded(t *testing.T) {
 		for range writes {
 			writer.gets(causal, "SET k "+strings.Repeat("x", valueBytes), "OK")
 		}
-		s.Sleep(5 * time.Second)
-		before := s.Network.Bytes
-		s.Until(recoveryBound, sleeper.Awake)
-		s.Sleep(time.Second)
-		sent := s.Network.Bytes - before
-		s.expect(sent < 10*writes*valueBytes, "%d bytes were sent to catch up on %d", sent, writes*valueBytes)
+		s.expectModestCatchUp(writes*valueBytes, func() { s.Until(recoveryBound, sleeper.Awake) })
 	})
 }
 
@@ -258,12 +263,7 @@ func TestWakingFollowerThatMissedAnEntryIsNotFlooded(t *testing.T) {
 		for range writes {
 			writer.gets(causal, line, "OK")
 		}
-		s.Sleep(5 * time.Second)
-		before := s.Network.Bytes
-		release()
-		s.Sleep(time.Second)
-		sent := s.Network.Bytes - before
-		s.expect(sent < 10*writes*valueBytes, "%d bytes were sent to catch up on %d", sent, writes*valueBytes)
+		s.expectModestCatchUp(writes*valueBytes, release)
 	})
 }
 

@@ -231,26 +231,15 @@ func TestADroppedKeyLeavesItsVectorAndNoRows(t *testing.T) {
 	}
 }
 
-// searched counts lookups.
-type searched struct {
-	disk.Reader
-	gets int
-}
-
-func (s *searched) Get(key []byte) ([]byte, bool) {
-	s.gets++
-	return s.Reader.Get(key)
-}
-
 func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 	const stored, each = 30_000, 1000
 	store := memory.New()
-	reader := &searched{Reader: store}
+	reader := &memory.Counted{Reader: store}
 	space, cache := disk.Space{Reader: reader, Prefix: []byte("t")}, table.NewCache(256<<10, nil)
 	keys, written := table.Open(space, cache), 0
 	nameOf := func(number int) []byte { return fmt.Appendf(nil, "%08x", uint32(number)*0x9e3779b1) }
 	writeNew := func() (searches int) {
-		before := reader.gets
+		before := reader.Gets
 		for range each {
 			written++
 			part := cell.Part{Name: []string{"", table.Fields + "x"}[written%2], Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, []byte("v"))}
@@ -262,7 +251,7 @@ func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 		batch := new(disk.Batch)
 		store.Write(batch, keys.Checkpoint(batch))
 		store.Sync(store.Unsynced())
-		return reader.gets - before
+		return reader.Gets - before
 	}
 	for written < stored {
 		writeNew()

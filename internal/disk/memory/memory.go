@@ -127,3 +127,15 @@ func (r rows) Size() (size int) {
 
 // Close implements disk.View.
 func (r rows) Close() {}
+
+// Counted is a Reader that counts its lookups, each of which would be a search of a real disk.
+type Counted struct {
+	disk.Reader
+	Gets int
+}
+
+// Get implements disk.Reader.
+func (c *Counted) Get(key []byte) ([]byte, bool) {
+	c.Gets++
+	return c.Reader.Get(key)
+}
