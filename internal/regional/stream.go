@@ -76,6 +76,16 @@ func (m *Machine) Retained(origin hlc.Region) (after, last hlc.Timestamp, size u
 	return queue.Trimmed(), queue.Last(), queue.Size()
 }
 
+// LastWrite returns a time that none of an origin's writes here is later than. Unlike a
+// closed time, it is one that every region reaches, even if nothing more is written.
+func (m *Machine) LastWrite(origin hlc.Region) hlc.Timestamp {
+	last := m.queues[origin].Last()
+	if last > m.streams[origin].Revealed {
+		return last
+	}
+	return min(last, m.visible[origin]) // a copy leaves a closed time in the queue
+}
+
 // ReadAhead starts, in the background, reads that would soon hold up the core.
 func (m *Machine) ReadAhead(store disk.Store) {
 	m.ledger.ReadAhead(store)

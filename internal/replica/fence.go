@@ -38,9 +38,8 @@ func (r *Replica) Fence(c *Call) {
 func (r *Replica) Progress() status.Progress {
 	progress := status.Progress{Shard: int(r.shard)}
 	for origin := range hlc.Region(hlc.Regions) {
-		trimmed, last, _ := r.regional.Retained(origin)
 		position := r.regional.Position(origin)
-		progress.Held[origin], progress.Shown[origin] = max(trimmed, last), position.Revealed
+		progress.Held[origin], progress.Shown[origin] = r.regional.LastWrite(origin), position.Revealed
 		if position.Closed >= position.Epoch {
 			progress.Lineages[origin].Epoch = position.Epoch
 		}

@@ -238,6 +238,22 @@ func TestAnHonestRestartLeavesOneLineage(t *testing.T) {
 	})
 }
 
+// A copy takes up the source's closed time, which in an idle cluster the third region never reaches.
+func TestARebuiltRegionHoldsNothingThatAnIdleClusterNeverShows(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.must(s.in(us)[0], command.Causal, nil, "SET", "k", "v")
+		s.Sleep(3 * time.Second)
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(3 * time.Second)
+		held := s.progress(s.in(ap)[0]).Held
+		s.expect(held[us] != 0, "ap does not count the write that it copied")
+		for _, machine := range s.Machines {
+			s.expect(held.Within(s.progress(machine).Shown), "%v never shows all that ap holds", machine)
+		}
+	})
+}
+
 func (s scene) progress(machine *world.Machine) (progress status.Progress) {
 	machine.Visit(func(n *node.Node) { progress = n.Replica(0).Progress() })
 	return progress
