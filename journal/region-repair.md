@@ -28,7 +28,7 @@ hold more than the origin counts is copied from.
 **Choice.** A founding at which most disks are empty or copied is *suspect*, and waits for both regions. The simulator's
 whole-region rollbacks are now of that kind, and `--unnoticed` runs the other kind. What remains is a region whose
 volumes are all rolled back while another region is out of reach. **That is an unmet corner of the causal promise**, not
-a flaw in the test: a larger token could in principle catch it. It is a stated limit in `docs/consistency.md`.
+a flaw in the test: a larger token could in principle catch it. [Tokens now catch most of it](rollbacks.md).
 
 **Copy by merging, or afresh?** Merging resurrects values whose tombstones the source has collected. Starting afresh
 loses what only this region has. It starts afresh exactly when all that it has is in the source or can be replayed.

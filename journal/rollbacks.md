@@ -19,3 +19,36 @@ All options were reasoned about; those marked were built.
 **Choice.** No rule can give both, so the operator picks. The default serves, since a region-wide restart in a cut is required
 to work and a region-wide snapshot restore is something that an operator does on purpose. It has also destroyed both
 copies of each lost write, which is beyond what durability promises.
+
+## Second attempt: let the tokens tell
+
+That choice gave up too much. An independent check rolled a region back in a cut *and* set its clocks back an hour. Its new writes bore times that the
+other regions had closed, so **they** gave wrong answers, though nothing had happened to them. A simulator script of the same under load broke causality,
+durability or linearizability in 13 of 16 runs with slow clocks. Two things were wrong, and we had treated them as one:
+
+1. One time could mean two histories. That can be cured.
+2. A token has one time for a region's many shards. That cannot, in 64 characters, but we were catching less than we could.
+
+The first four were only reasoned about.
+
+| option | verdict |
+| --- | --- |
+| Refuse to serve if the wall clock is behind the disk's | Ten lines, and passes that check. But it misses a clock that is back by less than the snapshot's age, which is the usual case |
+| A generation in each timestamp's high bits | Vectors would be right by themselves. But after an honest restart that region's writes would outrank later ones elsewhere, and two rollbacks to one snapshot still collide |
+| Name each region's history in the token, as we had planned | Shards are founded one at a time, so a region has no one history to name |
+| Stamp the writes again at the heal | Rewrites a backlog of millions after an honest restart |
+| Mark such tokens, and raise them to the present when they cross (built) | Needs no names: no lost history can have closed a time that a healthy region's clock is only now reaching |
+
+A **provisional** token also keeps the region's entry as it was without the new writes, which takes it from 52 characters to 64. So a merge no longer hides a lost
+write; we had thought that this could not fit, because we tried to do it for three regions at once. And the time that every shard skipped now travels with the frontier,
+so any node can tell, and not only one that holds every shard.
+
+What went wrong on the way:
+
+- A raised entry is a time that no log need have reached, so the next honest restart would take it for a lost write. Raising the entry of the region that it crosses to as well forces an entry into every log.
+- A node whose replicas lag can think that a write is lost (seed 3286 of `maroon` and five other faults). So a suspect token now tries other replicas and waits, and gets `BEHIND` only from a node that is sure.
+- With a shard no longer serving while it lacks writes, an old deadlock showed: nothing moved its log to the time that the others needed to copy it (seed 244).
+
+**The price.** A provisional token waits a round trip when it first crosses regions, and is `BEHIND` if its region is then cut off, however old it is. And if a region restarts in a cut
+with one shard still blocked, a token whose last write was the region's very last, and in that shard, is refused on every key until the shard is back.
+What remains is listed in [consistency.md](../docs/consistency.md#a-region-that-is-rolled-back-unnoticed-during-a-cut-may-not-know-it).

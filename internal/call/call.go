@@ -33,8 +33,8 @@ func (c *Call) Fail(reason *command.Error) {
 	c.Done(command.Response{Error: reason})
 }
 
-// Answer returns the response to a request that was evaluated in region, on a state with this vector.
-func Answer(request *command.Request, reply []byte, seen hlc.Vector, region hlc.Region) command.Response {
+// Answer returns the response to a request that was evaluated in region, on a state with the past seen.
+func Answer(request *command.Request, reply []byte, seen command.Past, region hlc.Region) command.Response {
 	if reply[0] == '-' {
 		class, message, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
 		return command.Response{Error: &command.Error{Class: command.Class(class), Message: string(message)}}
@@ -43,8 +43,8 @@ func Answer(request *command.Request, reply []byte, seen hlc.Vector, region hlc.
 	if request.Level != command.Eventual {
 		past.Complete |= 1 << region // or the request would not have been evaluated
 	}
-	if !seen.Within(past.Vector) {
-		past = past.Merge(command.Past{Vector: seen, Complete: 1 << region})
+	if seen.Complete = 1 << region; seen.Provisional != 0 || !seen.Vector.Within(past.Vector) {
+		past = past.Merge(seen)
 	}
 	return command.Response{Reply: reply, Past: past}
 }

@@ -2,7 +2,7 @@
 // which is for each other region the time up to which every shard here has
 // committed that region's writes.
 //
-// Everything here only grows and is true whoever says it, so messages may be
+// Everything here moves only one way and is true whoever says it, so messages may be
 // lost, repeated or reordered. Nodes report their shards to a few aggregators,
 // which tell the region, and tell the other regions for the sake of the barrier.
 package frontier
@@ -56,12 +56,15 @@ type news struct {
 	wanted hlc.Vector
 	// abroad is, for each region, the furthest that another's frontier is said to have come in its writes.
 	abroad hlc.Vector
+	// skipped is local time in which no shard heard of has a write. It shrinks as more is heard.
+	skipped hlc.Gap
 }
 
 // New returns a tracker that knows nothing yet.
 func New(cluster *topology.Map, others *peers.Peers, clock *hlc.Clock) *Tracker {
 	region := cluster.Nodes[others.Self()].Region
 	t := &Tracker{cluster: cluster, peers: others, clock: clock, region: region}
+	t.skipped.Before = hlc.Never
 	t.shards = make([]hlc.Vector, len(cluster.Shards))
 	return t
 }
@@ -105,6 +108,11 @@ func (t *Tracker) Exporting() bool {
 // follows the latest write, so an idle cluster commits nothing.
 func (t *Tracker) Wanted() hlc.Timestamp { return t.wanted[t.region] }
 
+// Want asks that a region's streams close up to a time, though it may have no write so late.
+func (t *Tracker) Want(region hlc.Region, through hlc.Timestamp) {
+	t.wanted[region] = max(t.wanted[region], through)
+}
+
 // Behind returns how far the frontier trails the latest write known of in another region.
 func (t *Tracker) Behind(other hlc.Region) time.Duration {
 	if t.Frontier()[other] == 0 {
@@ -115,11 +123,18 @@ func (t *Tracker) Behind(other hlc.Region) time.Duration {
 
 // Note takes a shard's committed closed timestamps, and the latest write that it shows.
 func (t *Tracker) Note(shard topology.ShardID, closed hlc.Vector, latest hlc.Timestamp) {
-	t.wanted[t.region] = max(t.wanted[t.region], latest)
+	t.Want(t.region, latest)
 	if t.raise(shard, closed) {
 		t.shardsNews = true
 	}
 }
+
+// NoteSkipped takes a time in which one shard has no local write.
+func (t *Tracker) NoteSkipped(gap hlc.Gap) { t.skipped = t.skipped.Meet(gap) }
+
+// Skipped reports whether no shard heard of can have a local write with this stamp.
+// That lasts only if the whole region has restarted, and has lost the write or is still without its shard.
+func (t *Tracker) Skipped(stamp hlc.Timestamp) bool { return t.skipped.Contains(stamp) }
 
 func (t *Tracker) raise(shard topology.ShardID, closed hlc.Vector) bool {
 	closed = closed.Without(t.region)
@@ -160,7 +175,7 @@ func (t *Tracker) Tick() {
 		}
 	}
 	for _, other := range t.region.Others() {
-		if aggregating && (refresh || draining || t.frontier[other] != t.told.frontier[other]) {
+		if aggregating && (refresh || draining || t.frontier[other] != t.told.frontier[other] || t.wanted[other] != t.told.wanted[other]) {
 			t.tellAbroad(other)
 		}
 	}
@@ -199,6 +214,8 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 		w.Vector(t.abroad)
 		if t.peers.Near(to) {
 			w.Vector(hlc.Vector{t.drains[0].matched, t.drains[1].matched, t.drains[2].matched})
+			w.Uint(uint64(t.skipped.After))
+			w.Uint(uint64(t.skipped.Before))
 		} else {
 			w.Vector(t.complete.Join(t.frontier))
 		}
@@ -214,17 +231,19 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 // Receive takes another node's news.
 func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 	r := wire.NewReader(body)
-	theirs, matched := news{r.Vector(), r.Vector(), r.Vector()}, r.Vector()
+	theirs, matched := news{frontier: r.Vector(), wanted: r.Vector(), abroad: r.Vector()}, r.Vector()
 	if origin := t.cluster.Nodes[from].Region; origin != t.region {
 		t.abroad = t.abroad.Join(theirs.frontier)
-		t.wanted[origin] = max(t.wanted[origin], theirs.wanted[origin])
+		t.Want(origin, theirs.wanted[origin])
+		t.Want(t.region, theirs.wanted[t.region])
 		t.match(t.region.Third(origin), matched)
 		return r.Err()
 	}
 	for _, origin := range t.region.Others() {
 		t.match(origin, matched)
 	}
-	t.news = news{t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad)}
+	theirs.skipped = hlc.Gap{After: hlc.Timestamp(r.Uint()), Before: hlc.Timestamp(r.Uint())}
+	t.news = news{t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad), t.skipped.Meet(theirs.skipped)}
 	for r.More() {
 		shard, closed := r.Uint(), r.Vector()
 		if shard >= uint64(len(t.shards)) {

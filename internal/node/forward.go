@@ -164,8 +164,8 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		kind = declineMessage
 		c.Fail(reason)
 	}
-	if held := n.Replica(shard); held == nil || !held.Serve(c) {
-		c.Reroute(c, errNoReplica)
+	if reason := n.serveHere(c, shard); reason != nil {
+		c.Reroute(c, reason)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
@@ -17,6 +16,7 @@ var (
 	errDiskFull        = command.Errorf(command.Overloaded, "this node is out of disk space; retry later or at another node")
 	errNotArrived      = command.Errorf(command.Behind, "this region does not yet have all that the token names; retry, or go back to the region that issued it")
 	errForgotten       = command.Errorf(command.Behind, "this region has lost writes that the token names, and cannot yet get them back from the others; retry later")
+	errUnaccounted     = command.Errorf(command.NoQuorum, "this region has restarted, and none of the shards that are back has the token's latest write; retry, or run tidemark status")
 	errNoReplica       = command.Errorf(command.NoQuorum, "no replica of this key in the region can serve the request now; retry, or run tidemark status")
 )
 
@@ -41,6 +41,9 @@ func (n *Node) Glance(request *command.Request, record *table.Record, buffer []b
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
+	if request.Past.Provisional != 0 && request.Level != command.Eventual {
+		request.Past = n.anchorAbroad(request.Past)
+	}
 	shard := n.Cluster.ShardOf(request.Key)
 	if response, answered := n.answerAtOnce(shard, request); answered {
 		done(response)
@@ -66,16 +69,29 @@ func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	}, func() { n.route(c, shard, topology.Nobody) })
 }
 
+// anchorAbroad raises other regions' provisional entries to the present, which only their
+// present histories can close. The local entry goes up too: the past is then complete only
+// where a log has reached that time, and so no restart will take it for a lost write.
+func (n *Node) anchorAbroad(past command.Past) command.Past {
+	present := n.Clock.Now() + 1
+	for _, origin := range n.region.Others() {
+		if past.ProvisionalIn(origin) {
+			past = past.Anchor(origin, present)
+			past.Vector[n.region], past.Complete = max(past.Vector[n.region], present), 0
+			n.Frontier.Want(origin, present)
+			n.Frontier.Want(n.region, present)
+		}
+	}
+	return past
+}
+
 // answerAtOnce serves most reads, and refuses what the node has no room for.
 func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (response command.Response, answered bool) {
 	if request.Past.CompleteIn(n.region) {
 		n.Frontier.Learn(request.Past.Vector)
 	}
 	held, writes := n.Replica(shard), request.Operation.Writes()
-	if held != nil && held.Unconfirmed() && request.Level != command.Eventual && n.forgot(request.Past.Vector[n.region]) {
-		return command.Response{Error: errForgotten}, true
-	}
-	if held != nil && !writes && (request.Level == command.Eventual || request.Level == command.Causal && n.Frontier.Includes(request.Past.Vector)) {
+	if held != nil && !writes && (request.Level == command.Eventual || request.Level == command.Causal && n.Frontier.Includes(request.Past.Vector) && !n.forgot(held, request)) {
 		if response, answered = held.Read(request); answered {
 			return response, true
 		}
@@ -90,11 +106,24 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 	return response, false
 }
 
-// forgot reports whether a local write with this timestamp is in no shard's
-// history, which means that all the region's disks went back. Only a node that
-// holds every shard can tell.
-func (n *Node) forgot(stamp hlc.Timestamp) bool {
-	return len(n.held) == len(n.replicas) && !slices.ContainsFunc(n.held, func(held *replica.Replica) bool { return !held.Skipped(stamp) })
+// forgot reports whether a request must see a local write that is in no shard's history, as far as
+// this node has heard. If it is right, all the region's disks went back. The request must wait either way.
+func (n *Node) forgot(held *replica.Replica, request *command.Request) bool {
+	return held.Unconfirmed() && request.Level != command.Eventual && n.Frontier.Skipped(request.Past.FirmIn(n.region))
+}
+
+// serveHere gives a call to this node's replica, or says why another must have it.
+func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
+	switch held := n.Replica(shard); {
+	case held != nil && n.forgot(held, c.Request):
+		if len(n.held) < len(n.replicas) || slices.ContainsFunc(n.held, func(other *replica.Replica) bool { return !other.Current() }) {
+			return errUnaccounted
+		}
+		return errForgotten
+	case held == nil || !held.Serve(c):
+		return errNoReplica
+	}
+	return nil
 }
 
 // weight counts a large request as several, so that the limit also bounds memory.
@@ -127,14 +156,15 @@ func (n *Node) begin(request *command.Request, done func(command.Response)) *rep
 
 // route gives a call to the replica here, or failing that to another, but not to one that has just declined it.
 func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.NodeID) {
-	if held := n.Replica(shard); held != nil && held.Serve(c) {
+	reason := n.serveHere(c, shard)
+	if reason == nil {
 		return
 	}
 	if target := n.target(shard, declined); target != topology.Nobody {
 		n.forward(c, shard, target)
 		return
 	}
-	n.park(c, errNoReplica, topology.Nobody)
+	n.park(c, reason, topology.Nobody)
 }
 
 func (n *Node) reroute(c *replica.Call, reason *command.Error) { n.park(c, reason, topology.Nobody) }

@@ -23,6 +23,7 @@ const (
 	beginCopyCommand
 	copyRowsCommand
 	abandonCopyCommand
+	anchorCommand
 )
 
 // preamble is what a leader says at the head of each entry.
@@ -89,6 +90,8 @@ func (m *Machine) Apply(encoded []byte) {
 		m.applyCollect(r)
 	case resumeCommand:
 		m.applyResume(r.Bool())
+	case anchorCommand:
+		m.applyAnchor(r.Bool())
 	case beginCopyCommand:
 		m.applyBeginCopy(r)
 	case copyRowsCommand:

@@ -190,6 +190,9 @@ func (m *Machine) finishCopy(source *header) {
 		if max(theirs.StrayedAt, ours.StrayedAt) <= theirs.Revealed && (behind || theirs.Strays > ours.Strays) {
 			ours.Strays, ours.StrayedAt = max(ours.Strays, theirs.Strays), theirs.StrayedAt
 		}
+		if behind && theirs.Strays < 0 && hlc.Region(origin) != m.region {
+			ours.Strays, ours.StrayedAt = theirs.Strays, theirs.StrayedAt // it has skipped what the source lacks
+		}
 	}
 	m.copy, m.staged, m.clock = copying{}, nil, max(m.clock, m.streams[m.region].Closed)
 	m.horizon, m.fence = max(m.horizon, source.horizon), max(m.fence, source.fence)

@@ -109,7 +109,7 @@ func (m *Machine) Outcome() Outcome { return m.outcome }
 // Latest returns the timestamp up to which every stream of the region should
 // close, so that all that is visible here can become visible everywhere.
 func (m *Machine) Latest() hlc.Timestamp {
-	return max(m.visible.Latest(), m.epoch, m.streams[m.region].StrayedAt)
+	return max(m.visible.Latest(), m.epoch, m.anchoredAt, m.streams[m.region].StrayedAt)
 }
 
 // Remembers reports whether there are ONCE ids that need time to pass.
@@ -199,7 +199,7 @@ func (m *Machine) Summarize(w *wire.Writer) {
 }
 
 func (h *header) stamps() []*hlc.Timestamp {
-	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.epoch, &h.horizon, &h.fence, &h.resumedFrom, &h.forkedAt}
+	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.epoch, &h.horizon, &h.fence, &h.resumedFrom, &h.forkedAt, &h.anchoredAt}
 }
 
 func (h *header) vectors() []*hlc.Vector {
@@ -214,6 +214,8 @@ func (h *header) encode(w *wire.Writer) {
 	w.Bool(h.reconciling)
 	w.Bool(h.suspect)
 	w.Bool(h.unconfirmed)
+	w.Bool(h.forked)
+	w.Uint(h.resumedNumber)
 	for _, stamp := range h.stamps() {
 		w.Stamp(*stamp)
 	}
@@ -227,7 +229,7 @@ func (h *header) encode(w *wire.Writer) {
 
 func (h *header) decode(r *wire.Reader) {
 	h.term, h.tableNumber, h.lastTable, h.copy = r.Uint(), r.Uint(), r.Uint(), decodeCopying(r)
-	h.reconciling, h.suspect, h.unconfirmed = r.Bool(), r.Bool(), r.Bool()
+	h.reconciling, h.suspect, h.unconfirmed, h.forked, h.resumedNumber = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Uint()
 	for _, stamp := range h.stamps() {
 		*stamp = r.Stamp()
 	}

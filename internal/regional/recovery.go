@@ -12,9 +12,12 @@ type recovery struct {
 	reconciling, suspect bool
 	// unconfirmed means that it went on without hearing from both. Its history may
 	// then lack writes stamped after resumedFrom and before the epoch.
-	unconfirmed bool
-	resumedFrom hlc.Timestamp
-	forkedAt    hlc.Timestamp // the first resumedFrom since the history was last confirmed
+	unconfirmed   bool
+	resumedFrom   hlc.Timestamp
+	resumedNumber uint64 // the count of its writes at the epoch
+	anchoring
+	// forked means that another region has turned out to hold some of what the history lacks.
+	forked bool
 	// awaited is what the copied writes depend on.
 	awaited hlc.Vector
 }
@@ -22,7 +25,12 @@ type recovery struct {
 // Serving reports whether the machine may answer reads and take writes.
 func (m *Machine) Serving() bool {
 	own := &m.streams[m.region]
-	return !m.reconciling && !m.Copying() && m.awaited.Within(m.frontier) && own.Revealed == own.Closed
+	return !m.reconciling && !m.forked && !m.lacking() && !m.Copying() && m.awaited.Within(m.frontier) && own.Revealed == own.Closed
+}
+
+// lacking reports whether a stream has been closed over writes that only a copy can bring.
+func (m *Machine) lacking() bool {
+	return m.streams[0].Strays < 0 || m.streams[1].Strays < 0 || m.streams[2].Strays < 0
 }
 
 // Reconciling reports whether the region's own stream is in doubt.
@@ -49,15 +57,21 @@ func Resume(confirmed bool) []byte {
 func (m *Machine) applyResume(confirmed bool) {
 	own := &m.streams[m.region]
 	if m.reconciling {
-		m.reconciling, m.suspect, m.resumedFrom = false, false, own.Closed
+		m.reconciling, m.suspect, m.resumedNumber = false, false, own.Number
+		if confirmed || !m.unconfirmed || m.Anchored() { // or all since the last founding is provisional
+			m.resumedFrom = own.Closed
+		}
 		if !m.unconfirmed {
 			m.forkedAt = m.resumedFrom
 		}
-		m.epoch = max(m.clock, own.Closed) + 1
+		m.epoch, m.anchoredAt = max(m.clock, own.Closed)+1, 0
 		own.Epoch = m.epoch
 		m.advance(m.epoch, hlc.Vector{})
 	}
-	m.unconfirmed = !confirmed
+	if m.unconfirmed = !confirmed; confirmed {
+		m.forked = false
+		m.anchor()
+	}
 }
 
 // Unconfirmed reports whether another region may hold writes of this one's that it has lost.
@@ -71,8 +85,23 @@ func (m *Machine) HasLeft(epoch hlc.Timestamp) bool {
 	return m.unconfirmed && (epoch < own || epoch > own && !m.reconciling)
 }
 
-// Skipped reports whether stamp lies in the time that the latest founding passed over.
-func (m *Machine) Skipped(stamp hlc.Timestamp) bool { return m.resumedFrom < stamp && stamp < m.epoch }
+// Lost reports whether another region, with this much of this one's stream, holds writes or has
+// closed times that this one's history has gone on without.
+func (m *Machine) Lost(theirs Position) bool {
+	return m.HasLeft(theirs.Epoch) && (theirs.Number > m.resumedNumber || theirs.Closed >= m.epoch)
+}
+
+// Skipped returns the time in which this shard has no write, provisional ones aside.
+// A replica that is not current can speak only for what it has applied.
+func (m *Machine) Skipped(current bool) hlc.Gap {
+	switch {
+	case m.unconfirmed && !m.Anchored() || m.forked:
+		return hlc.Gap{After: m.resumedFrom, Before: hlc.Never}
+	case m.reconciling || !current:
+		return hlc.Gap{After: m.streams[m.region].Closed, Before: hlc.Never}
+	}
+	return hlc.Gap{After: m.resumedFrom, Before: m.epoch}
+}
 
 // noteCollision deals with an origin that lost history and then, by a slow
 // clock, used timestamps that it had already closed. Its new writes there

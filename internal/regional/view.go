@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/table"
 )
@@ -17,6 +18,7 @@ type view struct {
 	withdrawals uint64
 	// covered is a past of which the table shows every write.
 	covered hlc.Vector
+	anchoring
 }
 
 // Share lets Glance read the machine, which must be serving and hold every local write up to closed.
@@ -24,7 +26,7 @@ func (m *Machine) Share(closed hlc.Timestamp) {
 	covered := m.frontier
 	covered[m.region] = closed
 	if shared := m.view.Load(); shared == nil || shared.covered != covered {
-		m.view.Store(&view{m.table, m.withdrawals, covered})
+		m.view.Store(&view{m.table, m.withdrawals, covered, m.anchoring})
 	}
 }
 
@@ -34,13 +36,13 @@ func (m *Machine) Withdraw() {
 	m.view.Store(nil)
 }
 
-// Glance is as in table.Table, but fails unless the key's state includes all of past.
-func (m *Machine) Glance(key []byte, past hlc.Vector, into *table.Record) bool {
+// Glance is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
+func (m *Machine) Glance(key []byte, past hlc.Vector, into *table.Record) (seen command.Past, ok bool) {
 	before := m.view.Load()
 	if before == nil || !past.Within(before.covered) {
-		return false
+		return seen, false
 	}
 	before.table.Glance(key, into)
 	after := m.view.Load()
-	return after != nil && after.withdrawals == before.withdrawals && !into.Missed()
+	return before.pastOf(into.Vector(), m.region), after != nil && after.withdrawals == before.withdrawals && !into.Missed()
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus"
@@ -71,7 +70,7 @@ func (r *Replica) notServing() *command.Error {
 }
 
 func (r *Replica) conclude(result outcome, shown hlc.Vector) {
-	result.call.Done(call.Answer(result.call.Request, result.reply, result.vector.Join(shown), r.region))
+	result.call.Done(r.answer(result.call.Request, result.reply, result.vector.Join(shown)))
 }
 
 // share adds a call to this flush's publication for its key. The latest comparison includes all earlier ones.

@@ -187,8 +187,8 @@ func (r *Replica) Leaders() (regional, strong topology.NodeID) {
 // Unconfirmed is as in regional.Machine.
 func (r *Replica) Unconfirmed() bool { return r.regional.Unconfirmed() }
 
-// Skipped is as in regional.Machine.
-func (r *Replica) Skipped(stamp hlc.Timestamp) bool { return r.regional.Skipped(stamp) }
+// Current reports whether the replica is keeping up with a leader of the regional log.
+func (r *Replica) Current() bool { return r.regionalLog.Current() }
 
 // Summarize writes what every member of one of the Logs has alike at the same point in it.
 func (r *Replica) Summarize(log peers.Channel, w *wire.Writer) {
@@ -243,6 +243,7 @@ func (r *Replica) Flush() {
 		}
 		r.submitPublications()
 	}
+	r.Frontier.NoteSkipped(r.regional.Skipped(r.regionalLog.CaughtUp()))
 	if r.serving() && !r.regional.Unconfirmed() {
 		r.regional.Share(r.lease.Close(r.Clock.Now()))
 	} else {

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 
-	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -85,7 +84,7 @@ func (r *Replica) scanFrom(c *Call, bookmark scan.Bookmark) {
 		if bookmark.Place = step.Next; bookmark.Place != "" {
 			next = command.NewCursor(c.Cursor.Slot(), r.scans.bookmarks.Advance(bookmark, r.region, r.Random))
 		}
-		c.Done(call.Answer(c.Request, step.Reply(next), r.regional.Visible(), r.region))
+		c.Done(r.answer(c.Request, step.Reply(next), r.regional.Visible()))
 	})
 	stored, from := table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}}, bookmark.Place
 	r.State.ReadLater(func() { step.Take(stored, from) }, func() {

@@ -39,7 +39,7 @@ func (r *Replica) serveStrong(c *Call) bool {
 		c.Fail(errNoRegionalQuorum)
 		return true
 	}
-	if !r.fit() || !r.strongLog.Current() || r.strongLog.Leaving() {
+	if !r.fit() || !r.strongLog.Current() || r.strongLog.Leaving() || !r.regional.Anchored() {
 		return false
 	}
 	// offer asks too, but getting that far costs too much in a flood.
@@ -71,6 +71,10 @@ func (r *Replica) majorityHeardWithin(limit time.Duration) bool {
 }
 
 func (r *Replica) offer(c *Call) {
+	if !r.regional.Anchored() { // the log was founded again while the call waited
+		c.Reroute(c, errRepairing)
+		return
+	}
 	ours, theirs, settled := r.regional.Record(c.Key), r.agreed.Record(c.Key), r.regional.Settled()
 	cost := strongCost(&c.Command, ours, theirs)
 	share := r.Rations.of(cost)
@@ -88,14 +92,14 @@ func (r *Replica) offer(c *Call) {
 	}
 	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: ours.Beyond(theirs)}}
 	if share.spend(cost); len(offer.Delta.Parts) > 0 {
-		offer.Vector = ours.Vector()
+		offer.Vector = r.regional.PastOf(ours.Vector()).Vector
 		share.spend(evaluate.MergeCost(len(offer.Delta.Parts), 0))
 	} else if !c.Operation.Writes() {
 		r.readAgreed(c, settled)
 		return
 	}
 	dependencies, agreedVector := offer.Vector, theirs.Vector()
-	if c.Operation.Writes() {
+	if c.Past = r.regional.Firm(c.Past); c.Operation.Writes() {
 		dependencies = dependencies.Join(c.Past.Vector)
 	}
 	barrier := agreed.Barrier{Region: r.region, Through: dependencies[r.region]}

@@ -25,11 +25,14 @@ func (r *Replica) Glance(request *command.Request, record *table.Record, buffer 
 	needed := request.Past.Vector
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
-	}
-	if !r.regional.Glance(request.Key, needed, record) || evaluate.ReadCost(record, &request.Command) >= quickCost {
+	} else if request.Past.Provisional != 0 {
 		return response, false
 	}
-	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), record.Vector(), r.region), !record.Missed()
+	seen, ok := r.regional.Glance(request.Key, needed, record)
+	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
+		return response, false
+	}
+	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), seen, r.region), !record.Missed()
 }
 
 // Read answers a causal or eventual read if it can do so at once, quickly and from memory.
@@ -52,7 +55,16 @@ func (r *Replica) answerOn(share *ration, request *command.Request, record *tabl
 	if share != nil {
 		share.spend(evaluate.ReplyCost(record, &request.Command, reply))
 	}
-	return call.Answer(request, reply, record.Vector(), r.region)
+	return r.answer(request, reply, record.Vector())
+}
+
+// answer returns the response to a request that was evaluated here, on a state with this vector.
+func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector) command.Response {
+	response := call.Answer(request, reply, r.regional.PastOf(seen), r.region)
+	if request.Level != command.Eventual { // whose token nobody has checked for lost writes
+		response.Past = r.regional.Firm(response.Past)
+	}
+	return response
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
@@ -209,7 +221,7 @@ func (r *Replica) submitWrite(c *Call) {
 		case outcome.Refused:
 			c.Reroute(c, errRepairing)
 		default:
-			c.Done(call.Answer(c.Request, outcome.Reply, outcome.Vector, r.region))
+			c.Done(r.answer(c.Request, outcome.Reply, outcome.Vector))
 		}
 	})
 }

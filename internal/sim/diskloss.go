@@ -211,7 +211,7 @@ func (r *run) forgetRegions(regions ...hlc.Region) {
 // tell, unless the run's rollbacks are unnoticed.
 func (r *run) restoreDisks(victims []*world.Machine) {
 	if r.result.Options.Unnoticed {
-		r.rollBackUnnoticed(victims)
+		r.watchRollback(func() { r.replaceDisks(victims) })
 		return
 	}
 	for _, victim := range victims {
@@ -220,13 +220,13 @@ func (r *run) restoreDisks(victims []*world.Machine) {
 	r.replaceDisks(victims)
 }
 
-// rollBackUnnoticed lasts until the cluster is healthy again. If another fault
+// watchRollback starts one that is unnoticed, and lasts until the cluster is healthy again. If another fault
 // strikes meanwhile the region may go on without its history, as after any
 // restart, and give stale reads (docs/consistency.md). Every other promise holds even then.
-func (r *run) rollBackUnnoticed(victims []*world.Machine) {
+func (r *run) watchRollback(start func()) {
 	r.Counters["simulator: unnoticed rollbacks"]++
 	started, overlapped := false, false
-	r.Go(func() { r.replaceDisks(victims); started = true })
+	r.Go(func() { start(); started = true })
 	r.Until(recoveryBound, func() bool {
 		overlapped = overlapped || r.faultsInForce > 1
 		return started && r.allHealthy()

@@ -34,7 +34,12 @@ var faults = map[string]func(*run){
 	"lose-two":    alone((*run).loseTwoOfThree),
 	"lose-region": alone((*run).loseRegion),
 	"lose-eight":  alone((*run).loseAllButOne),
+	"maroon":      (*run).maroonRegion,
+	"rollback":    alone((*run).rollBackMarooned),
 }
+
+// longFaults outlast most runs, and so happen only in those that ask for them.
+var longFaults = []string{"maroon", "rollback"}
 
 // FaultNames lists the kinds of fault.
 func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }

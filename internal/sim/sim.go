@@ -104,6 +104,7 @@ type run struct {
 	faultsInForce int
 	// mayBeStale means that another fault struck while a region was rolled back unnoticed.
 	mayBeStale bool
+	rolledBack bool // unnoticed, and in a cut
 }
 
 // region is what the simulator knows of one region's clients.

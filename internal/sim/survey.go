@@ -43,7 +43,7 @@ func (r *run) scan(machine *world.Machine) {
 		}
 		if cursor = reply.Elements[0].String(); cursor == "0" {
 			r.Counters["simulator: scans finished"]++
-			if len(owed) > 0 && !r.result.Options.Unnoticed {
+			if len(owed) > 0 && !r.result.Options.Unnoticed && !(r.rolledBack && (level == command.Eventual || r.mayBeStale)) {
 				r.Failf("SCAN missed a key", "%v, in %s: %q", level, r.Map.Regions[machine.Region], slices.Sorted(maps.Keys(owed)))
 			}
 			return
@@ -59,9 +59,10 @@ func (r *run) lastingKeys(region hlc.Region, others bool) (keys map[string]bool,
 		adds := operation.Words[0] == "XADD" || operation.Words[0] == "INCRBY" && shapeOf(operation.Key()) != "reset"
 		if adds && operation.Answered() && (others || operation.Region == r.Map.Regions[region]) {
 			keys[operation.Key()] = true
-			past.Vector = past.Vector.Join(r.tokens[operation.ID].past.Vector)
+			past = past.Merge(r.tokens[operation.ID].past)
 		}
 	}
+	past.Complete = 0
 	return keys, past
 }
 

@@ -129,7 +129,7 @@ func (e *Exchange) Tick() {
 		e.report()
 	}
 	for _, region := range e.region.Others() {
-		if e.heard(region) {
+		if e.heard(region) && e.mayShip(region) {
 			e.ship(region, newRound)
 		}
 	}

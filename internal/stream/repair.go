@@ -23,6 +23,7 @@ const (
 // repair is the state of bringing this region's copy back.
 type repair struct {
 	submitting bool
+	aloneAt    time.Duration // when no other region's replica was last to be heard
 	// A region says that it wants to copy before it starts, so that the others
 	// keep their streams from the point that it will reach.
 	wanted   bool
@@ -34,6 +35,9 @@ type repair struct {
 
 func (e *Exchange) tickRepair() {
 	e.resume()
+	if e.awaited() && e.Lease.Idle() {
+		e.Group.Nudge()
+	}
 	if e.repair.pull != nil {
 		if !e.repair.pull.Tick() {
 			e.repair.pull = nil
@@ -63,10 +67,29 @@ func (e *Exchange) resume() {
 	case e.Machine.Reconciling():
 		ready, confirmed = e.reconciled()
 	case e.Machine.Unconfirmed():
+		e.anchor()
 		ready = e.vouchedFor()
 	}
 	if ready {
 		e.submitOnce(regional.Resume(confirmed))
+	}
+}
+
+// anchor records the first contact with another region, and any sign that this one has lost history.
+// It is worth waiting for a report, which says both, but the other region may have no leader to send one.
+func (e *Exchange) anchor() {
+	reported, lost, alone := false, false, true
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		reported, lost = reported || r.term != 0, lost || e.heard(region) && e.Machine.Lost(r.streams[e.region].Position)
+		alone = alone && !slices.ContainsFunc(e.Cluster.HoldersIn(e.Shard, region), e.Peers.Alive)
+	}
+	if alone {
+		e.repair.aloneAt = e.Clock.Elapsed()
+	}
+	inTouch := reported || e.Clock.Since(max(e.startedAt, e.repair.aloneAt)) > silentRegionGrace
+	if inTouch && !e.Machine.Anchored() || lost && !e.Machine.Forked() {
+		e.submitOnce(regional.Anchor(lost))
 	}
 }
 
@@ -119,6 +142,16 @@ func (e *Exchange) vouchedFor() bool {
 		}
 	}
 	return true
+}
+
+// awaited reports whether another region cannot copy this one until the log reaches
+// a time that so far only the lease has closed. A log that is not serving has no other reason to.
+func (e *Exchange) awaited() bool {
+	others := e.region.Others()
+	return !e.Machine.Reconciling() && slices.ContainsFunc(others[:], func(region hlc.Region) bool {
+		theirs := e.remotes[region].streams[e.region]
+		return theirs.Strays < 0 && theirs.StrayedAt > e.Machine.Position(e.region).Closed
+	})
 }
 
 // copySource returns a region whose table this one needs.

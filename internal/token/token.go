@@ -1,7 +1,7 @@
 // Package token owns the text form of a client's causal past.
 //
-// A token is a version, a command.Past and a MAC, in URL-safe base64. It has
-// the same length in a cluster of any size. Only a holder of the cluster's
+// A token is a version, a command.Past and a MAC, in URL-safe base64. Its length
+// does not depend on the size of the cluster. Only a holder of the cluster's
 // secret can make one, so a client cannot drag clocks forward or claim that a
 // region holds what it does not.
 package token
@@ -22,17 +22,18 @@ import (
 const (
 	// None is what a client sends when it has no token.
 	None = "-"
-	// Length is the number of characters in every token.
-	Length = rawBytes / 3 * 4
+	// Length is the number of characters in a token, unless its past is provisional.
+	Length            = (bodyBytes + macBytes) / 3 * 4
+	provisionalLength = (bodyBytes + provisionalBytes + macBytes) / 3 * 4
 	// MaxMerged is how many tokens may be joined by commas.
 	MaxMerged = 16
 
-	version   = 1
-	bodyBytes = 2 + 8*hlc.Regions // version, Complete, Vector
-	// macBytes makes rawBytes a multiple of three. Base64 then has no spare
+	version          = 1
+	bodyBytes        = 2 + 8*hlc.Regions // version, Complete, Vector
+	provisionalBytes = 1 + 8             // Provisional, Firm
+	// macBytes makes both sizes multiples of three. Base64 then has no spare
 	// bits, so a past has exactly one spelling.
 	macBytes = 13
-	rawBytes = bodyBytes + macBytes
 )
 
 var (
@@ -49,7 +50,7 @@ type Signer struct{ workspaces sync.Pool }
 // workspace holds buffers too, since whatever is passed to a hash.Hash escapes to the heap.
 type workspace struct {
 	mac hash.Hash
-	raw [rawBytes]byte
+	raw [bodyBytes + provisionalBytes + macBytes]byte
 	sum [sha256.Size]byte
 }
 
@@ -66,12 +67,14 @@ func NewSigner(secret []byte) *Signer {
 func (s *Signer) Append(dst []byte, past command.Past) []byte {
 	w := s.workspaces.Get().(*workspace)
 	defer s.workspaces.Put(w)
-	w.raw[0], w.raw[1] = version, past.Complete
-	for region, timestamp := range past.Vector {
-		binary.BigEndian.PutUint64(w.raw[2+8*region:], uint64(timestamp))
+	body := append(w.raw[:0], version, past.Complete)
+	for _, timestamp := range past.Vector {
+		body = binary.BigEndian.AppendUint64(body, uint64(timestamp))
 	}
-	copy(w.raw[bodyBytes:], w.sign())
-	return base64.RawURLEncoding.AppendEncode(dst, w.raw[:])
+	if past.Provisional != 0 {
+		body = binary.BigEndian.AppendUint64(append(body, past.Provisional), uint64(past.Firm))
+	}
+	return base64.RawURLEncoding.AppendEncode(dst, append(body, w.sign(body)...))
 }
 
 // Parse returns the past that text names. Text is None, a token, or up to
@@ -100,28 +103,32 @@ func (w *workspace) parse(text []byte) (past command.Past, _ *command.Error) {
 	if string(text) == None {
 		return past, nil
 	}
-	if len(text) != Length {
+	if len(text) != Length && len(text) != provisionalLength {
 		return past, errMalformed
 	}
-	if size, err := base64.RawURLEncoding.Decode(w.raw[:], text); err != nil || size != rawBytes {
+	size, err := base64.RawURLEncoding.Decode(w.raw[:], text)
+	if err != nil || size != len(text)/4*3 {
 		return past, errMalformed
 	}
+	body, mac := w.raw[:size-macBytes], w.raw[size-macBytes:size]
 	if w.raw[0] != version {
 		return past, errVersion
 	}
-	if !hmac.Equal(w.raw[bodyBytes:], w.sign()) {
+	if !hmac.Equal(mac, w.sign(body)) {
 		return past, errForged
 	}
 	past.Complete = w.raw[1]
 	for region := range past.Vector {
 		past.Vector[region] = hlc.Timestamp(binary.BigEndian.Uint64(w.raw[2+8*region:]))
 	}
+	if rest := body[bodyBytes:]; len(rest) > 0 {
+		past.Provisional, past.Firm = rest[0], hlc.Timestamp(binary.BigEndian.Uint64(rest[1:]))
+	}
 	return past, nil
 }
 
-// sign returns the MAC of the body in w.raw.
-func (w *workspace) sign() []byte {
+func (w *workspace) sign(body []byte) []byte {
 	w.mac.Reset()
-	w.mac.Write(w.raw[:bodyBytes])
+	w.mac.Write(body)
 	return w.mac.Sum(w.sum[:0])[:macBytes]
 }

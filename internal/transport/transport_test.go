@@ -176,7 +176,7 @@ func TestOnlyTheRightPeersAreLetIn(t *testing.T) {
 }
 
 func TestAnotherVersionIsRefused(t *testing.T) {
-	err := readGreeting(bufio.NewReader(strings.NewReader(magic+"\x02 and a new format")), new(hello))
+	err := readGreeting(bufio.NewReader(strings.NewReader(magic+string(rune(version+1))+" and a new format")), new(hello))
 	if !errors.Is(err, ErrRefused) {
 		t.Errorf("got %v", err)
 	}

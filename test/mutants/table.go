@@ -82,6 +82,16 @@ var mutants = []mutant{
 		"stream/repair.go", "e.lacks(origin, r.streams[origin])", "e.lacks(origin, holding{})"},
 
 	// Moves.
+	{"provisional-token", "TestARolledBackRegionsNewWritesAreNotTakenForOldOnes", "",
+		"node/route.go", "if past.ProvisionalIn(origin) {", "if false {"},
+	{"firm-entry", "TestALaterTokenDoesNotHideALostWrite", "",
+		"node/route.go", "request.Past.FirmIn(n.region))", "request.Past.FirmIn(n.region)) && request.Past.Provisional == 0"},
+	{"forked", "TestALaterTokenDoesNotHideALostWrite", "",
+		"regional/recovery.go", "!m.forked && ", ""},
+	{"lacking", "TestARolledBackRegionsNewWritesAreNotTakenForOldOnes", "",
+		"regional/recovery.go", "!m.lacking() && ", ""},
+	{"anchor", "TestARolledBackRegionsEffectDoesNotOutrunItsCause", "",
+		"regional/anchor.go", "max(seen[region], a.anchoredAt)", "seen[region]"},
 	{"leaver-in-roster", "TestALeaverMayHoldTheOnlyCopy", "",
 		"replica/move.go", "r.Cluster.HoldersIn(r.shard, r.region)", "shard.Rosters[r.region]"},
 	{"forgotten-move", "TestDisksFromBeforeAMoveFoundNothing", "",

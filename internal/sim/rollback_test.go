@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// The scripts here put a whole region back on old disks, in a cut, and leave it no trace of that.
+
+var everySkew = map[string]time.Duration{"right": 0, "seconds slow": -8 * time.Second, "an hour slow": -time.Hour}
+
+// restartAlone cuts a region off and restarts it on other disks, with its clocks off until the heal.
+func (s scene) restartAlone(region hlc.Region, disks diskSupply, skew time.Duration) (heal func()) {
+	setSkew := func(skew time.Duration) {
+		for _, machine := range s.in(region) {
+			machine.Skew = skew
+		}
+	}
+	rejoin := s.isolate(s.in(region)...)
+	setSkew(skew)
+	s.restartOn(region, disks)
+	s.Sleep(4 * time.Second)
+	return func() {
+		rejoin()
+		setSkew(0)
+	}
+}
+
+// stageRollback has a shopper write the first of two shards' probe keys in ap, which then goes back to before that.
+func stageRollback(t *testing.T, script func(s scene, shopper *visitor, heal func())) {
+	for name, skew := range everySkew {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stageWith(t, 2, func(shape *Shape) {
+				shape.Limits, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 2, false
+			}, func(s scene) {
+				shopper := s.visit(ap)
+				s.awaitDurable(s.Machines...)
+				backups := backUp(s.in(ap))
+				s.Sleep(10 * time.Second)
+				shopper.gets(causal, "SET "+s.probeKeys[0]+" lost", "OK")
+				s.settlesOn("GET "+s.probeKeys[0], "lost")
+				script(s, shopper, s.restartAlone(ap, backups, skew))
+			})
+		})
+	}
+}
+
+// comesToGet fails unless a causal request, by each client that next returns, is refused until one gives want.
+func (s scene) comesToGet(next func() *visitor, line, want string) {
+	s.expect(s.Until(recoveryBound, func() bool {
+		client := next()
+		answer := client.ask(causal, line)
+		s.expect(answer == want || answer == "BEHIND" || answer == "NOQUORUM", "at %v, %s gave %q; want %q", client.machine, line, answer, want)
+		return answer == want
+	}), "%s never gives %q", line, want)
+}
+
+// With slow clocks, the new write bears a time that the other regions have long since passed.
+func TestARolledBackRegionsNewWritesAreNotTakenForOldOnes(t *testing.T) {
+	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		newcomer := s.visit(ap)
+		newcomer.gets(causal, "HSET cart hat 1", "1")
+		for _, line := range []string{"HGET cart hat", "DEL cart"} {
+			newcomer.handTo(us).gets(causal, line, "BEHIND")
+			newcomer.handTo(eu).gets(strong, line, "BEHIND")
+		}
+		heal()
+		s.comesToGet(func() *visitor { return newcomer.handTo(us) }, "HGET cart hat", "1")
+		s.settlesOn("GET "+s.probeKeys[0], "lost")
+	})
+}
+
+// One shard in us is repaired while the other has yet to hear that anything is amiss.
+func TestARolledBackRegionsEffectDoesNotOutrunItsCause(t *testing.T) {
+	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		effect, cause, writer := "{"+s.probeKeys[0]+"}effect", s.probeKeys[1], s.visit(ap)
+		writer.gets(causal, "SET "+cause+" cause", "OK")
+		writer.gets(causal, "SET "+effect+" effect", "OK")
+		bystander, resume := s.stallStreams(1, us)
+		defer resume()
+		heal()
+		s.Together(2, func(index int) {
+			reader := []*visitor{s.visitAt(bystander), s.visit(ap)}[index]
+			s.expect(s.Until(recoveryBound, func() bool {
+				reader.past = command.Past{}
+				return reader.ask(eventual, "GET "+effect) == "effect"
+			}), "%v never shows the effect", reader.machine)
+			reader.machine = bystander
+			s.comesToGet(func() *visitor { return reader }, "GET "+cause, "cause")
+		})
+	})
+}
+
+func TestALaterTokenDoesNotHideALostWrite(t *testing.T) {
+	stageRollback(t, func(s scene, shopper *visitor, heal func()) {
+		readLost, newcomer := "GET "+s.probeKeys[0], s.visit(ap)
+		newcomer.gets(causal, "SET new meanwhile", "OK")
+		merged := func() *visitor {
+			client := shopper.handTo(ap)
+			client.past = client.past.Merge(newcomer.past)
+			return client
+		}
+		browsing := func() *visitor {
+			client := shopper.handTo(ap)
+			client.ask(eventual, "INCR "+s.probeKeys[1])
+			return client
+		}
+		holders := []func() *visitor{func() *visitor { return shopper }, merged, browsing}
+		for _, holder := range holders {
+			holder().gets(causal, readLost, "BEHIND")
+		}
+		newcomer.gets(causal, "GET new", "meanwhile")
+		heal()
+		s.Together(len(holders), func(index int) { s.comesToGet(holders[index], readLost, "lost") })
+	})
+}
+
+// Nothing is written after the heal, so only the token itself can make ap close its streams.
+func TestAProvisionalTokenWorksEverywhereAfterAnHonestRestart(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
+		shopper := s.visit(ap)
+		shopper.gets(causal, "SET k mine", "OK")
+		s.expect(shopper.past.Provisional != 0, "the token is not provisional")
+		heal()
+		s.Sleep(30 * time.Second)
+		for region := range hlc.Region(hlc.Regions) {
+			traveller := shopper.handTo(region)
+			traveller.gets(causal, "GET k", "mine")
+			s.expect(traveller.past.Provisional == 0, "the token is still provisional")
+			traveller.handTo(region.Others()[0]).gets(strong, "GET k", "mine")
+		}
+	})
+}
+
+func TestMaroonedRegionsUnderLoad(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expectPass(t, Run(seed, Options{Faults: []string{"rollback"}}))
+			expectPass(t, Run(seed, Options{Faults: []string{"maroon", "crash", "partial-cut"}}))
+		})
+	}
+}
