@@ -218,28 +218,39 @@ func (m *Machine) receive(batch Batch) {
 	m.reveal()
 }
 
+// mostTouched is how many keys are readied at a time, to be revealed while the processor's cache still has them.
+const mostTouched = 128
+
 // reveal makes visible, in each stream's order, the writes within the frontier.
 func (m *Machine) reveal() {
 	for origin, queue := range m.queues {
-		position := &m.streams[origin]
-		queue.Read(position.Revealed, func(stamp hlc.Timestamp, record []byte) bool {
-			r := wire.NewReader(record)
-			write := decodeStreamed(r)
-			if !write.vector.Without(m.region).Within(m.frontier) {
-				return false
-			}
-			m.room.Reset()
-			m.delta.DecodeIn(&m.room, r)
-			r.Must()
-			m.merge(m.table.Record(m.delta.Key), m.delta, write.vector)
-			m.taps.note(hlc.Region(origin), record)
-			position.Revealed, position.RevealedNumber = stamp, write.number
-			return true
-		})
-		if position.Revealed >= queue.Last() {
+		for m.revealNext(hlc.Region(origin)) == mostTouched {
+			m.touchRevealed()
+		}
+		if position := &m.streams[origin]; position.Revealed >= queue.Last() {
 			position.Revealed, position.RevealedNumber = position.Closed, position.Number
 		}
 	}
+}
+
+func (m *Machine) revealNext(origin hlc.Region) (count int) {
+	position := &m.streams[origin]
+	m.queues[origin].Read(position.Revealed, func(stamp hlc.Timestamp, record []byte) bool {
+		r := wire.NewReader(record)
+		write := decodeStreamed(r)
+		if !write.vector.Without(m.region).Within(m.frontier) {
+			return false
+		}
+		m.room.Reset()
+		m.delta.DecodeIn(&m.room, r)
+		r.Must()
+		m.merge(m.table.Record(m.delta.Key), m.delta, write.vector)
+		m.taps.note(origin, record)
+		position.Revealed, position.RevealedNumber = stamp, write.number
+		count++
+		return count < mostTouched
+	})
+	return count
 }
 
 // eachHidden visits, in order, the keys of an origin's writes that frontier would reveal, until visit returns false.
@@ -252,7 +263,6 @@ func (m *Machine) eachHidden(origin hlc.Region, frontier hlc.Vector, visit func(
 
 // touchRevealed readies the keys that reveal is about to change.
 func (m *Machine) touchRevealed() {
-	const mostTouched = 128
 	touched := 0
 	for origin := range hlc.Region(hlc.Regions) {
 		m.eachHidden(origin, m.frontier, func(key []byte) bool {
