@@ -328,6 +328,9 @@ func TableRow(name []byte) []byte {
 	return nil
 }
 
+// Waits implements consensus.Machine.
+func (m *Machine) Waits() int { return m.table.Waits() + m.ledger.Waits() }
+
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int { return m.table.Unsaved() }
 

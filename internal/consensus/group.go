@@ -44,6 +44,8 @@ type Machine interface {
 	Begin(term uint64, preamble []byte)
 	// Apply applies the entry's next command.
 	Apply(command []byte)
+	// Waits counts the reads that have held up the core. It only paces Apply, and is no part of the state.
+	Waits() int
 	// Unsaved returns about how many bytes a checkpoint would write.
 	Unsaved() int
 	// Checkpoint adds all changes to batch. Saved is called once that is durable.

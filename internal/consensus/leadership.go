@@ -36,6 +36,7 @@ type leading struct {
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	catchUp        catchUp
+	applied        map[topology.NodeID]report
 }
 
 // noteLeader follows a change of term or leader.
@@ -139,6 +140,35 @@ func (g *Group) handOver() {
 			return
 		}
 	}
+}
+
+// report is the index that a follower has applied, and when it first said so.
+type report struct {
+	index uint64
+	at    time.Duration
+}
+
+func (g *Group) noteApplied(follower topology.NodeID, index uint64) {
+	l := &g.member.leading
+	if g.member.leader != g.self || l.applied[follower].index == index || !slices.Contains(g.config.Roster, follower) {
+		return
+	}
+	if l.applied == nil {
+		l.applied = map[topology.NodeID]report{}
+	}
+	l.applied[follower] = report{index, g.Clock.Elapsed()}
+}
+
+// AppliedByAll returns, on a leader, how far the slowest member has applied the log.
+// It leaves out any that is Unwell or stands still, as one does while it fetches a snapshot.
+func (g *Group) AppliedByAll() uint64 {
+	least := g.applied.Index
+	for follower, latest := range g.member.leading.applied {
+		if g.Clock.Since(latest.at) < 5*g.config.Heartbeat && g.Peers.Health(follower) != peers.Unwell {
+			least = min(least, latest.index)
+		}
+	}
+	return least
 }
 
 func (g *Group) keepsUp(voter uint64) (keepsUp bool) {

@@ -45,16 +45,17 @@ func handle[M any](r *wire.Reader, from topology.NodeID, decode func(*wire.Reade
 	return r.Err()
 }
 
-// envelope is a Raft message. Raft tells a follower only of commits that it
-// already holds, so the true commit index goes beside it.
+// envelope is a Raft message, and how far its sender has come.
 type envelope struct {
-	message      *raftpb.Message
-	leaderCommit uint64
+	message *raftpb.Message
+	// reached is a leader's commit index, which Raft tells only as far as the
+	// follower holds entries. From any other member it is the index applied.
+	reached uint64
 }
 
 func (e envelope) encode(w *wire.Writer) {
 	m := e.message
-	w.Uint(e.leaderCommit)
+	w.Uint(e.reached)
 	w.Byte(byte(m.GetType()))
 	for _, large := range [...]uint64{m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm()} {
 		w.Fixed(large)
@@ -68,7 +69,7 @@ func (e envelope) encode(w *wire.Writer) {
 }
 
 func decodeEnvelope(r *wire.Reader) envelope {
-	leaderCommit := r.Uint()
+	reached := r.Uint()
 	// One allocation holds the message and the fields that it points to.
 	d := &struct {
 		message                                      raftpb.Message
@@ -86,7 +87,7 @@ func decodeEnvelope(r *wire.Reader) envelope {
 	if raft.IsLocalMsg(d.kind) || raft.IsLocalMsgTarget(d.from) || d.kind == raftpb.MsgProp {
 		r.Fail()
 	}
-	return envelope{m, leaderCommit}
+	return envelope{m, reached}
 }
 
 func encodeEntries(w *wire.Writer, entries []*raftpb.Entry) {

@@ -110,8 +110,10 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= m.term {
 			m.election.hear(g.Clock.Elapsed())
-			g.aimAt(e.leaderCommit)
+			g.aimAt(e.reached)
 		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.noteApplied(from, e.reached)
 	case raftpb.MsgSnap:
 		if message.GetTerm() >= m.term {
 			g.onSnapshotOffer(from, message)
@@ -135,8 +137,15 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 		g.step(message)
 	} else if to := machineOf(message.GetTo()); to != g.self && to != topology.Nobody && !g.repeatsAcknowledgement(message) && !g.witnessedAlready(message) {
 		g.witness(message)
-		g.send(to, raftMessage, envelope{message, g.member.progress.commit}.encode)
+		g.send(to, raftMessage, envelope{message, g.reached(message)}.encode)
 	}
+}
+
+func (g *Group) reached(message *raftpb.Message) uint64 {
+	if kind := message.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp {
+		return g.applied.Index
+	}
+	return g.member.progress.commit
 }
 
 // acknowledgement is the latest that a follower has sent.
@@ -256,19 +265,20 @@ func (q *writeQueue) after(action func()) {
 }
 
 // applyCommitted applies entries, unless too much already waits for a checkpoint. It
-// stops after about a chunk until time has moved on, so that a group that is catching up
-// does not keep the node from its requests and its other groups' heartbeats.
+// stops after about a chunk, or as many reads from the disk as take that long, until time has moved on.
+// A group that is catching up then does not keep the node from its requests and its other groups' heartbeats.
 func (g *Group) applyCommitted() {
-	const leastShare = 4 << 10
-	m, share := g.member, &g.share
+	const leastShare, waitsInShare = 4 << 10, 128
+	m, share, whole := g.member, &g.share, max(g.ChunkBytes, leastShare)
 	if share.at != g.Clock.Elapsed() {
-		share.at, share.bytes = g.Clock.Elapsed(), max(g.ChunkBytes, leastShare)
+		share.at, share.bytes = g.Clock.Elapsed(), whole
 	}
 	for len(m.unapplied) > 0 && share.bytes > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
 		for ; len(message.Entries) > 0 && share.bytes > 0; message.Entries = message.Entries[1:] {
-			share.bytes -= len(message.Entries[0].Data)
+			waits := g.config.Machine.Waits()
 			g.apply(message.Entries[0])
+			share.bytes -= len(message.Entries[0].Data) + (g.config.Machine.Waits()-waits)*whole/waitsInShare
 		}
 		if len(message.Entries) == 0 {
 			m.unapplied = slices.Delete(m.unapplied, 0, 1)

@@ -27,6 +27,7 @@ type Ledger struct {
 	rowKey          wire.Writer
 	expired         bool // a generation awaits deletion
 	reading         bool // part of a filter is on its way from the disk
+	waits           int
 }
 
 // New returns an empty ledger that will live in space.
@@ -72,8 +73,12 @@ func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (
 	} else if from.unread == nil {
 		return nil, false
 	}
+	l.waits++
 	return l.space.Get(l.keyOf(number, key, id))
 }
+
+// Waits counts the ids that were looked for on disk.
+func (l *Ledger) Waits() int { return l.waits }
 
 // Remember records an id's reply, unless the id is empty.
 func (l *Ledger) Remember(key, id, reply []byte) {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -12,12 +13,33 @@ import (
 //
 // The window is sized for the distance between regions. Put in the log all at
 // once, it would stand ahead of every local write, so it goes in a chunk at a
-// time, as fast as the log commits them.
+// time, as fast as the slowest replica applies them. The frontier follows, and so does revealing.
 type intake struct {
 	accepted hlc.Timestamp // how far the commands that wait or are submitted reach
 	// waiting holds two senders' windows at most. Further batches are dropped, and sent again.
 	waiting                      [][]byte
 	waitingBytes, submittedBytes int
+	// lately is the last few whole chunks that this replica has applied, oldest first.
+	lately [leadChunks]applied
+}
+
+type applied struct {
+	index uint64
+	at    time.Duration
+}
+
+const (
+	// leadChunks is how far a drain may run ahead of a follower. A majority alone would leave
+	// the third replica ever further behind, and its own clients' writes wait until it has applied them.
+	leadChunks = 4
+	// followerPatience keeps a follower that crawls, or has much else to catch up on, from stopping a drain.
+	followerPatience = 200 * time.Millisecond
+)
+
+// outruns reports whether another chunk would be too far ahead of a follower.
+func (e *Exchange) outruns(in *intake) bool {
+	oldest := in.lately[0]
+	return e.Clock.Since(oldest.at) < followerPatience && e.Group.AppliedByAll() < oldest.index
 }
 
 func (e *Exchange) onBatch(batch regional.Batch) {
@@ -33,7 +55,7 @@ func (e *Exchange) onBatch(batch regional.Batch) {
 }
 
 func (e *Exchange) feed(in *intake) {
-	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes {
+	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && !e.outruns(in) {
 		command, term := in.waiting[0], e.term
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)
@@ -43,6 +65,9 @@ func (e *Exchange) feed(in *intake) {
 			}
 			if in.submittedBytes -= len(command); fate != consensus.Applied || e.Machine.Outcome().Refused {
 				*in = intake{submittedBytes: in.submittedBytes}
+			} else if len(command) >= e.ChunkBytes {
+				copy(in.lately[:], in.lately[1:])
+				in.lately[leadChunks-1] = applied{e.Group.Applied().Index, e.Clock.Elapsed()}
 			}
 		})
 	}

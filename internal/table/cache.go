@@ -29,6 +29,7 @@ type Cache struct {
 	lastOwner arena.Owner
 	cold      []*Table // those not yet read whole
 	counting  bool     // a page of the census is being read
+	waits     int
 	scratch   wire.Writer
 }
 

@@ -81,7 +81,9 @@ func (r *Record) stored(name string) (row []byte) {
 
 // mayWait reports whether the record may use the disk, and notes a miss if not.
 func (r *Record) mayWait() bool {
-	r.missed = r.peeking
+	if r.missed = r.peeking; !r.peeking {
+		r.table.cache.waits++
+	}
 	return !r.peeking
 }
 

@@ -66,6 +66,9 @@ func (t *Table) Close() { t.cache.forget(t) }
 // Unsaved returns the size of what has changed since the last checkpoint.
 func (t *Table) Unsaved() int { return t.changes.Size() }
 
+// Waits counts the times that the core has waited for any of the node's tables to be read.
+func (t *Table) Waits() int { return t.cache.waits }
+
 // Checkpoint adds every change to batch. Call saved once that is durable, and
 // before the next checkpoint.
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
@@ -80,6 +83,7 @@ func (t *Table) Record(key []byte) *Record {
 	record, cached := t.cached(key, t.cache.packed.Get)
 	if !cached && t.mayStore(key) {
 		t.noteWait()
+		t.cache.waits++
 		record.loadHead(t.space.Get(t.keyOf(key, "")))
 		record.store()
 	} else if cached && record.liveEntries == 0 { // a thread's new entry needs none of the old
