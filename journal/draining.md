@@ -53,3 +53,38 @@ acknowledgements wait for the disk; each points into the message that it answers
 A leader that is probing repeats a 256 KiB chunk every beat. The bound was a count of writes, which repeats do not
 raise. A follower now also ignores entries while a write is a second overdue. Copying each message out of its
 frame would have cost every entry a copy, and still kept the repeats.
+
+## The slowest replica
+
+**Problem.** At b7ad2b1, 4,780 weaker writes failed in the drain, and a second's p99 rose steadily to 2.5 s.
+
+**Cause.** We rehearsed on eighteen machines with a 78 s cut that took as many writes, and logged each node's turns, queues and
+round trips every second. The unchanged pace failed 12,600 weaker requests, this time in `eu`. No turn there took over 80 ms,
+no checkpoint held the core over 13 ms on the worst node, and its applying was under 100 entries behind its log. But the round trip to that
+node from its own region rose to 1.2 s, and its writes took as long. The next chunk went in when a *majority* had the last, so a third
+replica that was a little slower got more than it could apply. The excess waited in its connection, ahead of its own clients' writes and of
+replies to what it had forwarded. It still answered some neighbours promptly, so it was not Unwell. Nothing in this is
+new since d32aeb9, and we infer that a run failed or not by which machines were slow. The failed run itself was not profiled.
+
+**Change.** A follower's acknowledgements say how far it has applied. A leader takes in no chunk while a follower has yet to apply
+the fourth before it (`stream/intake.go`). The frontier waits for every shard, so the whole region follows its slowest node. A follower that is Unwell
+or stands still is not waited for, and one that crawls still lets four chunks through every 200 ms.
+
+One run each. All but the first had no weaker failures.
+
+| lead, in chunks | caught up: rehearsal; ten-minute cut | the worst second's p99 for causal writes, in the same |
+| --- | --- | --- |
+| unbounded | 21 s; 22 s | 2.0 s; 2.5 s |
+| 1, with revealed writes counted in a group's share of a turn | 25 s | 0.20 s |
+| 2 | 21 s; **31 s** | 0.94 s; 0.31 s |
+| 4, and keys touched ahead all through a reveal. Chosen | 17 s; 19 s | 0.22 s; 0.28 s |
+
+A shorter lead gives shorter turns, but each has its overhead, and the 30 s is a promise. Touching keys ahead took revealing from
+about 1.8 to 1.5 µs a write, by two profiles. Pacing by live requests' delay was only reasoned about: the leader does not see
+the delay at a follower, and an idle region would give it no signal.
+
+**Waits for the disk.** The 0.94 s came as `ap` replayed the flash sale's strong log after a snapshot, in turns of up to 100 ms. We infer that each `ONCE` id
+searched the disk while the filter was rebuilt. Stacks show that a restarted node's long turns are reads of uncached keys. A group's share of a turn
+counted only bytes; it now also ends after 128 such reads. The longest turn after a restart under load was 110 ms
+without that and 70 ms with it, on different nodes that held the same shards. An entry is never split, so one with many uncached keys still makes a long turn.
+In that run, where six nodes restarted together, a second's p99 was still up to 1.3 s; we did not find why.
