@@ -77,6 +77,9 @@ func (g *Group) tickFollower() {
 	if silence < 4*beat+g.turn()*beat*3/4 || m.election.campaigns > 0 && g.Clock.Since(m.election.campaignedAt) < pause {
 		return
 	}
+	if m.election.campaigns == 0 {
+		g.logger.Info("standing for election", "leader_silent_for", silence.Round(time.Millisecond))
+	}
 	g.campaign()
 }
 
