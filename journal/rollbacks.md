@@ -48,7 +48,10 @@ What went wrong on the way:
 - A raised entry is a time that no log need have reached, so the next honest restart would take it for a lost write. Raising the entry of the region that it crosses to as well forces an entry into every log.
 - A node whose replicas lag can think that a write is lost (seed 3286 of `maroon` and five other faults). So a suspect token now tries other replicas and waits, and gets `BEHIND` only from a node that is sure.
 - With a shard no longer serving while it lacks writes, an old deadlock showed: nothing moved its log to the time that the others needed to copy it (seed 244).
+- A review found three faults that no seed had. A copy carried provisional times to a second region unraised, and the third took them for old. A provisional token
+  did not guard its own write against a later rollback, so a second, narrower gap travels too. And a shard made a token firm at a time that only its lease had reached.
 
 **The price.** A provisional token waits a round trip when it first crosses regions, and is `BEHIND` if its region is then cut off, however old it is. And if a region restarts in a cut
 with one shard still blocked, a token whose last write was the region's very last, and in that shard, is refused on every key until the shard is back.
+Two regions' provisional entries share one firm time, the later, which may fall in the other's outage; the earlier would hide a lost write.
 What remains is listed in [consistency.md](../docs/consistency.md#a-region-that-is-rolled-back-unnoticed-during-a-cut-may-not-know-it).

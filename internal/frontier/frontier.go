@@ -56,15 +56,16 @@ type news struct {
 	wanted hlc.Vector
 	// abroad is, for each region, the furthest that another's frontier is said to have come in its writes.
 	abroad hlc.Vector
-	// skipped is local time in which no shard heard of has a write. It shrinks as more is heard.
-	skipped hlc.Gap
+	// skipped is local time in which no shard heard of has a write but provisional ones,
+	// and empty that in which none has any. They shrink as more is heard.
+	skipped, empty hlc.Gap
 }
 
 // New returns a tracker that knows nothing yet.
 func New(cluster *topology.Map, others *peers.Peers, clock *hlc.Clock) *Tracker {
 	region := cluster.Nodes[others.Self()].Region
 	t := &Tracker{cluster: cluster, peers: others, clock: clock, region: region}
-	t.skipped.Before = hlc.Never
+	t.skipped.Before, t.empty.Before = hlc.Never, hlc.Never
 	t.shards = make([]hlc.Vector, len(cluster.Shards))
 	return t
 }
@@ -129,12 +130,16 @@ func (t *Tracker) Note(shard topology.ShardID, closed hlc.Vector, latest hlc.Tim
 	}
 }
 
-// NoteSkipped takes a time in which one shard has no local write.
-func (t *Tracker) NoteSkipped(gap hlc.Gap) { t.skipped = t.skipped.Meet(gap) }
+// NoteSkipped takes a time in which one shard has no firm local write, and one in which it has none at all.
+func (t *Tracker) NoteSkipped(firm, empty hlc.Gap) {
+	t.skipped, t.empty = t.skipped.Meet(firm), t.empty.Meet(empty)
+}
 
-// Skipped reports whether no shard heard of can have a local write with this stamp.
+// Skipped reports whether no shard heard of can have a past's latest firm local write, or its latest of all.
 // That lasts only if the whole region has restarted, and has lost the write or is still without its shard.
-func (t *Tracker) Skipped(stamp hlc.Timestamp) bool { return t.skipped.Contains(stamp) }
+func (t *Tracker) Skipped(firm, latest hlc.Timestamp) bool {
+	return t.skipped.Contains(firm) || t.empty.Contains(latest)
+}
 
 func (t *Tracker) raise(shard topology.ShardID, closed hlc.Vector) bool {
 	closed = closed.Without(t.region)
@@ -214,8 +219,10 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 		w.Vector(t.abroad)
 		if t.peers.Near(to) {
 			w.Vector(hlc.Vector{t.drains[0].matched, t.drains[1].matched, t.drains[2].matched})
-			w.Uint(uint64(t.skipped.After))
-			w.Uint(uint64(t.skipped.Before))
+			for _, gap := range [...]hlc.Gap{t.skipped, t.empty} {
+				w.Uint(uint64(gap.After))
+				w.Uint(uint64(gap.Before))
+			}
 		} else {
 			w.Vector(t.complete.Join(t.frontier))
 		}
@@ -226,6 +233,10 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 			}
 		}
 	})
+}
+
+func readGap(r *wire.Reader) hlc.Gap {
+	return hlc.Gap{After: hlc.Timestamp(r.Uint()), Before: hlc.Timestamp(r.Uint())}
 }
 
 // Receive takes another node's news.
@@ -242,8 +253,8 @@ func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 	for _, origin := range t.region.Others() {
 		t.match(origin, matched)
 	}
-	theirs.skipped = hlc.Gap{After: hlc.Timestamp(r.Uint()), Before: hlc.Timestamp(r.Uint())}
-	t.news = news{t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad), t.skipped.Meet(theirs.skipped)}
+	t.frontier, t.wanted, t.abroad = t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad)
+	t.NoteSkipped(readGap(r), readGap(r))
 	for r.More() {
 		shard, closed := r.Uint(), r.Vector()
 		if shard >= uint64(len(t.shards)) {

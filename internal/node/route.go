@@ -109,7 +109,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 // forgot reports whether a request must see a local write that is in no shard's history, as far as
 // this node has heard. If it is right, all the region's disks went back. The request must wait either way.
 func (n *Node) forgot(held *replica.Replica, request *command.Request) bool {
-	return held.Unconfirmed() && request.Level != command.Eventual && n.Frontier.Skipped(request.Past.FirmIn(n.region))
+	return held.Unconfirmed() && request.Level != command.Eventual && n.Frontier.Skipped(request.Past.FirmIn(n.region), request.Past.Vector[n.region])
 }
 
 // serveHere gives a call to this node's replica, or says why another must have it.

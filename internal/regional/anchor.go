@@ -36,9 +36,10 @@ func (a anchoring) pastOf(seen hlc.Vector, region hlc.Region) command.Past {
 // PastOf returns what a client or another region is told of a state here with this vector.
 func (m *Machine) PastOf(seen hlc.Vector) command.Past { return m.pastOf(seen, m.region) }
 
-// Firm returns a past with its local entry anchored, if it needs to be and can be.
+// Firm returns a past with its local entry anchored, if it needs to be and can be. This log must
+// have reached the entry, or the next restart could find it in no shard's firm history.
 func (m *Machine) Firm(past command.Past) command.Past {
-	if past.ProvisionalIn(m.region) && m.Anchored() {
+	if past.ProvisionalIn(m.region) && m.Anchored() && past.Vector[m.region] <= m.streams[m.region].Closed {
 		return past.Anchor(m.region, m.anchoredAt)
 	}
 	return past

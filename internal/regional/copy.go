@@ -157,8 +157,10 @@ func (m *Machine) applyCopyRows(r *wire.Reader) {
 	isNews := func(origin cell.Origin, stamp hlc.Timestamp) bool {
 		return !outdated || stamp > m.horizon || origin == cell.Origin(m.copy.region) && stamp > source.forkedAt
 	}
+	// The third region may take the source's provisional times for ones that it has.
+	anchor := func(vector hlc.Vector) hlc.Vector { return source.pastOf(vector, m.copy.region).Vector }
 	transfer.EachRow(rows, func(name, row []byte) {
-		delta := into.Import(name, row, isNews)
+		delta := into.Import(name, row, isNews, anchor)
 		m.digGrave(into.Record(delta.Key), delta)
 	})
 	if last {

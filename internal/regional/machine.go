@@ -202,7 +202,7 @@ func (m *Machine) Summarize(w *wire.Writer) {
 }
 
 func (h *header) stamps() []*hlc.Timestamp {
-	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.epoch, &h.horizon, &h.fence, &h.resumedFrom, &h.forkedAt, &h.anchoredAt}
+	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.epoch, &h.horizon, &h.fence, &h.resumedFrom, &h.resumedClosed, &h.forkedAt, &h.anchoredAt}
 }
 
 func (h *header) vectors() []*hlc.Vector {

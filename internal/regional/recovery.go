@@ -12,9 +12,11 @@ type recovery struct {
 	reconciling, suspect bool
 	// unconfirmed means that it went on without hearing from both. Its history may
 	// then lack writes stamped after resumedFrom and before the epoch.
-	unconfirmed   bool
-	resumedFrom   hlc.Timestamp
-	resumedNumber uint64 // the count of its writes at the epoch
+	unconfirmed bool
+	resumedFrom hlc.Timestamp
+	// How far its stream had come at the latest founding, provisional writes and all.
+	resumedClosed hlc.Timestamp
+	resumedNumber uint64
 	anchoring
 	// forked means that another region has turned out to hold some of what the history lacks.
 	forked bool
@@ -57,7 +59,7 @@ func Resume(confirmed bool) []byte {
 func (m *Machine) applyResume(confirmed bool) {
 	own := &m.streams[m.region]
 	if m.reconciling {
-		m.reconciling, m.suspect, m.resumedNumber = false, false, own.Number
+		m.reconciling, m.suspect, m.resumedClosed, m.resumedNumber = false, false, own.Closed, own.Number
 		if confirmed || !m.unconfirmed || m.Anchored() { // or all since the last founding is provisional
 			m.resumedFrom = own.Closed
 		}
@@ -91,16 +93,18 @@ func (m *Machine) Lost(theirs Position) bool {
 	return m.HasLeft(theirs.Epoch) && (theirs.Number > m.resumedNumber || theirs.Closed >= m.epoch)
 }
 
-// Skipped returns the time in which this shard has no write, provisional ones aside.
-// A replica that is not current can speak only for what it has applied.
-func (m *Machine) Skipped(current bool) hlc.Gap {
-	switch {
-	case m.unconfirmed && !m.Anchored() || m.forked:
-		return hlc.Gap{After: m.resumedFrom, Before: hlc.Never}
-	case m.reconciling || !current:
-		return hlc.Gap{After: m.streams[m.region].Closed, Before: hlc.Never}
+// Skipped returns the time in which this shard has no write but provisional ones, and the time
+// in which it has none at all. A replica that is not current can speak only for what it has applied.
+func (m *Machine) Skipped(current bool) (firm, empty hlc.Gap) {
+	firm, empty = hlc.Gap{After: m.resumedFrom, Before: m.epoch}, hlc.Gap{After: m.resumedClosed, Before: m.epoch}
+	if m.reconciling || !current {
+		empty = hlc.Gap{After: m.streams[m.region].Closed, Before: hlc.Never}
+		firm = empty
 	}
-	return hlc.Gap{After: m.resumedFrom, Before: m.epoch}
+	if m.unconfirmed && !m.Anchored() || m.forked {
+		firm = hlc.Gap{After: m.resumedFrom, Before: hlc.Never}
+	}
+	return firm, empty
 }
 
 // noteCollision deals with an origin that lost history and then, by a slow

@@ -140,6 +140,58 @@ func TestAProvisionalTokenWorksEverywhereAfterAnHonestRestart(t *testing.T) {
 	})
 }
 
+// us has the new write by a copy. eu, which is away, has long since passed the time that it bears.
+func TestACopiedWriteIsNotTakenForAnOldOneInTheThirdRegion(t *testing.T) {
+	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		s.visit(ap).gets(causal, "SET new meanwhile", "OK")
+		rejoin := s.isolate(s.in(eu)...)
+		heal()
+		reader := s.visit(us)
+		s.expect(s.Until(recoveryBound, func() bool { return reader.ask(causal, "GET new") == "meanwhile" }), "us never shows the write")
+		reader.handTo(eu).gets(causal, "GET new", "BEHIND")
+		rejoin()
+		s.comesToGet(func() *visitor { return reader.handTo(eu) }, "GET new", "meanwhile")
+	})
+}
+
+// The shopper is idle from an honest restart until a rollback, so its token is still provisional.
+func TestAProvisionalTokenGuardsItsOwnWrite(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.awaitDurable(s.Machines...)
+		backups, shopper := backUp(s.in(ap)), s.visit(ap)
+		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
+		shopper.gets(causal, "SET k lost", "OK")
+		heal()
+		s.settlesOn("GET k", "lost")
+		heal = s.restartAlone(ap, backups, 0)
+		shopper.gets(causal, "GET k", "BEHIND")
+		heal()
+		s.comesToGet(func() *visitor { return shopper }, "GET k", "lost")
+	})
+}
+
+// Only the first shard is founded again at first. The second answers for the shopper's
+// last write under its lease, so no log but the first's ever reaches that time.
+func TestASecondHonestRestartInACutRefusesNobody(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
+		shape.Limits, shape.NodesPerRegion, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 4, 2, false
+	}, func(s scene) {
+		defer s.isolate(s.in(ap)...)()
+		s.powerCycle(s.in(ap)[:2]...)
+		s.Sleep(5 * time.Second)
+		shopper := s.visit(ap)
+		shopper.gets(causal, "SET "+s.probeKeys[0]+" first", "OK")
+		s.Sleep(60 * time.Millisecond)
+		shopper.gets(causal, "SET "+s.probeKeys[0]+" last", "OK")
+		s.expect(shopper.past.Provisional != 0, "the token is not provisional")
+		shopper.gets(causal, "EXISTS {"+s.probeKeys[1]+"}absent", "0")
+		s.Sleep(5 * time.Second)
+		s.restartOn(ap, (*world.Machine).Backup)
+		s.Sleep(5 * time.Second)
+		shopper.gets(causal, "GET "+s.probeKeys[0], "last")
+	})
+}
+
 func TestMaroonedRegionsUnderLoad(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

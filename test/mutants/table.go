@@ -81,17 +81,19 @@ var mutants = []mutant{
 	{"table-copy", "TestRegionAwayPastItsBacklogCopiesATable", "empty-region",
 		"stream/repair.go", "e.lacks(origin, r.streams[origin])", "e.lacks(origin, holding{})"},
 
-	// Moves.
+	// Rollbacks that leave no trace.
 	{"provisional-token", "TestARolledBackRegionsNewWritesAreNotTakenForOldOnes", "",
 		"node/route.go", "if past.ProvisionalIn(origin) {", "if false {"},
 	{"firm-entry", "TestALaterTokenDoesNotHideALostWrite", "",
-		"node/route.go", "request.Past.FirmIn(n.region))", "request.Past.FirmIn(n.region)) && request.Past.Provisional == 0"},
+		"node/route.go", "request.Past.Vector[n.region])", "request.Past.Vector[n.region]) && request.Past.Provisional == 0"},
 	{"forked", "TestALaterTokenDoesNotHideALostWrite", "",
 		"regional/recovery.go", "!m.forked && ", ""},
 	{"lacking", "TestARolledBackRegionsNewWritesAreNotTakenForOldOnes", "",
 		"regional/recovery.go", "!m.lacking() && ", ""},
 	{"anchor", "TestARolledBackRegionsEffectDoesNotOutrunItsCause", "",
 		"regional/anchor.go", "max(seen[region], a.anchoredAt)", "seen[region]"},
+
+	// Moves.
 	{"leaver-in-roster", "TestALeaverMayHoldTheOnlyCopy", "",
 		"replica/move.go", "r.Cluster.HoldersIn(r.shard, r.region)", "shard.Rosters[r.region]"},
 	{"forgotten-move", "TestDisksFromBeforeAMoveFoundNothing", "",
