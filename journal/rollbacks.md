@@ -54,4 +54,6 @@ What went wrong on the way:
 **The price.** A provisional token waits a round trip when it first crosses regions, and is `BEHIND` if its region is then cut off, however old it is. And if a region restarts in a cut
 with one shard still blocked, a token whose last write was the region's very last, and in that shard, is refused on every key until the shard is back.
 Two regions' provisional entries share one firm time, the later, which may fall in the other's outage; the earlier would hide a lost write.
+A copy takes all that its source wrote after `forkedAt` for news, which revives deleted values if the snapshot is from an earlier cut. Counting from the latest founding
+cures that seed, but by reasoning would drop acknowledged writes of a region that restarts twice. It is open.
 What remains is listed in [consistency.md](../docs/consistency.md#a-region-that-is-rolled-back-unnoticed-during-a-cut-may-not-know-it).
