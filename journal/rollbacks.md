@@ -54,6 +54,19 @@ What went wrong on the way:
 **The price.** A provisional token waits a round trip when it first crosses regions, and is `BEHIND` if its region is then cut off, however old it is. And if a region restarts in a cut
 with one shard still blocked, a token whose last write was the region's very last, and in that shard, is refused on every key until the shard is back.
 Two regions' provisional entries share one firm time, the later, which may fall in the other's outage; the earlier would hide a lost write.
-A copy takes all that its source wrote after `forkedAt` for news, which revives deleted values if the snapshot is from an earlier cut. Counting from the latest founding
-cures that seed, but by reasoning would drop acknowledged writes of a region that restarts twice. It is open.
 What remains is listed in [consistency.md](../docs/consistency.md#a-region-that-is-rolled-back-unnoticed-during-a-cut-may-not-know-it).
+
+## The repair could lose writes
+
+The review left one seed open, in which a deleted value came back. Reasoning from it gave four faults in the repair, all older than provisional tokens. A script showed each before it was fixed.
+
+| what happened | why | now |
+| --- | --- | --- |
+| **An acknowledged write was lost** if the region restarted again before the heal | Only the latest founding was compared with what the others had closed | A stream names its unconfirmed foundings, up to six (`regional/descent.go`) |
+| **Another was lost** if the region's backlog overflowed | The others copied its table afresh before any batch had shown the fork | They merge, and claim what it lacks |
+| A deleted value came back from a snapshot of an earlier cut | All since the first unconfirmed founding counted as new | Only what follows the epoch that the copier had |
+| Or if the region had itself deleted it | Its own closed time vouched for deletions that it had lost | A forked table has seen deletions only up to the fork |
+
+Over a thousand random rollbacks had found only the third. They rarely put two restarts in one cut, or left the other regions idle.
+Still open: 8 of 500 seeds of `rollback,maroon` fail, and 0 of 600 of `rollback` alone. The two that we read are stale reads after going back to a snapshot that was itself provisional.
+Telling two provisional histories apart through a merge needs another timestamp, and the token is full.

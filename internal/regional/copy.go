@@ -59,7 +59,16 @@ func TablePrefix(saved []byte) []byte {
 // which has collected tombstones up to horizon, is one to copy now. If this table
 // may hold values that those tombstones deleted, it must wait until it can start afresh.
 func (m *Machine) MayCopy(source [hlc.Regions]Position, horizon hlc.Timestamp) bool {
-	return horizon <= revealed(m.streams).Earliest() || m.recoverableFrom(source)
+	return horizon <= m.deletionsSeen() || m.recoverableFrom(source)
+}
+
+// deletionsSeen returns a time up to which the table has had every deletion, its own region's lost ones too.
+func (h *header) deletionsSeen() hlc.Timestamp {
+	seen := revealed(h.streams).Earliest()
+	if h.forked {
+		return min(seen, h.forkedAt)
+	}
+	return seen
 }
 
 // Horizon returns the time up to which tombstones may be gone.
@@ -98,7 +107,7 @@ func (m *Machine) applyBeginCopy(r *wire.Reader) {
 	m.Withdraw()
 	m.abandonCopy()
 	m.taps.spoil()
-	next.afresh = m.recoverableFrom(source.streams)
+	next.afresh = m.recoverableFrom(source.streams) && !source.lost(next.region, m.streams[next.region])
 	m.copy, m.visible = next, m.visible.Join(source.visible)
 	if next.afresh {
 		m.lastTable++
@@ -153,9 +162,10 @@ func (m *Machine) applyCopyRows(r *wire.Reader) {
 		into = m.staged
 	}
 	// A source that has gone back past deletions has no news but what it has written since.
-	outdated := !m.copy.afresh && revealed(source.streams).Earliest() < m.horizon
+	outdated := !m.copy.afresh && source.deletionsSeen() < m.horizon
+	wentBack := m.partedFrom(&source)
 	isNews := func(origin cell.Origin, stamp hlc.Timestamp) bool {
-		return !outdated || stamp > m.horizon || origin == cell.Origin(m.copy.region) && stamp > source.forkedAt
+		return !outdated || stamp > m.horizon || origin == cell.Origin(m.copy.region) && stamp > wentBack
 	}
 	// The third region may take the source's provisional times for ones that it has.
 	anchor := func(vector hlc.Vector) hlc.Vector { return source.pastOf(vector, m.copy.region).Vector }
@@ -168,11 +178,23 @@ func (m *Machine) applyCopyRows(r *wire.Reader) {
 	}
 }
 
+// partedFrom returns the time after which the source's own writes may never have been here.
+func (m *Machine) partedFrom(source *header) hlc.Timestamp {
+	ours, theirs := m.streams[m.copy.region], source.streams[m.copy.region]
+	if ours.Strays < 0 || ours.Epoch == theirs.Epoch {
+		return theirs.partsFrom(m.lastWhole[m.copy.region])
+	}
+	return theirs.partsFrom(ours.Epoch)
+}
+
 func (m *Machine) finishCopy(source *header) {
 	afresh := m.copy.afresh
 	if afresh && !m.recoverableFrom(source.streams) {
 		m.abandonCopy()
 		return
+	}
+	if source.lost(m.copy.region, m.streams[m.copy.region]) {
+		m.claimStrays() // the source's count is about to replace the one that shows it
 	}
 	if afresh {
 		m.staged.Collected = m.staged.Collected.Join(m.table.Collected)
@@ -184,7 +206,7 @@ func (m *Machine) finishCopy(source *header) {
 		behind := ours.Closed < theirs.Revealed
 		if behind {
 			m.queues[origin].SkipTo(theirs.Revealed)
-			ours.Closed, ours.Number, ours.Epoch = theirs.Revealed, theirs.RevealedNumber, theirs.Epoch
+			ours.Closed, ours.Number, ours.Descent = theirs.Revealed, theirs.RevealedNumber, theirs.Descent
 		}
 		if behind || afresh {
 			ours.Revealed, ours.RevealedNumber = theirs.Revealed, theirs.RevealedNumber

@@ -206,7 +206,7 @@ func (h *header) stamps() []*hlc.Timestamp {
 }
 
 func (h *header) vectors() []*hlc.Vector {
-	return []*hlc.Vector{&h.frontier, &h.visible, &h.written, &h.collected, &h.awaited}
+	return []*hlc.Vector{&h.frontier, &h.visible, &h.written, &h.collected, &h.awaited, &h.lastWhole}
 }
 
 func (h *header) encode(w *wire.Writer) {

@@ -20,6 +20,8 @@ type recovery struct {
 	anchoring
 	// forked means that another region has turned out to hold some of what the history lacks.
 	forked bool
+	// lastWhole is, for each origin, the latest epoch that its stream left with nothing lacking.
+	lastWhole hlc.Vector
 	// awaited is what the copied writes depend on.
 	awaited hlc.Vector
 }
@@ -67,7 +69,9 @@ func (m *Machine) applyResume(confirmed bool) {
 			m.forkedAt = m.resumedFrom
 		}
 		m.epoch, m.anchoredAt = max(m.clock, own.Closed)+1, 0
-		own.Epoch = m.epoch
+		if own.Descent = own.then(m.epoch); !m.unconfirmed {
+			own.Descent = Descent{Epoch: m.epoch}
+		}
 		m.advance(m.epoch, hlc.Vector{})
 	}
 	if m.unconfirmed = !confirmed; confirmed {
@@ -82,15 +86,19 @@ func (m *Machine) Unconfirmed() bool { return m.unconfirmed }
 // HasLeft reports whether what another region holds of this one's stream, under
 // this epoch, is from a history that this region has gone on without. While
 // reconciling, a later epoch is instead the history that it has lost.
-func (m *Machine) HasLeft(epoch hlc.Timestamp) bool {
-	own := m.streams[m.region].Epoch
-	return m.unconfirmed && (epoch < own || epoch > own && !m.reconciling)
+func (m *Machine) HasLeft(epoch hlc.Timestamp) bool { return m.hasLeft(m.region, epoch) }
+
+func (h *header) hasLeft(region hlc.Region, epoch hlc.Timestamp) bool {
+	own := h.streams[region].Epoch
+	return h.unconfirmed && (epoch < own || epoch > own && !h.reconciling)
 }
 
 // Lost reports whether another region, with this much of this one's stream, holds writes or has
 // closed times that this one's history has gone on without.
-func (m *Machine) Lost(theirs Position) bool {
-	return m.HasLeft(theirs.Epoch) && (theirs.Number > m.resumedNumber || theirs.Closed >= m.epoch)
+func (m *Machine) Lost(theirs Position) bool { return m.lost(m.region, theirs) }
+
+func (h *header) lost(region hlc.Region, theirs Position) bool {
+	return h.hasLeft(region, theirs.Epoch) && (theirs.Number > h.resumedNumber || theirs.Closed >= h.streams[region].partsFrom(theirs.Epoch))
 }
 
 // Skipped returns the time in which this shard has no write but provisional ones, and the time

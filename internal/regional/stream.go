@@ -16,8 +16,8 @@ type Position struct {
 	Closed, Revealed hlc.Timestamp
 	// Number and RevealedNumber are the origin's count of its writes at those times.
 	Number, RevealedNumber uint64
-	// Epoch is the origin's, as of the latest batch.
-	Epoch hlc.Timestamp
+	// Descent is the origin's, as of the latest batch.
+	Descent
 	// Strays counts the writes held beyond the origin's count: ones that it sent
 	// and then lost with its disks. A region with fewer must copy one with more.
 	Strays    int64
@@ -30,14 +30,14 @@ func (p Position) Encode(w *wire.Writer) {
 	w.Stamp(p.Revealed)
 	w.Uint(p.Number)
 	w.Uint(p.RevealedNumber)
-	w.Stamp(p.Epoch)
+	p.Descent.encode(w)
 	w.Int(p.Strays)
 	w.Uint(uint64(p.StrayedAt))
 }
 
 // DecodePosition reads what Encode wrote.
 func DecodePosition(r *wire.Reader) Position {
-	return Position{r.Stamp(), r.Stamp(), r.Uint(), r.Uint(), r.Stamp(), r.Int(), hlc.Timestamp(r.Uint())}
+	return Position{r.Stamp(), r.Stamp(), r.Uint(), r.Uint(), decodeDescent(r), r.Int(), hlc.Timestamp(r.Uint())}
 }
 
 // renumber accepts the origin's word that, just before stamp, it had made count writes.
@@ -49,8 +49,8 @@ func (p *Position) renumber(count uint64, stamp hlc.Timestamp) {
 
 // collidesWith reports whether what is held reaches into the time of another
 // epoch. An earlier one is no surprise while this one's writes have yet to come.
-func (p *Position) collidesWith(epoch hlc.Timestamp) bool {
-	return epoch != p.Epoch && max(epoch, p.Epoch) <= p.Closed
+func (p *Position) collidesWith(other Descent) bool {
+	return other.Epoch < p.Epoch && p.Epoch <= p.Closed || other.Epoch > p.Epoch && other.partsFrom(p.Epoch) <= p.Closed
 }
 
 // streamed starts each record of a stream. The write's delta follows.
@@ -122,8 +122,8 @@ type Batch struct {
 	Origin        hlc.Region
 	After, Closed hlc.Timestamp
 	Number        uint64 // the origin's count at Closed
-	Epoch         hlc.Timestamp
-	Records       []byte
+	Descent
+	Records []byte
 }
 
 // Encode writes the batch.
@@ -132,13 +132,13 @@ func (b Batch) Encode(w *wire.Writer) {
 	w.Stamp(b.After)
 	w.Stamp(b.Closed)
 	w.Uint(b.Number)
-	w.Stamp(b.Epoch)
+	b.Descent.encode(w)
 	w.Blob(b.Records)
 }
 
 // DecodeBatch reads what Encode wrote.
 func DecodeBatch(r *wire.Reader) Batch {
-	return Batch{r.Region(), r.Stamp(), r.Stamp(), r.Uint(), r.Stamp(), r.Blob()}
+	return Batch{r.Region(), r.Stamp(), r.Stamp(), r.Uint(), decodeDescent(r), r.Blob()}
 }
 
 // Readable reports whether every record decodes. One that did not would, once
@@ -168,7 +168,7 @@ func Receive(batch Batch) []byte {
 // in it, or zero. The stream must be retained from after and closed up to closed.
 // The batch is valid until the machine is next used.
 func (m *Machine) ReadBatch(origin hlc.Region, after, closed hlc.Timestamp, mostBytes int) (batch Batch, last hlc.Timestamp) {
-	batch = Batch{Origin: origin, After: after, Closed: closed, Number: m.streams[origin].Number, Epoch: m.streams[origin].Epoch}
+	batch = Batch{Origin: origin, After: after, Closed: closed, Number: m.streams[origin].Number, Descent: m.streams[origin].Descent}
 	records := &m.scratch
 	records.Bytes = records.Bytes[:0]
 	var lastRecord []byte
@@ -195,10 +195,13 @@ func (m *Machine) receive(batch Batch) {
 	if batch.Closed <= position.Closed {
 		return
 	}
-	if batch.Origin != m.region && position.collidesWith(batch.Epoch) {
+	if batch.Epoch != position.Epoch && position.Strays >= 0 {
+		m.lastWhole[batch.Origin] = position.Epoch
+	}
+	if batch.Origin != m.region && position.collidesWith(batch.Descent) {
 		m.noteCollision(batch.Origin)
 	}
-	position.Epoch = batch.Epoch
+	position.Descent = batch.Descent
 	for records := wire.NewReader(batch.Records); records.More(); records.Must() {
 		record := records.Blob()
 		write := decodeStreamed(wire.NewReader(record))

@@ -201,3 +201,64 @@ func TestMaroonedRegionsUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+// The second founding is later than all that the others have closed, and the first is not.
+func TestARolledBackRegionThatRestartsAgainLosesNothing(t *testing.T) {
+	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		key := "{" + s.probeKeys[0] + "}new"
+		s.visit(ap).gets(causal, "SET "+key+" kept", "OK")
+		s.awaitDurable(s.in(ap)...)
+		healAgain := s.restartAlone(ap, (*world.Machine).Backup, 0)
+		heal()
+		healAgain()
+		s.settlesOn("GET "+key, "kept")
+		s.settlesOn("GET "+s.probeKeys[0], "lost")
+	})
+}
+
+// When the snapshot was taken, ap had yet to send the value. It has since been sent, deleted and collected.
+func TestASnapshotFromAnEarlierCutBringsNoDeletedValueBack(t *testing.T) {
+	for name, skew := range everySkew {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stageAtFullSize(t, func(limits *node.Limits) { limits.TombstoneGrace = 0 }, func(s scene) {
+				heal, shopper := s.restartAlone(ap, (*world.Machine).Backup, 0), s.visit(ap)
+				shopper.gets(causal, "SET k doomed", "OK")
+				s.awaitDurable(s.in(ap)...)
+				backups := backUp(s.in(ap))
+				heal()
+				s.settlesOn("GET k", "doomed")
+				shopper.gets(causal, "DEL k", "1")
+				for range 15 {
+					shopper.gets(causal, "SET busy on", "OK")
+					s.Sleep(time.Second)
+				}
+				heal = s.restartAlone(ap, backups, skew)
+				s.visit(ap).gets(causal, "SET new kept", "OK")
+				heal()
+				s.settlesOn("GET new", "kept")
+				s.Sleep(5 * time.Second)
+				s.settlesOn("GET k", "nil")
+			})
+		})
+	}
+}
+
+// ap's new writes outgrow its backlog, so the others copy its table before any batch has shown them that it went back.
+func TestCopyingARolledBackRegionKeepsWhatItLost(t *testing.T) {
+	stageAtFullSize(t, func(limits *node.Limits) { limits.BacklogBytes = 1 << 10 }, func(s scene) {
+		s.awaitDurable(s.Machines...)
+		backups, shopper := backUp(s.in(ap)), s.visit(ap)
+		s.Sleep(time.Second)
+		shopper.gets(causal, "SET k lost", "OK")
+		s.Sleep(time.Second)
+		heal, newcomer := s.restartAlone(ap, backups, 0), s.visit(ap)
+		for index := range 100 {
+			newcomer.gets(causal, fmt.Sprint("SET filler:", index, " v"), "OK")
+		}
+		s.Sleep(3 * time.Second)
+		heal()
+		s.settlesOn("GET filler:0", "v")
+		s.settlesOn("GET k", "lost")
+	})
+}
