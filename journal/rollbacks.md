@@ -68,5 +68,6 @@ The review left one seed open, in which a deleted value came back. Reasoning fro
 | Or if the region had itself deleted it | Its own closed time vouched for deletions that it had lost | A forked table has seen deletions only up to the fork |
 
 Over a thousand random rollbacks had found only the third. They rarely put two restarts in one cut, or left the other regions idle.
-Still open: 8 of 500 seeds of `rollback,maroon` fail, and 0 of 600 of `rollback` alone. The two that we read are stale reads after going back to a snapshot that was itself provisional.
+After these, 0 of 600 seeds of `rollback` failed, but 8 of 500 of `rollback,maroon`. All eight went back to a snapshot from an earlier cut, and so lost writes that were themselves provisional.
+A node that holds every shard now keeps such a write in the token's firm entry when an eventual request would hide it. **Two of those 500 still give stale reads** (7182, 7252), both with clocks set back.
 Telling two provisional histories apart through a merge needs another timestamp, and the token is full.

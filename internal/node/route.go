@@ -43,6 +43,8 @@ func (n *Node) Glance(request *command.Request, record *table.Record, buffer []b
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	if request.Past.Provisional != 0 && request.Level != command.Eventual {
 		request.Past = n.anchorAbroad(request.Past)
+	} else if latest := request.Past.Vector[n.region]; request.Past.ProvisionalIn(n.region) && n.Frontier.Skipped(0, latest) && n.knowsEveryShard() {
+		request.Past.Firm = latest // or what this request adds would hide that the write is lost
 	}
 	shard := n.Cluster.ShardOf(request.Key)
 	if response, answered := n.answerAtOnce(shard, request); answered {
@@ -112,11 +114,15 @@ func (n *Node) forgot(held *replica.Replica, request *command.Request) bool {
 	return held.Unconfirmed() && request.Level != command.Eventual && n.Frontier.Skipped(request.Past.FirmIn(n.region), request.Past.Vector[n.region])
 }
 
+func (n *Node) knowsEveryShard() bool {
+	return len(n.held) == len(n.replicas) && !slices.ContainsFunc(n.held, func(held *replica.Replica) bool { return !held.Current() })
+}
+
 // serveHere gives a call to this node's replica, or says why another must have it.
 func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
 	switch held := n.Replica(shard); {
 	case held != nil && n.forgot(held, c.Request):
-		if len(n.held) < len(n.replicas) || slices.ContainsFunc(n.held, func(other *replica.Replica) bool { return !other.Current() }) {
+		if !n.knowsEveryShard() {
 			return errUnaccounted
 		}
 		return errForgotten

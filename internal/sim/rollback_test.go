@@ -262,3 +262,16 @@ func TestCopyingARolledBackRegionKeepsWhatItLost(t *testing.T) {
 		s.settlesOn("GET k", "lost")
 	})
 }
+
+func TestAnEventualRequestDoesNotHideALostProvisionalWrite(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		defer s.restartAlone(ap, (*world.Machine).Backup, 0)()
+		s.awaitDurable(s.in(ap)...)
+		backups, shopper := backUp(s.in(ap)), s.visit(ap)
+		s.Sleep(time.Second)
+		shopper.gets(causal, "SET k lost", "OK")
+		defer s.restartAlone(ap, backups, 0)()
+		shopper.gets(eventual, "INCR views", "1")
+		shopper.gets(causal, "GET k", "BEHIND")
+	})
+}
