@@ -35,6 +35,8 @@ Up to 150 entries a second waited on a node, and the core did read less. But it 
 it mostly waits for CPU, which the fetches and the network's emulation take. A fetch costs about half a millisecond of CPU, much of it in opening one file after another
 and in the block cache, for whose lock the core's own reads also queue.
 
+It is taken out again; 834d27b has it, with a simulator test in which it spared the core most reads. Counting reads was the wrong measure.
+
 **Left open.** Cheaper fetches are what is needed. The state store lets 24 sublevels pile up before it compacts, and a search visits each; that would also explain why both versions
 slowed as the load went on (reasoned, not measured). Why waiting does harm just after a restart is not known, and it was not tried with CPU to spare or a slow disk.
 The filter is made for 1.6 million keys of a shard, and past that it spares fewer searches.

@@ -8,7 +8,6 @@ package agreed
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"time"
 
@@ -138,31 +137,10 @@ func (m *Machine) Apply(encoded []byte) {
 
 // Expect implements consensus.Machine.
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
-	if key, found := executedKey(encoded); found {
-		m.table.Expect(store, key)
+	if r := wire.NewReader(encoded); r.Byte() == executeCommand {
+		_, _, _ = decodeBarrier(r), r.Stamp(), r.Vector()
+		m.table.Expect(store, cell.KeyOf(r))
 	}
-}
-
-// Await implements consensus.Machine.
-func (m *Machine) Await(store disk.Store, _ []byte, commands iter.Seq[[]byte], done func()) (fetches int) {
-	for command := range commands {
-		if key, found := executedKey(command); found && m.table.Await(store, key, done) {
-			fetches++
-		}
-	}
-	return fetches
-}
-
-// Strained implements consensus.Machine.
-func (m *Machine) Strained() bool { return m.table.Strained() }
-
-func executedKey(encoded []byte) (key []byte, found bool) {
-	r := wire.NewReader(encoded)
-	if r.Byte() != executeCommand {
-		return nil, false
-	}
-	_, _, _ = decodeBarrier(r), r.Stamp(), r.Vector()
-	return cell.KeyOf(r), true
 }
 
 // Offer is some of a region's state of one key.

@@ -7,12 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-// KeyOf reads as far as an encoded command's key.
-func KeyOf(r *wire.Reader) []byte {
-	r.Byte()
-	return r.Blob()
-}
-
 // Encode writes the command for a log or a peer.
 func (c *Command) Encode(w *wire.Writer) {
 	w.Byte(byte(c.Operation))

@@ -13,7 +13,6 @@
 package consensus
 
 import (
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -41,10 +40,6 @@ type Machine interface {
 	Found(term uint64, suspect bool)
 	// Expect is shown each command as it enters the log, and may start to fetch what it will need.
 	Expect(store disk.Store, command []byte)
-	// Strained reports whether applying has lately had to wait for the disk often.
-	Strained() bool
-	// Await fetches what the next entry needs. It returns how often it will call done, from later events.
-	Await(store disk.Store, preamble []byte, commands iter.Seq[[]byte], done func()) (fetches int)
 	// Begin starts an entry, with the preamble that its leader gave it.
 	Begin(term uint64, preamble []byte)
 	// Apply applies the entry's next command.
@@ -137,7 +132,6 @@ type member struct {
 	leaderID uint64
 	// unapplied is committed entries that wait for the state's disk, or for the group's next share.
 	unapplied    []*raftpb.Message
-	awaited      *awaited
 	progress     progress
 	acknowledged acknowledgement
 	witnesses    witnesses

@@ -276,10 +276,6 @@ func (g *Group) applyCommitted() {
 	for len(m.unapplied) > 0 && share.bytes > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
 		for ; len(message.Entries) > 0 && share.bytes > 0; message.Entries = message.Entries[1:] {
-			if g.awaits(message.Entries[0]) {
-				g.log.Evict(g.applied.Index)
-				return
-			}
 			waits := g.config.Machine.Waits()
 			g.apply(message.Entries[0])
 			share.bytes -= len(message.Entries[0].Data) + (g.config.Machine.Waits()-waits)*whole/waitsInShare

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quayside/tidemark/internal/topology"
@@ -248,6 +249,15 @@ func (g *Group) leastMatch() uint64 {
 		least = min(least, progress.Match)
 	})
 	return least
+}
+
+func (g *Group) expect(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if r := wire.NewReader(entry.Data); entry.GetType() == raftpb.EntryNormal && r.Byte() == commandsEntry {
+			_, _ = r.Uint(), r.Blob()
+			eachCommand(r.Rest(), func(_, command []byte) { g.config.Machine.Expect(g.State, command) })
+		}
+	}
 }
 
 func (g *Group) applyCommands(r *wire.Reader) {

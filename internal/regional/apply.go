@@ -1,7 +1,6 @@
 package regional
 
 import (
-	"iter"
 	"time"
 
 	"github.com/quayside/tidemark/internal/cell"
@@ -43,16 +42,11 @@ func (p preamble) encode(w *wire.Writer) {
 	w.Int(int64(p.elapsed))
 }
 
-func decodePreamble(encoded []byte) preamble {
+// Begin implements consensus.Machine.
+func (m *Machine) Begin(term uint64, encoded []byte) {
 	r := wire.NewReader(encoded)
 	p := preamble{r.Stamp(), r.Stamp(), r.Vector(), r.Vector(), time.Duration(r.Int())}
 	r.Must()
-	return p
-}
-
-// Begin implements consensus.Machine.
-func (m *Machine) Begin(term uint64, encoded []byte) {
-	p := decodePreamble(encoded)
 	if term != m.term {
 		// Earlier leaders may have promised that nothing more would come up to their leases.
 		m.term, m.clock = term, max(m.clock, m.lease)
@@ -112,52 +106,22 @@ func (m *Machine) Apply(encoded []byte) {
 
 // Expect implements consensus.Machine.
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
-	if key, found := writtenKey(encoded); found {
-		m.table.Expect(store, key)
-	} else if r := wire.NewReader(encoded); r.Byte() == receiveCommand && m.table.Strained() {
+	switch r := wire.NewReader(encoded); r.Byte() {
+	case writeCommand:
+		var c command.Command
+		decodeWrite(r, &c)
+		m.table.Expect(store, c.Key)
+	case publishCommand:
+		_, _, _ = r.Vector(), r.Stamp(), r.Stamp()
+		m.table.Expect(store, cell.KeyOf(r))
+	case receiveCommand:
 		// These are revealed too much later for the processor's cache, but not for the node's.
-		for records := wire.NewReader(DecodeBatch(r).Records); records.More(); {
+		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.table.Strained(); {
 			record := wire.NewReader(records.Blob())
 			decodeStreamed(record)
 			m.table.Expect(store, cell.KeyOf(record))
 		}
 	}
-}
-
-// Await implements consensus.Machine.
-func (m *Machine) Await(store disk.Store, encoded []byte, commands iter.Seq[[]byte], done func()) (fetches int) {
-	await := func(key []byte) bool {
-		if m.table.Await(store, key, done) {
-			fetches++
-		}
-		return true
-	}
-	frontier := m.frontier.Join(decodePreamble(encoded).frontier.Meet(m.Closed()).Without(m.region))
-	for _, origin := range m.region.Others() {
-		m.eachHidden(origin, frontier, await)
-	}
-	for command := range commands {
-		if key, found := writtenKey(command); found {
-			await(key)
-		}
-	}
-	return fetches
-}
-
-// Strained implements consensus.Machine.
-func (m *Machine) Strained() bool { return m.table.Strained() }
-
-// writtenKey returns the key of a local write or a publication.
-func writtenKey(encoded []byte) (key []byte, found bool) {
-	switch r := wire.NewReader(encoded); r.Byte() {
-	case writeCommand:
-		decodeWrite(r)
-		return command.KeyOf(r), true
-	case publishCommand:
-		_, _, _ = r.Vector(), r.Stamp(), r.Stamp()
-		return cell.KeyOf(r), true
-	}
-	return nil, false
 }
 
 // Cover encodes a command that closes local time up to clock and applies a frontier.
@@ -183,18 +147,19 @@ func Write(request *command.Request) []byte {
 	return w.Bytes
 }
 
-// decodeWrite reads up to the command.
-func decodeWrite(r *wire.Reader) (above hlc.Timestamp, dependencies hlc.Vector, id []byte) {
+func decodeWrite(r *wire.Reader, c *command.Command) (above hlc.Timestamp, dependencies hlc.Vector, id []byte) {
 	if above = r.Stamp(); r.Bool() {
 		dependencies = r.Vector()
 	}
-	return above, dependencies, r.Blob()
+	id = r.Blob()
+	c.Decode(r)
+	return above, dependencies, id
 }
 
 func (m *Machine) applyWrite(r *wire.Reader) {
 	c := &m.command
-	above, dependencies, id := decodeWrite(r)
-	if c.Decode(r); !m.admit(above, dependencies) {
+	above, dependencies, id := decodeWrite(r, c)
+	if !m.admit(above, dependencies) {
 		return
 	}
 	if c.Operation == command.Import && m.horizon > hlc.Timestamp(c.Number) {

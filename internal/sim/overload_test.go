@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/node"
 )
 
 func TestACrowdIsRefusedOnlyWhileWritesAreSlow(t *testing.T) {
@@ -37,29 +35,5 @@ func TestACrowdIsRefusedOnlyWhileWritesAreSlow(t *testing.T) {
 		slowDisksBy(0)
 		s.Sleep(3 * time.Second)
 		s.expect(refusalsAmong(100)+refusalsAmong(1000) == 0, "writes are refused after the cause has gone")
-	})
-}
-
-// A key takes longer to fetch than its write takes to commit, so looking ahead alone leaves
-// the leader waiting for most. A few are still evicted, or overtaken by a checkpoint, before their turn.
-func TestWritesToColdKeysDoNotHoldUpTheCore(t *testing.T) {
-	const keys, clients = 2000, 20
-	stageAtFullSize(t, func(limits *node.Limits) {
-		limits.CacheBytes, limits.CheckpointInterval = 64<<10, 300*time.Millisecond
-	}, func(s scene) {
-		for round := range 3 {
-			for _, machine := range s.Machines {
-				machine.CoreReads, machine.ReadDelay = 0, 10*time.Millisecond
-			}
-			s.Together(clients, func(client int) {
-				writer := s.visit(us)
-				for key := client; key < keys; key += clients {
-					writer.gets(causal, fmt.Sprint("INCR count:", key), fmt.Sprint(round+1))
-				}
-			})
-		}
-		for _, machine := range s.Machines {
-			s.expect(machine.CoreReads < keys/4, "%v waited for %d of %d keys", machine, machine.CoreReads, keys)
-		}
 	})
 }

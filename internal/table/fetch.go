@@ -12,11 +12,7 @@ const mostFetches = 1024
 
 // Fetch reads a key into the cache without holding up the core, and then calls
 // done. It only saves time: the key may be evicted again, or not be kept at all.
-func (t *Table) Fetch(store disk.Store, key []byte, done func()) {
-	if !t.fetch(store, key, true, done) {
-		done()
-	}
-}
+func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.fetch(store, key, true, done) }
 
 // Cached reports whether a Fetch would bring nothing that is needed to compare a key with another copy.
 func (t *Table) Cached(key []byte) bool {
@@ -54,34 +50,28 @@ func (t *Table) noteWait() {
 
 // Expect starts to fetch what a write to a key is likely to need.
 func (t *Table) Expect(store disk.Store, key []byte) {
-	if t.Strained() {
-		t.Await(store, key, func() {})
-	} else {
+	if !t.Strained() {
 		t.Touch(key)
+		return
 	}
-}
-
-// Await is Expect for a write that would rather wait than hold up the core. If there
-// is something to fetch, and room to, it reports so and calls done from a later event.
-func (t *Table) Await(store disk.Store, key []byte, done func()) (fetching bool) {
 	record, cached := t.cached(key, t.cache.packed.Get)
 	lacksHead := !cached && t.mayStore(key)
 	lacksFields := record.lacksElements() && record.liveEntries == 0 // a thread's new entry needs none of the old
-	if !lacksHead && !lacksFields {
-		return false
+	if lacksHead || lacksFields {
+		t.noteWait()
+		t.fetch(store, key, false, func() {})
 	}
-	t.noteWait()
-	return t.fetch(store, key, false, done)
 }
 
-func (t *Table) fetch(store disk.Store, key []byte, threadsToo bool, done func()) (started bool) {
+func (t *Table) fetch(store disk.Store, key []byte, threadsToo bool, done func()) {
 	name, durable := string(key), t.durable
 	waiting := t.fetches[name]
 	if waiting == nil && len(t.fetches) >= mostFetches {
-		return false
+		done()
+		return
 	}
 	if t.fetches[name] = append(waiting, done); waiting != nil {
-		return true
+		return
 	}
 	fetched := &Record{key: bytes.Clone(key)}
 	store.ReadLater(func() { fetched.read(t.space, threadsToo) }, func() {
@@ -96,7 +86,6 @@ func (t *Table) fetch(store disk.Store, key []byte, threadsToo bool, done func()
 			done()
 		}
 	})
-	return true
 }
 
 // read runs in the background.

@@ -16,9 +16,9 @@ func EmptyImage() Image { return Image{memory.New(), memory.New()} }
 // A drive is a store that syncs in groups, each taking a random time.
 type drive struct {
 	*memory.Store
-	boot             *boot
-	written, synced  int // batches since the boot
-	syncing, reading bool
+	boot            *boot
+	written, synced int // batches since the boot
+	syncing         bool
 }
 
 // mount gives a drive that shows its writes either as early or as late as a store may.
@@ -37,22 +37,12 @@ func (d *drive) Write(batch *disk.Batch, done func()) {
 	d.startSync()
 }
 
-// Get implements disk.Reader.
-func (d *drive) Get(key []byte) ([]byte, bool) {
-	if !d.reading {
-		d.boot.machine.CoreReads++
-	}
-	return d.Store.Get(key)
-}
-
 // ReadLater implements disk.Store. Other events come both before the read and between it and done.
 func (d *drive) ReadLater(read, done func()) {
 	w := d.boot.machine.world
 	usual := w.SyncTime + d.boot.machine.DiskDelay
-	w.After(w.Between(0, 2*usual)+d.boot.machine.ReadDelay, func() {
-		d.reading = true
+	w.After(w.Between(0, 2*usual), func() {
 		read()
-		d.reading = false
 		w.After(w.Between(0, 2*usual), func() { d.boot.run(done) })
 	})
 }

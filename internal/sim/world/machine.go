@@ -29,10 +29,6 @@ type Machine struct {
 	DiskDelay time.Duration
 	// StateDelay is added to those of the state store alone.
 	StateDelay time.Duration
-	// ReadDelay is added to each read in the background.
-	ReadDelay time.Duration
-	// CoreReads counts the rows for which the core itself has waited on a disk.
-	CoreReads int
 	// Restored is what a host learns from a broken seal. It lasts until the node is vouched for.
 	Restored bool
 
