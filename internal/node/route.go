@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
@@ -53,7 +54,7 @@ func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	}
 	c := n.begin(request, done)
 	c.Reroute = n.reroute
-	if request.Level == command.Eventual || n.Frontier.Includes(request.Past.Vector) {
+	if request.Level == command.Eventual || n.Frontier.Includes(request.Past.Vector) || request.Past.CompleteIn(n.region) {
 		n.route(c, shard, topology.Nobody)
 		return
 	}
@@ -89,7 +90,7 @@ func (n *Node) anchorAbroad(past command.Past) command.Past {
 
 // answerAtOnce serves most reads, and refuses what the node has no room for.
 func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (response command.Response, answered bool) {
-	if request.Past.CompleteIn(n.region) {
+	if request.Past.CompleteIn(n.region) && !n.Frontier.Includes(request.Past.Vector) && n.believes(request.Past.Vector) {
 		n.Frontier.Learn(request.Past.Vector)
 	}
 	held, writes := n.Replica(shard), request.Operation.Writes()
@@ -106,6 +107,19 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		return command.Response{Error: errDiskFull}, true
 	}
 	return response, false
+}
+
+// believes reports whether to take a token's word that the region has all of a past. One from before
+// a rollback would have some shards show writes that others lack, and strand whoever read them.
+func (n *Node) believes(past hlc.Vector) bool {
+	witnessed := len(n.held) == 0
+	for _, held := range n.held {
+		if held.Serving() && held.Unconfirmed() && !held.Received(past) {
+			return false
+		}
+		witnessed = witnessed || held.Serving()
+	}
+	return witnessed
 }
 
 // forgot reports whether a request must see a local write that is in no shard's history, as far as

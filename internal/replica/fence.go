@@ -25,7 +25,7 @@ func (r *Replica) Fence(c *Call) {
 		return nil
 	}, func() {
 		r.regionalLog.Submit(regional.Cover(r.Clock.Now(), hlc.Vector{}), c.Deadline, func(fate consensus.Fate) {
-			if fate == consensus.Applied && r.serving() {
+			if fate == consensus.Applied && r.Serving() {
 				c.Done(command.Response{})
 			} else {
 				c.Fail(errNoFence)

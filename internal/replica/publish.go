@@ -30,7 +30,7 @@ type outcome struct {
 // leave the client waiting.
 func (r *Replica) publish(c *Call, reply []byte) {
 	// A replica that has lost its seat will never serve again, but a repeat elsewhere publishes too.
-	abandoned := func() bool { return !r.serving() && r.regionalLog.Leaving() && c.Reroute != nil }
+	abandoned := func() bool { return !r.Serving() && r.regionalLog.Leaving() && c.Reroute != nil }
 	r.waitlist.Await(&c.Call, func() *command.Error {
 		if abandoned() {
 			return nil
@@ -48,7 +48,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		}
 		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
 		r.waitlist.Await(&c.Call, func() *command.Error {
-			if !r.Frontier.Includes(result.vector) || !r.received(result.vector) {
+			if !r.Frontier.Includes(result.vector) || !r.Received(result.vector) {
 				return errDraining
 			}
 			return nil
@@ -63,7 +63,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 }
 
 func (r *Replica) notServing() *command.Error {
-	if !r.serving() {
+	if !r.Serving() {
 		return errRepairing
 	}
 	return nil

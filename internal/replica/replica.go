@@ -148,7 +148,7 @@ func (r *Replica) strongPreamble(w *wire.Writer) {
 // or strong call's token must be within the frontier.
 func (r *Replica) Serve(c *Call) bool {
 	switch {
-	case !r.serving():
+	case !r.Serving():
 		return false
 	case c.Operation.Writes() && r.congested(c):
 		r.Counters["requests shed"]++
@@ -171,8 +171,8 @@ func (r *Replica) congested(c *Call) bool {
 	return r.regionalLog.Congested(limit) || c.Level == command.Strong && r.strongLog.Congested(limit+2*strongHeartbeat)
 }
 
-// serving reports whether the region's copy here may be used at all.
-func (r *Replica) serving() bool { return r.regionalLog.CaughtUp() && r.regional.Serving() }
+// Serving reports whether the region's copy here may be used at all.
+func (r *Replica) Serving() bool { return r.regionalLog.CaughtUp() && r.regional.Serving() }
 
 // fit reports whether this replica would see a command of its own applied promptly.
 func (r *Replica) fit() bool {
@@ -244,7 +244,7 @@ func (r *Replica) Flush() {
 		r.submitPublications()
 	}
 	r.Frontier.NoteSkipped(r.regional.Skipped(r.regionalLog.CaughtUp()))
-	if r.serving() && !r.regional.Unconfirmed() {
+	if r.Serving() && !r.regional.Unconfirmed() {
 		r.regional.Share(r.lease.Close(r.Clock.Now()))
 	} else {
 		r.regional.Withdraw()
@@ -266,7 +266,7 @@ func (r *Replica) Tick() {
 	if r.stepping || r.lease.Idle() && (r.lease.Expiring(r.Frontier.Wanted()) || r.regional.Awaits(r.Frontier.Frontier())) {
 		r.regionalLog.Nudge()
 	}
-	if r.serving() && r.strongLog.Current() {
+	if r.Serving() && r.strongLog.Current() {
 		r.sweep()
 		r.collect()
 	}
@@ -298,6 +298,6 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 		_, _, size := r.regional.Retained(origin)
 		report.BacklogBytes += size
 	}
-	ready = r.serving() && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()
+	ready = r.Serving() && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()
 	return report, ready && report.Regional.Leader != "" && report.Strong.Leader != ""
 }

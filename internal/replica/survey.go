@@ -72,7 +72,7 @@ func (r *Replica) tellVisible(c *call.Call) {
 // as far as past. It goes no further than the region knows that there are writes.
 func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
 	r.waitlist.Await(c, func() *command.Error {
-		if !r.Frontier.Includes(past) || !r.received(past) || past[r.region] > max(r.Clock.Now(), r.Frontier.Wanted()) {
+		if !r.Frontier.Includes(past) || !r.Received(past) || past[r.region] > max(r.Clock.Now(), r.Frontier.Wanted()) {
 			return errNotSettled
 		}
 		return r.notServing()
@@ -81,7 +81,7 @@ func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
 			switch {
 			case fate != consensus.Applied:
 				c.Fail(errNoRegionalQuorum)
-			case !r.serving() || !r.regional.Passed(past):
+			case !r.Serving() || !r.regional.Passed(past):
 				c.Fail(errRepairing)
 			default:
 				next()

@@ -68,7 +68,7 @@ func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
-	return r.serving() && (request.Level == command.Eventual || r.covers(request))
+	return r.Serving() && (request.Level == command.Eventual || r.covers(request))
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.
@@ -134,7 +134,7 @@ func (r *Replica) whenCovered(c *Call, next func()) {
 		if r.covers(c.Request) {
 			return nil
 		}
-		if !r.received(c.Past.Vector) {
+		if !r.Received(c.Past.Vector) {
 			return errNotReceived
 		}
 		r.cover()
@@ -147,10 +147,10 @@ func (r *Replica) whenCovered(c *Call, next func()) {
 func (r *Replica) when(c *Call, next func(), obstacle call.Obstacle) {
 	var reason *command.Error
 	r.waitlist.Await(&c.Call, func() *command.Error {
-		if reason = errRepairing; r.serving() {
+		if reason = errRepairing; r.Serving() {
 			reason = obstacle()
 		}
-		if !r.serving() || !r.fit() {
+		if !r.Serving() || !r.fit() {
 			return nil
 		}
 		return reason
@@ -163,8 +163,8 @@ func (r *Replica) when(c *Call, next func(), obstacle call.Obstacle) {
 	})
 }
 
-// received reports whether this replica holds, visible or not, the other regions' writes in a past.
-func (r *Replica) received(past hlc.Vector) bool {
+// Received reports whether this replica holds, visible or not, the other regions' writes in a past.
+func (r *Replica) Received(past hlc.Vector) bool {
 	return past.Without(r.region).Within(r.regional.Closed())
 }
 
@@ -185,12 +185,12 @@ func (r *Replica) serveWrite(c *Call) bool {
 	if !r.fit() {
 		return false
 	}
-	if c.Level == command.Eventual || r.received(c.Past.Vector) {
+	if c.Level == command.Eventual || r.Received(c.Past.Vector) {
 		r.submitWrite(c)
 		return true
 	}
 	r.when(c, func() { r.submitWrite(c) }, func() *command.Error {
-		if !r.received(c.Past.Vector) {
+		if !r.Received(c.Past.Vector) {
 			return errNotReceived
 		}
 		return nil

@@ -275,3 +275,27 @@ func TestAnEventualRequestDoesNotHideALostProvisionalWrite(t *testing.T) {
 		shopper.gets(causal, "GET k", "BEHIND")
 	})
 }
+
+// In the snapshot one shard has more of us's writes than the other. An old token says that both have them all.
+func TestAnOldTokenDoesNotStrandARolledBackRegionsNewClients(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
+		shape.Limits, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 2, false
+	}, func(s scene) {
+		s.Sleep(4 * time.Second) // for the two shards' leaders to move apart
+		ahead, behind, writer := s.probeKeys[0], s.probeKeys[1], s.visit(us)
+		_, resume := s.stallStreams(1, ap)
+		writer.gets(causal, "SET "+ahead+" v", "OK")
+		s.Sleep(time.Second)
+		backups := backUp(s.in(ap))
+		resume()
+		writer.gets(causal, "SET "+behind+" v", "OK")
+		reader := writer.handTo(ap)
+		reader.gets(causal, "GET "+behind, "v")
+
+		defer s.restartAlone(ap, backups, 0)()
+		reader.gets(causal, "GET "+behind, "BEHIND", "NOQUORUM")
+		newcomer := s.visit(ap)
+		newcomer.gets(causal, "GET "+ahead, "nil")
+		newcomer.gets(causal, "GET "+behind, "nil")
+	})
+}
