@@ -323,6 +323,10 @@ func (m *Machine) Shows(key []byte, past hlc.Vector) bool {
 	const mostExamined = 256
 	examined, hidden := 0, false
 	for _, origin := range m.region.Others() {
+		// Vectors grow only within an epoch: a lost write may stand ahead of one that depends on less.
+		if position := &m.streams[origin]; position.Revealed < min(position.Epoch, past[origin]) {
+			return false
+		}
 		m.eachHidden(origin, past, func(written []byte) bool {
 			examined++
 			hidden = hidden || examined > mostExamined || bytes.Equal(written, key)

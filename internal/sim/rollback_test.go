@@ -299,3 +299,26 @@ func TestAnOldTokenDoesNotStrandARolledBackRegionsNewClients(t *testing.T) {
 		newcomer.gets(causal, "GET "+behind, "nil")
 	})
 }
+
+// eu holds a lost write, still hidden, that depends on more of us than the new write behind it does.
+func TestAHiddenLostWriteDoesNotMaskANewOne(t *testing.T) {
+	stageWith(t, 4, func(shape *Shape) {
+		shape.Limits, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 2, false
+	}, func(s scene) {
+		s.Sleep(4 * time.Second) // for the two shards' leaders to move apart
+		backups, key, shopper := backUp(s.in(ap)), "{"+s.probeKeys[0]+"}new", s.visit(us)
+		shopper.gets(causal, "SET cause v", "OK")
+		shopper = shopper.handTo(ap)
+		shopper.gets(causal, "GET cause", "v")
+		_, resume := s.stallStreams(1, ap)
+		shopper.gets(causal, "SET "+s.probeKeys[0]+" lost", "OK")
+		s.Sleep(500 * time.Millisecond)
+		heal, newcomer := s.restartAlone(ap, backups, 0), s.visit(ap)
+		resume()
+		newcomer.gets(causal, "SET "+key+" v", "OK")
+		heal()
+		s.Together(3, func(index int) {
+			s.comesToGet(func() *visitor { return &visitor{scene: s, machine: s.in(eu)[index], past: newcomer.past} }, "GET "+key, "v")
+		})
+	})
+}
