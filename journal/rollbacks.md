@@ -71,3 +71,7 @@ Over a thousand random rollbacks had found only the third. They rarely put two r
 After these, 0 of 600 seeds of `rollback` failed, but 8 of 500 of `rollback,maroon`. All eight went back to a snapshot from an earlier cut, and so lost writes that were themselves provisional.
 A node that holds every shard now keeps such a write in the token's firm entry when an eventual request would hide it. **Two of those 500 still give stale reads** (7182, 7252), both with clocks set back.
 Telling two provisional histories apart through a merge needs another timestamp, and the token is full.
+
+The independent check then found two more that no seed had. An old token's word moved the frontier past what some shards had got back, which stranded new clients; a node now checks that
+word against its unconfirmed replicas. And the scan of hidden writes relied on vectors growing along a stream, which they do not across a fork; it now declines until the old epoch is revealed.
+Every fresh look at this corner has found something, so expect more. `volume_snapshots` avoids all of it.
