@@ -58,7 +58,7 @@ What remains is listed in [consistency.md](../docs/consistency.md#a-region-that-
 
 ## The repair could lose writes
 
-The review left one seed open, in which a deleted value came back. Reasoning from it gave four faults in the repair, all older than provisional tokens. A script showed each before it was fixed.
+The review left one seed open, in which a deleted value came back. Reasoning from it gave four faults in the repair, all older than provisional tokens. Each has a script that fails without its fix.
 
 | what happened | why | now |
 | --- | --- | --- |
