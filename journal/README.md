@@ -25,6 +25,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Streams are revealed in order, and are not coalesced](streams-in-order.md)
 - [Strong requests in one round trip](one-round-trip.md)
 - [Coming back after a restart](restarts.md)
+- [Proof that a disk has not gone back](mementos.md)
 - [A region that may have lost history](region-repair.md)
 - [Moving shards](moves.md)
 - [A rollback that leaves no trace](rollbacks.md)

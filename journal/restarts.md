@@ -1,6 +1,6 @@
 # Coming back after a restart
 
-The protocol is the starting design's: a Raft ID never speaks after a restart. These are the departures. All were
+The protocol is the starting design's: a Raft ID never speaks after a restart. These are the departures, but for [the largest](mementos.md). All were
 reasoned about and then run in the simulator; none was built both ways.
 
 **No term or vote is stored.** They bind an ID that is gone. Elections therefore need no fsync.

@@ -1,12 +1,13 @@
 // Package consensus owns one node's membership of one replicated log: Raft,
 // its elections, checkpoints and snapshots, and the way back in after a restart.
 //
-// Raft assumes that a disk never goes back, and a node cannot tell an old disk
-// from a current one. So a Raft ID never speaks after a restart. The node takes
-// a new ID, has the leader swap it for the old one, and catches up before it
-// votes (rejoin.go). If too few old IDs are left to elect a leader, the whole
-// roster founds the group again on the best log that any of them has
-// (refound.go). A group moves to other machines in much the same way (move.go).
+// Raft assumes that a disk never goes back, and no disk can show that it has not.
+// So after a restart the node takes a new Raft ID, has the leader swap it for the
+// old one, and catches up before it votes (rejoin.go). If too few old IDs are left
+// to elect a leader, the whole roster founds the group again on the best log that
+// any of them has (refound.go). If some of the roster are absent as well, an old ID
+// may speak again, given proof from outside the disk (memento.go). A group moves to
+// other machines much as a member rejoins (move.go).
 // An acknowledged entry survives as long as one copy of it does.
 //
 // Any member may submit commands and learns their fate when it applies them.
@@ -61,6 +62,8 @@ type Host struct {
 	Logger     *slog.Logger
 	Counters   status.Counters
 	Restored   bool // the stores may be a copy from an earlier time
+	// Mementos is MementoBytes of memory, all zero or just as this machine's last process left it.
+	Mementos []byte
 	// Struck holds the silent machines that an operator has given up on.
 	Struck map[topology.NodeID]bool
 
@@ -105,6 +108,7 @@ type Group struct {
 	everyoneHas uint64
 
 	member      *member
+	memento     memento
 	submissions submissions
 	reads       reads
 	checkpoints checkpoints
@@ -113,6 +117,7 @@ type Group struct {
 	share       share
 
 	entry         []byte // reused from one proposal to the next
+	openedAt      time.Duration
 	tickedAt      time.Duration
 	appliedAtTick raftlog.Point
 	dirty, closed bool
@@ -141,7 +146,7 @@ type member struct {
 
 // Open starts a member on whatever the stores hold.
 func Open(host *Host, config Config) (*Group, error) {
-	g := &Group{Host: host, config: config, self: host.Peers.Self(), tickedAt: host.Clock.Elapsed()}
+	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.Place(config.Placement)
@@ -157,9 +162,10 @@ func Open(host *Host, config Config) (*Group, error) {
 	if err := g.restore(); err != nil {
 		return nil, err
 	}
-	g.suspect = host.Restored || g.log.Last() == raftlog.Genesis
+	g.loadMemento()
+	g.suspect = host.Restored || g.log.Last() == raftlog.Genesis || g.wentBack()
 	g.discardOtherGenerations()
-	g.takeNewID()
+	g.becomeMember(g.randomID(g.self))
 	return g, nil
 }
 
@@ -168,9 +174,15 @@ func (g *Group) prefix() []byte {
 	return append(shardPrefix(g.config.Address.Shard), byte(g.config.Address.Channel))
 }
 
-// takeNewID silences the current Raft ID for good.
+// takeNewID silences this machine's Raft IDs for good.
 func (g *Group) takeNewID() {
-	g.member = &member{id: g.randomID(g.self), leader: topology.Nobody, rejoin: newRejoin()}
+	g.memento.id = 0
+	g.saveMemento()
+	g.becomeMember(g.randomID(g.self))
+}
+
+func (g *Group) becomeMember(id uint64) {
+	g.member = &member{id: id, leader: topology.Nobody, rejoin: newRejoin()}
 	g.abandonDownload()
 	// What was decided on the old history must not be applied to a new one.
 	s := &g.submissions
@@ -284,6 +296,7 @@ func (g *Group) Tick() {
 		g.Peers.Work()
 	}
 	g.tickRejoin()
+	g.tickRevival()
 	g.tickRefound()
 	g.tickDownload()
 	g.snapshots.Tick()

@@ -55,6 +55,8 @@ func (g *Group) noteLeader() {
 		g.logger.Info("no longer leading", "term", m.term)
 	}
 	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{handedOverAt: g.Clock.Elapsed()}
+	g.memento.term = m.term
+	g.saveMemento()
 	if leader == g.self {
 		g.logger.Info("leading", "term", m.term)
 		g.Counters["elections won"]++

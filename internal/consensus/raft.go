@@ -76,6 +76,8 @@ func (g *Group) runRaft(state *raftpb.HardState) {
 	m.raft, m.rejoin.starting, m.progress.commit, g.dirty = node, false, state.GetCommit(), true
 	m.election.hear(g.Clock.Elapsed())
 	g.reconfiguredAt = g.log.Last().Index
+	g.memento = memento{id: m.id, term: m.term, since: m.rejoin.since, stored: g.log.Last(), commit: m.progress.commit}
+	g.saveMemento()
 }
 
 // storage is the log as Raft wants it.
@@ -210,9 +212,11 @@ func (g *Group) persist(message *raftpb.Message) {
 		g.appendToLog(message.Entries)
 		g.expect(message.Entries)
 	}
-	m, node := g.member, g.member.raft
+	m, node, last, commit := g.member, g.member.raft, g.log.Last(), g.member.progress.commit
 	g.writes.after(func() {
 		if g.member == m && m.raft == node {
+			g.memento.stored, g.memento.commit = last, commit
+			g.saveMemento()
 			for _, response := range message.Responses {
 				g.sendRaft(response)
 			}

@@ -89,14 +89,14 @@ func (g *Group) answer() answer {
 func (g *Group) onAnswer(from topology.NodeID, a answer) {
 	m := g.member
 	m.rejoin.answers[from] = a
-	switch listed := a.lists(m.id); {
+	switch {
 	case m.raft != nil:
-		if !listed && len(a.voters) > 0 && m.rejoin.since.Before(a.applied) {
+		if a.omits(m.id, m.rejoin.since) {
 			g.logger.Info("this member's ID was removed; taking a new one")
 			g.takeNewID()
 		}
 	case m.rejoin.starting || g.download != nil:
-	case listed:
+	case a.lists(m.id):
 		if g.Clock.Elapsed() >= m.rejoin.fetchAt {
 			g.fetch(from)
 		}
@@ -126,6 +126,11 @@ func (a answer) lists(id uint64) bool {
 	return slices.Contains(a.voters, id) || slices.Contains(a.outgoing, id)
 }
 
+// omits reports whether an ID that was a voter at some point has since been removed.
+func (a answer) omits(id uint64, since raftlog.Point) bool {
+	return !a.lists(id) && len(a.voters) > 0 && since.Before(a.applied)
+}
+
 // voterOn returns a machine's voter, or zero.
 func voterOn(voters []uint64, machine topology.NodeID) uint64 {
 	if index := slices.IndexFunc(voters, func(id uint64) bool { return machineOf(id) == machine }); index >= 0 {
@@ -151,14 +156,16 @@ func (g *Group) swapVoters() {
 		return
 	}
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
-	replaced := map[uint64]bool{}
+	replaced, restarted := map[uint64]bool{}, map[uint64]bool{}
 	for _, j := range l.joins {
 		if g.allows(j) && !replaced[j.old] {
-			replaced[j.old] = true
+			replaced[j.old], restarted[j.old] = true, machineOf(j.old) == machineOf(j.new)
 			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 		}
 	}
-	if l.joins = nil; len(change.Changes) > 0 {
+	// A swap that could not commit now would remove an ID that is revived to make up the numbers.
+	present := func(id uint64) bool { return !restarted[id] && g.Peers.Alive(machineOf(id)) }
+	if l.joins = nil; len(change.Changes) > 0 && g.majorityOfVoters(present) {
 		l.swappedAt = g.log.Last().Index + 1
 		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
 		g.dirty = true

@@ -30,6 +30,7 @@ import (
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/memento"
 	"github.com/quayside/tidemark/internal/monitor"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -38,6 +39,7 @@ import (
 type Cluster struct {
 	*Handle
 	options   Options
+	id        string
 	layout    *topology.Map
 	login     login.Login
 	gate      monitor.Gate // for the console
@@ -70,9 +72,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) boot(ctx context.Context) (err error) {
-	if c.layout, err = c.options.prepareFolder(); err != nil {
+	founded, err := c.options.prepareFolder()
+	if err != nil {
 		return err
 	}
+	c.id, c.layout = founded.ID, founded.Map
 	if c.login, err = c.Login(); err != nil {
 		return err
 	}
@@ -129,6 +133,9 @@ func (c *Cluster) Stop() {
 		}
 	}
 	killing.Wait()
+	for id := range running {
+		_ = memento.Forget(c.id, c.layout.Name(topology.NodeID(id))) // or a page stays in use until the next boot
+	}
 	c.boardFile.Close()
 	c.lock.Close()
 }

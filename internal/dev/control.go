@@ -15,6 +15,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/memento"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -26,6 +27,7 @@ const FaultUsage = `  cut REGION [OTHER]   cut a region off from both others, or
   heal                 end all of the above
   pause NODE 500ms     SIGSTOP, then SIGCONT
   kill NODE            SIGKILL
+  crash NODE           the same, and the node loses its memento, as it would with its power
   start NODE           start a node on whatever its data folder now holds`
 
 const maxControlBytes = 64 << 10
@@ -77,7 +79,7 @@ func (c *Cluster) inject(words []string) error {
 		return nil
 	case is(2, "cut"), is(3, "cut"):
 		return c.cut(words[1:])
-	case is(2, "isolate", "kill", "start"):
+	case is(2, "isolate", "kill", "crash", "start"):
 		return c.injectAt(words[0], words[1], 0)
 	case is(3, "lag", "skew", "pause"):
 		duration, err := time.ParseDuration(words[2])
@@ -123,9 +125,12 @@ func (c *Cluster) injectAt(verb, name string, duration time.Duration) error {
 		c.board.Skew(id, duration)
 	case "start":
 		return c.start(id)
-	case "kill":
+	case "kill", "crash":
 		if running != nil {
 			running.kill()
+		}
+		if verb == "crash" {
+			return memento.Forget(c.id, name)
 		}
 	case "pause":
 		if running == nil {

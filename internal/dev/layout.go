@@ -13,7 +13,6 @@ import (
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/identity"
-	"github.com/quayside/tidemark/internal/topology"
 )
 
 const (
@@ -76,7 +75,7 @@ func (o *Options) config() *config.Config {
 
 // prepareFolder founds a cluster in the folder unless there is one, and writes
 // the configuration that its nodes will read.
-func (o *Options) prepareFolder() (*topology.Map, error) {
+func (o *Options) prepareFolder() (*identity.Identity, error) {
 	settings := o.config()
 	founded, err := o.findIdentity(settings)
 	if err != nil {
@@ -104,7 +103,8 @@ func (o *Options) prepareFolder() (*topology.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return settings.Readdress(founded.Map), durable.WriteFile(ConfigPath(o.Dir), content)
+	founded.Map = settings.Readdress(founded.Map)
+	return founded, durable.WriteFile(ConfigPath(o.Dir), content)
 }
 
 // earlierStrongOnly returns the one setting that is edited by hand, and so outlasts a restart.

@@ -24,10 +24,12 @@ import (
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/identity"
+	"github.com/quayside/tidemark/internal/memento"
 	"github.com/quayside/tidemark/internal/meter"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/reactor"
@@ -215,14 +217,18 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	tuning.CalmMonitor()
 	var seed [32]byte
 	crand.Read(seed[:])
-	err := h.loop.start(func(now node.Time) (_ driven, err error) {
+	mementos, err := memento.Map(cluster.ID, h.Name, consensus.MementoBytes(len(cluster.Map.Shards)))
+	if err != nil {
+		h.Logger.Warn("cannot keep notes in shared memory; this node's next restart will count as a loss of power", "error", err)
+	}
+	err = h.loop.start(func(now node.Time) (_ driven, err error) {
 		var receive transport.ReceiveFunc
 		receive, h.loop.release = h.Surroundings.Delay(h.receive)
 		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.loop.timed(receive))
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
-			Restored: h.Config.VolumeSnapshots || !durable.Sealed(h.sealedFolder()),
+			Restored: h.Config.VolumeSnapshots || !durable.Sealed(h.sealedFolder()), Mementos: mementos,
 			CheckWrite: func(request *command.Request) *command.Error {
 				return h.guard.Policy().CheckLevel(request, request.Key)
 			},

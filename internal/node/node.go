@@ -56,6 +56,9 @@ type Config struct {
 	// Restored says that the stores may be a copy from an earlier time. Raft is
 	// safe either way, but a region that knows waits for the others before it serves.
 	Restored bool
+	// Mementos, if not nil, is consensus.MementoBytes of memory that outlasts the process. It
+	// must be all zero, or just as this node's last process left it, whatever has become of the stores.
+	Mementos []byte
 	// CheckWrite, unless nil, may refuse a causal or eventual write at the last
 	// moment before this node submits it. Fence waits out those that it let pass.
 	CheckWrite func(*command.Request) *command.Error
@@ -127,6 +130,9 @@ func New(config Config, now Time) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Mementos == nil {
+		config.Mementos = make([]byte, consensus.MementoBytes(len(layout.Shards)))
+	}
 	clock := new(hlc.Clock)
 	clock.Advance(now.Monotonic)
 	others := peers.New(config.Self, layout, clock, config.Random.Uint64()|1, config.Send)
@@ -135,7 +141,8 @@ func New(config Config, now Time) (*Node, error) {
 	n.Host = replica.Host{
 		Host: &consensus.Host{
 			Clock: clock, Peers: others, Log: n.disks[0], State: n.disks[1],
-			Random: config.Random, Logger: config.Logger, Restored: config.Restored, Counters: status.Counters{}, Struck: map[topology.NodeID]bool{},
+			Random: config.Random, Logger: config.Logger, Restored: config.Restored, Mementos: config.Mementos,
+			Counters: status.Counters{}, Struck: map[topology.NodeID]bool{},
 			LogBytes: n.limits.LogBytes, ChunkBytes: n.limits.ChunkBytes, CheckpointInterval: n.limits.CheckpointInterval,
 		},
 		Cluster: layout, Frontier: frontier.New(layout, others, clock), Cache: table.NewCache(n.limits.CacheBytes, config.Memory),

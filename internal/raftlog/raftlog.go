@@ -1,6 +1,6 @@
 // Package raftlog owns one Raft group's entries on disk.
 //
-// It stores no term or vote. A Raft ID never speaks again after a restart, so
+// It stores no term or vote. A Raft ID never speaks again on a disk's word, so
 // there is nobody for them to bind, and an election costs no fsync.
 //
 // A change shows at once and is durable when its callback runs.

@@ -237,9 +237,22 @@ func (r *run) retireNode() {
 	r.switchOnLater(victim)
 }
 
-// switchOff crashes machines. Each stays off until every fault that switched
-// it off has switched it on.
+// switchOff ends machines' nodes, and cuts the power of all, some or none. Each
+// stays off until every fault that switched it off has switched it on.
 func (r *run) switchOff(victims ...*world.Machine) {
+	powerLoss := pick(r.Random, 0, 0.5, 1)
+	for _, victim := range victims {
+		if r.Chance(powerLoss) {
+			r.cutPower(victim)
+		} else {
+			r.note("kill %v", victim)
+			r.keptOff[victim.ID]++
+			victim.Kill()
+		}
+	}
+}
+
+func (r *run) cutPower(victims ...*world.Machine) {
 	r.note("crash %v", victims)
 	for _, victim := range victims {
 		r.keptOff[victim.ID]++

@@ -202,7 +202,7 @@ func TestStrongReadMakesAWeakerWriteStick(t *testing.T) {
 		writer := s.visit(ap)
 		writer.gets(write, "SET k mine", "OK")
 		writer.gets(read, "GET k", "mine")
-		s.switchOff(s.in(ap)...)
+		s.cutPower(s.in(ap)...)
 		s.Sleep(3 * time.Second)
 		s.visit(us).gets(strong, "GET k", "mine")
 		s.visit(eu).gets(strong, "SET k yours IFEQ mine", "OK")

@@ -27,7 +27,7 @@ func (r *run) rollBackMarooned() {
 		reopen()
 		return
 	}
-	r.switchOff(r.in(region)...)
+	r.cutPower(r.in(region)...)
 	reopen()
 	backup := pick(r.Random, r.backups...)
 	r.note("%s gets its disks of %v", r.Map.Regions[region], backup.at.Round(time.Millisecond))

@@ -129,7 +129,7 @@ func TestGroupIsFoundedAgainOnItsBestLog(t *testing.T) {
 		s.Sleep(time.Second)
 		client := s.visitAt(roster[1])
 		client.gets(causal, "SET k kept", "OK")
-		s.switchOff(roster...)
+		s.cutPower(roster...)
 		healFirst()
 		s.switchOnLater(roster...)
 		healRegion()

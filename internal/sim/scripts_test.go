@@ -103,7 +103,7 @@ func TestOutcomeOfDeadCoordinatorIsPublished(t *testing.T) {
 		s.must(coordinator, command.Strong, nil, "SET", "warm", "up")
 		s.Sleep(time.Second)
 		heal := s.Network.Cut(s.except(s.in(ap)), s.in(ap))
-		s.After(50*time.Millisecond, func() { s.switchOff(s.in(ap)...) })
+		s.After(50*time.Millisecond, func() { s.cutPower(s.in(ap)...) })
 		write := s.try(coordinator, command.Strong, nil, "SET", "k", "orphan")
 		s.expect(write.InDoubt(), "the write should be in doubt: %v", write)
 

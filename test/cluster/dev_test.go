@@ -255,7 +255,7 @@ func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
 	us := cluster.node("us-1").Addr
 	expect(t, us, "CAUSAL - SET note kept", "OK")
 	cluster.fault("kill us-3")
-	cluster.fault("kill us-2")
+	cluster.fault("crash us-2")
 	cluster.fault("start us-2")
 	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
 		return slices.ContainsFunc(overview.Blocked, func(blockage admin.Blockage) bool {

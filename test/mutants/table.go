@@ -74,6 +74,8 @@ var mutants = []mutant{
 		"consensus/group.go", "g.Random.Uint64()>>18|1<<45", "1<<45"},
 	{"whole-roster", "TestWriteSurvivesOnOneCopy", "last-copy",
 		"consensus/refound.go", "len(absent) > 0 ||", "len(absent) >= len(answers) ||"},
+	{"memento", "TestAnOldDiskIsNotRevived", "",
+		"consensus/memento.go", "|| g.suspect || !g.keptPromises()", ""},
 	{"best-log", "TestGroupIsFoundedAgainOnItsBestLog", "last-copy",
 		"consensus/refound.go", "!g.hasBestLog(answers)", "g.self != g.config.Roster[0]"},
 	{"reconciliation", "TestEmptyRegionInACutRefuses", "empty-region",

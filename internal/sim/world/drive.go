@@ -96,9 +96,11 @@ func (m *Machine) Backup() Image {
 	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss()}
 }
 
-// ReplaceDisk crashes the machine and gives it another disk.
+// ReplaceDisk gives the machine another disk, after cutting its power if its node is running.
 func (m *Machine) ReplaceDisk(image Image) {
-	m.Crash()
+	if m.Up() {
+		m.Crash()
+	}
 	m.image = image
 }
 

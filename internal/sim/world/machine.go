@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/status"
@@ -33,8 +34,9 @@ type Machine struct {
 	Restored bool
 
 	world          *World
-	boot           *boot // nil while switched off
-	image          Image // the disk, while switched off
+	boot           *boot  // nil while switched off
+	image          Image  // the disk, while switched off
+	mementos       []byte // lost with the power
 	diskFull       bool
 	diskStuckUntil time.Duration
 }
@@ -58,7 +60,7 @@ var wallEpoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func newMachine(w *World, id topology.NodeID) *Machine {
 	described := w.Map.Nodes[id]
-	return &Machine{ID: id, Name: described.Name, Region: described.Region, world: w, image: EmptyImage()}
+	return &Machine{ID: id, Name: described.Name, Region: described.Region, world: w, image: EmptyImage(), mementos: make([]byte, consensus.MementoBytes(len(w.Map.Shards)))}
 }
 
 func (m *Machine) String() string { return m.Name }
@@ -82,7 +84,7 @@ func (m *Machine) Start() {
 	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
 	var err error
 	b.node, err = node.New(node.Config{
-		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored,
+		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored, Mementos: m.mementos,
 		Send:   func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 	}, b.time())
@@ -98,6 +100,12 @@ func (m *Machine) Start() {
 
 // Crash cuts the power. Each store keeps its own prefix of its unsynced writes.
 func (m *Machine) Crash() {
+	m.Kill()
+	clear(m.mementos)
+}
+
+// Kill is Crash for the process alone, so the machine's memory survives.
+func (m *Machine) Kill() {
 	if !m.Up() {
 		return
 	}

@@ -30,6 +30,7 @@ var scripted = []Scenario{
 	{"cut-restart", "a cut-off region restarts whole, and must serve again before the heal", cutAndRestart},
 	{"cut-kill", "a region is cut off while a node elsewhere is dead", cutAndKill},
 	{"kill-node", "a leader is killed", killLeader},
+	{"kill-beside", "a node is killed and restarted while another in its region is dead", killBeside},
 	{"kill-region", "a whole region is killed", killRegion},
 	{"kill-all", "every node is killed at once", killAll},
 	{"empty-disk", "a node in each region returns with an empty disk", emptyDisks},
@@ -172,6 +173,22 @@ func killLeader(in *injector) {
 	strong, regional := in.leaders()
 	leader := pick(in, []string{strong, regional})
 	in.outage("kill "+leader, []string{leader}, in.linger)
+}
+
+// killBeside, like cutAndRestart, allows a fixed time for the region to serve again.
+func killBeside(in *injector) {
+	region := in.anyRegion()
+	nodes := in.within(region)
+	in.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	dead, restarted := nodes[0], nodes[1]
+	in.outage("kill "+dead, []string{dead}, func() {
+		in.sleep(grace)
+		in.spell(history.Fault{What: "restart " + restarted, Down: history.Places{region}}, func() { in.do("kill", restarted) }, func() {
+			in.do("start", restarted)
+			in.sleep(grace)
+		}, nothing)
+		in.linger()
+	})
 }
 
 func killRegion(in *injector) {
