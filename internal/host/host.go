@@ -227,7 +227,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.loop.timed(receive))
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: unblocking(h.Logger), Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
 			Restored: h.Config.VolumeSnapshots || !durable.Sealed(h.sealedFolder()), Mementos: mementos,
 			CheckWrite: func(request *command.Request) *command.Error {
 				return h.guard.Policy().CheckLevel(request, request.Key)

@@ -80,6 +80,7 @@ type Replica struct {
 	toCover      hlc.Vector // joins the tokens that have waited here
 	covering     bool       // a command is on its way to bring this replica up to date
 	publications []*publication
+	bulkCarriers map[string]*Call // by key
 
 	// stepped is the frontier in the latest entry proposed. While that is short of the
 	// region's, the next does not wait for it to commit, or slow commits would slow a drain.
@@ -105,7 +106,7 @@ type progress struct {
 
 // Open starts this node's replica of a shard on whatever its stores hold.
 func Open(host *Host, shard topology.ShardID) (*Replica, error) {
-	r := &Replica{Host: host, shard: shard, region: host.Cluster.Nodes[host.Peers.Self()].Region}
+	r := &Replica{Host: host, shard: shard, region: host.Cluster.Nodes[host.Peers.Self()].Region, bulkCarriers: map[string]*Call{}}
 	r.regional, r.agreed = regional.New(r.region, host.Cache, host.OnceWindow), agreed.New(host.Cache, host.OnceWindow)
 	r.lease = regional.NewLease(host.Clock, r.regional)
 	regionalPlacement, strongPlacement := r.placements()
@@ -144,8 +145,8 @@ func (r *Replica) strongPreamble(w *wire.Writer) {
 	last.at = r.Clock.Elapsed()
 }
 
-// Serve takes on a call, or reports false if another replica should. A causal
-// or strong call's token must be within the frontier.
+// Serve takes on a call, or reports false if another replica should. All that a causal
+// or strong call's token names must be known to have reached this region.
 func (r *Replica) Serve(c *Call) bool {
 	switch {
 	case !r.Serving():

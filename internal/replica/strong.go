@@ -75,6 +75,9 @@ func (r *Replica) offer(c *Call) {
 		c.Reroute(c, errRepairing)
 		return
 	}
+	if r.waitsForBulk(c) {
+		return
+	}
 	ours, theirs, settled := r.regional.Record(c.Key), r.agreed.Record(c.Key), r.regional.Settled()
 	cost := strongCost(&c.Command, ours, theirs)
 	share := r.Rations.of(cost)
@@ -109,6 +112,9 @@ func (r *Replica) offer(c *Call) {
 		return
 	}
 	r.carry(c, len(operation))
+	if len(operation)-c.Size() > bulkBytes {
+		r.carryBulk(c)
+	}
 	r.when(c, func() { r.agree(c, operation, settled) }, func() *command.Error { return r.likelyToFail(c, barrier, agreedVector) })
 }
 
@@ -144,6 +150,36 @@ func (r *Replica) carry(c *Call, bytes int) {
 	}
 }
 
+// Only one call at a time offers more than bulkBytes of a key. The rest would send the same again,
+// to nine machines, and find nothing left to send if they wait. No single value is so large.
+const (
+	bulkBytes          = 2 * command.MaxValueBytes
+	bulkBytesPerSecond = 8 << 20 // the least that an attempt allows for
+)
+
+func (r *Replica) carryBulk(c *Call) {
+	key, done := string(c.Key), c.Done
+	r.bulkCarriers[key] = c
+	c.Done = func(response command.Response) {
+		delete(r.bulkCarriers, key)
+		done(response)
+	}
+}
+
+func (r *Replica) waitsForBulk(c *Call) bool {
+	obstacle := func() *command.Error {
+		if carrier := r.bulkCarriers[string(c.Key)]; carrier != nil && carrier != c {
+			return errCarryingTooMuch
+		}
+		return nil
+	}
+	waits := obstacle() != nil
+	if waits {
+		r.when(c, func() { r.offer(c) }, obstacle)
+	}
+	return waits
+}
+
 // admits is the barrier. It keeps the agreed state from depending on writes that
 // a cut could leave with one region. The strong leader enforces it, so that an
 // operation from another region travels beside the writes that it waits for.
@@ -170,7 +206,8 @@ func (r *Replica) likelyToFail(c *Call, barrier agreed.Barrier, agreedVector hlc
 }
 
 func (r *Replica) agree(c *Call, operation []byte, settled hlc.Timestamp) {
-	r.strongLog.Submit(operation, r.attemptDeadline(c, 8*strongHeartbeat), func(fate consensus.Fate) {
+	patience := 8*strongHeartbeat + time.Second*time.Duration(len(operation))/bulkBytesPerSecond
+	r.strongLog.Submit(operation, r.attemptDeadline(c, patience), func(fate consensus.Fate) {
 		switch outcome := r.agreed.Outcome(); {
 		case fate != consensus.Applied:
 			retry(c, fate, errNoStrongQuorum)

@@ -279,3 +279,19 @@ func TestStrongReadsOfALargeKeyHoldBoundedMemory(t *testing.T) {
 		s.must(machine, command.Strong, nil, "GET", "large")
 	})
 }
+
+func TestALargeKeyIsSentToTheStrongLogOnlyOnce(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		const fields, readers = 4, 8
+		shopper := s.visit(us)
+		for field := range fields {
+			shopper.gets(causal, fmt.Sprint("HSET cart ", field, " ", strings.Repeat("v", command.MaxValueBytes)), "1")
+		}
+		s.Sleep(2 * time.Second)
+		before := s.Network.Bytes
+		s.Together(readers, func(int) { shopper.gets(strong, "HLEN cart", fmt.Sprint(fields)) })
+		s.Sleep(2 * time.Second)
+		copies := (s.Network.Bytes - before) / (fields * command.MaxValueBytes)
+		s.expect(int(copies) < 2*len(s.Machines), "the cart was sent %d times among %d machines", copies, len(s.Machines))
+	})
+}
