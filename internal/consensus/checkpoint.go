@@ -101,7 +101,7 @@ func (g *Group) restore() error {
 	if !g.log.Holds(current.applied) {
 		return errors.New("the log and the state are from different times; restore a data folder only as a whole")
 	}
-	g.applied, g.voters, g.placedBy = current.applied, current.voters, current.placedBy
+	g.applied, g.voters, g.placedBy, g.pieces = current.applied, current.voters, current.placedBy, nil
 	g.checkpoints.saved, g.checkpoints.unsavedBytes = current.applied.Index, 0
 	return g.config.Machine.Restore(space.Sub(machineSpace), current.machine)
 }
@@ -123,7 +123,7 @@ func (g *Group) discardOtherGenerations() {
 
 func (g *Group) maybeCheckpoint() {
 	c := &g.checkpoints
-	if c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
+	if c.saving || g.closed || len(g.pieces) > 0 || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
 	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes {

@@ -97,6 +97,7 @@ type Group struct {
 	log         *raftlog.Log
 	writes      writeQueue
 	applied     raftlog.Point
+	pieces      [][]byte          // applied, of a command that is not yet whole
 	voters      *raftpb.ConfState // as of applied
 	placedBy    uint64            // the latest version of the map that the group has been confirmed to match
 	movingSince time.Duration

@@ -29,6 +29,7 @@ type leading struct {
 	inbox          [][]byte      // commands from followers
 	held           []heldCommand // those not yet admitted
 	inboxBytes     int           // of both
+	proposedBytes  int           // of the inbox's first item, in pieces
 	unappliedBytes int
 	joins          []join
 	swappedAt      uint64 // the index of the latest change of voters proposed

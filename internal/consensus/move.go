@@ -109,9 +109,8 @@ func (g *Group) confirmPlacement() {
 	}
 	w := wire.Writer{Bytes: []byte{placedEntry}}
 	w.Uint(g.config.Version)
-	if g.member.raft.Propose(w.Bytes) == nil {
-		l.confirmed = g.config.Version
-	}
+	g.propose(w.Bytes)
+	l.confirmed = g.config.Version
 }
 
 // founders returns the machines that get a founding's votes. A founder that is

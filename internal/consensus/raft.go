@@ -36,6 +36,8 @@ const (
 	commandsEntry byte = iota + 1
 	foundingEntry
 	placedEntry
+	pieceEntry
+	lastPieceEntry
 )
 
 // startRaft lets the member's ID speak, once its log is durable.
@@ -307,6 +309,7 @@ func (g *Group) Applying() bool { return len(g.member.unapplied) > 0 }
 func (g *Group) apply(entry *raftpb.Entry) {
 	if entry.GetTerm() != g.applied.Term {
 		g.submissions.resendBefore(entry.GetTerm())
+		g.pieces = nil
 	}
 	g.applied = raftlog.Point{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	g.checkpoints.unsavedBytes += len(entry.Data)
@@ -318,12 +321,20 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	if !r.More() {
 		return
 	}
+	if g.Leads() {
+		g.member.leading.unappliedBytes -= len(entry.Data)
+	}
 	switch r.Byte() {
 	case foundingEntry:
 		g.applyFounding(r)
 	case placedEntry:
 		g.placedBy = max(g.placedBy, r.Uint())
+	case pieceEntry:
+		g.pieces = append(g.pieces, r.Rest())
+	case lastPieceEntry:
+		g.applyLastPiece(r)
 	default:
+		g.beginApplying(r)
 		g.applyCommands(r)
 	}
 	r.Must()

@@ -118,8 +118,11 @@ func (g *Group) Propose() {
 		g.packOwn(&own)
 		g.accept(own.Bytes)
 	}
-	for g.mayPropose() && (s.nudged || len(m.leading.inbox) > 0) {
+	for g.mayPropose() && (s.nudged || g.wholeInInbox() > 0) {
 		g.proposeEntry()
+	}
+	if len(m.leading.inbox) > 0 && g.mayPropose() {
+		g.proposePiece()
 	}
 }
 
@@ -218,28 +221,50 @@ func (g *Group) Reconsider() {
 	})
 }
 
+// wholeInInbox counts the items at the head of the inbox that should go in the next entry.
+func (g *Group) wholeInInbox() (count int) {
+	inbox := g.member.leading.inbox
+	for size := 0; count < len(inbox) && size < g.ChunkBytes && !g.needsPieces(inbox[count]); count++ {
+		size += len(inbox[count])
+	}
+	return count
+}
+
+func (l *leading) take(count int) {
+	for _, taken := range l.inbox[:count] {
+		l.inboxBytes -= len(taken)
+	}
+	l.inbox = slices.Delete(l.inbox, 0, count)
+}
+
 // proposeEntry packs many commands into one entry, which is what Raft charges by.
 func (g *Group) proposeEntry() {
-	l := &g.member.leading
+	l, count := &g.member.leading, g.wholeInInbox()
 	w := wire.Writer{Bytes: g.entry[:0]}
-	w.Byte(commandsEntry)
+	g.beginEntry(&w, commandsEntry)
+	for _, commands := range l.inbox[:count] {
+		w.Raw(commands)
+	}
+	l.take(count)
+	g.propose(w.Bytes)
+}
+
+func (g *Group) beginEntry(w *wire.Writer, kind byte) {
+	w.Byte(kind)
 	w.Uint(g.leastMatch())
 	preamble := wire.Writer{Bytes: make([]byte, 0, 96)}
 	g.config.Preamble(&preamble)
 	w.Blob(preamble.Bytes)
-	count := 0
-	for start := len(w.Bytes); count < len(l.inbox) && len(w.Bytes)-start < g.ChunkBytes; count++ {
-		w.Raw(l.inbox[count])
-		l.inboxBytes -= len(l.inbox[count])
-	}
-	l.inbox = slices.Delete(l.inbox, 0, count)
 	g.submissions.nudged = false
-	l.unappliedBytes += len(w.Bytes)
-	g.allowCatchUp(len(w.Bytes))
+}
+
+func (g *Group) propose(entry []byte) {
+	g.member.leading.unappliedBytes += len(entry)
+	g.allowCatchUp(len(entry))
 	// Raft refuses only if this ID has just been removed. The next term's first
 	// entry then tells the submitters to send again.
-	_ = g.member.raft.Propose(w.Bytes) // it makes its own copy
-	g.entry = w.Bytes
+	_ = g.member.raft.Propose(entry) // it makes its own copy
+	g.entry = entry
 	g.Counters["entries proposed"]++
 }
 
@@ -260,12 +285,13 @@ func (g *Group) expect(entries []*raftpb.Entry) {
 	}
 }
 
-func (g *Group) applyCommands(r *wire.Reader) {
-	if g.Leads() {
-		g.member.leading.unappliedBytes -= 1 + r.Remaining()
-	}
+// beginApplying reads what beginEntry wrote.
+func (g *Group) beginApplying(r *wire.Reader) {
 	g.everyoneHas = r.Uint()
 	g.config.Machine.Begin(g.applied.Term, r.Blob())
+}
+
+func (g *Group) applyCommands(r *wire.Reader) {
 	for r.More() {
 		boot, ticket := r.Fixed(), r.Uint()
 		g.config.Machine.Apply(r.Blob())
@@ -278,6 +304,7 @@ func (g *Group) applyCommands(r *wire.Reader) {
 			own.done(Applied)
 		}
 	}
+	r.Must()
 }
 
 // takeSent removes the sent commands that match, and returns them in the order of submission.

@@ -295,3 +295,20 @@ func TestALargeKeyIsSentToTheStrongLogOnlyOnce(t *testing.T) {
 		s.expect(int(copies) < 2*len(s.Machines), "the cart was sent %d times among %d machines", copies, len(s.Machines))
 	})
 }
+
+// Small chunks make the pieces take long enough for checkpoints and crashes to fall among them.
+func TestACommandInPiecesIsAppliedWholeOrNotAtAll(t *testing.T) {
+	tune := func(limits *node.Limits) { limits.ChunkBytes, limits.CheckpointInterval = 256, 20*time.Millisecond }
+	stageAtFullSize(t, tune, func(s scene) {
+		for round := range 4 {
+			leader, follower, bystander := s.cast(us)
+			victim, value := []*world.Machine{leader, follower}[round%2], strings.Repeat(fmt.Sprint(round), 64<<10)
+			s.After(150*time.Millisecond, func() { victim.Crash(); victim.Start() })
+			write := parse(command.Causal, "SET", "k", value)
+			write.Timeout = 5 * time.Second
+			s.expect(bystander.Call(&write).Error == nil, "round %d: the write failed", round)
+			s.awaitHealthy("stuck: a node does not become ready")
+			s.settlesOn("GET k", value)
+		}
+	})
+}
