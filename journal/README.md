@@ -55,6 +55,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Peer connections](peer-connections.md)
 - [Serving client connections](client-connections.md)
 - [Two ways to stall a whole node](long-events.md)
+- [A large command goes in pieces](pieces.md)
 - [New keys after a restart](census.md)
 - [Rationing costly requests](rations.md)
 - [How the Go client avoids a bad node](go-client-failover.md)

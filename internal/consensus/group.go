@@ -177,8 +177,7 @@ func (g *Group) prefix() []byte {
 
 // takeNewID silences this machine's Raft IDs for good.
 func (g *Group) takeNewID() {
-	g.memento.id = 0
-	g.saveMemento()
+	g.silenceMemento()
 	g.becomeMember(g.randomID(g.self))
 }
 

@@ -32,8 +32,9 @@ type leading struct {
 	proposedBytes  int           // of the inbox's first item, in pieces
 	unappliedBytes int
 	joins          []join
-	swappedAt      uint64 // the index of the latest change of voters proposed
-	confirmed      uint64 // the latest version of the map that the group has been said to match
+	joinedAt       time.Duration // when the latest of them first came
+	swappedAt      uint64        // the index of the latest change of voters proposed
+	confirmed      uint64        // the latest version of the map that the group has been said to match
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	catchUp        catchUp

@@ -3,10 +3,10 @@ package consensus
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"maps"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // A memento is what a machine's latest ID to speak has promised. It is kept in memory
@@ -66,25 +66,43 @@ func (g *Group) keptPromises() bool {
 	return (g.log.Holds(stored) || stored.Before(g.log.Base())) && g.log.Last().Term <= g.memento.term
 }
 
+// silenceMemento keeps its ID from ever speaking again.
+func (g *Group) silenceMemento() {
+	g.memento.id = 0
+	g.saveMemento()
+}
+
 // tickRevival takes up the ID from before the restart, if the group needs its vote.
 func (g *Group) tickRevival() {
 	m, old := g.member, g.memento
 	const patience = 8 // heartbeats, in which the rest of the roster may yet answer
-	if m.raft != nil || m.rejoin.starting || g.download != nil || g.Clock.Since(g.openedAt) < patience*g.config.Heartbeat {
-		return
-	}
-	if old.id == 0 || g.suspect || !g.keptPromises() {
+	if m.raft != nil || old.id == 0 || g.Clock.Since(g.openedAt) < patience*g.config.Heartbeat {
 		return
 	}
 	answers, absent := g.poll()
-	movedOn := func(a answer) bool { return a.leads || a.lists(m.id) || a.omits(old.id, old.since) }
-	if len(absent) == 0 || len(answers) <= g.config.Seats/2 || electable(answers) || slices.ContainsFunc(slices.Collect(maps.Values(answers)), movedOn) {
+	blocked := len(absent) > 0 && len(answers) > g.config.Seats/2 && !electable(answers)
+	if !blocked || g.download != nil || g.suspect || !g.keptPromises() || !g.stillWanted(old) {
 		return
 	}
 	g.logger.Info("the log is as the last process left it, so its vote counts again")
 	g.Counters["revivals"]++
 	g.becomeMember(old.id)
-	g.member.rejoin.since = old.since
+	// The last process's count of appends is lost, and no fence made from it may match.
+	g.member.rejoin.since, g.member.appends = old.since, g.Random.Uint64()>>1
 	// In a new term the ID has not voted, and whatever the last process sent is void.
 	g.startRaft(old.term+1, max(old.commit, g.applied.Index))
+}
+
+// stillWanted reports whether a running member counts an ID as a voter, and nobody may know better.
+// Machines that the group has gone on without would otherwise revive one another, as its rival.
+func (g *Group) stillWanted(old memento) (wanted bool) {
+	for machine, a := range g.member.rejoin.answers {
+		running := g.Peers.Alive(machine) && a.lists(a.id)
+		if running && a.leads || a.version > g.config.Version || a.omits(old.id, old.since) {
+			return false
+		}
+		wanted = wanted || running && a.lists(old.id)
+	}
+	outsider := func(machine topology.NodeID) bool { return !slices.Contains(g.config.Roster, machine) }
+	return wanted && len(g.Peers.Ahead()) == 0 && !slices.ContainsFunc(g.silentWitnesses(), outsider)
 }

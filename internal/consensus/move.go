@@ -132,10 +132,17 @@ func (g *Group) founders(answers map[topology.NodeID]answer) []topology.NodeID {
 // A disk that is new or restored may have forgotten a move, so a founding first
 // needs word from those who would remember. The strong log's roster is such word.
 
-// mayKnowBetter lists the silent machines of the region, if a disk is suspect and no other region can be asked instead.
-func (g *Group) mayKnowBetter(answers map[topology.NodeID]answer) (silent []topology.NodeID) {
-	suspect := func(machine topology.NodeID) bool { return answers[machine].suspect }
-	if !g.regional() || !slices.ContainsFunc(g.config.Roster, suspect) || g.Peers.HearsEveryRegion() {
+// mayKnowBetter lists those whose word is still needed, if a disk is suspect.
+func (g *Group) mayKnowBetter(answers map[topology.NodeID]answer) []topology.NodeID {
+	if !slices.ContainsFunc(g.config.Roster, func(machine topology.NodeID) bool { return answers[machine].suspect }) {
+		return nil
+	}
+	return g.silentWitnesses()
+}
+
+// silentWitnesses lists the silent machines of the region, unless the other regions can be asked instead.
+func (g *Group) silentWitnesses() []topology.NodeID {
+	if !g.regional() || g.Peers.HearsEveryRegion() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(g.Peers.Neighbours()), func(id topology.NodeID) bool {

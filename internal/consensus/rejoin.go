@@ -97,6 +97,7 @@ func (g *Group) onAnswer(from topology.NodeID, a answer) {
 		}
 	case m.rejoin.starting || g.download != nil:
 	case a.lists(m.id):
+		g.silenceMemento()
 		if g.Clock.Elapsed() >= m.rejoin.fetchAt {
 			g.fetch(from)
 		}
@@ -143,7 +144,10 @@ func (g *Group) voterOn(machine topology.NodeID) uint64 { return voterOn(g.voter
 
 func (g *Group) onJoin(from topology.NodeID, j join) {
 	if m := g.member; m.leader == g.self && machineOf(j.new) == from && slices.Contains(g.config.Roster, from) {
-		m.leading.joins = append(slices.DeleteFunc(m.leading.joins, func(earlier join) bool { return machineOf(earlier.new) == from }), j)
+		if !slices.Contains(m.leading.joins, j) {
+			m.leading.joins = append(slices.DeleteFunc(m.leading.joins, func(earlier join) bool { return machineOf(earlier.new) == from }), j)
+			m.leading.joinedAt = g.Clock.Elapsed()
+		}
 		g.swapVoters()
 	}
 }
@@ -163,9 +167,11 @@ func (g *Group) swapVoters() {
 			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 		}
 	}
-	// A swap that could not commit now would remove an ID that is revived to make up the numbers.
-	present := func(id uint64) bool { return !restarted[id] && g.Peers.Alive(machineOf(id)) }
-	if l.joins = nil; len(change.Changes) > 0 && g.majorityOfVoters(present) {
+	// A swap that cannot commit now would remove an ID that is later revived to make up the numbers.
+	if !g.majorityOfVoters(func(id uint64) bool { return !restarted[id] && g.Peers.SpokeSince(machineOf(id), l.joinedAt) }) {
+		return
+	}
+	if l.joins = nil; len(change.Changes) > 0 {
 		l.swappedAt = g.log.Last().Index + 1
 		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
 		g.dirty = true

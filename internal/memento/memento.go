@@ -18,16 +18,15 @@ const folder = "/dev/shm"
 func path(cluster, node string) string { return filepath.Join(folder, "tidemark-"+cluster+"-"+node) }
 
 // Map returns a node's memory, which is this process's alone until it ends.
-func Map(cluster, node string, size int) ([]byte, error) {
+func Map(cluster, node string, size int) (memory []byte, err error) {
 	file, err := os.OpenFile(path(cluster, node), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		memory, err = claim(int(file.Fd()), size)
+		file.Close() // the mapping keeps the lock
 	}
-	defer file.Close() // the mapping keeps the lock
-	memory, err := claim(int(file.Fd()), size)
 	if err != nil {
 		// Left in place, it would later pass for the word of this process.
-		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), Forget(cluster, node))
+		return nil, errors.Join(fmt.Errorf("%s: %w", path(cluster, node), err), Forget(cluster, node))
 	}
 	return memory, nil
 }

@@ -124,6 +124,11 @@ func (p *Peers) Alive(id topology.NodeID) bool {
 	return id == p.self || int(id) < len(p.all) && p.clock.Since(p.all[id].heardAt) < missedPings*p.all[id].pingEvery
 }
 
+// SpokeSince reports whether a frame has come from a node since a moment. It makes no excuse for one that dozes.
+func (p *Peers) SpokeSince(id topology.NodeID, moment time.Duration) bool {
+	return id == p.self || int(id) < len(p.all) && p.all[id].spokeAt >= moment
+}
+
 // HearsEveryRegion reports whether some neighbour in each other region is Alive.
 func (p *Peers) HearsEveryRegion() bool {
 	for _, region := range p.regionOf(p.self).Others() {

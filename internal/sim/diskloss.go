@@ -117,7 +117,7 @@ func (r *run) loseRegion() {
 		reopen()
 		return
 	}
-	r.switchOff(r.in(region)...)
+	r.cutPower(r.in(region)...)
 	reopen()
 	r.forgetRegions(region)
 	r.restoreDisks(r.in(region))
@@ -139,7 +139,7 @@ func (r *run) loseAllButOne() {
 		return
 	}
 	victims := r.except([]*world.Machine{survivor})
-	r.switchOff(victims...)
+	r.cutPower(victims...)
 	reopen()
 	r.forgetRegions(others[:]...)
 	r.restoreDisks(victims)

@@ -28,6 +28,7 @@ var faults = map[string]func(*run){
 	"full-disk":   (*run).fillDisks,
 	"crash":       (*run).crashNode,
 	"blackout":    (*run).crashMany,
+	"kill-beside": (*run).killBeside,
 	"retire":      (*run).retireNode,
 	"strike":      alone((*run).strikeNode),
 	"lose-disk":   alone((*run).loseMinority),
@@ -206,13 +207,15 @@ func (r *run) fillDisks() {
 	}
 }
 
-func (r *run) crashNode() { r.powerCycle(r.victim()) }
+func (r *run) crashNode() { r.cycle(r.switchOff, r.victim()) }
 
 func (r *run) crashMany() {
-	r.powerCycle(pick(r.Random, r.in(r.anyRegion()), r.some(r.Machines), r.Machines)...)
+	r.cycle(r.switchOff, pick(r.Random, r.in(r.anyRegion()), r.some(r.Machines), r.Machines)...)
 }
 
-func (r *run) powerCycle(victims ...*world.Machine) {
+func (r *run) powerCycle(victims ...*world.Machine) { r.cycle(r.cutPower, victims...) }
+
+func (r *run) cycle(stop func(...*world.Machine), victims ...*world.Machine) {
 	if r.Chance(0.5) {
 		// A healthy disk seldom has much unsynced to lose.
 		stall := spread(r.Random, 5*time.Millisecond, 200*time.Millisecond).Round(time.Millisecond)
@@ -222,8 +225,22 @@ func (r *run) powerCycle(victims ...*world.Machine) {
 		}
 		r.Sleep(stall - time.Millisecond)
 	}
-	r.switchOff(victims...)
+	stop(victims...)
 	r.switchOnLater(victims...)
+}
+
+// killBeside restarts processes again and again while one of their neighbours is away.
+func (r *run) killBeside() {
+	roster := r.shuffled(r.roster(r.anyShard(), r.anyRegion()))
+	if len(roster) < 2 {
+		return
+	}
+	r.switchOff(roster[0])
+	for range 1 + r.Random.IntN(3) {
+		r.cycle(r.kill, pick(r.Random, roster[1:]...))
+		r.rest()
+	}
+	r.switchOn(roster[0])
 }
 
 func (r *run) retireNode() {
@@ -245,10 +262,16 @@ func (r *run) switchOff(victims ...*world.Machine) {
 		if r.Chance(powerLoss) {
 			r.cutPower(victim)
 		} else {
-			r.note("kill %v", victim)
-			r.keptOff[victim.ID]++
-			victim.Kill()
+			r.kill(victim)
 		}
+	}
+}
+
+func (r *run) kill(victims ...*world.Machine) {
+	r.note("kill %v", victims)
+	for _, victim := range victims {
+		r.keptOff[victim.ID]++
+		victim.Kill()
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // maroonRegion restarts a whole region in a cut, on its own disks.
 func (r *run) maroonRegion() {
 	region := r.anyRegion()
-	r.switchOff(r.in(region)...)
+	r.cutPower(r.in(region)...)
 	r.maroon(region)
 }
 

@@ -31,7 +31,7 @@ func TestARestartBesideADeadMachineDoesNotBlock(t *testing.T) {
 					restart(restarted)
 					s.Sleep(2 * time.Second)
 				}
-				restart(restarted, bystander)
+				restart(bystander)
 				s.Sleep(2 * time.Second)
 				shopper.gets(strong, "INCR n", "4")
 
@@ -98,4 +98,94 @@ func TestARollbackWithNoLossOfPowerIsNoticed(t *testing.T) {
 		heal()
 		s.settlesOn("GET k", "kept")
 	})
+}
+
+func TestARestartJustAfterADeathDoesNotBlock(t *testing.T) {
+	for name, idle := range map[string]time.Duration{"busy": 0, "resting": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(s scene) {
+				leader, restarted, dead := s.cast(us)
+				shopper := &visitor{scene: s, machine: leader}
+				shopper.gets(causal, "INCR n", "1")
+				s.Sleep(idle)
+				dead.Crash()
+				s.Sleep(s.Between(10*time.Millisecond, 100*time.Millisecond))
+				restart(restarted)
+				s.Sleep(3 * time.Second)
+				shopper.gets(causal, "INCR n", "2")
+				dead.Start()
+			})
+		})
+	}
+}
+
+// The founder's view of the keeper is from before the write, and from the same ID.
+func TestAFenceFromBeforeARevivalFails(t *testing.T) {
+	stage(t, func(s scene) {
+		roster := s.roster(0, us)
+		founder, keeper, third := roster[0:1], roster[1:2], roster[2:3]
+		s.visit(us).gets(causal, "SET k old", "OK")
+		s.Sleep(time.Second)
+		healRegion, healThird := s.isolate(s.in(us)...), s.isolate(third...)
+		s.Sleep(2 * time.Second)
+		// The keeper is revived on the founder's word, and can take no entries from it.
+		restart(keeper...)
+		founder[0].StickDisk(2 * time.Second)
+		s.Sleep(time.Second)
+		founder[0].Crash()
+		founder[0].Start()
+		s.Sleep(2 * time.Second)
+
+		healFromKeeper, healToKeeper := s.Network.Cut(keeper, founder), s.Network.Cut(founder, keeper)
+		healFounderThird := s.Network.Separate(founder, third)
+		s.Sleep(time.Second)
+		healThird()
+		s.Sleep(2 * time.Second)
+		(&visitor{scene: s, machine: keeper[0]}).gets(causal, "SET k acknowledged", "OK")
+		restart(keeper...)
+		third[0].StickDisk(2 * time.Second)
+		s.Sleep(time.Second)
+		third[0].ReplaceDisk(world.EmptyImage())
+		third[0].Start()
+		s.Sleep(2 * time.Second)
+
+		healFounderThird()
+		s.Sleep(time.Second)
+		healFromKeeper()
+		s.Sleep(pick(s.Random, 0, 80*time.Millisecond))
+		healToKeeper()
+		s.Sleep(2 * time.Second)
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}
+
+func TestStruckMachinesDoNotFormARivalGroup(t *testing.T) {
+	for name, stop := range map[string]func(*world.Machine){
+		"both killed": (*world.Machine).Kill,
+		"one paused":  func(machine *world.Machine) { machine.Pause(12 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, quickToBury(5, 1), func(s scene) {
+				roster := s.roster(0, us)
+				shopper, gone := &visitor{scene: s, machine: roster[0]}, roster[1:]
+				shopper.gets(causal, "SET k old", "OK")
+				s.Sleep(time.Second)
+				gone[0].Kill()
+				stop(gone[1])
+				heal := s.isolate(gone...)
+				s.Sleep(6 * time.Second)
+				s.strike(gone[0])
+				s.strike(gone[1])
+				s.Sleep(6 * time.Second)
+				shopper.gets(causal, "SET k new", "OK")
+
+				gone[0].Start()
+				gone[1].Start()
+				s.Sleep(5 * time.Second)
+				(&visitor{scene: s, machine: gone[0]}).gets(causal, "SET k rival", "NOQUORUM")
+				heal()
+			})
+		})
+	}
 }

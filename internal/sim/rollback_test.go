@@ -322,3 +322,29 @@ func TestAHiddenLostWriteDoesNotMaskANewOne(t *testing.T) {
 		})
 	})
 }
+
+// So many foundings that Descent forgets some, and takes honest restarts for a fork.
+func TestManyHonestRestartsInACutLoseNothing(t *testing.T) {
+	stageWith(t, 2, usualLimits, func(s scene) {
+		s.visit(ap).gets(causal, "SET gone x", "OK")
+		s.settlesOn("GET gone", "x")
+		reboot := func() {
+			s.restartOn(ap, (*world.Machine).Backup)
+			s.Sleep(6 * time.Second)
+			s.visit(ap).ask(causal, "INCR n")
+		}
+		healUS := s.isolate(s.in(us)...)
+		reboot()
+		s.Sleep(time.Second)
+		healAP := s.isolate(s.in(ap)...)
+		s.visit(eu).gets(causal, "DEL gone", "1")
+		for range 6 {
+			reboot()
+		}
+		healAP()
+		s.Sleep(10 * time.Second)
+		healUS()
+		s.settlesOn("GET n", "7")
+		s.settlesOn("GET gone", "nil")
+	})
+}

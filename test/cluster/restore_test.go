@@ -25,7 +25,7 @@ func TestARegionRestoredFromCopiesInACutRefuses(t *testing.T) {
 			return err
 		})
 	}
-	each("kill")
+	each("crash")
 	for _, name := range region {
 		must(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(cluster.node(name).Data)))
 	}
@@ -36,11 +36,11 @@ func TestARegionRestoredFromCopiesInACutRefuses(t *testing.T) {
 
 	// On its own folders it serves, so the cut is not the reason for the refusals below.
 	cluster.fault("cut ap")
-	each("kill")
+	each("crash")
 	each("start")
 	await(t, ap, "CAUSAL - GET note", "new")
 
-	each("kill")
+	each("crash")
 	for _, name := range region {
 		folder := cluster.node(name).Data
 		must(t, os.RemoveAll(folder))
@@ -49,7 +49,7 @@ func TestARegionRestoredFromCopiesInACutRefuses(t *testing.T) {
 	// The second start finds the folders sealed anew, and must refuse all the same.
 	for start := range 2 {
 		if start > 0 {
-			each("kill")
+			each("crash")
 		}
 		each("start")
 		for end := time.Now().Add(wellPastARestart); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {

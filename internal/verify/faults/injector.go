@@ -119,9 +119,9 @@ func (in *injector) network(fault history.Fault, meanwhile func(), words ...stri
 	in.spell(fault, func() { in.do(words...) }, meanwhile, func() { in.do("heal") })
 }
 
-// outage kills nodes, runs whileDead, starts them and waits for them to be ready.
+// outage kills nodes as a loss of power would, runs whileDead, starts them and waits for them to be ready.
 func (in *injector) outage(what string, nodes []string, whileDead func()) {
-	in.spell(history.Fault{What: what, Down: nodes}, func() { in.each("kill", nodes) }, func() {
+	in.spell(history.Fault{What: what, Down: nodes}, func() { in.each("crash", nodes) }, func() {
 		whileDead()
 		in.each("start", nodes)
 		in.awaitReady(nodes)
@@ -149,7 +149,7 @@ func (in *injector) try(step func() error) {
 
 func (in *injector) do(words ...string) {
 	in.try(func() error { return in.cluster.Fault(in.ctx, words...) })
-	if words[0] == "kill" {
+	if words[0] == "kill" || words[0] == "crash" {
 		in.clients.NoteDeath(words[1])
 	}
 }

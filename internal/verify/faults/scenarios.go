@@ -35,7 +35,8 @@ var scripted = []Scenario{
 	{"kill-all", "every node is killed at once", killAll},
 	{"empty-disk", "a node in each region returns with an empty disk", emptyDisks},
 	{"old-disk", "a node returns with an old copy of its disk", oldDisk},
-	{"last-copy", "writes survive on one dead node only, while the two that lack them run", lastCopy},
+	{"last-copy", "writes survive on one dead node only, while the two that lack them run", func(in *injector) { lastCopy(in, "crash") }},
+	{"last-kill", "the same, but the nodes keep their mementos", func(in *injector) { lastCopy(in, "kill") }},
 	{"empty-region", "a whole region returns empty, once its writes have reached the others", emptyRegion},
 }
 
@@ -152,7 +153,7 @@ func cutAndRestart(in *injector) {
 	nodes := in.within(region)
 	in.cutOff(region, func() {
 		in.sleep(calm)
-		in.spell(history.Fault{What: "restart " + region, Down: nodes}, func() { in.each("kill", nodes) }, func() {
+		in.spell(history.Fault{What: "restart " + region, Down: nodes}, func() { in.each("crash", nodes) }, func() {
 			in.each("start", nodes)
 			in.sleep(grace)
 		}, nothing)
@@ -216,7 +217,7 @@ func oldDisk(in *injector) {
 // lastCopy is where plain Raft loses writes. One node misses them, the two
 // that have them die, and one of those comes back first, empty or rolled back.
 // The two that are then running are a majority, and must not act as one.
-func lastCopy(in *injector) {
+func lastCopy(in *injector, stop string) {
 	region := in.anyRegion()
 	nodes := in.within(region)
 	in.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
@@ -231,7 +232,7 @@ func lastCopy(in *injector) {
 		// Cutting the region off keeps its last writes from being saved by the others.
 		in.spell(history.Fault{What: "cut " + region}, func() { in.do("cut", region) }, func() {
 			in.sleep(calm)
-			in.each("kill", []string{keeper, forgetful})
+			in.each(stop, []string{keeper, forgetful})
 			forget()
 		}, func() { in.do("heal") })
 		in.do("start", forgetful)
