@@ -27,7 +27,7 @@ func stageDrain(t *testing.T, script func(s scene, drained func() bool)) {
 		writer.gets(causal, "SET last yes", "OK")
 		heal()
 		leader, _, _ := s.cast(us)
-		reader := &visitor{scene: s, machine: leader}
+		reader := s.visitAt(leader)
 		script(s, func() bool { return reader.ask(eventual, "GET last") == "yes" })
 	})
 }
@@ -46,7 +46,7 @@ func TestADrainWaitsForASlowFollower(t *testing.T) {
 			busyUntil = max(busyUntil, s.Now()) + chunkTime*time.Duration(frameBytes)/backlogChunkBytes
 			return busyUntil - s.Now()
 		}
-		client, slowest := &visitor{scene: s, machine: slow}, time.Duration(0)
+		client, slowest := s.visitAt(slow), time.Duration(0)
 		s.expect(s.Until(3*backlogChunks*chunkTime, func() bool {
 			began := s.Now()
 			client.gets(causal, "SET cart filled", "OK")
@@ -82,7 +82,7 @@ func TestARestartedNodeAppliesUncachedKeysAFewAtATime(t *testing.T) {
 	}, func(s scene) {
 		const keys = 1200
 		leader, follower, _ := s.cast(us)
-		writer := &visitor{scene: s, machine: leader}
+		writer := s.visitAt(leader)
 		setAll := func(value string) {
 			for key := range keys {
 				writer.gets(causal, fmt.Sprint("SET k", key, " ", value), "OK")

@@ -65,3 +65,15 @@ func TestTheMajorityDrainsABacklogInStep(t *testing.T) {
 		s.Network.LinkLag = nil
 	})
 }
+
+func TestALeaderThatAloneCannotReachOtherRegionsHandsOver(t *testing.T) {
+	stage(t, func(s scene) {
+		stranded := s.in(us)[0]
+		s.Until(10*time.Second, func() bool { return stranded.Status().Replicas[0].Regional.Role == "leader" })
+		heal := s.Network.Separate([]*world.Machine{stranded}, s.except(s.in(us)))
+		write := s.must(s.in(us)[1], command.Causal, nil, "SET", "k", "exported")
+		s.Sleep(6 * time.Second)
+		s.expectValue(s.must(s.in(eu)[0], command.Causal, write, "GET", "k"), "exported")
+		heal()
+	})
+}

@@ -243,6 +243,34 @@ func TestCutOffRegionRefusesOnlyStrongRequests(t *testing.T) {
 	})
 }
 
+func TestCutOffRegionRestartsAlone(t *testing.T) {
+	stage(t, func(s scene) {
+		machine := s.in(ap)[0]
+		write := s.must(machine, command.Strong, nil, "SET", "k", "agreed")
+		heal := s.isolate(s.in(ap)...)
+		write = s.must(machine, command.Causal, write, "SET", "cart", "local")
+		s.powerCycle(s.in(ap)...)
+		s.expectValue(s.must(machine, command.Causal, write, "GET", "k"), "agreed")
+		s.expectValue(s.must(machine, command.Causal, write, "GET", "cart"), "local")
+		s.Sleep(time.Second)
+		s.must(machine, command.Causal, write, "SET", "cart", "after the restart")
+		heal()
+	})
+}
+
+func TestThirdRegionRelays(t *testing.T) {
+	stage(t, func(s scene) {
+		heal := s.Network.Separate(s.in(us), s.in(ap))
+		near, far := s.in(us)[0], s.in(ap)[0]
+		write := s.must(near, command.Causal, nil, "SET", "k", "from us")
+		s.expectValue(s.must(far, command.Causal, write, "GET", "k"), "from us")
+		write = s.must(far, command.Strong, write, "SET", "k", "from ap")
+		s.expectValue(s.must(near, command.Causal, write, "GET", "k"), "from ap")
+		s.expectValue(s.must(near, command.Strong, nil, "GET", "k"), "from ap")
+		heal()
+	})
+}
+
 // The region that asked hears nothing back, so its client cannot tell that the stock was taken.
 func TestOnceSettlesAWriteInDoubt(t *testing.T) {
 	stage(t, func(s scene) {

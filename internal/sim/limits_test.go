@@ -79,7 +79,7 @@ func TestScopeOfOnce(t *testing.T) {
 		first.gets(causal, "ONCE a INCR n", "1") // the same id, on another key
 		for _, machine := range s.in(us) {
 			for _, level := range weakerLevels {
-				(&visitor{scene: s, machine: machine}).gets(level, "ONCE a INCR n", "1")
+				s.visitAt(machine).gets(level, "ONCE a INCR n", "1")
 			}
 		}
 		elsewhere := first.handTo(eu)
@@ -267,7 +267,7 @@ func TestEmptyRegionInACutRefuses(t *testing.T) {
 func TestAbsentMachineBlocksGroupUntilItReturns(t *testing.T) {
 	stage(t, func(s scene) {
 		absent, restarted, bystander := s.cast(us)
-		shopper := &visitor{scene: s, machine: bystander}
+		shopper := s.visitAt(bystander)
 		shopper.gets(causal, "SET k kept", "OK")
 		s.Sleep(time.Second)
 		absent.Crash()

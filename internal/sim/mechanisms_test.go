@@ -8,12 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/topology"
 )
-
-func (s scene) visitAt(machine *world.Machine) *visitor { return &visitor{scene: s, machine: machine} }
 
 // stallStreams keeps a shard's streams from entering or leaving a region, and
 // returns a machine there that is still in touch with all others.
@@ -43,6 +42,46 @@ func TestEffectIsHiddenUntilItsCauseArrives(t *testing.T) {
 			}
 		}
 		heal()
+	})
+}
+
+func TestDeposedRegionalLeaderIsNotStale(t *testing.T) {
+	stage(t, func(s scene) {
+		leader, follower, _ := s.cast(us)
+		old := s.must(leader, command.Causal, nil, "SET", "k", "old")
+		heal := s.isolate(leader)
+		leader.Pause(5 * time.Second)
+		leader.Skew = -5 * time.Second // so that the pause seems not to have happened
+		s.awaitSuccessor(leader, follower, false)
+		write := s.must(follower, command.Causal, old, "SET", "k", "new")
+
+		s.Until(recoveryBound, func() bool { // the request must be waiting when the leader wakes
+			read := s.try(leader, command.Causal, write, "GET", "k")
+			s.expect(!read.Answered(), "an isolated node answered for a write that it lacks: %v", read)
+			return leader.Awake()
+		})
+		heal()
+		leader.Skew = 0
+		s.expectValue(s.must(leader, command.Causal, write, "GET", "k"), "new")
+	})
+}
+
+func TestDeposedStrongLeaderIsNotStale(t *testing.T) {
+	stage(t, func(s scene) {
+		witness := s.in(ap)[0]
+		s.must(witness, command.Strong, nil, "SET", "k", "old")
+		leader, _ := s.leaders(witness, 0)
+		s.must(leader, command.Strong, nil, "GET", "k")
+		witness = s.in(leader.Region.Others()[0])[0]
+		heal := s.isolate(s.in(leader.Region)...)
+		leader.Pause(5 * time.Second)
+		s.awaitSuccessor(leader, witness, true)
+		s.must(witness, command.Strong, nil, "SET", "k", "new")
+
+		read := s.try(leader, command.Strong, nil, "GET", "k")
+		s.expect(!read.Answered(), "the minority answered: %v", read)
+		heal()
+		s.expectValue(s.must(leader, command.Strong, nil, "GET", "k"), "new")
 	})
 }
 
@@ -100,6 +139,24 @@ func TestAgreedStateNeverDependsOnOneRegion(t *testing.T) {
 	})
 }
 
+// The region that asked hears nothing back and then dies, so only the sweep can publish.
+func TestOutcomeOfDeadCoordinatorIsPublished(t *testing.T) {
+	stage(t, func(s scene) {
+		coordinator, reader := s.in(ap)[0], s.in(us)[0]
+		s.must(coordinator, command.Strong, nil, "SET", "warm", "up")
+		s.Sleep(time.Second)
+		heal := s.Network.Cut(s.except(s.in(ap)), s.in(ap))
+		s.After(50*time.Millisecond, func() { s.cutPower(s.in(ap)...) })
+		write := s.try(coordinator, command.Strong, nil, "SET", "k", "orphan")
+		s.expect(write.InDoubt(), "the write should be in doubt: %v", write)
+
+		s.Sleep(sweepBound)
+		s.expectValue(s.must(reader, command.Eventual, nil, "GET", "k"), "orphan")
+		heal()
+		s.switchOnLater(s.in(ap)...)
+	})
+}
+
 func TestNoAcknowledgementBeforeTheDisks(t *testing.T) {
 	stage(t, func(s scene) {
 		const stuck = 5 * time.Second
@@ -119,6 +176,38 @@ func TestNoAcknowledgementBeforeTheDisks(t *testing.T) {
 			s.Sleep(stuck)
 		}
 	})
+}
+
+// In plain Raft the rolled-back leader and the member that missed the write
+// would elect one of themselves, and overwrite the only copy.
+func TestWriteSurvivesOnOneCopy(t *testing.T) {
+	for name, disk := range map[string]func(*world.Machine) world.Image{
+		"old":   (*world.Machine).Backup,
+		"empty": func(*world.Machine) world.Image { return world.EmptyImage() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(s scene) {
+				leader, keeper, absent := s.cast(us)
+				image := disk(leader)
+				healRegion, healAbsent := s.isolate(s.in(us)...), s.isolate(absent)
+				write := s.must(leader, command.Causal, nil, "SET", "k", "only copy")
+
+				healKeeper := s.isolate(keeper)
+				leader.ReplaceDisk(image)
+				leader.Start()
+				healAbsent()
+				s.Sleep(3 * time.Second)
+				s.try(absent, command.Causal, nil, "SET", "other", "a rival history")
+				s.try(absent, command.Causal, write, "GET", "k")
+
+				healKeeper()
+				for _, machine := range s.in(us) {
+					s.expectValue(s.must(machine, command.Causal, write, "GET", "k"), "only copy")
+				}
+				healRegion()
+			})
+		})
+	}
 }
 
 // The member that would lead by preference is the one that missed the write.
@@ -148,70 +237,6 @@ func TestRepeatedFramesRepeatNoWrite(t *testing.T) {
 		for _, machine := range s.Machines {
 			s.settlesOn("GET "+machine.Name, "1")
 		}
-	})
-}
-
-// collection is ample time to collect a tombstone that has no grace.
-const collection = 3 * time.Second
-
-func noGrace(shape *Shape) { shape.Limits.TombstoneGrace = 0 }
-
-// An increment carries its region's running total. Only the tombstone says how much of that is deleted.
-func TestTombstoneWaitsForEveryRegionToSeeIt(t *testing.T) {
-	stageWith(t, 3, noGrace, func(s scene) {
-		deaf := s.visit(ap)
-		deaf.gets(causal, "INCRBY n 10", "10")
-		s.settlesOn("GET n", "10")
-		heal := s.Network.Cut(s.except(s.in(ap)), s.in(ap))
-		s.visit(us).gets(causal, "DEL n", "1")
-		s.Sleep(20 * time.Millisecond)
-		deaf.gets(causal, "SET other later", "OK") // so that us has all of ap's stream up to the deletion
-		s.Sleep(collection)
-		deaf.gets(causal, "INCR n", "11")
-		heal()
-		s.settlesOn("GET n", "1")
-	})
-}
-
-func TestAgreedValueDoesNotOutliveItsTombstone(t *testing.T) {
-	stageWith(t, 3, noGrace, func(s scene) {
-		client := s.visit(us)
-		client.gets(strong, "SET k old", "OK")
-		client.gets(causal, "DEL k", "1")
-		s.Sleep(collection)
-		client.gets(strong, "GET k", "nil")
-	})
-}
-
-// A strong read's merge is held up on its way to the strong log until its value is deleted and collected.
-func TestLateMergeBringsNothingBack(t *testing.T) {
-	stageWith(t, 3, noGrace, func(s scene) {
-		client := s.visit(ap)
-		client.gets(causal, "SET k old", "OK")
-		s.Sleep(4 * time.Second) // for the strong leader to move home
-		leader, _ := s.leaders(client.machine, 0)
-		release := s.Network.Hold(client.machine, leader)
-		client.ask(strong, "GET k")
-		client.gets(causal, "DEL k", "1")
-		s.Sleep(collection)
-		release()
-		s.Sleep(time.Second)
-		s.visit(us).gets(strong, "GET k", "nil")
-	})
-}
-
-// The same for a strong outcome on its way to the regional log.
-func TestLatePublicationBringsNothingBack(t *testing.T) {
-	stageWith(t, 3, noGrace, func(s scene) {
-		s.Sleep(4 * time.Second) // for leaders to stop moving
-		leader, follower, _ := s.cast(ap)
-		release := s.Network.Hold(follower, leader)
-		s.visitAt(follower).ask(strong, "SET k old")
-		s.visit(us).gets(strong, "DEL k", "1")
-		s.Sleep(collection)
-		release()
-		s.Sleep(time.Second)
-		s.settlesOn("GET k", "nil")
 	})
 }
 

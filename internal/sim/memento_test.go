@@ -23,7 +23,7 @@ func TestARestartBesideADeadMachineDoesNotBlock(t *testing.T) {
 				if restartsLeader {
 					bystander, restarted = restarted, bystander
 				}
-				shopper := &visitor{scene: s, machine: bystander}
+				shopper := s.visitAt(bystander)
 				dead.Crash()
 				s.Sleep(time.Second)
 				for _, count := range []string{"1", "2", "3"} {
@@ -63,7 +63,7 @@ func TestAnOldDiskIsNotRevived(t *testing.T) {
 		leader, keeper, ignorant := s.cast(us)
 		image := leader.Backup()
 		healRegion, healIgnorant := s.isolate(s.in(us)...), s.isolate(ignorant)
-		shopper := &visitor{scene: s, machine: leader}
+		shopper := s.visitAt(leader)
 		shopper.gets(causal, "SET k last", "OK")
 		keeper.Crash()
 		leader.Kill()
@@ -72,7 +72,7 @@ func TestAnOldDiskIsNotRevived(t *testing.T) {
 		for range 2 {
 			restart(leader)
 			s.Sleep(3 * time.Second)
-			(&visitor{scene: s, machine: ignorant}).gets(causal, "SET k rival", "NOQUORUM")
+			s.visitAt(ignorant).gets(causal, "SET k rival", "NOQUORUM")
 		}
 		keeper.Start()
 		healRegion()
@@ -105,7 +105,7 @@ func TestARestartJustAfterADeathDoesNotBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(s scene) {
 				leader, restarted, dead := s.cast(us)
-				shopper := &visitor{scene: s, machine: leader}
+				shopper := s.visitAt(leader)
 				shopper.gets(causal, "INCR n", "1")
 				s.Sleep(idle)
 				dead.Crash()

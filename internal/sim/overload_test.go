@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/node"
 )
 
 func TestACrowdIsRefusedOnlyWhileWritesAreSlow(t *testing.T) {
@@ -35,5 +36,22 @@ func TestACrowdIsRefusedOnlyWhileWritesAreSlow(t *testing.T) {
 		slowDisksBy(0)
 		s.Sleep(3 * time.Second)
 		s.expect(refusalsAmong(100)+refusalsAmong(1000) == 0, "writes are refused after the cause has gone")
+	})
+}
+
+func TestTokensFromAcrossACutLeaveRoomForOthers(t *testing.T) {
+	stageAtFullSize(t, func(limits *node.Limits) { limits.Requests = 16 }, func(s scene) {
+		heal := s.isolate(s.in(ap)...)
+		far, machine := s.raw(s.in(us)[0], command.Causal, "SET", "far", "1"), s.in(ap)[0]
+		for range 32 {
+			s.Go(func() {
+				request := parse(command.Causal, "GET", "far")
+				request.Past, request.Timeout = far.Past, time.Hour
+				machine.Call(&request)
+			})
+		}
+		s.Sleep(time.Second)
+		s.must(machine, command.Causal, nil, "SET", "near", "1")
+		heal()
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/sim/world"
 )
 
@@ -17,10 +16,6 @@ func withFields(count int, words ...string) []string {
 		words = append(words, fmt.Sprint(field), "v")
 	}
 	return words
-}
-
-func fullSize(shape *Shape) {
-	shape.Limits, shape.Timeout, shape.DeletesAll = node.DefaultLimits(), 2*time.Second, false
 }
 
 // flood sends requests all at once, and returns how many were served. The rest must

@@ -50,6 +50,20 @@ func stageWith(t *testing.T, seeds uint64, adjust func(*Shape), script func(scen
 
 func usualLimits(shape *Shape) { shape.Limits = node.DefaultLimits() }
 
+func fullSize(shape *Shape) {
+	shape.Limits, shape.Timeout, shape.DeletesAll = node.DefaultLimits(), 2*time.Second, false
+}
+
+// stageAtFullSize is stage with the limits of production, changed by tune.
+func stageAtFullSize(t *testing.T, tune func(*node.Limits), script func(scene)) {
+	stageWith(t, 3, func(shape *Shape) {
+		fullSize(shape)
+		if tune != nil {
+			tune(&shape.Limits)
+		}
+	}, script)
+}
+
 // try makes one attempt, with the token that after got.
 func (s scene) try(machine *world.Machine, level command.Level, after *history.Operation, words ...string) *history.Operation {
 	operation := s.ownOperation(machine, level, words)
@@ -75,6 +89,12 @@ func (s scene) must(machine *world.Machine, level command.Level, after *history.
 	return last
 }
 
+// raw insists on a request that the history does not record.
+func (s scene) raw(machine *world.Machine, level command.Level, words ...string) command.Response {
+	request := command.Request{Command: parse(level, words...).Command, Level: level, Timeout: 2 * time.Second}
+	return s.insist([]*world.Machine{machine}, request, 5*time.Second)
+}
+
 func (s scene) expect(holds bool, format string, arguments ...any) {
 	if !holds {
 		s.Failf("the script's expectation", format, arguments...)
@@ -95,6 +115,13 @@ func (s scene) cast(region hlc.Region) (leader, second, third *world.Machine) {
 		}
 	}
 	panic("the leader is outside its region")
+}
+
+func (s scene) counter(region hlc.Region, name string) (total uint64) {
+	for _, machine := range s.in(region) {
+		total += machine.Status().Counters[name]
+	}
+	return total
 }
 
 func (s scene) isolate(machines ...*world.Machine) (heal func()) {

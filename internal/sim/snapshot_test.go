@@ -49,24 +49,3 @@ func TestASnapshotOutlastsAShortSilence(t *testing.T) {
 		s.expect(installs(3*time.Second), "the snapshot began again")
 	})
 }
-
-func TestAFollowerThatCannotApplyStopsTakingEntries(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) {
-		usualLimits(shape)
-		shape.FlushDelay, shape.SyncTime = 0, time.Millisecond
-	}, func(s scene) {
-		const mebibyte, written = 1 << 20, 100
-		leader, laggard, _ := s.cast(us)
-		heal := s.isolate(s.in(us)...)
-		laggard.StateDelay = 8 * time.Second
-		for range 2 * written {
-			write := parse(command.Eventual, "SET", "k", strings.Repeat("v", mebibyte/2))
-			write.Timeout = time.Second
-			s.expect(leader.Call(&write).Error == nil, "a write failed")
-		}
-		// Until it is applied, what is in the log is in memory too.
-		s.expect(laggard.LogBytes() < written*mebibyte*3/4, "the follower took %d MiB", laggard.LogBytes()/mebibyte)
-		laggard.StateDelay = 0
-		heal()
-	})
-}

@@ -31,6 +31,8 @@ func (s scene) visit(region hlc.Region) *visitor {
 	return &visitor{scene: s, machine: pick(s.Random, s.in(region)...)}
 }
 
+func (s scene) visitAt(machine *world.Machine) *visitor { return &visitor{scene: s, machine: machine} }
+
 // handTo returns a client of a region, with this one's token.
 func (v *visitor) handTo(region hlc.Region) *visitor {
 	other := v.visit(region)
@@ -70,7 +72,7 @@ func (s scene) settlesOn(line, want string) {
 	var answer string
 	s.expect(s.Until(check.ConvergenceLimit, func() bool {
 		return all(s.Machines, func(machine *world.Machine) bool {
-			odd, answer = machine, (&visitor{scene: s, machine: machine}).ask(eventual, line)
+			odd, answer = machine, s.visitAt(machine).ask(eventual, line)
 			return answer == want
 		})
 	}), "%s still gives %.60q at %v; want %q", line, answer, odd, want)
