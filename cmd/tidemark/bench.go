@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,7 +36,7 @@ type benchFlags struct {
 	addresses    []string
 	// Otherwise bench starts this one.
 	own        dev.Options
-	roundTrips []float64
+	roundTrips roundTripFlag
 }
 
 func newBenchCommand() *cobra.Command {
@@ -62,8 +61,7 @@ The exit status is not zero if an answer was wrong.`,
 	flags.addTargetFlags(command)
 	command.Flags().IntVar(&flags.own.NodesPerRegion, "nodes", 3, "nodes in each region of a temporary cluster")
 	command.Flags().IntVar(&flags.own.Port, "port", 17000, "first port of a temporary cluster")
-	command.Flags().Float64SliceVar(&flags.roundTrips, "rtt", []float64{40, 60, 80}, "round trips of a temporary cluster, in `milliseconds`")
-	command.Flags().Lookup("rtt").DefValue = "40,60,80"
+	flags.roundTrips.addTo(command, "round trips of a temporary cluster")
 
 	merge := &cobra.Command{
 		Use:   "merge FILE...",
@@ -214,12 +212,8 @@ func (f *benchFlags) finish(command *cobra.Command, result *bench.Result) error 
 
 // startOwnCluster starts a cluster in a temporary folder, and points --dir at it.
 func (f *benchFlags) startOwnCluster(command *cobra.Command) (stop func(), err error) {
-	if len(f.roundTrips) != len(f.own.RoundTrips) {
-		return nil, errors.New("--rtt takes three round trips in milliseconds, such as 40,60,80")
-	}
-	for link, milliseconds := range f.roundTrips {
-		// A nanosecond is no delay, whereas all zeros would mean the defaults.
-		f.own.RoundTrips[link] = cmp.Or(time.Duration(milliseconds*float64(time.Millisecond)), time.Nanosecond)
+	if err := f.roundTrips.applyTo(&f.own); err != nil {
+		return nil, err
 	}
 	if f.dir, err = os.MkdirTemp("", "tidemark-bench-"); err != nil {
 		return nil, err

@@ -49,8 +49,3 @@ Running nodes take new files at "tidemark reload", or on SIGHUP.`,
 	command.Flags().BoolVar(&order.NewAuthority, "new-authority", false, "sign with a new authority from now on, and add it to the end of ca.pem")
 	return command
 }
-
-func requireConfig(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "config", "", "the cluster's configuration file")
-	command.MarkFlagRequired("config")
-}

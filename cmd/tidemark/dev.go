@@ -1,24 +1,20 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quayside/tidemark/internal/dev"
 )
 
-const defaultDevDir = "data"
-
 func newDevCommand() *cobra.Command {
 	var options dev.Options
-	var roundTrips []float64
+	var roundTrips roundTripFlag
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a three-region cluster on this machine",
@@ -27,15 +23,11 @@ them, until interrupted. Started again on the same folder, the cluster has the
 same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(roundTrips) != len(options.RoundTrips) {
-				return fmt.Errorf("--rtt takes three round trips in milliseconds, such as 40,60,80")
+			if err := roundTrips.applyTo(&options); err != nil {
+				return err
 			}
 			if options.NodesPerRegion == 0 || options.Port == 0 {
 				return fmt.Errorf("--nodes and --port cannot be 0")
-			}
-			for link, milliseconds := range roundTrips {
-				// A nanosecond is no delay, whereas all zeros would mean the defaults.
-				options.RoundTrips[link] = cmp.Or(time.Duration(milliseconds*float64(time.Millisecond)), time.Nanosecond)
 			}
 			options.Log = command.ErrOrStderr()
 			return runDev(command.Context(), options, command.OutOrStdout())
@@ -46,8 +38,7 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 	flags.IntVar(&options.NodesPerRegion, "nodes", 3, "nodes in each region, from 1 to 60")
 	flags.IntVar(&options.Port, "port", 7000, "client port of us-1; all other ports are within the next 999")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and a password, which are in DIR/certs/ca.pem and DIR/password")
-	flags.Float64SliceVar(&roundTrips, "rtt", []float64{40, 60, 80}, "round trips us-eu, eu-ap and us-ap, in `milliseconds`")
-	flags.Lookup("rtt").DefValue = "40,60,80"
+	roundTrips.addTo(command, "round trips us-eu, eu-ap and us-ap")
 	return command
 }
 

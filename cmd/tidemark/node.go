@@ -47,13 +47,13 @@ only on loopback. SIGHUP reloads those two and strong_only.`,
 			return logs.conclude(options.Logger, err)
 		},
 	}
+	requireConfig(command, &configPath)
 	logs.addTo(command)
 	flags := command.Flags()
-	flags.StringVar(&configPath, "config", "", "the cluster's configuration file")
 	flags.StringVar(&options.Name, "name", "", "this node's name in that file")
 	flags.StringVar(&options.Folder, "data", "", "this node's data folder")
 	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback even without certificates or users")
-	for _, name := range []string{"config", "name", "data"} {
+	for _, name := range []string{"name", "data"} {
 		command.MarkFlagRequired(name)
 	}
 	return command

@@ -1,17 +1,12 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/login"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -48,45 +43,4 @@ func newStatusCommand() *cobra.Command {
 	cluster.addTo(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON, with each node's full report")
 	return command
-}
-
-// clusterFlags are the three ways to name a cluster.
-type clusterFlags struct{ dir, configPath, address string }
-
-func (f *clusterFlags) addTo(command *cobra.Command) {
-	command.Flags().StringVar(&f.dir, "dir", defaultDevDir, "the folder of a local cluster")
-	command.Flags().StringVar(&f.configPath, "config", "", "the cluster's configuration file")
-	command.Flags().StringVar(&f.address, "addr", "", "the client address of any node")
-	command.MarkFlagsMutuallyExclusive("dir", "config", "addr")
-	addLoginFlags(command, func() (login.Login, error) {
-		switch {
-		case f.address != "":
-			return noLogin()
-		case f.configPath != "":
-			return configuredLogin(f.configPath)
-		}
-		return localLogin(f.dir)
-	})
-}
-
-func (f *clusterFlags) members(ctx context.Context) ([]admin.Member, error) {
-	switch {
-	case f.address != "":
-		members, err := admin.Members(ctx, f.address)
-		if err != nil {
-			return nil, fmt.Errorf("asking %s for its cluster's nodes: %w", f.address, err)
-		}
-		return members, nil
-	case f.configPath != "":
-		settings, err := config.Load(f.configPath)
-		if err != nil {
-			return nil, err
-		}
-		return admin.MembersOf(settings.NewMap()), nil
-	}
-	local, err := dev.Open(f.dir)
-	if err != nil {
-		return nil, fmt.Errorf("%w, or else --config or --addr", err)
-	}
-	return local.Members()
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +25,7 @@ type verifyOptions struct {
 	cluster    dev.Options
 	plan       faults.Plan
 	scenarios  []string
-	roundTrips []float64
+	roundTrips roundTripFlag
 	addresses  []string
 	clients    int
 	recheck    string
@@ -86,8 +85,7 @@ Scenarios:
 	flags.IntVar(&options.clients, "clients", 48, "clients, each with one request in flight")
 	flags.IntVar(&options.cluster.NodesPerRegion, "nodes", 3, "nodes in each region, at least 3")
 	flags.IntVar(&options.cluster.Port, "port", 9000, "first port of the cluster; all others are within the next 999")
-	flags.Float64SliceVar(&options.roundTrips, "rtt", []float64{40, 60, 80}, "round trips us-eu, eu-ap and us-ap, in `milliseconds`")
-	flags.Lookup("rtt").DefValue = "40,60,80"
+	options.roundTrips.addTo(command, "round trips us-eu, eu-ap and us-ap")
 	flags.StringVar(&options.cluster.Dir, "dir", "", "folder for the record, data and logs, which is kept (default a temporary one)")
 	flags.StringSliceVar(&options.addresses, "addresses", nil, "client addresses of all the nodes of a running cluster")
 	flags.StringVar(&options.recheck, "recheck", "", "check the record in this `file` again, and run nothing")
@@ -99,16 +97,14 @@ Scenarios:
 }
 
 func (o *verifyOptions) complete(progress io.Writer) (err error) {
+	if err := o.roundTrips.applyTo(&o.cluster); err != nil {
+		return err
+	}
 	switch {
-	case len(o.roundTrips) != len(o.cluster.RoundTrips):
-		return errors.New("--rtt takes three round trips in milliseconds, such as 40,60,80")
 	case o.cluster.NodesPerRegion < 3:
 		return errors.New("the promises need at least 3 nodes in each region")
 	case o.clients < 3:
 		return errors.New("--clients must be at least 3, one for each region")
-	}
-	for link, milliseconds := range o.roundTrips {
-		o.cluster.RoundTrips[link] = cmp.Or(time.Duration(milliseconds*float64(time.Millisecond)), time.Nanosecond)
 	}
 	o.plan.Logf = func(format string, arguments ...any) { fmt.Fprintf(progress, format+"\n", arguments...) }
 	o.plan.Scenarios, err = faults.Find(o.scenarios)

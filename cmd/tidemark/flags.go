@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/login"
+)
+
+const defaultDevDir = "data"
+
+func requireConfig(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "config", "", "the cluster's configuration file")
+	command.MarkFlagRequired("config")
+}
+
+// clusterFlags are the three ways to name a cluster.
+type clusterFlags struct{ dir, configPath, address string }
+
+func (f *clusterFlags) addTo(command *cobra.Command) {
+	command.Flags().StringVar(&f.dir, "dir", defaultDevDir, "the folder of a local cluster")
+	command.Flags().StringVar(&f.configPath, "config", "", "the cluster's configuration file")
+	command.Flags().StringVar(&f.address, "addr", "", "the client address of any node")
+	command.MarkFlagsMutuallyExclusive("dir", "config", "addr")
+	addLoginFlags(command, func() (login.Login, error) {
+		switch {
+		case f.address != "":
+			return noLogin()
+		case f.configPath != "":
+			return configuredLogin(f.configPath)
+		}
+		return localLogin(f.dir)
+	})
+}
+
+func (f *clusterFlags) members(ctx context.Context) ([]admin.Member, error) {
+	switch {
+	case f.address != "":
+		members, err := admin.Members(ctx, f.address)
+		if err != nil {
+			return nil, fmt.Errorf("asking %s for its cluster's nodes: %w", f.address, err)
+		}
+		return members, nil
+	case f.configPath != "":
+		settings, err := config.Load(f.configPath)
+		if err != nil {
+			return nil, err
+		}
+		return admin.MembersOf(settings.NewMap()), nil
+	}
+	local, err := dev.Open(f.dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w, or else --config or --addr", err)
+	}
+	return local.Members()
+}
+
+// roundTripFlag is --rtt, in milliseconds.
+type roundTripFlag []float64
+
+func (f *roundTripFlag) addTo(command *cobra.Command, about string) {
+	command.Flags().Float64SliceVar((*[]float64)(f), "rtt", []float64{40, 60, 80}, about+", in `milliseconds`")
+	command.Flags().Lookup("rtt").DefValue = "40,60,80"
+}
+
+func (f roundTripFlag) applyTo(options *dev.Options) error {
+	if len(f) != len(options.RoundTrips) {
+		return errors.New("--rtt takes three round trips in milliseconds, such as 40,60,80")
+	}
+	for link, milliseconds := range f {
+		// A nanosecond is no delay, whereas all zeros would mean the defaults.
+		options.RoundTrips[link] = cmp.Or(time.Duration(milliseconds*float64(time.Millisecond)), time.Nanosecond)
+	}
+	return nil
+}
