@@ -29,13 +29,6 @@ const (
 	maxDamagedFolders = 8
 	// shortestLife spaces out restarts while their cause lasts.
 	shortestLife = time.Second
-
-	diskWatchInterval = 250 * time.Millisecond
-	// Writes are refused while there is still this much room, or a tenth of a
-	// small disk, so that work under way can finish and compactions can free more.
-	reserveBytes = 256 << 20
-	// maxUnwrittenBytes is how far a stuck disk may fall behind before writes are refused.
-	maxUnwrittenBytes = 256 << 20
 )
 
 func (h *host) hasStores() bool {
@@ -130,56 +123,4 @@ func (h *host) unusedDamagedFolder() (string, error) {
 		}
 	}
 	return "", fmt.Errorf("%s already has %d damaged copies; check the disk, and remove those that are not needed", h.Folder, maxDamagedFolders)
-}
-
-// diskUsage is one reading of how well the disk can take writes.
-type diskUsage struct {
-	freeBytes, totalBytes, unwrittenBytes int64
-	refusing                              bool // the disk itself, perhaps for a quota
-}
-
-// full asks for more room to resume than to go on, so that the answer does not flap.
-func (u diskUsage) full(wasFull bool) bool {
-	reserve, backlog := min(reserveBytes, u.totalBytes/10), int64(maxUnwrittenBytes)
-	if wasFull {
-		reserve, backlog = reserve*5/4, backlog/2
-	}
-	return u.refusing || u.freeBytes < reserve || u.unwrittenBytes > backlog
-}
-
-func (h *host) measureDisk() diskUsage {
-	usage := diskUsage{
-		unwrittenBytes: h.log.QueuedBytes() + h.state.QueuedBytes(),
-		refusing:       h.log.OutOfSpace() || h.state.OutOfSpace(),
-	}
-	var volume syscall.Statfs_t
-	if syscall.Statfs(h.Folder, &volume) == nil {
-		usage.freeBytes, usage.totalBytes = int64(volume.Bavail)*int64(volume.Bsize), int64(volume.Blocks)*int64(volume.Bsize)
-	}
-	return usage
-}
-
-// watchCore has a goroutine of its own, since a stuck disk can hold up any other.
-func (h *host) watchCore(ctx context.Context, stalled func()) {
-	for ; ctx.Err() == nil; time.Sleep(diskWatchInterval) {
-		if h.loop.watch() {
-			stalled()
-		}
-	}
-}
-
-func (h *host) watchDisk(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(diskWatchInterval) {
-		usage := h.measureDisk()
-		full := usage.full(h.diskFull.Load())
-		if h.diskFull.Swap(full) == full {
-			continue
-		}
-		go h.loop.run(func() { h.core.SetDiskFull(h.diskFull.Load()) }) // the core may be stalled
-		if full {
-			h.Logger.Error("the disk is full or stuck; refusing writes", "free_mib", usage.freeBytes>>20, "unwritten_mib", usage.unwrittenBytes>>20)
-		} else {
-			h.Logger.Info("the disk has room again; accepting writes")
-		}
-	}
 }

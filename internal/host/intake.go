@@ -19,7 +19,7 @@ type intake struct {
 
 	// These belong to the loop's goroutine.
 	turn          uint64
-	onNew, onLeft time.Duration
+	onNew, onLeft time.Duration // spent in this turn, on new batches and on what earlier turns left
 }
 
 // offer takes ownership of a batch, and never waits.

@@ -42,9 +42,9 @@ type loop struct {
 	queue   []event
 	started uint64 // turns
 	ended   uint64
-	// A turn that is still going at several watches running has stalled, as on a stuck disk.
-	watched uint64
-	watches int
+	// A turn that is still going after several calls of watch has stalled, as on a stuck disk.
+	watched uint64 // the turn under way at the latest call
+	watches int    // later calls that have found it still going
 
 	// These belong to the loop's goroutine.
 	spare   []event
