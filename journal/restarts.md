@@ -3,7 +3,7 @@
 The protocol is the starting design's: a Raft ID never speaks after a restart. These are the departures, but for [the largest](mementos.md). All were
 reasoned about and then run in the simulator; none was built both ways.
 
-**No term or vote is stored.** They bind an ID that is gone. Elections therefore need no fsync.
+**No term or vote is on disk.** They bind an ID that is gone, or that a memento revives in a later term. Elections therefore need no fsync.
 
 **A newcomer fetches the log before it starts Raft.** Letting it vote with a short log is safe, but the rule is
 that a node catches up before it votes. Refusing votes for a while can deadlock: the leader dies, and the other
