@@ -46,6 +46,7 @@ type Store struct {
 	pace           pace
 	usualSublevels int
 	searches       searches
+	cursors        cursors
 	options        Options
 	failure        sync.Once
 	queued         atomic.Int64 // bytes not yet durable
@@ -141,6 +142,7 @@ func (s *Store) commitQueued() {
 			return
 		}
 		s.commit(writes)
+		s.cursors.closeAll()
 		if s.pace.due() {
 			usual := s.usualSublevels
 			if s.searches.busy() {
@@ -255,6 +257,7 @@ func (s *Store) Close() error {
 	s.changed.Signal()
 	<-s.finished
 	s.readers.Wait()
+	s.cursors.closeAll()
 	s.pace.urgent.Store(true) // closing waits for compactions
 	for snapshot := range s.views {
 		snapshot.Close()
