@@ -35,7 +35,7 @@ func (s *Store) Get(key []byte) ([]byte, bool) {
 			s.readers.Go(func() { s.flatten(sample) })
 		}
 	}
-	return s.search(key)
+	return s.reader.Get(key)
 }
 
 // flatten compacts the new tables that span a key, if they are many and no compaction is under way.

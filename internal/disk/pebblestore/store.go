@@ -46,7 +46,6 @@ type Store struct {
 	pace           pace
 	usualSublevels int
 	searches       searches
-	cursors        cursors
 	options        Options
 	failure        sync.Once
 	queued         atomic.Int64 // bytes not yet durable
@@ -142,7 +141,6 @@ func (s *Store) commitQueued() {
 			return
 		}
 		s.commit(writes)
-		s.cursors.closeAll()
 		if s.pace.due() {
 			usual := s.usualSublevels
 			if s.searches.busy() {
@@ -257,7 +255,6 @@ func (s *Store) Close() error {
 	s.changed.Signal()
 	<-s.finished
 	s.readers.Wait()
-	s.cursors.closeAll()
 	s.pace.urgent.Store(true) // closing waits for compactions
 	for snapshot := range s.views {
 		snapshot.Close()
