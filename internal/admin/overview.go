@@ -128,7 +128,7 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 	}
 	for _, blockage := range o.Blocked {
 		o.addProblem(
-			fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and free of a restart, and any absent member may hold the only copy of a write.",
+			fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, and any absent member may hold the only copy of a write.",
 				strings.Join(blockage.WaitingFor, ", "), blockage.subject()),
 			"Start each of them or mend its network; an empty disk will do if its own is gone. For a machine that cannot return, `tidemark strike NODE` tells what may be lost by going on without it.")
 	}

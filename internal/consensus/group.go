@@ -6,7 +6,7 @@
 // old one, and catches up before it votes (rejoin.go). If too few old IDs are left
 // to elect a leader, the whole roster founds the group again on the best log that
 // any of them has (refound.go). If some of the roster are absent as well, an old ID
-// may speak again, given proof from outside the disk (memento.go). A group moves to
+// may speak again, given proof from outside the disk (revive.go). A group moves to
 // other machines much as a member rejoins (move.go).
 // An acknowledged entry survives as long as one copy of it does.
 //
@@ -115,7 +115,7 @@ type Group struct {
 	checkpoints checkpoints
 	snapshots   transfer.Source
 	download    *download
-	share       share
+	budget      budget
 
 	entry         []byte // reused from one proposal to the next
 	openedAt      time.Duration
@@ -136,7 +136,7 @@ type member struct {
 	term     uint64
 	leader   topology.NodeID
 	leaderID uint64
-	// unapplied is committed entries that wait for the state's disk, or for the group's next share.
+	// unapplied is committed entries that wait for the state's disk, or for the group's next budget.
 	unapplied    []*raftpb.Message
 	progress     progress
 	acknowledged acknowledgement

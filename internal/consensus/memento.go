@@ -3,18 +3,14 @@ package consensus
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 
 	"github.com/quayside/tidemark/internal/raftlog"
-	"github.com/quayside/tidemark/internal/topology"
 )
 
 // A memento is what a machine's latest ID to speak has promised. It is kept in memory
 // that outlasts the process but not the power, where no restore of a disk reaches it.
 //
-// After a restart it tells for certain whether the log has gone back. If not, the
-// restart was no more than a pause, and the ID may speak again. That is a last resort,
-// for a group that an absent machine would otherwise block.
+// After a restart it tells for certain whether the log has gone back. If not, the ID may be revived.
 type memento struct {
 	id    uint64 // zero once it has been silenced for good
 	term  uint64
@@ -70,39 +66,4 @@ func (g *Group) keptPromises() bool {
 func (g *Group) silenceMemento() {
 	g.memento.id = 0
 	g.saveMemento()
-}
-
-// tickRevival takes up the ID from before the restart, if the group needs its vote.
-func (g *Group) tickRevival() {
-	m, old := g.member, g.memento
-	const patience = 8 // heartbeats, in which the rest of the roster may yet answer
-	if m.raft != nil || old.id == 0 || g.Clock.Since(g.openedAt) < patience*g.config.Heartbeat {
-		return
-	}
-	answers, absent := g.poll()
-	blocked := len(absent) > 0 && len(answers) > g.config.Seats/2 && !electable(answers)
-	if !blocked || g.download != nil || g.suspect || !g.keptPromises() || !g.stillWanted(old) {
-		return
-	}
-	g.logger.Info("the log is as the last process left it, so its vote counts again")
-	g.Counters["revivals"]++
-	g.becomeMember(old.id)
-	// The last process's count of appends is lost, and no fence made from it may match.
-	g.member.rejoin.since, g.member.appends = old.since, g.Random.Uint64()>>1
-	// In a new term the ID has not voted, and whatever the last process sent is void.
-	g.startRaft(old.term+1, max(old.commit, g.applied.Index))
-}
-
-// stillWanted reports whether a running member counts an ID as a voter, and nobody may know better.
-// Machines that the group has gone on without would otherwise revive one another, as its rival.
-func (g *Group) stillWanted(old memento) (wanted bool) {
-	for machine, a := range g.member.rejoin.answers {
-		running := g.Peers.Alive(machine) && a.lists(a.id)
-		if running && a.leads || a.version > g.config.Version || a.omits(old.id, old.since) {
-			return false
-		}
-		wanted = wanted || running && a.lists(old.id)
-	}
-	outsider := func(machine topology.NodeID) bool { return !slices.Contains(g.config.Roster, machine) }
-	return wanted && len(g.Peers.Ahead()) == 0 && !slices.ContainsFunc(g.silentWitnesses(), outsider)
 }

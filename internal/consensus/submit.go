@@ -276,6 +276,7 @@ func (g *Group) leastMatch() uint64 {
 	return least
 }
 
+// expect passes over commands in pieces, whose own size dwarfs the fetch of a key.
 func (g *Group) expect(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if r := wire.NewReader(entry.Data); entry.GetType() == raftpb.EntryNormal && r.Byte() == commandsEntry {

@@ -56,16 +56,16 @@ type news struct {
 	wanted hlc.Vector
 	// abroad is, for each region, the furthest that another's frontier is said to have come in its writes.
 	abroad hlc.Vector
-	// skipped is local time in which no shard heard of has a write but provisional ones,
+	// firm is local time in which no shard heard of has a write but provisional ones,
 	// and empty that in which none has any. They shrink as more is heard.
-	skipped, empty hlc.Gap
+	firm, empty hlc.Gap
 }
 
 // New returns a tracker that knows nothing yet.
 func New(cluster *topology.Map, others *peers.Peers, clock *hlc.Clock) *Tracker {
 	region := cluster.Nodes[others.Self()].Region
 	t := &Tracker{cluster: cluster, peers: others, clock: clock, region: region}
-	t.skipped.Before, t.empty.Before = hlc.Never, hlc.Never
+	t.firm.Before, t.empty.Before = hlc.Never, hlc.Never
 	t.shards = make([]hlc.Vector, len(cluster.Shards))
 	return t
 }
@@ -132,14 +132,15 @@ func (t *Tracker) Note(shard topology.ShardID, closed hlc.Vector, latest hlc.Tim
 
 // NoteSkipped takes a time in which one shard has no firm local write, and one in which it has none at all.
 func (t *Tracker) NoteSkipped(firm, empty hlc.Gap) {
-	t.skipped, t.empty = t.skipped.Meet(firm), t.empty.Meet(empty)
+	t.firm, t.empty = t.firm.Meet(firm), t.empty.Meet(empty)
 }
 
-// Skipped reports whether no shard heard of can have a past's latest firm local write, or its latest of all.
+// NoWriteAt reports whether no shard heard of can have a local write with this time.
 // That lasts only if the whole region has restarted, and has lost the write or is still without its shard.
-func (t *Tracker) Skipped(firm, latest hlc.Timestamp) bool {
-	return t.skipped.Contains(firm) || t.empty.Contains(latest)
-}
+func (t *Tracker) NoWriteAt(stamp hlc.Timestamp) bool { return t.empty.Contains(stamp) }
+
+// NoFirmWriteAt is NoWriteAt for writes that are not provisional.
+func (t *Tracker) NoFirmWriteAt(stamp hlc.Timestamp) bool { return t.firm.Contains(stamp) }
 
 func (t *Tracker) raise(shard topology.ShardID, closed hlc.Vector) bool {
 	closed = closed.Without(t.region)
@@ -219,7 +220,7 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 		w.Vector(t.abroad)
 		if t.peers.Near(to) {
 			w.Vector(hlc.Vector{t.drains[0].matched, t.drains[1].matched, t.drains[2].matched})
-			for _, gap := range [...]hlc.Gap{t.skipped, t.empty} {
+			for _, gap := range [...]hlc.Gap{t.firm, t.empty} {
 				w.Uint(uint64(gap.After))
 				w.Uint(uint64(gap.Before))
 			}

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/topology"
@@ -42,10 +40,8 @@ func (n *Node) Glance(request *command.Request, record *table.Record, buffer []b
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
-	if request.Past.Provisional != 0 && request.Level != command.Eventual {
-		request.Past = n.anchorAbroad(request.Past)
-	} else if latest := request.Past.Vector[n.region]; request.Past.ProvisionalIn(n.region) && n.Frontier.Skipped(0, latest) && n.knowsEveryShard() {
-		request.Past.Firm = latest // or what this request adds would hide that the write is lost
+	if request.Past.Provisional != 0 {
+		n.admitProvisional(request)
 	}
 	shard := n.Cluster.ShardOf(request.Key)
 	if response, answered := n.answerAtOnce(shard, request); answered {
@@ -72,29 +68,13 @@ func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	}, func() { n.route(c, shard, topology.Nobody) })
 }
 
-// anchorAbroad raises other regions' provisional entries to the present, which only their
-// present histories can close. The local entry goes up too: the past is then complete only
-// where a log has reached that time, and so no restart will take it for a lost write.
-func (n *Node) anchorAbroad(past command.Past) command.Past {
-	present := n.Clock.Now() + 1
-	for _, origin := range n.region.Others() {
-		if past.ProvisionalIn(origin) {
-			past = past.Anchor(origin, present)
-			past.Vector[n.region], past.Complete = max(past.Vector[n.region], present), 0
-			n.Frontier.Want(origin, present)
-			n.Frontier.Want(n.region, present)
-		}
-	}
-	return past
-}
-
 // answerAtOnce serves most reads, and refuses what the node has no room for.
 func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (response command.Response, answered bool) {
 	if request.Past.CompleteIn(n.region) && !n.Frontier.Includes(request.Past.Vector) && n.believes(request.Past.Vector) {
 		n.Frontier.Learn(request.Past.Vector)
 	}
 	held, writes := n.Replica(shard), request.Operation.Writes()
-	if held != nil && !writes && (request.Level == command.Eventual || request.Level == command.Causal && n.Frontier.Includes(request.Past.Vector) && !n.forgot(held, request)) {
+	if held != nil && !writes && n.mayReadAtOnce(held, request) {
 		if response, answered = held.Read(request); answered {
 			return response, true
 		}
@@ -109,27 +89,11 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 	return response, false
 }
 
-// believes reports whether to take a token's word that the region has all of a past. One from before
-// a rollback would have some shards show writes that others lack, and strand whoever read them.
-func (n *Node) believes(past hlc.Vector) bool {
-	witnessed := len(n.held) == 0
-	for _, held := range n.held {
-		if held.Serving() && held.Unconfirmed() && !held.Received(past) {
-			return false
-		}
-		witnessed = witnessed || held.Serving()
+func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bool {
+	if request.Level == command.Causal {
+		return n.Frontier.Includes(request.Past.Vector) && !n.forgot(held, request)
 	}
-	return witnessed
-}
-
-// forgot reports whether a request must see a local write that is in no shard's history, as far as
-// this node has heard. If it is right, all the region's disks went back. The request must wait either way.
-func (n *Node) forgot(held *replica.Replica, request *command.Request) bool {
-	return held.Unconfirmed() && request.Level != command.Eventual && n.Frontier.Skipped(request.Past.FirmIn(n.region), request.Past.Vector[n.region])
-}
-
-func (n *Node) knowsEveryShard() bool {
-	return len(n.held) == len(n.replicas) && !slices.ContainsFunc(n.held, func(held *replica.Replica) bool { return !held.Current() })
+	return request.Level == command.Eventual
 }
 
 // serveHere gives a call to this node's replica, or says why another must have it.

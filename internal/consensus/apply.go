@@ -1,0 +1,111 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// applyCommitted applies entries, unless too much already waits for a checkpoint. It
+// stops after about a chunk, or as many reads from the disk as take that long, until time has moved on.
+// A group that is catching up then does not keep the node from its requests and its other groups' heartbeats.
+func (g *Group) applyCommitted() {
+	const leastBudget, waitsInBudget = 4 << 10, 128
+	m, budget, whole := g.member, &g.budget, max(g.ChunkBytes, leastBudget)
+	if budget.at != g.Clock.Elapsed() {
+		budget.at, budget.bytes = g.Clock.Elapsed(), whole
+	}
+	for len(m.unapplied) > 0 && budget.bytes > 0 && !g.checkpointOverdue() {
+		message := m.unapplied[0]
+		for ; len(message.Entries) > 0 && budget.bytes > 0; message.Entries = message.Entries[1:] {
+			waits := g.config.Machine.Waits()
+			g.apply(message.Entries[0])
+			budget.bytes -= len(message.Entries[0].Data) + (g.config.Machine.Waits()-waits)*whole/waitsInBudget
+		}
+		if len(message.Entries) == 0 {
+			m.unapplied = slices.Delete(m.unapplied, 0, 1)
+			for _, response := range message.Responses {
+				g.step(response)
+			}
+		}
+		g.log.Evict(g.applied.Index)
+		g.maybeCheckpoint()
+	}
+}
+
+// budget is what a group may still apply at one reading of the clock.
+type budget struct {
+	at    time.Duration
+	bytes int
+}
+
+// Applying reports whether committed entries wait for a later Flush.
+func (g *Group) Applying() bool { return len(g.member.unapplied) > 0 }
+
+func (g *Group) apply(entry *raftpb.Entry) {
+	if entry.GetTerm() != g.applied.Term {
+		g.submissions.resendBefore(entry.GetTerm())
+		g.pieces = nil
+	}
+	g.applied = raftlog.Point{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	g.checkpoints.unsavedBytes += len(entry.Data)
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		g.applySwap(entry.Data)
+		return
+	}
+	r := wire.NewReader(entry.Data)
+	if !r.More() {
+		return
+	}
+	if g.Leads() {
+		g.member.leading.unappliedBytes -= len(entry.Data)
+	}
+	switch r.Byte() {
+	case foundingEntry:
+		g.applyFounding(r)
+	case placedEntry:
+		g.placedBy = max(g.placedBy, r.Uint())
+	case pieceEntry:
+		g.pieces = append(g.pieces, r.Rest())
+	case lastPieceEntry:
+		g.applyLastPiece(r)
+	default:
+		g.beginApplying(r)
+		g.applyCommands(r)
+	}
+	r.Must()
+}
+
+// progress tracks how far the machine is behind the leader.
+type progress struct {
+	commit    uint64 // as far as this member knows
+	announced uint64 // commit, before the messages now being sent
+	goal      uint64 // the leader's commit index at goalSetAt
+	goalSetAt time.Duration
+	caughtUp  bool
+}
+
+func (g *Group) aimAt(commit uint64) {
+	g.checkProgress()
+	if p := &g.member.progress; p.goal <= g.applied.Index {
+		p.goal, p.goalSetAt = commit, g.Clock.Elapsed()
+	}
+}
+
+func (g *Group) checkProgress() {
+	m := g.member
+	if m.leader == g.self {
+		if m.progress.goal <= g.applied.Index {
+			m.progress.goal, m.progress.goalSetAt = m.progress.commit, g.Clock.Elapsed()
+		}
+		m.progress.caughtUp = m.progress.caughtUp || g.Leads()
+	} else if m.leader != topology.Nobody && m.progress.goal != 0 && m.progress.goal <= g.applied.Index && g.applied.Term == m.term {
+		m.progress.caughtUp = true
+	}
+	g.suspect = g.suspect && !m.progress.caughtUp
+}
