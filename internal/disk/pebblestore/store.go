@@ -45,7 +45,6 @@ type Store struct {
 	tableOptions   sstable.WriterOptions
 	pace           pace
 	usualSublevels int
-	searches       searches
 	options        Options
 	failure        sync.Once
 	queued         atomic.Int64 // bytes not yet durable
@@ -142,11 +141,7 @@ func (s *Store) commitQueued() {
 		}
 		s.commit(writes)
 		if s.pace.due() {
-			usual := s.usualSublevels
-			if s.searches.busy() {
-				usual = deepestPile
-			}
-			s.pace.adjust(int(s.db.Metrics().Levels[0].Sublevels), usual)
+			s.pace.adjust(int(s.db.Metrics().Levels[0].Sublevels), s.usualSublevels)
 		}
 		for _, write := range writes {
 			s.queued.Add(-int64(write.batch.Size()))

@@ -343,30 +343,6 @@ func TestOpeningDoesNotWaitForACompaction(t *testing.T) {
 	}
 }
 
-func TestNewTablesAreCompactedOnlyWhereTheyAreSearched(t *testing.T) {
-	store := open(t, vfs.NewMem(), "store", State)
-	defer store.Close()
-	const pile = 3 * deepestPile
-	for range pile {
-		for _, key := range []string{"searched", "unwanted"} {
-			if err := errors.Join(store.db.Set([]byte(key), []byte("v"), pebble.Sync), store.db.Flush()); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	newTables := func() int64 { return store.db.Metrics().Levels[0].TablesCount }
-	for deadline := time.Now().Add(patience); newTables() > pile; {
-		for range busySearches {
-			if value, _ := store.Get([]byte("searched")); string(value) != "v" || time.Now().After(deadline) {
-				t.Fatalf("read %q, with %d new tables", value, newTables())
-			}
-		}
-	}
-	if left := newTables(); left != pile {
-		t.Errorf("%d new tables are left, not the %d that nobody searched", left, pile)
-	}
-}
-
 // The pace is set between commits, so one that waits for a flush cannot raise it.
 func TestWritesDoNotWaitForAPacedFlush(t *testing.T) {
 	f := open(t, nil, t.TempDir(), Log)
