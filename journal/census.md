@@ -37,6 +37,23 @@ and in the block cache, for whose lock the core's own reads also queue.
 
 It is taken out again; 834d27b has it, with a simulator test in which it spared the core most reads. Counting reads was the wrong measure.
 
-**Left open.** Cheaper fetches are what is needed. The state store lets 24 sublevels pile up before it compacts, and a search visits each; that would also explain why both versions
-slowed as the load went on (reasoned, not measured). Why waiting does harm just after a restart is not known, and it was not tried with CPU to spare or a slow disk.
+## Cheaper fetches
+
+The state store lets 24 sublevels pile up before it compacts, and a search visits each. On one node's files, alone, a search took 36 to 52 µs with 26 sublevels and 13 to 20 with none.
+So we tried three things. **None is kept.** The versions ran side by side, each as three nodes with `cache_mib = 64` under `bench --rate 15000`, for 90 s after two minutes of load.
+The machine's host was busy, and differently so in each run, so compare only within a column. Figures are ops per CPU-second, and the p99 of causal reads in ms.
+
+| | first run | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| as it is | 4,908; 700 | 4,547; 2,081, and 6% failed | 5,576; 218 | 4,686; 87 |
+| always compact at 4 sublevels | 5,159; 227 | | | |
+| compact where the searches fall, when they are many | 4,818; 774 | | | |
+| that, and faster (523d693) | | 5,224; 403 | 5,084; 223 | 4,704; 89 |
+| that, and keep iterators open between searches (eea89eb) | | 5,532; 639 | | |
+| only keep iterators open | | 5,345; 2,359 | | |
+
+Compacting on demand helped once and not twice more. Fetches fell from 46 to 59% of the CPU to 43 to 51%, and compaction took that back. So the sublevels were a smaller part than we had guessed.
+Always compacting early looks better, on nine nodes too (2,590 against 2,308 at 40,000 ops/s, once). But it wrote a quarter more, which is what lengthens a write's tail when the data fit in memory, and we did not measure that.
+
+**Left open.** Fewer fetches would do more than cheaper ones: all nine copies read a cold key to apply each write to it. Why waiting does harm just after a restart is not known.
 The filter is made for 1.6 million keys of a shard, and past that it spares fewer searches.
