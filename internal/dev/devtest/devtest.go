@@ -20,9 +20,20 @@ import (
 const (
 	readyTimeout = 2 * time.Minute
 	// Ports are handed out in blocks, below those that the kernel picks for outgoing connections.
-	firstPort, blockSize, blockCount = 23200, 50, 190
-	logTailLines                     = 25
+	blockSize, blockCount = 50, 190
+	logTailLines          = 25
 )
+
+// firstPort is lower on a machine whose outgoing ports start low, or one of
+// those could take a node's port before the node listens on it.
+var firstPort = func() int {
+	outgoing := 32768
+	if setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		fmt.Sscan(string(setting), &outgoing)
+	}
+	const usual, lowest = 23200, 2000
+	return max(lowest, min(usual, outgoing-blockSize*blockCount))
+}()
 
 // Start starts a cluster that ends with the test. It fills in the binary, the
 // folder and the port unless options has them. If the test fails, the end of
