@@ -13,9 +13,10 @@ it copied the entry twice for each of eight followers, into memory that is [slow
 | Send large entries without copying (reasoned) | Spares the leader, but on a real link the heartbeats still wait behind 15 MiB |
 | Merge a large key a part at a time (reasoned) | Another strong read would see half of one `HSET` |
 | Pieces, staged in the machine's state (reasoned) | Each machine needs rows for them, and a way to collect the abandoned |
-| **Pieces in the log, with no checkpoint between them** (measured) | The worst write at any node took 230 to 340 ms, on a machine where it takes 90 to 130 anyway. The check passed |
+| **Pieces in the log, put together by the log itself** (measured) | The worst write at any node took 230 to 340 ms, on a machine where it takes 90 to 130 anyway. The check passed |
 
-The last needs no new state on disk: a restart replays from before the first piece, and a snapshot is a checkpoint.
+**A second wrong guess.** At first no checkpoint could fall between pieces, so that they needed no state on disk. But a snapshot is a checkpoint. If one follower died
+among the pieces and the other needed a snapshot, nothing could commit the rest. No seed found that; a rereading did. A checkpoint now saves the pieces so far.
 
 **The price.** The log's later commands wait behind the pieces, to keep their order. Sixteen chunks go at a time, so 15 MiB takes at least four round trips.
 Applying the command is still one event, and the flood still causes elections in the flooded node's region.

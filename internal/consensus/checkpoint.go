@@ -21,10 +21,11 @@ const stateFormatVersion = 5
 // At twice as much, applying waits for the disk.
 const checkpointBytes = 16 << 20
 
-// The two parts of a generation, which is one complete copy of the group's state.
+// The parts of a generation, which is one complete copy of the group's state.
 const (
 	markRow      = 'a' // where in the log the copy stands
 	machineSpace = 'b'
+	piecesSpace  = 'c'
 )
 
 type checkpoints struct {
@@ -33,6 +34,7 @@ type checkpoints struct {
 	keepUntil    time.Duration
 	unsavedBytes int
 	saving       bool
+	hasPieces    bool
 	// waiting is those who want a view as of a checkpoint not yet started.
 	waiting []func(view disk.View, generation uint64, mark []byte)
 }
@@ -101,7 +103,8 @@ func (g *Group) restore() error {
 	if !g.log.Holds(current.applied) {
 		return errors.New("the log and the state are from different times; restore a data folder only as a whole")
 	}
-	g.applied, g.voters, g.placedBy, g.pieces = current.applied, current.voters, current.placedBy, nil
+	g.applied, g.voters, g.placedBy = current.applied, current.voters, current.placedBy
+	g.restorePieces(space.Sub(piecesSpace))
 	g.checkpoints.saved, g.checkpoints.unsavedBytes = current.applied.Index, 0
 	return g.config.Machine.Restore(space.Sub(machineSpace), current.machine)
 }
@@ -123,7 +126,7 @@ func (g *Group) discardOtherGenerations() {
 
 func (g *Group) maybeCheckpoint() {
 	c := &g.checkpoints
-	if c.saving || g.closed || len(g.pieces) > 0 || len(c.waiting) == 0 && c.saved == g.applied.Index {
+	if c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
 	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes {
@@ -139,6 +142,7 @@ func (g *Group) checkpoint() {
 	saved := g.config.Machine.Checkpoint(batch, &header)
 	mark{applied, g.voters, g.placedBy, header.Bytes}.encode(&row)
 	batch.Put(g.generation(generation).Sub(markRow).Prefix, row.Bytes)
+	g.savePieces(batch, g.generation(generation).Sub(piecesSpace))
 
 	waiting := c.waiting
 	c.waiting, c.saving, c.unsavedBytes = nil, true, 0

@@ -2,15 +2,16 @@ package consensus
 
 import (
 	"bytes"
+	"encoding/binary"
 
+	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
 // A command of many chunks goes through the log in pieces. As one entry it would keep the
 // leader busy, and its links full, for so long that the followers would replace it.
 //
-// It is applied with its last piece, and dies with its term if that never comes. No
-// checkpoint falls between pieces, so they need to be nowhere but in the log.
+// It is applied with its last piece, and dies with its term if that never comes.
 const (
 	mostWholeChunks  = 8
 	chunksInProgress = 16 // proposed and not yet applied
@@ -41,11 +42,30 @@ func (g *Group) proposePiece() {
 	g.propose(w.Bytes)
 }
 
-// applyLastPiece leaves room for a checkpoint, which a run of large commands would otherwise never do.
 func (g *Group) applyLastPiece(r *wire.Reader) {
 	g.beginApplying(r)
 	commands := bytes.Join(append(g.pieces, r.Rest()), nil)
 	g.pieces = nil
 	g.applyCommands(wire.NewReader(commands))
-	g.maybeCheckpoint()
+}
+
+// savePieces makes those applied so far part of a checkpoint. It cannot wait for
+// the rest, which may need the very member that is waiting for a snapshot.
+func (g *Group) savePieces(batch *disk.Batch, space disk.Space) {
+	if g.checkpoints.hasPieces {
+		batch.DeleteSpan(space.Span())
+	}
+	for index, piece := range g.pieces {
+		batch.Put(space.Key(binary.BigEndian.AppendUint32(nil, uint32(index))), piece)
+	}
+	g.checkpoints.hasPieces = len(g.pieces) > 0
+}
+
+func (g *Group) restorePieces(space disk.Space) {
+	g.pieces = nil
+	space.Scan(space.Span(), disk.Ascending, func(_, piece []byte) bool {
+		g.pieces = append(g.pieces, bytes.Clone(piece))
+		return true
+	})
+	g.checkpoints.hasPieces = len(g.pieces) > 0
 }

@@ -68,3 +68,24 @@ func TestACommandInPiecesIsAppliedWholeOrNotAtAll(t *testing.T) {
 		}
 	})
 }
+
+// The rest of the pieces cannot commit without the laggard, which can catch up only by a snapshot.
+func TestASnapshotCanBeTakenBetweenPieces(t *testing.T) {
+	tune := func(limits *node.Limits) {
+		limits.ChunkBytes, limits.CheckpointInterval, limits.LogBytes = 256, 20*time.Millisecond, 1<<10
+	}
+	stageAtFullSize(t, tune, func(s scene) {
+		leader, follower, laggard := s.cast(us)
+		shopper, healLaggard := &visitor{scene: s, machine: leader}, s.isolate(laggard)
+		for range 50 {
+			shopper.gets(causal, "SET k "+strings.Repeat("v", 200), "OK")
+		}
+		s.Sleep(time.Second)
+		s.After(100*time.Millisecond, follower.Crash)
+		shopper.gets(causal, "SET large "+strings.Repeat("v", 64<<10), "UNKNOWN")
+		healLaggard()
+		s.Sleep(5 * time.Second)
+		shopper.gets(causal, "SET k again", "OK")
+		follower.Start()
+	})
+}

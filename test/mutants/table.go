@@ -71,7 +71,7 @@ var mutants = []mutant{
 	{"whole-entries", "TestAScansCheckpointHoldsWholeEntries", "",
 		"consensus/checkpoint.go", "g.checkpoints.waiting, g.dirty = append(g.checkpoints.waiting, ready), true", "g.checkpoints.waiting = append(g.checkpoints.waiting, ready); g.maybeCheckpoint()"},
 	{"whole-commands", "TestACommandInPiecesIsAppliedWholeOrNotAtAll", "",
-		"consensus/checkpoint.go", "|| len(g.pieces) > 0 ||", "||"},
+		"consensus/checkpoint.go", "g.restorePieces(space.Sub(piecesSpace))", "g.pieces = nil"},
 	{"stale-pieces", "TestACommandInPiecesIsAppliedWholeOrNotAtAll", "",
 		"consensus/apply.go", "g.pieces = nil", ""},
 	{"fresh-ids", "TestWriteSurvivesOnOneCopy", "last-copy",
