@@ -74,4 +74,5 @@ Telling two provisional histories apart through a merge needs another timestamp,
 
 The independent check then found two more that no seed had. An old token's word moved the frontier past what some shards had got back, which stranded new clients; a node now checks that
 word against its unconfirmed replicas. And the scan of hidden writes relied on vectors growing along a stream, which they do not across a fork; it now declines until the old epoch is revealed.
-Every fresh look at this corner has found something, so expect more. `volume_snapshots` avoids all of it.
+A later run found the first again in a region of five, where a node does not hold every shard. A token's word is now taken only while some machine there is silent.
+Every fresh look at this corner has found something, so expect more. `volume_snapshots` avoids all of it, and [mementos](mementos.md) do unless the machines reboot.

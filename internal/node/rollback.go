@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/replica"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // A region that restarts with no other in reach cannot know that its disks did not go back. What
@@ -39,15 +40,19 @@ func (n *Node) anchorAbroad(past command.Past) command.Past {
 
 // believes reports whether to take a token's word that the region has all of a past. One from before
 // a rollback would have some shards show writes that others lack, and strand whoever read them.
-func (n *Node) believes(past hlc.Vector) bool {
-	witnessed := len(n.held) == 0
+func (n *Node) believes(past hlc.Vector) (witnessed bool) {
 	for _, held := range n.held {
-		if held.Serving() && held.Unconfirmed() && !held.Received(past) {
+		// With every machine up, the region can count for itself, shards that are not here included.
+		if held.Serving() && held.Unconfirmed() && (!held.Received(past) || n.hearsWholeRegion()) {
 			return false
 		}
 		witnessed = witnessed || held.Serving()
 	}
 	return witnessed
+}
+
+func (n *Node) hearsWholeRegion() bool {
+	return !slices.ContainsFunc(n.Peers.Neighbours(), func(id topology.NodeID) bool { return n.Peers.Near(id) && !n.Peers.Alive(id) })
 }
 
 // forgot reports whether a request must see a local write that is in no shard's history, as far as

@@ -348,3 +348,29 @@ func TestManyHonestRestartsInACutLoseNothing(t *testing.T) {
 		s.settlesOn("GET gone", "nil")
 	})
 }
+
+// As with three nodes, but the token reaches machines that do not hold the shard that is behind.
+func TestAnOldTokenDoesNotStrandNewClientsOfALargerRegion(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		shape.Limits, shape.NodesPerRegion, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 7, 2, false
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		ahead, behind, writer := s.probeKeys[0], s.probeKeys[1], s.visit(us)
+		heal := s.Network.Separate(s.roster(1, ap), s.except(s.in(ap)))
+		writer.gets(causal, "SET "+ahead+" v", "OK")
+		s.Sleep(time.Second)
+		backups := backUp(s.in(ap))
+		heal()
+		writer.gets(causal, "SET "+behind+" v", "OK")
+		reader := writer.handTo(ap)
+		reader.gets(causal, "GET "+behind, "v")
+
+		defer s.restartAlone(ap, backups, 0)()
+		for _, reader.machine = range s.in(ap) {
+			reader.gets(causal, "GET "+behind, "BEHIND", "NOQUORUM")
+		}
+		newcomer := s.visit(ap)
+		newcomer.gets(causal, "GET "+ahead, "nil")
+		newcomer.gets(causal, "GET "+behind, "nil")
+	})
+}
