@@ -43,6 +43,25 @@ func TestARestartBesideADeadMachineDoesNotBlock(t *testing.T) {
 	}
 }
 
+// Neither may vouch for the other, since both might have been struck.
+func TestTwoRestartsAtOnceBesideADeadMachineBlockAndLoseNothing(t *testing.T) {
+	stage(t, func(s scene) {
+		leader, follower, dead := s.cast(us)
+		shopper := &visitor{scene: s, machine: leader}
+		dead.Crash()
+		s.Sleep(time.Second)
+		shopper.gets(causal, "INCR n", "1")
+		restart(leader, follower)
+		s.Sleep(3 * time.Second)
+		shopper.gets(causal, "INCR n", "NOQUORUM")
+
+		dead.Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+		shopper.gets(strong, "INCR n", "2")
+		s.settlesOn("GET n", "2")
+	})
+}
+
 func TestTwoRestartsWhileARegionIsAwayDoNotBlockTheStrongLog(t *testing.T) {
 	stage(t, func(s scene) {
 		shopper := s.visit(us)
