@@ -19,18 +19,24 @@ func (s scene) expectModestCatchUp(missedBytes uint64, wake func()) {
 	s.expect(sent < 10*missedBytes, "%d bytes were sent to catch up on %d", sent, missedBytes)
 }
 
+// writePastASleeper pauses a leader in us for ten seconds, and writes what it will have to catch up on.
+func (s scene) writePastASleeper(writes, valueBytes int) (sleeper, witness *world.Machine) {
+	sleeper, witness, _ = s.cast(us)
+	sleeper.Pause(10 * time.Second)
+	s.awaitSuccessor(sleeper, witness, false)
+	writer := s.visitAt(witness)
+	for range writes {
+		writer.gets(causal, "SET k "+strings.Repeat("x", valueBytes), "OK")
+	}
+	return sleeper, witness
+}
+
 // A follower that wakes answers every heartbeat that has piled up. Raft takes
 // each answer as a reason to send the missing entries again.
 func TestWakingFollowerIsNotFlooded(t *testing.T) {
 	stageWith(t, 5, usualLimits, func(s scene) {
 		const writes, valueBytes = 50, 4 << 10
-		sleeper, witness, _ := s.cast(us)
-		sleeper.Pause(10 * time.Second)
-		s.awaitSuccessor(sleeper, witness, false)
-		writer := s.visitAt(witness)
-		for range writes {
-			writer.gets(causal, "SET k "+strings.Repeat("x", valueBytes), "OK")
-		}
+		sleeper, _ := s.writePastASleeper(writes, valueBytes)
 		s.expectModestCatchUp(writes*valueBytes, func() { s.Until(recoveryBound, sleeper.Awake) })
 	})
 }
@@ -56,13 +62,7 @@ func TestWakingFollowerThatMissedAnEntryIsNotFlooded(t *testing.T) {
 func TestALaggardIsCaughtUpALittleAtATime(t *testing.T) {
 	stageWith(t, 5, usualLimits, func(s scene) {
 		const writes, valueBytes = 256, 16 << 10
-		sleeper, witness, _ := s.cast(us)
-		sleeper.Pause(10 * time.Second)
-		s.awaitSuccessor(sleeper, witness, false)
-		writer := s.visitAt(witness)
-		for range writes {
-			writer.gets(causal, "SET k "+strings.Repeat("x", valueBytes), "OK")
-		}
+		sleeper, witness := s.writePastASleeper(writes, valueBytes)
 		applied := func(machine *world.Machine) uint64 { return machine.Status().Replicas[0].Regional.Applied }
 		goal, most := applied(witness), uint64(0)
 		s.Sleep(time.Second)

@@ -276,6 +276,20 @@ func TestAnEventualRequestDoesNotHideALostProvisionalWrite(t *testing.T) {
 	})
 }
 
+// backUpUnevenly backs up ap while its second shard is kept from us's writes, which resume ends.
+// The reader's token is from after that.
+func (s scene) backUpUnevenly(writer *visitor, resume func()) (backups func(*world.Machine) world.Image, reader *visitor) {
+	ahead, behind := s.probeKeys[0], s.probeKeys[1]
+	writer.gets(causal, "SET "+ahead+" v", "OK")
+	s.Sleep(time.Second)
+	backups = backUp(s.in(ap))
+	resume()
+	writer.gets(causal, "SET "+behind+" v", "OK")
+	reader = writer.handTo(ap)
+	reader.gets(causal, "GET "+behind, "v")
+	return backups, reader
+}
+
 // In the snapshot one shard has more of us's writes than the other. An old token says that both have them all.
 func TestAnOldTokenDoesNotStrandARolledBackRegionsNewClients(t *testing.T) {
 	stageWith(t, 3, func(shape *Shape) {
@@ -284,13 +298,7 @@ func TestAnOldTokenDoesNotStrandARolledBackRegionsNewClients(t *testing.T) {
 		s.Sleep(4 * time.Second) // for the two shards' leaders to move apart
 		ahead, behind, writer := s.probeKeys[0], s.probeKeys[1], s.visit(us)
 		_, resume := s.stallStreams(1, ap)
-		writer.gets(causal, "SET "+ahead+" v", "OK")
-		s.Sleep(time.Second)
-		backups := backUp(s.in(ap))
-		resume()
-		writer.gets(causal, "SET "+behind+" v", "OK")
-		reader := writer.handTo(ap)
-		reader.gets(causal, "GET "+behind, "v")
+		backups, reader := s.backUpUnevenly(writer, resume)
 
 		defer s.restartAlone(ap, backups, 0)()
 		reader.gets(causal, "GET "+behind, "BEHIND", "NOQUORUM")
@@ -357,13 +365,7 @@ func TestAnOldTokenDoesNotStrandNewClientsOfALargerRegion(t *testing.T) {
 		s.Sleep(4 * time.Second)
 		ahead, behind, writer := s.probeKeys[0], s.probeKeys[1], s.visit(us)
 		heal := s.Network.Separate(s.roster(1, ap), s.except(s.in(ap)))
-		writer.gets(causal, "SET "+ahead+" v", "OK")
-		s.Sleep(time.Second)
-		backups := backUp(s.in(ap))
-		heal()
-		writer.gets(causal, "SET "+behind+" v", "OK")
-		reader := writer.handTo(ap)
-		reader.gets(causal, "GET "+behind, "v")
+		backups, reader := s.backUpUnevenly(writer, heal)
 
 		defer s.restartAlone(ap, backups, 0)()
 		for _, reader.machine = range s.in(ap) {
