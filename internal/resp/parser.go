@@ -75,6 +75,9 @@ func (p *Parser) Next() ([][]byte, error) {
 	return p.words, nil
 }
 
+// Drained reports whether all that has been read from the source is parsed.
+func (p *Parser) Drained() bool { return p.source.Buffered() == 0 }
+
 func (p *Parser) reset() {
 	if p.reserved > 0 {
 		p.budget.Release(p.reserved)

@@ -47,6 +47,7 @@ type connection struct {
 	level    command.Level // of bare commands
 	resp3    bool
 	quitting bool
+	refusals refusals
 	// timed means that a large command is arriving, and must do so by a deadline.
 	timed bool
 	// readAt is when the input in hand came. Its requests share this one reading of the clock.
@@ -98,6 +99,9 @@ func (c *connection) converse() {
 			return
 		}
 		c.countStranger()
+		if parser.Drained() {
+			c.refusals.endBatch()
+		}
 	}
 	c.pipeline.awaitEmpty()
 	c.linger()

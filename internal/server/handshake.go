@@ -87,6 +87,7 @@ func (c *connection) refuseHTTP([][]byte) ([]byte, *command.Error) {
 func (c *connection) reset([][]byte) ([]byte, *command.Error) {
 	*c.pipeline.awaitSession() = command.Past{}
 	c.level, c.resp3, c.name = command.Causal, false, ""
+	c.refusals = refusals{}
 	c.become(c.policy.Renew(nil))
 	return resp.AppendSimple(nil, "RESET"), nil
 }
@@ -95,6 +96,7 @@ func (c *connection) selectDatabase(arguments [][]byte) ([]byte, *command.Error)
 	if string(arguments[0]) != "0" {
 		return nil, command.Errorf(command.Invalid, "DB index is out of range: there is only database 0")
 	}
+	c.refusals.otherDatabase = false
 	return replyOK, nil
 }
 
@@ -112,6 +114,12 @@ func (c *connection) client(arguments [][]byte) ([]byte, *command.Error) {
 	case subcommand == "INFO" && count == 1:
 		return resp.AppendBulk(nil, fmt.Appendf(nil, "id=%d addr=%v laddr=%v name=%s db=0\n",
 			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name)), nil
+	case subcommand == "REPLY" && count == 2:
+		if keyword(arguments[1]) == "ON" {
+			return replyOK, nil
+		}
+		c.quitting = true
+		return nil, errRepliesAlwaysOn
 	case subcommand == "SETINFO" && count == 3, (subcommand == "NO-EVICT" || subcommand == "NO-TOUCH") && count == 2:
 		return replyOK, nil
 	}

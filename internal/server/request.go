@@ -15,19 +15,30 @@ const (
 
 // execute starts one command, and queues exactly one reply for it.
 func (c *connection) execute(words [][]byte) {
+	c.followPolicy()
+	if c.refusals.transaction != noTransaction {
+		if err := c.executeInTransaction(words); err != nil {
+			c.fail(err)
+		}
+		return
+	}
 	var upper command.Keyword
 	name := upper.Of(words[0])
 	var err *command.Error
-	if c.followPolicy(); c.user == nil && !openToStrangers(name) {
+	if c.user == nil && !openToStrangers(name) {
 		err = errNotLoggedIn
 	} else if level, prefixed := levelNamed(name); prefixed {
 		err = c.startPrefixed(level, words)
 	} else if local := localByName[string(name)]; local != nil {
 		err = c.runLocal(local, words)
+		if err != nil {
+			c.noteFailure(local.name)
+		}
 	} else {
 		err = c.startBare(words)
 	}
 	if err != nil {
+		c.noteRefusedMulti(words)
 		c.fail(err)
 	}
 }
@@ -66,6 +77,9 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	}
 	if request.Operation.Conditional() && level != command.Strong {
 		return command.Errorf(command.WrongLevel, "a conditional write cannot be %v; send it as STRONG", level)
+	}
+	if err = c.refusals.admit(true); err != nil {
+		return err
 	}
 	if err = c.authorize(request); err != nil {
 		return err
@@ -122,6 +136,9 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	request.Level, request.Timeout = c.level, defaultTimeout
 	if request.Operation.Conditional() {
 		request.Level = command.Strong
+	}
+	if err := c.refusals.admit(false); err != nil {
+		return err
 	}
 	if err := c.authorize(request); err != nil {
 		return err

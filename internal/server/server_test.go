@@ -53,13 +53,16 @@ func TestBareCommandsRunInOrderInTheSession(t *testing.T) {
 		}
 		time.AfterFunc(rand.N(time.Millisecond), func() { describe(call) })
 	}
-	start(t, Limits{}, late).dial().script(
+	client := start(t, Limits{}, late).dial()
+	client.script(
 		"SET k v", "CAUSAL k[v] past=0 …",
 		"SET bad v", "(error) NOQUORUM sorry",
 		"SET k v NX", "STRONG k[v] past=1 …",
 		"SESSION", tokenAt(2),
 		"CONSISTENCY eventual", "OK",
 		"CONSISTENCY sometimes", "(error) ERR …",
+	)
+	client.script(
 		"SESSION "+tokenAt(40), "OK",
 		"SESSION "+tokenAt(5), "OK",
 		"INCR k", "EVENTUAL k[] past=40 …",

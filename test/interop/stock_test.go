@@ -61,6 +61,7 @@ func TestAHealthyCluster(t *testing.T) {
 	t.Run("cluster-clients", c.testClusterClients)
 	t.Run("redis-benchmark", c.testRedisBenchmark)
 	t.Run("bad-input", c.testBadInput)
+	t.Run("refused-transactions", c.testRefusedTransactions)
 	t.Run("go-client", c.testGoClientCommands)
 }
 

@@ -121,6 +121,12 @@ var mutants = []mutant{
 	{"tombstone-fence", "TestLatePublicationBringsNothingBack", "",
 		"regional/apply.go", "settled < m.horizon || strongClock < m.fence", "settled < 0"},
 
+	// Refusals.
+	{"transaction", "TestNothingInATransactionIsApplied", "",
+		"server/request.go", "c.refusals.transaction != noTransaction", "false"},
+	{"refused-setting", "TestCommandsPipelinedBehindARefusedSettingAreRefused", "",
+		"server/refusal.go", "r.settingRefused && !prefixed", "false"},
+
 	// Repeats.
 	{"duplicate-filter", "TestRepeatedFramesRepeatNoWrite", "",
 		"peers/peers.go", "!p.all[h.from].admit(h.fromBoot, h.sequence)", "false"},
