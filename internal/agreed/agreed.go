@@ -306,7 +306,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	*m = Machine{
 		cache: m.cache, onceWindow: m.onceWindow,
 		table:   table.Open(space.Sub(tableSpace), m.cache),
-		ledger:  once.New(space.Sub(onceSpace), m.onceWindow),
+		ledger:  once.New(space.Sub(onceSpace), m.onceWindow, m.cache.MemoryKey()),
 		journal: backlog.New(space.Sub(journalSpace)),
 	}
 	if saved == nil {

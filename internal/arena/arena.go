@@ -13,8 +13,7 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/prefetch"
 )
 
@@ -48,6 +47,7 @@ const SegmentBytes = 256 << 10
 // Arena is a cache.
 type Arena struct {
 	budget, segmentSize int
+	hashKey             keyed.Key
 	keeper              Keeper
 	supply              func(size int) []byte
 
@@ -88,8 +88,10 @@ func (e entry) fill(content []byte) {
 }
 
 // New returns an arena of about budget bytes. It gets zeroed memory from supply, and never gives it back.
-func New(budget int, keeper Keeper, supply func(size int) []byte) *Arena {
-	a := &Arena{budget: budget, segmentSize: min(budget/8, SegmentBytes) / alignment * alignment, keeper: keeper, supply: supply}
+// Whoever chooses the entries' keys must not know hashKey.
+func New(budget int, hashKey keyed.Key, keeper Keeper, supply func(size int) []byte) *Arena {
+	a := &Arena{budget: budget, hashKey: hashKey, keeper: keeper, supply: supply}
+	a.segmentSize = min(budget/8, SegmentBytes) / alignment * alignment
 	a.segments.Store(new([][]byte))
 	return a
 }
@@ -101,9 +103,9 @@ func (a *Arena) Roomy() bool { return a.live < a.budget/6*5 }
 // Largest returns the most bytes of key and content that an entry may have.
 func (a *Arena) Largest() int { return a.segmentSize/2 - headerSize }
 
-func hash(owner Owner, key []byte) uint64 {
+func (a *Arena) hash(owner Owner, key []byte) uint64 {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	return xxhash.Sum64(key) + uint64(owner)*goldenRatio
+	return a.hashKey.Hash(key) + uint64(owner)*goldenRatio
 }
 
 // from returns the rest of a segment.
@@ -136,7 +138,7 @@ func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool
 }
 
 func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool) {
-	hashed := hash(owner, key)
+	hashed := a.hash(owner, key)
 	defer a.index.lock(hashed).Unlock()
 	e, _ := a.find(hashed, owner, key)
 	if e == nil {
@@ -153,7 +155,7 @@ func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool
 func (a *Arena) Expect(owner Owner, key []byte) {
 	const mostExpected = 128
 	if len(a.expected) < mostExpected {
-		hashed := hash(owner, key)
+		hashed := a.hash(owner, key)
 		a.index.expect(hashed)
 		a.expected = append(a.expected, hashed)
 	}
@@ -173,7 +175,7 @@ func (a *Arena) Advance() {
 
 // Delete removes an entry, if there is one.
 func (a *Arena) Delete(owner Owner, key []byte) {
-	hashed := hash(owner, key)
+	hashed := a.hash(owner, key)
 	defer a.index.lock(hashed).Unlock()
 	if e, where := a.find(hashed, owner, key); e != nil {
 		a.kill(hashed, e, where)
@@ -188,7 +190,7 @@ func (a *Arena) kill(hashed uint64, e entry, where place) {
 
 // Put adds or replaces an entry, which must be no larger than Largest.
 func (a *Arena) Put(owner Owner, key, content []byte) {
-	hashed, standing, room := hash(owner, key), a.newcomer(), 0
+	hashed, standing, room := a.hash(owner, key), a.newcomer(), 0
 	defer a.index.lock(hashed).Unlock()
 	if old, where := a.find(hashed, owner, key); old != nil {
 		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
@@ -248,7 +250,7 @@ func (a *Arena) emptyOldest() {
 	oldest := a.queue[0]
 	for offset := 0; offset < a.filled[oldest]; {
 		e := a.at(placeOf(oldest, offset))
-		a.index.expect(hash(e.owner(), e.key()))
+		a.index.expect(a.hash(e.owner(), e.key()))
 		offset += len(e)
 	}
 	for offset := 0; offset < a.filled[oldest]; {
@@ -262,7 +264,7 @@ func (a *Arena) emptyOldest() {
 func (a *Arena) vacate(where place) int {
 	e := a.at(where)
 	owner, key, content := e.owner(), e.key(), e.content()
-	hashed := hash(owner, key)
+	hashed := a.hash(owner, key)
 	defer a.index.lock(hashed).Unlock()
 	standing := e.standing()
 	if standing.credit == dead {

@@ -22,7 +22,7 @@ func (a *Arena) newcomer() standing { return standing{epoch: byte(a.epoch.Load()
 
 // Use notes that all of an entry's content was needed.
 func (a *Arena) Use(owner Owner, key []byte) {
-	hashed := hash(owner, key)
+	hashed := a.hash(owner, key)
 	defer a.index.lock(hashed).Unlock()
 	if e, _ := a.find(hashed, owner, key); e != nil {
 		a.reward(e)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func TestCellsFormALattice(t *testing.T) {
 				"Includes agrees with Merge":   a.Includes(b) == equal(merged, a),
 				"Merge changes neither":        bytes.Equal(before, encoded(a)),
 				"decoding undoes encoding":     equal(cell.Decode(wire.NewReader(before)), a),
-				"fingerprints tell them apart": equal(a, b) == (a.Fingerprint("f") == b.Fingerprint("f")),
+				"fingerprints tell them apart": equal(a, b) == (a.Fingerprint(new(keyed.Key), "f") == b.Fingerprint(new(keyed.Key), "f")),
 			} {
 				if !holds {
 					t.Fatalf("seed %d: not so that %s:\n%+v\n%+v\n%+v", seed, law, a, b, c)

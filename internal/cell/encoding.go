@@ -1,11 +1,10 @@
 package cell
 
 import (
-	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
+	"encoding/binary"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
@@ -51,28 +50,30 @@ func DecodeIn(room *Room, r *wire.Reader) Cell {
 // stampOf reads a timestamp that is often zero, and so was written short.
 func stampOf(r *wire.Reader) hlc.Timestamp { return hlc.Timestamp(r.Uint()) }
 
-// Fingerprint hashes a named cell by its versions, which determine the rest. The zero cell's is zero.
-func (c Cell) Fingerprint(name string) uint64 {
+// Fingerprint digests a named cell by its versions, which determine the rest. The zero cell's is zero.
+func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {
 	if c.IsZero() {
-		return 0
+		return keyed.Digest{}
 	}
-	hash := xxhash.Sum64String(name)
-	mix := func(word uint64) {
-		const oddConstant = 0x9e3779b97f4a7c15
-		high, low := bits.Mul64(hash^word, oddConstant)
-		hash = high ^ low
+	var usual [128]byte
+	input := appendVersion(usual[:0], c.stamp, c.origin)
+	if c.present {
+		input = append(input, 1)
+	} else {
+		input = append(input, 0)
 	}
-	mix(uint64(c.stamp))
-	if mix(uint64(c.origin)); c.present {
-		mix(1)
-	}
+	// The count says where the name begins, so that no name can pass for a tally.
+	input = binary.AppendUvarint(input, uint64(len(c.tallies)))
 	for _, t := range c.tallies {
-		mix(uint64(t.born))
-		mix(uint64(t.origin))
-		mix(uint64(t.total.stamp))
-		mix(uint64(t.reset.stamp))
+		input = appendVersion(input, t.born, t.origin)
+		input = binary.LittleEndian.AppendUint64(input, uint64(t.total.stamp))
+		input = binary.LittleEndian.AppendUint64(input, uint64(t.reset.stamp))
 	}
-	return hash
+	return key.Digest(append(input, name...))
+}
+
+func appendVersion(input []byte, stamp hlc.Timestamp, origin Origin) []byte {
+	return append(binary.LittleEndian.AppendUint64(input, uint64(stamp)), byte(origin))
 }
 
 // Part is one of a key's cells. The key's plain value has the empty name.

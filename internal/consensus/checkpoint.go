@@ -15,7 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-const stateFormatVersion = 5
+const stateFormatVersion = 6
 
 // A checkpoint starts early once this much has changed, to bound memory.
 // At twice as much, applying waits for the disk.

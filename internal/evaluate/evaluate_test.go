@@ -130,7 +130,7 @@ var scripts = map[string]string{
 }
 
 func newRecord() *table.Record {
-	return table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, nil)).Record([]byte("k"))
+	return table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil)).Record([]byte("k"))
 }
 
 func run(t *testing.T, record *table.Record, by cell.Author, text string) string {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
 )
@@ -52,7 +53,7 @@ func (k *Keeper) Adopt(offered *Identity) error {
 	if k.current != nil {
 		return nil
 	}
-	if offered.ID == "" || len(offered.Secret) == 0 || !offered.Map.WellFormed() {
+	if offered.ID == "" || len(offered.Secret) == 0 || offered.DigestKey == (keyed.Key{}) || !offered.Map.WellFormed() {
 		return errors.New("the offered identity is incomplete")
 	}
 	if err := k.config.Matches(offered.Map); err != nil {
@@ -75,7 +76,9 @@ func (k *Keeper) Follow(layout *topology.Map) error {
 	if layout.Version <= k.current.Map.Version {
 		return nil
 	}
-	k.current = &Identity{ID: k.current.ID, Secret: k.current.Secret, Map: layout}
+	followed := *k.current
+	followed.Map = layout
+	k.current = &followed
 	return k.current.Save(k.folder, k.name)
 }
 

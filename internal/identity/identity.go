@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 
 	"github.com/quayside/tidemark/internal/durable"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -22,7 +23,7 @@ import (
 const FileName = "identity.json"
 
 // version numbers the format of the file and of the folder around it.
-const version = 2
+const version = 3
 
 // ErrDamaged means that a stored identity cannot be trusted.
 var ErrDamaged = errors.New("the identity file is damaged")
@@ -32,13 +33,17 @@ type Identity struct {
 	ID     string        `json:"id"`
 	Secret []byte        `json:"secret"`
 	Map    *topology.Map `json:"map"`
+	// DigestKey keys the digests in stored rows. It is a secret, and unlike the tokens' it can never change.
+	DigestKey keyed.Key `json:"digest_key"`
 }
 
 // New makes the identity of a new cluster.
 func New(layout *topology.Map) *Identity {
 	secret := make([]byte, 32)
 	rand.Read(secret)
-	return &Identity{ID: rand.Text(), Secret: secret, Map: layout}
+	var digestKey keyed.Key
+	rand.Read(digestKey[:])
+	return &Identity{ID: rand.Text(), Secret: secret, Map: layout, DigestKey: digestKey}
 }
 
 // envelope is the file. Its checksum covers the record, version included, so

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/regional"
@@ -41,7 +42,7 @@ func newCluster(t testing.TB) *cluster {
 	for id := range machines {
 		log, state := memory.New(), memory.New()
 		started, err := node.New(node.Config{
-			Self: topology.NodeID(id), Map: layout, Log: log, State: state, Limits: limits,
+			Self: topology.NodeID(id), Map: layout, Log: log, State: state, Limits: limits, DigestKey: keyed.Key{1},
 			Send: func(to topology.NodeID, bytes []byte) {
 				c.inFlight = append(c.inFlight, frame{to, slices.Clone(bytes)})
 			},

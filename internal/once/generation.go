@@ -2,13 +2,9 @@ package once
 
 import (
 	"bytes"
-	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/quayside/tidemark/internal/bloom"
 	"github.com/quayside/tidemark/internal/disk"
-	"github.com/quayside/tidemark/internal/wire"
 )
 
 // generation is the replies of one window.
@@ -19,7 +15,14 @@ type generation struct {
 	unread []byte
 }
 
-func hash(key, id []byte) uint64 { return bits.RotateLeft64(xxhash.Sum64(key), 17) ^ xxhash.Sum64(id) }
+// hash covers a row's key and id, but not its generation. It may be called outside the core.
+func (l *Ledger) hash(rowKey []byte) uint64 { return l.hashKey.Hash(rowKey[l.nameAt():]) }
+
+// nameAt returns where the key and id begin in a row's key.
+func (l *Ledger) nameAt() int {
+	const numberBytes = 8
+	return len(l.space.Prefix) + numberBytes
+}
 
 func (g *generation) add(hashed uint64) {
 	g.count++
@@ -55,16 +58,13 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 
 // readHashes reads only the store. Next is nil at the end of the generation.
 func (l *Ledger) readHashes(from []byte, count int) (hashes []uint64, next []byte) {
-	const numberBytes = 8
-	nameAt := len(l.space.Prefix) + numberBytes
-	l.space.Scan(disk.Span{Start: from, End: disk.Prefixed(from[:nameAt]).End}, disk.Ascending, func(rowKey, _ []byte) bool {
+	span := disk.Span{Start: from, End: disk.Prefixed(from[:l.nameAt()]).End}
+	l.space.Scan(span, disk.Ascending, func(rowKey, _ []byte) bool {
 		if len(hashes) == count {
 			next = bytes.Clone(rowKey)
 			return false
 		}
-		r := wire.NewReader(rowKey[nameAt:])
-		key := r.Blob()
-		hashes = append(hashes, hash(key, r.Rest()))
+		hashes = append(hashes, l.hash(rowKey))
 		return true
 	})
 	return hashes, next

@@ -11,13 +11,15 @@ import (
 
 	"github.com/quayside/tidemark/internal/bloom"
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
 // Ledger files replies in two generations, and forgets the older one whole.
 type Ledger struct {
-	space  disk.Space
-	window time.Duration
+	space   disk.Space
+	window  time.Duration
+	hashKey keyed.Key // for the filters, which only save time
 
 	number            uint64        // of the current generation
 	age               time.Duration // of the current generation
@@ -31,8 +33,9 @@ type Ledger struct {
 }
 
 // New returns an empty ledger that will live in space.
-func New(space disk.Space, window time.Duration) *Ledger {
-	return &Ledger{space: space, window: window, number: 1, current: generation{filter: new(bloom.Filter)}}
+func New(space disk.Space, window time.Duration, hashKey keyed.Key) *Ledger {
+	first := generation{filter: new(bloom.Filter)}
+	return &Ledger{space: space, window: window, hashKey: hashKey, number: 1, current: first}
 }
 
 // Empty reports whether there is nothing left to forget.
@@ -52,7 +55,7 @@ func (l *Ledger) Recall(key, id []byte) (reply []byte, found bool) {
 	if len(id) == 0 {
 		return nil, false
 	}
-	hashed := hash(key, id)
+	hashed := l.hash(l.keyOf(l.number, key, id))
 	if reply, found = l.read(&l.current, l.number, hashed, key, id); !found {
 		reply, found = l.read(&l.previous, l.number-1, hashed, key, id)
 	}
@@ -83,8 +86,9 @@ func (l *Ledger) Waits() int { return l.waits }
 // Remember records an id's reply, unless the id is empty.
 func (l *Ledger) Remember(key, id, reply []byte) {
 	if len(id) > 0 {
-		hashed := hash(key, id)
-		l.unsaved.add(hashed, l.keyOf(l.number, key, id), reply)
+		rowKey := l.keyOf(l.number, key, id)
+		hashed := l.hash(rowKey)
+		l.unsaved.add(hashed, rowKey, reply)
 		l.current.add(hashed)
 	}
 }

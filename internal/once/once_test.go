@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/once"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -18,12 +19,12 @@ func TestAReplyLastsBetweenOneAndTwoWindows(t *testing.T) {
 	const step = window / 10
 	random, store := rand.New(rand.NewPCG(1, 0)), memory.New()
 	space := disk.Space{Reader: store, Prefix: []byte("o")}
-	ledger := once.New(space, window)
+	ledger := once.New(space, window, keyed.Key{})
 	checkpoint := func() {
 		batch, header := new(disk.Batch), new(wire.Writer)
 		store.Write(batch, ledger.Checkpoint(batch, header))
 		if store.Sync(store.Unsynced()); random.IntN(2) == 0 {
-			ledger = once.New(space, window)
+			ledger = once.New(space, window, keyed.Key{})
 			ledger.Restore(wire.NewReader(header.Bytes))
 		}
 	}
@@ -52,7 +53,7 @@ func TestAReplyLastsBetweenOneAndTwoWindows(t *testing.T) {
 }
 
 func TestAnIDBelongsToItsKey(t *testing.T) {
-	ledger := once.New(disk.Space{Reader: memory.New(), Prefix: []byte("o")}, window)
+	ledger := once.New(disk.Space{Reader: memory.New(), Prefix: []byte("o")}, window, keyed.Key{})
 	ledger.Remember([]byte("ab"), []byte("c"), []byte("reply"))
 	ledger.Remember([]byte("ab"), nil, []byte("reply"))
 	ledger.Checkpoint(new(disk.Batch), new(wire.Writer)) // which never reaches the disk
@@ -68,7 +69,7 @@ func TestARestoredLedgerSoonStopsSearchingTheDisk(t *testing.T) {
 	store, key := memory.New(), []byte("k")
 	reader := &memory.Counted{Reader: store}
 	space := disk.Space{Reader: reader, Prefix: []byte("o")}
-	ledger, batch, header := once.New(space, window), new(disk.Batch), new(wire.Writer)
+	ledger, batch, header := once.New(space, window, keyed.Key{}), new(disk.Batch), new(wire.Writer)
 	for number := range ids {
 		if ledger.Remember(key, fmt.Append(nil, number), key); number == ids/2 {
 			ledger.Age(window)
@@ -76,7 +77,7 @@ func TestARestoredLedgerSoonStopsSearchingTheDisk(t *testing.T) {
 	}
 	ledger.Checkpoint(batch, header)
 	store.Write(batch, nil)
-	ledger = once.New(space, window)
+	ledger = once.New(space, window, keyed.Key{})
 	ledger.Restore(wire.NewReader(header.Bytes))
 	for range 4 {
 		ledger.ReadAhead(store)
@@ -89,5 +90,15 @@ func TestARestoredLedgerSoonStopsSearchingTheDisk(t *testing.T) {
 	}
 	if reader.Gets > ids*11/10 {
 		t.Errorf("%d searches of the disk for %d ids that are there", reader.Gets, ids)
+	}
+}
+
+func TestAChosenIDCostsNoSearchOfTheDisk(t *testing.T) {
+	// These have the same xxhash.
+	first, second := []byte("fsku-000ooDAAAAAYBoWa46x"), []byte("fsku-000fecAAAAAE7RtS5X0")
+	ledger := once.New(disk.Space{Reader: memory.New(), Prefix: []byte("o")}, window, keyed.Key{1})
+	ledger.Remember([]byte("k"), first, []byte("reply"))
+	if _, found := ledger.Recall([]byte("k"), second); found || ledger.Waits() > 0 {
+		t.Errorf("a new id was found: %v, after %d searches", found, ledger.Waits())
 	}
 }

@@ -66,10 +66,18 @@ func (c *connection) authorize(request *command.Request) *command.Error {
 	}
 	// A repeat gets the first reply, so one who may not read must not be able to repeat another's id.
 	if len(request.Once) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return c.user.Check(command.Get, key) != nil }) {
-		private := sha256.Sum256(fmt.Appendf(nil, "%s %s", c.user.Name(), request.Once))
-		request.Once = private[:]
+		request.Once = privateID(c.user.Name(), request.Once)
 	}
 	return nil
+}
+
+// privateID returns a user's own form of a ONCE id. It is longer than any that a client may send,
+// so another user cannot work it out and take it first.
+func privateID(user string, id []byte) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s", user, id))
+	private := make([]byte, command.MaxOnceBytes+1)
+	copy(private, sum[:])
+	return private
 }
 
 // become changes the connection's user. With nil it is a stranger, and must log in soon.

@@ -102,6 +102,19 @@ func TestOneWhoMayNotReadCannotRepeatAnothersID(t *testing.T) {
 	}
 }
 
+func TestNobodyCanSendAnothersPrivateID(t *testing.T) {
+	shop := startGuarded(t, Limits{}).dialAs("shop")
+	shop.send("CAUSAL - ONCE order-1 SET log:1 x")
+	reply, err := shop.replies.Read()
+	if err != nil || len(reply.Elements) == 0 {
+		t.Fatal(reply, err)
+	}
+	private := privateID("shop", []byte("order-1"))
+	if seen := reply.Elements[0].Bytes; !bytes.Contains(seen, private) || len(private) <= command.MaxOnceBytes {
+		t.Errorf("the backend saw %q, and a client may send an id of %d bytes", seen, len(private))
+	}
+}
+
 func TestAChangeOfUsersReachesOpenConnections(t *testing.T) {
 	g := startGuarded(t, Limits{})
 	narrowed, removed, rekeyed := g.dialAs("shop"), g.dialAs("operator"), g.dialAs("default")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/arena"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
@@ -20,7 +21,8 @@ const (
 // Past its budget each part drops what has not been used lately. Unsaved
 // records cannot be dropped; checkpoints bound those.
 type Cache struct {
-	packed *arena.Arena
+	secrets Secrets
+	packed  *arena.Arena
 
 	largeBudget, largeSize int
 	large                  []*Record // oldest first
@@ -33,16 +35,30 @@ type Cache struct {
 	scratch   wire.Writer
 }
 
+// Secrets keys the hashes of what clients name, so that they cannot choose names that collide.
+type Secrets struct {
+	// Digest is for the digests in stored rows. It is the same on every node, for the life of the cluster.
+	Digest keyed.Key
+	// Memory is for the tables and filters in memory. Each process has its own.
+	Memory keyed.Key
+}
+
 // NewCache returns a cache of about budget bytes. Its arena gets memory from
 // supply, or from the heap if that is nil.
-func NewCache(budget int, supply func(size int) []byte) *Cache {
+func NewCache(budget int, secrets Secrets, supply func(size int) []byte) *Cache {
 	if supply == nil {
 		supply = func(size int) []byte { return make([]byte, size) }
 	}
-	c := &Cache{largeBudget: budget / 16, tables: map[arena.Owner]*Table{}}
-	c.packed = arena.New(budget-c.largeBudget, keeper(c.tables), supply)
+	c := &Cache{secrets: secrets, largeBudget: budget / 16, tables: map[arena.Owner]*Table{}}
+	c.packed = arena.New(budget-c.largeBudget, secrets.Memory, keeper(c.tables), supply)
 	return c
 }
+
+// MemoryKey returns the key of the process's tables and filters in memory.
+func (c *Cache) MemoryKey() keyed.Key { return c.secrets.Memory }
+
+// hash is for the filters of evicted keys. It may be called outside the core.
+func (c *Cache) hash(key []byte) uint64 { return c.secrets.Memory.Hash(key) }
 
 func (c *Cache) register(table *Table) {
 	c.lastOwner++

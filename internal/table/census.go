@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quayside/tidemark/internal/disk"
 )
 
@@ -26,7 +24,7 @@ func (c *Cache) Census(store disk.Store) (working bool) {
 	var hashes []uint64
 	var next []byte
 	c.counting = true
-	store.ReadLater(func() { hashes, next = readKeyHashes(table.space, from) }, func() {
+	store.ReadLater(func() { hashes, next = c.readKeyHashes(table.space, from) }, func() {
 		c.counting = false
 		for _, hashed := range hashes {
 			table.noteEvictedHash(hashed)
@@ -39,7 +37,7 @@ func (c *Cache) Census(store disk.Store) (working bool) {
 }
 
 // readKeyHashes reads a page, which ends before a key's head so that Warm can go on from there. Next is nil after the last.
-func readKeyHashes(space disk.Space, from []byte) (hashes []uint64, next []byte) {
+func (c *Cache) readKeyHashes(space disk.Space, from []byte) (hashes []uint64, next []byte) {
 	const pageBytes, rowOverhead = 2 << 20, 256
 	size := 0
 	space.Scan(disk.Span{Start: from, End: space.Span().End}, disk.Ascending, func(rowKey, row []byte) bool {
@@ -48,7 +46,7 @@ func readKeyHashes(space disk.Space, from []byte) (hashes []uint64, next []byte)
 				next = bytes.Clone(rowKey)
 				return false
 			}
-			hashes = append(hashes, xxhash.Sum64(key))
+			hashes = append(hashes, c.hash(key))
 		}
 		size += rowOverhead + len(row)
 		return true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
@@ -29,7 +30,9 @@ type head struct {
 	// No entry has ever had a name that starts with more than this. A new one
 	// nearly always does, and so need not be looked for on disk.
 	latestEntry uint64
-	digest      uint64 // the exclusive or of the elements' fingerprints
+	// digest stands for all the elements, tombstones included. Every table in the cluster makes it with
+	// the same key, so it can be stored, sent in a snapshot, and compared between a shard's two tables.
+	digest keyed.Digest
 }
 
 func (h *head) encode(w *wire.Writer) {
@@ -42,7 +45,8 @@ func (h *head) encode(w *wire.Writer) {
 		w.Count(h.liveBytes)
 		w.Count(h.deadBytes)
 		w.Uint(h.latestEntry)
-		w.Fixed(h.digest)
+		w.Fixed(h.digest[0])
+		w.Fixed(h.digest[1])
 	}
 }
 
@@ -50,7 +54,8 @@ func (h *head) decode(room *cell.Room, r *wire.Reader) {
 	h.vector, h.value, h.elementCount = r.Vector(), cell.DecodeIn(room, r), int(r.Uint())
 	if h.elementCount > 0 {
 		h.liveFields, h.liveEntries, h.liveBytes, h.deadBytes = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Uint())
-		h.latestEntry, h.digest = r.Uint(), r.Fixed()
+		h.latestEntry = r.Uint()
+		h.digest = keyed.Digest{r.Fixed(), r.Fixed()}
 	}
 }
 
@@ -73,13 +78,13 @@ func entryRank(name string) uint64 {
 }
 
 // count adds an element to the head's totals if sign is 1, or takes it out if -1.
-func (h *head) count(part cell.Part, sign int) {
+func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
 	if part.Cell.IsZero() {
 		return
 	}
 	h.elementCount += sign
 	h.latestEntry = max(h.latestEntry, entryRank(part.Name))
-	h.digest ^= part.Cell.Fingerprint(part.Name)
+	h.digest.Toggle(part.Cell.Fingerprint(digestKey, part.Name))
 	size := sign * (ElementFraming + len(part.Name) + part.Cell.Size())
 	if !part.Cell.Live() {
 		h.deadBytes += size

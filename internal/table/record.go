@@ -106,8 +106,9 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 		r.value = updated
 		return
 	}
-	r.count(cell.Part{Name: name, Cell: old}, -1)
-	r.count(cell.Part{Name: name, Cell: updated}, 1)
+	digestKey := &r.table.cache.secrets.Digest
+	r.count(digestKey, cell.Part{Name: name, Cell: old}, -1)
+	r.count(digestKey, cell.Part{Name: name, Cell: updated}, 1)
 	row := encodeElement(&r.room, updated)
 	r.table.write(r.key, name, row)
 	r.putElement(element{name, row, r.table.begun + 1})

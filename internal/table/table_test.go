@@ -153,7 +153,7 @@ func (t *trial) compareKeys(key, other string) {
 			want = append(want, cell.Part{Name: name, Cell: ours})
 		}
 	}
-	theirs := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, nil)).Record(nil)
+	theirs := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil)).Record(nil)
 	for name, held := range t.current[other] {
 		theirs.Merge([]cell.Part{{Name: name, Cell: held}}, hlc.Vector{})
 	}
@@ -197,7 +197,7 @@ func TestTableBehavesAsAMapDoes(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			trial := &trial{T: t, random: random, hits: map[string]int{}, names: size.names, cache: table.NewCache(size.cache, nil), durable: model{}}
+			trial := &trial{T: t, random: random, hits: map[string]int{}, names: size.names, cache: table.NewCache(size.cache, table.Secrets{}, nil), durable: model{}}
 			for _, key := range keys {
 				trial.durable[key] = map[string]cell.Cell{}
 			}
@@ -214,7 +214,7 @@ func TestTableBehavesAsAMapDoes(t *testing.T) {
 
 func TestADroppedKeyLeavesItsVectorAndNoRows(t *testing.T) {
 	store := memory.New()
-	keys := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(0, nil))
+	keys := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil))
 	save := func() {
 		batch := new(disk.Batch)
 		saved := keys.Checkpoint(batch)
@@ -235,7 +235,7 @@ func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 	const stored, each = 30_000, 1000
 	store := memory.New()
 	reader := &memory.Counted{Reader: store}
-	space, cache := disk.Space{Reader: reader, Prefix: []byte("t")}, table.NewCache(256<<10, nil)
+	space, cache := disk.Space{Reader: reader, Prefix: []byte("t")}, table.NewCache(256<<10, table.Secrets{}, nil)
 	keys, written := table.Open(space, cache), 0
 	nameOf := func(number int) []byte { return fmt.Appendf(nil, "%08x", uint32(number)*0x9e3779b1) }
 	writeNew := func() (searches int) {
@@ -257,7 +257,7 @@ func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 		writeNew()
 	}
 	keys.Close()
-	cache = table.NewCache(256<<10, nil)
+	cache = table.NewCache(256<<10, table.Secrets{}, nil)
 	keys = table.Open(space, cache)
 	first, last := writeNew(), 0
 	for range 20 {

@@ -53,6 +53,14 @@ var mutants = []mutant{
 	{"sweep", "TestOutcomeOfDeadCoordinatorIsPublished", "",
 		"replica/replica.go", "r.sweep()", ""},
 
+	// Chosen input.
+	{"digest-names", "TestChosenFieldNamesHideNoWrite", "",
+		"cell/encoding.go", "key.Digest(append(input, name...))", "key.Digest(input)"},
+	{"digest-key", "TestFieldsCancelOnlyForOneWhoHasTheKey", "",
+		"table/record.go", "&r.table.cache.secrets.Digest", "&new(Secrets).Digest"},
+	{"private-once", "TestNobodyCanSendAnothersPrivateID", "",
+		"server/login.go", "command.MaxOnceBytes+1", "sha256.Size"},
+
 	// Strong-only prefixes.
 	{"last-moment-check", "TestAWriteThatWasWaitingIsCheckedAgain", "",
 		"replica/weak.go", "r.CheckWrite != nil", "false"},

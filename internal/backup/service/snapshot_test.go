@@ -19,7 +19,7 @@ func TestPagesHoldTheImageAndTheLaterWrites(t *testing.T) {
 	for seed := range uint64(200) {
 		random, store := rand.New(rand.NewPCG(seed, 0)), memory.New()
 		space := disk.Space{Reader: store, Prefix: []byte("t")}
-		live, want := table.Open(space, table.NewCache(1<<20, nil)), map[string]string{}
+		live, want := table.Open(space, table.NewCache(1<<20, table.Secrets{}, nil)), map[string]string{}
 		var later []cell.Delta
 		savedAfter := hlc.Timestamp(1 + random.IntN(60))
 		for stamp := hlc.Timestamp(1); stamp <= 60; stamp++ {

@@ -85,8 +85,9 @@ func (m *Machine) Start() {
 	var err error
 	b.node, err = node.New(node.Config{
 		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored, Mementos: m.mementos,
-		Send:   func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
-		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
+		Send:      func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
+		DigestKey: w.digestKey,
+		Random:    rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 	}, b.time())
 	if err != nil {
 		w.Failf("node cannot start", "%s: %v", m, err)

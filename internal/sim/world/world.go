@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -53,6 +54,7 @@ type World struct {
 	Counters map[string]uint64
 
 	founded   *topology.Map
+	digestKey keyed.Key
 	now       time.Duration
 	agenda    agenda
 	halted    bool
@@ -64,6 +66,7 @@ type World struct {
 // New returns a world whose machines have empty disks and are switched off.
 func New(config Config) *World {
 	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}, twins: twins{seen: map[logPoint]sighting{}}}
+	w.digestKey = keyed.NewKey(config.Random)
 	w.Network = newNetwork(w)
 	for id := range config.Map.Nodes {
 		w.Machines = append(w.Machines, newMachine(w, topology.NodeID(id)))
