@@ -12,6 +12,8 @@ import (
 func newCertsCommand() *cobra.Command {
 	var configPath string
 	var order certificate.Order
+	var revokedNodes []string
+	var revokeOperator bool
 	command := &cobra.Command{
 		Use:   "certs --config FILE",
 		Short: "Make the certificates that a cluster lacks",
@@ -20,6 +22,7 @@ names with a line such as: certificates = "certs". Run it again after adding a
 node or changing an address.
 
   ca.pem          copy to every node, and give to clients
+  revoked.toml    copy to every node
   nodes/NAME.pem  copy to that node alone
   operator.pem    keep, for "tidemark init"
   ca.key          keep off the nodes: whoever has it can join the cluster
@@ -34,9 +37,18 @@ Running nodes take new files at "tidemark reload", or on SIGHUP.`,
 				return fmt.Errorf(`first add this line at the top of %s: certificates = "certs"`, configPath)
 			}
 			order.Hosts = settings.Hosts()
+			for _, name := range revokedNodes {
+				order.Revoke = append(order.Revoke, certificate.Node(name))
+			}
+			if revokeOperator {
+				order.Revoke = append(order.Revoke, certificate.Operator)
+			}
 			written, err := certificate.Make(settings.Locate(settings.Certificates), order)
 			for _, path := range written {
 				fmt.Fprintln(command.OutOrStdout(), "wrote", path)
+			}
+			if len(order.Revoke) > 0 && err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "copy revoked.toml to every node, and run `tidemark reload`")
 			}
 			if len(written) == 0 && err == nil {
 				fmt.Fprintln(command.OutOrStdout(), "every certificate is there already, and valid")
@@ -47,5 +59,9 @@ Running nodes take new files at "tidemark reload", or on SIGHUP.`,
 	requireConfig(command, &configPath)
 	command.Flags().BoolVar(&order.Renew, "renew", false, "replace the certificates of the nodes and the operator, which last two years")
 	command.Flags().BoolVar(&order.NewAuthority, "new-authority", false, "sign with a new authority from now on, and add it to the end of ca.pem")
+	command.Flags().StringSliceVar(&revokedNodes, "revoke", nil,
+		"revoke every certificate that this `node` has had; it gets a new one if it is still in the configuration")
+	command.Flags().BoolVar(&revokeOperator, "revoke-operator", false,
+		"revoke every certificate that the operator has had, and make a new one")
 	return command
 }

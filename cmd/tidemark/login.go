@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
 	"os"
 	"strings"
 
@@ -49,18 +48,13 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 		entry.Password = strings.TrimSpace(string(content))
 	}
 	if f.trustPath != "" {
-		entry.TLS, err = trusting(f.trustPath)
+		entry.TLS, err = certificate.ClientSettings(f.trustPath)
 	}
 	// A variable that was set for a secure cluster must not go to another in the clear, unless a user is named.
 	if entry.Password == "" && (entry.TLS != nil || f.user != "") {
 		entry.Password = os.Getenv(passwordVariable)
 	}
 	return err
-}
-
-func trusting(path string) (*tls.Config, error) {
-	trusted, err := certificate.LoadTrust(path)
-	return &tls.Config{RootCAs: trusted}, err
 }
 
 func noLogin() (login.Login, error) { return login.Login{}, nil }
@@ -77,7 +71,7 @@ func localLogin(dir string) (login.Login, error) {
 func configuredLogin(configPath string) (entry login.Login, err error) {
 	settings, err := config.Load(configPath)
 	if err == nil && settings.Certificates != "" {
-		entry.TLS, err = trusting(certificate.TrustPath(settings.Locate(settings.Certificates)))
+		entry.TLS, err = certificate.ClientSettings(certificate.TrustPath(settings.Locate(settings.Certificates)))
 	}
 	return entry, err
 }

@@ -127,9 +127,58 @@ func (m *Mover) Remove(ctx context.Context, names []string) error {
 		if err := m.change(ctx, "REMOVE", name); err != nil {
 			return err
 		}
+	}
+	err := m.spread(ctx, func() bool {
+		return !slices.ContainsFunc(MembersOf(m.layout), func(member Member) bool { return slices.Contains(names, member.Name) })
+	})
+	if err != nil {
+		return fmt.Errorf("the removal is not yet in force everywhere: %w", err)
+	}
+	for _, name := range names {
 		fmt.Fprintf(m.Progress, "%s is removed. Stop it, and take it out of the configuration.\n", name)
 	}
 	return nil
+}
+
+// spread waits for a map of which changed is true, and then until every member that answers acts on it.
+func (m *Mover) spread(ctx context.Context, changed func() bool) error {
+	deadline := time.Now().Add(changePatience)
+	for !changed() {
+		if time.Now().After(deadline) {
+			return errors.New("no node shows the change; see `tidemark status`, and run this again")
+		}
+		time.Sleep(mapPollInterval)
+		if err := m.refresh(ctx); err != nil {
+			return err
+		}
+	}
+	for ; ctx.Err() == nil; time.Sleep(mapPollInterval) {
+		silent, behind := m.stragglers(ctx)
+		if len(behind) > 0 && time.Now().After(deadline) {
+			return fmt.Errorf("running, but without the change: %s; see `tidemark status`, and run this again",
+				strings.Join(behind, ", "))
+		}
+		if len(behind) > 0 {
+			continue
+		}
+		if len(silent) > 0 {
+			fmt.Fprintf(m.Progress, "Not answering, and to learn of this on returning: %s.\n", strings.Join(silent, ", "))
+		}
+		break
+	}
+	return ctx.Err()
+}
+
+// stragglers names the members that do not answer, and those whose maps are older than this Mover's.
+func (m *Mover) stragglers(ctx context.Context) (silent, behind []string) {
+	for _, answer := range Survey(ctx, MembersOf(m.layout)) {
+		if answer.Report == nil {
+			silent = append(silent, answer.Name)
+		} else if answer.Report.MapVersion < m.layout.Version {
+			behind = append(behind, answer.Name)
+		}
+	}
+	return silent, behind
 }
 
 // AwaitEven returns when the named machines are members and no shard has any further to go.

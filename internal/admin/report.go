@@ -18,6 +18,7 @@ type Report struct {
 	ResidentBytes      uint64          `json:"resident_bytes"`
 	Disk               Disk            `json:"disk"`
 	DiskFull           bool            `json:"disk_full,omitempty"` // or stuck; writes are refused
+	Removed            bool            `json:"removed,omitempty"`   // from its cluster, though still running
 	Requests           []meter.Reading `json:"requests"`
 	CertificateExpires time.Time       `json:"certificate_expires,omitzero"` // zero without TLS
 }
@@ -47,6 +48,8 @@ func (r *Report) Obstacle(level command.Level) string {
 	switch {
 	case r.Phase != Running:
 		return string(r.Phase)
+	case r.Removed:
+		return "it was removed from its cluster"
 	case r.DiskFull:
 		return "its disk is full or stuck"
 	case r.Unwell != "":

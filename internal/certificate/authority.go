@@ -3,6 +3,7 @@
 //
 //	ca.pem          the authorities to trust; every node and client needs it
 //	ca.key          the authority that signs; no node needs it
+//	revoked.toml    the certificates not to trust; every node needs it
 //	operator.pem    a certificate and key for `tidemark init`
 //	nodes/NAME.pem  a node's certificate and key, in one file so that they change together
 //
@@ -25,6 +26,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/quayside/tidemark/internal/durable"
@@ -48,11 +50,17 @@ type Holder struct{ role, name string }
 
 const nodeRole = "node"
 
-// Operator may found a cluster and ask for its identity, but cannot act as a node.
+// Operator may found a cluster, but cannot act as a node or learn its secrets.
 var Operator = Holder{"operator", "operator"}
+
+// Unchecked is any caller in a cluster without certificates, where all are trusted alike.
+var Unchecked = Holder{role: "unchecked caller"}
 
 // Node returns the holder that is the named node.
 func Node(name string) Holder { return Holder{nodeRole, name} }
+
+// NodeName returns the name of the node that a holder is, if it is one.
+func (h Holder) NodeName() (name string, isNode bool) { return h.name, h.role == nodeRole }
 
 func holderOf(certificate *x509.Certificate) Holder {
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
@@ -83,6 +91,8 @@ type Order struct {
 	Renew bool
 	// NewAuthority signs with a new authority from now on, and trusts it beside the old.
 	NewAuthority bool
+	// Revoke voids every certificate issued so far to these holders. Those that still need one get another.
+	Revoke []Holder
 }
 
 // Make issues whatever a folder lacks, and returns the files that it wrote.
@@ -100,6 +110,11 @@ func Make(folder string, order Order) (written []string, err error) {
 	if err != nil {
 		return written, fmt.Errorf("cannot sign certificates; do this where the authority's key is kept: %w", err)
 	}
+	revoked, listed, err := revoke(folder, order)
+	if err != nil {
+		return written, err
+	}
+	written = append(written, listed...)
 	templates := []*x509.Certificate{holderTemplate(Operator, nil)}
 	for _, name := range slices.Sorted(maps.Keys(order.Hosts)) {
 		templates = append(templates, holderTemplate(Node(name), order.Hosts[name]))
@@ -109,6 +124,7 @@ func Make(folder string, order Order) (written []string, err error) {
 		if !order.Renew && serves(folder, holder, order.Hosts[holder.name]) {
 			continue
 		}
+		template.Subject.SerialNumber = strconv.FormatUint(revoked.generation(holder), 10)
 		if _, err := issue(holder.path(folder), template, &signer); err != nil {
 			return written, err
 		}

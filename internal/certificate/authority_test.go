@@ -15,7 +15,7 @@ func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
 		written, err := Make(folder, order)
 		for index, path := range written {
 			written[index] = filepath.Base(path)
-			if info, _ := os.Stat(path); path != TrustPath(folder) && info.Mode().Perm() != 0o600 {
+			if info, _ := os.Stat(path); path != TrustPath(folder) && written[index] != revocationsFile && info.Mode().Perm() != 0o600 {
 				t.Errorf("%s holds a key, and has mode %v", path, info.Mode())
 			}
 		}
@@ -23,7 +23,7 @@ func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
 			t.Fatalf("wrote %v (%v), want %v", written, err, want)
 		}
 	}
-	expect(Order{}, "ca.pem", "ca.key", "operator.pem", "us-1.pem")
+	expect(Order{}, "ca.pem", "ca.key", "revoked.toml", "operator.pem", "us-1.pem")
 	expect(Order{})
 	hosts["us-2"] = []string{"us-2.example.com"}
 	expect(Order{}, "us-2.pem")
@@ -31,6 +31,11 @@ func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
 	expect(Order{}, "us-1.pem")
 	expect(Order{NewAuthority: true}, "ca.pem", "ca.key")
 	expect(Order{Renew: true}, "operator.pem", "us-1.pem", "us-2.pem")
+	expect(Order{Revoke: []Holder{Node("us-2")}}, "revoked.toml", "us-2.pem")
+	expect(Order{})
+	if written, err := Make(folder, Order{Hosts: hosts, Revoke: []Holder{Node("su-2")}}); err == nil || len(written) > 0 {
+		t.Errorf("revoking a misspelt name wrote %v (%v)", written, err)
+	}
 
 	os.Rename(Node("us-1").path(folder), Node("us-2").path(folder))
 	if _, err := Load(folder, Node("us-2")); err == nil {

@@ -54,7 +54,10 @@ func (r *Keyring) ForClients() *tls.Config {
 }
 
 // AsClient returns the settings with which to reach other nodes' client ports.
-func (r *Keyring) AsClient() *tls.Config { return &tls.Config{RootCAs: r.Keys().trusted} }
+func (r *Keyring) AsClient() *tls.Config {
+	keys := r.Keys()
+	return clientSettings(keys.trusted, keys.revoked)
+}
 
 // AcceptClients secures a listener for clients.
 func (r *Keyring) AcceptClients(plain net.Listener) net.Listener {
@@ -74,11 +77,23 @@ func (r *Keyring) CallNode(socket net.Conn, name string) net.Conn {
 
 // CheckCaller fails unless a connection from AcceptPeers, which has been read from, is the named node's.
 func (r *Keyring) CheckCaller(accepted net.Conn, name string) error {
+	_, err := r.identify(accepted, Node(name))
+	return err
+}
+
+// Caller returns who opened a connection from AcceptPeers, which has been read from.
+func (r *Keyring) Caller(accepted net.Conn) (Holder, error) { return r.identify(accepted, anyHolder) }
+
+func (r *Keyring) identify(accepted net.Conn, wanted Holder) (Holder, error) {
 	secured, is := accepted.(*connection)
 	if !is {
-		return errors.New("the connection does not use TLS")
+		return Holder{}, errors.New("the connection does not use TLS")
 	}
-	return r.Keys().verify(secured.ConnectionState().PeerCertificates, Node(name))
+	presented := secured.ConnectionState().PeerCertificates
+	if err := r.Keys().verify(presented, wanted); err != nil {
+		return Holder{}, err
+	}
+	return holderOf(presented[0]), nil
 }
 
 func (r *Keyring) secure(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, wanted Holder) net.Conn {

@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 )
 
-// Keys is one holder's certificate, and the authorities that it trusts.
+// Keys is one holder's certificate, the authorities that it trusts, and the certificates that it does not.
 type Keys struct {
 	own     tls.Certificate
 	trusted *x509.CertPool
+	revoked revocations
 }
 
 // Load reads a holder's keys, and fails unless its peers would accept them.
@@ -21,9 +23,13 @@ func Load(folder string, holder Holder) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
+	revoked, err := loadRevocations(folder)
+	if err != nil {
+		return nil, err
+	}
 	path := holder.path(folder)
 	own, err := tls.LoadX509KeyPair(path, path)
-	keys := &Keys{own, trusted}
+	keys := &Keys{own, trusted, revoked}
 	if err == nil {
 		err = keys.verify([]*x509.Certificate{own.Leaf}, holder)
 	}
@@ -46,13 +52,38 @@ func LoadTrust(path string) (*x509.CertPool, error) {
 	return trusted, nil
 }
 
+// ClientSettings returns the TLS settings with which to reach the client ports of
+// nodes. It reads a file of authorities, and the revocations beside it if there are any.
+func ClientSettings(trustPath string) (*tls.Config, error) {
+	trusted, err := LoadTrust(trustPath)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := loadRevocations(filepath.Dir(trustPath))
+	if err != nil {
+		return nil, err
+	}
+	return clientSettings(trusted, revoked), nil
+}
+
+// clientSettings keeps a password from a machine that has only a revoked certificate to show.
+func clientSettings(trusted *x509.CertPool, revoked revocations) *tls.Config {
+	return &tls.Config{
+		RootCAs:          trusted,
+		VerifyConnection: func(state tls.ConnectionState) error { return revoked.check(state.PeerCertificates[0]) },
+	}
+}
+
+// Revocations counts the revocations that these keys know of.
+func (k *Keys) Revocations() uint64 { return k.revoked.total() }
+
 // Expires returns when the holder's certificate runs out.
 func (k *Keys) Expires() time.Time { return k.own.Leaf.NotAfter }
 
 // anyHolder stands for every node and the operator.
 var anyHolder Holder
 
-// verify checks that a trusted authority issued a peer's certificate to the wanted holder.
+// verify checks that a trusted authority issued a peer's certificate to the wanted holder, and has not revoked it.
 func (k *Keys) verify(presented []*x509.Certificate, wanted Holder) error {
 	if len(presented) == 0 {
 		return errors.New("no certificate was presented")
@@ -64,6 +95,8 @@ func (k *Keys) verify(presented []*x509.Certificate, wanted Holder) error {
 		err = fmt.Errorf("the certificate of %q is neither a node's nor the operator's", holder.name)
 	case holder != wanted && wanted != anyHolder:
 		err = fmt.Errorf("the certificate belongs to %v, not to %v", holder, wanted)
+	default:
+		err = k.revoked.check(presented[0])
 	}
 	if err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: presented, Err: err}

@@ -25,6 +25,9 @@ var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
 
 // Glance implements server.Backend.
 func (h *host) Glance(request *command.Request, buffer []byte) (command.Response, bool) {
+	if h.removal.removed.Load() {
+		return command.Response{}, false
+	}
 	record := spareRecords.Get().(*table.Record)
 	defer spareRecords.Put(record)
 	return h.core.Glance(request, record, buffer)
@@ -34,7 +37,9 @@ func (h *host) Glance(request *command.Request, buffer []byte) (command.Response
 func (h *host) Serve(calls []server.Call) { h.intake.offer(slices.Clone(calls)) }
 
 func (h *host) startCall(call server.Call) {
-	if !call.Postponed() {
+	if h.removal.removed.Load() {
+		call.Done(command.Response{Error: errRemoved})
+	} else if !call.Postponed() {
 		h.core.Serve(call.Request, call.Done)
 	}
 }
@@ -83,6 +88,10 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	switch {
 	case is("STATUS", 1):
 		return h.status()
+	case is("RELOAD", 1):
+		return "OK", h.reload()
+	case h.removal.removed.Load():
+		return "", errRemoved // what it knows of the cluster is out of date
 	case is("NODES", 1):
 		return encode(admin.MembersOf(h.layout.Load()))
 	case is("STRIKE", 2):
@@ -91,8 +100,6 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return encode(h.layout.Load())
 	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
 		return h.changeMap(ctx, words[0], words[1])
-	case is("RELOAD", 1):
-		return "OK", h.reload()
 	case is("FENCE", 1):
 		return h.fence(ctx)
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):

@@ -44,7 +44,10 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 	if err != nil {
 		return nil, err
 	}
-	h.endpoint = transport.New(peers, transport.Config{Name: h.Name, Dial: h.dialPeers(), Keyring: h.keyring, Answer: keeper.Answer, Reactor: h.loop.reactor, Logger: h.Logger})
+	h.endpoint = transport.New(peers, transport.Config{
+		Name: h.Name, Dial: h.dialPeers(), Keyring: h.keyring, Answer: keeper.Answer, Removed: h.noteRemoved,
+		Reactor: h.loop.reactor, Logger: h.Logger,
+	})
 	if h.Identity != nil {
 		err = keeper.Adopt(h.Identity)
 	} else if stored == nil {

@@ -14,8 +14,9 @@ import (
 // followMap is called inside the core, with each map before the core acts on it.
 func (h *host) followMap(agreed *topology.Map) {
 	current := h.Config.Readdress(agreed)
-	h.layout.Store(current)
 	h.endpoint.Follow(current)
+	h.noteOwnState(current)
+	h.layout.Store(current)
 	go func() {
 		if err := h.keeper.Follow(agreed); err != nil {
 			h.Logger.Warn("cannot save the shard map beside the identity; the stores have it", "error", err)

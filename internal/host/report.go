@@ -51,6 +51,7 @@ func (h *host) report() admin.Report {
 		report.Phase = h.askCore(&report)
 	}
 	report.Name, report.Region = h.Name, h.addresses.Region
+	report.Removed = h.removal.removed.Load()
 	report.CertificateExpires = h.certificateExpires()
 	return report
 }

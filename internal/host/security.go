@@ -101,6 +101,7 @@ func (h *host) reload() (err error) {
 	}
 	if keys != nil {
 		h.keyring.Replace(keys)
+		h.Logger.Info("took new certificates", "revocations", keys.Revocations())
 	}
 	h.guard.Enforce(policy)
 	h.Logger.Info("reloaded", "users", len(policy.Users), "strong_only", policy.StrongOnly, "certificate_expires", h.certificateExpires())

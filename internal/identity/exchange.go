@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/config"
 	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/topology"
@@ -83,7 +84,7 @@ func (k *Keeper) Follow(layout *topology.Map) error {
 }
 
 // Answer is the node's transport.Config.Answer.
-func (k *Keeper) Answer(encoded json.RawMessage) (json.RawMessage, error) {
+func (k *Keeper) Answer(_ certificate.Holder, encoded json.RawMessage) (json.RawMessage, error) {
 	var asked question
 	if err := json.Unmarshal(encoded, &asked); err != nil {
 		return nil, err

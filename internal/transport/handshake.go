@@ -40,6 +40,8 @@ type hello struct {
 type welcome struct {
 	Refusal string          `json:"refusal,omitempty"`
 	Answer  json.RawMessage `json:"answer,omitempty"`
+	// RemovedIn, unless zero, is the version of a map that has the caller removed.
+	RemovedIn uint64 `json:"removed_in,omitempty"`
 }
 
 // DialFunc connects to the named node's peer address.
@@ -86,7 +88,9 @@ func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (
 	if err = writeGreeting(connection, greeting); err == nil {
 		err = readGreeting(bufio.NewReader(connection), &reply)
 	}
-	if err == nil && reply.Refusal != "" {
+	if err == nil && reply.RemovedIn != 0 {
+		err = fmt.Errorf("%w: %w", ErrRefused, removedError{reply.RemovedIn})
+	} else if err == nil && reply.Refusal != "" {
 		err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
 	} else if certificate.Rejected(err) {
 		err = fmt.Errorf("%w: %w", ErrRefused, err)

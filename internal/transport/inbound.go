@@ -3,12 +3,14 @@ package transport
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -71,6 +73,9 @@ func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader, beneat
 		if err != nil {
 			return
 		}
+		if e.membership.Load().removed(from) {
+			return // closing its connection left this frame in the buffer
+		}
 		if frames = append(frames, frame); !frameIsBuffered(reader) {
 			receive(from, frames)
 			clear(frames)
@@ -92,17 +97,34 @@ func (e *Endpoint) handshake(connection net.Conn, reader *bufio.Reader) topology
 	case greeting.To != e.config.Name:
 		err = fmt.Errorf("this address is %s's, not %s's", e.config.Name, greeting.To)
 	case greeting.Question != nil:
-		reply.Answer, err = e.config.Answer(greeting.Question)
+		reply.Answer, err = e.answer(connection, greeting.Question)
 	default:
 		from, err = e.recognize(connection, greeting)
 	}
 	if err != nil {
-		reply = welcome{Refusal: err.Error()}
+		removal, _ := errors.AsType[removedError](err)
+		reply = welcome{Refusal: err.Error(), RemovedIn: removal.mapVersion}
 	}
 	if writeGreeting(connection, reply) != nil {
 		return topology.Nobody
 	}
 	return from
+}
+
+func (e *Endpoint) answer(connection net.Conn, question json.RawMessage) (json.RawMessage, error) {
+	if e.config.Keyring == nil {
+		return e.config.Answer(certificate.Unchecked, question)
+	}
+	asker, err := e.config.Keyring.Caller(connection)
+	if err != nil {
+		return nil, err
+	}
+	if name, isNode := asker.NodeName(); isNode {
+		if err := e.checkNotRemoved(name); err != nil {
+			return nil, err
+		}
+	}
+	return e.config.Answer(asker, question)
 }
 
 func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.NodeID, error) {
@@ -122,6 +144,9 @@ func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.Node
 	if from == topology.Nobody {
 		return from, fmt.Errorf("its cluster has no node called %q", greeting.From)
 	}
+	if err := e.checkNotRemoved(greeting.From); err != nil {
+		return topology.Nobody, err
+	}
 	return from, nil
 }
 
@@ -132,7 +157,7 @@ func (e *Endpoint) admit(connection accepted, from topology.NodeID) bool {
 	defer e.mutex.Unlock()
 	e.strangers = slices.DeleteFunc(e.strangers, func(stranger net.Conn) bool { return stranger == connection.Conn })
 	previous := e.inbound[from]
-	if from == topology.Nobody || previous.number > connection.number {
+	if from == topology.Nobody || previous.number > connection.number || e.membership.Load().removed(from) {
 		return false
 	}
 	if previous.Conn != nil {

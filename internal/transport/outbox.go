@@ -33,6 +33,7 @@ type outbox struct {
 	connect func(context.Context) (net.Conn, error)
 	logger  *slog.Logger
 	filled  chan struct{}
+	stop    context.CancelFunc // ends run, and closes the link
 
 	mutex sync.Mutex
 	queue [][]byte
@@ -107,9 +108,16 @@ func (o *outbox) run(ctx context.Context) {
 		o.mutex.Unlock()
 		if err != nil && ctx.Err() == nil {
 			o.complain(err)
-			time.Sleep(redialInterval)
+			time.Sleep(redialIntervalAfter(err))
 		}
 	}
+}
+
+func redialIntervalAfter(failure error) time.Duration {
+	if _, removed := errors.AsType[removedError](failure); removed {
+		return removedRedialInterval
+	}
+	return redialInterval
 }
 
 func (o *outbox) write(ctx context.Context, frames [][]byte) error {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -48,6 +49,7 @@ func (a authority) dialer(t *testing.T, holder certificate.Holder) DialFunc {
 // secured is node b, which counts what reaches it.
 type secured struct {
 	address   string
+	endpoint  *Endpoint
 	keyring   *certificate.Keyring
 	questions atomic.Int32
 	heard     chan topology.NodeID
@@ -60,7 +62,11 @@ func startSecured(t *testing.T, keys *certificate.Keys) *secured {
 	}
 	s := &secured{address: listener.Addr().String(), keyring: certificate.NewKeyring(keys), heard: make(chan topology.NodeID, 16)}
 	endpoint := New(listener, Config{Name: "b", Keyring: s.keyring, Reactor: startReactor(t), Logger: slog.New(slog.DiscardHandler),
-		Answer: func(question json.RawMessage) (json.RawMessage, error) { s.questions.Add(1); return question, nil }})
+		Answer: func(_ certificate.Holder, question json.RawMessage) (json.RawMessage, error) {
+			s.questions.Add(1)
+			return question, nil
+		}})
+	s.endpoint = endpoint
 	t.Cleanup(endpoint.Close)
 	layout := &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
 	endpoint.Join("ours", layout, func(from topology.NodeID, _ [][]byte) { s.heard <- from })
@@ -157,12 +163,91 @@ func TestDroppingAnAuthorityHangsUpOnItsPeersAndNothingElseDoes(t *testing.T) {
 	both, _ := os.ReadFile(certificate.TrustPath(string(ours)))
 	os.WriteFile(certificate.TrustPath(string(ours)), both[len(old):], 0o644)
 	b.keyring.Replace(ours.keys(t, certificate.Node("b")))
-	connection.SetReadDeadline(time.Now().Add(patience))
-	if _, err := connection.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Error("a peer whose authority was dropped is still connected")
-	}
+	expectHungUp(t, connection, "a peer whose authority was dropped")
 	if connection, err = b.connect(t, ours.dialer(t, certificate.Node("a"))); err != nil {
 		t.Fatal(err)
 	}
 	b.expectHeard(t, connection)
+}
+
+func expectHungUp(t *testing.T, connection net.Conn, whose string) {
+	t.Helper()
+	connection.SetReadDeadline(time.Now().Add(patience))
+	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("%s is still connected", whose)
+	}
+}
+
+func TestARevokedCertificateIsShutOutAndItsSuccessorIsNot(t *testing.T) {
+	ours := newAuthority(t)
+	b := startSecured(t, ours.keys(t, certificate.Node("b")))
+	beforeRenewal := ours.dialer(t, certificate.Node("a"))
+	ours.make(t, certificate.Order{Renew: true})
+	stolen := map[string]DialFunc{
+		"an earlier certificate of a": beforeRenewal,
+		"a":                           ours.dialer(t, certificate.Node("a")),
+		"the operator":                ours.dialer(t, certificate.Operator),
+	}
+	bystander := ours.dialer(t, certificate.Node("c"))
+	open, err := b.connect(t, stolen["a"])
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.expectHeard(t, open)
+
+	ours.make(t, certificate.Order{Revoke: []certificate.Holder{certificate.Node("a"), certificate.Operator}})
+	b.keyring.Replace(ours.keys(t, certificate.Node("b")))
+	expectHungUp(t, open, "a peer whose certificate was revoked")
+	for whose, dial := range stolen {
+		if _, err := Ask(t.Context(), dial, "b", b.address, []byte("1")); !errors.Is(err, ErrRefused) {
+			t.Errorf("the revoked certificate of %s got %v", whose, err)
+		}
+	}
+	for _, dial := range []DialFunc{bystander, ours.dialer(t, certificate.Node("a")), ours.dialer(t, certificate.Operator)} {
+		if _, err := Ask(t.Context(), dial, "b", b.address, []byte("1")); err != nil {
+			t.Errorf("a good certificate got %v", err)
+		}
+	}
+}
+
+func TestARemovedNodeIsHungUpOnAndRefusedUntilItIsAddedAgain(t *testing.T) {
+	ours := newAuthority(t)
+	b, dial := startSecured(t, ours.keys(t, certificate.Node("b"))), ours.dialer(t, certificate.Node("a"))
+	follow := func(version uint64, state topology.State) {
+		b.endpoint.Follow(&topology.Map{Version: version, Nodes: []topology.Node{{Name: "a", State: state}, {Name: "b"}, {Name: "c"}}})
+	}
+	follow(1, topology.Draining)
+	open, err := b.connect(t, dial)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.expectHeard(t, open)
+
+	follow(2, topology.Removed)
+	expectHungUp(t, open, "a removed node")
+	if _, err := b.connect(t, dial); !errors.Is(err, removedError{mapVersion: 2}) {
+		t.Errorf("a removed node that dialled got %v", err)
+	}
+	if _, err := Ask(t.Context(), dial, "b", b.address, []byte("1")); err == nil || b.questions.Load() != 0 {
+		t.Errorf("a removed node's question got %v", err)
+	}
+
+	follow(3, topology.Active)
+	if open, err = b.connect(t, dial); err != nil {
+		t.Fatal(err)
+	}
+	b.expectHeard(t, open)
+}
+
+func TestNothingIsSentToARemovedNode(t *testing.T) {
+	p := newPair(t)
+	p.a.Send(1, []byte("before"))
+	p.expect(t, []byte("before"))
+	without := p.layout.Clone()
+	without.Nodes[1].State = topology.Removed
+	p.a.Follow(without)
+	p.a.Send(1, []byte("while removed"))
+	p.a.Follow(p.layout)
+	p.a.Send(1, []byte("after"))
+	p.expect(t, []byte("after"))
 }

@@ -5,14 +5,16 @@
 // named node of the same cluster. Frames are lost when a peer is unreachable or
 // too slow, and Send never waits. Incoming frames are read in a reactor's rounds,
 // so while those stand still nothing is read, and peers come to drop what they send.
+//
+// A node that the map calls removed is neither heard nor sent to, and is told only that it was removed.
 package transport
 
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -28,7 +30,10 @@ type Config struct {
 	// Keyring, unless nil, makes every caller show a certificate. For frames it must be the named sender's.
 	Keyring *certificate.Keyring
 	// Answer replies to Ask. Its error is passed to the asker as a refusal.
-	Answer func(question json.RawMessage) (json.RawMessage, error)
+	// Without a keyring, the asker is certificate.Unchecked.
+	Answer func(asker certificate.Holder, question json.RawMessage) (json.RawMessage, error)
+	// Removed, unless nil, is called when a peer refuses this node because its map, of that version, has it removed.
+	Removed func(mapVersion uint64)
 	// Reactor reads the peers' connections, once they have said who they are.
 	Reactor *reactor.Reactor
 	Logger  *slog.Logger
@@ -56,7 +61,7 @@ type membership struct {
 	cluster  string
 	layout   *topology.Map
 	receive  ReceiveFunc
-	outboxes []*outbox // by node
+	outboxes []*outbox // by node; nil for one that is removed
 }
 
 // New starts answering questions on listener, which it then owns.
@@ -83,27 +88,50 @@ func (e *Endpoint) Follow(layout *topology.Map) {
 }
 
 func (e *Endpoint) join(joined membership) {
-	for id := len(joined.outboxes); id < len(joined.layout.Nodes); id++ {
-		box := &outbox{logger: e.config.Logger.With("peer", joined.layout.Nodes[id].Name), filled: make(chan struct{}, 1)}
-		box.connect = func(ctx context.Context) (net.Conn, error) { return e.connect(ctx, topology.NodeID(id)) }
-		joined.outboxes = append(slices.Clip(joined.outboxes), box)
-		go box.run(e.ctx)
+	outboxes := make([]*outbox, len(joined.layout.Nodes))
+	copy(outboxes, joined.outboxes)
+	for index, box := range outboxes {
+		id := topology.NodeID(index)
+		switch {
+		case box == nil && !joined.removed(id):
+			outboxes[id] = e.startOutbox(id, joined.layout.Name(id))
+		case box != nil && joined.removed(id):
+			box.stop()
+			outboxes[id] = nil
+		}
 	}
+	joined.outboxes = outboxes
 	e.membership.Store(&joined)
+	e.hangUpOnRemoved(&joined)
+}
+
+func (e *Endpoint) startOutbox(to topology.NodeID, name string) *outbox {
+	ctx, stop := context.WithCancel(e.ctx)
+	box := &outbox{logger: e.config.Logger.With("peer", name), filled: make(chan struct{}, 1), stop: stop}
+	box.connect = func(ctx context.Context) (net.Conn, error) { return e.connect(ctx, to) }
+	go box.run(ctx)
+	return box
 }
 
 func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, error) {
 	joined := e.membership.Load()
 	peer := joined.layout.Nodes[to]
 	connection, _, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster})
+	if removal, removed := errors.AsType[removedError](err); removed && e.config.Removed != nil {
+		e.config.Removed(removal.mapVersion)
+	}
 	return connection, err
 }
 
-// Send writes a frame or queues a copy, or drops it if the peer's queue is full.
+// Send writes a frame or queues a copy, or drops it if the peer is removed or its queue is full.
 func (e *Endpoint) Send(to topology.NodeID, frame []byte) {
+	box := e.membership.Load().outboxes[to]
+	if box == nil {
+		return
+	}
 	if len(frame) > MaxFrameBytes {
 		e.config.Logger.Error("dropped a frame that is too large to send", "bytes", len(frame))
-	} else if e.membership.Load().outboxes[to].add(frame) {
+	} else if box.add(frame) {
 		return
 	}
 	e.dropped.Add(1)

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -54,7 +55,7 @@ func start(t *testing.T, name, address string) (*Endpoint, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	echo := func(question json.RawMessage) (json.RawMessage, error) { return question, nil }
+	echo := func(_ certificate.Holder, question json.RawMessage) (json.RawMessage, error) { return question, nil }
 	endpoint := New(listener, Config{Name: name, Dial: DialTCP, Answer: echo, Reactor: startReactor(t), Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(endpoint.Close)
 	return endpoint, listener.Addr().String()

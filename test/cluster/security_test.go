@@ -57,13 +57,22 @@ func (m *secureMachines) login(user string) login.Login {
 	return login.Login{TLS: &tls.Config{RootCAs: trusted}, User: user, Password: m.passwords[user]}
 }
 
+// askAt sends a command to a node, and returns its reply and its error as text.
+func (m *secureMachines) askAt(name string, entry login.Login, command string) string {
+	return fmt.Sprint(admin.Call(login.With(m.t.Context(), entry), m.clients[name], strings.Fields(command)...))
+}
+
 // await sends a command to us-1 until its reply or error contains want.
 func (m *secureMachines) await(entry login.Login, command, want string) {
 	m.t.Helper()
+	m.awaitAt("us-1", entry, command, want)
+}
+
+func (m *secureMachines) awaitAt(name string, entry login.Login, command, want string) {
+	m.t.Helper()
 	eventually(m.t, func() error {
-		reply, err := admin.Call(login.With(m.t.Context(), entry), m.clients["us-1"], strings.Fields(command)...)
-		if got := fmt.Sprint(reply, err); !strings.Contains(got, want) {
-			return fmt.Errorf("%s gives %q, want %q", command, got, want)
+		if got := m.askAt(name, entry, command); !strings.Contains(got, want) {
+			return fmt.Errorf("%s at %s gives %q, want %q", command, name, got, want)
 		}
 		return nil
 	})
