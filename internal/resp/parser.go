@@ -2,10 +2,10 @@ package resp
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"io"
 	"strconv"
+	"strings"
 )
 
 // After either of these errors the command is skipped and the Parser is still good.
@@ -108,7 +108,7 @@ func (p *Parser) readCommand() error {
 		return err
 	}
 	if line[0] != '*' {
-		return p.splitInline(line)
+		return p.splitInline(string(line))
 	}
 	if string(line) == "*-1\r\n" {
 		return nil
@@ -223,13 +223,14 @@ func parseLength(line []byte, limit int) (length int, ok bool) {
 const blanks = " \t\r\n"
 
 // splitInline reads words separated by blanks.
-func (p *Parser) splitInline(line []byte) error {
+func (p *Parser) splitInline(line string) error {
 	for {
-		if line = bytes.TrimLeft(line, blanks); len(line) == 0 {
+		line = strings.TrimLeft(line, blanks)
+		if len(line) == 0 {
 			return nil
 		}
 		word, rest, ok := cutInlineWord(line)
-		if !ok || bytes.IndexAny(rest, blanks) != 0 {
+		if !ok || strings.IndexAny(rest, blanks) != 0 {
 			return protocolError("unbalanced quotes in request")
 		}
 		if len(p.text)+len(word) > p.maxBytes || len(p.ends) == p.maxWords {
@@ -249,18 +250,18 @@ func (p *Parser) splitInline(line []byte) error {
 
 // cutInlineWord takes one word off a line that ends in a newline. Backslash
 // escapes work in double quotes, and not in single ones.
-func cutInlineWord(line []byte) (word, rest []byte, ok bool) {
+func cutInlineWord(line string) (word, rest string, ok bool) {
 	switch line[0] {
 	case '\'':
-		return bytes.Cut(line[1:], []byte("'"))
+		return strings.Cut(line[1:], "'")
 	case '"':
-		quoted, err := strconv.QuotedPrefix(string(line))
+		quoted, err := strconv.QuotedPrefix(line)
 		if err != nil {
-			return nil, nil, false
+			return "", "", false
 		}
 		text, err := strconv.Unquote(quoted)
-		return []byte(text), line[len(quoted):], err == nil
+		return text, line[len(quoted):], err == nil
 	}
-	end := bytes.IndexAny(line, blanks)
+	end := strings.IndexAny(line, blanks)
 	return line[:end], line[end:], true
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -162,4 +163,27 @@ func FuzzReader(f *testing.F) {
 			t.Errorf("read %v from a truncated reply", value)
 		}
 	})
+}
+
+func TestQuotedWordsDoNotEachCopyTheLine(t *testing.T) {
+	const words = 5000
+	line := strings.Repeat(`"" `, words) + "\r\n"
+	parser := NewParser(strings.NewReader(line), testBytes, words, &budget{limit: 1 << 20})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	parsed, err := parser.Next()
+	runtime.ReadMemStats(&after)
+	if err != nil || len(parsed) != words {
+		t.Fatalf("got %d words and %v", len(parsed), err)
+	}
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 2<<20 {
+		t.Errorf("a line of %d bytes allocated %d", len(line), allocated)
+	}
+}
+
+func BenchmarkQuotedWords(b *testing.B) {
+	line := strings.Repeat(`"" `, 5000) + "\r\n"
+	for b.Loop() {
+		NewParser(strings.NewReader(line), testBytes, 5000, &budget{limit: 1 << 20}).Next()
+	}
 }
