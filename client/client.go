@@ -52,6 +52,7 @@ type Options struct {
 	// cluster's ca.pem. Leave ServerName empty, and each node's host is checked.
 	TLS *tls.Config
 	// User and Password log in, if there is a password. The user defaults to "default".
+	// Without TLS the password crosses the network unencrypted.
 	User, Password string
 }
 

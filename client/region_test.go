@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/reactor"
@@ -30,6 +31,7 @@ type region struct {
 	layout  *topology.Map
 	servers []*server.Server
 	script  func(node int, call server.Call)
+	guard   access.Guard
 
 	mutex  sync.Mutex
 	leader int // of every shard; -1 leaves each to the first of its roster
@@ -56,7 +58,10 @@ func startRegion(t *testing.T, script func(node int, call server.Call)) *region 
 	}
 	r.layout = topology.New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 6)
 	for index, listener := range listeners {
-		s := server.New(server.Config{Backend: backend{r, index}, Tokens: signer, Map: func() *topology.Map { return r.layout }, Self: topology.NodeID(index)})
+		s := server.New(server.Config{
+			Backend: backend{r, index}, Tokens: signer, Guard: &r.guard,
+			Map: func() *topology.Map { return r.layout }, Self: topology.NodeID(index),
+		})
 		go s.Serve(reactor.Listener{Listener: listener})
 		t.Cleanup(func() { s.Close() })
 		r.servers = append(r.servers, s)

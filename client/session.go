@@ -5,10 +5,25 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/token"
 )
+
+const (
+	// Merge takes tokens from cookies and other untrusted places, so it bounds their number and length.
+	maxHeldTokens  = 1024
+	maxTokenLength = 64
+	// overflow takes the place of all the tokens of a session that has passed a bound. No node accepts it,
+	// so neither the session nor its export can act on less than it was given.
+	overflow = "overflow"
+	// shortenTimeout is the most that a call which has succeeded spends on merging its session's tokens.
+	shortenTimeout = time.Second
+)
+
+var errOverflow = ErrBadToken.saying(
+	"the session was given over 1,024 tokens between calls, or one of over 64 characters; start another")
 
 // Session is one user's view of the store: all that it has written and seen.
 // It is cheap to make, needs no closing, and is safe for concurrent use.
@@ -20,29 +35,36 @@ type Session struct {
 
 // past holds tokens side by side, because only a node can merge them.
 type past struct {
-	mutex  sync.Mutex
-	tokens []string
+	mutex      sync.Mutex
+	tokens     []string      // sorted and distinct
+	shortening chan struct{} // full while a call is in shorten
 }
 
 // Session starts a session that has seen whatever the tokens name.
 func (c *Client) Session(tokens ...string) *Session {
-	s := &Session{client: c, past: new(past)}
+	s := &Session{client: c, past: &past{shortening: make(chan struct{}, 1)}}
 	s.Merge(tokens...)
 	return s
 }
 
 // Token exports the session, for a cookie or another service in any region.
 // It is "-" at first and normally one token. After Merge or concurrent calls it
-// is several joined by commas, until the next call succeeds.
+// is several joined by commas, until the next call succeeds. Concurrent calls
+// that have all returned leave at most 16, if a node could be reached to merge them.
 func (s *Session) Token() string { return joinTokens(s.past.snapshot()) }
 
 // Merge makes later calls include what the tokens name. It takes whatever
 // Token returns, and ignores empty strings. The next call checks them.
+// A session that is given over 1,024 between calls, or one that is too long to
+// be a token, fails every later call with ErrBadToken.
 func (s *Session) Merge(tokens ...string) {
 	for _, joined := range tokens {
 		for single := range strings.SplitSeq(joined, ",") {
-			if single != "" && single != token.None {
-				s.past.replace(nil, single)
+			if single == "" || single == token.None {
+				continue
+			}
+			if added := s.past.add(single); !added {
+				return
 			}
 		}
 	}
@@ -73,28 +95,66 @@ func (s *Session) do(ctx context.Context, r request) (reply resp.Value, err erro
 		return reply, ErrInvalid.saying(r.words[0] + " needs at least one key")
 	}
 	sent := s.past.snapshot()
+	if includes(sent, overflow) {
+		return reply, errOverflow
+	}
 	if r.token, err = s.client.condense(ctx, sent); err != nil {
 		return reply, err
 	}
 	if reply, err = s.client.execute(ctx, r); err != nil {
 		return reply, err
 	}
-	s.past.replace(sent, string(reply.Elements[1].Bytes))
+	held := s.past.replace(sent, string(reply.Elements[1].Bytes))
+	if held > token.MaxMerged {
+		s.shorten(ctx)
+	}
 	return reply.Elements[0], nil
 }
 
-// condense joins tokens for one request. If there are too many, it has a node
-// merge some first, by way of a read that waits for nothing.
+// condense joins tokens for one request. If there are too many, it has a node merge some first.
 func (c *Client) condense(ctx context.Context, tokens []string) (string, error) {
 	for len(tokens) > token.MaxMerged {
-		some := joinTokens(tokens[:token.MaxMerged])
-		reply, err := c.execute(ctx, request{level: Eventual, token: some, words: []string{"EXISTS", c.newOnceID()}})
+		count := min(len(tokens), maxHeldTokens)
+		merged, err := c.merge(ctx, tokens[:count])
 		if err != nil {
 			return "", err
 		}
-		tokens = append(slices.Clip(tokens[token.MaxMerged:]), string(reply.Elements[1].Bytes))
+		tokens = append(slices.Clip(tokens[count:]), merged)
 	}
 	return joinTokens(tokens), nil
+}
+
+// merge asks a node for one token that includes up to maxHeldTokens. That names no key, and so needs no right.
+func (c *Client) merge(ctx context.Context, tokens []string) (string, error) {
+	words := []string{"MERGETOKENS"}
+	for list := range slices.Chunk(tokens, token.MaxMerged) {
+		words = append(words, joinTokens(list))
+	}
+	reply, err := c.execute(ctx, request{words: words})
+	if err == nil && len(reply.Bytes) == 0 {
+		err = ErrInvalid.saying("the node's reply to MERGETOKENS is malformed")
+	}
+	return string(reply.Bytes), err
+}
+
+// shorten merges the tokens that many concurrent calls have left, so that Token stays fit for a cookie.
+// Calls take turns, and most find it done. If it fails, the session only stays long until its next call.
+func (s *Session) shorten(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, shortenTimeout)
+	defer cancel()
+	select {
+	case s.past.shortening <- struct{}{}:
+		defer func() { <-s.past.shortening }()
+	case <-ctx.Done():
+		return
+	}
+	held := s.past.snapshot()
+	if len(held) <= token.MaxMerged {
+		return
+	}
+	if merged, err := s.client.condense(ctx, held); err == nil {
+		s.past.replace(held, strings.Split(merged, ",")...)
+	}
 }
 
 func joinTokens(tokens []string) string {
@@ -110,10 +170,40 @@ func (p *past) snapshot() []string {
 	return slices.Clone(p.tokens)
 }
 
-// replace swaps tokens for one that includes them. Any that came meanwhile stay.
-func (p *past) replace(included []string, with string) {
+// replace swaps the tokens of a snapshot for others that include them, and returns how many are then held.
+// Any that came meanwhile stay.
+func (p *past) replace(snapshot []string, with ...string) (held int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.tokens = slices.DeleteFunc(p.tokens, func(held string) bool { return held == with || slices.Contains(included, held) })
-	p.tokens = append(p.tokens, with)
+	p.tokens = slices.DeleteFunc(p.tokens, func(single string) bool { return includes(snapshot, single) })
+	for _, single := range with {
+		p.insert(single)
+	}
+	return len(p.tokens)
+}
+
+// add takes a token from outside, and reports false once the session has overflowed.
+func (p *past) add(single string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(single) <= maxTokenLength {
+		p.insert(single)
+	}
+	if len(single) > maxTokenLength || len(p.tokens) > maxHeldTokens || includes(p.tokens, overflow) {
+		p.tokens = []string{overflow}
+		return false
+	}
+	return true
+}
+
+// insert keeps the tokens sorted and distinct. The mutex is held.
+func (p *past) insert(single string) {
+	if index, found := slices.BinarySearch(p.tokens, single); !found {
+		p.tokens = slices.Insert(p.tokens, index, single)
+	}
+}
+
+func includes(sorted []string, single string) bool {
+	_, found := slices.BinarySearch(sorted, single)
+	return found
 }

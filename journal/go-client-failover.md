@@ -29,4 +29,11 @@ whatever later attempts say. Each attempt's `TIMEOUT` ends a little before the c
 a write which was only ever refused is reported as refused.
 
 **Tokens are opaque to the client**, so a session holds several after a merge or concurrent calls. Past 16
-it has a node merge them with an eventual read, which waits for nothing.
+it has a node merge them with `MERGETOKENS`, which names no key. At first it used an eventual read of a random key,
+which a user with rights to only some prefixes may not make: forty concurrent `Set`s then left the session, and its
+cookie, with `NOPERM` for good. Reading the call's own key would have failed a user who may only write, and `SESSION`
+would have mixed users' tokens on a shared connection. A call that finds over 16 as it ends merges them too, since
+80 would not fit in a cookie.
+
+`Merge` takes at most 1,024 tokens of 64 characters. Past that the session fails with `BADTOKEN`; dropping a token
+would give a stale answer. A junk cookie of 250 KB took 6.2 s before (`BenchmarkMergingAJunkCookie`), and takes under 1 ms.

@@ -26,6 +26,7 @@ func init() {
 	localCommands = []localCommand{
 		{"CONSISTENCY", -1, "Set or show the level of this connection's bare commands", (*connection).consistency},
 		{"SESSION", -1, "Show this connection's token, or merge one into it", (*connection).session},
+		{"MERGETOKENS", -2, "Return one token that includes all of these", (*connection).mergeTokens},
 		{"LOCATE", 2, "Say which nodes hold and lead a key", (*connection).locate},
 		{"TIDEMARK", -2, "Administer this node", (*connection).admin},
 		{"CLUSTER", -2, "Describe this region's nodes and slots", (*connection).cluster},
@@ -96,6 +97,29 @@ func (c *connection) session(arguments [][]byte) ([]byte, *command.Error) {
 		return replyOK, nil
 	}
 	return nil, command.WrongArity("SESSION")
+}
+
+// maxMergedLists bounds the arguments of MERGETOKENS, and so the signatures that it checks.
+const maxMergedLists = 64
+
+// mergeTokens needs no right, since its reply tells nothing that its arguments do not.
+func (c *connection) mergeTokens(arguments [][]byte) ([]byte, *command.Error) {
+	if len(arguments) > maxMergedLists {
+		return nil, command.Errorf(command.Invalid, "MERGETOKENS takes at most %d arguments", maxMergedLists)
+	}
+	tokens := c.server.config.Tokens
+	var merged command.Past
+	for index, list := range arguments {
+		past, err := tokens.Parse(list)
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 {
+			past = merged.Merge(past)
+		}
+		merged = past
+	}
+	return resp.AppendBulk(nil, tokens.Append(nil, merged)), nil
 }
 
 func (c *connection) locate(arguments [][]byte) ([]byte, *command.Error) {
