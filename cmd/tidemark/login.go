@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"strings"
 
@@ -16,7 +17,13 @@ import (
 const passwordVariable = "TIDEMARK_PASSWORD"
 
 // loginFlags say how to get in to a secure cluster.
-type loginFlags struct{ trustPath, user, passwordPath string }
+type loginFlags struct {
+	trustPath, user, passwordPath string
+	insecure                      bool
+}
+
+var errClearPassword = errors.New(
+	"the password would cross the network unencrypted; add --ca, or --insecure if the cluster has no certificates")
 
 // addLoginFlags puts a login in the command's context before it runs. What the
 // flags do not say comes from usual.
@@ -26,6 +33,7 @@ func addLoginFlags(command *cobra.Command, usual func() (login.Login, error)) {
 	flags.StringVar(&f.trustPath, "ca", "", "use TLS, and trust the authorities in this `file`")
 	flags.StringVar(&f.user, "user", "", `log in as this user (default "default")`)
 	flags.StringVar(&f.passwordPath, "password-file", "", "read the password from this `file` (default $"+passwordVariable+")")
+	flags.BoolVar(&f.insecure, "insecure", false, "send the password even without TLS")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		entry, err := usual()
 		if err == nil {
@@ -53,6 +61,9 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 	// A variable that was set for a secure cluster must not go to another in the clear, unless a user is named.
 	if entry.Password == "" && (entry.TLS != nil || f.user != "") {
 		entry.Password = os.Getenv(passwordVariable)
+	}
+	if entry.Password != "" && entry.TLS == nil && !f.insecure {
+		return errClearPassword
 	}
 	return err
 }

@@ -76,6 +76,9 @@ func (o *Options) config() *config.Config {
 // prepareFolder founds a cluster in the folder unless there is one, and writes
 // the configuration that its nodes will read.
 func (o *Options) prepareFolder() (*identity.Identity, error) {
+	if err := o.refuseDowngrade(); err != nil {
+		return nil, err
+	}
 	settings := o.config()
 	founded, err := o.findIdentity(settings)
 	if err != nil {

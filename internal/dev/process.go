@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/durable"
 	"github.com/quayside/tidemark/internal/login"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -188,7 +189,12 @@ func (c *Cluster) publish() error {
 		return err
 	}
 	path := filepath.Join(c.dir, clusterFile)
-	if err := os.WriteFile(path+".new", append(content, '\n'), 0o644); err != nil {
+	draft, err := durable.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(append(content, '\n'))
+	if err := errors.Join(err, draft.Chmod(0o644), draft.Close()); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)

@@ -3,6 +3,7 @@ package dev
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -39,6 +40,16 @@ func (o *Options) secure(settings *config.Config) error {
 		return err
 	}
 	return users.Save(filepath.Join(o.Dir, usersFile))
+}
+
+// refuseDowngrade fails if the folder has been secure and would now be served without a password.
+func (o *Options) refuseDowngrade() error {
+	users := filepath.Join(o.Dir, usersFile)
+	if _, err := os.Stat(users); o.Secure || errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("%s holds a secure cluster; start it with --secure, or delete %s to serve its data to anyone",
+		o.Dir, users)
 }
 
 // gate admits to the supervisor's console whoever was an admin when it started.

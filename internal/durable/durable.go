@@ -13,7 +13,7 @@ import (
 // WriteFile replaces a file, which only its owner may read. After a crash the
 // file is the old one or the new one, whole.
 func WriteFile(path string, content []byte) error {
-	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	draft, err := Create(path + ".new")
 	if err != nil {
 		return err
 	}
@@ -22,6 +22,15 @@ func WriteFile(path string, content []byte) error {
 		return err
 	}
 	return Rename(draft.Name(), path)
+}
+
+// Create makes a new, empty file that only its owner may read, in place of any other of that name.
+// It never reuses one, which another user could have planted, kept open or linked elsewhere.
+func Create(path string) (*os.File, error) {
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 }
 
 // Rename renames a file or folder within the folder that holds it.
@@ -45,6 +54,14 @@ func MakeFolder(path string) error {
 		return err
 	}
 	return syncFolder(parent)
+}
+
+// MakePrivateFolder is MakeFolder for one that only its owner may enter. It closes one that exists to others.
+func MakePrivateFolder(path string) error {
+	if err := MakeFolder(path); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o700)
 }
 
 func syncFolder(path string) error {

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quayside/tidemark/internal/durable"
 )
 
 const (
@@ -31,7 +33,7 @@ type Part struct {
 // WritePart writes a shard's pages durably, holding only one at a time.
 func WritePart(folder string, shard int, pages iter.Seq2[Page, error]) (part Part, err error) {
 	part.File = fmt.Sprintf("shard-%05d.zst", shard)
-	file, err := os.OpenFile(filepath.Join(folder, part.File), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := durable.Create(filepath.Join(folder, part.File))
 	if err != nil {
 		return part, err
 	}
