@@ -104,3 +104,11 @@ func TestConcurrentWrites(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkFingerprint(b *testing.B) {
+	field, key := cell.Cell{}.Set(cell.Author{Stamp: 1}, []byte("2")), keyed.Key{1}
+	b.ReportAllocs()
+	for b.Loop() {
+		field.Fingerprint(&key, "fsku-00012345")
+	}
+}

@@ -24,7 +24,12 @@ type Request struct {
 	Past    Past
 	Once    []byte // empty when the client gave no ONCE id
 	Timeout time.Duration
+	// CallerGone, if not nil, reports whether nobody will read the answer. It does not travel to other nodes.
+	CallerGone func() bool
 }
+
+// Abandoned reports whether the request is known to be no longer wanted.
+func (q *Request) Abandoned() bool { return q.CallerGone != nil && q.CallerGone() }
 
 // Response is the outcome of a request: an error, or a reply and the client's new past.
 type Response struct {

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"time"
 
+	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -15,11 +17,44 @@ import (
 // mostScans bounds the steps of scans that wait for one replica's disk. More are OVERLOADED.
 const mostScans = 64
 
+const (
+	// maxScanReaders is how many steps read a node's disk at once. A store runs 16 reads at a time.
+	maxScanReaders = 2
+	// maxQueuedSteps bounds those that wait for their turn. More are OVERLOADED. A full queue of
+	// costly steps drains in about the second after which a node that forwarded one would send it again.
+	maxQueuedSteps = 128
+)
+
 var (
 	errStrongScan    = command.Errorf(command.WrongLevel, "SCAN cannot be STRONG, since no level spans keys; send it as CAUSAL")
 	errForeignCursor = command.Errorf(command.Invalid, "this cursor is from another region; go on there, or start again from 0")
 	errTooManyScans  = command.Errorf(command.Overloaded, "too many scans are waiting for this node's disk; retry later")
+	errCallerGone    = command.Errorf(command.Overloaded, "the scan was dropped, because its connection has closed")
 )
+
+// ScanReaders is the share of a node's background reads that all its scans have between them.
+// The rest are left for requests, whose keys may not be cached.
+type ScanReaders struct {
+	busy  int
+	queue call.Waitlist
+}
+
+// await runs next once a reader is free, in order of arrival, unless the call runs out of time first.
+func (s *ScanReaders) await(c *call.Call, next func()) {
+	if s.queue.Len() >= maxQueuedSteps {
+		c.Fail(errTooManyScans)
+		return
+	}
+	s.queue.Await(c, func() *command.Error {
+		if s.busy >= maxScanReaders {
+			return errTooManyScans
+		}
+		return nil
+	}, next)
+}
+
+// Poll starts the steps that have a reader, and fails those that are out of time.
+func (s *ScanReaders) Poll(now time.Duration) { s.queue.Poll(now) }
 
 type scans struct {
 	bookmarks scan.Bookmarks
@@ -34,6 +69,8 @@ type scans struct {
 func (r *Replica) serveScan(c *Call) bool {
 	number := c.Cursor.Bookmark()
 	switch {
+	case c.Abandoned():
+		c.Fail(errCallerGone)
 	case c.Level == command.Strong:
 		c.Fail(errStrongScan)
 	case number != 0 && scan.RegionOf(number) != r.region:
@@ -61,13 +98,7 @@ func (r *Replica) startScan(c *Call) {
 	settling := r.ownCall(c.Deadline-r.Clock.Elapsed(), func(failed command.Response) { c.Reroute(c, failed.Error) })
 	r.settle(settling, past, func() {
 		var start scan.Bookmark
-		saved := r.awaitDisk(c, func() {
-			if bytes.Equal(start.Table, r.regional.StoredAt()) {
-				r.scanFrom(c, start)
-			} else {
-				c.Reroute(c, errRepairing)
-			}
-		})
+		saved := r.awaitDisk(c, func() { r.scanFrom(c, start) })
 		r.Freeze(func(image *regional.Image) {
 			start.Table = image.Prefix
 			image.Close()
@@ -76,7 +107,21 @@ func (r *Replica) startScan(c *Call) {
 	})
 }
 
+// scanFrom takes a step when its turn at the disk comes, unless its caller or its table has gone by then.
 func (r *Replica) scanFrom(c *Call, bookmark scan.Bookmark) {
+	r.ScanReaders.await(&c.Call, func() {
+		switch {
+		case c.Abandoned():
+			c.Fail(errCallerGone)
+		case r.closed || !r.Serving() || !bytes.Equal(bookmark.Table, r.regional.StoredAt()):
+			c.Reroute(c, errRepairing)
+		default:
+			r.takeStep(c, bookmark)
+		}
+	})
+}
+
+func (r *Replica) takeStep(c *Call, bookmark scan.Bookmark) {
 	view, step := r.State.Freeze(), scan.NewStep(&c.Command)
 	read := r.awaitDisk(c, func() {
 		_, last := r.Cluster.Slots(r.shard)
@@ -87,9 +132,13 @@ func (r *Replica) scanFrom(c *Call, bookmark scan.Bookmark) {
 		c.Done(r.answer(c.Request, step.Reply(next), r.regional.Visible()))
 	})
 	stored, from := table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}}, bookmark.Place
+	r.Counters["scan steps"]++
+	r.ScanReaders.busy++
 	r.State.ReadLater(func() { step.Take(stored, from) }, func() {
 		view.Close()
 		read()
+		r.ScanReaders.busy--
+		r.ScanReaders.Poll(r.Clock.Elapsed())
 	})
 }
 

@@ -39,9 +39,19 @@ func (b *Bookmarks) Advance(moved Bookmark, region hlc.Region, random *rand.Rand
 		b.byAge = slices.Delete(b.byAge, 0, 1)
 	}
 	moved.previous = moved.number
-	moved.number = (1+random.Uint64N(command.Bookmarks/hlc.Regions-1))*hlc.Regions + uint64(region)
+	moved.number = b.unusedNumber(region, random)
 	b.byAge = append(b.byAge, moved)
 	return moved.number
+}
+
+// unusedNumber never gives two scans the same number, or one would go on from the other's place and miss keys.
+func (b *Bookmarks) unusedNumber(region hlc.Region, random *rand.Rand) uint64 {
+	for {
+		number := (1+random.Uint64N(command.Bookmarks/hlc.Regions-1))*hlc.Regions + uint64(region)
+		if _, taken := b.Find(number); !taken {
+			return number
+		}
+	}
 }
 
 // RegionOf returns the region that gave out a bookmark's number.

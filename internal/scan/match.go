@@ -2,8 +2,9 @@ package scan
 
 // Matches reports whether a key fits a pattern as Redis spells them, with *, ?,
 // [abc], [^abc], [a-c] and \ to quote. It works on bytes, which is why Go's own
-// matchers will not do, and takes at most the product of the two lengths.
-func Matches(pattern, key []byte) bool {
+// matchers will not do. Work counts the bytes of the pattern that it went through,
+// which can come to the product of the two lengths.
+func Matches(pattern, key []byte) (matched bool, work int) {
 	// After a mismatch, the latest star takes one more byte. Earlier stars need never give way.
 	var afterStar, starred []byte
 	hasStar := false
@@ -11,19 +12,26 @@ func Matches(pattern, key []byte) bool {
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
 			afterStar, starred, hasStar = pattern, key, true
-		} else if rest, matched := matchByte(pattern, key[0]); matched {
+			work++
+			continue
+		}
+		rest, fits := matchByte(pattern, key[0])
+		work += max(len(pattern)-len(rest), 1)
+		switch {
+		case fits:
 			pattern, key = rest, key[1:]
-		} else if hasStar {
+		case hasStar:
 			starred = starred[1:]
 			pattern, key = afterStar, starred
-		} else {
-			return false
+		default:
+			return false, work
 		}
 	}
 	for len(pattern) > 0 && pattern[0] == '*' {
 		pattern = pattern[1:]
+		work++
 	}
-	return len(pattern) == 0
+	return len(pattern) == 0, work
 }
 
 // matchByte compares a byte with the term that starts the pattern.

@@ -7,6 +7,7 @@ package scan
 import (
 	"bytes"
 	"strconv"
+	"time"
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/evaluate"
@@ -14,10 +15,18 @@ import (
 	"github.com/quayside/tidemark/internal/table"
 )
 
-// A step ends early at either of these, whatever its COUNT.
+// A step ends early at any of these, whatever its COUNT. It always examines one key.
 const (
 	mostExamined  = 10_000
 	mostKeysBytes = 256 << 10
+	maxStepCost   = 10 * time.Millisecond
+)
+
+// About how long each thing takes. A step goes by these and reads no clock, so that a simulation repeats.
+const (
+	rowByteCost     = time.Nanosecond
+	patternByteCost = 5 * time.Nanosecond
+	seekCost        = 20 * time.Microsecond // to get past a collection's elements
 )
 
 // Step is the work of one SCAN command.
@@ -28,6 +37,7 @@ type Step struct {
 	pattern  []byte
 	typeName string
 	budget   int64
+	cost     time.Duration
 	found    int
 	keys     []byte // as RESP
 }
@@ -40,18 +50,32 @@ func NewStep(c *command.Command) *Step {
 // Take examines keys from a place on. It may run outside the core.
 func (s *Step) Take(stored table.Stored, from string) {
 	stored.Keys(from, func(key []byte, record *table.Record) bool {
-		if s.budget == 0 || len(s.keys) >= mostKeysBytes {
+		if s.budget == 0 || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost {
 			s.Next = table.Place(key, "")
 			return false
 		}
 		s.budget--
-		typeName := evaluate.TypeName(record)
-		if typeName != "none" && (s.typeName == "" || s.typeName == typeName) && Matches(s.pattern, key) {
-			s.keys = resp.AppendBulk(s.keys, key)
-			s.found++
-		}
+		s.examine(key, record)
 		return true
 	})
+}
+
+func (s *Step) examine(key []byte, record *table.Record) {
+	valueBytes := record.Size() - record.LiveBytes()
+	s.cost += time.Duration(len(key)+valueBytes) * rowByteCost
+	if record.Elements() > 0 {
+		s.cost += seekCost
+	}
+	typeName := evaluate.TypeName(record)
+	if typeName == "none" || (s.typeName != "" && s.typeName != typeName) {
+		return
+	}
+	matched, work := Matches(s.pattern, key)
+	s.cost += time.Duration(work) * patternByteCost
+	if matched {
+		s.keys = resp.AppendBulk(s.keys, key)
+		s.found++
+	}
 }
 
 // Reply returns the command's reply.

@@ -1,11 +1,17 @@
 package scan
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/table"
 )
 
 func TestMatches(t *testing.T) {
@@ -22,7 +28,7 @@ func TestMatches(t *testing.T) {
 	} {
 		for want, keys := range map[bool]string{true: test.matching, false: test.others} {
 			for key := range strings.FieldsSeq(keys) {
-				if Matches([]byte(test.pattern), []byte(key)) != want {
+				if matched, _ := Matches([]byte(test.pattern), []byte(key)); matched != want {
 					t.Errorf("%q against %q should be %v", test.pattern, key, want)
 				}
 			}
@@ -50,5 +56,63 @@ func TestAQuickScanLeavesASlowOneItsBookmark(t *testing.T) {
 	}
 	if len(bookmarks.byAge) > mostBookmarks {
 		t.Errorf("abandoned scans left %d bookmarks", len(bookmarks.byAge))
+	}
+}
+
+func TestTwoScansNeverShareABookmark(t *testing.T) {
+	var bookmarks Bookmarks
+	first := bookmarks.Advance(Bookmark{Place: "first"}, 0, rand.New(rand.NewPCG(1, 1)))
+	second := bookmarks.Advance(Bookmark{Place: "second"}, 0, rand.New(rand.NewPCG(1, 1)))
+	if first == second {
+		t.Errorf("both have the number %d", first)
+	}
+}
+
+// storedKeys returns a table of numbered keys that each have one cell.
+func storedKeys(count int, prefix, name string, value []byte) table.Stored {
+	store, batch := memory.New(), new(disk.Batch)
+	space := disk.Space{Reader: store, Prefix: []byte("t")}
+	keys := table.Open(space, table.NewCache(1<<20, table.Secrets{}, nil))
+	parts := []cell.Part{{Name: name, Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, value)}}
+	for number := range count {
+		keys.Record(fmt.Appendf(nil, "%s%04d", prefix, number)).Merge(parts, hlc.Vector{1})
+	}
+	store.Write(batch, keys.Checkpoint(batch))
+	store.Sync(store.Unsynced())
+	return table.Stored{Space: space}
+}
+
+func TestACostlyStepEndsEarlyAndTheScanMissesNothing(t *testing.T) {
+	long := "cart:" + strings.Repeat("a", 1000)
+	for name, test := range map[string]struct {
+		keys, minSteps        int
+		prefix, cell, pattern string
+		valueBytes            int
+	}{
+		"backtracking": {keys: 100, minSteps: 5, prefix: long, pattern: "cart:*" + strings.Repeat("a", 500) + "00??"},
+		"long class":   {keys: 20, minSteps: 5, prefix: long, pattern: "cart:*[" + strings.Repeat("0", 1000) + "]???"},
+		"large values": {keys: 30, minSteps: 3, pattern: "*", valueBytes: command.MaxValueBytes},
+		"collections":  {keys: 2000, minSteps: 4, cell: table.Fields + "f", pattern: "*"},
+	} {
+		stored := storedKeys(test.keys, test.prefix, test.cell, make([]byte, test.valueBytes))
+		request := &command.Command{Number: mostExamined, Arguments: [][]byte{[]byte(test.pattern), nil}}
+		steps, found := 0, 0
+		for place := ""; steps == 0 || place != ""; steps++ {
+			step := NewStep(request)
+			step.Take(stored, place)
+			place = step.Next
+			found += step.found
+		}
+		if steps < test.minSteps || found != test.keys {
+			t.Errorf("%s: %d steps found %d of %d keys", name, steps, found, test.keys)
+		}
+	}
+}
+
+func TestAnOrdinaryStepExaminesAllThatItIsAskedTo(t *testing.T) {
+	step := NewStep(&command.Command{Number: mostExamined, Arguments: [][]byte{[]byte("cart:*7"), nil}})
+	step.Take(storedKeys(mostExamined, "cart:", "", make([]byte, 200)), "")
+	if step.Next != "" || step.found != mostExamined/10 {
+		t.Errorf("the step found %d keys, and stopped at %q", step.found, step.Next)
 	}
 }

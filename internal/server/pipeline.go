@@ -74,6 +74,9 @@ func (p *pipeline) add(c *call) *command.Error {
 		return errNoMemory
 	}
 	c.ownRequest(size)
+	if c.request.Operation == command.Scan {
+		c.request.CallerGone = p.hasAborted
+	}
 	if p.batch = c.appendTo(p.batch); len(p.batch) >= maxBatch {
 		p.dispatch()
 	}
@@ -351,6 +354,12 @@ func (p *pipeline) abort() {
 	p.changed.Broadcast()
 	p.mutex.Unlock()
 	p.output.socket.Close()
+}
+
+func (p *pipeline) hasAborted() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.aborted
 }
 
 // close is the reader's last act.

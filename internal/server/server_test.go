@@ -234,3 +234,21 @@ func BenchmarkReads(b *testing.B) {
 		})
 	}
 }
+
+func TestAScanLearnsThatItsCallerHasGone(t *testing.T) {
+	held := make(chan Call, 1)
+	client := start(t, Limits{}, func(call Call) { held <- call }).dial()
+	client.send("CAUSAL - SCAN 0")
+	scan := <-held
+	defer describe(scan)
+	if scan.Request.Abandoned() {
+		t.Fatal("the scan is abandoned while its caller waits")
+	}
+	client.SetLinger(0)
+	client.Close()
+	for deadline := time.Now().Add(time.Minute); !scan.Request.Abandoned(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the scan is still wanted after its connection was reset")
+		}
+	}
+}

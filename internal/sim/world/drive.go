@@ -19,6 +19,7 @@ type drive struct {
 	boot            *boot
 	written, synced int // batches since the boot
 	syncing         bool
+	reading         int // in the background
 }
 
 // mount gives a drive that shows its writes either as early or as late as a store may.
@@ -41,9 +42,13 @@ func (d *drive) Write(batch *disk.Batch, done func()) {
 func (d *drive) ReadLater(read, done func()) {
 	w := d.boot.machine.world
 	usual := w.SyncTime + d.boot.machine.DiskDelay
+	d.reading++
 	w.After(w.Between(0, 2*usual), func() {
 		read()
-		w.After(w.Between(0, 2*usual), func() { d.boot.run(done) })
+		w.After(w.Between(0, 2*usual), func() {
+			d.reading--
+			d.boot.run(done)
+		})
 	})
 }
 
@@ -114,6 +119,9 @@ func (m *Machine) Durability() func() bool {
 
 // State returns the running node's state store.
 func (m *Machine) State() disk.Reader { return m.boot.state }
+
+// BackgroundReads returns how many reads of the running node's state store are in progress.
+func (m *Machine) BackgroundReads() int { return m.boot.state.reading }
 
 // LogBytes returns the size of the running node's log store.
 func (m *Machine) LogBytes() int { return m.boot.log.Size() }
