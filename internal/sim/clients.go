@@ -31,6 +31,7 @@ func (r *run) startClients() {
 	if r.shape.Clients > 0 {
 		r.work(r.scribble)
 		r.work(r.surveyShards)
+		r.glanceInsideEvents(r.traffic.ReadAll)
 	}
 }
 

@@ -21,6 +21,10 @@ const (
 // Past its budget each part drops what has not been used lately. Unsaved
 // records cannot be dropped; checkpoints bound those.
 type Cache struct {
+	// OnChange, unless nil, is called as soon as Glance can see a change to a key, which is in the middle
+	// of an event. It stands for a reader on another goroutine, and so may call nothing but Glance.
+	OnChange func(key []byte)
+
 	secrets Secrets
 	packed  *arena.Arena
 

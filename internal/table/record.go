@@ -127,6 +127,9 @@ func (r *Record) save() {
 	t.write(r.key, "", t.row.Bytes)
 	r.savedBy = t.begun + 1
 	r.store()
+	if t.cache.OnChange != nil {
+		t.cache.OnChange(r.key)
+	}
 }
 
 // inherit gives a missing key the past of all those that were dropped.

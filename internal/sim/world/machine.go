@@ -95,6 +95,7 @@ func (m *Machine) Start() {
 		return
 	}
 	m.boot = b
+	b.node.Cache.OnChange = m.noteChange
 	m.SetDiskFull(m.diskFull)
 	b.flushBy(w.now)
 }

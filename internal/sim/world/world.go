@@ -52,6 +52,9 @@ type World struct {
 	Failures []Failure
 	// Counters sums those of every node that has stopped.
 	Counters map[string]uint64
+	// OnChange, unless nil, is called in the middle of a machine's event, each time that a key changes
+	// there. Of the machine it may use only Glance.
+	OnChange func(machine *Machine, key string)
 
 	founded   *topology.Map
 	digestKey keyed.Key

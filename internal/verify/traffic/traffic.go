@@ -218,6 +218,15 @@ func (g *Generator) FinalReads() [][]string {
 	return reads
 }
 
+// ReadAll returns a command that reads all of a key, or nil if the key is not one of the generator's.
+func (g *Generator) ReadAll(name string) []string {
+	key := g.keys.byName[name]
+	if key == nil {
+		return nil
+	}
+	return key.readAll()
+}
+
 // Record adds an operation of the caller's own, such as a final read, and gives it its ID.
 func (g *Generator) Record(operation history.Operation) history.Operation {
 	operation.ID = len(g.record.Operations)

@@ -1,0 +1,108 @@
+package regional
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/table"
+)
+
+const (
+	us hlc.Region = iota
+	eu
+	ap
+)
+
+func servingMachine(t testing.TB, region hlc.Region) *Machine {
+	m := New(region, table.NewCache(64<<20, table.Secrets{}, nil), time.Minute)
+	if err := m.Restore(disk.Space{Reader: memory.New()}, nil); err != nil {
+		t.Fatal(err)
+	}
+	m.Apply(Resume(true))
+	return m
+}
+
+// increment makes a causal write that depends on past, and returns its vector.
+func (m *Machine) increment(t testing.TB, key string, past hlc.Vector) hlc.Vector {
+	parsed, err := command.Parse([][]byte{[]byte("INCR"), []byte(key)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal, Past: command.Past{Vector: past}}))
+	if m.Outcome().Refused {
+		t.Fatalf("a write that depends on %v was refused", past)
+	}
+	return m.Outcome().Vector
+}
+
+// batchFor returns all of the machine's own writes that another lacks.
+func (m *Machine) batchFor(other *Machine) Batch {
+	batch, _ := m.ReadBatch(m.region, other.Closed()[m.region], m.Closed()[m.region], 1<<30)
+	return batch
+}
+
+// conversation has us and eu take turns on some keys, and returns ap with all their writes still hidden.
+func conversation(t testing.TB, turns, keys int) (listener *Machine, last hlc.Vector) {
+	speakers := []*Machine{servingMachine(t, us), servingMachine(t, eu)}
+	for turn := range turns {
+		speaker, other := speakers[turn%2], speakers[1-turn%2]
+		speaker.Apply(Receive(other.batchFor(speaker)))
+		last = speaker.increment(t, fmt.Sprint("key", turn%keys), last)
+	}
+	listener = servingMachine(t, ap)
+	for _, speaker := range speakers {
+		listener.Apply(Receive(speaker.batchFor(listener)))
+	}
+	return listener, last
+}
+
+// The turns are more than are readied at a time.
+func TestEachWriteIsRevealedAfterAllThatItDependsOn(t *testing.T) {
+	const turns, keys = 1000, 7
+	listener, last := conversation(t, turns, keys)
+	revealed := 0
+	listener.cache.OnChange = func(key []byte) {
+		if want := fmt.Sprint("key", revealed%keys); string(key) != want {
+			t.Fatalf("turn %d is to %s, but %s changed", revealed, want, key)
+		}
+		revealed++
+	}
+	listener.Apply(Cover(0, last))
+	if revealed != turns {
+		t.Errorf("%d of %d turns were revealed", revealed, turns)
+	}
+}
+
+// Later commands of the same entry may reveal writes that depend on those that are lacking.
+func TestGlanceFailsAsSoonAsAStreamLacksWrites(t *testing.T) {
+	origin, m := servingMachine(t, us), servingMachine(t, ap)
+	m.increment(t, "key", hlc.Vector{})
+	m.Share(m.Closed()[ap])
+	if _, ok := m.Glance([]byte("key"), hlc.Vector{}, new(table.Record)); !ok {
+		t.Fatal("a serving machine was not read")
+	}
+
+	origin.increment(t, "key", hlc.Vector{})
+	batch := origin.batchFor(m)
+	batch.Records = nil
+	m.Apply(Receive(batch))
+	if _, ok := m.Glance([]byte("key"), hlc.Vector{}, new(table.Record)); ok || m.Serving() {
+		t.Errorf("with a write lacking, Glance gives %v and Serving %v", ok, m.Serving())
+	}
+}
+
+func BenchmarkReveal(b *testing.B) {
+	const turns, keys = 2000, 499
+	for range b.N {
+		b.StopTimer()
+		listener, last := conversation(b, turns, keys)
+		b.StartTimer()
+		listener.Apply(Cover(0, last))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*turns), "ns/write")
+}
