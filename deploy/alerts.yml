@@ -93,6 +93,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} refuses writes: its disk is full or stuck" }
 
+      - alert: TidemarkDiskHung
+        expr: tidemark_disk_hung_seconds > 20
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} has given up its place: its disk has hung" }
+
       - alert: TidemarkDiskSlow
         expr: tidemark_disk_sync_seconds{store="log"} > 0.02
         for: 10m

@@ -41,6 +41,8 @@ tests:
       - { series: 'tidemark_ready{node="a",level="causal"}', values: "0x60" }
       - { series: 'tidemark_ready{node="b",level="causal"}', values: "1x10 0x10 1x40" }
       - { series: 'tidemark_ready{node="b",level="strong"}', values: "0x60" }
+      - { series: 'tidemark_disk_hung_seconds{node="a"}', values: "0+60x60" }
+      - { series: 'tidemark_disk_hung_seconds{node="b"}', values: "5x60" }
       - { series: 'tidemark_clock_error_seconds{node="a"}', values: "-0.5x60" }
       - { series: 'tidemark_clock_error_seconds{node="b"}', values: "0.2x60" }
       - { series: 'tidemark_certificate_expiry_timestamp_seconds{node="a"}', values: "2500000x60" }
@@ -55,6 +57,7 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="TidemarkNodeStalled",node="a"}' }
           - { value: 1, labels: '{alertname="TidemarkNodeNotReady",node="a",level="causal"}' }
+          - { value: 1, labels: '{alertname="TidemarkDiskHung",node="a"}' }
           - { value: 1, labels: '{alertname="TidemarkClockWrong",node="a"}' }
           - { value: 1, labels: '{alertname="TidemarkCertificateExpiring",node="a"}' }
           - { value: 1, labels: '{alertname="TidemarkElectionsFrequent",node="a"}' }

@@ -27,6 +27,8 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Coming back after a restart](restarts.md)
 - [Proof that a disk has not gone back](mementos.md)
 - [A region that may have lost history](region-repair.md)
+- [A disk that hangs](hung-disk.md)
+- [A rolling restart](rolling-restart.md)
 - [Moving shards](moves.md)
 - [A rollback that leaves no trace](rollbacks.md)
 - [Commands on several keys](several-keys.md)

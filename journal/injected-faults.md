@@ -24,5 +24,8 @@ and a node that `dev` did not start has no such page and no code path that looks
 No frame was early. A frame's due time is worked out from the delay now in force, so `heal` frees a lag's
 whole queue at once, in order.
 
+**A hung disk** is a file system, under the two stores, whose writes wait while the board says so. Reads go on, as they do
+from the kernel's cache, and the process can still be killed, which one that waits in the kernel sometimes cannot.
+
 **What this does not model.** A cut drops frames but leaves TCP connections up, so it heals faster than a
 real one (see [peer-connections.md](peer-connections.md)). Bandwidth is not limited.

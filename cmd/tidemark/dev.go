@@ -38,6 +38,7 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 	flags.IntVar(&options.NodesPerRegion, "nodes", 3, "nodes in each region, from 1 to 60")
 	flags.IntVar(&options.Port, "port", 7000, "client port of us-1; all other ports are within the next 999")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and a password, which are in DIR/certs/ca.pem and DIR/password")
+	flags.IntVar(&options.BacklogKiB, "backlog-kib", 0, "writes that a shard keeps for an absent region (default 4 GiB)")
 	roundTrips.addTo(command, "round trips us-eu, eu-ap and us-ap")
 	return command
 }

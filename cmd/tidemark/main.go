@@ -32,6 +32,7 @@ func main() {
 		newInitCommand(),
 		newStatusCommand(),
 		newStrikeCommand(),
+		newRollingRestartCommand(),
 		newAddCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),
@@ -42,6 +43,7 @@ func main() {
 		newStrongOnlyCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newVersionCommand(),
 	)
 
 	// The first signal asks a command to stop, and a second one ends it.

@@ -20,6 +20,7 @@ func newNodeCommand() *cobra.Command {
   home = "eu"      # optional: the region nearest the other two; default the second
   shards = 12      # optional: default two for each node of a region
   cache_mib = 512  # optional: memory for recently used keys
+  backlog_kib = 4194304              # optional: writes that a shard keeps for an absent region
   dead_after = "10m"                 # optional: when a silent node's replicas are rebuilt elsewhere
   volume_snapshots = true            # set it if data folders may be rolled back by snapshot
   certificates = "certs"             # for TLS; see "tidemark certs --help"
@@ -31,7 +32,7 @@ func newNodeCommand() *cobra.Command {
   ]
 
 The admin address is optional. It serves /metrics, /healthz, /readyz, the console
-and /debug/pprof/. A node may also be given a rack.
+and /debug/pprof/. Give each node a rack too, and a shard's copies avoid sharing one.
 
 Start every node, then run "tidemark init" once. From then on a node with an
 empty folder joins by itself. Without both certificates and users, a node listens

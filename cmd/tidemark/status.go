@@ -15,6 +15,8 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [ADDRESS]",
 		Short: "Show nodes, leaders, lag between regions, and anything blocked",
+		Long: `Show nodes, leaders, lag between regions, and anything blocked. The exit status
+is 0 only if the cluster is healthy. A warning does not count against that.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 1 {
 				cluster.address = arguments[0] // in time for the login to depend on it
@@ -34,10 +36,15 @@ func newStatusCommand() *cobra.Command {
 			} else {
 				err = overview.Print(command.OutOrStdout())
 			}
-			if err == nil && overview.Answered() == 0 {
-				err = errors.New("no node answered; is the cluster running?")
+			switch {
+			case err != nil:
+				return err
+			case overview.Answered() == 0:
+				return errors.New("no node answered; is the cluster running?")
+			case !overview.Healthy:
+				return errors.New("the cluster is not healthy")
 			}
-			return err
+			return nil
 		},
 	}
 	cluster.addTo(command)

@@ -59,6 +59,9 @@ func (a *Answer) turnedAway() bool {
 	return slices.Contains([]command.Class{command.NoAuth, command.WrongPassword, command.NoPermission}, command.Class(class))
 }
 
+// takesPart reports whether the member is running and talks to its peers, as far as it can tell.
+func (a *Answer) takesPart() bool { return a.Report != nil && !a.Report.Withdrawn }
+
 // Call sends one command on a connection of its own, with the context's login. An error reply is an error.
 func Call(ctx context.Context, address string, words ...string) (resp.Value, error) {
 	return CallWithin(ctx, callTimeout, address, words...)

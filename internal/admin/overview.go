@@ -29,6 +29,8 @@ type Overview struct {
 	BehindMilliseconds map[string]map[string]int64 `json:"behind_ms"`
 	Blocked            []Blockage                  `json:"blocked"`
 	Problems           []Problem                   `json:"problems"`
+	// Warnings are risks that do no harm yet, so a cluster that has them may be healthy.
+	Warnings []Problem `json:"warnings"`
 }
 
 // Shard names a shard's leaders. A leader is "" if no node that answered claims to be it.
@@ -74,7 +76,7 @@ func Summarize(answers []Answer) *Overview {
 			o.Regions = append(o.Regions, answer.Region)
 			o.BehindMilliseconds[answer.Region] = map[string]int64{}
 		}
-		if answer.Report == nil {
+		if !answer.takesPart() {
 			continue
 		}
 		behind := o.BehindMilliseconds[answer.Region]
@@ -90,6 +92,7 @@ func Summarize(answers []Answer) *Overview {
 	o.describeGroups(groups)
 	o.findNodeProblems()
 	o.findLag()
+	o.Warnings = rackWarnings(answers)
 	o.Healthy = len(o.Problems) == 0
 	return o
 }
@@ -161,7 +164,15 @@ func (o *Overview) findNodeProblems() {
 			o.addProblem(fmt.Sprintf("%s does not answer: %s.", answer.Name, answer.Error), "Start it, or see its log. Restart no other node until it is back.")
 			continue
 		}
-		if report.DiskFull {
+		if report.Withdrawn {
+			o.addProblem(fmt.Sprintf("%s has given up its place: %s.", answer.Name, report.DescribeHang()),
+				"The others treat it as dead. It returns by itself if the disk answers; otherwise replace the disk.")
+			continue
+		}
+		if report.DiskHung() {
+			o.addProblem(fmt.Sprintf("%s cannot write: %s.", answer.Name, report.DescribeHang()),
+				"Look in its kernel's log, and restart no other node. It will soon give up its place.")
+		} else if report.DiskFull {
 			o.addProblem(answer.Name+" refuses writes: its disk is full or stuck.", "Free space or mend the disk. It resumes by itself.")
 		} else if report.Unwell != "" {
 			o.addProblem(fmt.Sprintf("%s is avoiding leadership: %s.", answer.Name, report.Unwell), "Check its disk, network and load. It resumes by itself.")
@@ -200,7 +211,7 @@ func (o *Overview) addProblem(what, remedy string) {
 }
 
 func (o *Overview) isDown(name string) bool {
-	return slices.ContainsFunc(o.Nodes, func(answer Answer) bool { return answer.Name == name && answer.Report == nil })
+	return slices.ContainsFunc(o.Nodes, func(answer Answer) bool { return answer.Name == name && !answer.takesPart() })
 }
 
 // Answered counts the nodes that gave a report.

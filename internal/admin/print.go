@@ -39,6 +39,9 @@ func (o *Overview) Print(output io.Writer) error {
 	for _, problem := range o.Problems {
 		fmt.Fprintf(table, "! %s\n  %s\n", problem.What, problem.Remedy)
 	}
+	for _, warning := range o.Warnings {
+		fmt.Fprintf(table, "Warning: %s\n  %s\n", warning.What, warning.Remedy)
+	}
 	return table.Flush()
 }
 
@@ -64,6 +67,8 @@ func describe(report *Report) string {
 
 func condition(report *Report) string {
 	switch {
+	case report.DiskHung():
+		return "disk hung"
 	case report.DiskFull:
 		return "disk full"
 	case slices.ContainsFunc(report.Replicas, func(replica status.Replica) bool { return replica.Repairing }):

@@ -21,6 +21,14 @@ type Report struct {
 	Removed            bool            `json:"removed,omitempty"`   // from its cluster, though still running
 	Requests           []meter.Reading `json:"requests"`
 	CertificateExpires time.Time       `json:"certificate_expires,omitzero"` // zero without TLS
+	// Withdrawn means that the disk has hung for so long that the node has stopped talking to its peers.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+	// StartedAt tells one run of the node's process from the next.
+	StartedAt time.Time `json:"started_at"`
+	// Rack is the one that the shard map gives, which is the one that placement goes by.
+	Rack string `json:"rack,omitempty"`
+	// Local means that the node belongs to a local cluster, which has no racks.
+	Local bool `json:"local,omitempty"`
 }
 
 // Phase says whether a node's core is taking events.
@@ -39,6 +47,19 @@ type Disk struct {
 	FreeBytes      int64 `json:"free_bytes"`
 	TotalBytes     int64 `json:"total_bytes"`
 	UnwrittenBytes int64 `json:"unwritten_bytes"`
+	// HungMilliseconds is how long a write has waited with no answer at all from the disk.
+	HungMilliseconds int64 `json:"hung_ms"`
+}
+
+// A disk that has been silent for this long is reported as hung.
+const worryingHangMilliseconds = 2000
+
+// DiskHung reports whether the disk has stopped answering.
+func (r *Report) DiskHung() bool { return r.Disk.HungMilliseconds >= worryingHangMilliseconds }
+
+// DescribeHang says for how long the disk has hung.
+func (r *Report) DescribeHang() string {
+	return "its disk has hung for " + duration(r.Disk.HungMilliseconds)
 }
 
 // Obstacle says why requests of a level should go to another node, or is empty.
@@ -50,6 +71,8 @@ func (r *Report) Obstacle(level command.Level) string {
 		return string(r.Phase)
 	case r.Removed:
 		return "it was removed from its cluster"
+	case r.DiskHung():
+		return r.DescribeHang()
 	case r.DiskFull:
 		return "its disk is full or stuck"
 	case r.Unwell != "":

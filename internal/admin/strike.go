@@ -15,19 +15,19 @@ type Strike struct {
 	reachable []Member
 }
 
-// PlanStrike checks that the named node is a member and does not answer.
+// PlanStrike checks that the named node is a member and takes no part in the cluster.
 func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	switch index := slices.IndexFunc(answers, func(answer Answer) bool { return answer.Name == dead }); {
 	case index < 0:
 		return nil, fmt.Errorf("the cluster has no node called %q", dead)
 	case answers[index].turnedAway():
 		return nil, fmt.Errorf("%s is running, and turned you away: %s", dead, answers[index].Error)
-	case answers[index].Report != nil:
+	case answers[index].takesPart():
 		return nil, fmt.Errorf("%s is running; if other nodes cannot reach it, mend the network or stop it first", dead)
 	}
 	strike := &Strike{dead: dead}
 	for _, answer := range answers {
-		if answer.Report != nil {
+		if answer.takesPart() {
 			strike.reachable = append(strike.reachable, answer.Member)
 		}
 	}

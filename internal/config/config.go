@@ -5,6 +5,7 @@
 //	home = "eu"      # optional: where strong leaders prefer to be; default the second region
 //	shards = 12      # optional: default two for each node of a region
 //	cache_mib = 512  # optional: memory for recently used keys
+//	backlog_kib = 4194304             # optional: writes that a shard keeps for an absent region
 //	dead_after = "10m"                # optional: when a silent node's replicas are rebuilt elsewhere
 //	volume_snapshots = true           # optional: data folders may be rolled back by snapshot
 //	certificates = "certs"            # optional: a folder; turns on TLS
@@ -37,7 +38,8 @@ import (
 )
 
 const (
-	maxCacheMiB = 1 << 20
+	maxCacheMiB   = 1 << 20
+	maxBacklogKiB = 1 << 30
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -48,6 +50,8 @@ type Config struct {
 	Home     string   `toml:"home,omitempty"`
 	Shards   int      `toml:"shards,omitzero"`
 	CacheMiB int      `toml:"cache_mib,omitzero"`
+	// BacklogKiB bounds the writes that a shard keeps for an absent region, which past it copies the whole shard.
+	BacklogKiB int `toml:"backlog_kib,omitzero"`
 	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
 	DeadAfter time.Duration `toml:"dead_after,omitzero"`
 	// VolumeSnapshots says that a data folder may go back in time without a trace.
@@ -120,6 +124,8 @@ func (c *Config) checkSettings() error {
 		return fmt.Errorf("shards must be from 1 to %d, not %d", slot.Count, c.Shards)
 	case c.DeadAfter != 0 && c.DeadAfter < time.Second:
 		return fmt.Errorf("dead_after must be a second or more, written as \"10m\", and is %v", c.DeadAfter)
+	case c.BacklogKiB < 0 || c.BacklogKiB > maxBacklogKiB:
+		return fmt.Errorf("backlog_kib must be from 1 to %d, not %d", maxBacklogKiB, c.BacklogKiB)
 	case c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB:
 		return fmt.Errorf("cache_mib must be from 1 to %d, not %d", maxCacheMiB, c.CacheMiB)
 	}

@@ -29,6 +29,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"nodes =", "nodes", "line 2"},
 		{"", "shard = 4\n", `no setting called "shard"`},
 		{"", "shards = -1\n", "shards must be"},
+		{"", "backlog_kib = -1\n", "backlog_kib must be"},
 		{"", "cache_mib = -1\n", "cache_mib must be"},
 		{"", "home = \"mars\"\n", `home is "mars"`},
 		{`, "ap"]`, "]", "exactly 3"},

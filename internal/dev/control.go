@@ -22,10 +22,13 @@ import (
 // FaultUsage lists the faults.
 const FaultUsage = `  cut REGION [OTHER]   cut a region off from both others, or from OTHER alone
   isolate NODE         cut a node off from all other nodes; clients still reach it
+  sever NODE OTHER     cut two nodes off from each other
+  hang NODE            make every write to a node's stores wait
   lag NODE 2s          make all that a node hears from other nodes come this late
   skew NODE -500ms     put a node's wall clock off by this much
   heal                 end all of the above
   pause NODE 500ms     SIGSTOP, then SIGCONT
+  stop NODE            SIGTERM: the node hands over what it leads, and exits
   kill NODE            SIGKILL
   crash NODE           the same, and the node loses its memento, as it would with its power
   start NODE           start a node on whatever its data folder now holds`
@@ -79,7 +82,9 @@ func (c *Cluster) inject(words []string) error {
 		return nil
 	case is(2, "cut"), is(3, "cut"):
 		return c.cut(words[1:])
-	case is(2, "isolate", "kill", "crash", "start"):
+	case is(3, "sever"):
+		return c.sever(words[1], words[2])
+	case is(2, "isolate", "hang", "stop", "kill", "crash", "start"):
 		return c.injectAt(words[0], words[1], 0)
 	case is(3, "lag", "skew", "pause"):
 		duration, err := time.ParseDuration(words[2])
@@ -111,20 +116,50 @@ func (c *Cluster) cut(names []string) error {
 	return nil
 }
 
-func (c *Cluster) injectAt(verb, name string, duration time.Duration) error {
+func (c *Cluster) find(name string) (topology.NodeID, error) {
 	id := c.layout.Find(name)
 	if id == topology.Nobody {
-		return fmt.Errorf("there is no node %q; %s lists them", name, filepath.Join(c.dir, clusterFile))
+		return id, fmt.Errorf("there is no node %q; %s lists them", name, filepath.Join(c.dir, clusterFile))
+	}
+	return id, nil
+}
+
+func (c *Cluster) sever(name, otherName string) error {
+	one, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	other, err := c.find(otherName)
+	if err != nil {
+		return err
+	}
+	if one == other {
+		return fmt.Errorf("a node cannot be severed from itself; name two")
+	}
+	c.board.Sever(one, other)
+	return nil
+}
+
+func (c *Cluster) injectAt(verb, name string, duration time.Duration) error {
+	id, err := c.find(name)
+	if err != nil {
+		return err
 	}
 	switch running := c.process(id); verb {
 	case "isolate":
 		c.board.Isolate(id)
+	case "hang":
+		c.board.Hang(id)
 	case "lag":
 		c.board.Lag(id, duration)
 	case "skew":
 		c.board.Skew(id, duration)
 	case "start":
 		return c.start(id)
+	case "stop":
+		if running != nil {
+			running.stop()
+		}
 	case "kill", "crash":
 		if running != nil {
 			running.kill()

@@ -19,6 +19,7 @@ type Options struct {
 	Port           int              // the first of PortCount ports; default 7000
 	RoundTrips     [3]time.Duration // us–eu, eu–ap and us–ap; default DefaultRoundTrips
 	Secure         bool             // with TLS and a password
+	BacklogKiB     int              // as in the configuration; default the store's own
 	Log            io.Writer        // for progress; default none
 }
 
@@ -50,6 +51,8 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("a region can have from 1 to %d nodes, not %d", most, o.NodesPerRegion)
 	case o.Port < 1 || o.Port+o.PortCount() > 1<<16:
 		return fmt.Errorf("the first port must be from 1 to %d, not %d", 1<<16-o.PortCount(), o.Port)
+	case o.BacklogKiB < 0:
+		return fmt.Errorf("the backlog's limit cannot be negative")
 	case min(o.RoundTrips[0], o.RoundTrips[1], o.RoundTrips[2]) < 0:
 		return fmt.Errorf("round trips cannot be negative")
 	}

@@ -149,6 +149,17 @@ func (p *process) kill() {
 	<-p.ended
 }
 
+// stop asks the process to end, and kills it if it has not in the time that systemd would give it.
+func (p *process) stop() {
+	const stopTimeout = 15 * time.Second
+	p.Signal(syscall.SIGTERM)
+	select {
+	case <-p.ended:
+	case <-time.After(stopTimeout):
+		p.kill()
+	}
+}
+
 // pause stops the process for a while. When pauses overlap, the last to end wakes it.
 func (p *process) pause(duration time.Duration) {
 	p.mutex.Lock()

@@ -17,15 +17,16 @@ import (
 )
 
 var (
-	errStopping = command.Errorf(command.NoQuorum, "this node is stopping; use another in its region")
-	errStalled  = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
+	errStopping  = command.Errorf(command.NoQuorum, "this node is stopping; use another in its region")
+	errStalled   = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
+	errWithdrawn = command.Errorf(command.NoQuorum, "this node's disk has hung; use another in its region")
 )
 
 var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
 
 // Glance implements server.Backend.
 func (h *host) Glance(request *command.Request, buffer []byte) (command.Response, bool) {
-	if h.removal.removed.Load() {
+	if h.removal.removed.Load() || h.watchdog.withdrawn() {
 		return command.Response{}, false
 	}
 	record := spareRecords.Get().(*table.Record)
@@ -39,6 +40,8 @@ func (h *host) Serve(calls []server.Call) { h.intake.offer(slices.Clone(calls)) 
 func (h *host) startCall(call server.Call) {
 	if h.removal.removed.Load() {
 		call.Done(command.Response{Error: errRemoved})
+	} else if h.watchdog.withdrawn() {
+		call.Done(command.Response{Error: errWithdrawn})
 	} else if !call.Postponed() {
 		h.core.Serve(call.Request, call.Done)
 	}
@@ -46,6 +49,9 @@ func (h *host) startCall(call server.Call) {
 
 // receive takes the frames that one read of a peer's connection brought. It runs within a turn.
 func (h *host) receive(from topology.NodeID, frames [][]byte) {
+	if h.watchdog.withdrawn() {
+		return
+	}
 	for _, frame := range frames {
 		if err := h.core.Receive(frame); err != nil {
 			h.noteMalformed(from, err)
@@ -61,7 +67,7 @@ func (h *host) noteMalformed(from topology.NodeID, err error) {
 }
 
 func (h *host) send(to topology.NodeID, frame []byte) {
-	if h.Surroundings.Reaches(to) {
+	if !h.watchdog.withdrawn() && h.Surroundings.Reaches(to) {
 		h.endpoint.Send(to, frame)
 	}
 }

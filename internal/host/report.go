@@ -35,7 +35,9 @@ func (h *host) members() []admin.Member {
 // status answers TIDEMARK STATUS.
 func (h *host) status() (string, error) {
 	report := h.report()
-	if report.Phase != admin.Running {
+	if report.Phase != admin.Running && report.DiskHung() {
+		return "", fmt.Errorf("this node is %s, and %s", report.Phase, report.DescribeHang())
+	} else if report.Phase != admin.Running {
 		return "", fmt.Errorf("this node is %s", report.Phase)
 	}
 	return encode(report)
@@ -45,13 +47,18 @@ func (h *host) status() (string, error) {
 func (h *host) report() admin.Report {
 	report := admin.Report{Phase: admin.Starting, CPUSeconds: cpuSeconds(), ResidentBytes: residentBytes(), Requests: h.meter.Read()}
 	if h.started.Load() {
-		usage := h.measureDisk()
+		usage := h.diskUsage.Load()
 		report.Disk = admin.Disk{FreeBytes: usage.freeBytes, TotalBytes: usage.totalBytes, UnwrittenBytes: usage.unwrittenBytes}
+		report.Disk.HungMilliseconds = h.watchdog.hungFor().Milliseconds()
+		report.Withdrawn = h.watchdog.withdrawn()
+		report.Rack = h.layout.Load().Nodes[h.self].Rack
 		report.DiskFull = h.diskFull.Load()
 		report.Phase = h.askCore(&report)
 	}
 	report.Name, report.Region = h.Name, h.addresses.Region
 	report.Removed = h.removal.removed.Load()
+	report.StartedAt = h.loop.origin
+	report.Local = h.Identity != nil
 	report.CertificateExpires = h.certificateExpires()
 	return report
 }

@@ -41,6 +41,7 @@ func (h *host) watchDisk(ctx context.Context) {
 	}
 }
 
+// measureDisk takes a reading, and keeps it for reports.
 func (h *host) measureDisk() diskUsage {
 	usage := diskUsage{
 		unwrittenBytes: h.log.QueuedBytes() + h.state.QueuedBytes(),
@@ -50,6 +51,7 @@ func (h *host) measureDisk() diskUsage {
 	if syscall.Statfs(h.Folder, &volume) == nil {
 		usage.freeBytes, usage.totalBytes = int64(volume.Bavail)*int64(volume.Bsize), int64(volume.Blocks)*int64(volume.Bsize)
 	}
+	h.diskUsage.Store(&usage)
 	return usage
 }
 

@@ -245,7 +245,17 @@ func TestEachFaultIsFelt(t *testing.T) {
 	cluster.fault("heal")
 	await(t, us, "STRONG - GET stock", "5")
 
-	for words, want := range map[string]string{"cut mars": "no region", "kill us-9": "no node", "lag us-1 soon": "needs a duration", "melt": "not a fault"} {
+	cluster.fault("sever us-1 eu-1")
+	cluster.fault("sever ap-1 us-1")
+	expect(t, us, "STRONG - TIMEOUT 500 GET stock", "NOQUORUM")
+	await(t, eu, "STRONG - GET stock", "5")
+	cluster.fault("heal")
+	await(t, us, "STRONG - GET stock", "5")
+
+	for words, want := range map[string]string{
+		"cut mars": "no region", "kill us-9": "no node", "lag us-1 soon": "needs a duration", "melt": "not a fault",
+		"sever us-1 us-9": "no node", "sever us-1 us-1": "name two",
+	} {
 		fails(t, want, append([]string{"fault", "--dir", cluster.dir}, strings.Fields(words)...)...)
 	}
 }
@@ -262,9 +272,7 @@ func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
 			return blockage.Region == "us" && slices.Equal(blockage.WaitingFor, []string{"us-3"})
 		})
 	})
-	if text := succeeds(t, "status", "--dir", cluster.dir); !strings.Contains(text, "BLOCKED, waiting for us-3") {
-		t.Errorf("status says:\n%s", text)
-	}
+	fails(t, "BLOCKED, waiting for us-3", "status", "--dir", cluster.dir)
 	fails(t, "is running", "strike", "us-2", "--dir", cluster.dir, "--accept-loss")
 	fails(t, "at risk", "strike", "us-3", "--dir", cluster.dir)
 	if reply := ask(t, us, "CAUSAL - TIMEOUT 1000 SET other value"); reply == "OK" {

@@ -94,7 +94,7 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	fails(t, "already belongs", "init", "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)
 	expect(t, m.clients["ap-1"], "STRONG - SET stock 5", "OK")
-	if text := succeeds(t, "status", m.clients["eu-1"]); !strings.Contains(text, m.clients["ap-1"]) {
+	if text := eventuallySucceeds(t, "status", m.clients["eu-1"]); !strings.Contains(text, m.clients["ap-1"]) {
 		t.Errorf("status by one node's address shows:\n%s", text)
 	}
 }

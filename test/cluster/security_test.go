@@ -282,12 +282,12 @@ func TestTheToolsWorkOnASecureLocalCluster(t *testing.T) {
 		t.Error("no password was needed")
 	}
 	expectPagesToNeedRights(t, cluster, entry)
-	succeeds(t, "status", "--dir", cluster.Dir())
+	eventuallySucceeds(t, "status", "--dir", cluster.Dir())
 	succeeds(t, "bench", "--dir", cluster.Dir(), "--rate", "200", "--duration", "1s", "--warm-up", "0s", "--items", "100", "--users", "100", "--listing-bytes", "40000")
 
 	t.Setenv("TIDEMARK_PASSWORD", entry.Password)
 	trust := filepath.Join(cluster.Dir(), "certs", "ca.pem")
-	succeeds(t, "status", nodes[0].Addr, "--ca", trust)
+	eventuallySucceeds(t, "status", nodes[0].Addr, "--ca", trust)
 	var addresses []string
 	for _, node := range nodes {
 		addresses = append(addresses, node.Addr)

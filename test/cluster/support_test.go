@@ -38,6 +38,19 @@ func succeeds(t *testing.T, arguments ...string) string {
 	return output
 }
 
+// eventuallySucceeds is for `status`, which fails for a moment whenever a busy machine keeps a node waiting.
+func eventuallySucceeds(t *testing.T, arguments ...string) (output string) {
+	t.Helper()
+	eventually(t, func() (err error) {
+		output, err = tidemark(t, arguments...)
+		if err != nil {
+			return fmt.Errorf("tidemark %v: %w\n%s", arguments, err, output)
+		}
+		return nil
+	})
+	return output
+}
+
 func fails(t *testing.T, want string, arguments ...string) {
 	t.Helper()
 	if output, err := tidemark(t, arguments...); err == nil || !strings.Contains(output, want) {

@@ -1,5 +1,5 @@
-// Package faults stands between a node of the local cluster and its network
-// and clock, and makes them slow, broken or wrong on request.
+// Package faults stands between a node of the local cluster and its network,
+// clock and disk, and makes them slow, broken or wrong on request.
 //
 // The faults in force are written on a Board, a page of memory that the
 // supervisor shares with the nodes that it starts. So a fault holds everywhere
@@ -30,7 +30,9 @@ type Board struct {
 	nodes [MaxNodes]struct {
 		lag, skew atomic.Int64
 		isolated  atomic.Bool
+		hung      atomic.Bool
 	}
+	severed [MaxNodes][MaxNodes]atomic.Bool
 }
 
 const boardBytes = unsafe.Sizeof(Board{})
@@ -76,6 +78,15 @@ func (b *Board) IsCut(one, other hlc.Region) bool { return b.links[one][other].c
 // Isolate makes all frames to and from a node vanish.
 func (b *Board) Isolate(node topology.NodeID) { b.nodes[node].isolated.Store(true) }
 
+// Sever makes frames between two nodes vanish.
+func (b *Board) Sever(one, other topology.NodeID) {
+	b.severed[one][other].Store(true)
+	b.severed[other][one].Store(true)
+}
+
+// Hang makes every write to a node's stores wait.
+func (b *Board) Hang(node topology.NodeID) { b.nodes[node].hung.Store(true) }
+
 // Lag makes all frames reach a node this much later.
 func (b *Board) Lag(node topology.NodeID, lag time.Duration) { b.nodes[node].lag.Store(int64(lag)) }
 
@@ -94,5 +105,9 @@ func (b *Board) Heal() {
 		node.isolated.Store(false)
 		node.lag.Store(0)
 		node.skew.Store(0)
+		node.hung.Store(false)
+		for other := range b.severed[index] {
+			b.severed[index][other].Store(false)
+		}
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -15,7 +18,7 @@ const (
 	maxHeldBytes = 96 << 20
 	// frameOverheadBytes is charged for each frame, so that tiny ones are bounded too.
 	frameOverheadBytes = 64
-	// longestWait is how long it can take to notice that a lag has ended.
+	// longestWait is how long it can take to notice that a lag or a hang has ended.
 	longestWait = 20 * time.Millisecond
 )
 
@@ -53,7 +56,18 @@ func (i *Injector) Skew() time.Duration { return time.Duration(i.board.nodes[i.s
 // Reaches reports whether frames can now pass between the node and peer.
 func (i *Injector) Reaches(peer topology.NodeID) bool {
 	return !i.board.links[i.nodes[peer].Region][i.nodes[i.self].Region].cut.Load() &&
-		!i.board.nodes[peer].isolated.Load() && !i.board.nodes[i.self].isolated.Load()
+		!i.board.nodes[peer].isolated.Load() && !i.board.nodes[i.self].isolated.Load() &&
+		!i.board.severed[i.self][peer].Load()
+}
+
+// Files returns the real file system, on which writes wait for as long as the node's disk is hung.
+func (i *Injector) Files() vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && i.board.nodes[i.self].hung.Load() {
+			time.Sleep(longestWait)
+		}
+		return nil
+	}))
 }
 
 func (i *Injector) delay(from hlc.Region) time.Duration {

@@ -115,6 +115,9 @@ func TestFaultsTouchOnlyWhatTheyName(t *testing.T) {
 	}{
 		{func(b *Board) { b.Cut(0, 2) }, [3]bool{true, true, false}},
 		{func(b *Board) { b.Cut(1, 2) }, [3]bool{true, true, true}},
+		{func(b *Board) { b.Sever(2, 0) }, [3]bool{true, false, true}},
+		{func(b *Board) { b.Sever(0, 1) }, [3]bool{false, true, true}},
+		{func(b *Board) { b.Sever(1, 2) }, [3]bool{true, true, true}},
 		{func(b *Board) { b.Isolate(1) }, [3]bool{false, true, true}},
 		{func(b *Board) { b.Isolate(0) }, [3]bool{}},
 		{func(b *Board) { b.Skew(1, time.Hour) }, [3]bool{true, true, true}},

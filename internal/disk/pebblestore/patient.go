@@ -21,6 +21,7 @@ type patientFS struct {
 	logger  *slog.Logger
 	fail    func(error)
 	waiting atomic.Int32
+	answers atomic.Uint64 // writes and syncs that the disk has finished, or refused for lack of space
 }
 
 func newPatientFS(files vfs.FS, logger *slog.Logger, fail func(error)) *patientFS {
@@ -36,6 +37,7 @@ func outOfSpace(err error) bool {
 
 func (p *patientFS) persist(attempt func() error) error {
 	err := attempt()
+	p.answers.Add(1)
 	if !outOfSpace(err) {
 		return err
 	}
@@ -46,6 +48,7 @@ func (p *patientFS) persist(attempt func() error) error {
 	for outOfSpace(err) {
 		time.Sleep(spaceRetryInterval)
 		err = attempt()
+		p.answers.Add(1)
 	}
 	return err
 }
@@ -127,6 +130,7 @@ func (f patientFile) SyncTo(length int64) (bool, error) {
 // mustSync never tries again, even for lack of space: the kernel may have
 // dropped the pages that it could not write, and would report success next time.
 func (f patientFile) mustSync(err error) error {
+	f.files.answers.Add(1)
 	if err != nil {
 		f.files.fail(fmt.Errorf("syncing: %w", err))
 	}

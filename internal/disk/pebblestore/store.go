@@ -48,6 +48,7 @@ type Store struct {
 	options        Options
 	failure        sync.Once
 	queued         atomic.Int64 // bytes not yet durable
+	committing     atomic.Bool
 	finished       chan struct{}
 	readers        sync.WaitGroup
 	reading        chan struct{} // has a place for each read in progress
@@ -131,6 +132,12 @@ func (s *Store) QueuedBytes() int64 { return s.queued.Load() }
 // OutOfSpace reports whether the store is waiting for room on its disk.
 func (s *Store) OutOfSpace() bool { return s.patient.waiting.Load() > 0 }
 
+// Progress reports whether a write is waiting for the disk, and gives a count that grows
+// whenever the disk answers. It grows on a slow disk and on a full one, and not on one that hangs.
+func (s *Store) Progress() (waiting bool, answers uint64) {
+	return s.committing.Load(), s.patient.answers.Load()
+}
+
 func (s *Store) commitQueued() {
 	defer close(s.finished)
 	var callbacks []func()
@@ -139,7 +146,9 @@ func (s *Store) commitQueued() {
 		if len(writes) == 0 {
 			return
 		}
+		s.committing.Store(true)
 		s.commit(writes)
+		s.committing.Store(false)
 		if s.pace.due() {
 			s.pace.adjust(int(s.db.Metrics().Levels[0].Sublevels), s.usualSublevels)
 		}

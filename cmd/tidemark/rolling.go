@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/dev"
+)
+
+type restartFunc = func(context.Context, admin.Member) error
+
+func newRollingRestartCommand() *cobra.Command {
+	var cluster clusterFlags
+	var rolling admin.RollingRestart
+	var script, from string
+	var reboot bool
+	command := &cobra.Command{
+		Use:   "rolling-restart [NODE...]",
+		Short: "Restart machines one at a time, each only once that is safe",
+		Long: `Restart the named machines, or all, one at a time. Before each it waits until
+every shard on the machine can do without it, in the regional and the strong log.
+Afterwards it waits until the machine is back with its votes. If either wait is
+too long it stops, and says why and how to resume. Run only one at a time.
+
+--command is run here by sh, with NODE set to the machine's name and HOST to the
+host of its client address. It may restart the node or reboot the machine:
+
+  tidemark rolling-restart --config tidemark.toml --command 'ssh root@$NODE systemctl restart tidemark'
+
+A local cluster's nodes need no command.`,
+		RunE: func(command *cobra.Command, names []string) (err error) {
+			ctx := command.Context()
+			rolling.Progress = command.OutOrStdout()
+			switch {
+			case script != "":
+				rolling.Restart = restartByScript(script, command.ErrOrStderr())
+			case cluster.configPath != "" || cluster.address != "":
+				return errors.New("give --command, to say how a machine is restarted")
+			default:
+				rolling.Restart = restartLocally(cluster.dir, reboot)
+			}
+			rolling.Members, err = cluster.members(ctx)
+			if err != nil {
+				return err
+			}
+			names, err = rolling.Plan(ctx, names, from)
+			if err != nil {
+				return err
+			}
+			return rolling.Run(ctx, names)
+		},
+	}
+	cluster.addTo(command)
+	flags := command.Flags()
+	flags.StringVar(&script, "command", "", "the shell command that restarts the machine $NODE")
+	flags.StringVar(&from, "from", "", "resume at this `node`, leaving out those before it")
+	flags.DurationVar(&rolling.Timeout, "timeout", 10*time.Minute, "the limit on each wait, and on the command")
+	flags.BoolVar(&reboot, "reboot", false, "in a local cluster, make each node lose what a reboot would")
+	command.MarkFlagsMutuallyExclusive("command", "reboot")
+	return command
+}
+
+// restartByScript passes names in the environment, so that the shell never takes one for code.
+func restartByScript(script string, output io.Writer) restartFunc {
+	return func(ctx context.Context, member admin.Member) error {
+		host, _, err := net.SplitHostPort(member.Address)
+		if err != nil {
+			return err
+		}
+		shell := exec.CommandContext(ctx, "sh", "-c", script)
+		shell.Env = append(os.Environ(), "NODE="+member.Name, "HOST="+host)
+		shell.Stdout = output
+		shell.Stderr = output
+		if err := shell.Run(); err != nil {
+			return fmt.Errorf("the command failed: %w", errors.Join(err, ctx.Err()))
+		}
+		return nil
+	}
+}
+
+func restartLocally(dir string, reboot bool) restartFunc {
+	verbs := []string{"stop", "start"}
+	if reboot {
+		verbs = []string{"stop", "crash", "start"}
+	}
+	return func(ctx context.Context, member admin.Member) error {
+		local, err := dev.Open(dir)
+		if err != nil {
+			return err
+		}
+		// An interruption must not leave the node stopped.
+		ctx = context.WithoutCancel(ctx)
+		for _, verb := range verbs {
+			if err := local.Fault(ctx, verb, member.Name); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}

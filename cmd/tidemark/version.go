@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/backup/archive"
+	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/identity"
+	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/token"
+	"github.com/quayside/tidemark/internal/transport"
+)
+
+const release = "1.0.0-dev"
+
+var formats = []struct {
+	name    string
+	version int
+}{
+	{"data folder", identity.Format},
+	{"log", raftlog.Format},
+	{"checkpoint", consensus.Format},
+	{"peer connection", transport.Format},
+	{"peer frame", peers.Format},
+	{"token", token.Format},
+	{"backup", archive.Format},
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the release, and the formats that it stores and speaks",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintf(table, "tidemark %s (commit %s, %s)\n\nFORMAT\tVERSION\n", release, commit(), runtime.Version())
+			for _, format := range formats {
+				fmt.Fprintf(table, "%s\t%d\n", format.name, format.version)
+			}
+			return table.Flush()
+		},
+	}
+}
+
+// commit names the source that the program was built from, if the build recorded it.
+func commit() string {
+	revision, suffix := "unknown", ""
+	if build, recorded := debug.ReadBuildInfo(); recorded {
+		for _, setting := range build.Settings {
+			if setting.Key == "vcs.revision" {
+				revision = fmt.Sprintf("%.12s", setting.Value)
+			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+				suffix = " with changes"
+			}
+		}
+	}
+	return revision + suffix
+}

@@ -1,0 +1,4 @@
+package archive
+
+// Format numbers the format of backups.
+const Format = formatVersion

@@ -1,0 +1,4 @@
+package consensus
+
+// Format numbers the format of checkpoints.
+const Format = stateFormatVersion

@@ -1,0 +1,4 @@
+package raftlog
+
+// Format numbers the format of stored logs.
+const Format = formatVersion

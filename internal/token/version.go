@@ -1,0 +1,4 @@
+package token
+
+// Format numbers the format of tokens.
+const Format = version

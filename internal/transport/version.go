@@ -1,0 +1,4 @@
+package transport
+
+// Format numbers the format of connections between nodes.
+const Format = version
