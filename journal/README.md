@@ -37,6 +37,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Collecting tombstones](tombstones.md)
 - [Founding a cluster, and knowing whose data a folder holds](founding.md)
 - [Certificates, passwords and rights](security.md)
+- [Hashes that a client cannot steer](hashes.md)
 - [Knowing when a strong-only prefix is in force](strong-only.md)
 
 ## Speed
