@@ -42,6 +42,7 @@ causally consistent, and has every write that was acknowledged before it began.`
 func newRestoreCommand() *cobra.Command {
 	var flags clusterFlags
 	var onlyCheck bool
+	var checker backup.Checker
 	command := &cobra.Command{
 		Use:   "restore FOLDER",
 		Short: "Write a backup to a new, empty cluster of any size",
@@ -50,7 +51,7 @@ backup is refused before anything is written. Keep clients away until this retur
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if onlyCheck {
-				manifest, err := archive.Verify(arguments[0])
+				manifest, err := checker.Check(arguments[0])
 				if err == nil {
 					describeBackup(command.OutOrStdout(), "The backup is whole:", manifest)
 				}
@@ -60,6 +61,7 @@ backup is refused before anything is written. Keep clients away until this retur
 			if err != nil {
 				return err
 			}
+			cluster.Checker = checker
 			manifest, err := cluster.Restore(command.Context(), arguments[0])
 			if err == nil {
 				describeBackup(command.OutOrStdout(), "Restored", manifest)
@@ -69,6 +71,8 @@ backup is refused before anything is written. Keep clients away until this retur
 	}
 	flags.addTo(command)
 	command.Flags().BoolVar(&onlyCheck, "check", false, "only check the backup; this needs no cluster")
+	command.Flags().BoolVar(&checker.AllowFuture, "allow-future", false,
+		"accept a backup whose timestamps are over a day ahead of this machine's clock")
 	return command
 }
 

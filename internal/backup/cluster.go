@@ -34,6 +34,7 @@ const (
 
 // Cluster reaches a running cluster.
 type Cluster struct {
+	Checker
 	// Call sends a node one command. An error reply is an error.
 	Call func(ctx context.Context, address string, words ...string) (resp.Value, error)
 	// Progress is told of each stage, perhaps from several goroutines at once.

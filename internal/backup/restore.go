@@ -27,7 +27,7 @@ const (
 // have no keys and no clients. It returns once every region shows all of it.
 func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest, error) {
 	c.Progress("checking the backup")
-	manifest, err := archive.Verify(folder)
+	manifest, err := c.Check(folder)
 	if err != nil {
 		return manifest, err
 	}

@@ -30,7 +30,7 @@ func Decode(r *wire.Reader) Cell { return DecodeIn(nil, r) }
 
 // DecodeIn is Decode, with a room for the rest of the cell.
 func DecodeIn(room *Room, r *wire.Reader) Cell {
-	c := Cell{stamp: stampOf(r), origin: Origin(r.Byte()), present: r.Bool()}
+	c := Cell{stamp: r.ShortStamp(), origin: Origin(r.Byte()), present: r.Bool()}
 	count := r.Count()
 	if count > 0 {
 		c.tallies = room.takeTallies(min(count, 16))
@@ -38,7 +38,7 @@ func DecodeIn(room *Room, r *wire.Reader) Cell {
 	for ; count > 0 && r.More(); count-- {
 		c.tallies = append(c.tallies, tally{
 			born: r.Stamp(), origin: Origin(r.Byte()),
-			total: sum{stampOf(r), r.Int()}, reset: sum{stampOf(r), r.Int()},
+			total: sum{r.ShortStamp(), r.Int()}, reset: sum{r.ShortStamp(), r.Int()},
 		})
 	}
 	if value := r.Blob(); len(value) > 0 {
@@ -46,9 +46,6 @@ func DecodeIn(room *Room, r *wire.Reader) Cell {
 	}
 	return c
 }
-
-// stampOf reads a timestamp that is often zero, and so was written short.
-func stampOf(r *wire.Reader) hlc.Timestamp { return hlc.Timestamp(r.Uint()) }
 
 // Fingerprint digests a named cell by its versions, which determine the rest. The zero cell's is zero.
 func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {

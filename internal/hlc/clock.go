@@ -30,6 +30,9 @@ func (c *Clock) Physical() Timestamp { return c.origin.Add(c.elapsed) }
 // Observe makes Now at least stamp from here on.
 func (c *Clock) Observe(stamp Timestamp) { c.latest = max(c.latest, stamp) }
 
+// Latest is Now without its effect: asking does not keep the clock from going back.
+func (c *Clock) Latest() Timestamp { return max(c.latest, c.Physical()) }
+
 // Now returns the later of real time and everything observed. It never goes back.
 func (c *Clock) Now() Timestamp {
 	c.Observe(c.Physical())

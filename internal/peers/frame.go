@@ -84,7 +84,7 @@ func parseHeader(frame []byte) (header, error) {
 		detoured: r.Bool(), hearsYou: r.Bool(), abroad: r.Bool(), health: Health(r.Byte()), activity: activity(r.Byte()),
 		sentAt: time.Duration(r.Fixed()), echo: time.Duration(r.Fixed()), wall: r.Stamp(), clock: r.Stamp(),
 	}
-	if h.from == h.to {
+	if r.Err() != nil || h.from == h.to {
 		return header{}, wire.ErrMalformed
 	}
 	return h, nil

@@ -42,6 +42,9 @@ type vitals struct {
 // SetWall gives a reading of this machine's wall clock, to pass on to peers.
 func (p *Peers) SetWall(wall time.Time) { p.wall = hlc.At(wall) }
 
+// Wall returns the latest reading of this machine's wall clock, right or wrong.
+func (p *Peers) Wall() hlc.Timestamp { return p.wall }
+
 // Tick pings quiet neighbours, sets the clock and judges this node's health.
 // A complaint that is not empty is a reason, from elsewhere, to be Unwell.
 func (p *Peers) Tick(complaint string) {

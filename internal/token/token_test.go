@@ -63,6 +63,7 @@ func expectAlterationsRefused(t *testing.T, good string) {
 func FuzzRoundTrip(f *testing.F) {
 	f.Add(uint64(0), uint64(0), uint64(0), uint8(0), uint8(0))
 	f.Add(uint64(math.MaxUint64), uint64(1), uint64(1<<52), uint8(7), uint8(5))
+	f.Add(uint64(hlc.Max), uint64(1), uint64(1<<52), uint8(7), uint8(5))
 	shape := regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{1,63}$`)
 	f.Fuzz(func(t *testing.T, a, b, c uint64, complete, provisional uint8) {
 		past := command.Past{Vector: hlc.Vector{hlc.Timestamp(a), hlc.Timestamp(b), hlc.Timestamp(c)}, Complete: complete}
@@ -70,7 +71,12 @@ func FuzzRoundTrip(f *testing.F) {
 			past.Provisional, past.Firm = provisional, hlc.Timestamp(a^b)
 		}
 		text := signer.Append(nil, past)
-		if got, err := signer.Parse(text); err != nil || got != past || !shape.Match(text) {
+		got, err := signer.Parse(text)
+		if past.Vector.Latest() > hlc.Max {
+			if err != errImpossible {
+				t.Errorf("the impossible %v became %v, %v", past, got, err)
+			}
+		} else if err != nil || got != past || !shape.Match(text) {
 			t.Errorf("%v became %q, then %v, %v", past, text, got, err)
 		}
 	})

@@ -171,8 +171,19 @@ func (r *Reader) Fixed() uint64 {
 	return 0
 }
 
-// Stamp reads a timestamp.
-func (r *Reader) Stamp() hlc.Timestamp { return hlc.Timestamp(r.Fixed()) }
+// Stamp reads a timestamp. One beyond hlc.Max is malformed.
+func (r *Reader) Stamp() hlc.Timestamp { return r.stampOf(r.Fixed()) }
+
+// ShortStamp is Stamp for a timestamp that is often zero, and so was written by Writer.Uint.
+func (r *Reader) ShortStamp() hlc.Timestamp { return r.stampOf(r.Uint()) }
+
+func (r *Reader) stampOf(number uint64) hlc.Timestamp {
+	if number > uint64(hlc.Max) {
+		r.Fail()
+		return 0
+	}
+	return hlc.Timestamp(number)
+}
 
 // Vector reads a vector.
 func (r *Reader) Vector() hlc.Vector { return hlc.Vector{r.Stamp(), r.Stamp(), r.Stamp()} }

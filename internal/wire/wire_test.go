@@ -14,7 +14,7 @@ func FuzzOnlyWholeInputReadsBack(f *testing.F) {
 	f.Add(uint64(math.MaxUint64), int64(math.MinInt64), []byte("blob"))
 	f.Add(uint64(128), int64(math.MaxInt64), make([]byte, 200))
 	f.Fuzz(func(t *testing.T, unsigned uint64, signed int64, blob []byte) {
-		vector := hlc.Vector{1, hlc.Timestamp(unsigned), 3}
+		vector := hlc.Vector{1, min(hlc.Timestamp(unsigned), hlc.Max), 3}
 		var w wire.Writer
 		w.Uint(unsigned)
 		w.Int(signed)
@@ -60,6 +60,20 @@ func TestNumbersOfEveryWidthReadBack(t *testing.T) {
 			if got := r.Uint(); got != pattern>>shift || r.Remaining() != 8 {
 				t.Errorf("%x read as %x, leaving %d bytes", pattern>>shift, got, r.Remaining())
 			}
+		}
+	}
+}
+
+func TestATimestampBeyondTheLastIsMalformed(t *testing.T) {
+	for _, stamp := range []hlc.Timestamp{hlc.Max, hlc.Max + 1, math.MaxInt64, math.MaxUint64} {
+		var long, short wire.Writer
+		long.Stamp(stamp)
+		short.Uint(uint64(stamp))
+		fromLong, fromShort := wire.NewReader(long.Bytes), wire.NewReader(short.Bytes)
+		got := max(fromLong.Stamp(), fromShort.ShortStamp())
+		sound := stamp <= hlc.Max
+		if got > hlc.Max || (fromLong.Err() == nil) != sound || (fromShort.Err() == nil) != sound {
+			t.Errorf("%d was read as %d, with the errors %v and %v", stamp, got, fromLong.Err(), fromShort.Err())
 		}
 	}
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/quayside/tidemark/internal/command"
@@ -19,6 +20,9 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 	items, err := request.Data.Items()
 	if err != nil || len(items) > MostImported {
 		return hlc.Vector{}, fmt.Errorf("the page is malformed, or has more than %d items", MostImported)
+	}
+	if request.Vector.Latest() > hlc.Horizon {
+		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
 	}
 	var above command.Past
 	above.Vector[s.region] = request.Vector.Latest()

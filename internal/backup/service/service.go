@@ -24,7 +24,10 @@ import (
 // StepTimeout bounds each wait of a command's. A command has two at most.
 const StepTimeout = 5 * time.Second
 
-var errStopping = errors.New("this node is stopping")
+var (
+	errStopping   = errors.New("this node is stopping")
+	errIncredible = command.Errorf(command.Behind, "this node has not heard of so late a timestamp; try again")
+)
 
 // Service is safe for concurrent use.
 type Service struct {
@@ -131,5 +134,11 @@ func (s *Service) mark(ctx context.Context, shard topology.ShardID) (reply Messa
 }
 
 func (s *Service) settle(ctx context.Context, shard topology.ShardID, past hlc.Vector) (hlc.Vector, error) {
-	return s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) { held.Settle(past, StepTimeout, done) })
+	return s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
+		if s.core.Credible(past) {
+			held.Settle(past, StepTimeout, done)
+		} else {
+			done(command.Response{Error: errIncredible})
+		}
+	})
 }
