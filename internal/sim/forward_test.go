@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -26,9 +27,9 @@ func TestWritesSoonStopBeingForwardedToADeadLeader(t *testing.T) {
 		_, leader := s.leaders(s.Machines[roster[0]], 0)
 		leader.Crash()
 		failed := 0
-		for range 50 {
+		for count := range 50 {
 			s.Go(func() {
-				if !s.try(stranger, command.Causal, nil, "SET", "k", "v").Answered() {
+				if !s.try(stranger, command.Causal, nil, "SET", "k", fmt.Sprint(count)).Answered() {
 					failed++
 				}
 			})

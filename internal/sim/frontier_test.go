@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func TestASlowRegionDoesNotHoldUpTheOtherTwo(t *testing.T) {
 			if count == 100 {
 				heal()
 			}
-			write = s.must(s.in(eu)[0], command.Causal, nil, "SET", fmt.Sprint("k", count%20), strings.Repeat("v", 700))
+			write = s.must(s.in(eu)[0], command.Causal, nil, "SET", fmt.Sprint("k", count%20), fmt.Sprintf("%0700d", count))
 			s.Sleep(20 * time.Millisecond)
 		}
 		write = s.try(s.in(eu)[0], command.Strong, write, "SET", "stock", "w")
@@ -45,7 +44,7 @@ func TestTheMajorityDrainsABacklogInStep(t *testing.T) {
 		s.must(s.in(ap)[0], command.Strong, nil, "SET", "stock", "v")
 		heal := s.isolate(s.in(ap)...)
 		for count := range 200 {
-			s.must(s.in(ap)[0], command.Causal, nil, "SET", fmt.Sprint("k", count%20), strings.Repeat("v", 700))
+			s.must(s.in(ap)[0], command.Causal, nil, "SET", fmt.Sprint("k", count%20), fmt.Sprintf("%0700d", count))
 			s.Sleep(100 * time.Millisecond)
 		}
 		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
@@ -58,7 +57,7 @@ func TestTheMajorityDrainsABacklogInStep(t *testing.T) {
 		for until := s.Now() + 8*time.Second; s.Now() < until; {
 			for _, region := range ap.Others() {
 				seen := s.must(s.in(region)[0], command.Causal, nil, "GET", "k0")
-				write := s.try(s.in(region)[0], command.Strong, seen, "SET", "stock", "v")
+				write := s.try(s.in(region)[0], command.Strong, seen, "SET", "stock", fmt.Sprint(seen.ID))
 				s.expect(write.Answered(), "a client that stayed on the majority side got %v", write.Outcome)
 			}
 		}

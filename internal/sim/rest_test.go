@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestAnIdleClusterRestsAndWakesWithoutAnElection(t *testing.T) {
 			sent := s.Network.Frames - frames
 			s.expect(sent < 50*uint64(len(s.Machines)), "an idle cluster sent %d frames in a second", sent)
 			s.Sleep(s.Between(0, time.Second))
-			write := s.try(s.in(hlc.Region(round % hlc.Regions))[1], command.Strong, nil, "SET", "k", "v")
+			write := s.try(s.in(hlc.Region(round % hlc.Regions))[1], command.Strong, nil, "SET", "k", fmt.Sprint(round))
 			s.expect(write.Answered(), "the first request after a rest got %v", write.Outcome)
 			s.Sleep(10 * time.Second)
 		}

@@ -180,7 +180,10 @@ func (r *run) judge() {
 	r.Counters["simulator: requests answered"] += uint64(report.Coverage.Answered)
 	r.Counters["simulator: requests refused"] += uint64(report.Coverage.Refused)
 	r.Counters["simulator: requests in doubt"] += uint64(report.Coverage.InDoubt)
-	r.Counters["simulator: checks undecided"] += uint64(len(report.Undecided))
+	// A script that holds each reply to its own expectation may have recorded nothing.
+	if len(report.Undecided) > 0 && len(record.Operations) > 0 {
+		r.Failf("the checker cannot decide", "%s", strings.Join(report.Undecided, "\n"))
+	}
 }
 
 // note adds a line to the schedule.

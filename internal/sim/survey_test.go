@@ -37,8 +37,11 @@ func TestScanMissesNoKeyWhileLeadersCrash(t *testing.T) {
 		write = s.must(s.in(ap)[0], command.Causal, write, "DEL", "deleted")
 		for number := range 60 {
 			key := fmt.Sprint("key", number*number)
-			words := [][]string{{"SET", key, "v"}, {"HSET", key, "a", "1", "b", "2"}, {"XADD", key, "*", "a", "1"}}[number%3]
+			words := [][]string{{"SET", key, "v"}, {"HSET", key, "a", "1"}, {"XADD", key, "*", "a", "1"}}[number%3]
 			write, missing[key] = s.must(s.in(ap)[0], command.Causal, write, words...), true
+			if words[0] == "HSET" {
+				write = s.must(s.in(ap)[0], command.Causal, write, "HSET", key, "b", "2")
+			}
 		}
 		past := s.tokens[write.ID].past
 		for step, cursor := 0, "0"; step == 0 || cursor != "0"; step++ {

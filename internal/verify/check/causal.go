@@ -41,6 +41,7 @@ type judgement struct {
 	promise  Promise
 	known    past
 	required []*write
+	deduced  []*write // deletions that the reply shows, as nothing else explains what it lacks
 }
 
 // judge checks a reply, and returns the writes that it shows to be gone for good.
@@ -50,9 +51,15 @@ func (c *checker) judge(read *attempt) (buried []*write) {
 		w.stamped = w.effect == assign
 	}
 	j := c.newJudgement(read)
-	if read.view.totalOnly {
+	switch {
+	case read.view.totalOnly && read.key.kind <= cart:
+		j.checkFieldCount()
+		return nil
+	case read.view.totalOnly:
 		j.checkTotal()
 		return nil
+	case read.key.kind == thread && read.view.from == entryID{}:
+		j.checkTotalHasNotFallen(int64(len(read.view.shown)))
 	}
 	for _, w := range read.view.shown {
 		j.checkStillLive(w)
@@ -68,37 +75,73 @@ func (c *checker) judge(read *attempt) (buried []*write) {
 	return buried
 }
 
-// newJudgement finds what a reply must reflect. For a strong or causal one that
-// is its token, and what the writes that it shows depend on. For a final read
-// it is every write that anyone knows of. An eventual read owes nothing.
+// newJudgement finds what a reply must reflect. At every level that is all that
+// the writes which it shows depend on, and for a strong or causal one its token
+// too. For a final read it is every write that anyone knows of.
 func (c *checker) newJudgement(read *attempt) *judgement {
 	j := &judgement{checker: c, read: read, promise: Causal}
 	if read.Final {
 		j.promise = Durable
 	} else if read.covers() {
 		j.known = read.actsOn()
-		for _, w := range read.view.shown {
-			j.known = j.known.join(w.dependencies())
-		}
 	}
-	for _, w := range read.key.writes {
-		if w.witness != nil && w != read.write && (read.Final || j.known.holds(w)) {
-			j.required = append(j.required, w)
-		}
+	for _, w := range read.view.shown {
+		j.known = j.known.join(w.dependencies())
+	}
+	j.findRequired()
+	for deletion := j.nextDeduced(); deletion != nil; deletion = j.nextDeduced() {
+		deletion.fixPast(read.Return)
+		j.known = j.known.join(deletion.dependencies())
+		j.deduced = append(j.deduced, deletion)
+		j.findRequired()
 	}
 	return j
 }
 
+func (j *judgement) findRequired() {
+	j.required = j.required[:0]
+	for _, w := range j.read.key.writes {
+		known := w.witness != nil && (j.read.Final || j.known.holds(w))
+		if w != j.read.write && known || slices.Contains(j.deduced, w) {
+			j.required = append(j.required, w)
+		}
+	}
+}
+
+// nextDeduced returns a deletion that is not yet required, though it alone can explain why the reply lacks a write.
+func (j *judgement) nextDeduced() *write {
+	view := j.read.view
+	for _, w := range j.required {
+		removed := w.effect == add || w.effect == assign && view.holder(w.field) == nil
+		if !removed || !view.spans(w) || view.shows(w) {
+			continue
+		}
+		removers := j.removersOf(w)
+		if len(removers) == 1 && !slices.Contains(j.required, removers[0]) {
+			return removers[0]
+		}
+	}
+	return nil
+}
+
+// replacerOf returns a required write that has certainly overwritten or removed another, or nil.
+func (j *judgement) replacerOf(w *write) *write {
+	for _, later := range j.required {
+		replaces := later.effect != add && later.touches(w.field) && (later.covers() || later.stamped)
+		if replaces && w.precedes(later) {
+			return later
+		}
+	}
+	return nil
+}
+
 // checkStillLive rejects a shown write that the reader knows to have been replaced.
 func (j *judgement) checkStillLive(shown *write) {
-	for _, later := range j.required {
-		replaces := later.effect != add && later.touches(shown.field) && (later.covers() || later.stamped)
-		if replaces && shown.precedes(later) {
-			j.violate(j.promise, func() []*attempt {
-				return append(j.read.why(later, j.known), later.why(shown, later.after)...)
-			}, "#%d shows %s, though it must reflect #%d, which replaced it", j.read.ID, shown.value, later.ID)
-			return
-		}
+	if later := j.replacerOf(shown); later != nil {
+		j.violate(j.promise, func() []*attempt {
+			return append(j.read.why(later, j.known), later.why(shown, later.after)...)
+		}, "#%d shows %s, though it must reflect #%d, which replaced it", j.read.ID, shown.value, later.ID)
+		return
 	}
 	earlier := j.known.find(shown.buried)
 	if j.read.Final && len(shown.buried) > 0 {
@@ -144,7 +187,8 @@ func (j *judgement) checkAbsence(missing *write) bool {
 // removersOf returns the deletions that could explain why a write is not shown.
 func (j *judgement) removersOf(missing *write) (removers []*write) {
 	for _, w := range j.read.key.writes {
-		if w.effect != erase && w.effect != sweep || !w.touches(missing.field) || !w.possibleBy(j.read.Return) {
+		deletes := w.effect == erase || w.effect == sweep
+		if !deletes || w == j.read.write || !w.touches(missing.field) || !w.possibleBy(j.read.Return) {
 			continue
 		}
 		// Resetting a count takes only the increments that it saw. A field is
@@ -171,45 +215,4 @@ func (j *judgement) noteWin(winner, loser *write) bool {
 		key.wins[pair] = j.read
 	}
 	return loser.effect == assign
-}
-
-// checkTotal bounds a count, or a thread's length, that does not name its parts.
-func (j *judgement) checkTotal() {
-	read, total := j.read, j.read.view.total
-	var least, most, certain int64
-	onlyGrows := true
-	for _, w := range read.key.writes {
-		amount := w.amount
-		if read.key.kind == thread {
-			amount = 1
-		}
-		onlyGrows = onlyGrows && amount >= 0
-		if w == read.write || slices.Contains(j.required, w) {
-			certain += amount
-		} else if w.possibleBy(read.Return) {
-			least, most = least+min(amount, 0), most+max(amount, 0)
-		}
-	}
-	switch {
-	case total > certain+most && onlyGrows:
-		j.violate(Written, just(read), "#%d shows %d, but the writes that could have taken effect come to %d", read.ID, total, certain+most)
-	case total < certain+least || total > certain+most:
-		j.violate(j.promise, just(read), "#%d shows %d, but the %d writes that it must reflect put it between %d and %d",
-			read.ID, total, len(j.required), certain+least, certain+most)
-	case onlyGrows:
-		j.checkTotalHasNotFallen()
-	}
-	if read.carried {
-		read.key.totals = append(read.key.totals, read)
-	}
-}
-
-func (j *judgement) checkTotalHasNotFallen() {
-	for _, earlier := range j.read.key.totals {
-		if earlier.view.total > j.read.view.total && (j.read.Final || j.known.has(earlier)) {
-			j.violate(j.promise, func() []*attempt { return trail(j.read, earlier) },
-				"#%d goes back to %d from the %d of #%d", j.read.ID, j.read.view.total, earlier.view.total, earlier.ID)
-			return
-		}
-	}
 }

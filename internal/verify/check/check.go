@@ -24,7 +24,7 @@ type Promise string
 // The promises that are checked.
 const (
 	Linearizable Promise = "linearizable" // strong operations, also among weaker writes
-	Causal       Promise = "causal"       // a read includes its token's past, and never goes backward
+	Causal       Promise = "causal"       // a reply includes its token's past, and that of all it shows
 	OneOrder     Promise = "one order"    // everyone agrees which write won, and how a thread runs
 	Written      Promise = "only what was written"
 	Refusal      Promise = "refused means never"

@@ -92,7 +92,7 @@ var syntaxes = map[string]syntax{
 	"GET": {value, []int{2}, false}, "SET": {value, []int{3, 4, 5}, true},
 	"DEL": {value, []int{2}, true}, "DELIFEQ": {value, []int{3}, true},
 	"HGET": {cart, []int{3}, false}, "HGETALL": {cart, []int{2}, false},
-	"HSET": {cart, []int{4}, true}, "HDEL": {cart, []int{3}, true},
+	"HLEN": {cart, []int{2}, false}, "HSET": {cart, []int{4}, true}, "HDEL": {cart, []int{3}, true},
 	"XRANGE": {thread, []int{4}, false}, "XREVRANGE": {thread, []int{6}, false},
 	"XLEN": {thread, []int{2}, false}, "XADD": {thread, []int{5}, true},
 	"INCRBY": {count, []int{3}, true}, "INCREX": {count, []int{4, 6, 8}, true},

@@ -72,12 +72,23 @@ func live(holder *write) *write {
 	return holder
 }
 
+func (s state) liveFields() (count int64) {
+	for _, holder := range s.holders {
+		if live(holder) != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // read returns the step of a strong operation's view.
 func (m *model) read(read *attempt) step {
 	view := read.view
 	switch {
 	case m.key.kind == count:
 		return func(s state) []state { return only(s, s.total == view.total) }
+	case view.totalOnly && m.key.kind == cart:
+		return func(s state) []state { return only(s, s.liveFields() == view.total) }
 	case view.totalOnly:
 		return func(s state) []state { return only(s, int64(bits.OnesCount64(s.members)) == view.total) }
 	case m.key.kind == thread, m.key.kind == tally:

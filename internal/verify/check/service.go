@@ -25,7 +25,7 @@ var faultClasses = []string{
 // replyKinds gives the RESP2 types that each command may answer with.
 var replyKinds = map[string]string{
 	"GET": "$", "HGET": "$", "XADD": "$",
-	"DEL": ":", "DELIFEQ": ":", "HSET": ":", "HDEL": ":", "XLEN": ":", "INCRBY": ":",
+	"DEL": ":", "DELIFEQ": ":", "HSET": ":", "HDEL": ":", "HLEN": ":", "XLEN": ":", "INCRBY": ":",
 	"HGETALL": "*", "XRANGE": "*", "XREVRANGE": "*", "INCREX": "*",
 }
 

@@ -21,6 +21,7 @@ type view struct {
 	from      entryID
 	total     int64
 	totalOnly bool
+	orMore    bool // the total is only a least one
 }
 
 // spans reports whether the reply would show the write, were it there.
@@ -76,8 +77,10 @@ func (c *checker) decode(read *attempt) *view {
 	case words[0] == "XADD":
 		r.place(read.write, reply.Text)
 		return nil
-	case words[0] == "GET", words[0] == "INCRBY", words[0] == "XLEN":
+	case words[0] == "GET", words[0] == "INCRBY", words[0] == "XLEN", words[0] == "HLEN":
 		r.showTotal(reply)
+	case words[0] == "HSET", words[0] == "HDEL", words[0] == "DEL" && read.key.kind <= cart:
+		r.showFound(reply)
 	default:
 		return nil
 	}
@@ -167,6 +170,19 @@ func (r *reader) place(w *write, text string) {
 		w.entry, w.entryBy = id, r.read
 	case w.entry != id:
 		r.reject(OneOrder, append([]*attempt{w.entryBy}, w.attempts...), "entry %s has two ids, %s and %s", w.value, w.entry, id)
+	}
+}
+
+// showFound takes from a write's reply whether its field, or for DEL any field, had a value before it.
+func (r *reader) showFound(reply history.Reply) {
+	w := r.read.write
+	if reply.Text != "0" && reply.Text != "1" {
+		r.reject(Protocol, nil, "#%d names one field or key, but counts %q", r.read.ID, reply.Text)
+	}
+	r.view.totalOnly, r.view.field, r.view.oneField = true, w.field, w.effect != sweep
+	// HSET counts the fields that it did not find.
+	if (reply.Text == "1") != (w.effect == assign) {
+		r.view.total, r.view.orMore = 1, true
 	}
 }
 

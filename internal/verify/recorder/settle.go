@@ -26,6 +26,21 @@ const (
 type comparison struct {
 	words []string
 	reads []history.Operation
+	// earlier holds one read for each different reply that the copies gave before.
+	earlier []history.Operation
+}
+
+// startAgain sets the reads aside. It was too soon for the copies to have to agree, but
+// what they showed is judged as any other eventual read is.
+func (c *comparison) startAgain() {
+	for _, read := range c.reads {
+		alike := func(kept history.Operation) bool { return kept.Reply == read.Reply }
+		if read.Answered() && read.Level == command.Eventual && !slices.ContainsFunc(c.earlier, alike) {
+			read.Final = false
+			c.earlier = append(c.earlier, read)
+		}
+	}
+	c.reads = nil
 }
 
 // Settle reads every written key from all its holders until they agree or time
@@ -44,7 +59,7 @@ func (r *Recorder) Settle() {
 		r.repeat(comparisons, deadline, r.readAgreed)
 	}
 	for _, comparison := range comparisons {
-		for _, read := range comparison.reads {
+		for _, read := range slices.Concat(comparison.earlier, comparison.reads) {
 			r.generator.Record(read)
 		}
 	}
@@ -93,7 +108,7 @@ func (r *Recorder) readCopies(open connections, c *comparison) {
 			location.Replicas = append(location.Replicas, node.Name)
 		}
 	}
-	c.reads = nil
+	c.startAgain()
 	for _, holder := range location.Replicas {
 		c.reads = append(c.reads, r.finalRead(open, holder, command.Eventual, c.words))
 	}

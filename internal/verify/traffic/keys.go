@@ -149,6 +149,8 @@ func (k *key) read(random *rand.Rand) (command.Level, []string) {
 	switch roll := random.IntN(10); {
 	case k.shape == cart && roll < 3:
 		return level, []string{"HGET", k.name, pick(random, cartFields)}
+	case k.shape == cart && roll < 5:
+		return level, []string{"HLEN", k.name}
 	case k.shape == thread && roll < 3:
 		return level, []string{"XREVRANGE", k.name, "+", "-", "COUNT", "3"}
 	case k.shape == thread && roll < 5:

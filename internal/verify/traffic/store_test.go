@@ -189,7 +189,7 @@ func evaluate(fields map[string]string, words []string, entryID string) history.
 	case "XADD":
 		fields[entryID] = last
 		return history.Bulk(entryID)
-	case "XLEN":
+	case "XLEN", "HLEN":
 		return integer(len(fields))
 	}
 	return list(fields, words[0])

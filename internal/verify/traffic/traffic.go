@@ -47,6 +47,7 @@ type Generator struct {
 	nodes   map[string][]string // by region
 	clients []client
 	keys    keyspace
+	talks   []*conversation
 	record  history.History
 }
 
@@ -54,13 +55,15 @@ type client struct {
 	home, region string
 	node         string
 	restless     bool
-	roams        bool // it visits other regions and takes tokens from anyone
-	token        int  // the operation whose token it holds
-	keepsToken   bool // the token of the operation in flight is to replace it
-	behind       int  // BEHIND errors in a row
-	wrote        *key // what it wrote last
-	follow       *key // where its last read pointed
-	repeats      bool // its next operation is its last write again
+	roams        bool          // it visits other regions and takes tokens from anyone
+	token        int           // the operation whose token it holds
+	keepsToken   bool          // the token of the operation in flight is to replace it
+	behind       int           // BEHIND errors in a row
+	wrote        *key          // what it wrote last
+	follow       *key          // where its last read pointed
+	listens      *conversation // what its operation in flight reads, if that is one
+	speaks       *conversation // where its next operation takes a turn
+	repeats      bool          // its next operation is its last write again
 	last         int
 	attempts     int
 }
@@ -83,6 +86,7 @@ func New(config Config) *Generator {
 		g.clients = append(g.clients, client{home: home, region: home, restless: rank%2 == 0, roams: rank%3 == 1, token: noToken})
 	}
 	g.keys = newKeyspace(config.Prefix, config.Clients)
+	g.talks = newConversations(&g.keys)
 	return g
 }
 
@@ -121,9 +125,16 @@ func (g *Generator) fresh(client *client) history.Operation {
 	id := len(g.record.Operations)
 	writes := false
 	switch {
+	case client.speaks != nil:
+		writes = true
+		operation.Level, operation.Words = command.Causal, client.speaks.speak(g.random, valueFor(id, client.wrote))
+		client.wrote, operation.Once = client.speaks.key, fmt.Sprint("once-", id)
 	case client.follow != nil:
 		operation.Level, operation.Words = client.follow.read(g.random)
 		operation.Level = max(operation.Level, command.Causal)
+	case g.chance(10):
+		client.listens = pick(g.random, g.talks)
+		operation.Level, operation.Words = command.Causal, client.listens.listen(&g.keys)
 	case g.chance(10):
 		operation.Level, operation.Words = g.keys.older(g.random).read(g.random)
 	case g.chance(55):
@@ -137,7 +148,7 @@ func (g *Generator) fresh(client *client) history.Operation {
 			operation.Once = fmt.Sprint("once-", id)
 		}
 	}
-	client.follow, client.attempts = nil, 1
+	client.follow, client.speaks, client.attempts = nil, nil, 1
 
 	// With no token, nothing but the store's own ordering keeps a strong request fresh.
 	client.keepsToken = !g.chance(15) || writes && operation.Level != command.Strong
@@ -188,6 +199,11 @@ func (g *Generator) Finish(id int, now time.Duration, outcome history.Outcome) {
 	if outcome.Answered() && client.keepsToken {
 		client.token, client.region, client.behind = id, operation.Region, 0
 	}
+	if client.listens != nil && client.token == id && client.listens.yieldsTo(operation) {
+		client.speaks = client.listens
+		client.speaks.beginTurn(operation.Region, now)
+	}
+	client.listens = nil
 	if !outcome.Answered() {
 		client.node = ""
 	}

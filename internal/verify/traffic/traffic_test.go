@@ -75,6 +75,27 @@ func TestACorrectStorePasses(t *testing.T) {
 	}
 }
 
+func TestRegionsTakeTurnsOnOneKey(t *testing.T) {
+	const minTurns = 12
+	operations := record(1, nil).Operations
+	turns, lastRegion, longest := map[string]int{}, map[string]string{}, map[string]int{}
+	for _, write := range operations {
+		if len(write.Carries) == 0 || write.Level != command.Causal || !write.Answered() {
+			continue
+		}
+		name, key, read := write.Words[0], write.Key(), operations[write.Carries[0]]
+		answers := read.Key() == key && read.Words[0] != name && write.Region != lastRegion[key]
+		if answers && write.Once != "" {
+			turns[key]++
+			lastRegion[key] = write.Region
+			longest[name] = max(longest[name], turns[key])
+		}
+	}
+	if min(longest["XADD"], longest["HSET"], longest["INCRBY"]) < minTurns {
+		t.Errorf("the longest conversations have these turns: %v", longest)
+	}
+}
+
 func TestFlawsAreFound(t *testing.T) {
 	// fromEmptyCopy answers as a copy that has heard of nothing, and then forgets.
 	fromEmptyCopy := func(level command.Level, name string) flaw {

@@ -1,0 +1,94 @@
+package check
+
+import "slices"
+
+// checkFieldCount bounds how many of the fields that a reply is about can have had a value.
+func (j *judgement) checkFieldCount() {
+	read, view := j.read, j.read.view
+	written, possible, certain := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	evidence := []*attempt{read}
+	for _, w := range read.key.writes {
+		if w.effect != assign || w == read.write || !w.possibleBy(read.Return) || view.oneField && w.field != view.field {
+			continue
+		}
+		written[w.field] = true
+		if later := j.replacerOf(w); later != nil {
+			evidence = append(evidence, later.attempts...)
+			continue
+		}
+		possible[w.field] = true
+		if slices.Contains(j.required, w) && len(j.removersOf(w)) == 0 {
+			certain[w.field] = true
+			evidence = append(evidence, w.attempts...)
+		}
+	}
+	switch found := int(view.total); {
+	case found > len(written):
+		j.violate(Written, just(read), "#%d finds %d values, but only %d can have been written", read.ID, found, len(written))
+	case found > len(possible), found < len(certain) && !view.orMore:
+		j.violate(j.promise, just(evidence...), "#%d finds %d values, but the writes that it must reflect leave %d to %d",
+			read.ID, found, len(certain), len(possible))
+	}
+}
+
+// checkTotal bounds a count, or a thread's length, that does not name its parts.
+func (j *judgement) checkTotal() {
+	read, total := j.read, j.read.view.total
+	var least, most, certain int64
+	onlyGrows := true
+	for _, w := range read.key.writes {
+		amount := w.amount
+		if read.key.kind == thread {
+			amount = 1
+		}
+		onlyGrows = onlyGrows && amount >= 0
+		if w == read.write || slices.Contains(j.required, w) {
+			certain += amount
+		} else if w.possibleBy(read.Return) {
+			least, most = least+min(amount, 0), most+max(amount, 0)
+		}
+	}
+	switch {
+	case total > certain+most && onlyGrows:
+		j.violate(Written, just(read), "#%d shows %d, but the writes that could have taken effect come to %d", read.ID, total, certain+most)
+	case total < certain+least || total > certain+most:
+		j.violate(j.promise, just(read), "#%d shows %d, but the %d writes that it must reflect put it between %d and %d",
+			read.ID, total, len(j.required), certain+least, certain+most)
+	case onlyGrows:
+		j.checkTotalHasNotFallen(total)
+	}
+	if read.carried {
+		read.key.totals = append(read.key.totals, read)
+	}
+}
+
+// checkTotalHasNotFallen holds a total that only grows to the earlier ones in the reader's past.
+func (j *judgement) checkTotalHasNotFallen(total int64) {
+	for _, earlier := range j.read.key.totals {
+		if !j.read.Final && !j.known.has(earlier) {
+			continue
+		}
+		if rest := total - j.entriesSince(earlier); rest < earlier.view.total {
+			j.violate(j.promise, func() []*attempt { return trail(j.read, earlier) },
+				"#%d goes back to %d from the %d of #%d", j.read.ID, rest, earlier.view.total, earlier.ID)
+			return
+		}
+	}
+}
+
+// entriesSince counts the entries of a thread that the reply includes and an earlier one cannot have.
+func (j *judgement) entriesSince(earlier *attempt) (entries int64) {
+	if j.read.key.kind != thread {
+		return 0
+	}
+	included := j.read.view.shown
+	if j.read.view.totalOnly {
+		included = j.required
+	}
+	for _, w := range included {
+		if !w.possibleBy(earlier.Return) {
+			entries++
+		}
+	}
+	return entries
+}
