@@ -131,10 +131,7 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 		}
 	}
 	for _, blockage := range o.Blocked {
-		o.addProblem(
-			fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, and any absent member may hold the only copy of a write.",
-				strings.Join(blockage.WaitingFor, ", "), blockage.subject()),
-			"Start each of them or mend its network; an empty disk will do if its own is gone. For a machine that cannot return, `tidemark strike NODE` tells what may be lost by going on without it.")
+		o.Problems = append(o.Problems, blockage.problem())
 	}
 	for _, region := range slices.Sorted(maps.Keys(leaderless)) {
 		o.addProblem("No leader in "+Blockage{Region: region, Shards: leaderless[region]}.subject()+".",
@@ -222,6 +219,20 @@ func (o *Overview) Answered() (count int) {
 		}
 	}
 	return count
+}
+
+func (b Blockage) problem() Problem {
+	absent := strings.Join(b.WaitingFor, ", ")
+	what := fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, "+
+		"and any absent member may hold the only copy of a write.", absent, b.subject())
+	var strikes []string
+	for _, name := range b.WaitingFor {
+		strikes = append(strikes, "`tidemark strike "+name+"`")
+	}
+	remedy := fmt.Sprintf("Start %s or mend the network; an empty disk will do if a machine's own is gone.\n"+
+		"To go on without what cannot return, run %s. That could lose %s, if only %s has them.",
+		absent, strings.Join(strikes, ", "), b.writes(), absent)
+	return Problem{what, remedy}
 }
 
 func (b Blockage) subject() string {

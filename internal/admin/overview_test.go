@@ -49,7 +49,8 @@ func TestProblemsAreExplained(t *testing.T) {
 	var text strings.Builder
 	Summarize(blocked()).Print(&text)
 	for _, want := range []string{
-		"BLOCKED, waiting for us-1: the us logs of shards 0-1.", "tidemark strike",
+		"BLOCKED, waiting for us-1: the us logs of shards 0-1.", "`tidemark strike us-1`",
+		"could lose causal and eventual writes made in us",
 		"No leader in the us log of shard 2.", "us-1 does not answer: connection refused",
 		"eu is 1m1s behind us", "35ms",
 	} {

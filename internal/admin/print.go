@@ -37,7 +37,7 @@ func (o *Overview) Print(output io.Writer) error {
 		fmt.Fprintf(table, "Healthy: all %d nodes are ready, and all %d shards have their leaders.\n", len(o.Nodes), len(o.Shards))
 	}
 	for _, problem := range o.Problems {
-		fmt.Fprintf(table, "! %s\n  %s\n", problem.What, problem.Remedy)
+		fmt.Fprintf(table, "! %s\n  %s\n", problem.What, strings.ReplaceAll(problem.Remedy, "\n", "\n  "))
 	}
 	for _, warning := range o.Warnings {
 		fmt.Fprintf(table, "Warning: %s\n  %s\n", warning.What, warning.Remedy)

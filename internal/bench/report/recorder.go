@@ -12,6 +12,7 @@ import (
 type Sample struct {
 	Class   Class
 	Region  hlc.Region
+	Slot    int // of the request's key, if it was sent
 	Due     time.Time
 	Latency time.Duration
 	Error   *command.Error // nil on success
@@ -29,6 +30,9 @@ type Point struct {
 // Recorder collects samples from any number of goroutines. The totals take the
 // requests that were due after the warm-up, however late they end.
 type Recorder struct {
+	// Observe, if not nil, is shown each sample, one at a time. It must be set before the first.
+	Observe func(Sample)
+
 	interval time.Duration
 
 	mutex     sync.Mutex
@@ -54,6 +58,9 @@ func (r *Recorder) Add(samples []Sample) {
 		r.closePoint()
 	}
 	for _, sample := range samples {
+		if r.Observe != nil {
+			r.Observe(sample)
+		}
 		measured := !sample.Due.Before(r.report.Start)
 		if sample.Error != nil {
 			failure := Failure{r.report.Regions[sample.Region], sample.Class.String(), sample.Error.Class, 1, ""}

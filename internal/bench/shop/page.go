@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/slot"
 )
 
 // session is someone who carries a token.
@@ -138,7 +139,8 @@ func (p *page) classify(r request) (report.Class, driver.Lane) {
 func (p *page) answered(reply *driver.Reply) {
 	now := p.loop.Now()
 	p.samples = append(p.samples, report.Sample{
-		Class: p.class, Region: p.call.Region, Due: p.due, Latency: now.Sub(p.due), Error: reply.Error,
+		Class: p.class, Region: p.call.Region, Slot: slot.Of(p.key),
+		Due: p.due, Latency: now.Sub(p.due), Error: reply.Error,
 	})
 	p.due = now
 	if reply.Error != nil {
