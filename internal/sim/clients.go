@@ -106,7 +106,7 @@ func (r *run) expectCalm(id int) {
 	usual := node.DefaultLimits()
 	roomy := r.shape.Timeout >= time.Second && r.Limits.Requests == usual.Requests && r.Limits.BacklogBytes == usual.BacklogBytes
 	operation := r.traffic.History().Operations[id]
-	if len(r.shape.Faults) == 0 && roomy && !operation.Answered() {
+	if len(r.shape.Faults) == 0 && !r.shape.Lasting && roomy && !operation.Answered() {
 		r.Failf("error with no fault: "+operation.Class(), "%v", operation)
 	}
 }

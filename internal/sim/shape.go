@@ -30,6 +30,7 @@ type Shape struct {
 	Overlap   int           // how many faults may be in force at once
 	FaultTime time.Duration // for how long new faults begin
 
+	Lasting    bool // those faults are followed by others that stay
 	DeletesAll bool // the run ends by deleting every key
 }
 

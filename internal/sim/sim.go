@@ -29,6 +29,8 @@ type Options struct {
 	Unnoticed bool
 	// Moves has shards move between machines all through the run.
 	Moves bool
+	// Lasting has the run go on to faults that stay, and checks what is served meanwhile.
+	Lasting bool
 	// Trace, if not nil, gets the nodes' logs, every request and every fault.
 	// It does not change the run.
 	Trace io.Writer
@@ -48,7 +50,14 @@ type Result struct {
 
 // Run simulates one seed.
 func Run(seed uint64, options Options) Result {
-	return newRun(seed, options, drawShape(rand.New(rand.NewPCG(seed, 1)), options)).play((*run).injectFaults)
+	shape := drawShape(rand.New(rand.NewPCG(seed, 1)), options)
+	shape.drawLasting(rand.New(rand.NewPCG(seed, 3)), options)
+	return newRun(seed, options, shape).play(func(r *run) {
+		r.injectFaults()
+		if shape.Lasting {
+			r.injectLastingFaults()
+		}
+	})
 }
 
 // Replay returns the command that repeats the run.
@@ -67,6 +76,9 @@ func (r Result) Replay() string {
 	}
 	if r.Options.Moves {
 		line += " --moves"
+	}
+	if r.Options.Lasting {
+		line += " --lasting"
 	}
 	return line + " --verbose"
 }

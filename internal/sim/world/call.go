@@ -34,6 +34,9 @@ func (m *Machine) Call(request *command.Request) command.Response {
 	if !m.Up() {
 		return command.Response{Error: command.Errorf(command.NoQuorum, "connection refused")}
 	}
+	if m.withdrawn() {
+		return command.Response{Error: command.Errorf(command.NoQuorum, "this node's disk has hung")}
+	}
 	c := &call{boot: m.boot, caller: w.running, request: request}
 	m.boot.calls = append(m.boot.calls, c)
 	w.After(0, func() { c.boot.run(c.serve) })

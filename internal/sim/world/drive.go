@@ -67,6 +67,10 @@ func (d *drive) startSync() {
 
 func (d *drive) finishSync(count int) {
 	m := d.boot.machine
+	if m.hang != nil {
+		m.hang.hold(m.world.now, func() { d.finishSync(count) })
+		return
+	}
 	if stuckFor := m.diskStuckUntil - m.world.now; stuckFor > 0 {
 		m.world.After(stuckFor, func() { d.finishSync(count) })
 		return

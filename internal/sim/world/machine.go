@@ -39,7 +39,15 @@ type Machine struct {
 	mementos       []byte // lost with the power
 	diskFull       bool
 	diskStuckUntil time.Duration
+	hang           *hang // nil unless the disk has hung
+	history        History
 }
+
+// History counts what has been done to a machine.
+type History struct{ Starts, PowerLosses, Trusts int }
+
+// History returns the counts so far.
+func (m *Machine) History() History { return m.history }
 
 // A boot is one life of a machine. Events for an earlier one are dropped.
 type boot struct {
@@ -95,6 +103,7 @@ func (m *Machine) Start() {
 		return
 	}
 	m.boot = b
+	m.history.Starts++
 	b.node.Cache.OnChange = m.noteChange
 	m.SetDiskFull(m.diskFull)
 	b.flushBy(w.now)
@@ -104,6 +113,7 @@ func (m *Machine) Start() {
 func (m *Machine) Crash() {
 	m.Kill()
 	clear(m.mementos)
+	m.history.PowerLosses++
 }
 
 // Kill is Crash for the process alone, so the machine's memory survives.
@@ -148,7 +158,7 @@ func (m *Machine) Status() (report status.Node) {
 }
 
 func (m *Machine) receive(from *Machine, frame []byte) {
-	if b := m.boot; b != nil {
+	if b := m.boot; b != nil && !m.withdrawn() {
 		b.run(func() {
 			if err := b.node.Receive(frame); err != nil {
 				m.world.Failf("frame refused", "%s refused a frame from %s: %v", m, from, err)

@@ -68,6 +68,9 @@ func (n *Network) Separate(these, those []*Machine) (heal func()) {
 	return func() { healOut(); healBack() }
 }
 
+// IsCut reports whether a cut stops what one machine sends to another.
+func (n *Network) IsCut(from, to *Machine) bool { return n.link(from, to).cuts > 0 }
+
 // Hold keeps back what one machine sends to another, until release is called.
 func (n *Network) Hold(from, to *Machine) (release func()) {
 	link := n.link(from, to)
@@ -100,7 +103,7 @@ func (n *Network) link(from, to *Machine) *link {
 
 func (n *Network) send(from, to *Machine, frame []byte) {
 	n.record(from, to, frame)
-	if n.link(from, to).cuts > 0 || n.world.Chance(n.Loss) {
+	if n.link(from, to).cuts > 0 || from.withdrawn() || n.world.Chance(n.Loss) {
 		return
 	}
 	if link := n.link(from, to); link.holding {

@@ -1,0 +1,125 @@
+package availability
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// Weak reports whether a region owes a shard's causal and eventual requests, when they carry no token but from
+// that shard in that region.
+func (m *Model) Weak(id topology.ShardID, region hlc.Region) bool {
+	if !m.logWorks(id, region) {
+		return false
+	}
+	if !m.shards[id].unconfirmed[region] {
+		return true
+	}
+	for _, other := range region.Others() {
+		if !m.Connected(region, other) || !m.logWorks(id, other) {
+			return false
+		}
+	}
+	return true
+}
+
+// Strong reports whether a region owes a shard's strong requests.
+func (m *Model) Strong(id topology.ShardID, region hlc.Region) bool {
+	return m.StrongLogWorks(id) && m.Paired(id, region)
+}
+
+// Paired reports whether a shard serves both in a region and in another that it can reach.
+func (m *Model) Paired(id topology.ShardID, region hlc.Region) bool {
+	others := region.Others()
+	seconds := func(other hlc.Region) bool { return m.Connected(region, other) && m.Weak(id, other) }
+	return m.Weak(id, region) && slices.ContainsFunc(others[:], seconds)
+}
+
+// Whole reports whether a shard serves in every region that is not cut off. It then owes requests there
+// that carry tokens from any of those regions, and from any other whole shard.
+func (m *Model) Whole(id topology.ShardID) bool {
+	for region := range hlc.Region(hlc.Regions) {
+		if !m.facts.CutOff[region] && !m.Weak(id, region) {
+			return false
+		}
+	}
+	return true
+}
+
+// Connected reports whether two regions can talk.
+func (m *Model) Connected(one, other hlc.Region) bool {
+	return !m.facts.CutOff[one] && !m.facts.CutOff[other]
+}
+
+// StrongLogWorks reports whether a shard's strong log must commit, in the regions that are not cut off.
+func (m *Model) StrongLogWorks(id topology.ShardID) bool {
+	log := m.shards[id].strong
+	counts := func(one member) bool { return one.proven && m.presentInMajority(one) }
+	answers := func(one member) bool { return m.answers(one) && !m.cutOff(one) }
+	return log.majority(counts) || log.all(answers) && log.majority(m.present)
+}
+
+// logWorks reports whether a regional log must be able to commit.
+func (m *Model) logWorks(id topology.ShardID, region hlc.Region) bool {
+	log := m.shards[id].regional[region]
+	votes := func(one member) bool { return m.present(one) && one.seated && !one.mayBeEvicted() }
+	if log.majority(votes) {
+		return true
+	}
+	// The group may have to be formed again, and a move that it has forgotten must first be ruled out.
+	if !m.hearsBothOthers(id, region) && m.hasSilentOutsider(log, region) {
+		return false
+	}
+	return m.hasQuorum(log) || log.all(m.answers) && log.majority(m.present)
+}
+
+// hasQuorum reports whether a regional log's present members surely have all that it has committed.
+func (m *Model) hasQuorum(log group) bool {
+	counts := func(one member) bool { return one.proven && m.present(one) }
+	for _, away := range log {
+		if !away.mayBeEvicted() {
+			continue
+		}
+		// Without its vote every entry is on both of the others, so both are needed and one proof is enough.
+		rest := slices.DeleteFunc(slices.Clone(log), func(one member) bool { return one.id == away.id })
+		if !rest.all(m.present) || rest.count(counts) == 0 {
+			return false
+		}
+		if away.evicted {
+			return true
+		}
+	}
+	return log.majority(counts)
+}
+
+func (one member) mayBeEvicted() bool { return one.absence >= minEviction }
+
+func (m *Model) present(one member) bool { return m.facts.Machines[one.id].Present() }
+
+func (m *Model) cutOff(one member) bool { return m.facts.CutOff[m.layout.Nodes[one.id].Region] }
+
+func (m *Model) presentInMajority(one member) bool { return m.present(one) && !m.cutOff(one) }
+
+// answers reports whether a member can say how far its log goes, for which it needs no disk.
+func (m *Model) answers(one member) bool {
+	machine := m.facts.Machines[one.id]
+	withdrawn := machine.Hung && m.changedAt-m.hungAt[one.id] > maxHangAge
+	return machine.Running && !machine.Isolated && !withdrawn
+}
+
+func (m *Model) hearsBothOthers(id topology.ShardID, region hlc.Region) bool {
+	for _, other := range region.Others() {
+		if !m.Connected(region, other) || m.shards[id].regional[other].count(m.present) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Model) hasSilentOutsider(log group, region hlc.Region) bool {
+	return slices.ContainsFunc(m.layout.NodesIn(region), func(id topology.NodeID) bool {
+		inside := slices.ContainsFunc(log, func(one member) bool { return one.id == id })
+		return !inside && !m.facts.Machines[id].Present()
+	})
+}
