@@ -44,6 +44,8 @@ func history(random *rand.Rand) []cell.Cell {
 	return cells
 }
 
+func fingerprint(c cell.Cell) keyed.Digest { return c.Fingerprint(&keyed.Key{1}, "f") }
+
 func TestCellsFormALattice(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -58,7 +60,7 @@ func TestCellsFormALattice(t *testing.T) {
 				"Includes agrees with Merge":   a.Includes(b) == equal(merged, a),
 				"Merge changes neither":        bytes.Equal(before, encoded(a)),
 				"decoding undoes encoding":     equal(cell.Decode(wire.NewReader(before)), a),
-				"fingerprints tell them apart": equal(a, b) == (a.Fingerprint(new(keyed.Key), "f") == b.Fingerprint(new(keyed.Key), "f")),
+				"fingerprints tell them apart": equal(a, b) == (fingerprint(a) == fingerprint(b)),
 			} {
 				if !holds {
 					t.Fatalf("seed %d: not so that %s:\n%+v\n%+v\n%+v", seed, law, a, b, c)

@@ -153,7 +153,8 @@ func (t *trial) compareKeys(key, other string) {
 			want = append(want, cell.Part{Name: name, Cell: ours})
 		}
 	}
-	theirs := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil)).Record(nil)
+	cache := table.NewCache(0, table.Secrets{}, nil)
+	theirs := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, cache).Record(nil)
 	for name, held := range t.current[other] {
 		theirs.Merge([]cell.Part{{Name: name, Cell: held}}, hlc.Vector{})
 	}
@@ -197,7 +198,8 @@ func TestTableBehavesAsAMapDoes(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			trial := &trial{T: t, random: random, hits: map[string]int{}, names: size.names, cache: table.NewCache(size.cache, table.Secrets{}, nil), durable: model{}}
+			cache := table.NewCache(size.cache, table.Secrets{}, nil)
+			trial := &trial{T: t, random: random, hits: map[string]int{}, names: size.names, cache: cache, durable: model{}}
 			for _, key := range keys {
 				trial.durable[key] = map[string]cell.Cell{}
 			}
