@@ -23,6 +23,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 
 - [Local writes are evaluated in the log, and the log does the revealing](evaluate-in-the-log.md)
 - [Streams are revealed in order, and are not coalesced](streams-in-order.md)
+- [Streams are revealed in one causal order](reveal-order.md)
 - [Strong requests in one round trip](one-round-trip.md)
 - [Coming back after a restart](restarts.md)
 - [Proof that a disk has not gone back](mementos.md)

@@ -19,6 +19,11 @@ to run on every simulated seed.
   search, so a key that strong requests use is retired after eight.
 - *The search is bounded in steps, not seconds*, so a verdict is the same on every machine. Giving up
   is "undecided", which is not a pass.
+- *Each reply is closed by itself, at every level.* It must reflect all that the writes which it shows depend on. A deletion
+  counts as shown when nothing else explains an absence. `HLEN`, and what `HSET`, `HDEL` and `DEL` say that they found, are
+  bounded by the fields that must and may have a value.
+- *Regions take turns on three keys*, each writing only once it has read another's last write. Other keys are mostly retired
+  before a write can cross regions and be answered.
 - *Copies are compared before the last strong read*, because that read repairs them.
 
 **Wrong guess.** Ending a weaker write's interval when the strong operation returns looked like
@@ -34,7 +39,7 @@ clocks that disagree, writes in doubt that land late) passed 300 seeds of 10,000
 a quarter of a second each, model included. Ten of them run in the tests.
 
 **Limits.** A deletion passes on its causal past only where no other deletion could explain the same
-absence. Counts raised by one are only bounded. A weaker reset of a count may, to the linearizability
+absence. Counts raised by one, and lengths, name no writes and are only bounded. A weaker reset of a count may, to the linearizability
 check, remove any increment; the causal check is stricter. Availability means that no region misses
 three or more, and over 2%, of the answers that it owes at a level between one fault and the next,
 outside 3 s after each change. On real processes a strong write that was never swept up is repaired

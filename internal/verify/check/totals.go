@@ -8,7 +8,8 @@ func (j *judgement) checkFieldCount() {
 	written, possible, certain := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	evidence := []*attempt{read}
 	for _, w := range read.key.writes {
-		if w.effect != assign || w == read.write || !w.possibleBy(read.Return) || view.oneField && w.field != view.field {
+		counted := !view.oneField || w.field == view.field
+		if !counted || w.effect != assign || w == read.write || !w.possibleBy(read.Return) {
 			continue
 		}
 		written[w.field] = true
@@ -24,9 +25,11 @@ func (j *judgement) checkFieldCount() {
 	}
 	switch found := int(view.total); {
 	case found > len(written):
-		j.violate(Written, just(read), "#%d finds %d values, but only %d can have been written", read.ID, found, len(written))
+		j.violate(Written, just(read), "#%d finds %d values, but only %d can have been written",
+			read.ID, found, len(written))
 	case found > len(possible), found < len(certain) && !view.orMore:
-		j.violate(j.promise, just(evidence...), "#%d finds %d values, but the writes that it must reflect leave %d to %d",
+		j.violate(j.promise, just(evidence...),
+			"#%d finds %d values, but the writes that it must reflect leave %d to %d",
 			read.ID, found, len(certain), len(possible))
 	}
 }
@@ -50,9 +53,11 @@ func (j *judgement) checkTotal() {
 	}
 	switch {
 	case total > certain+most && onlyGrows:
-		j.violate(Written, just(read), "#%d shows %d, but the writes that could have taken effect come to %d", read.ID, total, certain+most)
+		j.violate(Written, just(read), "#%d shows %d, but the writes that could have taken effect come to %d",
+			read.ID, total, certain+most)
 	case total < certain+least || total > certain+most:
-		j.violate(j.promise, just(read), "#%d shows %d, but the %d writes that it must reflect put it between %d and %d",
+		j.violate(j.promise, just(read),
+			"#%d shows %d, but the %d writes that it must reflect put it between %d and %d",
 			read.ID, total, len(j.required), certain+least, certain+most)
 	case onlyGrows:
 		j.checkTotalHasNotFallen(total)
