@@ -20,7 +20,7 @@ import (
 	"github.com/quayside/tidemark/internal/topology"
 )
 
-var signer = token.NewSigner([]byte("secret"))
+var signer = token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
 
 func tokenOf(vector hlc.Vector) string {
 	return string(signer.Append(nil, command.Past{Vector: vector}))

@@ -3,8 +3,8 @@
 **Problem.** An empty node cannot tell a new cluster from an old one whose disk it lost. If empty nodes founded
 clusters, a region restored from nothing during a cut would found a second one. All of this is reasoned.
 
-**Choice.** Only `tidemark init` founds, and only when every node answers and is empty. It gives the identity to
-the first node alone, and the others fetch it as any empty node does. Sending it to all would let two
+**Choice.** Only `tidemark init` founds, and only when every node answers and is empty. It has the first
+node alone make the identity, and the others fetch it as any empty node does. Sending it to all would let two
 founders each win some nodes; this way founding is one durable write.
 
 **A foreign folder.** The identity file names its cluster and its node, and has a checksum. The configuration
@@ -13,5 +13,5 @@ for at most a second, and stops if more of them share another identity than shar
 one disagreement would let a single wrong folder keep healthy nodes down. When too few answer to tell, the node
 starts, and the peer handshake keeps the two clusters apart.
 
-**Limit.** The identity includes the secret that signs tokens, and any caller that the peer port admits can ask for it.
-With [certificates](security.md) that is the nodes and the operator. Without, it is anyone.
+**Limit.** The identity includes the [keys that sign tokens](token-keys.md). With [certificates](security.md) only
+members are given those, and the operator learns only the id. Without, anyone who reaches the peer port can ask for them.

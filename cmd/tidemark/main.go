@@ -38,6 +38,7 @@ func main() {
 		newRemoveCommand(),
 		newReplaceCommand(),
 		newCertsCommand(),
+		newTokenKeyCommand(),
 		newUserCommand(),
 		newReloadCommand(),
 		newStrongOnlyCommand(),

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/directory"
 	"github.com/quayside/tidemark/internal/placement"
+	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -21,7 +22,7 @@ const (
 	changePatience  = 30 * time.Second
 )
 
-// Mover changes which machines a cluster has, and tells of its progress. The
+// Mover changes which machines and token keys a cluster has, and tells of its progress. The
 // cluster does the work, so a Mover may be interrupted and started again.
 type Mover struct {
 	Members  []Member
@@ -61,27 +62,29 @@ func (m *Mover) askingOrder() (members []Member) {
 	return members
 }
 
-// change has the map changed, by whichever holder of the first shard can.
-func (m *Mover) change(ctx context.Context, verb, argument string) error {
+// change has the map changed, by whichever holder of the first shard can, and returns its reply.
+func (m *Mover) change(ctx context.Context, words ...string) (string, error) {
+	request := append([]string{"TIDEMARK"}, words...)
 	for deadline := time.Now().Add(changePatience); ; time.Sleep(mapPollInterval) {
 		err := m.refresh(ctx)
 		if err != nil {
-			return err
+			return "", err
 		}
 		for _, holder := range m.askingOrder() {
 			// One that is behind would judge the change by an old map.
 			var theirs topology.Map
+			var reply resp.Value
 			if err = ask(ctx, holder.Address, "MAP", &theirs); err != nil || theirs.Version < max(m.layout.Version, m.changedTo) {
 				err = cmp.Or(err, directory.ErrContended)
-			} else if _, err = Call(ctx, holder.Address, "TIDEMARK", verb, argument); err == nil {
+			} else if reply, err = Call(ctx, holder.Address, request...); err == nil {
 				m.changedTo = theirs.Version + 1
-				return nil
+				return string(reply.Bytes), nil
 			} else if isVerdict(err) {
-				return err
+				return "", err
 			}
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("the map may not have changed; look at `tidemark status`, and run this again: %w", err)
+			return "", fmt.Errorf("the map may not have changed; look at `tidemark status`, and run this again: %w", err)
 		}
 	}
 }
@@ -98,7 +101,10 @@ func isVerdict(err error) bool {
 func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
 	for _, node := range nodes {
 		described, err := json.Marshal(node)
-		if err = errors.Join(err, m.change(ctx, "ADD", string(described))); err != nil {
+		if err != nil {
+			return err
+		}
+		if _, err := m.change(ctx, "ADD", string(described)); err != nil {
 			return err
 		}
 		fmt.Fprintf(m.Progress, "%s is a member.\n", node.Name)
@@ -109,7 +115,7 @@ func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
 // Drain returns when the named machines hold nothing.
 func (m *Mover) Drain(ctx context.Context, names []string) error {
 	for _, name := range names {
-		if err := m.change(ctx, "DRAIN", name); err != nil {
+		if _, err := m.change(ctx, "DRAIN", name); err != nil {
 			return err
 		}
 	}
@@ -124,12 +130,13 @@ func (m *Mover) Remove(ctx context.Context, names []string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := m.change(ctx, "REMOVE", name); err != nil {
+		if _, err := m.change(ctx, "REMOVE", name); err != nil {
 			return err
 		}
 	}
 	err := m.spread(ctx, func() bool {
-		return !slices.ContainsFunc(MembersOf(m.layout), func(member Member) bool { return slices.Contains(names, member.Name) })
+		named := func(member Member) bool { return slices.Contains(names, member.Name) }
+		return !slices.ContainsFunc(MembersOf(m.layout), named)
 	})
 	if err != nil {
 		return fmt.Errorf("the removal is not yet in force everywhere: %w", err)
@@ -162,7 +169,8 @@ func (m *Mover) spread(ctx context.Context, changed func() bool) error {
 			continue
 		}
 		if len(silent) > 0 {
-			fmt.Fprintf(m.Progress, "Not answering, and to learn of this on returning: %s.\n", strings.Join(silent, ", "))
+			fmt.Fprintf(m.Progress, "No answer from %s; each learns of this on its return.\n",
+				strings.Join(silent, ", "))
 		}
 		break
 	}

@@ -68,7 +68,8 @@ type groupState struct {
 
 // Summarize builds an overview from a survey. It leaves out the nodes that know that they were removed.
 func Summarize(answers []Answer) *Overview {
-	answers = slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Report != nil && a.Report.Removed })
+	removed := func(answer Answer) bool { return answer.Report != nil && answer.Report.Removed }
+	answers = slices.DeleteFunc(slices.Clone(answers), removed)
 	o := &Overview{Nodes: answers, Shards: []Shard{}, Blocked: []Blockage{}, Problems: []Problem{}, BehindMilliseconds: map[string]map[string]int64{}}
 	groups := map[groupName]groupState{}
 	for _, answer := range answers {

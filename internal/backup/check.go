@@ -23,11 +23,13 @@ func (c Checker) Check(folder string) (archive.Manifest, error) {
 	}
 	latest, now := manifest.Cut.Latest(), hlc.At(time.Now())
 	if latest > hlc.Horizon {
-		return manifest, fmt.Errorf("the backup has the timestamp %d, which no cluster can have issued; use another", latest)
+		return manifest, fmt.Errorf("the backup has the timestamp %d, which no cluster can have issued; use another",
+			latest)
 	}
 	if latest > hlc.LatestCredible(now, now) && !c.AllowFuture {
-		return manifest, fmt.Errorf("the backup has timestamps of %s, far ahead of this machine's clock, and would leave the "+
-			"cluster's there; if a clock is or was wrong, and the backup is genuine, give --allow-future",
+		return manifest, fmt.Errorf("the backup has timestamps of %s, far ahead of this machine's clock, "+
+			"and would leave the cluster's there; if a clock is or was wrong, "+
+			"and the backup is genuine, give --allow-future",
 			time.UnixMicro(int64(latest)).UTC().Format(time.DateOnly))
 	}
 	return manifest, nil

@@ -15,7 +15,8 @@ func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
 		written, err := Make(folder, order)
 		for index, path := range written {
 			written[index] = filepath.Base(path)
-			if info, _ := os.Stat(path); path != TrustPath(folder) && written[index] != revocationsFile && info.Mode().Perm() != 0o600 {
+			public := path == TrustPath(folder) || written[index] == revocationsFile
+			if info, _ := os.Stat(path); !public && info.Mode().Perm() != 0o600 {
 				t.Errorf("%s holds a key, and has mode %v", path, info.Mode())
 			}
 		}
@@ -33,7 +34,8 @@ func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
 	expect(Order{Renew: true}, "operator.pem", "us-1.pem", "us-2.pem")
 	expect(Order{Revoke: []Holder{Node("us-2")}}, "revoked.toml", "us-2.pem")
 	expect(Order{})
-	if written, err := Make(folder, Order{Hosts: hosts, Revoke: []Holder{Node("su-2")}}); err == nil || len(written) > 0 {
+	misspelt := Order{Hosts: hosts, Revoke: []Holder{Node("su-2")}}
+	if written, err := Make(folder, misspelt); err == nil || len(written) > 0 {
 		t.Errorf("revoking a misspelt name wrote %v (%v)", written, err)
 	}
 

@@ -15,8 +15,8 @@ import (
 
 const revocationsFile = "revoked.toml"
 
-const revocationsHeading = "# How often each holder's certificates have been revoked. `tidemark certs --revoke` writes this.\n" +
-	"# Copy it to every node, and run `tidemark reload`.\n"
+const revocationsHeading = "# How often each holder's certificates have been revoked.\n" +
+	"# `tidemark certs --revoke` writes this. Copy it to every node, and run `tidemark reload`.\n"
 
 // revocations counts how often each holder's certificates have been revoked.
 //

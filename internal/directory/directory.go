@@ -85,6 +85,9 @@ func decode(encoded []byte, known *topology.Map) *topology.Map {
 	if decoded == nil || len(decoded.Shards) != len(known.Shards) || decoded.Version >= known.Version && len(decoded.Nodes) < len(known.Nodes) {
 		return nil
 	}
+	if known.TokenKeys.Usable() && !decoded.TokenKeys.Usable() {
+		return nil
+	}
 	return decoded
 }
 

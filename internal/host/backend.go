@@ -106,12 +106,17 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return encode(h.layout.Load())
 	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
 		return h.changeMap(ctx, words[0], words[1])
+	case is("TOKEN-KEY", 2) && strings.EqualFold(words[1], "ADD"):
+		return h.addTokenKey(ctx)
+	case is("TOKEN-KEY", 3):
+		return h.changeTokenKeys(ctx, words[1], words[2])
 	case is("FENCE", 1):
 		return h.fence(ctx)
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, and STRIKE, ADD, DRAIN or REMOVE <node>")
+	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, " +
+		"and STRIKE, ADD, DRAIN or REMOVE <node>")
 }
 
 func (h *host) strike(name string) (string, error) {

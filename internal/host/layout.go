@@ -16,6 +16,7 @@ func (h *host) followMap(agreed *topology.Map) {
 	current := h.Config.Readdress(agreed)
 	h.endpoint.Follow(current)
 	h.noteOwnState(current)
+	h.tokens.SetKeys(current.TokenKeys)
 	h.layout.Store(current)
 	go func() {
 		if err := h.keeper.Follow(agreed); err != nil {
@@ -40,15 +41,21 @@ func (h *host) changeMap(ctx context.Context, verb, argument string) (string, er
 		}
 		change = placement.Add(added)
 	}
+	err := h.applyChange(ctx, change)
+	h.Logger.Info("an operator asked to change the shard map", "verb", verb, "node", argument, "error", err)
+	return "OK", err
+}
+
+// applyChange has a change of the map agreed. It returns only after the core has called change, or never will.
+func (h *host) applyChange(ctx context.Context, change placement.Change) error {
 	outcome := make(chan error, 1)
 	if !h.loop.try(func() { h.core.ChangeMap(change, func(err error) { outcome <- err }) }) {
-		return "", errStalled
+		return errStalled
 	}
 	select {
 	case err := <-outcome:
-		h.Logger.Info("an operator asked to change the shard map", "verb", verb, "node", argument, "error", err)
-		return "OK", err
+		return err
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return ctx.Err()
 	}
 }

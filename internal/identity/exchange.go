@@ -5,24 +5,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
 )
 
 const pollInterval = 200 * time.Millisecond
 
-// question asks a node for its identity. With an offer, a node that has none takes that one first.
+// question asks a node for its identity.
 type question struct {
-	Offer *Identity `json:"offer,omitempty"`
+	// Found, unless nil, has the node first make a new cluster with this map. It must have none.
+	Found *topology.Map `json:"found,omitempty"`
 }
 
 // Keeper holds one node's identity, or the lack of one, and answers others' questions about it.
@@ -54,7 +52,24 @@ func (k *Keeper) Adopt(offered *Identity) error {
 	if k.current != nil {
 		return nil
 	}
-	if offered.ID == "" || len(offered.Secret) == 0 || offered.DigestKey == (keyed.Key{}) || !offered.Map.WellFormed() {
+	return k.adopt(offered)
+}
+
+// adopt must be called with the mutex held.
+func (k *Keeper) adopt(offered *Identity) error {
+	if err := k.check(offered); err != nil {
+		return err
+	}
+	if err := offered.Save(k.folder, k.name); err != nil {
+		return err
+	}
+	k.current = offered
+	return nil
+}
+
+// check fails unless this node could run with an identity.
+func (k *Keeper) check(offered *Identity) error {
+	if !offered.complete() {
 		return errors.New("the offered identity is incomplete")
 	}
 	if err := k.config.Matches(offered.Map); err != nil {
@@ -63,10 +78,6 @@ func (k *Keeper) Adopt(offered *Identity) error {
 	if offered.Map.Find(k.name) == topology.Nobody {
 		return fmt.Errorf("the cluster has no node called %s", k.name)
 	}
-	if err := offered.Save(k.folder, k.name); err != nil {
-		return err
-	}
-	k.current = offered
 	return nil
 }
 
@@ -84,23 +95,54 @@ func (k *Keeper) Follow(layout *topology.Map) error {
 }
 
 // Answer is the node's transport.Config.Answer.
-func (k *Keeper) Answer(_ certificate.Holder, encoded json.RawMessage) (json.RawMessage, error) {
+func (k *Keeper) Answer(asker certificate.Holder, encoded json.RawMessage) (json.RawMessage, error) {
 	var asked question
 	if err := json.Unmarshal(encoded, &asked); err != nil {
 		return nil, err
 	}
-	if asked.Offer != nil {
-		if err := k.Adopt(asked.Offer); err != nil {
+	if asked.Found != nil {
+		if err := k.found(asker, asked.Found); err != nil {
 			return nil, err
 		}
 	}
-	return json.Marshal(k.Current())
+	current := k.Current()
+	if current != nil && !current.hasMember(asker) {
+		current = &Identity{ID: current.ID}
+	}
+	return json.Marshal(current)
 }
 
-// Await returns once the node has an identity. It asks its peers until one has a map that lists it.
+// hasMember goes by the very map that has the keys, so no key reaches a node that was removed before it was made.
+func (i *Identity) hasMember(asker certificate.Holder) bool {
+	if asker == certificate.Unchecked {
+		return true
+	}
+	name, isNode := asker.NodeName()
+	state, listed := i.stateOf(name)
+	return isNode && listed && state != topology.Removed
+}
+
+// found makes the id and the secrets here, so that the founder can neither know the secrets
+// nor pass its map off as that of a cluster that exists.
+func (k *Keeper) found(asker certificate.Holder, layout *topology.Map) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	switch {
+	case asker != certificate.Operator && asker != certificate.Unchecked:
+		return errors.New("only the operator may found a cluster")
+	case k.current != nil:
+		return errors.New("someone else founded the cluster just now")
+	}
+	return k.adopt(New(layout))
+}
+
+// Await returns once the node has an identity. It asks its peers until one takes it for a member.
 func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 	for k.Current() == nil {
-		if found, _ := commonest(survey(ctx, dial, k.witnesses())); found != nil && found.Map != nil && found.Map.Find(k.name) != topology.Nobody {
+		answers := withoutRemoved(survey(ctx, dial, k.witnesses()))
+		id, _ := commonest(answers)
+		found := latest(answers, id)
+		if _, listed := found.stateOf(k.name); listed {
 			return k.Adopt(found)
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
@@ -113,30 +155,29 @@ func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 // CheckAgainstPeers fails if the node's folder is plainly another cluster's:
 // if more peers share some other identity than share this one, the node
 // included. A tie proves nothing, and then the peers just refuse each other.
+//
+// It also takes the latest map that they have. So a node that was down, or has an old disk,
+// knows of new keys, retired ones and removed nodes before it hears from any client or peer.
 func (k *Keeper) CheckAgainstPeers(ctx context.Context, dial transport.DialFunc) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // a cut-off node must still start
 	defer cancel()
 	own := k.Current()
-	found, holders := commonest(append([]answer{{identity: own}}, survey(ctx, dial, k.witnesses())...))
-	if found.ID != own.ID {
+	answers := append([]answer{{name: k.name, identity: own}}, survey(ctx, dial, k.witnesses())...)
+	if id, holders := commonest(answers); id != own.ID {
 		return fmt.Errorf("%s holds data of cluster %s, but %s belong to cluster %s; give this node its own folder or an empty one",
-			k.folder, own.ID, strings.Join(holders, ", "), found.ID)
+			k.folder, own.ID, strings.Join(holders, ", "), id)
 	}
-	return nil
-}
-
-// witnesses picks a few peers at random, so that a large cluster does not ask all to all.
-func (k *Keeper) witnesses() []config.Node {
-	const count = 8
-	peers := slices.DeleteFunc(slices.Clone(k.config.Nodes), func(node config.Node) bool { return node.Name == k.name })
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers[:min(count, len(peers))]
+	found := latest(withoutRemoved(answers), own.ID)
+	if found == nil || k.check(found) != nil || len(found.Map.Shards) != len(own.Map.Shards) {
+		return nil
+	}
+	return k.Follow(found.Map)
 }
 
 // Found makes a new cluster of the configured nodes, all of which must be
-// running and empty, and returns when all have its identity.
+// running and empty, and returns its id and map when all have its identity.
 //
-// Only the first node is offered the identity, and the rest fetch it. So
+// Only the first node is asked to make the identity, and the rest fetch it. So
 // founding is one durable write, and of two founders at most one succeeds.
 func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config) (*Identity, error) {
 	var obstacles []error
@@ -150,14 +191,12 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 	if len(obstacles) > 0 {
 		return nil, fmt.Errorf("every node must be running first, since one that cannot be reached might hold a cluster already:\n%w", errors.Join(obstacles...))
 	}
-	founded := New(settings.NewMap())
-	switch first := ask(ctx, dial, settings.Nodes[0], question{founded}); {
-	case first.err != nil:
+	layout := settings.NewMap()
+	first := ask(ctx, dial, settings.Nodes[0], question{Found: layout})
+	if first.identity == nil {
 		return nil, fmt.Errorf("%s did not confirm the new cluster: %w", first.name, first.err)
-	case first.identity == nil || first.identity.ID != founded.ID:
-		return nil, errors.New("someone else founded the cluster just now")
 	}
-	return founded, awaitSpread(ctx, dial, settings.Nodes)
+	return &Identity{ID: first.identity.ID, Map: layout}, awaitSpread(ctx, dial, settings.Nodes)
 }
 
 func awaitSpread(ctx context.Context, dial transport.DialFunc, nodes []config.Node) error {
@@ -208,22 +247,6 @@ func survey(ctx context.Context, dial transport.DialFunc, nodes []config.Node) [
 	}
 	asking.Wait()
 	return answers
-}
-
-// commonest returns the identity that most answers have, the earliest in a tie, and who has it.
-func commonest(answers []answer) (found *Identity, holders []string) {
-	names := map[string][]string{}
-	for _, answer := range answers {
-		if answer.identity != nil {
-			names[answer.identity.ID] = append(names[answer.identity.ID], answer.name)
-		}
-	}
-	for _, answer := range answers {
-		if answer.identity != nil && len(names[answer.identity.ID]) > len(holders) {
-			found, holders = answer.identity, names[answer.identity.ID]
-		}
-	}
-	return found, holders
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

@@ -1,8 +1,9 @@
-// Package identity owns what makes a set of machines one cluster: its id, the
-// secret that signs its tokens, and a shard map to start from.
+// Package identity owns what makes a set of machines one cluster: its id, its
+// secrets, and a shard map to start from.
 //
-// An identity is made once, by Found, and only its map changes. A node that has none
-// never makes one up: it gets it from the founder or from a peer.
+// An identity is made once, by the node that Found asks, and only its map changes. A
+// node that has none never makes one up unasked: it gets it from a peer. Only members
+// are given the secrets, and the operator never sees them.
 package identity
 
 import (
@@ -23,27 +24,86 @@ import (
 const FileName = "identity.json"
 
 // version numbers the format of the file and of the folder around it.
-const version = 3
+const version = 4
 
 // ErrDamaged means that a stored identity cannot be trusted.
 var ErrDamaged = errors.New("the identity file is damaged")
 
-// Identity is the same on every node of a cluster.
+// Identity is the same on every node of a cluster. Whoever is no member gets only its ID.
 type Identity struct {
-	ID     string        `json:"id"`
-	Secret []byte        `json:"secret"`
-	Map    *topology.Map `json:"map"`
+	ID string `json:"id"`
+	// Map includes the keys that sign tokens.
+	Map *topology.Map `json:"map,omitempty"`
 	// DigestKey keys the digests in stored rows. It is a secret, and unlike the tokens' it can never change.
-	DigestKey keyed.Key `json:"digest_key"`
+	DigestKey keyed.Key `json:"digest_key,omitzero"`
 }
 
 // New makes the identity of a new cluster.
 func New(layout *topology.Map) *Identity {
-	secret := make([]byte, 32)
-	rand.Read(secret)
-	var digestKey keyed.Key
-	rand.Read(digestKey[:])
-	return &Identity{ID: rand.Text(), Secret: secret, Map: layout, DigestKey: digestKey}
+	made := &Identity{ID: rand.Text(), Map: layout.Clone()}
+	made.Map.TokenKeys = topology.FirstTokenKeys(NewTokenSecret())
+	rand.Read(made.DigestKey[:])
+	return made
+}
+
+// NewTokenSecret makes a secret that owes nothing to any earlier one.
+func NewTokenSecret() (secret topology.TokenSecret) {
+	rand.Read(secret[:])
+	return secret
+}
+
+func (i *Identity) complete() bool {
+	return i.ID != "" && i.DigestKey != keyed.Key{} && i.Map.WellFormed() && i.Map.TokenKeys.Usable()
+}
+
+// stateOf says what the map has of a node. The identity may be nil, or have no map.
+func (i *Identity) stateOf(name string) (state topology.State, listed bool) {
+	if i == nil || i.Map == nil {
+		return state, false
+	}
+	id := i.Map.Find(name)
+	if id == topology.Nobody {
+		return state, false
+	}
+	return i.Map.Nodes[id].State, true
+}
+
+// jsonForm is an identity as JSON, with the secrets that a map's own JSON leaves out.
+type jsonForm struct {
+	*fields
+	TokenSecrets map[uint64][]byte `json:"token_secrets,omitempty"`
+}
+
+// fields is Identity without its methods.
+type fields Identity
+
+// MarshalJSON includes the secrets.
+func (i *Identity) MarshalJSON() ([]byte, error) {
+	whole := jsonForm{(*fields)(i), map[uint64][]byte{}}
+	for _, key := range i.tokenKeys() {
+		whole.TokenSecrets[key.Number] = key.Secret[:]
+	}
+	return json.Marshal(whole)
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (i *Identity) UnmarshalJSON(content []byte) error {
+	whole := jsonForm{fields: (*fields)(i)}
+	if err := json.Unmarshal(content, &whole); err != nil {
+		return err
+	}
+	keys := i.tokenKeys()
+	for index := range keys {
+		copy(keys[index].Secret[:], whole.TokenSecrets[keys[index].Number])
+	}
+	return nil
+}
+
+func (i *Identity) tokenKeys() []topology.TokenKey {
+	if i.Map == nil {
+		return nil
+	}
+	return i.Map.TokenKeys.Accepted
 }
 
 // envelope is the file. Its checksum covers the record, version included, so

@@ -87,7 +87,8 @@ func TestOneOfManyFoundersWins(t *testing.T) {
 		t.Fatalf("%d founders succeeded", len(winners))
 	}
 	for _, keeper := range keepers {
-		if stored, err := Load(keeper.folder, keeper.name); !reflect.DeepEqual(stored, winners[0]) {
+		stored, err := Load(keeper.folder, keeper.name)
+		if !reflect.DeepEqual(stored, keepers[0].Current()) || stored.ID != winners[0].ID {
 			t.Errorf("%s stored %+v, %v", keeper.name, stored, err)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // not left to guard them alone: a node also refuses a time that the cluster cannot have reached.
 
 var errIncredible = command.Errorf(command.Behind,
-	"the token names a time far beyond any that this region has heard of; retry, or go back to the region that issued it")
+	"the token names a time far beyond any that this region knows of; retry, or go back to where it was issued")
 
 // latestKnown returns the latest timestamp that the cluster is known to have reached.
 func (n *Node) latestKnown() hlc.Timestamp {

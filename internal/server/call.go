@@ -42,7 +42,7 @@ type call struct {
 	next      *call
 
 	// These outlast reuse, so that a read allocates nothing.
-	token     []byte // as the client sent it, if it sent exactly one
+	token     []byte // as the client sent it, if it sent exactly one, of the key that signs
 	storage   []byte
 	reply     []byte
 	arguments [][]byte

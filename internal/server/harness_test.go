@@ -21,7 +21,7 @@ import (
 
 const patience = 30 * time.Second
 
-var signer = token.NewSigner([]byte("secret"))
+var signer = token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
 
 // tokenAt returns a token whose past is one timestamp in the first region.
 func tokenAt(timestamp hlc.Timestamp) string {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/token"
 )
 
 const (
@@ -66,7 +65,7 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	if request.Past, err = c.server.config.Tokens.Parse(words[1]); err != nil {
 		return err
 	}
-	if len(words[1]) == token.Length {
+	if c.server.config.Tokens.Fresh(words[1]) {
 		call.token = append(call.token, words[1]...)
 	}
 	if words, err = parseOptions(request, words[2:]); err != nil {

@@ -9,10 +9,11 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 var (
-	signer = NewSigner([]byte("secret"))
+	signer = NewSigner("ours", topology.FirstTokenKeys(topology.TokenSecret{1}))
 	sample = command.Past{Vector: hlc.Vector{5, 1 << 50, 7}, Complete: 0b011}
 )
 
@@ -44,7 +45,7 @@ func TestBadTokensAreRefused(t *testing.T) {
 }
 
 func expectAlterationsRefused(t *testing.T, good string) {
-	foreign := string(NewSigner([]byte("another secret")).Append(nil, sample))
+	foreign := string(NewSigner("ours", topology.FirstTokenKeys(topology.TokenSecret{2})).Append(nil, sample))
 	bad := []string{"", ",", "--", good + ",", "," + good, good[1:], good + "A", good[:Length-4], good[:Length] + "AAAAAAAAAAAA", foreign, good + "," + foreign}
 	for index := range good {
 		for replacement := range 256 {

@@ -2,7 +2,7 @@ package topology
 
 import "github.com/quayside/tidemark/internal/wire"
 
-// Encode returns the map as logs, stores and peers have it.
+// Encode returns the map as logs, stores and peers have it. That includes its secrets.
 func (m *Map) Encode() []byte {
 	var w wire.Writer
 	w.Uint(m.Version)
@@ -10,6 +10,7 @@ func (m *Map) Encode() []byte {
 		w.String(region)
 	}
 	w.Byte(byte(m.Home))
+	m.TokenKeys.encode(&w)
 	w.Count(len(m.Nodes))
 	for _, node := range m.Nodes {
 		for _, text := range [...]string{node.Name, node.Rack, node.ClientAddress, node.PeerAddress, string(node.State)} {
@@ -34,6 +35,7 @@ func Decode(encoded []byte) *Map {
 	text := func() string { return string(r.Blob()) }
 	ids := func() []NodeID { return DecodeIDs[NodeID](r) }
 	m := &Map{Version: r.Uint(), Regions: [...]string{text(), text(), text()}, Home: r.Region()}
+	m.TokenKeys = decodeTokenKeys(r)
 	for count := r.Count(); count > 0 && r.More(); count-- {
 		m.Nodes = append(m.Nodes, Node{
 			Name: text(), Rack: text(), ClientAddress: text(), PeerAddress: text(), State: State(text()), Region: r.Region(), Dead: r.Bool(),

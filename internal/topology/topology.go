@@ -1,5 +1,6 @@
 // Package topology owns the shard map: which nodes exist, and which of them
-// hold each shard. Maps are numbered, and two with one number are the same.
+// hold each shard. A map also carries the keys that sign tokens.
+// Maps are numbered, and two with one number are the same.
 package topology
 
 import (
@@ -69,6 +70,8 @@ type Map struct {
 	Home   hlc.Region `json:"home"`
 	Nodes  []Node     `json:"nodes"`
 	Shards []Shard    `json:"shards"`
+
+	TokenKeys TokenKeys `json:"token_keys,omitzero"`
 }
 
 // New spreads shards evenly over nodes. Every region needs at least one node.
@@ -112,6 +115,7 @@ func (m *Map) ring(region hlc.Region) []NodeID {
 func (m *Map) Clone() *Map {
 	cloned := *m
 	cloned.Nodes, cloned.Shards = slices.Clone(m.Nodes), slices.Clone(m.Shards)
+	cloned.TokenKeys.Accepted = slices.Clone(m.TokenKeys.Accepted)
 	for index := range cloned.Shards {
 		shard := &cloned.Shards[index]
 		shard.Leaving = slices.Clone(shard.Leaving)

@@ -16,7 +16,7 @@ import (
 const (
 	// Both ends open with the magic word and a version byte. All else may change with the version.
 	magic   = "TIDEMARK"
-	version = 6
+	version = 7
 
 	maxGreetingBytes = 2 << 20
 	// connectTimeout is short because the kernel's own retries back off, and

@@ -203,7 +203,8 @@ func TestARevokedCertificateIsShutOutAndItsSuccessorIsNot(t *testing.T) {
 			t.Errorf("the revoked certificate of %s got %v", whose, err)
 		}
 	}
-	for _, dial := range []DialFunc{bystander, ours.dialer(t, certificate.Node("a")), ours.dialer(t, certificate.Operator)} {
+	good := []DialFunc{bystander, ours.dialer(t, certificate.Node("a")), ours.dialer(t, certificate.Operator)}
+	for _, dial := range good {
 		if _, err := Ask(t.Context(), dial, "b", b.address, []byte("1")); err != nil {
 			t.Errorf("a good certificate got %v", err)
 		}
@@ -214,7 +215,8 @@ func TestARemovedNodeIsHungUpOnAndRefusedUntilItIsAddedAgain(t *testing.T) {
 	ours := newAuthority(t)
 	b, dial := startSecured(t, ours.keys(t, certificate.Node("b"))), ours.dialer(t, certificate.Node("a"))
 	follow := func(version uint64, state topology.State) {
-		b.endpoint.Follow(&topology.Map{Version: version, Nodes: []topology.Node{{Name: "a", State: state}, {Name: "b"}, {Name: "c"}}})
+		nodes := []topology.Node{{Name: "a", State: state}, {Name: "b"}, {Name: "c"}}
+		b.endpoint.Follow(&topology.Map{Version: version, Nodes: nodes})
 	}
 	follow(1, topology.Draining)
 	open, err := b.connect(t, dial)

@@ -28,7 +28,7 @@ var absurdStamps = map[string]hlc.Timestamp{
 func (m *machines) stealSigner(name string) *token.Signer {
 	stolen, err := identity.Load(m.folder(name), name)
 	must(m.t, err)
-	return token.NewSigner(stolen.Secret)
+	return token.NewSigner(stolen.ID, stolen.Map.TokenKeys)
 }
 
 // expectUnharmed fails unless every level works everywhere, and timestamps still follow real time.
@@ -48,6 +48,7 @@ func (m *machines) expectUnharmed() {
 }
 
 func TestAForgedTimestampInATokenHarmsNothing(t *testing.T) {
+	requests := []string{"CAUSAL GET k", "CAUSAL SCAN 0", "EVENTUAL SET k v", "CAUSAL SET k v", "STRONG INCR n"}
 	for what, stamp := range absurdStamps {
 		t.Run(what, func(t *testing.T) {
 			m := foundMachines(t)
@@ -56,9 +57,10 @@ func TestAForgedTimestampInATokenHarmsNothing(t *testing.T) {
 				{Vector: hlc.Vector{stamp, 0, 0}},
 				{Vector: hlc.Vector{0, stamp, stamp}, Complete: 0b111},
 			} {
-				for _, request := range []string{"CAUSAL GET k", "CAUSAL SCAN 0", "EVENTUAL SET k v", "CAUSAL SET k v", "STRONG INCR n"} {
+				forged := signer.Append(nil, past)
+				for _, request := range requests {
 					level, rest, _ := strings.Cut(request, " ")
-					got := ask(t, m.clients["us-1"], fmt.Sprintf("%s %s TIMEOUT 50 %s", level, signer.Append(nil, past), rest))
+					got := ask(t, m.clients["us-1"], fmt.Sprintf("%s %s TIMEOUT 50 %s", level, forged, rest))
 					if !strings.HasPrefix(got, "BADTOKEN") && !strings.HasPrefix(got, "BEHIND") {
 						t.Errorf("%s with the past %v gave %q", request, past, got)
 					}
@@ -91,7 +93,8 @@ func TestAForgedTimestampInABackupHarmsNothing(t *testing.T) {
 	} {
 		for _, stamp := range stamps {
 			forged := service.Message{Vector: hlc.Vector{stamp, 0, 0}, Data: page}
-			if _, err := admin.Call(t.Context(), to.clients["us-1"], "TIDEMARK", "BACKUP", string(verb), forged.Encode()); err == nil {
+			_, err := admin.Call(t.Context(), to.clients["us-1"], "TIDEMARK", "BACKUP", string(verb), forged.Encode())
+			if err == nil {
 				t.Errorf("%s with the timestamp %d was carried out", verb, stamp)
 			}
 		}

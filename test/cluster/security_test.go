@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -146,10 +147,21 @@ func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
 	m.expectNoSecretInLogs()
 }
 
-func (m *secureMachines) expectNoSecretInLogs() {
+// tokenSecrets returns the secrets that us-1 has, in each form in which one might be printed.
+func (m *secureMachines) tokenSecrets() (secrets []string) {
 	cluster, err := identity.Load(m.folder("us-1"), "us-1")
 	must(m.t, err)
-	secrets := []string{base64.StdEncoding.EncodeToString(cluster.Secret), fmt.Sprintf("%x", cluster.Secret), fmt.Sprint(cluster.Secret)}
+	for _, key := range cluster.Map.TokenKeys.Accepted {
+		secret := key.Secret[:]
+		asJSON, _ := json.Marshal(key.Secret)
+		secrets = append(secrets, base64.StdEncoding.EncodeToString(secret), fmt.Sprintf("%x", secret))
+		secrets = append(secrets, fmt.Sprint(secret), string(asJSON), string(secret))
+	}
+	return secrets
+}
+
+func (m *secureMachines) expectNoSecretInLogs() {
+	secrets := m.tokenSecrets()
 	for _, password := range m.passwords {
 		secrets = append(secrets, password)
 	}

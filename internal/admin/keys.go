@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+)
+
+// RotateTokenKey has a new key sign tokens, while those of the old keys stay good. No node signs
+// with it before every member that answers accepts it, so no client meets a node that cannot check it.
+func (m *Mover) RotateTokenKey(ctx context.Context) error {
+	added, err := m.change(ctx, "TOKEN-KEY", "ADD")
+	if err != nil {
+		return err
+	}
+	number, err := strconv.ParseUint(added, 10, 64)
+	if err != nil {
+		return fmt.Errorf("a node gave %q as the new key's number; use the same release of tidemark as the nodes", added)
+	}
+	if err := m.spread(ctx, func() bool { return m.layout.TokenKeys.Newest() >= number }); err != nil {
+		return fmt.Errorf("the old key still signs, as the new one has not reached every node: %w", err)
+	}
+	if _, err := m.change(ctx, "TOKEN-KEY", "USE", added); err != nil {
+		return err
+	}
+	if err := m.spread(ctx, func() bool { return m.layout.TokenKeys.Signing >= number }); err != nil {
+		return fmt.Errorf("some nodes may still sign with the old key: %w", err)
+	}
+	fmt.Fprintf(m.Progress, "Key %d signs tokens. Those of older keys are good until `tidemark token-key retire`.\n",
+		number)
+	return nil
+}
+
+// RetireTokenKeys has the tokens of all keys before the one that signs refused.
+func (m *Mover) RetireTokenKeys(ctx context.Context) error {
+	if err := m.refresh(ctx); err != nil {
+		return err
+	}
+	signing := m.layout.TokenKeys.Signing
+	// A rotation may have been interrupted, and left a node signing with a key that is about to go.
+	if err := m.spread(ctx, func() bool { return true }); err != nil {
+		return fmt.Errorf("nothing was retired: %w", err)
+	}
+	if _, err := m.change(ctx, "TOKEN-KEY", "RETIRE", strconv.FormatUint(signing, 10)); err != nil {
+		return err
+	}
+	retired := func() bool {
+		accepted := m.layout.TokenKeys.Accepted
+		return len(accepted) > 0 && accepted[0].Number >= signing
+	}
+	if err := m.spread(ctx, retired); err != nil {
+		return fmt.Errorf("some nodes may still accept the old keys: %w", err)
+	}
+	fmt.Fprintf(m.Progress, "Tokens of keys before %d are refused.\n", signing)
+	return nil
+}

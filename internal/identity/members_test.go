@@ -1,0 +1,78 @@
+package identity
+
+import (
+	"encoding/json"
+	"reflect"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/transport"
+)
+
+// later returns an identity after a change of its map.
+func later(earlier *Identity, change func(*topology.Map)) *Identity {
+	changed := *earlier
+	changed.Map = earlier.Map.Clone()
+	changed.Map.Version++
+	change(changed.Map)
+	return &changed
+}
+
+func rotate(layout *topology.Map) {
+	layout.TokenKeys.Add(NewTokenSecret())
+	layout.TokenKeys.Use(layout.TokenKeys.Newest())
+}
+
+func removeAP(layout *topology.Map) { layout.Nodes[layout.Find("ap")].State = topology.Removed }
+
+func TestOnlyAMemberIsToldMoreThanTheID(t *testing.T) {
+	settings, keepers := startKeepers(t)
+	whole := later(New(settings.NewMap()), removeAP)
+	keepers[0].Adopt(whole)
+	for asker, want := range map[certificate.Holder]*Identity{
+		certificate.Node("eu"):       whole,
+		certificate.Node("ap"):       {ID: whole.ID},
+		certificate.Node("outsider"): {ID: whole.ID},
+		certificate.Operator:         {ID: whole.ID},
+	} {
+		var got *Identity
+		encoded, err := keepers[0].Answer(asker, []byte("{}"))
+		if err != nil || json.Unmarshal(encoded, &got) != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%v was told %s, %v", asker, encoded, err)
+		}
+	}
+}
+
+func TestOnlyTheOperatorFoundsAndNeverSeesTheSecrets(t *testing.T) {
+	settings, keepers := startKeepers(t)
+	asked, _ := json.Marshal(question{Found: settings.NewMap()})
+	if _, err := keepers[0].Answer(certificate.Node("ap"), asked); err == nil || keepers[0].Current() != nil {
+		t.Fatal("a node's certificate founded a cluster")
+	}
+	answer, err := keepers[0].Answer(certificate.Operator, asked)
+	if err != nil || string(answer) != `{"id":"`+keepers[0].Current().ID+`"}` {
+		t.Errorf("the founder was told %s, %v", answer, err)
+	}
+}
+
+func TestAStartingNodeTakesTheLatestKeysButNotFromARemovedOne(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		settings, keepers := startKeepers(t)
+		founded := New(settings.NewMap())
+		genuine := later(later(founded, removeAP), rotate)
+		keepers[1].Adopt(genuine)
+		keepers[2].Adopt(later(later(later(founded, rotate), rotate), rotate))
+		start := keepers[0].Await
+		if disk == "old" {
+			keepers[0].Adopt(founded)
+			start = keepers[0].CheckAgainstPeers
+		}
+		if err := start(t.Context(), transport.DialTCP); err != nil {
+			t.Fatal(err)
+		}
+		if stored, err := Load(keepers[0].folder, "us"); !reflect.DeepEqual(stored, genuine) {
+			t.Errorf("on an %s disk the node stored %+v, %v", disk, stored, err)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package identity
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// witnesses picks a few peers at random, so that a large cluster does not ask all to all.
+func (k *Keeper) witnesses() []config.Node {
+	const count = 8
+	own := k.Current()
+	peers := slices.DeleteFunc(slices.Clone(k.config.Nodes), func(node config.Node) bool {
+		state, _ := own.stateOf(node.Name)
+		return node.Name == k.name || state == topology.Removed
+	})
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(count, len(peers))]
+}
+
+// withoutRemoved drops the answers of the nodes that the others call removed at least as often as not. A
+// removed machine may still be in the configuration, and could otherwise hand out a map and keys of its own.
+func withoutRemoved(answers []answer) []answer {
+	return slices.DeleteFunc(slices.Clone(answers), func(judged answer) bool {
+		removed, member := 0, 0
+		for _, other := range answers {
+			state, listed := other.identity.stateOf(judged.name)
+			switch {
+			case other.name == judged.name || !listed:
+			case state == topology.Removed:
+				removed++
+			default:
+				member++
+			}
+		}
+		return removed > 0 && removed >= member
+	})
+}
+
+// commonest returns the id that most answers have, the earliest in a tie, and who has it.
+func commonest(answers []answer) (id string, holders []string) {
+	names := map[string][]string{}
+	for _, answer := range answers {
+		if answer.identity != nil {
+			names[answer.identity.ID] = append(names[answer.identity.ID], answer.name)
+		}
+	}
+	for _, answer := range answers {
+		if answer.identity != nil && len(names[answer.identity.ID]) > len(holders) {
+			id, holders = answer.identity.ID, names[answer.identity.ID]
+		}
+	}
+	return id, holders
+}
+
+// latest returns the identity of a cluster that has the latest map, or nil if no answer has a map.
+func latest(answers []answer, id string) (found *Identity) {
+	for _, answer := range answers {
+		theirs := answer.identity
+		if theirs == nil || theirs.ID != id || theirs.Map == nil {
+			continue
+		}
+		if found == nil || theirs.Map.Version > found.Map.Version {
+			found = theirs
+		}
+	}
+	return found
+}
