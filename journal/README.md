@@ -38,6 +38,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Collecting tombstones](tombstones.md)
 - [Founding a cluster, and knowing whose data a folder holds](founding.md)
 - [Certificates, passwords and rights](security.md)
+- [What a stranger can cost](strangers.md)
 - [Hashes that a client cannot steer](hashes.md)
 - [Removed machines, token keys and forged time](token-keys.md)
 - [Knowing when a strong-only prefix is in force](strong-only.md)

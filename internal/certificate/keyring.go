@@ -8,7 +8,13 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/quayside/tidemark/internal/stranger"
 )
+
+// maxUnansweredBytes is how much an accepted connection may send for its handshake, and after that
+// for each read to return. It has room for the largest record, and for a post-quantum handshake several times.
+const maxUnansweredBytes = 20 << 10
 
 // Keyring secures connections with keys that can be replaced while it is in use.
 // A connection does its handshake at its first read or write, under that one's deadline.
@@ -62,12 +68,12 @@ func (r *Keyring) AsClient() *tls.Config {
 // AcceptClients secures a listener for clients.
 func (r *Keyring) AcceptClients(plain net.Listener) net.Listener {
 	settings := r.ForClients()
-	return listener{plain, func(socket net.Conn) net.Conn { return &connection{Conn: tls.Server(socket, settings)} }}
+	return listener{plain, func(socket net.Conn) *connection { return &connection{Conn: tls.Server(socket, settings)} }}
 }
 
 // AcceptPeers secures a listener, so that only nodes and the operator can send it a byte.
 func (r *Keyring) AcceptPeers(plain net.Listener) net.Listener {
-	return listener{plain, func(socket net.Conn) net.Conn { return r.secure(socket, tls.Server, anyHolder) }}
+	return listener{plain, func(socket net.Conn) *connection { return r.secure(socket, tls.Server, anyHolder) }}
 }
 
 // CallNode secures a dialled connection, so that only the named node can read it.
@@ -96,7 +102,7 @@ func (r *Keyring) identify(accepted net.Conn, wanted Holder) (Holder, error) {
 	return holderOf(presented[0]), nil
 }
 
-func (r *Keyring) secure(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, wanted Holder) net.Conn {
+func (r *Keyring) secure(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, wanted Holder) *connection {
 	peer := &connection{ring: r}
 	peer.Conn = side(socket, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -136,8 +142,20 @@ func Rejected(err error) bool {
 
 type connection struct {
 	*tls.Conn
-	ring   *Keyring // nil for a client
-	closed bool     // under the ring's mutex
+	meter  *stranger.Meter // nil if this end dialled
+	ring   *Keyring        // nil for a client
+	closed bool            // under the ring's mutex
+}
+
+// Read renews the allowance at each call, because TLS takes large handshake messages after the handshake too.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.meter != nil {
+		if err := c.Handshake(); err != nil {
+			return 0, err
+		}
+		c.meter.Allow(maxUnansweredBytes)
+	}
+	return c.Conn.Read(buffer)
 }
 
 // Close sends no farewell, which a stalled reader could hold up for seconds.
@@ -154,7 +172,7 @@ func (c *connection) Close() error {
 
 type listener struct {
 	net.Listener
-	secure func(net.Conn) net.Conn
+	secure func(net.Conn) *connection
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -162,5 +180,8 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.secure(socket), nil
+	meter := stranger.NewMeter(socket, maxUnansweredBytes)
+	secured := l.secure(meter)
+	secured.meter = meter
+	return secured, nil
 }

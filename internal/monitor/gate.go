@@ -38,6 +38,7 @@ func (g Gate) admit(onlyAdmins bool, next http.Handler) http.Handler {
 		case onlyAdmins && !user.Admin:
 			http.Error(reply, user.CheckAdmin().Message, http.StatusForbidden)
 		default:
+			noteLogin(request)
 			next.ServeHTTP(reply, request.WithContext(login.With(request.Context(), entry)))
 		}
 	})

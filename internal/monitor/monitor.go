@@ -18,16 +18,12 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/console"
 	"github.com/quayside/tidemark/internal/metrics"
 )
 
 const (
-	// mostConnections are served at once. More wait to be accepted.
-	mostConnections = 128
 	mostHeaderBytes = 16 << 10
 	readTimeout     = 10 * time.Second
 	// idleTimeout outlasts the usual pause between scrapes. It also bounds a reply, besides a profile's own length.
@@ -48,9 +44,10 @@ func Serve(listener net.Listener, config Config) (stop func() error) {
 	server := &http.Server{
 		Handler: config.routes(), MaxHeaderBytes: mostHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
+		ConnContext: withCaller, ConnState: renewAllowance,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug), // strangers must not fill the log
 	}
-	listener = netutil.LimitListener(listener, mostConnections)
+	listener = newListener(listener)
 	if keyring := config.Gate.Keyring; keyring != nil {
 		listener = tls.NewListener(listener, keyring.ForClients())
 	}

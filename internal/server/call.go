@@ -34,12 +34,15 @@ type call struct {
 	prefixed bool
 	// abandoned means that the client has its answer, and the backend still has the request.
 	abandoned bool
-	sent      command.Past // what the client's token said
-	resp3     bool
-	charged   int
-	readAt    time.Duration // on the server's clock; zero unless the call is for the backend
-	pipeline  *pipeline
-	next      *call
+	// orphaned means that the connection has closed, and the backend still has the request.
+	orphaned bool
+	sent     command.Past // what the client's token said
+	resp3    bool
+	charged  int
+	gathered int           // the memory charged besides, for the replies to some of several keys
+	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
+	pipeline *pipeline
+	next     *call
 
 	// These outlast reuse, so that a read allocates nothing.
 	token     []byte // as the client sent it, if it sent exactly one, of the key that signs

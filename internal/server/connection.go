@@ -1,7 +1,6 @@
 package server
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/stranger"
 )
 
 const (
@@ -38,9 +38,9 @@ type connection struct {
 	pipeline *pipeline
 	id       int64
 
-	policy           *access.Policy // under which user was last checked
-	user             *access.User   // nil for a stranger
-	place            *list.Element  // among the server's strangers
+	policy           *access.Policy  // under which user was last checked
+	user             *access.User    // nil for a stranger
+	place            *stranger.Place // among the server's strangers
 	strangerCommands int
 
 	name     string
@@ -64,8 +64,7 @@ func newConnection(s *Server, socket net.Conn, id int64) *connection {
 func (c *connection) run() {
 	defer context.AfterFunc(c.server.ctx, c.pipeline.abort)()
 	defer c.pipeline.close()
-	defer c.server.setStranger(c, false)
-	c.followPolicy()
+	defer c.leaveStrangers()
 	// A handshake takes long enough to hold up other clients.
 	if secure, isSecure := c.socket.(interface{ Handshake() error }); !isSecure || secure.Handshake() == nil {
 		c.server.reactor.Serve(c.pipeline.beneath, roundBytes, c.converse)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
@@ -82,37 +81,22 @@ func privateID(user string, id []byte) []byte {
 
 // become changes the connection's user. With nil it is a stranger, and must log in soon.
 func (c *connection) become(user *access.User) {
-	stranger := user == nil
-	if c.user = user; stranger == (c.place != nil) {
-		return
-	}
-	var deadline time.Time
-	if stranger {
-		deadline = time.Now().Add(c.server.config.Limits.Stall)
-	}
-	c.socket.SetReadDeadline(deadline)
-	c.server.setStranger(c, stranger)
-}
-
-func (s *Server) setStranger(c *connection, stranger bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if stranger {
-		c.place = s.strangers.PushBack(c.socket)
-	} else if c.place != nil {
-		s.strangers.Remove(c.place)
+	c.user = user
+	switch {
+	case user == nil && c.place == nil:
+		c.socket.SetReadDeadline(time.Now().Add(c.server.config.Limits.Stall))
+		c.place = c.server.strangers.Enter(c.socket)
+	case user != nil && c.place != nil:
+		c.socket.SetReadDeadline(time.Time{})
+		c.place.LogIn()
 		c.place = nil
 	}
 }
 
-// evictStranger closes the connection that has gone longest without logging in,
-// so that strangers cannot keep users out. The mutex is held.
-func (s *Server) evictStranger() (found bool) {
-	oldest := s.strangers.Front()
-	if oldest != nil {
-		s.strangers.Remove(oldest).(net.Conn).Close()
+func (c *connection) leaveStrangers() {
+	if c.place != nil {
+		c.place.Leave()
 	}
-	return oldest != nil
 }
 
 func (c *connection) auth(arguments [][]byte) ([]byte, *command.Error) {

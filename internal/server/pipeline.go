@@ -43,6 +43,7 @@ type pipeline struct {
 	memory     account
 	writing    bool
 	aborted    bool
+	orphans    int // calls that the backend still has after close
 	// session belongs to the bare command that is running, if there is one,
 	// and otherwise to the reading goroutine.
 	session     command.Past
@@ -216,7 +217,11 @@ func (p *pipeline) flush() {
 func (p *pipeline) finish(c *call, response command.Response) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.aborted || c.abandoned {
+	if c.abandoned {
+		return
+	}
+	if p.aborted {
+		p.drop(c)
 		return
 	}
 	switch bytes := replyBytes(response); {
@@ -243,9 +248,22 @@ func (c *call) postpone() (postponed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if postponed = c.mayWaitItsTurn(); postponed {
-		c.progress = dropped
+		p.drop(c)
 	}
 	return postponed
+}
+
+// drop notes that the backend has finished with a call that got no response. The mutex is held.
+func (p *pipeline) drop(c *call) {
+	c.progress = dropped
+	if !c.orphaned {
+		return
+	}
+	c.orphaned = false
+	p.orphans--
+	if p.orphans == 0 {
+		p.changed.Broadcast()
+	}
 }
 
 // mayWaitItsTurn leaves out strong reads, which would then take a round trip each. The mutex is held.
@@ -362,19 +380,34 @@ func (p *pipeline) hasAborted() bool {
 	return p.aborted
 }
 
-// close is the reader's last act.
+// close is the reader's last act. It returns once the backend has finished with every call, or the server
+// closes. Until then those calls stay charged and the connection keeps its place, or a client could
+// pass every limit by hanging up and calling again.
 func (p *pipeline) close() {
 	p.abort()
+	if len(p.batch) > 0 {
+		p.dispatch() // so that the backend has every running call
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for p.writing && !p.readerWrites {
 		p.changed.Wait()
 	}
 	// Calls that are still running must not keep the finished ones alive.
+	var orphanBytes int
 	for p.head != nil {
 		c := p.head
 		p.head, c.next = c.next, nil
+		if c.progress == running {
+			c.orphaned = true
+			p.orphans++
+			orphanBytes += c.charged + c.gathered
+		}
 	}
 	p.tail = nil
-	p.memory.refund(p.memory.held)
+	p.memory.refund(p.memory.held - orphanBytes)
+	for p.orphans > 0 && p.server.ctx.Err() == nil {
+		p.changed.Wait()
+	}
+	p.memory.refund(orphanBytes)
 }

@@ -19,7 +19,6 @@ package server
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,6 +34,7 @@ import (
 	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/resp"
 	"github.com/quayside/tidemark/internal/status"
+	"github.com/quayside/tidemark/internal/stranger"
 	"github.com/quayside/tidemark/internal/token"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -82,8 +82,12 @@ type Config struct {
 type Limits struct {
 	// Connections past this many are told OVERLOADED and closed, unless one that
 	// has not logged in can be closed instead. Each can hold about 100 KiB,
-	// and more with TLS, that TotalBytes does not count. Default 8192.
+	// and more with TLS, that TotalBytes does not count. One that has ended counts
+	// until the backend has finished its calls. Default 8192.
 	Connections int
+	// Strangers bounds the connections that have not logged in. One more closes another, as
+	// a stranger.Lobby chooses. Default 1024.
+	Strangers int
 	// A connection with this many unanswered requests is not read from. Default 1024.
 	Pending int
 	// Nor is one whose requests and unsent replies pass this size. Default 8 MiB.
@@ -99,6 +103,7 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	return Limits{
 		Connections:     cmp.Or(l.Connections, 8192),
+		Strangers:       cmp.Or(l.Strangers, 1024),
 		Pending:         cmp.Or(l.Pending, 1024),
 		ConnectionBytes: cmp.Or(l.ConnectionBytes, 8<<20),
 		TotalBytes:      cmp.Or(l.TotalBytes, 256<<20),
@@ -119,12 +124,12 @@ type Server struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	strangers    *stranger.Lobby // the clients that have not logged in
 	failedLogins atomic.Uint64
 
 	mutex     sync.Mutex
 	pipelines map[*pipeline]struct{} // one for each connection
 	accepted  int64
-	strangers list.List // the sockets of clients that have not logged in, oldest first
 }
 
 // New returns a server that is not yet listening.
@@ -134,6 +139,7 @@ func New(config Config) *Server {
 	config.Guard = cmp.Or(config.Guard, new(access.Guard))
 	config.Meter = cmp.Or(config.Meter, new(meter.Meter))
 	s := &Server{config: config, started: time.Now(), pipelines: map[*pipeline]struct{}{}}
+	s.strangers = stranger.NewLobby(config.Limits.Strangers)
 	s.reactor = reactor.New()
 	s.stopReactor = sync.OnceFunc(s.reactor.Start(runtime.GOMAXPROCS(0) / 2))
 	s.memory.free.Store(int64(config.Limits.TotalBytes))
@@ -149,6 +155,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
+			s.strangers.AwaitRoom()
 			s.welcome(socket)
 		case s.ctx.Err() != nil:
 			return nil
@@ -180,7 +187,7 @@ func (s *Server) welcome(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	if len(s.pipelines) >= s.config.Limits.Connections && !s.evictStranger() {
+	if len(s.pipelines) >= s.config.Limits.Connections && !s.strangers.Evict() {
 		// A new socket's buffer is empty, so only a TLS handshake waits for the client.
 		socket.SetDeadline(time.Now().Add(10 * time.Millisecond))
 		socket.Write(resp.AppendError(nil, string(command.Overloaded), "max number of clients reached"))
@@ -189,6 +196,7 @@ func (s *Server) welcome(socket net.Conn) {
 	}
 	s.accepted++
 	c := newConnection(s, socket, s.accepted)
+	c.followPolicy() // a stranger must be counted before the next is accepted
 	s.pipelines[c.pipeline] = struct{}{}
 	s.running.Go(func() {
 		c.run()

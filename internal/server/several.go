@@ -23,8 +23,7 @@ type gathering struct {
 	responses []command.Response // in the order of the keys
 	waiting   int
 	gathered  int  // the size of the replies so far, kept or not
-	charged   int  // the memory taken for those that are kept
-	starved   bool // a reply found no room, so the call must run again at its turn
+	starved   bool // a reply was not kept, so the call must run again at its turn, unless the client has gone
 	refused   bool // the client will get an error, whatever the other keys hold
 }
 
@@ -56,17 +55,17 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	p := g.call.pipeline
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.aborted {
-		return false
-	}
 	g.gathered += len(response.Reply)
 	switch size := replyBytes(response); {
+	case p.aborted:
+		g.starved = true
 	case g.call.request.Operation.Writes():
 		g.responses[index] = response // it is small, and paid for
 	case g.gathered > maxGatheredBytes:
 		g.responses[index].Error, g.refused = errReplyTooLarge, true
 	case size == 0 || p.charge(size, g.call == p.head):
-		g.responses[index], g.charged = response, g.charged+size
+		g.responses[index] = response
+		g.call.gathered += size
 	case g.call == p.head:
 		g.responses[index].Error, g.refused = errNoMemory, true
 	default:
@@ -82,7 +81,9 @@ func (g *gathering) postpone() (postponed bool) {
 	p := g.call.pipeline
 	p.mutex.Lock()
 	g.starved = g.starved || p.crowded.Load() && g.call.mayWaitItsTurn()
-	if postponed = g.starved || g.refused; postponed {
+	// A write runs on every key, even if its client has gone.
+	postponed = (g.starved || g.refused) && !g.call.request.Operation.Writes()
+	if postponed {
 		g.waiting--
 	}
 	last := postponed && g.waiting == 0
@@ -97,9 +98,12 @@ func (g *gathering) finish() {
 	c, p := g.call, g.call.pipeline
 	p.mutex.Lock()
 	if !p.aborted {
-		p.memory.refund(g.charged)
-		if g.starved && !c.abandoned {
-			c.progress = dropped
+		p.memory.refund(c.gathered)
+		c.gathered = 0
+	}
+	if g.starved && !c.abandoned {
+		p.drop(c)
+		if !p.aborted {
 			p.writeIfFirst(c)
 		}
 	}

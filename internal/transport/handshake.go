@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -113,6 +114,18 @@ func writeGreeting(connection net.Conn, greeting any) error {
 	writer.WriteByte(version)
 	writeFrame(writer, encoded)
 	return writer.Flush()
+}
+
+// greetingIsLarge waits for the length of a greeting, and consumes nothing. It leaves any error
+// for readGreeting, and does not wait on for a caller that speaks another protocol or version.
+func greetingIsLarge(reader *bufio.Reader) bool {
+	const openingBytes = len(magic) + 1
+	opening, err := reader.Peek(openingBytes)
+	if err != nil || string(opening[:len(magic)]) != magic || opening[len(magic)] != version {
+		return false
+	}
+	opening, err = reader.Peek(openingBytes + headerBytes)
+	return err == nil && binary.BigEndian.Uint32(opening[openingBytes:]) > smallGreetingBytes
 }
 
 func readGreeting(reader *bufio.Reader, greeting any) error {

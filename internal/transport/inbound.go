@@ -12,13 +12,18 @@ import (
 
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/reactor"
+	"github.com/quayside/tidemark/internal/stranger"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
 const (
-	// maxStrangers bounds the handshakes under way. One more ends the oldest, so
-	// idle connections cannot keep peers out.
-	maxStrangers        = 256
+	// maxStrangers bounds the handshakes under way. One more ends another, as a stranger.Lobby
+	// chooses, so that idle connections and floods cannot keep peers out.
+	maxStrangers = 1024
+	// maxLargeGreetings bounds, in the same way, those whose greeting is over smallGreetingBytes.
+	maxLargeGreetings  = 16
+	smallGreetingBytes = 4 << 10
+
 	readBufferBytes     = 64 << 10
 	acceptRetryInterval = 50 * time.Millisecond
 	// roundBytes is a peer's share of a round. Its heartbeats wait behind whatever that leaves unread.
@@ -38,22 +43,20 @@ func (e *Endpoint) accept() {
 			time.Sleep(acceptRetryInterval) // out of descriptors, or closed
 			continue
 		}
-		e.mutex.Lock()
-		if e.strangers = append(e.strangers, connection); len(e.strangers) > maxStrangers {
-			e.strangers[0].Close()
-			e.strangers = slices.Delete(e.strangers, 0, 1)
-		}
-		e.mutex.Unlock()
-		go e.serve(accepted{connection, number})
+		e.strangers.AwaitRoom()
+		go e.serve(accepted{connection, number}, e.strangers.Enter(connection))
 	}
 }
 
-func (e *Endpoint) serve(connection accepted) {
+func (e *Endpoint) serve(connection accepted, place *stranger.Place) {
 	defer connection.Close()
 	defer context.AfterFunc(e.ctx, func() { connection.Close() })()
-	reader := bufio.NewReaderSize(connection.Conn, readBufferBytes)
-	from := e.handshake(connection.Conn, reader)
+	opening := bufio.NewReaderSize(connection.Conn, smallGreetingBytes)
+	from := e.handshake(connection.Conn, opening)
+	place.Leave()
 	if e.admit(connection, from) {
+		// Only a peer gets the large buffer. Reads that are larger than the small one pass it by.
+		reader := bufio.NewReaderSize(opening, readBufferBytes)
 		beneath := reactor.Beneath(connection.Conn)
 		e.config.Reactor.Serve(beneath, roundBytes, func() { e.readFrames(from, reader, beneath) })
 	}
@@ -91,6 +94,9 @@ func (e *Endpoint) handshake(connection net.Conn, reader *bufio.Reader) topology
 	var greeting hello
 	var reply welcome
 	from := topology.Nobody
+	if greetingIsLarge(reader) {
+		defer e.largeGreetings.Enter(connection).Leave()
+	}
 	err := readGreeting(reader, &greeting)
 	switch {
 	case err != nil:
@@ -155,7 +161,6 @@ func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.Node
 func (e *Endpoint) admit(connection accepted, from topology.NodeID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.strangers = slices.DeleteFunc(e.strangers, func(stranger net.Conn) bool { return stranger == connection.Conn })
 	previous := e.inbound[from]
 	if from == topology.Nobody || previous.number > connection.number || e.membership.Load().removed(from) {
 		return false

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/reactor"
+	"github.com/quayside/tidemark/internal/stranger"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -52,9 +53,11 @@ type Endpoint struct {
 	membership atomic.Pointer[membership]
 	dropped    atomic.Uint64
 
-	mutex     sync.Mutex
-	strangers []net.Conn // still in their handshakes, oldest first
-	inbound   map[topology.NodeID]accepted
+	// These hold the connections that are still in their handshakes.
+	strangers, largeGreetings *stranger.Lobby
+
+	mutex   sync.Mutex
+	inbound map[topology.NodeID]accepted
 }
 
 type membership struct {
@@ -70,6 +73,7 @@ func New(listener net.Listener, config Config) *Endpoint {
 		listener = config.Keyring.AcceptPeers(listener)
 	}
 	e := &Endpoint{config: config, listener: listener, inbound: map[topology.NodeID]accepted{}}
+	e.strangers, e.largeGreetings = stranger.NewLobby(maxStrangers), stranger.NewLobby(maxLargeGreetings)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	go e.accept()
 	return e
