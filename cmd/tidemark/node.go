@@ -22,7 +22,6 @@ func newNodeCommand() *cobra.Command {
   cache_mib = 512  # optional: memory for recently used keys
   backlog_kib = 4194304              # optional: writes that a shard keeps for an absent region
   dead_after = "10m"                 # optional: when a silent node's replicas are rebuilt elsewhere
-  volume_snapshots = true            # set it if data folders may be rolled back by snapshot
   certificates = "certs"             # for TLS; see "tidemark certs --help"
   users = "users.toml"               # for passwords; see "tidemark user --help"
   strong_only = ["stock:", "hold:"]  # optional: prefixes that refuse weaker writes

@@ -14,6 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/backlog"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -49,7 +50,7 @@ type Machine struct {
 	swept   hlc.Vector // how far each region has checked the journal
 
 	clock hlc.Timestamp // grows with every change
-	epoch hlc.Timestamp // zero from a founding until the next entry
+	epoch hlc.Timestamp // zero from a bootstrap that may have lost entries until the next entry
 	// floor is how far a region must have settled for its state to be merged.
 	// Below it there may be values whose tombstones are gone.
 	floor hlc.Timestamp
@@ -113,8 +114,12 @@ func (m *Machine) Begin(_ uint64, preamble []byte) {
 	r.Must()
 }
 
-// Found implements consensus.Machine.
-func (m *Machine) Found(uint64, bool) { m.epoch = 0 }
+// Bootstrap implements consensus.Machine.
+func (m *Machine) Bootstrap(_ uint64, doubt recovery.Doubt) {
+	if !doubt.None() {
+		m.epoch = 0
+	}
+}
 
 // Apply implements consensus.Machine.
 func (m *Machine) Apply(encoded []byte) {

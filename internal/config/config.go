@@ -7,7 +7,6 @@
 //	cache_mib = 512  # optional: memory for recently used keys
 //	backlog_kib = 4194304             # optional: writes that a shard keeps for an absent region
 //	dead_after = "10m"                # optional: when a silent node's replicas are rebuilt elsewhere
-//	volume_snapshots = true           # optional: data folders may be rolled back by snapshot
 //	certificates = "certs"            # optional: a folder; turns on TLS
 //	users = "users.toml"              # optional: a file; turns on passwords
 //	strong_only = ["stock:", "hold:"] # optional: prefixes that refuse weaker writes
@@ -54,8 +53,6 @@ type Config struct {
 	BacklogKiB int `toml:"backlog_kib,omitzero"`
 	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
 	DeadAfter time.Duration `toml:"dead_after,omitzero"`
-	// VolumeSnapshots says that a data folder may go back in time without a trace.
-	VolumeSnapshots bool `toml:"volume_snapshots,omitempty"`
 	// Certificates and Users are paths for Locate, and empty when not in use.
 	Certificates string          `toml:"certificates,omitempty"`
 	Users        string          `toml:"users,omitempty"`

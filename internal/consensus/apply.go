@@ -54,6 +54,9 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	}
 	g.applied = raftlog.Point{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	g.checkpoints.unsavedBytes += len(entry.Data)
+	if changesVoters(entry) {
+		g.changes = g.changes[1:]
+	}
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		g.applySwap(entry.Data)
 		return
@@ -66,8 +69,8 @@ func (g *Group) apply(entry *raftpb.Entry) {
 		g.member.leading.unappliedBytes -= len(entry.Data)
 	}
 	switch r.Byte() {
-	case foundingEntry:
-		g.applyFounding(r)
+	case bootstrapEntry:
+		g.applyBootstrap(r)
 	case placedEntry:
 		g.placedBy = max(g.placedBy, r.Uint())
 	case pieceEntry:
@@ -107,5 +110,4 @@ func (g *Group) checkProgress() {
 	} else if m.leader != topology.Nobody && m.progress.goal != 0 && m.progress.goal <= g.applied.Index && g.applied.Term == m.term {
 		m.progress.caughtUp = true
 	}
-	g.suspect = g.suspect && !m.progress.caughtUp
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
@@ -15,7 +16,7 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-const stateFormatVersion = 6
+const stateFormatVersion = 7
 
 // A checkpoint starts early once this much has changed, to bound memory.
 // At twice as much, applying waits for the disk.
@@ -56,8 +57,7 @@ type mark struct {
 func (m mark) encode(w *wire.Writer) {
 	w.Byte(stateFormatVersion)
 	m.applied.Encode(w)
-	encodeIDs(w, m.voters.Voters)
-	encodeIDs(w, m.voters.VotersOutgoing)
+	votersOf(m.voters).Encode(w)
 	w.Bool(m.voters.GetAutoLeave())
 	w.Uint(m.placedBy)
 	w.Raw(m.machine)
@@ -69,7 +69,8 @@ func decodeMark(row []byte) (mark, error) {
 		return mark{}, fmt.Errorf("the state has format %d, not %d: %w", version, stateFormatVersion, disk.ErrFormat)
 	}
 	m := mark{applied: raftlog.DecodePoint(r)}
-	m.voters = &raftpb.ConfState{Voters: decodeIDs(r), VotersOutgoing: decodeIDs(r), AutoLeave: new(r.Bool())}
+	voters := recovery.DecodeVoters(r)
+	m.voters = &raftpb.ConfState{Voters: voters.Incoming, VotersOutgoing: voters.Outgoing, AutoLeave: new(r.Bool())}
 	m.placedBy, m.machine = r.Uint(), r.Rest()
 	return m, r.Err()
 }
@@ -92,7 +93,7 @@ func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
 // restore loads the generation that the log continues.
 func (g *Group) restore() error {
 	space := g.generation(g.log.Generation())
-	// Before its founding a group has one voter, which is nobody.
+	// Before its first bootstrap a group has one voter, which is nobody.
 	current := mark{applied: raftlog.Genesis, voters: &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}}
 	if row, found := g.State.Get(space.Sub(markRow).Prefix); found {
 		var err error

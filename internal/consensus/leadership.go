@@ -32,9 +32,8 @@ type leading struct {
 	proposedBytes  int           // of the inbox's first item, in pieces
 	unappliedBytes int
 	joins          []join
-	joinedAt       time.Duration // when the latest of them first came
-	swappedAt      uint64        // the index of the latest change of voters proposed
-	confirmed      uint64        // the latest version of the map that the group has been said to match
+	swappedAt      uint64 // the index of the latest change of voters proposed
+	confirmed      uint64 // the latest version of the map that the group has been said to match
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	catchUp        catchUp
@@ -57,8 +56,6 @@ func (g *Group) noteLeader() {
 		g.logger.Info("no longer leading", "term", m.term)
 	}
 	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{handedOverAt: g.Clock.Elapsed()}
-	g.memento.term = m.term
-	g.saveMemento()
 	if leader == g.self {
 		g.logger.Info("leading", "term", m.term)
 		g.Counters["elections won"]++
@@ -119,6 +116,7 @@ func (g *Group) tickLeader() {
 		if len(g.voters.VotersOutgoing) > 0 {
 			g.Nudge() // Raft leaves a joint configuration only on applying something
 		}
+		g.vacateAbsentSlot()
 		g.swapVoters()
 		g.confirmPlacement()
 		g.handOver()

@@ -4,20 +4,22 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/raftlog"
 )
 
-// A memento is what a machine's latest ID to speak has promised. It is kept in memory
+// A memento is what a machine has told others that its disk holds. It is kept in memory
 // that outlasts the process but not the power, where no restore of a disk reaches it.
+// After a restart it tells for certain whether the disk has gone back.
 //
-// After a restart it tells for certain whether the log has gone back. If not, the ID may be revived.
+// Each change is saved before any message that relies on it is sent.
 type memento struct {
-	id    uint64 // zero once it has been silenced for good
-	term  uint64
-	since raftlog.Point // as in rejoin
-	// How far the log was durable, and committed by then.
+	// stored is how far the log is durable. It is zero until the machine has voted since it last lost power.
 	stored raftlog.Point
-	commit uint64
+	// promised is the term of the latest bootstrap that the machine has promised.
+	promised uint64
+	// mapVersion is that of the latest placement which the machine has acted on.
+	mapVersion uint64
 }
 
 const mementoBytes = 64
@@ -25,8 +27,8 @@ const mementoBytes = 64
 // MementoBytes returns the size of Host.Mementos for a cluster with this many shards.
 func MementoBytes(shards int) int { return shards * 2 * mementoBytes }
 
-func (m *memento) fields() [7]*uint64 {
-	return [...]*uint64{&m.id, &m.term, &m.since.Term, &m.since.Index, &m.stored.Term, &m.stored.Index, &m.commit}
+func (m *memento) fields() [4]*uint64 {
+	return [...]*uint64{&m.stored.Term, &m.stored.Index, &m.promised, &m.mapVersion}
 }
 
 // mementoSlot returns this group's part of Host.Mementos: a checksum, and what it covers.
@@ -35,16 +37,24 @@ func (g *Group) mementoSlot() (checksum, body []byte) {
 	return slot[:4], slot[8:mementoBytes]
 }
 
-// loadMemento finds none if the process was killed in the middle of saving it.
-func (g *Group) loadMemento() {
+// examineDisk loads the memento and holds the disk against it. There is no
+// memento after a loss of power, or if the last process was killed in the middle of saving it.
+func (g *Group) examineDisk() recovery.Disk {
 	if checksum, body := g.mementoSlot(); binary.LittleEndian.Uint32(checksum) == crc32.ChecksumIEEE(body) {
 		for index, field := range g.memento.fields() {
 			*field = binary.LittleEndian.Uint64(body[8*index:])
 		}
 	}
+	last := g.log.Last()
+	switch {
+	case last == raftlog.Genesis || last.Before(g.memento.stored) || g.config.Version < g.memento.mapVersion:
+		return recovery.Behind
+	case g.memento.stored == raftlog.Point{}:
+		return recovery.Unproven
+	}
+	return recovery.Proven
 }
 
-// saveMemento must come before any message that relies on the change.
 func (g *Group) saveMemento() {
 	checksum, body := g.mementoSlot()
 	for index, field := range g.memento.fields() {
@@ -53,17 +63,30 @@ func (g *Group) saveMemento() {
 	binary.LittleEndian.PutUint32(checksum, crc32.ChecksumIEEE(body))
 }
 
-// wentBack reports whether the log is known to be older than one that this machine has had.
-func (g *Group) wentBack() bool { return g.log.Last().Before(g.memento.stored) }
-
-// keptPromises reports whether the log has all that the memento's ID acknowledged, and nothing from after its time.
-func (g *Group) keptPromises() bool {
-	stored := g.memento.stored
-	return (g.log.Holds(stored) || stored.Before(g.log.Base())) && g.log.Last().Term <= g.memento.term
+// noteStored records, for a member that votes, how far its log is durable.
+func (g *Group) noteStored(durable raftlog.Point) {
+	g.memento.stored = durable
+	g.memento.promised = g.promised()
+	g.noteMap(g.config.Version)
 }
 
-// silenceMemento keeps its ID from ever speaking again.
-func (g *Group) silenceMemento() {
-	g.memento.id = 0
+func (g *Group) noteMap(version uint64) {
+	g.memento.mapVersion = max(g.memento.mapVersion, version)
+	g.saveMemento()
+}
+
+// promised returns the term of the latest bootstrap that this machine is known to have promised.
+func (g *Group) promised() uint64 { return max(g.log.Promised(), g.memento.promised) }
+
+// promiseTerm binds this machine to take part in no bootstrap with an earlier term.
+func (g *Group) promiseTerm(term uint64) {
+	g.memento.promised = term
+	g.saveMemento()
+	g.log.Promise(term, g.writes.start(g.Clock.Elapsed()))
+}
+
+// forgetMemento is for a machine that gives the log up. A later copy here starts with no proof.
+func (g *Group) forgetMemento() {
+	g.memento = memento{}
 	g.saveMemento()
 }

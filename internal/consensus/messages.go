@@ -19,8 +19,8 @@ const (
 	joinMessage
 	fetchMessage
 	welcomeMessage
-	fenceMessage
-	fencedMessage
+	prepareMessage
+	promiseMessage
 	pageRequestMessage
 	pageMessage
 	endRequestMessage
@@ -168,46 +168,6 @@ func decodeSighting(r *wire.Reader) sighting {
 	return s
 }
 
-// answer is a member's reply to a probe.
-type answer struct {
-	id, appends, term uint64
-	version           uint64 // of its placement
-	last, applied     raftlog.Point
-	leads, suspect    bool
-	voters, outgoing  []uint64 // empty unless the member runs Raft
-}
-
-func (a answer) encode(w *wire.Writer) {
-	w.Fixed(a.id)
-	w.Uint(a.appends)
-	w.Fixed(a.term)
-	w.Uint(a.version)
-	a.last.Encode(w)
-	a.applied.Encode(w)
-	w.Bool(a.leads)
-	w.Bool(a.suspect)
-	encodeIDs(w, a.voters)
-	encodeIDs(w, a.outgoing)
-}
-
-func decodeAnswer(r *wire.Reader) answer {
-	return answer{r.Fixed(), r.Uint(), r.Fixed(), r.Uint(), raftlog.DecodePoint(r), raftlog.DecodePoint(r), r.Bool(), r.Bool(), decodeIDs(r), decodeIDs(r)}
-}
-
-func encodeIDs(w *wire.Writer, ids []uint64) {
-	w.Count(len(ids))
-	for _, id := range ids {
-		w.Fixed(id)
-	}
-}
-
-func decodeIDs(r *wire.Reader) (ids []uint64) {
-	for count := r.Count(); count > 0 && r.More(); count-- {
-		ids = append(ids, r.Fixed())
-	}
-	return ids
-}
-
 // join asks the leader to replace a machine's voter.
 type join struct{ old, new uint64 }
 
@@ -256,23 +216,23 @@ func decodeWelcome(r *wire.Reader) welcome {
 	return m
 }
 
-// fence asks a member to give up its ID, if that and its log are as it answered.
-type fence struct{ attempt, id, appends uint64 }
+// prepare asks a member to promise a bootstrap's term, if its ID and its log are as it answered.
+type prepare struct{ term, id, appends uint64 }
 
-func (f fence) encode(w *wire.Writer) {
-	w.Fixed(f.attempt)
-	w.Fixed(f.id)
-	w.Uint(f.appends)
+func (p prepare) encode(w *wire.Writer) {
+	w.Fixed(p.term)
+	w.Fixed(p.id)
+	w.Uint(p.appends)
 }
 
-func decodeFence(r *wire.Reader) fence { return fence{r.Fixed(), r.Fixed(), r.Uint()} }
+func decodePrepare(r *wire.Reader) prepare { return prepare{r.Fixed(), r.Fixed(), r.Uint()} }
 
-// fenced answers a fence with the member's new ID, or with zero to refuse.
-type fenced struct{ attempt, id uint64 }
+// promise answers a prepare with the member's new ID, or with zero to refuse.
+type promise struct{ term, id uint64 }
 
-func (f fenced) encode(w *wire.Writer) {
-	w.Fixed(f.attempt)
-	w.Fixed(f.id)
+func (p promise) encode(w *wire.Writer) {
+	w.Fixed(p.term)
+	w.Fixed(p.id)
 }
 
-func decodeFenced(r *wire.Reader) fenced { return fenced{r.Fixed(), r.Fixed()} }
+func decodePromise(r *wire.Reader) promise { return promise{r.Fixed(), r.Fixed()} }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/raftlog"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -32,7 +33,7 @@ const (
 // The first byte of an ordinary entry. Raft's own are empty.
 const (
 	commandsEntry byte = iota + 1
-	foundingEntry
+	bootstrapEntry
 	placedEntry
 	pieceEntry
 	lastPieceEntry
@@ -75,9 +76,9 @@ func (g *Group) runRaft(state *raftpb.HardState) {
 	}
 	m.raft, m.rejoin.starting, m.progress.commit, g.dirty = node, false, state.GetCommit(), true
 	m.election.hear(g.Clock.Elapsed())
-	g.reconfiguredAt = g.log.Last().Index
-	g.memento = memento{id: m.id, term: m.term, since: m.rejoin.since, stored: g.log.Last(), commit: m.progress.commit}
-	g.saveMemento()
+	// The log now has all that the machine's earlier IDs can have acknowledged, or else records the doubt that it has.
+	g.disk = recovery.Proven
+	g.noteStored(g.log.Last())
 }
 
 // storage is the log as Raft wants it.
@@ -137,7 +138,15 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 	if message.GetTo() == g.member.id {
 		g.witness(message)
 		g.step(message)
-	} else if to := machineOf(message.GetTo()); to != g.self && to != topology.Nobody && !g.repeatsAcknowledgement(message) && !g.witnessedAlready(message) {
+		return
+	}
+	// A member whose disk has hung can help to commit nothing. If it went on answering
+	// heartbeats, a leader that needs it would think that it still has a majority.
+	to := machineOf(message.GetTo())
+	if to == g.self || to == topology.Nobody || recovery.IsVacant(message.GetTo()) || g.Peers.Hung(g.self) {
+		return
+	}
+	if !g.repeatsAcknowledgement(message) && !g.witnessedAlready(message) {
 		g.witness(message)
 		g.send(to, raftMessage, envelope{message, g.reached(message)}.encode)
 	}
@@ -212,11 +221,10 @@ func (g *Group) persist(message *raftpb.Message) {
 		g.appendToLog(message.Entries)
 		g.expect(message.Entries)
 	}
-	m, node, last, commit := g.member, g.member.raft, g.log.Last(), g.member.progress.commit
+	m, node, last := g.member, g.member.raft, g.log.Last()
 	g.writes.after(func() {
 		if g.member == m && m.raft == node {
-			g.memento.stored, g.memento.commit = last, commit
-			g.saveMemento()
+			g.noteStored(last)
 			for _, response := range message.Responses {
 				g.sendRaft(response)
 			}
@@ -226,10 +234,6 @@ func (g *Group) persist(message *raftpb.Message) {
 
 func (g *Group) appendToLog(entries []*raftpb.Entry) {
 	g.member.appends++
-	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryNormal || len(entry.Data) > 0 && entry.Data[0] == foundingEntry {
-			g.reconfiguredAt = max(g.reconfiguredAt, entry.GetIndex())
-		}
-	}
+	g.noteChanges(entries)
 	g.log.Append(entries, g.writes.start(g.Clock.Elapsed()))
 }

@@ -103,21 +103,6 @@ func (r *round) passed(voter uint64, applied raftlog.Point) bool {
 	return slices.ContainsFunc(r.ends, func(end logEnd) bool { return end.id == voter && !applied.Before(end.last) })
 }
 
-func (g *Group) majorityOfVoters(agrees func(id uint64) bool) bool {
-	return majority(g.voters.Voters, agrees) && majority(g.voters.VotersOutgoing, agrees)
-}
-
-// majority holds of an empty set, as the outgoing voters are outside a joint configuration.
-func majority(voters []uint64, agrees func(id uint64) bool) bool {
-	count := 0
-	for _, id := range voters {
-		if agrees(id) {
-			count++
-		}
-	}
-	return len(voters) == 0 || count > len(voters)/2
-}
-
 // tickReads asks everyone when the nearest are slow, starts again the rounds
 // that are stuck, and fails the reads that are out of time.
 func (g *Group) tickReads() {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/raftlog"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -24,7 +25,7 @@ import (
 // The swap is a joint change, in which the old ID still counts as a voter that
 // is down. So the member goes on probing until a majority is done with that ID.
 type rejoin struct {
-	answers  map[topology.NodeID]answer // the latest from each machine
+	answers  map[topology.NodeID]recovery.Answer // the latest from each machine
 	probeAt  time.Duration
 	fetchAt  time.Duration
 	fetched  raftlog.Point // the end of the latest entries fetched
@@ -35,7 +36,7 @@ type rejoin struct {
 	finished bool
 }
 
-func newRejoin() rejoin { return rejoin{answers: map[topology.NodeID]answer{}} }
+func newRejoin() rejoin { return rejoin{answers: map[topology.NodeID]recovery.Answer{}} }
 
 // adrift reports whether this member has no reason to think the group healthy.
 func (g *Group) adrift() bool {
@@ -65,43 +66,46 @@ func (g *Group) tickRejoin() {
 func (g *Group) sawSwapEnd(voter uint64) bool {
 	own, a := g.member.id, g.member.rejoin.answers[machineOf(voter)]
 	if voter == own {
-		a = g.answer()
+		a = recovery.Answer{ID: own, Running: votersOf(g.voters)}
 	}
-	return a.id == voter && slices.Contains(a.voters, own) && (len(a.outgoing) == 0 || slices.Contains(a.outgoing, own))
+	outgoing := a.Running.Outgoing
+	return a.ID == voter && slices.Contains(a.Running.Incoming, own) && (len(outgoing) == 0 || slices.Contains(outgoing, own))
 }
 
 // Rejoined reports whether this member's latest restart no longer weakens the group.
 func (g *Group) Rejoined() bool { return g.member.rejoin.finished }
 
-func (g *Group) answer() answer {
+func (g *Group) answer() recovery.Answer {
 	m := g.member
-	a := answer{id: m.id, appends: m.appends, last: g.log.Last(), applied: g.applied, leads: m.leader == g.self, suspect: g.suspect, version: g.config.Version}
-	// A founding term outranks every earlier one, even one whose disks are all
-	// absent, because it is also later by the clock.
-	const termsPerMillisecond = 1 << 20
-	a.term = max(m.term, a.last.Term, uint64(g.Clock.Physical())/1000*termsPerMillisecond)
+	a := recovery.Answer{
+		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
+		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
+		Disk: g.disk, Trusted: g.Trusted(), Logged: g.loggedVoters(),
+	}
+	// The clock matters only if a struck machine has a bootstrap that nobody else remembers.
+	byClock := uint64(g.Clock.Physical()) / 1000 * termsPerBootstrap
+	a.Term = max(m.term, a.Last.Term, a.Promised, byClock)
 	if m.raft != nil {
-		a.voters, a.outgoing = g.voters.Voters, g.voters.VotersOutgoing
+		a.Running = votersOf(g.voters)
 	}
 	return a
 }
 
-func (g *Group) onAnswer(from topology.NodeID, a answer) {
+func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 	m := g.member
 	m.rejoin.answers[from] = a
 	switch {
 	case m.raft != nil:
-		if a.omits(m.id, m.rejoin.since) {
+		if a.Omits(m.id, m.rejoin.since) {
 			g.logger.Info("this member's ID was removed; taking a new one")
 			g.takeNewID()
 		}
 	case m.rejoin.starting || g.download != nil:
-	case a.lists(m.id):
-		g.silenceMemento()
+	case a.Running.Lists(m.id):
 		if g.Clock.Elapsed() >= m.rejoin.fetchAt {
 			g.fetch(from)
 		}
-	case a.leads:
+	case a.Leads && !g.Peers.Hung(g.self):
 		g.askToJoin(from, g.seatFor(a))
 	}
 }
@@ -123,33 +127,17 @@ func (g *Group) unheard(machine topology.NodeID) bool {
 	return !answered && machine != g.self && g.Peers.Alive(machine)
 }
 
-func (a answer) lists(id uint64) bool {
-	return slices.Contains(a.voters, id) || slices.Contains(a.outgoing, id)
-}
-
-// omits reports whether an ID that was a voter at some point has since been removed.
-func (a answer) omits(id uint64, since raftlog.Point) bool {
-	return !a.lists(id) && len(a.voters) > 0 && since.Before(a.applied)
-}
-
-// voterOn returns a machine's voter, or zero.
-func voterOn(voters []uint64, machine topology.NodeID) uint64 {
-	if index := slices.IndexFunc(voters, func(id uint64) bool { return machineOf(id) == machine }); index >= 0 {
-		return voters[index]
-	}
-	return 0
-}
-
-func (g *Group) voterOn(machine topology.NodeID) uint64 { return voterOn(g.voters.Voters, machine) }
-
 func (g *Group) onJoin(from topology.NodeID, j join) {
-	if m := g.member; m.leader == g.self && machineOf(j.new) == from && slices.Contains(g.config.Roster, from) {
-		if !slices.Contains(m.leading.joins, j) {
-			m.leading.joins = append(slices.DeleteFunc(m.leading.joins, func(earlier join) bool { return machineOf(earlier.new) == from }), j)
-			m.leading.joinedAt = g.Clock.Elapsed()
-		}
+	if g.member.leader == g.self && machineOf(j.new) == from && slices.Contains(g.config.Roster, from) {
+		g.member.leading.addJoin(j)
 		g.swapVoters()
 	}
+}
+
+// addJoin keeps only the latest for each machine, which bounds them.
+func (l *leading) addJoin(j join) {
+	l.joins = slices.DeleteFunc(l.joins, func(earlier join) bool { return machineOf(earlier.new) == machineOf(j.new) })
+	l.joins = append(l.joins, j)
 }
 
 // swapVoters proposes all waiting joins as one joint change. A join names the
@@ -160,18 +148,15 @@ func (g *Group) swapVoters() {
 		return
 	}
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
-	replaced, restarted := map[uint64]bool{}, map[uint64]bool{}
+	replaced := map[uint64]bool{}
 	for _, j := range l.joins {
 		if g.allows(j) && !replaced[j.old] {
-			replaced[j.old], restarted[j.old] = true, machineOf(j.old) == machineOf(j.new)
+			replaced[j.old] = true
 			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 		}
 	}
-	// A swap that cannot commit now would remove an ID that is later revived to make up the numbers.
-	if !g.majorityOfVoters(func(id uint64) bool { return !restarted[id] && g.Peers.SpokeSince(machineOf(id), l.joinedAt) }) {
-		return
-	}
-	if l.joins = nil; len(change.Changes) > 0 {
+	l.joins = nil
+	if len(change.Changes) > 0 {
 		l.swappedAt = g.log.Last().Index + 1
 		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
 		g.dirty = true
@@ -211,7 +196,7 @@ func (g *Group) applySwap(data []byte) {
 func (g *Group) announce() {
 	for _, other := range g.config.Roster {
 		if other != g.self {
-			g.send(other, answerMessage, g.answer().encode)
+			g.send(other, answerMessage, g.answer().Encode)
 		}
 	}
 }
@@ -224,7 +209,7 @@ func (g *Group) fetch(from topology.NodeID) {
 
 // onFetch sends a newcomer committed entries, from the latest point that both logs are known to hold.
 func (g *Group) onFetch(from topology.NodeID, f fetch) {
-	if !g.answer().lists(f.id) {
+	if g.member.raft == nil || !votersOf(g.voters).Lists(f.id) {
 		return
 	}
 	w := welcome{id: f.id, term: g.member.term, target: g.applied, base: g.log.Base()}

@@ -169,7 +169,7 @@ func (g *Group) needs(snapshot mark) bool {
 	if g.download.early { // any history will do, as an old disk would
 		return m.raft == nil && !m.rejoin.starting && g.log.Last() == raftlog.Genesis
 	}
-	listed := answer{voters: snapshot.voters.Voters, outgoing: snapshot.voters.VotersOutgoing}.lists(m.id)
+	listed := votersOf(snapshot.voters).Lists(m.id)
 	if !listed || m.rejoin.starting || g.reaches(snapshot.applied) {
 		return false
 	}
@@ -190,6 +190,7 @@ func (g *Group) install(snapshot mark, from *download) {
 	m.appends++
 	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
 	g.writes.after(func() { g.discard(old) })
+	g.changes = nil
 	if err := g.restore(); err != nil {
 		panic(fmt.Sprintf("consensus: a snapshot that was just written is unreadable: %v", err))
 	}

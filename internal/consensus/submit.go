@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -174,7 +175,7 @@ func (g *Group) onProposal(from topology.NodeID, p proposal) {
 	if g.regional() && g.Peers.Overtaken(from) {
 		return
 	}
-	latest := cmp.Or(g.voterOn(from), voterOn(g.voters.VotersOutgoing, from))
+	latest := cmp.Or(g.voterOn(from), recovery.VoterOn(g.voters.VotersOutgoing, from))
 	if m := g.member; latest != 0 && p.id == latest && m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
 		g.accept(p.commands)
 	}

@@ -99,7 +99,7 @@ func (g *Group) witnessedAlready(message *raftpb.Message) bool {
 
 // countable reports whether the voters are the ones that the leader would count.
 func (g *Group) countable() bool {
-	return g.applied.Index >= g.reconfiguredAt && len(g.voters.VotersOutgoing) == 0
+	return len(g.changes) == 0 && len(g.voters.VotersOutgoing) == 0
 }
 
 func (g *Group) near(id uint64) bool { return slices.Contains(g.neighbours, machineOf(id)) }

@@ -40,6 +40,7 @@ type header struct {
 	detoured             bool
 	hearsYou             bool // the sender's frames from the receiver arrive directly
 	abroad               bool // the sender hears from another region
+	hung                 bool // the sender's disk takes no writes
 	health               Health
 	activity             activity
 	sentAt               time.Duration // on the sender's monotonic clock
@@ -47,7 +48,7 @@ type header struct {
 	wall, clock          hlc.Timestamp
 }
 
-const headerSize = 1 + 2*2 + 4*8 + 5 + 4*8
+const headerSize = 1 + 2*2 + 4*8 + 6 + 4*8
 
 // put writes the header over the start of frame.
 func (h *header) put(frame []byte) {
@@ -62,6 +63,7 @@ func (h *header) put(frame []byte) {
 	w.Bool(h.detoured)
 	w.Bool(h.hearsYou)
 	w.Bool(h.abroad)
+	w.Bool(h.hung)
 	w.Byte(byte(h.health))
 	w.Byte(byte(h.activity))
 	w.Fixed(uint64(h.sentAt))
@@ -81,7 +83,8 @@ func parseHeader(frame []byte) (header, error) {
 	h := header{
 		from: topology.NodeID(binary.BigEndian.Uint16(frame[1:])), to: topology.NodeID(binary.BigEndian.Uint16(frame[3:])),
 		fromBoot: r.Fixed(), toBoot: r.Fixed(), sequence: r.Fixed(), mapVersion: r.Fixed(),
-		detoured: r.Bool(), hearsYou: r.Bool(), abroad: r.Bool(), health: Health(r.Byte()), activity: activity(r.Byte()),
+		detoured: r.Bool(), hearsYou: r.Bool(), abroad: r.Bool(), hung: r.Bool(),
+		health: Health(r.Byte()), activity: activity(r.Byte()),
 		sentAt: time.Duration(r.Fixed()), echo: time.Duration(r.Fixed()), wall: r.Stamp(), clock: r.Stamp(),
 	}
 	if r.Err() != nil || h.from == h.to {

@@ -36,6 +36,7 @@ type vitals struct {
 	abroad     bool          // another region is heard
 	inTouchAt  time.Duration // when last it was, or no neighbour heard one either
 	complaint  string
+	hung       bool
 	clockError time.Duration
 }
 
@@ -127,9 +128,23 @@ func (p *Peers) Alive(id topology.NodeID) bool {
 	return id == p.self || int(id) < len(p.all) && p.clock.Since(p.all[id].heardAt) < missedPings*p.all[id].pingEvery
 }
 
-// SpokeSince reports whether a frame has come from a node since a moment. It makes no excuse for one that dozes.
-func (p *Peers) SpokeSince(id topology.NodeID, moment time.Duration) bool {
-	return id == p.self || int(id) < len(p.all) && p.all[id].spokeAt >= moment
+// SetHung says whether this node's disk has stopped taking writes.
+func (p *Peers) SetHung(hung bool) { p.vitals.hung = hung }
+
+// Hung reports whether a node last said that its disk takes no writes.
+func (p *Peers) Hung(id topology.NodeID) bool {
+	if id == p.self {
+		return p.vitals.hung
+	}
+	return p.all[id].hung
+}
+
+// Absence returns how long a node has been silent or Hung.
+func (p *Peers) Absence(id topology.NodeID) time.Duration {
+	if id != p.self && p.Hung(id) {
+		return p.clock.Since(p.all[id].hungAt)
+	}
+	return p.Silence(id)
 }
 
 // HearsEveryRegion reports whether some neighbour in each other region is Alive.

@@ -75,6 +75,8 @@ type peer struct {
 	echo       time.Duration // its monotonic clock less ours, as of its latest frame
 	health     Health
 	abroad     bool
+	hung       bool
+	hungAt     time.Duration // when it first said so
 	wallOrigin hlc.Timestamp // its wall clock when our monotonic clock was zero
 	roundTrip  time.Duration
 	spare      []byte // the last frame's storage
@@ -233,7 +235,8 @@ func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {
 	other.sequence++
 	h := header{
 		from: p.self, to: to, fromBoot: p.boot, toBoot: other.boot, sequence: other.sequence, mapVersion: p.cluster.Version,
-		detoured: via != to, hearsYou: now-other.directAt < linkTimeout, abroad: p.vitals.abroad, health: p.health, activity: p.rest.activity,
+		detoured: via != to, hearsYou: now-other.directAt < linkTimeout, abroad: p.vitals.abroad, hung: p.vitals.hung,
+		health: p.health, activity: p.rest.activity,
 		sentAt: now, echo: now + other.echo, wall: p.wall, clock: p.clock.Now(),
 	}
 	h.put(frame)
@@ -326,6 +329,10 @@ func (p *Peers) Overtaken(from topology.NodeID) bool { return p.all[from].overta
 func (p *Peers) hear(h *header) {
 	other, now := &p.all[h.from], p.clock.Elapsed()
 	other.boot, other.health, other.heardAt, other.echo = h.fromBoot, h.health, now, h.sentAt-now
+	if h.hung && !other.hung {
+		other.hungAt = now
+	}
+	other.hung = h.hung
 	other.wallOrigin, other.abroad = h.wall.Add(-now), h.abroad
 	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
 	if other.mapVersion = h.mapVersion; h.mapVersion > p.cluster.Version && !slices.Contains(p.ahead, h.from) {

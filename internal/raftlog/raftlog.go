@@ -1,7 +1,8 @@
 // Package raftlog owns one Raft group's entries on disk.
 //
 // It stores no term or vote. A Raft ID never speaks again on a disk's word, so
-// there is nobody for them to bind, and an election costs no fsync.
+// there is nobody for them to bind, and an election costs no fsync. It does store the term
+// of the latest bootstrap that the machine has promised, which binds all of its IDs.
 //
 // A change shows at once and is durable when its callback runs.
 package raftlog
@@ -19,7 +20,7 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // cachedBytes bounds the applied entries kept in memory for members a little behind.
 const cachedBytes = 2 << 20
@@ -51,6 +52,7 @@ type Log struct {
 
 	base       Point
 	generation uint64
+	promised   uint64
 	slots      []slot
 	size       int
 	// The first evicted slots have only their rows.
@@ -72,7 +74,8 @@ func Open(store disk.Store, prefix []byte) (*Log, error) {
 		if version := r.Byte(); version != formatVersion {
 			return nil, fmt.Errorf("the log has format %d, not %d: %w", version, formatVersion, disk.ErrFormat)
 		}
-		if l.base, l.generation = DecodePoint(r), r.Uint(); r.Err() != nil {
+		l.base, l.generation, l.promised = DecodePoint(r), r.Uint(), r.Uint()
+		if r.Err() != nil {
 			return nil, fmt.Errorf("the log's base: %w", r.Err())
 		}
 	}
@@ -180,6 +183,15 @@ func (l *Log) Reset(base Point, generation uint64, durable func()) {
 	l.rebase(base, len(l.slots), durable)
 }
 
+// Promised returns the latest term given to Promise, or zero.
+func (l *Log) Promised() uint64 { return l.promised }
+
+// Promise records the term of a bootstrap.
+func (l *Log) Promise(term uint64, durable func()) {
+	l.promised = term
+	l.rebase(l.base, 0, durable)
+}
+
 func (l *Log) rebase(base Point, discard int, durable func()) {
 	batch := new(disk.Batch)
 	if discard > 0 {
@@ -191,6 +203,7 @@ func (l *Log) rebase(base Point, discard int, durable func()) {
 	row.Byte(formatVersion)
 	base.Encode(&row)
 	row.Uint(l.generation)
+	row.Uint(l.promised)
 	batch.Put(l.rowKey(0), row.Bytes)
 	l.store.Write(batch, durable)
 }

@@ -18,7 +18,7 @@ type Grave struct {
 
 // Settled returns the time up to which every write of every origin is visible here.
 func (m *Machine) Settled() hlc.Timestamp {
-	if !m.Serving() {
+	if !m.Serving() || m.Copying() {
 		return 0
 	}
 	return revealed(m.streams).Earliest()

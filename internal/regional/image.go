@@ -61,7 +61,7 @@ type taps []*Tap
 // at once if a repair is under way.
 func (m *Machine) OpenTap(mostBytes int) *Tap {
 	tap := &Tap{room: mostBytes}
-	if !m.Serving() {
+	if !m.Serving() || m.Copying() {
 		tap.err = errTapBypassed
 	}
 	m.taps = append(m.taps, tap)

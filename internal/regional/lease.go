@@ -65,7 +65,7 @@ func (l *Lease) forgetApplied() {
 func (l *Lease) Close(wanted hlc.Timestamp) hlc.Timestamp {
 	m := l.machine
 	closed := m.streams[m.region].Closed
-	if wanted <= closed || m.term != l.term || m.reconciling {
+	if wanted <= closed || m.term != l.term || m.Reconciling() {
 		return closed
 	}
 	l.forgetApplied()

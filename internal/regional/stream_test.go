@@ -23,7 +23,7 @@ func servingMachine(t testing.TB, region hlc.Region) *Machine {
 	if err := m.Restore(disk.Space{Reader: memory.New()}, nil); err != nil {
 		t.Fatal(err)
 	}
-	m.Apply(Resume(true))
+	m.Apply(Resume(0))
 	return m
 }
 

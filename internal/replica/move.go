@@ -43,7 +43,12 @@ func (r *Replica) Close() {
 }
 
 // AgreedMap implements directory.Register.
-func (r *Replica) AgreedMap() (version uint64, encoded []byte) { return r.agreed.Map() }
+func (r *Replica) AgreedMap() (version uint64, encoded []byte) {
+	if !r.strongLog.CaughtUp() { // a bootstrap's proposer applies entries that may yet be dropped
+		return 0, nil
+	}
+	return r.agreed.Map()
+}
 
 // LeadsStrongLog implements directory.Register.
 func (r *Replica) LeadsStrongLog() bool { return r.strongLog.Leads() }

@@ -35,6 +35,9 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		if abandoned() {
 			return nil
 		}
+		if !r.strongLog.CaughtUp() { // a bootstrap's proposer applies entries that may yet be dropped
+			return errNoStrongQuorum
+		}
 		return r.notServing()
 	}, func() {
 		if abandoned() {

@@ -30,6 +30,7 @@ func alone(fault func(*run)) func(*run) {
 		}
 		r.losingCopies = true
 		if r.Until(preparation, r.allHealthy) && r.awaitDurable(r.Machines...) {
+			clear(r.restored)
 			fault(r)
 		}
 		r.losingCopies = false
@@ -120,7 +121,7 @@ func (r *run) loseRegion() {
 	r.cutPower(r.in(region)...)
 	reopen()
 	r.forgetRegions(region)
-	r.restoreDisks(r.in(region))
+	r.replaceDisks(r.in(region))
 	r.backups = nil
 }
 
@@ -142,7 +143,7 @@ func (r *run) loseAllButOne() {
 	r.cutPower(victims...)
 	reopen()
 	r.forgetRegions(others[:]...)
-	r.restoreDisks(victims)
+	r.replaceDisks(victims)
 	r.backups = nil
 }
 
@@ -207,36 +208,6 @@ func (r *run) forgetRegions(regions ...hlc.Region) {
 	})
 }
 
-// restoreDisks is replaceDisks as when files are copied back, which a node can
-// tell, unless the run's rollbacks are unnoticed.
-func (r *run) restoreDisks(victims []*world.Machine) {
-	if r.result.Options.Unnoticed {
-		r.watchRollback(func() { r.replaceDisks(victims) })
-		return
-	}
-	for _, victim := range victims {
-		victim.Restored = true
-	}
-	r.replaceDisks(victims)
-}
-
-// watchRollback starts one that is unnoticed, and lasts until the cluster is healthy again. If another fault
-// strikes meanwhile the region may go on without its history, as after any
-// restart, and give stale reads (docs/consistency.md). Every other promise holds even then.
-func (r *run) watchRollback(start func()) {
-	r.Counters["simulator: unnoticed rollbacks"]++
-	started, overlapped := false, false
-	r.Go(func() { start(); started = true })
-	r.Until(recoveryBound, func() bool {
-		overlapped = overlapped || r.faultsInForce > 1
-		return started && r.allHealthy()
-	})
-	if overlapped {
-		r.mayBeStale = true
-		r.Counters["simulator: unnoticed rollbacks, overlapped"]++
-	}
-}
-
 // replaceDisks starts machines that are off on empty disks, on disks of one
 // earlier moment, or on a mixture.
 func (r *run) replaceDisks(victims []*world.Machine) {
@@ -254,6 +225,7 @@ func (r *run) replaceDisks(victims []*world.Machine) {
 			r.note("%v gets an empty disk", victim)
 			victim.ReplaceDisk(world.EmptyImage())
 		}
+		r.restored[victim.ID] = true
 		r.Counters["simulator: disks lost"]++
 	}
 	r.switchOnLater(victims...)

@@ -58,9 +58,7 @@ func (r *run) injectFaults() {
 	if len(r.shape.Faults) > 0 {
 		r.Together(r.shape.Overlap, func(int) {
 			for r.rest(); r.Now() < end; r.rest() {
-				r.faultsInForce++
 				faults[pick(r.Random, r.shape.Faults...)](r)
-				r.faultsInForce--
 			}
 		})
 	}

@@ -243,19 +243,32 @@ func TestCutOffRegionRefusesOnlyStrongRequests(t *testing.T) {
 	})
 }
 
+// Processes that restart have proof of their disks. Machines that reboot need an operator's word.
 func TestCutOffRegionRestartsAlone(t *testing.T) {
-	stage(t, func(s scene) {
-		machine := s.in(ap)[0]
-		write := s.must(machine, command.Strong, nil, "SET", "k", "agreed")
-		heal := s.isolate(s.in(ap)...)
-		write = s.must(machine, command.Causal, write, "SET", "cart", "local")
-		s.powerCycle(s.in(ap)...)
-		s.expectValue(s.must(machine, command.Causal, write, "GET", "k"), "agreed")
-		s.expectValue(s.must(machine, command.Causal, write, "GET", "cart"), "local")
-		s.Sleep(time.Second)
-		s.must(machine, command.Causal, write, "SET", "cart", "after the restart")
-		heal()
-	})
+	for name, restartRegion := range map[string]func(scene){
+		"processes": func(s scene) { s.cycle(s.kill, s.in(ap)...) },
+		"machines": func(s scene) {
+			s.powerCycle(s.in(ap)...)
+			s.Sleep(5 * time.Second)
+			s.refusesEverything(ap, "cart")
+			s.trust(ap)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(s scene) {
+				machine := s.in(ap)[0]
+				write := s.must(machine, command.Strong, nil, "SET", "k", "agreed")
+				heal := s.isolate(s.in(ap)...)
+				write = s.must(machine, command.Causal, write, "SET", "cart", "local")
+				restartRegion(s)
+				s.expectValue(s.must(machine, command.Causal, write, "GET", "k"), "agreed")
+				s.expectValue(s.must(machine, command.Causal, write, "GET", "cart"), "local")
+				s.Sleep(time.Second)
+				s.must(machine, command.Causal, write, "SET", "cart", "after the restart")
+				heal()
+			})
+		})
+	}
 }
 
 func TestThirdRegionRelays(t *testing.T) {

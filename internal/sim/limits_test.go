@@ -198,7 +198,7 @@ func TestCollectionStopsGrowingAt65536Elements(t *testing.T) {
 	})
 }
 
-func TestRegionRolledBackInACutServesOnlyWhatItHas(t *testing.T) {
+func TestRegionRolledBackInACutServesNothing(t *testing.T) {
 	stage(t, func(s scene) {
 		shopper := s.visit(ap)
 		shopper.gets(causal, "SET k old", "OK")
@@ -211,14 +211,10 @@ func TestRegionRolledBackInACutServesOnlyWhatItHas(t *testing.T) {
 		heal := s.cutOff(ap)
 		s.restartOn(ap, backups)
 		s.Sleep(5 * time.Second)
-		shopper.gets(causal, "GET k", "BEHIND")
-		newcomer := s.visit(ap)
-		newcomer.gets(causal, "GET k", "old")
-		newcomer.gets(causal, "SET other meanwhile", "OK")
-		newcomer.gets(strong, "GET k", "NOQUORUM")
+		shopper.gets(causal, "GET k", "NOQUORUM")
+		s.refusesEverything(ap, "k")
 		heal()
 		s.settlesOn("GET k", "new")
-		s.settlesOn("GET other", "meanwhile")
 		shopper.gets(causal, "GET k", "new")
 	})
 }
@@ -232,7 +228,6 @@ func TestARestoredRegionInACutRefuses(t *testing.T) {
 		heal := s.cutOff(ap)
 		for _, machine := range s.in(ap) {
 			machine.ReplaceDisk(backups(machine))
-			machine.Restored = true
 		}
 		// A second restart must not make the disks look sound.
 		for range 2 {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/sim/world"
 )
 
 // maroonRegion restarts a whole region in a cut, on its own disks.
@@ -13,9 +15,7 @@ func (r *run) maroonRegion() {
 	r.maroon(region)
 }
 
-// rollBackMarooned is maroonRegion on old disks that show no sign of it. Both other
-// regions have all that is lost. Unless another fault
-// comes before the repair is over, the oracle excuses no stale read.
+// rollBackMarooned is maroonRegion on old disks that show no sign of it. Both other regions have all that is lost.
 func (r *run) rollBackMarooned() {
 	region := r.anyRegion()
 	r.Sleep(r.Between(0, 6*time.Second))
@@ -33,17 +33,28 @@ func (r *run) rollBackMarooned() {
 	r.note("%s gets its disks of %v", r.Map.Regions[region], backup.at.Round(time.Millisecond))
 	for _, machine := range r.in(region) {
 		machine.ReplaceDisk(backup.images[machine.ID])
+		r.restored[machine.ID] = true
 	}
-	r.backups, r.rolledBack, r.regions[region].rebuilding = nil, true, true
-	r.watchRollback(func() {
-		r.maroon(region)
-		r.awaitOneHistory()
-	})
+	r.backups, r.regions[region].rebuilding = nil, true
+	r.Counters["simulator: rollbacks in a cut"]++
+	r.maroon(region)
+	r.Until(recoveryBound, r.allHealthy)
 	r.regions[region].rebuilding = false
 }
 
+// trustDisks gives the operator's word for a region, unless that would be false.
+func (r *run) trustDisks(region hlc.Region) {
+	if slices.ContainsFunc(r.in(region), func(m *world.Machine) bool { return r.restored[m.ID] }) {
+		return
+	}
+	r.note("trust the disks of %s", r.Map.Regions[region])
+	for _, machine := range r.in(region) {
+		machine.TrustDisk()
+	}
+}
+
 // maroon starts a region that is off, perhaps with wrong clocks, and keeps it from the others
-// for long enough that it goes on without them. Its two links need not come back together.
+// for a while, in which an operator may vouch for its disks. Its two links need not come back together.
 func (r *run) maroon(region hlc.Region) {
 	machines := r.in(region)
 	skew := pick(r.Random, 0, -time.Hour, -spread(r.Random, 100*time.Millisecond, time.Minute), 500*time.Millisecond).Round(time.Millisecond)
@@ -56,6 +67,10 @@ func (r *run) maroon(region hlc.Region) {
 		machine.Skew = skew
 	}
 	r.switchOnLater(machines...)
+	r.Go(func() {
+		r.Sleep(r.Between(0, 6*time.Second))
+		r.trustDisks(region)
+	})
 	r.Sleep(r.Between(2*time.Second, 5*time.Second))
 	r.Together(len(heals), func(index int) {
 		r.Sleep(pick(r.Random, 0, r.faultLength()))

@@ -71,7 +71,6 @@ func TestDisksFromBeforeAMoveFoundNothing(t *testing.T) {
 		healNewcomer := s.isolate(newcomer)
 		for index, machine := range old {
 			machine.ReplaceDisk(images[index])
-			machine.Restored = true
 		}
 		for _, machine := range old {
 			machine.Start()

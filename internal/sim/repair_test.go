@@ -83,7 +83,7 @@ func TestAnEmptyRegionWaitsForBothOthers(t *testing.T) {
 	})
 }
 
-// The rolled-back region's stamps fall below what the others have already closed.
+// The operator's word is false. By its own clocks the region's stamps would fall below what the others have closed.
 func TestARegionThatRolledBackWithSlowClocksLosesNothing(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		machine := s.in(us)[0]
@@ -99,6 +99,8 @@ func TestARegionThatRolledBackWithSlowClocksLosesNothing(t *testing.T) {
 		}
 		s.restartOn(us, backups)
 		s.Sleep(3 * time.Second)
+		s.refusesEverything(us, "k")
+		s.trust(us)
 		s.must(machine, command.Causal, nil, "SET", "after", "acknowledged")
 		heal()
 		for _, machine := range s.in(us) {
@@ -132,6 +134,8 @@ func TestARegionThatRolledBackBringsNoDeletedValueBack(t *testing.T) {
 				}
 				s.restartOn(rolledBack, backups)
 				s.Sleep(5 * time.Second)
+				s.refusesEverything(rolledBack, "value")
+				s.trust(rolledBack) // falsely
 				s.visit(rolledBack).gets(causal, "HSET cart meanwhile 1", "1")
 				heal()
 				for _, machine := range victims {
@@ -147,7 +151,7 @@ func TestARegionThatRolledBackBringsNoDeletedValueBack(t *testing.T) {
 	}
 }
 
-// us and eu are both copying from ap when ap loses its disks. They must still have what they had.
+// us is copying when both other regions lose their disks. It must still have what it had.
 func TestACopyGivesUpNothingUntilItIsComplete(t *testing.T) {
 	stageAtFullSize(t, func(limits *node.Limits) { limits.ChunkBytes, limits.BacklogBytes = 200, 1<<10 }, func(s scene) {
 		fill := func(region hlc.Region, prefix string) {
@@ -157,14 +161,15 @@ func TestACopyGivesUpNothingUntilItIsComplete(t *testing.T) {
 		}
 		fill(us, "early")
 		s.Sleep(3 * time.Second)
-		heal := s.isolate(s.in(ap)...)
+		heal := s.isolate(s.in(us)...)
 		fill(ap, "z")
 		s.Sleep(4 * time.Second)
 		heal()
-		copying := s.Until(10*time.Second, func() bool { return s.counter(us, "table copies") > 0 && s.counter(eu, "table copies") > 0 })
-		s.expect(copying, "us and eu did not both copy")
+		s.expect(s.Until(10*time.Second, func() bool { return s.counter(us, "table copies") > 0 }), "us did not copy")
 		s.Sleep(300 * time.Millisecond)
+		s.expect(s.in(us)[0].Status().Replicas[0].Repairing, "the copy ended too soon")
 		s.restartOn(ap, emptyDisks)
+		s.restartOn(eu, emptyDisks)
 		s.expect(s.Until(2*time.Minute, s.allHealthy), "not healthy after two minutes")
 		s.settlesOn("GET early299", "kept")
 	})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,9 +10,10 @@ import (
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
 )
 
-// The scripts here put a whole region back on old disks, in a cut, and leave it no trace of that.
+// The scripts here reboot a whole region in a cut, on its own disks or on old ones. It cannot tell which.
 
 var everySkew = map[string]time.Duration{"right": 0, "seconds slow": -8 * time.Second, "an hour slow": -time.Hour}
 
@@ -30,6 +32,34 @@ func (s scene) restartAlone(region hlc.Region, disks diskSupply, skew time.Durat
 		rejoin()
 		setSkew(0)
 	}
+}
+
+// trust gives the operator's word, true or not, for the running machines of some regions, and gives it time to work.
+func (s scene) trust(regions ...hlc.Region) {
+	for _, region := range regions {
+		for _, machine := range s.in(region) {
+			machine.TrustDisk()
+		}
+	}
+	s.Sleep(3 * time.Second)
+}
+
+// refusesEverything fails unless every running machine of a region refuses to read and to write a key, at every level.
+func (s scene) refusesEverything(region hlc.Region, key string) {
+	machines := slices.DeleteFunc(s.in(region), func(m *world.Machine) bool { return !m.Up() })
+	lines := []string{"GET " + key, "SET " + key + " refused"}
+	s.Together(len(machines)*len(everyLevel)*len(lines), func(index int) {
+		machine, rest := machines[index%len(machines)], index/len(machines)
+		s.visitAt(machine).gets(everyLevel[rest/len(lines)], lines[rest%len(lines)], "NOQUORUM")
+	})
+}
+
+// restartTrusted is restartAlone, with a refusal and then the operator's word.
+func (s scene) restartTrusted(region hlc.Region, disks diskSupply, skew time.Duration) (heal func()) {
+	heal = s.restartAlone(region, disks, skew)
+	s.refusesEverything(region, s.probeKeys[0])
+	s.trust(region)
+	return heal
 }
 
 // stageRollback has a shopper write the first of two shards' probe keys in ap, which then goes back to before that.
@@ -62,9 +92,328 @@ func (s scene) comesToGet(next func() *visitor, line, want string) {
 	}), "%s never gives %q", line, want)
 }
 
-// With slow clocks, the new write bears a time that the other regions have long since passed.
+// Neither a merge nor an eventual write, which both give a token a later entry, gets it a stale answer.
+func TestALaterTokenDoesNotHideALostWrite(t *testing.T) {
+	stageRollback(t, func(s scene, shopper *visitor, heal func()) {
+		readLost, elsewhere := "GET "+s.probeKeys[0], s.visit(us)
+		elsewhere.gets(causal, "SET new meanwhile", "OK")
+		merged := func() *visitor {
+			client := shopper.handTo(ap)
+			client.past = client.past.Merge(elsewhere.past)
+			return client
+		}
+		browsing := func() *visitor {
+			client := shopper.handTo(ap)
+			client.ask(eventual, "INCR "+s.probeKeys[1])
+			return client
+		}
+		holders := []func() *visitor{func() *visitor { return shopper }, merged, browsing, func() *visitor { return s.visit(ap) }}
+		for _, holder := range holders {
+			holder().gets(causal, readLost, "BEHIND", "NOQUORUM")
+		}
+		for _, key := range s.probeKeys {
+			s.refusesEverything(ap, key)
+		}
+		heal()
+		s.Together(len(holders), func(index int) { s.comesToGet(holders[index], readLost, "lost") })
+	})
+}
+
+// ap was away when us wrote. us then goes back while eu, which has the write, is away in its turn.
+func TestOneOtherRegionsWordIsNotEnough(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		shopper := s.visit(us)
+		shopper.gets(causal, "SET k old", "OK")
+		s.Sleep(2 * time.Second)
+		backups, healAP := backUp(s.in(us)), s.isolate(s.in(ap)...)
+		s.Sleep(time.Second)
+		shopper.gets(causal, "SET k new", "OK")
+		shopper.handTo(eu).gets(causal, "GET k", "new")
+		healEU := s.isolate(s.in(eu)...)
+		s.restartOn(us, backups)
+		healAP()
+		s.Sleep(6 * time.Second)
+		shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
+		shopper.handTo(ap).gets(causal, "GET k", "BEHIND")
+		healEU()
+		s.settlesOn("GET k", "new")
+	})
+}
+
+// eu's machines are in reach, but only a deposed leader among them, which lacks the write, can speak for the shard.
+func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		shopper := s.visit(us)
+		shopper.gets(causal, "SET k old", "OK")
+		s.Sleep(4 * time.Second)
+		deposed, second, third := s.cast(eu)
+		backups, healAP := backUp(s.in(us)), s.isolate(s.in(ap)...)
+		deposed.Pause(6 * time.Second)
+		healDeposed := s.isolate(deposed)
+		s.awaitSuccessor(deposed, second, false)
+		shopper.gets(causal, "SET k new", "OK")
+		shopper.handTo(us).gets(causal, "GET k", "new")
+		(&visitor{scene: s, machine: second, past: shopper.past}).gets(causal, "GET k", "new")
+
+		healKeepers := s.isolate(second, third)
+		s.restartOn(us, backups)
+		healAP()
+		healDeposed()
+		for range 5 {
+			shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
+		}
+		healKeepers()
+		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
+	})
+}
+
+// Every copy of the write is destroyed while a batch with it crawls towards eu. If eu
+// took that batch after it had answered, its readers would have a write that us cannot show them.
+func TestABatchFromALostHistoryIsFencedOff(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		backups := backUp(s.in(us))
+		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+			if from.Region == us && to.Region != us {
+				return 5 * time.Second
+			}
+			return 0
+		}
+		s.Network.Straggling, s.Network.StraggleTime = 1, time.Microsecond // so that later frames may overtake
+		s.visit(us).gets(causal, "SET k doomed", "OK")
+		s.Sleep(50 * time.Millisecond)
+		s.Network.LinkLag, s.Network.Straggling = nil, 0
+		s.restartOn(us, backups)
+		for end := s.Now() + 10*time.Second; s.Now() < end; s.Sleep(20 * time.Millisecond) {
+			if reader := s.visit(eu); reader.ask(causal, "GET k") == "doomed" {
+				reader.handTo(us).gets(causal, "GET k", "doomed", "NOQUORUM")
+			}
+		}
+	})
+}
+
+// The cause's shard had exported nothing when every copy went back, and the effect's had. This is the one permitted loss.
+func TestAWriteOfWhichEveryCopyWasDestroyedIsGoneEverywhere(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { fullSize(shape); shape.Shards = 2 }, func(s scene) {
+		s.Sleep(4 * time.Second) // for the two shards' leaders to move apart
+		effect, cause := "{"+s.probeKeys[0]+"}effect", "{"+s.probeKeys[1]+"}cause"
+		backups, shopper := backUp(s.in(ap)), s.visit(ap)
+		_, resume := s.stallStreams(1, ap)
+		shopper.gets(causal, "SET "+cause+" cause", "OK")
+		shopper.gets(causal, "SET "+effect+" effect", "OK")
+		s.Sleep(300 * time.Millisecond)
+		s.restartOn(ap, backups)
+		resume()
+		s.settlesOn("GET "+effect, "effect")
+		s.settlesOn("GET "+cause, "nil")
+		for region := range hlc.Region(hlc.Regions) {
+			shopper.handTo(region).gets(causal, "GET "+cause, "nil")
+		}
+	})
+}
+
+// Nothing is written after the heal, so nothing but the restart makes ap close its streams.
+func TestATokenWorksEverywhereAfterATrustedRestart(t *testing.T) {
+	for name, skew := range everySkew {
+		t.Run(name, func(t *testing.T) {
+			stageAtFullSize(t, nil, func(s scene) {
+				shopper := s.visit(ap)
+				shopper.gets(causal, "INCR n", "1")
+				heal := s.restartTrusted(ap, (*world.Machine).Backup, skew)
+				shopper.gets(causal, "INCR n", "2")
+				heal()
+				s.Sleep(30 * time.Second)
+				for region := range hlc.Region(hlc.Regions) {
+					traveller := shopper.handTo(region)
+					traveller.gets(causal, "GET n", "2")
+					traveller.handTo(region.Others()[0]).gets(strong, "GET n", "2")
+				}
+			})
+		})
+	}
+}
+
+// The shopper's write is from after a trusted restart, and the snapshot from before it.
+func TestAWriteAfterATrustedRestartIsGuardedLikeAnyOther(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.awaitDurable(s.Machines...)
+		backups, shopper := backUp(s.in(ap)), s.visit(ap)
+		heal := s.restartTrusted(ap, (*world.Machine).Backup, 0)
+		shopper.gets(causal, "SET k lost", "OK")
+		heal()
+		s.settlesOn("GET k", "lost")
+		heal = s.restartAlone(ap, backups, 0)
+		shopper.gets(eventual, "INCR views", "NOQUORUM")
+		shopper.gets(causal, "GET k", "NOQUORUM")
+		heal()
+		s.comesToGet(func() *visitor { return shopper }, "GET k", "lost")
+	})
+}
+
+// Only the first shard is bootstrapped again at first. The second answers for the shopper's
+// last write under its lease, so no log but the first's ever reaches that time.
+func TestASecondTrustedRestartInACutRefusesNobody(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
+		shape.Limits, shape.NodesPerRegion, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 4, 2, false
+	}, func(s scene) {
+		defer s.isolate(s.in(ap)...)()
+		s.powerCycle(s.in(ap)[:2]...)
+		s.Sleep(5 * time.Second)
+		shopper := s.visit(ap)
+		shopper.gets(causal, "SET "+s.probeKeys[0]+" refused", "NOQUORUM")
+		s.trust(ap)
+		shopper.gets(causal, "SET "+s.probeKeys[0]+" first", "OK")
+		s.Sleep(60 * time.Millisecond)
+		shopper.gets(causal, "SET "+s.probeKeys[0]+" last", "OK")
+		shopper.gets(causal, "EXISTS {"+s.probeKeys[1]+"}absent", "0")
+		s.Sleep(5 * time.Second)
+		s.restartOn(ap, (*world.Machine).Backup)
+		s.Sleep(5 * time.Second)
+		shopper.gets(causal, "GET "+s.probeKeys[0], "NOQUORUM")
+		s.trust(ap)
+		shopper.gets(causal, "GET "+s.probeKeys[0], "last")
+	})
+}
+
+func TestManyTrustedRestartsInACutLoseNothing(t *testing.T) {
+	stageWith(t, 2, usualLimits, func(s scene) {
+		s.visit(ap).gets(causal, "SET gone x", "OK")
+		s.settlesOn("GET gone", "x")
+		count := 0
+		reboot := func() {
+			s.restartOn(ap, (*world.Machine).Backup)
+			s.Sleep(3 * time.Second)
+			s.visit(ap).gets(causal, "INCR n", "NOQUORUM")
+			s.trust(ap)
+			count++
+			s.visit(ap).gets(causal, "INCR n", fmt.Sprint(count))
+		}
+		healUS := s.isolate(s.in(us)...)
+		reboot()
+		s.Sleep(time.Second)
+		healAP := s.isolate(s.in(ap)...)
+		s.visit(eu).gets(causal, "DEL gone", "1")
+		for range 6 {
+			reboot()
+		}
+		healAP()
+		s.Sleep(10 * time.Second)
+		healUS()
+		s.settlesOn("GET n", "7")
+		s.settlesOn("GET gone", "nil")
+	})
+}
+
+// us hears eu's machines, so it bootstraps its log, but eu has no leader to answer it.
+func TestTrustEndsAWaitForARegionThatCannotAnswer(t *testing.T) {
+	stage(t, func(s scene) {
+		shopper := s.visit(us)
+		shopper.gets(causal, "INCR n", "1")
+		absent := s.in(eu)[:2]
+		s.cutPower(absent...)
+		s.restartOn(us, (*world.Machine).Backup)
+		s.Sleep(5 * time.Second)
+		s.refusesEverything(us, "n")
+		s.expectStatus(us, "says that trust would help", func(r status.Replica) bool { return r.Regional.AwaitsRegions && r.Regional.Trustable })
+		s.trust(us)
+		shopper.gets(causal, "INCR n", "2")
+		s.switchOnLater(absent...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "2")
+	})
+}
+
+// expectStatus fails unless some machine of a region says something of the first shard that it holds.
+func (s scene) expectStatus(region hlc.Region, what string, says func(status.Replica) bool) {
+	s.expect(slices.ContainsFunc(s.in(region), func(m *world.Machine) bool {
+		return slices.ContainsFunc(m.Status().Replicas, says)
+	}), "no status in %s %s", s.Map.Regions[region], what)
+}
+
+func TestTrustDoesNothingForDisksThatAreKnownToBeBehind(t *testing.T) {
+	for name, empty := range map[string]bool{"empty": true, "older than their mementos": false} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(s scene) {
+				disks := backUp(s.in(ap))
+				if empty {
+					disks = emptyDisks
+				}
+				s.visit(ap).gets(causal, "SET k kept", "OK")
+				s.settlesOn("GET k", "kept")
+				heal := s.cutOff(ap)
+				for _, machine := range s.in(ap) {
+					machine.Kill()
+					machine.ReplaceDisk(disks(machine))
+					if empty {
+						machine.Crash()
+					}
+				}
+				restart(s.in(ap)...)
+				s.trust(ap)
+				s.refusesEverything(ap, "k")
+				heal()
+				s.settlesOn("GET k", "kept")
+			})
+		})
+	}
+}
+
+func TestMaroonedRegionsUnderLoad(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expectPass(t, Run(seed, Options{Faults: []string{"rollback"}}))
+			expectPass(t, Run(seed, Options{Faults: []string{"maroon", "crash", "partial-cut"}}))
+		})
+	}
+}
+
+// backUpUnevenly backs up ap while its second shard is kept from us's writes, which resume ends.
+// The reader's token is from after that.
+func (s scene) backUpUnevenly(writer *visitor, resume func()) (backups func(*world.Machine) world.Image, reader *visitor) {
+	ahead, behind := s.probeKeys[0], s.probeKeys[1]
+	writer.gets(causal, "SET "+ahead+" v", "OK")
+	s.Sleep(time.Second)
+	backups = backUp(s.in(ap))
+	resume()
+	writer.gets(causal, "SET "+behind+" v", "OK")
+	reader = writer.handTo(ap)
+	reader.gets(causal, "GET "+behind, "v")
+	return backups, reader
+}
+
+// In the snapshot one shard has more of us's writes than the other. An old token says that both have them all.
+func TestAnOldTokenGetsNoStaleAnswerFromAnUnevenSnapshot(t *testing.T) {
+	for _, nodes := range []int{3, 7} {
+		stageWith(t, 2, func(shape *Shape) {
+			shape.Limits, shape.NodesPerRegion, shape.Shards, shape.DeletesAll = node.DefaultLimits(), nodes, 2, false
+		}, func(s scene) {
+			s.Sleep(4 * time.Second) // for the two shards' leaders to move apart
+			ahead, behind := s.probeKeys[0], s.probeKeys[1]
+			stalled := s.roster(1, ap)
+			if nodes == 3 {
+				stalled = stalled[:1]
+			}
+			backups, reader := s.backUpUnevenly(s.visit(us), s.Network.Separate(stalled, s.except(s.in(ap))))
+
+			heal := s.restartAlone(ap, backups, 0)
+			for _, reader.machine = range s.in(ap) {
+				reader.gets(causal, "GET "+behind, "NOQUORUM")
+			}
+			s.refusesEverything(ap, ahead)
+			heal()
+			s.comesToGet(func() *visitor { return reader }, "GET "+behind, "v")
+			reader.gets(causal, "GET "+ahead, "v")
+		})
+	}
+}
+
+// In the rest of this file the operator's word is false. Reads may then be stale until the heal, but no write is lost.
+
+// By the region's own slow clocks, the new write would bear a time that the others have long since passed.
 func TestARolledBackRegionsNewWritesAreNotTakenForOldOnes(t *testing.T) {
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		s.trust(ap)
 		newcomer := s.visit(ap)
 		newcomer.gets(causal, "HSET cart hat 1", "1")
 		for _, line := range []string{"HGET cart hat", "DEL cart"} {
@@ -77,9 +426,10 @@ func TestARolledBackRegionsNewWritesAreNotTakenForOldOnes(t *testing.T) {
 	})
 }
 
-// One shard in us is repaired while the other has yet to hear that anything is amiss.
+// One shard in us has the new writes while the other has yet to hear that anything is amiss.
 func TestARolledBackRegionsEffectDoesNotOutrunItsCause(t *testing.T) {
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		s.trust(ap)
 		effect, cause, writer := "{"+s.probeKeys[0]+"}effect", s.probeKeys[1], s.visit(ap)
 		writer.gets(causal, "SET "+cause+" cause", "OK")
 		writer.gets(causal, "SET "+effect+" effect", "OK")
@@ -98,51 +448,10 @@ func TestARolledBackRegionsEffectDoesNotOutrunItsCause(t *testing.T) {
 	})
 }
 
-func TestALaterTokenDoesNotHideALostWrite(t *testing.T) {
-	stageRollback(t, func(s scene, shopper *visitor, heal func()) {
-		readLost, newcomer := "GET "+s.probeKeys[0], s.visit(ap)
-		newcomer.gets(causal, "SET new meanwhile", "OK")
-		merged := func() *visitor {
-			client := shopper.handTo(ap)
-			client.past = client.past.Merge(newcomer.past)
-			return client
-		}
-		browsing := func() *visitor {
-			client := shopper.handTo(ap)
-			client.ask(eventual, "INCR "+s.probeKeys[1])
-			return client
-		}
-		holders := []func() *visitor{func() *visitor { return shopper }, merged, browsing}
-		for _, holder := range holders {
-			holder().gets(causal, readLost, "BEHIND")
-		}
-		newcomer.gets(causal, "GET new", "meanwhile")
-		heal()
-		s.Together(len(holders), func(index int) { s.comesToGet(holders[index], readLost, "lost") })
-	})
-}
-
-// Nothing is written after the heal, so only the token itself can make ap close its streams.
-func TestAProvisionalTokenWorksEverywhereAfterAnHonestRestart(t *testing.T) {
-	stageAtFullSize(t, nil, func(s scene) {
-		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
-		shopper := s.visit(ap)
-		shopper.gets(causal, "SET k mine", "OK")
-		s.expect(shopper.past.Provisional != 0, "the token is not provisional")
-		heal()
-		s.Sleep(30 * time.Second)
-		for region := range hlc.Region(hlc.Regions) {
-			traveller := shopper.handTo(region)
-			traveller.gets(causal, "GET k", "mine")
-			s.expect(traveller.past.Provisional == 0, "the token is still provisional")
-			traveller.handTo(region.Others()[0]).gets(strong, "GET k", "mine")
-		}
-	})
-}
-
-// us has the new write by a copy. eu, which is away, has long since passed the time that it bears.
-func TestACopiedWriteIsNotTakenForAnOldOneInTheThirdRegion(t *testing.T) {
+// us has the new write, and eu is away.
+func TestANewWriteIsNotTakenForAnOldOneInTheThirdRegion(t *testing.T) {
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		s.trust(ap)
 		s.visit(ap).gets(causal, "SET new meanwhile", "OK")
 		rejoin := s.isolate(s.in(eu)...)
 		heal()
@@ -154,57 +463,9 @@ func TestACopiedWriteIsNotTakenForAnOldOneInTheThirdRegion(t *testing.T) {
 	})
 }
 
-// The shopper is idle from an honest restart until a rollback, so its token is still provisional.
-func TestAProvisionalTokenGuardsItsOwnWrite(t *testing.T) {
-	stageAtFullSize(t, nil, func(s scene) {
-		s.awaitDurable(s.Machines...)
-		backups, shopper := backUp(s.in(ap)), s.visit(ap)
-		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
-		shopper.gets(causal, "SET k lost", "OK")
-		heal()
-		s.settlesOn("GET k", "lost")
-		heal = s.restartAlone(ap, backups, 0)
-		shopper.gets(causal, "GET k", "BEHIND")
-		heal()
-		s.comesToGet(func() *visitor { return shopper }, "GET k", "lost")
-	})
-}
-
-// Only the first shard is founded again at first. The second answers for the shopper's
-// last write under its lease, so no log but the first's ever reaches that time.
-func TestASecondHonestRestartInACutRefusesNobody(t *testing.T) {
-	stageWith(t, 3, func(shape *Shape) {
-		shape.Limits, shape.NodesPerRegion, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 4, 2, false
-	}, func(s scene) {
-		defer s.isolate(s.in(ap)...)()
-		s.powerCycle(s.in(ap)[:2]...)
-		s.Sleep(5 * time.Second)
-		shopper := s.visit(ap)
-		shopper.gets(causal, "SET "+s.probeKeys[0]+" first", "OK")
-		s.Sleep(60 * time.Millisecond)
-		shopper.gets(causal, "SET "+s.probeKeys[0]+" last", "OK")
-		s.expect(shopper.past.Provisional != 0, "the token is not provisional")
-		shopper.gets(causal, "EXISTS {"+s.probeKeys[1]+"}absent", "0")
-		s.Sleep(5 * time.Second)
-		s.restartOn(ap, (*world.Machine).Backup)
-		s.Sleep(5 * time.Second)
-		shopper.gets(causal, "GET "+s.probeKeys[0], "last")
-	})
-}
-
-func TestMaroonedRegionsUnderLoad(t *testing.T) {
-	for seed := range uint64(24) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			expectPass(t, Run(seed, Options{Faults: []string{"rollback"}}))
-			expectPass(t, Run(seed, Options{Faults: []string{"maroon", "crash", "partial-cut"}}))
-		})
-	}
-}
-
-// The second founding is later than all that the others have closed, and the first is not.
 func TestARolledBackRegionThatRestartsAgainLosesNothing(t *testing.T) {
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
+		s.trust(ap)
 		key := "{" + s.probeKeys[0] + "}new"
 		s.visit(ap).gets(causal, "SET "+key+" kept", "OK")
 		s.awaitDurable(s.in(ap)...)
@@ -222,7 +483,7 @@ func TestASnapshotFromAnEarlierCutBringsNoDeletedValueBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			stageAtFullSize(t, func(limits *node.Limits) { limits.TombstoneGrace = 0 }, func(s scene) {
-				heal, shopper := s.restartAlone(ap, (*world.Machine).Backup, 0), s.visit(ap)
+				heal, shopper := s.restartTrusted(ap, (*world.Machine).Backup, 0), s.visit(ap)
 				shopper.gets(causal, "SET k doomed", "OK")
 				s.awaitDurable(s.in(ap)...)
 				backups := backUp(s.in(ap))
@@ -233,7 +494,7 @@ func TestASnapshotFromAnEarlierCutBringsNoDeletedValueBack(t *testing.T) {
 					shopper.gets(causal, "SET busy on", "OK")
 					s.Sleep(time.Second)
 				}
-				heal = s.restartAlone(ap, backups, skew)
+				heal = s.restartTrusted(ap, backups, skew)
 				s.visit(ap).gets(causal, "SET new kept", "OK")
 				heal()
 				s.settlesOn("GET new", "kept")
@@ -244,15 +505,15 @@ func TestASnapshotFromAnEarlierCutBringsNoDeletedValueBack(t *testing.T) {
 	}
 }
 
-// ap's new writes outgrow its backlog, so the others copy its table before any batch has shown them that it went back.
-func TestCopyingARolledBackRegionKeepsWhatItLost(t *testing.T) {
+// ap's new writes outgrow its backlog before any batch has shown the others that it went back.
+func TestARolledBackRegionThatOutgrowsItsBacklogLosesNothing(t *testing.T) {
 	stageAtFullSize(t, func(limits *node.Limits) { limits.BacklogBytes = 1 << 10 }, func(s scene) {
 		s.awaitDurable(s.Machines...)
 		backups, shopper := backUp(s.in(ap)), s.visit(ap)
 		s.Sleep(time.Second)
 		shopper.gets(causal, "SET k lost", "OK")
 		s.Sleep(time.Second)
-		heal, newcomer := s.restartAlone(ap, backups, 0), s.visit(ap)
+		heal, newcomer := s.restartTrusted(ap, backups, 0), s.visit(ap)
 		for index := range 100 {
 			newcomer.gets(causal, fmt.Sprint("SET filler:", index, " v"), "OK")
 		}
@@ -260,51 +521,6 @@ func TestCopyingARolledBackRegionKeepsWhatItLost(t *testing.T) {
 		heal()
 		s.settlesOn("GET filler:0", "v")
 		s.settlesOn("GET k", "lost")
-	})
-}
-
-func TestAnEventualRequestDoesNotHideALostProvisionalWrite(t *testing.T) {
-	stageAtFullSize(t, nil, func(s scene) {
-		defer s.restartAlone(ap, (*world.Machine).Backup, 0)()
-		s.awaitDurable(s.in(ap)...)
-		backups, shopper := backUp(s.in(ap)), s.visit(ap)
-		s.Sleep(time.Second)
-		shopper.gets(causal, "SET k lost", "OK")
-		defer s.restartAlone(ap, backups, 0)()
-		shopper.gets(eventual, "INCR views", "1")
-		shopper.gets(causal, "GET k", "BEHIND")
-	})
-}
-
-// backUpUnevenly backs up ap while its second shard is kept from us's writes, which resume ends.
-// The reader's token is from after that.
-func (s scene) backUpUnevenly(writer *visitor, resume func()) (backups func(*world.Machine) world.Image, reader *visitor) {
-	ahead, behind := s.probeKeys[0], s.probeKeys[1]
-	writer.gets(causal, "SET "+ahead+" v", "OK")
-	s.Sleep(time.Second)
-	backups = backUp(s.in(ap))
-	resume()
-	writer.gets(causal, "SET "+behind+" v", "OK")
-	reader = writer.handTo(ap)
-	reader.gets(causal, "GET "+behind, "v")
-	return backups, reader
-}
-
-// In the snapshot one shard has more of us's writes than the other. An old token says that both have them all.
-func TestAnOldTokenDoesNotStrandARolledBackRegionsNewClients(t *testing.T) {
-	stageWith(t, 3, func(shape *Shape) {
-		shape.Limits, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 2, false
-	}, func(s scene) {
-		s.Sleep(4 * time.Second) // for the two shards' leaders to move apart
-		ahead, behind, writer := s.probeKeys[0], s.probeKeys[1], s.visit(us)
-		_, resume := s.stallStreams(1, ap)
-		backups, reader := s.backUpUnevenly(writer, resume)
-
-		defer s.restartAlone(ap, backups, 0)()
-		reader.gets(causal, "GET "+behind, "BEHIND", "NOQUORUM")
-		newcomer := s.visit(ap)
-		newcomer.gets(causal, "GET "+ahead, "nil")
-		newcomer.gets(causal, "GET "+behind, "nil")
 	})
 }
 
@@ -321,7 +537,7 @@ func TestAHiddenLostWriteDoesNotMaskANewOne(t *testing.T) {
 		_, resume := s.stallStreams(1, ap)
 		shopper.gets(causal, "SET "+s.probeKeys[0]+" lost", "OK")
 		s.Sleep(500 * time.Millisecond)
-		heal, newcomer := s.restartAlone(ap, backups, 0), s.visit(ap)
+		heal, newcomer := s.restartTrusted(ap, backups, 0), s.visit(ap)
 		resume()
 		newcomer.gets(causal, "SET "+key+" v", "OK")
 		heal()
@@ -331,48 +547,27 @@ func TestAHiddenLostWriteDoesNotMaskANewOne(t *testing.T) {
 	})
 }
 
-// So many foundings that Descent forgets some, and takes honest restarts for a fork.
-func TestManyHonestRestartsInACutLoseNothing(t *testing.T) {
-	stageWith(t, 2, usualLimits, func(s scene) {
-		s.visit(ap).gets(causal, "SET gone x", "OK")
-		s.settlesOn("GET gone", "x")
-		reboot := func() {
-			s.restartOn(ap, (*world.Machine).Backup)
-			s.Sleep(6 * time.Second)
-			s.visit(ap).ask(causal, "INCR n")
-		}
-		healUS := s.isolate(s.in(us)...)
-		reboot()
-		s.Sleep(time.Second)
-		healAP := s.isolate(s.in(ap)...)
-		s.visit(eu).gets(causal, "DEL gone", "1")
-		for range 6 {
-			reboot()
-		}
-		healAP()
+// The operator's clock is as slow as the region's, so the new epoch begins in time that the others have closed.
+func TestARegionThatReusedTimestampsStopsUntilItIsEmptied(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.awaitDurable(s.Machines...)
+		backups := backUp(s.in(ap))
 		s.Sleep(10 * time.Second)
-		healUS()
-		s.settlesOn("GET n", "7")
-		s.settlesOn("GET gone", "nil")
-	})
-}
-
-// As with three nodes, but the token reaches machines that do not hold the shard that is behind.
-func TestAnOldTokenDoesNotStrandNewClientsOfALargerRegion(t *testing.T) {
-	stageWith(t, 2, func(shape *Shape) {
-		shape.Limits, shape.NodesPerRegion, shape.Shards, shape.DeletesAll = node.DefaultLimits(), 7, 2, false
-	}, func(s scene) {
-		s.Sleep(4 * time.Second)
-		ahead, behind, writer := s.probeKeys[0], s.probeKeys[1], s.visit(us)
-		heal := s.Network.Separate(s.roster(1, ap), s.except(s.in(ap)))
-		backups, reader := s.backUpUnevenly(writer, heal)
-
-		defer s.restartAlone(ap, backups, 0)()
-		for _, reader.machine = range s.in(ap) {
-			reader.gets(causal, "GET "+behind, "BEHIND", "NOQUORUM")
+		s.visit(ap).gets(causal, "SET k kept", "OK")
+		s.settlesOn("GET k", "kept")
+		heal := s.restartAlone(ap, backups, -time.Hour)
+		for _, machine := range s.in(ap) {
+			machine.Visit(func(n *node.Node) { n.TrustDisks(0) })
 		}
-		newcomer := s.visit(ap)
-		newcomer.gets(causal, "GET "+ahead, "nil")
-		newcomer.gets(causal, "GET "+behind, "nil")
+		s.Sleep(3 * time.Second)
+		s.visit(ap).gets(causal, "SET k forked", "OK")
+		heal()
+		s.Sleep(3 * time.Second)
+		s.refusesEverything(ap, "k")
+		s.expectStatus(ap, "says that it has forked", func(r status.Replica) bool { return r.Forked })
+		s.visit(us).gets(strong, "GET k", "kept")
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET k", "kept")
 	})
 }

@@ -25,8 +25,6 @@ import (
 type Options struct {
 	NodesPerRegion int      // if not zero
 	Faults         []string // from FaultNames, if not nil
-	// Unnoticed hides from a region that all its disks went back, as volume snapshots do.
-	Unnoticed bool
 	// Moves has shards move between machines all through the run.
 	Moves bool
 	// Lasting has the run go on to faults that stay, and checks what is served meanwhile.
@@ -71,9 +69,6 @@ func (r Result) Replay() string {
 	} else if r.Options.Faults != nil {
 		line += " --faults none"
 	}
-	if r.Options.Unnoticed {
-		line += " --unnoticed"
-	}
 	if r.Options.Moves {
 		line += " --moves"
 	}
@@ -110,13 +105,10 @@ type run struct {
 	working   int      // clients that have not stopped
 	stopping  bool
 
-	keptOff       []int // by NodeID: how many faults want the machine off
-	losingCopies  bool
-	backups       []backup
-	faultsInForce int
-	// mayBeStale means that another fault struck while a region was rolled back unnoticed.
-	mayBeStale bool
-	rolledBack bool // unnoticed, and in a cut
+	keptOff      []int // by NodeID: how many faults want the machine off
+	losingCopies bool
+	backups      []backup
+	restored     []bool // by NodeID: the machine's disk was replaced, and the cluster has not been healthy since
 }
 
 // region is what the simulator knows of one region's clients.
@@ -143,6 +135,7 @@ func newRun(seed uint64, options Options, shape Shape) *run {
 		traffic:   traffic.New(traffic.Config{Seed: seed, Clients: shape.Clients, Nodes: nodes, Timeout: shape.Timeout}),
 		tokens:    map[int]token{},
 		probeKeys: probeKeys(layout),
+		restored:  make([]bool, len(layout.Nodes)),
 		keptOff:   make([]int, len(layout.Nodes)),
 	}
 }
@@ -183,10 +176,6 @@ func (r *run) judge() {
 	record.FaultsUnknown = true
 	report := check.Check(record)
 	for _, violation := range report.Violations {
-		if r.mayBeStale && violation.Promise == check.Causal {
-			r.Counters["simulator: stale reads excused"]++
-			continue
-		}
 		r.Failf("broken promise: "+string(violation.Promise), "%v", violation)
 	}
 	r.Counters["simulator: requests answered"] += uint64(report.Coverage.Answered)

@@ -39,8 +39,8 @@ func TestUnnoticedRollbacks(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			expectPass(t, Run(seed, Options{Unnoticed: true, Faults: []string{"lose-region", "lose-eight"}}))
-			expectPass(t, Run(seed, Options{Unnoticed: true, Faults: []string{"lose-region", "lose-eight", "cut"}}))
+			expectPass(t, Run(seed, Options{Faults: []string{"lose-region", "lose-eight"}}))
+			expectPass(t, Run(seed, Options{Faults: []string{"lose-region", "lose-eight", "cut"}}))
 		})
 	}
 }

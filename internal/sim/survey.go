@@ -43,7 +43,7 @@ func (r *run) scan(machine *world.Machine) {
 		}
 		if cursor = reply.Elements[0].String(); cursor == "0" {
 			r.Counters["simulator: scans finished"]++
-			if len(owed) > 0 && !r.result.Options.Unnoticed && !(r.rolledBack && (level == command.Eventual || r.mayBeStale)) {
+			if len(owed) > 0 {
 				r.Failf("SCAN missed a key", "%v, in %s: %q", level, r.Map.Regions[machine.Region], slices.Sorted(maps.Keys(owed)))
 			}
 			return

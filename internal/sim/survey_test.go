@@ -133,10 +133,10 @@ func copyingInUs(t *testing.T, script func(s scene, leader *world.Machine)) {
 }
 
 // The region has heard how far the source had come, but has none of its writes.
-func TestAnAbandonedCopyLeavesNoTraceInScansOrBackups(t *testing.T) {
+func TestAnInterruptedCopyLeavesNoTraceInScansOrBackups(t *testing.T) {
 	copyingInUs(t, func(s scene, leader *world.Machine) {
 		defer s.isolate(s.in(us)...)()
-		s.expect(s.Until(recoveryBound, func() bool { return !leader.Status().Replicas[0].Repairing }), "us does not give up the copy")
+		s.Sleep(10 * time.Second)
 
 		var cut *hlc.Vector
 		leader.Visit(func(n *node.Node) {
@@ -202,6 +202,7 @@ func TestALineageShowsWritesThatOnlyARepairCanBring(t *testing.T) {
 		healUs := s.isolate(s.in(us)...)
 		s.restartOn(us, backups)
 		s.Sleep(5 * time.Second)
+		s.trust(us) // falsely
 		healEu := s.Network.Separate(s.in(eu), s.in(ap))
 		healUs()
 		healAp()
@@ -227,14 +228,15 @@ func TestALineageShowsWritesThatOnlyARepairCanBring(t *testing.T) {
 	})
 }
 
-// A region that restarts while another is away cannot be sure that it lost nothing, yet it may be scanned.
-// It cannot mark, since the strong log has lost its majority.
+// A region that reboots while another is away needs an operator's word, and may then be scanned.
 func TestAnHonestRestartLeavesOneLineage(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		s.must(s.in(us)[0], command.Causal, nil, "SET", "k", "v")
 		defer s.isolate(s.in(ap)...)()
 		s.restartOn(us, (*world.Machine).Backup)
 		s.Sleep(5 * time.Second)
+		s.refusesEverything(us, "k")
+		s.trust(us)
 		_, keys := s.scanStep(s.in(us), command.Past{}, "0")
 		s.expect(len(keys) == 1, "SCAN gives %v", keys)
 		s.expect(s.progress(s.in(us)[0]).Lineages == s.progress(s.in(eu)[0]).Lineages, "us and eu differ")

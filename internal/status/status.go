@@ -39,6 +39,9 @@ type Replica struct {
 	BacklogBytes uint64 `json:"backlog_bytes"`
 	// Repairing is true while the region checks or rebuilds its copy from the others.
 	Repairing bool `json:"repairing,omitempty"`
+	// Forked means that the region went on, by an operator's word, from disks that had in fact gone back, and
+	// reused timestamps that the others had passed. Its copy of the shard has stopped for good, and must be emptied.
+	Forked bool `json:"forked,omitempty"`
 }
 
 // Group is a node's part in one Raft group.
@@ -50,6 +53,11 @@ type Group struct {
 	// WaitingFor lists the machines that must return, or be struck, before the
 	// group can go on. It is empty unless the group is blocked.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// AwaitsRegions means that the group's disks cannot prove that they have not gone back, so that
+	// it serves nothing until both other regions have said what they hold. Only a regional log does this.
+	AwaitsRegions bool `json:"awaits_regions,omitempty"`
+	// Trustable means that the group waits, for machines or for regions, and that `tidemark trust-disks` would end the wait.
+	Trustable bool `json:"trustable,omitempty"`
 }
 
 // Fence is the reply to TIDEMARK FENCE: a node's strong-only prefixes, and its

@@ -29,9 +29,14 @@ type report struct {
 	settled, horizon hlc.Timestamp
 	streams          [hlc.Regions]holding
 
-	reconciling bool
-	wantsCopy   bool
+	// question is not zero while the region is reconciling, and answers has, for each other region,
+	// the latest question of that region's which this report answers.
+	question  uint64
+	answers   [hlc.Regions]uint64
+	wantsCopy bool
 }
+
+func (r *report) reconciling() bool { return r.question != 0 }
 
 // holding is a region's part of one stream.
 type holding struct {
@@ -52,13 +57,18 @@ func (r *report) positions() [hlc.Regions]regional.Position {
 
 func (e *Exchange) ownReport() report {
 	m := e.Machine
-	own := report{term: e.term, settled: m.Settled(), reconciling: m.Reconciling(), wantsCopy: e.repair.wanted}
-	own.horizon = m.Horizon()
+	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), wantsCopy: e.repair.wanted}
+	if m.Reconciling() {
+		own.question = e.question
+	}
 	for origin := range hlc.Region(hlc.Regions) {
-		held := holding{Position: m.Position(origin), wanted: own.reconciling}
+		held := holding{Position: m.Position(origin), wanted: own.reconciling()}
 		held.retainedAfter, held.last, _ = m.Retained(origin)
 		if source := &e.remotes[origin]; origin != e.region {
-			held.wanted = !e.heard(origin) || source.reconciling || source.streams[origin].retainedAfter > held.Closed
+			held.wanted = !e.heard(origin) || source.reconciling() || source.streams[origin].retainedAfter > held.Closed
+			if source.reconciling() {
+				own.answers[origin] = source.answered
+			}
 		}
 		own.streams[origin] = held
 	}
@@ -98,10 +108,10 @@ func (r *report) encode(w *wire.Writer) {
 	w.Fixed(r.term)
 	w.Stamp(r.settled)
 	w.Stamp(r.horizon)
-	for _, flag := range [...]bool{r.reconciling, r.wantsCopy} {
-		w.Bool(flag)
-	}
-	for _, held := range r.streams {
+	w.Uint(r.question)
+	w.Bool(r.wantsCopy)
+	for origin, held := range r.streams {
+		w.Uint(r.answers[origin])
 		held.Position.Encode(w)
 		w.Stamp(held.retainedAfter)
 		w.Stamp(held.last)
@@ -110,8 +120,9 @@ func (r *report) encode(w *wire.Writer) {
 }
 
 func decodeReport(r *wire.Reader) report {
-	decoded := report{term: r.Fixed(), settled: r.Stamp(), horizon: r.Stamp(), reconciling: r.Bool(), wantsCopy: r.Bool()}
+	decoded := report{term: r.Fixed(), settled: r.Stamp(), horizon: r.Stamp(), question: r.Uint(), wantsCopy: r.Bool()}
 	for origin := range decoded.streams {
+		decoded.answers[origin] = r.Uint()
 		decoded.streams[origin] = holding{regional.DecodePosition(r), r.Stamp(), r.Stamp(), r.Bool()}
 	}
 	return decoded

@@ -18,6 +18,10 @@ type trim struct {
 
 // Trim returns how much of each stream may be discarded: what every region has
 // revealed, and beyond the bound what only a stalled region lacks.
+//
+// The bound never costs this region a write of its own that no other has. Both others would
+// have to copy its table to get that write, and it could not start afresh from theirs. So in a long cut
+// its stream grows until the disk is full, and the node then refuses writes.
 func (e *Exchange) Trim() (through hlc.Vector) {
 	if !e.active() {
 		return through
@@ -34,7 +38,18 @@ func (e *Exchange) Trim() (through hlc.Vector) {
 			}
 			through[origin] = min(through[origin], needed)
 		}
+		if origin == e.region {
+			through[origin] = min(through[origin], e.exported())
+		}
 		through[origin] = e.paceTrim(origin, through[origin])
+	}
+	return through
+}
+
+// exported returns how far some other region has revealed this one's stream.
+func (e *Exchange) exported() (through hlc.Timestamp) {
+	for _, region := range e.region.Others() {
+		through = max(through, e.remotes[region].streams[e.region].Revealed)
 	}
 	return through
 }

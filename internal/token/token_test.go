@@ -31,17 +31,8 @@ func TestMerging(t *testing.T) {
 	}
 }
 
-func TestAMergeKeepsTheFirmEntryBesideAProvisionalOne(t *testing.T) {
-	provisional := command.Past{Vector: hlc.Vector{9, 2, 3}, Provisional: 0b001, Firm: 4}
-	got, err := signer.Parse([]byte(sign(provisional) + "," + sign(sample)))
-	if err != nil || got.Vector[0] != 9 || !got.ProvisionalIn(0) || got.FirmIn(0) != 5 || got.FirmIn(2) != 7 {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
 func TestBadTokensAreRefused(t *testing.T) {
 	expectAlterationsRefused(t, sign(sample))
-	expectAlterationsRefused(t, sign(command.Past{Vector: sample.Vector, Provisional: 0b100, Firm: 6}))
 }
 
 func expectAlterationsRefused(t *testing.T, good string) {
@@ -62,15 +53,12 @@ func expectAlterationsRefused(t *testing.T, good string) {
 }
 
 func FuzzRoundTrip(f *testing.F) {
-	f.Add(uint64(0), uint64(0), uint64(0), uint8(0), uint8(0))
-	f.Add(uint64(math.MaxUint64), uint64(1), uint64(1<<52), uint8(7), uint8(5))
-	f.Add(uint64(hlc.Max), uint64(1), uint64(1<<52), uint8(7), uint8(5))
+	f.Add(uint64(0), uint64(0), uint64(0), uint8(0))
+	f.Add(uint64(math.MaxUint64), uint64(1), uint64(1<<52), uint8(7))
+	f.Add(uint64(hlc.Max), uint64(1), uint64(1<<52), uint8(7))
 	shape := regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{1,63}$`)
-	f.Fuzz(func(t *testing.T, a, b, c uint64, complete, provisional uint8) {
+	f.Fuzz(func(t *testing.T, a, b, c uint64, complete uint8) {
 		past := command.Past{Vector: hlc.Vector{hlc.Timestamp(a), hlc.Timestamp(b), hlc.Timestamp(c)}, Complete: complete}
-		if provisional != 0 {
-			past.Provisional, past.Firm = provisional, hlc.Timestamp(a^b)
-		}
 		text := signer.Append(nil, past)
 		got, err := signer.Parse(text)
 		if past.Vector.Latest() > hlc.Max {

@@ -24,20 +24,23 @@ const (
 	mostSessions = 4
 )
 
-// Request asks for the rows from From on. An empty From opens the session.
+// Request asks for the rows from From on.
 type Request struct {
 	Session uint64
-	From    []byte
+	// Opens is set in the request for a session's first page.
+	Opens bool
+	From  []byte
 }
 
 // Encode writes the request.
 func (q Request) Encode(w *wire.Writer) {
 	w.Fixed(q.Session)
+	w.Bool(q.Opens)
 	w.Blob(q.From)
 }
 
 // DecodeRequest reads what Encode wrote.
-func DecodeRequest(r *wire.Reader) Request { return Request{r.Fixed(), r.Blob()} }
+func DecodeRequest(r *wire.Reader) Request { return Request{r.Fixed(), r.Bool(), r.Blob()} }
 
 // Page answers a Request.
 type Page struct {
@@ -100,19 +103,20 @@ type session struct {
 
 // Serve answers a request.
 func (s *Source) Serve(from topology.NodeID, request Request) {
+	request.From = bytes.Clone(request.From)
 	if index := slices.IndexFunc(s.sessions, func(open *session) bool { return open.id == request.Session }); index >= 0 {
 		open := s.sessions[index]
-		open.usedAt, open.asked = s.Clock.Elapsed(), &Request{request.Session, bytes.Clone(request.From)}
+		open.usedAt, open.asked = s.Clock.Elapsed(), &request
 		s.answer(open)
 		return
 	}
-	if len(request.From) > 0 {
+	if !request.Opens {
 		return
 	}
 	if s.close(func(open *session) bool { return open.receiver == from }); len(s.sessions) == mostSessions {
 		return
 	}
-	opened := &session{id: request.Session, receiver: from, usedAt: s.Clock.Elapsed(), asked: &Request{Session: request.Session}}
+	opened := &session{id: request.Session, receiver: from, usedAt: s.Clock.Elapsed(), asked: &request}
 	s.sessions = append(s.sessions, opened)
 	s.Freeze(func(frozen Frozen) {
 		if opened.closed {
@@ -132,7 +136,7 @@ func (s *Source) answer(to *session) {
 	default:
 		to.asked, to.ready = nil, nil
 		if s.Send(to.receiver, *page); len(page.Next) > 0 {
-			s.readLater(to, Request{to.id, page.Next})
+			s.readLater(to, Request{Session: to.id, From: page.Next})
 		}
 	}
 }
@@ -200,7 +204,12 @@ type Pull struct {
 
 // Start asks for the first page. Session must be random.
 func Start(session uint64, clock *hlc.Clock, send func(Request)) *Pull {
-	p := &Pull{clock: clock, send: send, request: Request{Session: session}}
+	return StartAt(nil, session, clock, send)
+}
+
+// StartAt is Start for a receiver that already has the rows before from.
+func StartAt(from []byte, session uint64, clock *hlc.Clock, send func(Request)) *Pull {
+	p := &Pull{clock: clock, send: send, request: Request{Session: session, Opens: true, From: from}}
 	p.Continue()
 	return p
 }
@@ -211,14 +220,15 @@ func (p *Pull) Accept(page Page) bool {
 	if !p.awaiting || page.Session != p.request.Session || !bytes.Equal(page.From, p.request.From) {
 		return false
 	}
-	if len(page.From) == 0 {
+	if p.request.Opens {
 		p.header = bytes.Clone(page.Header)
 	}
 	// A request for the first page that comes very late can make the source freeze again.
 	if p.spoilt = !bytes.Equal(page.Header, p.header); p.spoilt {
 		return false
 	}
-	p.awaiting, p.request.From = false, bytes.Clone(page.Next)
+	p.awaiting = false
+	p.request = Request{Session: p.request.Session, From: bytes.Clone(page.Next)}
 	return true
 }
 

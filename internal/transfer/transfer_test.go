@@ -119,8 +119,8 @@ func TestPagesOfTwoMomentsAreNotMixed(t *testing.T) {
 		t.Fatal("the first page was refused")
 	}
 	// The opening requests of an earlier copy, and then of this one, come again.
-	serve(transfer.Request{Session: 1})
-	serve(transfer.Request{Session: 2})
+	serve(transfer.Request{Session: 1, Opens: true})
+	serve(transfer.Request{Session: 2, Opens: true})
 	if pull.Continue(); pull.Accept(latest) || pull.Tick() {
 		t.Error("the copy goes on with a page of another moment")
 	}
@@ -137,7 +137,7 @@ func TestTheNextPageIsReadBeforeItIsAskedFor(t *testing.T) {
 			ready(transfer.Frozen{View: countedView{store.Freeze(), &open}, Prefix: []byte("b")})
 		},
 	}
-	for source.Serve(0, transfer.Request{}); store.Unsynced() > 0; {
+	for source.Serve(0, transfer.Request{Opens: true}); store.Unsynced() > 0; {
 		store.Sync(1)
 	}
 	if source.Serve(0, transfer.Request{From: []byte("2")}); sent != 2 {

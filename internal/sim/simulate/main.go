@@ -23,18 +23,17 @@ import (
 )
 
 var (
-	from      = flag.Uint64("from", 1, "the first seed")
-	count     = flag.Uint64("count", 100, "how many seeds to run")
-	parallel  = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
-	nodes     = flag.Int("nodes", 0, "nodes in each region; by default each seed picks")
-	faults    = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
-	moves     = flag.Bool("moves", false, "move shards between machines all through each run")
-	unnoticed = flag.Bool("unnoticed", false, "do not let a region tell that all its disks went back")
-	lasting   = flag.Bool("lasting", false, "go on to faults that stay in every run, and check what is served meanwhile")
-	verbose   = flag.Bool("verbose", false, "print the nodes' logs, every request and the nodes' last status, one seed at a time")
-	examples  = flag.Int("examples", 1, "how many failures of each kind to print in full")
-	hang      = flag.Duration("hang", 5*time.Minute, "the real time after which a seed is taken to be in an endless loop")
-	profile   = flag.String("profile", "", "write a CPU profile to this file")
+	from     = flag.Uint64("from", 1, "the first seed")
+	count    = flag.Uint64("count", 100, "how many seeds to run")
+	parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	nodes    = flag.Int("nodes", 0, "nodes in each region; by default each seed picks")
+	faults   = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
+	moves    = flag.Bool("moves", false, "move shards between machines all through each run")
+	lasting  = flag.Bool("lasting", false, "go on to faults that stay in every run, and check what is served meanwhile")
+	verbose  = flag.Bool("verbose", false, "print the nodes' logs, every request and the nodes' last status, one seed at a time")
+	examples = flag.Int("examples", 1, "how many failures of each kind to print in full")
+	hang     = flag.Duration("hang", 5*time.Minute, "the real time after which a seed is taken to be in an endless loop")
+	profile  = flag.String("profile", "", "write a CPU profile to this file")
 )
 
 func main() {
@@ -48,8 +47,7 @@ func main() {
 func simulate() (passed bool) {
 	// A seed's live memory is small and its garbage is not.
 	debug.SetGCPercent(400)
-	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Unnoticed: *unnoticed, Moves: *moves}
-	options.Lasting = *lasting
+	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting}
 	if *lasting && *moves {
 		log.Fatal("--lasting needs shards that stay where they are; leave out --moves")
 	}

@@ -30,8 +30,6 @@ type Machine struct {
 	DiskDelay time.Duration
 	// StateDelay is added to those of the state store alone.
 	StateDelay time.Duration
-	// Restored is what a host learns from a broken seal. It lasts until the node is vouched for.
-	Restored bool
 
 	world          *World
 	boot           *boot  // nil while switched off
@@ -92,7 +90,7 @@ func (m *Machine) Start() {
 	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
 	var err error
 	b.node, err = node.New(node.Config{
-		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Restored: m.Restored, Mementos: m.mementos,
+		Self: m.ID, Map: w.founded, OnMap: w.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
 		Send:      func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
 		DigestKey: w.digestKey,
 		Random:    rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
@@ -142,6 +140,11 @@ func (m *Machine) SetDiskFull(full bool) {
 	if b := m.boot; b != nil {
 		b.run(func() { b.node.SetDiskFull(m.diskFull) })
 	}
+}
+
+// TrustDisk gives the node an operator's word for its disk, with a clock that is right.
+func (m *Machine) TrustDisk() {
+	m.Visit(func(n *node.Node) { n.TrustDisks(hlc.At(wallEpoch.Add(m.world.now))) })
 }
 
 // Visit runs an event on the node at once, if it is awake.
@@ -210,7 +213,6 @@ func (b *boot) flush() {
 	b.flushAt = never
 	next := b.node.Flush()
 	b.compareWithTwins()
-	b.machine.Restored = b.machine.Restored && !b.node.Vouched()
 	if !b.node.NeedsFlush() {
 		b.flushBy(b.origin + min(next, b.time().Monotonic+longestSleep))
 	}

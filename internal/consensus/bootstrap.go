@@ -1,0 +1,242 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quayside/tidemark/internal/consensus/recovery"
+	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// A group that can elect no leader is bootstrapped again by the member that package recovery names:
+//
+//  1. It sends each participant a prepare. One whose ID and log are still as it answered
+//     takes a new ID, records the term, and sends a promise.
+//  2. With all the promises, it appends an entry that makes the new IDs the voters, and treats
+//     its whole log as committed. Nothing is served from it until a majority has it, and has a leader.
+//  3. The others see themselves listed, and fetch as any newcomer does.
+type bootstrap struct {
+	// term is that of the bootstrap for which this member took its ID, or zero.
+	term uint64
+
+	// The rest is the proposer's, and fresh is nil on any other member.
+	decision   recovery.Decision
+	fresh      map[topology.NodeID]uint64 // the IDs promised so far
+	preparedAt time.Duration
+}
+
+const (
+	// termsPerBootstrap is the least by which a bootstrap's term exceeds all that it has heard of. Votes are not
+	// on disk, so an absent member may have won elections that nobody remembers, though never this many.
+	termsPerBootstrap = 1 << 20
+	// promiseTimeout lets a member that hears everything late still answer.
+	promiseTimeout = 5 * time.Second
+	// absentBeats is how many heartbeats a member has in which to answer, before the group goes on without it.
+	absentBeats = 10
+	// plausibleTime is long before now, and long after what an uncalibrated clock says.
+	plausibleTime = 1e15
+)
+
+// poll gathers what this member knows of the others.
+func (g *Group) poll() recovery.Poll {
+	poll := recovery.Poll{Slots: g.config.Seats, Isolated: g.regional() && !g.Peers.HearsEveryRegion()}
+	for _, machine := range g.config.Roster {
+		answer, answered := g.member.rejoin.answers[machine]
+		if machine == g.self {
+			answer, answered = g.answer(), true
+		}
+		poll.Members = append(poll.Members, recovery.Member{
+			Machine:  machine,
+			Present:  answered && g.Peers.Alive(machine) && answer.MapVersion == g.config.Version,
+			Answer:   answer,
+			Degraded: g.Peers.Health(machine) == peers.Unwell,
+			Hung:     g.Peers.Hung(machine),
+			Struck:   g.Struck[machine] && !g.Peers.Alive(machine),
+		})
+	}
+	for _, machine := range g.Peers.Neighbours() {
+		outsider := g.Peers.Near(machine) && !slices.Contains(g.config.Roster, machine)
+		if poll.Isolated && outsider && !g.Peers.Alive(machine) && !g.Struck[machine] {
+			poll.SilentOutsiders = append(poll.SilentOutsiders, machine)
+		}
+	}
+	return poll
+}
+
+func (g *Group) tickBootstrap() {
+	m := g.member
+	if m.bootstrap.fresh != nil {
+		g.pressForPromises()
+		return
+	}
+	// A member that has heard of a later map may no longer be one.
+	if !g.adrift() || m.rejoin.starting || g.download != nil || len(g.Peers.Ahead()) > 0 {
+		return
+	}
+	decision := recovery.Decide(g.poll())
+	if decision.Action != recovery.Bootstrap || decision.Proposer != g.self || g.Clock.Physical() < plausibleTime {
+		return
+	}
+	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
+	if len(decision.Absent) == 0 || waited > absentBeats*g.config.Heartbeat {
+		g.proposeBootstrap(decision)
+	}
+}
+
+func (g *Group) proposeBootstrap(decision recovery.Decision) {
+	var term uint64
+	for _, participant := range decision.Participants {
+		term = max(term, participant.Term)
+	}
+	// Random, so that two bootstraps that know nothing of each other differ.
+	term += termsPerBootstrap + g.Random.Uint64N(termsPerBootstrap)
+	g.takeNewID()
+	g.member.bootstrap = bootstrap{
+		term: term, decision: decision,
+		fresh: map[topology.NodeID]uint64{g.self: g.member.id}, preparedAt: g.Clock.Elapsed() - time.Hour,
+	}
+	g.pressForPromises()
+}
+
+// pressForPromises repeats the prepares that have no answer yet, or bootstraps if all have.
+func (g *Group) pressForPromises() {
+	m := g.member
+	b := &m.bootstrap
+	switch {
+	case m.appends > 0 || m.raft != nil || g.Clock.Since(m.startedAt) > promiseTimeout:
+		g.endProposal()
+	case len(b.fresh) == len(b.decision.Participants):
+		g.appendBootstrap()
+	case g.Clock.Since(b.preparedAt) > 2*g.config.Heartbeat:
+		b.preparedAt = g.Clock.Elapsed()
+		for _, participant := range b.decision.Participants {
+			if b.fresh[participant.Machine] == 0 {
+				g.send(participant.Machine, prepareMessage, prepare{b.term, participant.ID, participant.Appends}.encode)
+			}
+		}
+	}
+}
+
+func (g *Group) endProposal() {
+	g.member.bootstrap = bootstrap{}
+	clear(g.member.rejoin.answers)
+}
+
+func (g *Group) onPrepare(from topology.NodeID, p prepare) {
+	if m := g.member; m.id == p.id && m.appends == p.appends && p.term > g.promised() {
+		g.takeNewID()
+		g.member.bootstrap.term = p.term
+		g.promiseTerm(p.term)
+	}
+	reply := func() {
+		promised := promise{term: p.term}
+		if m := g.member; m.bootstrap.term == p.term && m.appends == 0 {
+			promised.id = m.id
+		}
+		g.send(from, promiseMessage, promised.encode)
+	}
+	// A bootstrap needs a majority that can write, and their disks are enough to tell any later one of this term.
+	if g.Peers.Hung(g.self) {
+		reply()
+	} else {
+		g.writes.after(reply)
+	}
+}
+
+func (g *Group) onPromise(from topology.NodeID, p promise) {
+	b := &g.member.bootstrap
+	takesPart := func(participant recovery.Member) bool { return participant.Machine == from }
+	if p.term != b.term || !slices.ContainsFunc(b.decision.Participants, takesPart) {
+		return
+	}
+	if p.id == 0 || machineOf(p.id) != from {
+		g.endProposal()
+		return
+	}
+	b.fresh[from] = p.id
+	g.pressForPromises()
+}
+
+// appendBootstrap writes the entry, which is also the proposer's own record of the term.
+func (g *Group) appendBootstrap() {
+	b := g.member.bootstrap
+	point := raftlog.Point{Term: b.term, Index: g.log.Last().Index + 1}
+	entry := wire.Writer{Bytes: []byte{bootstrapEntry}}
+	recovery.Voters{Incoming: g.newVoters()}.Encode(&entry)
+	b.decision.Doubt.Encode(&entry)
+
+	g.logger.Info("bootstrapping the group", "term", point.Term, "index", point.Index, "proven", b.decision.Doubt.None())
+	g.Counters["foundings"]++
+	g.endProposal()
+	g.appendToLog([]*raftpb.Entry{{Term: &point.Term, Index: &point.Index, Data: entry.Bytes}})
+	g.member.rejoin.since = point
+	g.startRaft(point.Term, point.Index)
+}
+
+// newVoters returns the IDs for a bootstrap's entry. A machine that has not promised gets one that no process has.
+func (g *Group) newVoters() (ids []uint64) {
+	b := &g.member.bootstrap
+	for _, machine := range g.votingMachines() {
+		id, promised := b.fresh[machine]
+		switch {
+		case machine == b.decision.Kept.Vacancy():
+			id = recovery.VacantID(machine, g.Random.Uint64())
+		case !promised:
+			id = recovery.NewID(machine, g.Random.Uint64())
+		}
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// votingMachines returns those that get a bootstrap's votes. A proposer that is
+// leaving needs one, and takes that of the neighbour with the least to lose.
+func (g *Group) votingMachines() (machines []topology.NodeID) {
+	decision := &g.member.bootstrap.decision
+	for _, id := range decision.Kept.Incoming {
+		machines = append(machines, machineOf(id))
+	}
+	if len(machines) > 0 {
+		return machines
+	}
+	machines = slices.Clone(g.config.Roster[:g.config.Seats])
+	if !g.Leaving() {
+		return machines
+	}
+	ends := map[topology.NodeID]raftlog.Point{}
+	for _, participant := range decision.Participants {
+		ends[participant.Machine] = participant.Last
+	}
+	worst := g.neighbours[0]
+	for _, machine := range g.neighbours {
+		if g.config.seated(machine) && ends[machine].Before(ends[worst]) {
+			worst = machine
+		}
+	}
+	machines[slices.Index(machines, worst)] = g.self
+	return machines
+}
+
+// applyBootstrap replaces all voters, whatever they were.
+func (g *Group) applyBootstrap(r *wire.Reader) {
+	voters, doubt := recovery.DecodeVoters(r), recovery.DecodeDoubt(r)
+	m := g.member
+	leaveJoint := &raftpb.ConfChangeV2{}
+	if len(g.voters.VotersOutgoing) > 0 {
+		g.voters = m.raft.ApplyConfChange(leaveJoint)
+	}
+	m.raft.ApplyConfChange(&raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
+		Changes:    replaceVoters(g.voters.Voters, voters.Incoming),
+	})
+	g.voters = m.raft.ApplyConfChange(leaveJoint)
+	g.config.Machine.Bootstrap(g.applied.Term, doubt)
+	if g.applied == m.rejoin.since {
+		g.announce()
+	}
+}

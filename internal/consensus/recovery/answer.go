@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// Disk is what a machine knows of its own copy of a log.
+type Disk uint8
+
+const (
+	// Behind means that the copy is empty, or is known to be older than one that the machine has had.
+	Behind Disk = iota
+	// Unproven means that the machine has lost power since it last voted, so the copy may have been
+	// restored from a snapshot without a trace.
+	Unproven
+	// Proven means that the copy holds all that the machine has ever acknowledged or promised.
+	Proven
+)
+
+// Answer is what a member says of itself when it is probed.
+type Answer struct {
+	// ID is the member's voter ID, and Appends counts the changes to its log under that ID.
+	// A promise is given only if both are still the same.
+	ID, Appends uint64
+	// Term is the least that a bootstrap must exceed, and Promised the latest that the member has promised.
+	Term, Promised uint64
+	// MapVersion is that of the map which gave the member its list of the group's machines.
+	MapVersion    uint64
+	Last, Applied raftlog.Point
+	// Leads means that the member is the leader, and Led that it has lately heard from one.
+	Leads, Led bool
+
+	Disk Disk
+	// Trusted means that an operator has lately said that the disk was not restored. It is never set if the disk is Behind.
+	Trusted bool
+
+	// Running is the configuration by which the member runs Raft. It is empty while the member does not.
+	Running Voters
+	// Logged is the configuration that the member would have if it applied all of its log.
+	Logged Voters
+}
+
+// Votes reports whether the member runs Raft as a voter.
+func (a Answer) Votes() bool { return a.Running.Lists(a.ID) }
+
+// Omits reports whether an ID that was a voter at some point in the log has since been removed.
+func (a Answer) Omits(id uint64, since raftlog.Point) bool {
+	return len(a.Running.Incoming) > 0 && !a.Running.Lists(id) && since.Before(a.Applied)
+}
+
+// Encode writes the answer.
+func (a Answer) Encode(w *wire.Writer) {
+	w.Fixed(a.ID)
+	w.Uint(a.Appends)
+	w.Fixed(a.Term)
+	w.Fixed(a.Promised)
+	w.Uint(a.MapVersion)
+	a.Last.Encode(w)
+	a.Applied.Encode(w)
+	w.Bool(a.Leads)
+	w.Bool(a.Led)
+	w.Byte(byte(a.Disk))
+	w.Bool(a.Trusted)
+	a.Running.Encode(w)
+	a.Logged.Encode(w)
+}
+
+// DecodeAnswer reads what Encode wrote.
+func DecodeAnswer(r *wire.Reader) Answer {
+	return Answer{
+		ID: r.Fixed(), Appends: r.Uint(), Term: r.Fixed(), Promised: r.Fixed(), MapVersion: r.Uint(),
+		Last: raftlog.DecodePoint(r), Applied: raftlog.DecodePoint(r), Leads: r.Bool(), Led: r.Bool(),
+		Disk: Disk(r.Byte()), Trusted: r.Bool(), Running: DecodeVoters(r), Logged: DecodeVoters(r),
+	}
+}

@@ -1,0 +1,276 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// Member is one of a group's machines, as the member that decides sees it.
+type Member struct {
+	Machine topology.NodeID
+	// Present means that the machine is running and has given Answer, for the same map.
+	Present bool
+	Answer
+	// Degraded means that it is slow, and Hung that its disk takes no writes at all.
+	Degraded, Hung bool
+	// Struck means that an operator has given up on it.
+	Struck bool
+}
+
+// Poll is all that a decision is made from.
+type Poll struct {
+	// Members lists the machines that may have a vote. The first Slots of them should, and the rest are leaving.
+	Members []Member
+	Slots   int
+	// Isolated means that the group is in one region, which does not hear both of the others.
+	Isolated bool
+	// SilentOutsiders lists, if the group is Isolated, the machines of its region that are not members, are not
+	// struck and do not answer. Those are the ones that could know that the group has moved on without its members.
+	SilentOutsiders []topology.NodeID
+}
+
+// Action is what a group without a leader should do.
+type Action uint8
+
+const (
+	// Elect means that the voters which are running can elect a leader among themselves.
+	Elect Action = iota
+	// Bootstrap means that Proposer should start the group again.
+	Bootstrap
+	// AwaitMachines means that the machines in Absent may hold the only copy of an entry.
+	AwaitMachines
+	// AwaitRegions means that the log may have lost entries, which only the other regions can rule out.
+	AwaitRegions
+)
+
+// Decision is an action and what goes with it.
+type Decision struct {
+	Action Action
+	// Absent is, for AwaitMachines, who is waited for, and for Bootstrap, who is left out without being struck.
+	Absent []topology.NodeID
+	// Trustable means, while the group waits, that an operator's word for the running machines' disks would end the wait.
+	Trustable bool
+
+	// The rest is for Bootstrap.
+	Proposer     topology.NodeID
+	Participants []Member
+	// Kept, unless it is empty, is a configuration with a vacant slot, whose machines must stay the voters.
+	Kept  Voters
+	Doubt Doubt
+}
+
+// Decide says what the group should do. Safety does not depend on the answers being recent, since each
+// participant checks its own again when it promises.
+func Decide(poll Poll) Decision {
+	present := poll.those(func(m Member) bool { return m.Present })
+	working := poll.those(func(m Member) bool { return m.Present && !m.Hung })
+	prompt := poll.those(func(m Member) bool { return m.Present && !m.Hung && !m.Degraded })
+	if slices.ContainsFunc(working, func(m Member) bool { return m.Led }) || electable(prompt) {
+		return Decision{Action: Elect}
+	}
+	// An election that needs a slow voter is slow, and so is every step of swapping a newcomer in afterwards.
+	// A bootstrap gives the newcomer its vote in two round trips, and the slow member is then not needed.
+	if electable(working) && !hasNewcomer(prompt, present) {
+		return Decision{Action: Elect}
+	}
+
+	decision := poll.bootstrapWith(working)
+	_, hasVacancy := provenVacancy(present)
+	if decision.Action != Bootstrap && len(present) > len(working) && !hasVacancy {
+		// A hung member cannot write, but it can still say where its log ends, and give up its ID.
+		if withHung := poll.bootstrapWith(present); withHung.Action == Bootstrap {
+			decision = withHung
+		}
+	}
+	if decision.Action != Bootstrap && electable(working) {
+		return Decision{Action: Elect}
+	}
+	return decision
+}
+
+func (p Poll) those(wanted func(Member) bool) []Member {
+	return slices.DeleteFunc(slices.Clone(p.Members), func(m Member) bool { return !wanted(m) })
+}
+
+func count(members []Member, counts func(Member) bool) (total int) {
+	for _, m := range members {
+		if counts(m) {
+			total++
+		}
+	}
+	return total
+}
+
+func includes(members []Member, machine topology.NodeID) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.Machine == machine })
+}
+
+// electable reports whether one of the members could win the votes of the others.
+func electable(members []Member) bool {
+	return slices.ContainsFunc(members, func(candidate Member) bool {
+		wouldVote := func(id uint64) bool {
+			return slices.ContainsFunc(members, func(voter Member) bool {
+				return voter.ID == id && !candidate.Last.Before(voter.Last)
+			})
+		}
+		return candidate.Votes() && candidate.Running.Quorum(wouldVote)
+	})
+}
+
+// hasNewcomer reports whether one of the candidates has an ID that none of the members counts as a voter.
+func hasNewcomer(candidates, members []Member) bool {
+	return slices.ContainsFunc(candidates, func(candidate Member) bool {
+		return !slices.ContainsFunc(members, func(m Member) bool { return m.Logged.Lists(candidate.ID) })
+	})
+}
+
+// bootstrapWith applies the rules in the package's comment to those who would take part.
+func (p Poll) bootstrapWith(participants []Member) Decision {
+	if kept, found := provenVacancy(participants); found {
+		pair := slices.DeleteFunc(slices.Clone(participants), func(m Member) bool {
+			return m.Machine == kept.Vacancy() || !kept.Names(m.Machine)
+		})
+		if len(pair) == len(kept.Incoming)-1 {
+			return p.keepVacancy(kept, pair)
+		}
+	}
+
+	var absent, struck []topology.NodeID
+	for _, m := range p.Members {
+		switch {
+		case includes(participants, m.Machine):
+		case m.Struck:
+			struck = append(struck, m.Machine)
+		default:
+			absent = append(absent, m.Machine)
+		}
+	}
+	// A struck machine keeps its slot, so that quorums stay as large as promised.
+	if count(participants, canWrite) <= p.Slots/2 || best(participants).Hung {
+		if len(absent) == 0 {
+			absent = struck
+		}
+		return Decision{Action: AwaitMachines, Absent: absent}
+	}
+
+	decision := p.check(participants, absent)
+	if decision.Action != Bootstrap {
+		decision.Trustable = p.check(allTrusted(participants), absent).Action == Bootstrap
+	}
+	return decision
+}
+
+// keepVacancy applies rule 2 to the two voters of a configuration.
+func (p Poll) keepVacancy(kept Voters, pair []Member) Decision {
+	if len(p.SilentOutsiders) > 0 && count(pair, isTrusted) == 0 {
+		return Decision{Action: AwaitMachines, Absent: p.SilentOutsiders, Trustable: true}
+	}
+	return Decision{Action: Bootstrap, Proposer: best(pair).Machine, Participants: pair, Kept: kept}
+}
+
+func isTrusted(m Member) bool { return m.Trusted }
+
+func canWrite(m Member) bool { return !m.Hung }
+
+func allTrusted(members []Member) []Member {
+	trusted := slices.Clone(members)
+	for index := range trusted {
+		trusted[index].Trusted = trusted[index].Disk != Behind
+	}
+	return trusted
+}
+
+// check applies rules 1 and 3 to a majority of the members.
+func (p Poll) check(participants []Member, absent []topology.NodeID) Decision {
+	proposer := best(participants)
+	doubt := p.doubt(participants, proposer, len(absent) > 0)
+	left := doubt
+	for _, m := range participants {
+		if m.Trusted {
+			left = left.Trusting(m.Machine)
+		}
+	}
+	// With its word for a majority, the operator also says that the absent machines are not running a group of their own.
+	overruled := left.None() && count(participants, isTrusted) > p.Slots/2
+
+	vacant := proposer.Logged.Vacancy()
+	lacksNeededVoter := vacant != topology.Nobody && slices.ContainsFunc(absent, func(id topology.NodeID) bool { return id != vacant })
+	// Machines that were struck, or a disk that has gone back, may not know that the group has moved.
+	mayHaveMoved := len(absent) > 0 || slices.ContainsFunc(participants, func(m Member) bool { return m.Disk != Proven })
+
+	switch {
+	case overruled:
+	case len(absent) > 0 && (!left.None() || lacksNeededVoter):
+		return Decision{Action: AwaitMachines, Absent: absent}
+	case mayHaveMoved && len(p.SilentOutsiders) > 0:
+		return Decision{Action: AwaitMachines, Absent: slices.Concat(absent, p.SilentOutsiders)}
+	case p.Isolated && !left.None():
+		return Decision{Action: AwaitRegions}
+	}
+	return Decision{Action: Bootstrap, Absent: absent, Proposer: proposer.Machine, Participants: participants, Doubt: doubt}
+}
+
+// provenVacancy returns a configuration with a vacant slot that a proven member, which is one of its voters,
+// has at the end of its log. A leader ends a change only after it is committed, so one that has ended was.
+func provenVacancy(members []Member) (Voters, bool) {
+	for _, m := range members {
+		vacant := m.Logged.Vacancy()
+		settled := len(m.Logged.Outgoing) == 0 && vacant != topology.Nobody
+		if m.Disk == Proven && settled && vacant != m.Machine && m.Logged.Names(m.Machine) {
+			return m.Logged, true
+		}
+	}
+	return Voters{}, false
+}
+
+// best returns the member with the best log. Of equals it prefers one that can write, then one that is
+// prompt, and then the first.
+func best(members []Member) Member {
+	slowness := func(m Member) int {
+		switch {
+		case m.Hung:
+			return 2
+		case m.Degraded:
+			return 1
+		}
+		return 0
+	}
+	chosen := members[0]
+	for _, m := range members[1:] {
+		if chosen.Last.Before(m.Last) || chosen.Last == m.Last && slowness(m) < slowness(chosen) {
+			chosen = m
+		}
+	}
+	return chosen
+}
+
+// doubt says how far the proven participants are from being in every quorum.
+func (p Poll) doubt(participants []Member, proposer Member, someAbsent bool) Doubt {
+	// In a move, a newcomer that has never had a vote has lost nothing, however empty its disk. The best log
+	// can say so only if nobody is absent, and if no bootstrap that it lacks may have given the newcomer one.
+	logIsConclusive := !someAbsent && len(p.Members) > p.Slots && proposer.Last != raftlog.Genesis &&
+		!slices.ContainsFunc(participants, func(m Member) bool { return m.Promised > proposer.Last.Term })
+
+	var doubt Doubt
+	doubtful := 0
+	for _, m := range p.Members {
+		participates := includes(participants, m.Machine)
+		neverVoted := logIsConclusive && !slices.ContainsFunc(participants, func(other Member) bool {
+			return other.Logged.Names(m.Machine)
+		})
+		if neverVoted || participates && m.Disk == Proven {
+			continue
+		}
+		doubtful++
+		if participates && m.Disk == Unproven {
+			doubt.Unproven = append(doubt.Unproven, m.Machine)
+		}
+	}
+	doubt.Needed = doubtful - p.Slots/2
+	if doubt.Needed <= 0 {
+		return Doubt{}
+	}
+	return doubt
+}

@@ -1,0 +1,37 @@
+// Package recovery decides how a Raft group that has no leader gets one again. It is pure: Decide is a
+// function from the members' answers to an action, which package consensus carries out.
+//
+// # Why Raft alone is not enough
+//
+// Raft assumes that a disk never goes back, and no disk can show that it has not. So a voter ID lives only as
+// long as its process. A machine that restarts takes a new ID, which the leader swaps in for the old. If too
+// few old IDs are left to elect a leader, the group is bootstrapped again.
+//
+// # A bootstrap
+//
+// A bootstrap is one round of Paxos whose value is a whole log. The member with the best log picks a term
+// above all that it has heard of, and asks the participants to promise it. A member promises only if its ID
+// and its log are still as it answered. It then takes a new ID, so the old group has lost its vote, and
+// records the term on its disk. With every promise in hand, the proposer appends an entry that makes the new
+// IDs the voters.
+//
+// That loses nothing if every quorum which the group can have had includes a participant whose disk is
+// proven, meaning that it is known to hold all that its machine ever acknowledged. The best log then has every
+// committed entry, by the argument for Raft's own elections. The old group can commit no more, since each of
+// its quorums lacks that participant's old ID. And any earlier bootstrap had that participant's promise, so
+// its term is lower and its log can never be chosen over this one's.
+//
+// # The rules
+//
+// A group is bootstrapped when one of these holds:
+//
+//  1. The members that are absent or unproven are fewer than a majority. Every quorum then has a proven participant.
+//  2. A proven participant's log shows that one of three voter slots is vacant, and the other voter takes part.
+//     Both voters are in every quorum, so one proven disk is enough. For that to stay true, rule 1 is never used to
+//     go on without one of those two, and a bootstrap never fills a vacant slot. Only a commit by both of them does.
+//  3. Every member takes part. The best log is then the best that is left anywhere, but it may lack entries whose
+//     every copy went back. The bootstrap entry carries that Doubt to the state machine.
+//
+// An operator can stand in for a proof. Trusting a disk makes it count as proven, and striking a machine
+// excuses its absence under rule 3. Either way the Doubt is recorded as it stood without the operator's word.
+package recovery

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// The proposer's log is the best when it polls, and no longer when its prepares arrive.
+func TestAStalePrepareGetsNoPromise(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		roster := s.roster(0, us)
+		proposer, keeper, laggard := roster[0], roster[1], roster[2]
+		healRegion := s.isolate(roster...)
+		laggard.Lag = 500 * time.Millisecond
+		s.Sleep(3 * time.Second)
+		restart(proposer)
+		s.Sleep(750 * time.Millisecond)
+		releaseKeeper, releaseLaggard := s.Network.Hold(proposer, keeper), s.Network.Hold(proposer, laggard)
+		s.Sleep(350 * time.Millisecond)
+		laggard.Lag = 0
+		s.expect(s.raw(keeper, causal, "SET", "k", "acknowledged").Error == nil, "the other two elect nobody")
+		releaseKeeper()
+		releaseLaggard()
+		s.Sleep(2 * time.Second)
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}
+
+// The first bootstrap's entry is on its proposer alone, and has a term from fast clocks. Only the promises tell the second of it.
+func TestALaterBootstrapOutranksOneThatWasNeverHeardOf(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		roster := s.roster(0, us)
+		first, others := roster[0], roster[1:]
+		setSkew := func(skew time.Duration) {
+			for _, machine := range roster {
+				machine.Skew = skew
+			}
+		}
+		healRegion := s.isolate(roster...)
+		s.Sleep(time.Second)
+		setSkew(time.Hour)
+		first.StickDisk(200 * time.Millisecond)
+		restart(roster...)
+		s.Sleep(190 * time.Millisecond)
+		s.expect(s.counter(us, "foundings") == 1 && first.Status().Counters["foundings"] == 1, "%v has not bootstrapped", first)
+		healFirst := s.isolate(first)
+		s.Sleep(100 * time.Millisecond)
+		setSkew(0)
+		s.cutPower(roster...)
+		s.switchOnLater(others...)
+		s.trust(us)
+		s.visitAt(others[0]).gets(causal, "SET k acknowledged", "OK")
+
+		s.cutPower(others...)
+		healFirst()
+		s.switchOnLater(roster...)
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}
+
+// Either of the two that have votes counts on being in every quorum, so the third must not go on with the other.
+func TestAMemberWithoutAVoteCannotStandInForOneThatHasIt(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, paused, absent := s.cast(us)
+		shopper := s.visitAt(leader)
+		healRegion, healAbsent := s.isolate(s.in(us)...), s.isolate(absent)
+		s.Sleep(20 * time.Second)
+		shopper.gets(causal, "INCR n", "1")
+		s.awaitDurable(leader)
+		image := leader.Backup()
+
+		healPaused := s.isolate(paused)
+		healAbsent()
+		s.Sleep(5 * time.Second)
+		shopper.gets(causal, "INCR n", "NOQUORUM")
+
+		absent.Crash()
+		leader.ReplaceDisk(image)
+		leader.Start()
+		healPaused()
+		s.Sleep(3 * time.Second)
+		shopper.gets(causal, "INCR n", "2")
+		absent.Start()
+		healRegion()
+		s.settlesOn("GET n", "2")
+	})
+}
+
+// Only the machine that reboots, and the one that stays away, could otherwise be suspected of sharing a write.
+func TestEitherMachineMayRebootBesideOneThatHasLongBeenDead(t *testing.T) {
+	for name, disk := range map[string]func(*world.Machine) world.Image{"its own disk": (*world.Machine).Backup, "an empty disk": emptyDisks} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, fullSize, func(s scene) {
+				leader, follower, dead := s.cast(us)
+				heal := s.isolate(s.in(us)...)
+				dead.Crash()
+				s.Sleep(30 * time.Second)
+				shopper := s.visitAt(leader)
+				shopper.gets(causal, "INCR n", "1")
+				for index, rebooted := range []*world.Machine{leader, follower, leader} {
+					rebooted.ReplaceDisk(disk(rebooted))
+					s.Sleep(s.Between(0, 20*time.Second))
+					rebooted.Start()
+					s.Sleep(2 * time.Second)
+					shopper.gets(causal, "INCR n", []string{"2", "3", "4"}[index])
+				}
+				dead.Start()
+				heal()
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET n", "4")
+			})
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package stream
+
+import (
+	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+)
+
+// A region whose log may have lost writes asks the other two how much of its stream they hold:
+//
+//  1. Its leader puts a random question in its reports.
+//  2. Another region's leader commits a fence, and only then puts the question among its answers. So the
+//     positions in that report are not a deposed leader's, and no batch that is still on its way can add to them.
+//  3. With both answers, and once it has taken back as much as either holds, the region resumes in a new epoch.
+//
+// One answer is not enough, since the other region may be the only one that has the latest writes.
+
+func (e *Exchange) tickReconcile() {
+	if e.Machine.Reconciling() && e.reconciled() {
+		e.submitOnce(regional.Resume(e.term))
+	}
+	for _, region := range e.region.Others() {
+		if e.heard(region) {
+			e.answer(region)
+			e.checkEpoch(e.remotes[region].streams[e.region].Position)
+		}
+	}
+}
+
+// reconciled reports whether both other regions have answered, and this one has all that they hold.
+func (e *Exchange) reconciled() bool {
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		if r.answers[e.region] != e.question || r.streams[e.region].Closed > e.Machine.Position(e.region).Closed {
+			return false
+		}
+	}
+	return !e.repair.wanted
+}
+
+// answer commits a fence for a region's question, if it has one that is not yet answered.
+func (e *Exchange) answer(region hlc.Region) {
+	r := &e.remotes[region]
+	if !r.reconciling() || r.answered == r.question || r.fencing {
+		return
+	}
+	question, term := r.question, e.term
+	r.fencing = true
+	e.Group.Submit(regional.Fence(region, e.Clock.Now()), e.Clock.Elapsed()+commitPatience, func(fate consensus.Fate) {
+		if e.term != term {
+			return
+		}
+		r.fencing = false
+		if fate == consensus.Applied {
+			r.answered = question
+		}
+	})
+}
+
+// checkEpoch acts on what another region says of this one's stream, once this one is adding to it again.
+func (e *Exchange) checkEpoch(theirs regional.Position) {
+	switch m := e.Machine; {
+	case m.Reconciling() || m.Forked():
+	case m.ForksFrom(theirs):
+		e.submitOnce(regional.Halt(theirs))
+	case theirs.Fenced >= m.Position(e.region).Epoch:
+		e.submitOnce(regional.Renew(theirs.Fenced))
+	}
+}
+
+// mayShip keeps a history that has forked from being taken for the one that a region holds.
+func (e *Exchange) mayShip(region hlc.Region) bool {
+	return !e.Machine.Forked() && !e.Machine.ForksFrom(e.remotes[region].streams[e.region].Position)
+}
