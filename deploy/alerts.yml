@@ -31,7 +31,7 @@ groups:
         expr: max by (region, log) (tidemark_logs_blocked) > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "A {{ $labels.log }} log in {{ $labels.region }} waits for a machine" }
+        annotations: { summary: "A {{ $labels.log }} log in {{ $labels.region }} waits for a machine, or for the other regions" }
 
       - alert: TidemarkNoLeader
         expr: max by (region, log) (tidemark_logs_leaderless) > 0

@@ -32,6 +32,7 @@ func main() {
 		newInitCommand(),
 		newStatusCommand(),
 		newStrikeCommand(),
+		newTrustDisksCommand(),
 		newRollingRestartCommand(),
 		newAddCommand(),
 		newDrainCommand(),

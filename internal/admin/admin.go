@@ -1,5 +1,6 @@
 // Package admin owns the operator's side of the TIDEMARK command: asking nodes
-// how they are, explaining their answers, striking a dead machine, and adding and removing machines.
+// how they are, explaining their answers, striking a dead machine, vouching for disks,
+// restarting machines in turn, and adding and removing machines.
 package admin
 
 import (

@@ -75,7 +75,7 @@ func (r reports) checkMajorityWithout(leaver string, log groupName, members []st
 func (r reports) soundVoters(log groupName, members []string) (voters []string) {
 	var state groupState
 	for _, name := range members {
-		state = state.with(name, r[name].part(log))
+		state = state.with(Member{Name: name}, r[name].part(log))
 	}
 	for _, name := range members {
 		part := r[name].part(log)

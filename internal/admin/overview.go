@@ -40,13 +40,6 @@ type Shard struct {
 	RegionalLeaders map[string]string `json:"regional_leaders"`
 }
 
-// Blockage is a set of groups of one kind that wait for the same machines.
-type Blockage struct {
-	Region     string   `json:"region,omitempty"` // empty for strong groups
-	Shards     []int    `json:"shards"`
-	WaitingFor []string `json:"waiting_for"`
-}
-
 // Problem is something that an operator should know.
 type Problem struct {
 	What   string `json:"what"`
@@ -64,6 +57,8 @@ type groupState struct {
 	leader        string
 	leaderApplied uint64
 	waitingFor    []string
+	awaitsRegions bool
+	trustable     []string // the regions of the members that an operator's word would set going
 }
 
 // Summarize builds an overview from a survey. It leaves out the nodes that know that they were removed.
@@ -86,11 +81,12 @@ func Summarize(answers []Answer) *Overview {
 		}
 		for _, replica := range answer.Report.Replicas {
 			regional, strong := groupName{replica.Shard, answer.Region}, groupName{replica.Shard, strongGroup}
-			groups[regional] = groups[regional].with(answer.Name, replica.Regional)
-			groups[strong] = groups[strong].with(answer.Name, replica.Strong)
+			groups[regional] = groups[regional].with(answer.Member, replica.Regional)
+			groups[strong] = groups[strong].with(answer.Member, replica.Strong)
 		}
 	}
 	o.describeGroups(groups)
+	o.findStoppedCopies()
 	o.findNodeProblems()
 	o.findLag()
 	o.Warnings = rackWarnings(answers)
@@ -98,14 +94,18 @@ func Summarize(answers []Answer) *Overview {
 	return o
 }
 
-func (g groupState) with(name string, member status.Group) groupState {
+func (g groupState) with(node Member, member status.Group) groupState {
 	// A deposed leader may not know it yet; the real one has applied more.
 	if member.Role == "leader" && member.Applied >= g.leaderApplied {
-		g.leader, g.leaderApplied = name, member.Applied
+		g.leader, g.leaderApplied = node.Name, member.Applied
 	}
 	// Across a cut each side waits for the other. The larger side's word is the one to act on.
 	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor)) {
 		g.waitingFor = slices.Sorted(slices.Values(member.WaitingFor))
+	}
+	g.awaitsRegions = g.awaitsRegions || member.AwaitsRegions
+	if member.Trustable && !slices.Contains(g.trustable, node.Region) {
+		g.trustable = append(slices.Clip(g.trustable), node.Region)
 	}
 	return g
 }
@@ -125,8 +125,8 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 			shard.RegionalLeaders[region] = group.leader
 		}
 		// A group that has a leader is not blocked, whatever a cut-off member thinks.
-		if group.leader == "" && len(group.waitingFor) > 0 {
-			o.addBlocked(region, name.shard, group.waitingFor)
+		if group.leader == "" && (len(group.waitingFor) > 0 || group.awaitsRegions) {
+			o.addBlocked(region, name.shard, group)
 		} else if group.leader == "" {
 			leaderless[region] = append(leaderless[region], name.shard)
 		}
@@ -140,14 +140,39 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 	}
 }
 
-func (o *Overview) addBlocked(region string, shard int, waitingFor []string) {
-	for index, blockage := range o.Blocked {
-		if blockage.Region == region && slices.Equal(blockage.WaitingFor, waitingFor) {
-			o.Blocked[index].Shards = append(blockage.Shards, shard)
+func (o *Overview) addBlocked(region string, shard int, group groupState) {
+	for index, known := range o.Blocked {
+		sameWait := slices.Equal(known.WaitingFor, group.waitingFor) && known.AwaitsRegions == group.awaitsRegions
+		if known.Region == region && sameWait && slices.Equal(known.Trustable, group.trustable) {
+			o.Blocked[index].Shards = append(known.Shards, shard)
 			return
 		}
 	}
-	o.Blocked = append(o.Blocked, Blockage{region, []int{shard}, waitingFor})
+	o.Blocked = append(o.Blocked, Blockage{region, []int{shard}, group.waitingFor, group.awaitsRegions, group.trustable})
+}
+
+// findStoppedCopies reports the shards that have a leader in a region, and still may not serve there.
+func (o *Overview) findStoppedCopies() {
+	for _, region := range o.Regions {
+		var forked []int
+		for _, answer := range o.Nodes {
+			if answer.Region != region || !answer.takesPart() {
+				continue
+			}
+			for _, replica := range answer.Report.Replicas {
+				if replica.Forked && !slices.Contains(forked, replica.Shard) {
+					forked = append(forked, replica.Shard)
+				}
+			}
+		}
+		if len(forked) > 0 {
+			o.addProblem(
+				fmt.Sprintf("STOPPED in %s: %s. It went on, by an operator's word, from disks that had gone back.",
+					region, describeShards(forked)),
+				"Stop the region's machines, move their data folders aside, and start them empty to refill from the "+
+					"other regions. That loses the writes that only this region has.")
+		}
+	}
 }
 
 func (o *Overview) findNodeProblems() {
@@ -220,33 +245,4 @@ func (o *Overview) Answered() (count int) {
 		}
 	}
 	return count
-}
-
-func (b Blockage) problem() Problem {
-	absent := strings.Join(b.WaitingFor, ", ")
-	what := fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, "+
-		"and any absent member may hold the only copy of a write.", absent, b.subject())
-	var strikes []string
-	for _, name := range b.WaitingFor {
-		strikes = append(strikes, "`tidemark strike "+name+"`")
-	}
-	remedy := fmt.Sprintf("Start %s or mend the network; an empty disk will do if a machine's own is gone.\n"+
-		"To go on without what cannot return, run %s. That could lose %s, if only %s has them.",
-		absent, strings.Join(strikes, ", "), b.writes(), absent)
-	return Problem{what, remedy}
-}
-
-func (b Blockage) subject() string {
-	noun := "log of shard"
-	if len(b.Shards) > 1 {
-		noun = "logs of shards"
-	}
-	return fmt.Sprintf("the %s %s %s", cmp.Or(b.Region, "strong"), noun, ranges(b.Shards))
-}
-
-func (b Blockage) writes() string {
-	if b.Region == "" {
-		return "strong writes"
-	}
-	return "causal and eventual writes made in " + b.Region + " that no other region has yet"
 }

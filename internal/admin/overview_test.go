@@ -2,6 +2,7 @@ package admin
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -77,5 +78,35 @@ func TestOnlyASilentMemberCanBeStruck(t *testing.T) {
 	}
 	if stakes := strike.Stakes(); !strings.Contains(stakes, "us logs of shards 0-1, with causal and eventual writes made in us") {
 		t.Errorf("the stakes read:\n%s", stakes)
+	}
+}
+
+func TestAWaitIsExplainedWithTheCommandThatEndsIt(t *testing.T) {
+	const trust, strike = "`tidemark trust-disks us`", "`tidemark strike us-1`"
+	for _, example := range []struct {
+		group          status.Group
+		forked         bool
+		want, unwanted []string
+	}{
+		{group: status.Group{WaitingFor: []string{"us-1"}}, want: []string{strike}, unwanted: []string{trust}},
+		{group: status.Group{WaitingFor: []string{"us-1"}, Trustable: true}, want: []string{strike, trust}},
+		{
+			group: status.Group{AwaitsRegions: true, Trustable: true},
+			want:  []string{"waiting for both other regions: the us log of shard 0", trust}, unwanted: []string{strike},
+		},
+		{group: status.Group{AwaitsRegions: true}, want: []string{"both other"}, unwanted: []string{strike, trust}},
+		{group: status.Group{Role: "leader"}, forked: true, want: []string{"STOPPED in us: shard 0"}},
+	} {
+		answers := healthy()
+		answers[0].Report = nil
+		answers[1].Report.Replicas[0].Regional = example.group
+		answers[1].Report.Replicas[0].Forked = example.forked
+		var text strings.Builder
+		Summarize(answers).Print(&text)
+		for _, phrase := range slices.Concat(example.want, example.unwanted) {
+			if strings.Contains(text.String(), phrase) != slices.Contains(example.want, phrase) {
+				t.Errorf("%+v is wrong about %q:\n%s", example.group, phrase, &text)
+			}
+		}
 	}
 }

@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/server"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/table"
@@ -102,6 +105,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return encode(admin.MembersOf(h.layout.Load()))
 	case is("STRIKE", 2):
 		return h.strike(words[1])
+	case is("TRUST-DISKS", 2):
+		return h.trustDisks(words[1])
 	case is("MAP", 1):
 		return encode(h.layout.Load())
 	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
@@ -116,7 +121,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.backups.Run(ctx, words[1:])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, " +
-		"and STRIKE, ADD, DRAIN or REMOVE <node>")
+		"TRUST-DISKS <microseconds>, and STRIKE, ADD, DRAIN or REMOVE <node>")
 }
 
 func (h *host) strike(name string) (string, error) {
@@ -130,6 +135,26 @@ func (h *host) strike(name string) (string, error) {
 		return "", errStopping
 	}
 	h.Logger.Warn("an operator struck a node, accepting the loss of what only it holds", "struck", name)
+	return "OK", nil
+}
+
+// trustDisks takes an operator's word, and the operator's wall clock in microseconds.
+func (h *host) trustDisks(clock string) (string, error) {
+	microseconds, err := strconv.ParseUint(clock, 10, 64)
+	if err != nil {
+		return "", fmt.Errorf("the time must be in microseconds since 1970, not %.64q", clock)
+	}
+	// Timestamps never go back, so one that is far ahead would stay with the cluster for good.
+	operatorClock, ownClock := hlc.Timestamp(microseconds), hlc.At(h.loop.now().Wall)
+	if operatorClock > hlc.LatestCredible(ownClock, 0) {
+		return "", fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again",
+			operatorClock.Sub(ownClock).Round(time.Second))
+	}
+	if !h.loop.try(func() { h.core.TrustDisks(operatorClock) }) {
+		return "", errStalled
+	}
+	h.Logger.Warn("an operator vouched that this node's disk was not restored",
+		"operator_clock_ahead", operatorClock.Sub(ownClock).Round(time.Millisecond))
 	return "OK", nil
 }
 

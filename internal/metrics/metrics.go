@@ -134,7 +134,7 @@ func (s scrape) logs(kind string, groups []status.Group) {
 	for _, group := range groups {
 		led += truth(group.Role == "leader")
 		leaderless += truth(group.Leader == "")
-		blocked += truth(len(group.WaitingFor) > 0)
+		blocked += truth(len(group.WaitingFor) > 0 || group.AwaitsRegions)
 	}
 	s.gauge("logs_led", "Logs that this node leads.", led, "log", kind)
 	s.gauge("logs_leaderless", "Logs of which this node knows no leader.", leaderless, "log", kind)

@@ -121,6 +121,8 @@ func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
 	fails(t, "turned you away: NOAUTH", "status", "--config", m.config)
 	fails(t, "NOPERM", m.as("shop", "reload")...)
 	fails(t, "turned you away: NOPERM", m.as("shop", "strike", "ap-1")...)
+	fails(t, "turned you away: NOPERM", m.as("shop", "trust-disks", "--yes", "ap")...)
+	m.await(m.login("shop"), "TIDEMARK TRUST-DISKS 1", "NOPERM")
 	fails(t, "ap-1 is running; ", m.as("ann", "strike", "ap-1")...)
 
 	// The impostor trusts the real authority too, so only the real nodes stand in its way.

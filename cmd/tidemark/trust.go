@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quayside/tidemark/internal/admin"
+)
+
+func newTrustDisksCommand() *cobra.Command {
+	var cluster clusterFlags
+	var yes bool
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "trust-disks REGION...",
+		Short: "Vouch that a region's running machines were not restored, so that it serves again",
+		Long: `After a reboot a machine cannot prove that its disk has not gone back in time.
+A shard with too many such copies waits for its absent machines, or for both other
+regions. This gives your word that the running machines of the named regions were
+not restored. Any shard that has a majority of such machines then serves again.
+
+Without --yes this changes nothing, and tells what is at stake. With it, the exit
+status is 0 if every running machine took the word, whether or not all shards serve.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, regions []string) error {
+			ctx, output := command.Context(), command.OutOrStdout()
+			members, err := cluster.members(ctx)
+			if err != nil {
+				return err
+			}
+			trust, err := admin.PlanTrust(ctx, members, regions)
+			if err != nil {
+				return err
+			}
+			if !yes {
+				fmt.Fprint(output, trust.Stakes())
+				return errors.New("nothing was changed; to give your word, add --yes")
+			}
+			if err := trust.Give(ctx, output); err != nil {
+				return err
+			}
+			return trust.ReportService(ctx, timeout, output)
+		},
+	}
+	cluster.addTo(command)
+	command.Flags().BoolVar(&yes, "yes", false, "give the word")
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to watch for the shards to serve")
+	return command
+}

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// Blockage is a set of groups of one kind that wait for the same thing.
+type Blockage struct {
+	Region     string   `json:"region,omitempty"` // empty for strong groups
+	Shards     []int    `json:"shards"`
+	WaitingFor []string `json:"waiting_for"`
+	// AwaitsRegions means that the groups wait to hear what both other regions hold.
+	AwaitsRegions bool `json:"awaits_regions,omitempty"`
+	// Trustable lists the regions to name to `tidemark trust-disks`, if that would end the wait.
+	Trustable []string `json:"trustable,omitempty"`
+}
+
+// problem explains the wait, and gives the remedies from the safest down.
+func (b Blockage) problem() Problem {
+	absent := strings.Join(b.WaitingFor, ", ")
+	var what string
+	var remedies []string
+	if len(b.WaitingFor) > 0 {
+		what = fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, "+
+			"and any absent member may hold the only copy of a write.", absent, b.subject())
+		remedies = []string{"Start " + absent + " or mend the network; an empty disk will do if a machine's own is gone."}
+	} else {
+		what = fmt.Sprintf("BLOCKED, waiting for both other regions: %s. The disks in %s cannot prove that they "+
+			"have not gone back, so it serves nothing until the others have said what they hold.", b.subject(), b.Region)
+		remedies = []string{"Mend the cut, or bring back the other regions. It then resumes by itself."}
+	}
+	if len(b.Trustable) > 0 {
+		remedies = append(remedies, fmt.Sprintf("If no running machine was restored from a snapshot or a copy, "+
+			"`tidemark trust-disks %s` ends the wait and loses nothing.", strings.Join(b.Trustable, " ")))
+	}
+	if len(b.WaitingFor) > 0 {
+		var strikes []string
+		for _, name := range b.WaitingFor {
+			strikes = append(strikes, "`tidemark strike "+name+"`")
+		}
+		remedies = append(remedies, fmt.Sprintf("To go on without what cannot return, run %s. "+
+			"That could lose %s, if they are only on %s.", strings.Join(strikes, ", "), b.writes(), absent))
+	}
+	return Problem{what, strings.Join(remedies, "\n")}
+}
+
+func (b Blockage) subject() string {
+	noun := "log"
+	if len(b.Shards) > 1 {
+		noun = "logs"
+	}
+	return fmt.Sprintf("the %s %s of %s", cmp.Or(b.Region, "strong"), noun, describeShards(b.Shards))
+}
+
+func (b Blockage) writes() string {
+	if b.Region == "" {
+		return "strong writes"
+	}
+	return "causal and eventual writes made in " + b.Region + " that no other region has yet"
+}
