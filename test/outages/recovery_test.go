@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/bench/report"
 	"github.com/quayside/tidemark/internal/command"
 )
 
@@ -76,8 +77,9 @@ func TestARegionAwayAndASeveredPair(t *testing.T) {
 }
 
 func TestACutThatOutlastsTheBacklog(t *testing.T) {
-	// There is enough data for a copy to take a while.
-	playAtEachSize(t, setup{backlogKiB: 16, items: 60_000}, func(s *stage) {
+	// There is enough data, and enough distance, for a copy to outlast a request's patience.
+	far := [3]time.Duration{80 * time.Millisecond, 120 * time.Millisecond, 160 * time.Millisecond}
+	playAtEachSize(t, setup{backlogKiB: 16, items: 150_000, roundTrips: far}, func(s *stage) {
 		s.fault("cut", "ap")
 		time.Sleep(20 * time.Second)
 		s.fault("heal")
@@ -101,6 +103,14 @@ func TestACutThatOutlastsTheBacklog(t *testing.T) {
 				eventualReads.add(made.err)
 			}
 		})
+		var slowest time.Duration
+		for _, sample := range s.shop.between(healed, time.Now()) {
+			if sample.Region != ap && sample.Class == report.EventualRead {
+				eventualReads.addSample(sample)
+				slowest = max(slowest, sample.Latency)
+			}
+		}
+		s.note("us and eu after the heal: slowest eventual read", seconds(slowest), "no wait")
 		s.expectShare("us and eu after the heal: eventual reads", eventualReads, 100)
 		s.expectShare("us and eu after the heal: all requests", all, 99.9)
 	})

@@ -27,7 +27,7 @@ import (
 )
 
 var (
-	binary   = flag.String("binary", "", "the tidemark program to test (default: built from this tree)")
+	binary   = flag.String("binary", "", "another tidemark program to test, with the same formats as this tree")
 	rate     = flag.Float64("rate", 1500, "the shop's requests a second")
 	together = flag.Int("together", 1, "how many clusters may run at once")
 	wide     = flag.Int("wide", 5, "nodes in each region for the blast radius")
@@ -85,7 +85,10 @@ type stage struct {
 }
 
 // setup is what a scenario needs of its cluster. What it leaves at zero is as usual.
-type setup struct{ nodesPerRegion, backlogKiB, items int }
+type setup struct {
+	nodesPerRegion, backlogKiB, items int
+	roundTrips                        [3]time.Duration
+}
 
 // play runs a scenario, then ends every fault and checks that nothing was wrong or lost.
 func play(t *testing.T, needs setup, scenario func(*stage)) {
@@ -93,7 +96,10 @@ func play(t *testing.T, needs setup, scenario func(*stage)) {
 	if s.program == "" {
 		s.program = devtest.Binary(t)
 	}
-	options := dev.Options{Binary: s.program, NodesPerRegion: needs.nodesPerRegion, BacklogKiB: needs.backlogKiB}
+	options := dev.Options{
+		Binary: s.program, NodesPerRegion: needs.nodesPerRegion,
+		BacklogKiB: needs.backlogKiB, RoundTrips: needs.roundTrips,
+	}
 	s.cluster = devtest.Start(t, options)
 	defer s.expectNoPanic()
 	members, err := s.cluster.Members()
