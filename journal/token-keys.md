@@ -36,6 +36,8 @@ A rotation is two maps. The first has the key accepted, and the second, made onc
 first, has it sign. Waiting for the nodes that do not answer would let a dead machine block the answer to a theft. So a
 starting node asks its peers for their map before it opens a port. With that taken out, a restarted node refused the new
 key and accepted the retired one in its first answers (`TestANodeThatMissedARotationHasTheNewKeyBeforeItServes`).
+The local cluster's nodes at first did not ask, since their supervisor gives them an identity. Seven rotations under
+`tidemark verify` showed that to be wrong: two of 148,390 requests met an emptied node that had only the founding key.
 
 A node that is still behind must not say `BADTOKEN`, or clients would drop good tokens. With a one-byte key number it
 could not tell a newer key from a damaged token or another cluster's. So three of the MAC's thirteen bytes became a label:

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/identity"
 	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
 )
 
@@ -34,8 +35,13 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 	}
 	keeper := identity.NewKeeper(h.Config, h.Name, h.Folder, stored)
 	h.keeper = keeper
-	// A foreign identity is found out before the port opens, so no empty peer can fetch it.
-	if stored != nil {
+	if h.Identity != nil {
+		if err := keeper.Adopt(h.Identity); err != nil {
+			return nil, err
+		}
+	}
+	// A foreign or stale identity is found out before the port opens, so no empty peer can fetch it.
+	if keeper.Current() != nil {
 		if err := h.checkIdentity(ctx, keeper); err != nil {
 			return nil, err
 		}
@@ -48,9 +54,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 		Name: h.Name, Dial: h.dialPeers(), Keyring: h.keyring, Answer: keeper.Answer, Removed: h.noteRemoved,
 		Reactor: h.loop.reactor, Logger: h.Logger,
 	})
-	if h.Identity != nil {
-		err = keeper.Adopt(h.Identity)
-	} else if stored == nil {
+	if h.Identity == nil && stored == nil {
 		const reason = "this node is empty and has not found its cluster; for a new cluster, start every node and run `tidemark init` once; for a new machine, run `tidemark add`"
 		err = h.apologizeDuring(slowJoin, reason, func() error { return keeper.Await(ctx, h.dialPeers()) })
 	}
@@ -81,10 +85,18 @@ func (h *host) checkIdentity(ctx context.Context, keeper *identity.Keeper) error
 	if err := h.Config.Matches(stored.Map); err != nil {
 		return fmt.Errorf("%s does not match the configuration: %w", h.Folder, err)
 	}
-	if h.Identity != nil {
-		return nil
+	return keeper.CheckAgainstPeers(ctx, h.dialReachable(stored.Map))
+}
+
+// dialReachable keeps a question from crossing a local cluster's cut.
+func (h *host) dialReachable(layout *topology.Map) transport.DialFunc {
+	dial := h.dialPeers()
+	return func(ctx context.Context, name, address string) (net.Conn, error) {
+		if id := layout.Find(name); id != topology.Nobody && !h.Surroundings.Reaches(id) {
+			return nil, fmt.Errorf("%s is cut off", name)
+		}
+		return dial(ctx, name, address)
 	}
-	return keeper.CheckAgainstPeers(ctx, h.dialPeers())
 }
 
 // apologizeDuring runs step. If that takes longer than patience, it answers

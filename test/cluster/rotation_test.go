@@ -121,3 +121,15 @@ func TestOnlyMembersLearnTheTokenKey(t *testing.T) {
 	}
 	m.expectNoSecretInLogs()
 }
+
+// The supervisor gives an empty node the identity of the founding, whose key is long out of date.
+func TestAnEmptyNodeOfALocalClusterHasTheNewKeyBeforeItServes(t *testing.T) {
+	cluster := startDev(t, t.TempDir(), 1)
+	succeeds(t, "token-key", "rotate", "--dir", cluster.dir)
+	renewed := ask(t, cluster.node("us-1").Addr, "SESSION")
+	cluster.fault("kill ap-1")
+	must(t, os.RemoveAll(cluster.node("ap-1").Data))
+	cluster.fault("lag ap-1 1m") // so that no frame brings the map
+	cluster.fault("start ap-1")
+	expect(t, cluster.node("ap-1").Addr, "SESSION "+renewed, "OK")
+}
