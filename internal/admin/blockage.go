@@ -25,10 +25,11 @@ func (b Blockage) problem() Problem {
 	if len(b.WaitingFor) > 0 {
 		what = fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, "+
 			"and any absent member may hold the only copy of a write.", absent, b.subject())
-		remedies = []string{"Start " + absent + " or mend the network; an empty disk will do if a machine's own is gone."}
+		remedies = []string{"Start " + absent + " or mend the network; an empty disk will do if its own is gone."}
 	} else {
 		what = fmt.Sprintf("BLOCKED, waiting for both other regions: %s. The disks in %s cannot prove that they "+
-			"have not gone back, so it serves nothing until the others have said what they hold.", b.subject(), b.Region)
+			"have not gone back, so it serves nothing until the others have said what they hold.",
+			b.subject(), b.Region)
 		remedies = []string{"Mend the cut, or bring back the other regions. It then resumes by itself."}
 	}
 	if len(b.Trustable) > 0 {

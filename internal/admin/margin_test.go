@@ -33,7 +33,7 @@ func oneShard() (*topology.Map, reports) {
 }
 
 func TestWhenAShardCanLoseANode(t *testing.T) {
-	const regional = "the us log of shard 0 would be left with 1 of the 2 voters that it needs, and cannot count on us-2"
+	const regional = "us log of shard 0 would be left with 1 of the 2 voters that it needs, and cannot count on us-2"
 	const strong = "the strong log of shard 0 would be left with 4 of the 5"
 	down := func(names ...string) func(*topology.Map, reports) {
 		return func(_ *topology.Map, r reports) {
@@ -45,6 +45,9 @@ func TestWhenAShardCanLoseANode(t *testing.T) {
 	neighbour := func(change func(*Report)) func(*topology.Map, reports) {
 		return func(_ *topology.Map, r reports) { change(r["us-2"]) }
 	}
+	withRole := func(role string) func(*topology.Map, reports) {
+		return neighbour(func(r *Report) { r.Replicas[0].Regional.Role = role })
+	}
 	for name, example := range map[string]struct {
 		arrange func(*topology.Map, reports)
 		want    string
@@ -55,8 +58,8 @@ func TestWhenAShardCanLoseANode(t *testing.T) {
 		"a region and one more are": {down("ap-1", "ap-2", "ap-3", "eu-2"), strong},
 		"there is no strong leader": {down("eu-1"), "the strong log of shard 0 would be left with 0"},
 		"a neighbour is down":       {down("us-2"), regional},
-		"it lacks its vote":         {neighbour(func(r *Report) { r.Replicas[0].Regional.Role = "joining" }), regional},
-		"it is catching up":         {neighbour(func(r *Report) { r.Replicas[0].Regional.Role = "catching up" }), regional},
+		"it lacks its vote":         {withRole("joining"), regional},
+		"it is catching up":         {withRole("catching up"), regional},
 		"it has lost the leader":    {neighbour(func(r *Report) { r.Replicas[0].Regional.Leader = "" }), regional},
 		"it is being repaired":      {neighbour(func(r *Report) { r.Replicas[0].Repairing = true }), regional},
 		"it lags":                   {neighbour(func(r *Report) { r.Unwell = "slow" }), regional},

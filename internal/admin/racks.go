@@ -38,7 +38,7 @@ func rackWarnings(answers []Answer) []Problem {
 		maps.DeleteFunc(shared, func(_, count int) bool { return count < 2 })
 		if len(shared) > 0 {
 			shards := describeShards(slices.Collect(maps.Keys(shared)))
-			what := fmt.Sprintf("%s holds two or more copies of %s, so losing it would stop writes there.", rack, shards)
+			what := fmt.Sprintf("%s holds two or more copies of %s, so losing it would stop writes.", rack, shards)
 			warnings = append(warnings, Problem{what, rackRemedy})
 		}
 	}

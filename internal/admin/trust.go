@@ -31,7 +31,9 @@ func PlanTrust(ctx context.Context, members []Member, regions []string) (*Trust,
 			return nil, fmt.Errorf("the cluster has no region called %q", region)
 		}
 	}
-	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !slices.Contains(regions, m.Region) })
+	members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool {
+		return !slices.Contains(regions, member.Region)
+	})
 	answers := Survey(ctx, members)
 	trust := &Trust{regions: slices.Compact(slices.Sorted(slices.Values(regions)))}
 	for _, answer := range answers {
@@ -138,7 +140,8 @@ func (t *Trust) ReportService(ctx context.Context, timeout time.Duration, output
 		if len(stopped) == 0 {
 			fmt.Fprintf(output, "All %d shards serve in %s.\n", len(layout.Shards), region)
 		} else {
-			fmt.Fprintf(output, "Still not serving in %s: %s. `tidemark status` says why.\n", region, describeShards(stopped))
+			fmt.Fprintf(output, "Still not serving in %s: %s. `tidemark status` says why.\n",
+				region, describeShards(stopped))
 		}
 	}
 	return nil

@@ -48,7 +48,8 @@ func TestANodeGivesUpItsPlaceWhileItsDiskHangs(t *testing.T) {
 	awaitStatus(t, "--dir", cluster.dir, hasProblem("us-3 cannot write: its disk has hung"))
 	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
 		report := overview.Nodes[0].Report
-		return hasProblem("us-3 has given up its place")(overview) && report != nil && slices.Contains(report.Silent, "us-3")
+		silent := report != nil && slices.Contains(report.Silent, "us-3")
+		return silent && hasProblem("us-3 has given up its place")(overview)
 	})
 	expect(t, hung, "EVENTUAL - GET note", "NOQUORUM this node's disk has hung")
 	await(t, neighbour, "CAUSAL - SET note second", "OK")

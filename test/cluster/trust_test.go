@@ -42,7 +42,7 @@ func TestAnOperatorsWordSetsACutOffRegionGoing(t *testing.T) {
 			cluster.faultEach("crash", region...)
 			cluster.faultEach("start", returning...)
 			awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
-				trustable := func(blockage admin.Blockage) bool { return slices.Equal(blockage.Trustable, []string{"ap"}) }
+				trustable := func(b admin.Blockage) bool { return slices.Equal(b.Trustable, []string{"ap"}) }
 				return everyShardBlockedIn("ap")(overview) && slices.ContainsFunc(overview.Blocked, trustable)
 			})
 			fails(t, "`tidemark trust-disks ap`", "status", "--dir", cluster.dir)
