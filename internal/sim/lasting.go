@@ -68,7 +68,11 @@ func (e *episode) play() {
 	}
 	pick(e.Random, first...)()
 	later := slices.Concat(lasting, passing, passing, []func(){e.cutPair, e.cutPair, e.blackOut, e.liftOne, e.liftOne})
-	for range 1 + e.Random.IntN(3) {
+	changes := 1 + e.Random.IntN(3)
+	if e.has("cut") && e.Chance(0.3) {
+		changes = 0
+	}
+	for range changes {
 		if e.Chance(0.3) {
 			e.Sleep(spread(e.Random, time.Millisecond, 3*time.Second))
 		} else if !e.freeze(e.drawHold()) {
@@ -76,9 +80,27 @@ func (e *episode) play() {
 		}
 		pick(e.Random, later...)()
 	}
-	if e.freeze(0) && e.has("cut") {
+	if e.freeze(0) && e.trustDisks() && e.has("cut") {
 		e.healRegion()
 	}
+}
+
+// trustDisks often plays an operator who vouches for a region that waits. The word is true, since no episode
+// restores a disk. It reports whether the cluster then did all that it owes.
+func (e *episode) trustDisks() bool {
+	waits := slices.DeleteFunc(e.waits(), func(w wait) bool { return w.strong })
+	if len(waits) == 0 || e.Chance(0.3) {
+		return true
+	}
+	region := pick(e.Random, waits...).region
+	e.note("the disks of %s are trusted", e.Map.Regions[region])
+	for _, machine := range e.in(region) {
+		if e.model.Facts().Machines[machine.ID].Present() {
+			machine.TrustDisk()
+		}
+	}
+	e.observe()
+	return e.freeze(0)
 }
 
 // drawHold straddles the times after which a member loses its vote, and a hung node withdraws.
@@ -180,9 +202,7 @@ func (e *episode) cutRegion() {
 	region := e.anyRegion()
 	e.note("%s stays cut off", e.Map.Regions[region])
 	e.add("cut", e.Network.Separate(e.in(region), e.except(e.in(region))))
-	if e.Chance(0.5) {
-		e.overflowBacklogs()
-	}
+	e.overflowBacklogs()
 }
 
 // overflowBacklogs writes more to the episode's shard, in each region, than is kept for another, if that is little.

@@ -305,7 +305,8 @@ func (o *oracle) explained(w wait) bool {
 		case w.strong:
 			return slices.ContainsFunc(replica.Strong.WaitingFor, missing)
 		}
-		return replica.Repairing || slices.ContainsFunc(replica.Regional.WaitingFor, missing)
+		awaitsRegions := replica.Regional.AwaitsRegions || replica.Repairing
+		return awaitsRegions || slices.ContainsFunc(replica.Regional.WaitingFor, missing)
 	}
 	return slices.ContainsFunc(o.roster(w.shard, w.region), func(m *world.Machine) bool {
 		return facts.Machines[m.ID].Present() && slices.ContainsFunc(m.Status().Replicas, explains)
@@ -326,7 +327,7 @@ func (o *oracle) servingTogether() (places []place) {
 
 // expectNoGap fails any refusal of a weak request in the places, for a while. A read must not even be kept waiting.
 func (o *oracle) expectNoGap(places []place, length time.Duration) bool {
-	const rest, readTimeout = 100 * time.Millisecond, 300 * time.Millisecond
+	const rest, readTimeout = 50 * time.Millisecond, 100 * time.Millisecond
 	end := o.Now() + length
 	o.Together(len(places), func(index int) {
 		shard, machines := places[index].shard, o.sound(o.in(places[index].region))

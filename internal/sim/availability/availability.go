@@ -75,7 +75,9 @@ type group []member
 type member struct {
 	id     topology.NodeID
 	proven bool // it has surely been caught up since it last lost power
-	seated bool // its running process surely has a vote
+	// trusted means that its running process has an operator's word for the disk, which no other process inherits.
+	trusted bool
+	seated  bool // its running process surely has a vote
 	// absence is for how long it has been away, with the others there to notice, since it was surely seated.
 	absence time.Duration
 	evicted bool // it has surely lost its vote, and has stayed away since
@@ -120,7 +122,7 @@ func (m *Model) Observe(now time.Duration, facts Facts) {
 		s.strong.follow(before, facts)
 		for region, log := range s.regional {
 			log.follow(before, facts)
-			if !m.hasQuorum(log) && !log.majority(func(one member) bool { return one.proven }) {
+			if !m.hasQuorum(log) && !log.majority(member.vouchedFor) {
 				s.unconfirmed[region] = true
 			}
 			if log.trustedNow(before, facts) {
@@ -157,10 +159,10 @@ func (g group) follow(before, after Facts) {
 			one.proven = false
 		}
 		if is.Trusts != was.Trusts {
-			one.proven = true
+			one.trusted = true
 		}
 		if !is.Running || is.Starts != was.Starts {
-			one.seated = false
+			one.seated, one.trusted = false, false
 		}
 		if is.Present() {
 			one.evicted = false // it may get its vote back at any moment

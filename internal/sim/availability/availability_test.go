@@ -95,6 +95,7 @@ func TestWhatARegionOwes(t *testing.T) {
 		{"hang us-1; wait 60s; crash us-2; start us-2", true, true},
 		{powerCut, false, false},
 		{powerCut + "; trust us-1 us-2", true, true},
+		{powerCut + "; trust us-1 us-2; kill us-1; start us-1", false, false},
 		{powerCut + "; start us-3", true, true},
 		{powerCut + "; start us-3; cut ap", false, false},
 		{powerCut + "; start us-3; crash eu-1 eu-2", false, false},

@@ -55,7 +55,7 @@ func (m *Model) Connected(one, other hlc.Region) bool {
 // StrongLogWorks reports whether a shard's strong log must commit, in the regions that are not cut off.
 func (m *Model) StrongLogWorks(id topology.ShardID) bool {
 	log := m.shards[id].strong
-	counts := func(one member) bool { return one.proven && m.presentInMajority(one) }
+	counts := func(one member) bool { return one.vouchedFor() && m.presentInMajority(one) }
 	answers := func(one member) bool { return m.answers(one) && !m.cutOff(one) }
 	return log.majority(counts) || log.all(answers) && log.majority(m.present)
 }
@@ -76,7 +76,7 @@ func (m *Model) logWorks(id topology.ShardID, region hlc.Region) bool {
 
 // hasQuorum reports whether a regional log's present members surely have all that it has committed.
 func (m *Model) hasQuorum(log group) bool {
-	counts := func(one member) bool { return one.proven && m.present(one) }
+	counts := func(one member) bool { return one.vouchedFor() && m.present(one) }
 	for _, away := range log {
 		if !away.mayBeEvicted() {
 			continue
@@ -92,6 +92,8 @@ func (m *Model) hasQuorum(log group) bool {
 	}
 	return log.majority(counts)
 }
+
+func (one member) vouchedFor() bool { return one.proven || one.trusted }
 
 func (one member) mayBeEvicted() bool { return one.absence >= minEviction }
 
