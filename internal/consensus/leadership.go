@@ -34,6 +34,7 @@ type leading struct {
 	joins          []join
 	swappedAt      uint64 // the index of the latest change of voters proposed
 	confirmed      uint64 // the latest version of the map that the group has been said to match
+	electedAt      time.Duration
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	catchUp        catchUp
@@ -55,7 +56,7 @@ func (g *Group) noteLeader() {
 		m.election.hear(g.Clock.Elapsed())
 		g.logger.Info("no longer leading", "term", m.term)
 	}
-	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{handedOverAt: g.Clock.Elapsed()}
+	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{electedAt: g.Clock.Elapsed(), handedOverAt: g.Clock.Elapsed()}
 	if leader == g.self {
 		g.logger.Info("leading", "term", m.term)
 		g.Counters["elections won"]++
@@ -75,7 +76,16 @@ func (g *Group) tickFollower() {
 	}
 	const longestBackOff = 8
 	pause := beat * time.Duration(min(2+m.election.campaigns, longestBackOff))
-	if silence < 4*beat+g.turn()*beat*3/4 || m.election.campaigns > 0 && g.Clock.Since(m.election.campaignedAt) < pause {
+	delay := 4*beat + g.turn()*beat*3/4
+	if silence < delay {
+		return
+	}
+	// A campaign takes two round trips, and a new one would void the votes that are on their way.
+	length := 2 * g.slowQuorumTrip()
+	if length > 0 && g.yields() {
+		delay += length
+	}
+	if silence < delay || (m.election.campaigns > 0 && g.Clock.Since(m.election.campaignedAt) < pause+length) {
 		return
 	}
 	if m.election.campaigns == 0 {
@@ -120,7 +130,7 @@ func (g *Group) tickLeader() {
 		g.swapVoters()
 		g.confirmPlacement()
 		g.handOver()
-		m.raft.Tick()
+		g.beat()
 		g.dirty = true
 	}
 }

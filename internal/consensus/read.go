@@ -136,7 +136,8 @@ func (g *Group) expireReads(now time.Duration) {
 		})
 	}
 	r.rounds = slices.DeleteFunc(r.rounds, func(open *round) bool {
-		if open.reads = sift(open.reads); now-open.startedAt > 8*g.config.Heartbeat {
+		open.reads = sift(open.reads)
+		if late := now - open.startedAt - 8*g.config.Heartbeat; late > 0 && late > g.Slowness() {
 			r.next, open.reads = append(r.next, open.reads...), nil
 		}
 		return len(open.reads) == 0

@@ -148,15 +148,18 @@ func (g *Group) swapVoters() {
 		return
 	}
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
-	replaced := map[uint64]bool{}
+	replaced, restarted := map[uint64]bool{}, map[uint64]bool{}
 	for _, j := range l.joins {
 		if g.allows(j) && !replaced[j.old] {
 			replaced[j.old] = true
+			restarted[j.old] = machineOf(j.old) == machineOf(j.new)
 			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 		}
 	}
 	l.joins = nil
-	if len(change.Changes) > 0 {
+	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
+	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
+	if len(change.Changes) > 0 && g.majorityOfVoters(remains) {
 		l.swappedAt = g.log.Last().Index + 1
 		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
 		g.dirty = true

@@ -212,11 +212,12 @@ func (n *Node) tickForwards() {
 
 func (n *Node) seemsLost(sent forwarded) bool {
 	patience, waited := 250*time.Millisecond, n.Clock.Since(sent.sentAt)
+	trips := time.Duration(4) // if one of the two lags, the other's logs may need it at each step
 	if sent.call.Level == command.Strong || sent.call.Operation == command.Scan {
 		patience = time.Second
 	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to {
-		patience = 4 * busyTick
+		patience, trips = 4*busyTick, 1
 	}
 	// A node that hears everything late must not keep abandoning answers that are on their way.
-	return !n.Peers.Alive(sent.to) || waited > patience+n.Peers.RoundTrip(sent.to)
+	return !n.Peers.Alive(sent.to) || waited > patience+trips*n.Peers.RoundTrip(sent.to)
 }

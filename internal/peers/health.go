@@ -57,6 +57,9 @@ func (p *Peers) Tick(complaint string) {
 	if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.all[id].pingEvery == regionalPing }) {
 		p.vitals.promptAt = now // there is nobody to be slower than
 	}
+	if now-p.vitals.promptAt > slowAfter && p.neighboursLag() {
+		p.vitals.promptAt = now
+	}
 	if complaint == "" && now-p.vitals.promptAt > slowAfter {
 		complaint = "no node of its region answers it promptly"
 	}
@@ -76,6 +79,23 @@ func (p *Peers) Tick(complaint string) {
 	for _, id := range p.neighbours {
 		p.ping(id)
 	}
+}
+
+// neighboursLag reports whether another region answers this node clearly sooner than its own does. If this node
+// were the slow one, every round trip would be longer by the same amount.
+func (p *Peers) neighboursLag() bool {
+	const unheard = time.Hour
+	near, far := unheard, unheard
+	for _, id := range p.neighbours {
+		switch other := &p.all[id]; {
+		case !p.Alive(id) || other.roundTrip == 0:
+		case other.pingEvery == regionalPing:
+			near = min(near, other.roundTrip)
+		case other.pingEvery == strongPing:
+			far = min(far, other.roundTrip)
+		}
+	}
+	return near != unheard && far+promptRoundTrip/2 < near
 }
 
 // stranded reports whether this node has for some time been the only one of its

@@ -257,10 +257,14 @@ func (p *Peers) route(to topology.NodeID) topology.NodeID {
 	if here == there || p.linked(to) {
 		return to
 	}
-	for offset := range p.neighbours {
-		via := p.neighbours[(int(p.self)+offset)%len(p.neighbours)]
-		if p.regionOf(via) == here.Third(there) && p.linked(via) && p.all[via].health != Unwell {
-			return via
+	// The third region gets round a cut between two whole regions. If it is away, one of the
+	// peer's neighbours still gets round a cut between two machines.
+	for _, through := range [...]hlc.Region{here.Third(there), there} {
+		for offset := range p.neighbours {
+			via := p.neighbours[(int(p.self)+offset)%len(p.neighbours)]
+			if p.regionOf(via) == through && p.linked(via) && p.all[via].health != Unwell {
+				return via
+			}
 		}
 	}
 	return to

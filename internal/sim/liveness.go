@@ -225,6 +225,10 @@ func (o *oracle) attempt(steps []step, timeout time.Duration) error {
 	for _, next := range steps {
 		request := parse(next.level, next.words...)
 		request.Past, request.Timeout = past, timeout
+		if request.Operation.Writes() && o.Chance(0.5) {
+			// The core gives up sooner on an attempt that it may repeat.
+			request.Once = fmt.Append(nil, "probe-", o.Random.Uint64())
+		}
 		response := next.machine.Call(&request)
 		if response.Error != nil {
 			shard := o.Map.ShardOf(request.Key)

@@ -93,6 +93,7 @@ func TestWhatARegionOwes(t *testing.T) {
 		{"hang us-1; wait 40s; kill us-2; start us-2", true, true},
 		{"hang us-1; wait 1s; crash us-2; start us-2", true, true},
 		{"hang us-1; wait 60s; crash us-2; start us-2", true, true},
+		{"kill us-1; wait 30s; hang us-2; start us-1", false, false},
 		{powerCut, false, false},
 		{powerCut + "; trust us-1 us-2", true, true},
 		{powerCut + "; trust us-1 us-2; kill us-1; start us-1", false, false},

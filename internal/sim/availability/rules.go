@@ -71,7 +71,14 @@ func (m *Model) logWorks(id topology.ShardID, region hlc.Region) bool {
 	if !m.hearsBothOthers(id, region) && m.hasSilentOutsider(log, region) {
 		return false
 	}
-	return m.hasQuorum(log) || log.all(m.answers) && log.majority(m.present)
+	return m.hasQuorum(log) || log.all(m.answers) && m.canCommit(log)
+}
+
+// canCommit reports whether enough of a regional log's members can write, whichever of them have votes.
+// A vote that was taken away is given back only by a commit of both the others.
+func (m *Model) canCommit(log group) bool {
+	stranded := func(one member) bool { return one.mayBeEvicted() && m.present(one) && !log.all(m.present) }
+	return log.majority(m.present) && !slices.ContainsFunc(log, stranded)
 }
 
 // hasQuorum reports whether a regional log's present members surely have all that it has committed.
