@@ -3,7 +3,7 @@
 // It packs all messages for one peer into one frame per flush, and delivers
 // each at most once, to the boot of the peer that it was meant for. Messages
 // may be lost or reordered. When the link to another region is down it sends
-// through the third, so nothing above it has to know of a single cut link.
+// through the third, or through a neighbour, so nothing above it has to know of a single cut link.
 //
 // Every frame doubles as a ping, from which the package learns who is alive,
 // whether this node is the slow one, and what time it really is.
@@ -251,23 +251,33 @@ const linkTimeout = 280 * time.Millisecond
 
 func (p *Peers) linked(id topology.NodeID) bool { return p.clock.Since(p.all[id].linkAt) < linkTimeout }
 
-// route picks the first hop towards a peer.
+// route picks the first hop towards a peer. If the direct link is down it goes through the third
+// region. Failing that it goes through this one, but only if the peer's region is not simply out of reach.
 func (p *Peers) route(to topology.NodeID) topology.NodeID {
 	here, there := p.regionOf(p.self), p.regionOf(to)
 	if here == there || p.linked(to) {
 		return to
 	}
-	// The third region gets round a cut between two whole regions. If it is away, one of the
-	// peer's neighbours still gets round a cut between two machines.
-	for _, through := range [...]hlc.Region{here.Third(there), there} {
-		for offset := range p.neighbours {
-			via := p.neighbours[(int(p.self)+offset)%len(p.neighbours)]
-			if p.regionOf(via) == through && p.linked(via) && p.all[via].health != Unwell {
-				return via
-			}
+	if via, found := p.linkedIn(here.Third(there)); found {
+		return via
+	}
+	if _, reachable := p.linkedIn(there); reachable {
+		if via, found := p.linkedIn(here); found {
+			return via
 		}
 	}
 	return to
+}
+
+// linkedIn returns a neighbour in a region that could pass a frame on. Different nodes pick different ones.
+func (p *Peers) linkedIn(region hlc.Region) (via topology.NodeID, found bool) {
+	for offset := range p.neighbours {
+		via = p.neighbours[(int(p.self)+offset)%len(p.neighbours)]
+		if p.regionOf(via) == region && p.linked(via) && p.all[via].health != Unwell {
+			return via, true
+		}
+	}
+	return topology.Nobody, false
 }
 
 // ping keeps in touch with a neighbour, over the direct link even while that

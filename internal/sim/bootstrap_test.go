@@ -16,8 +16,9 @@ func TestAStalePrepareGetsNoPromise(t *testing.T) {
 		healRegion := s.isolate(roster...)
 		laggard.Lag = 500 * time.Millisecond
 		s.Sleep(3 * time.Second)
-		restart(proposer)
-		s.Sleep(750 * time.Millisecond)
+		proposer.Crash()
+		proposer.Start()
+		s.Sleep(400 * time.Millisecond)
 		releaseKeeper, releaseLaggard := s.Network.Hold(proposer, keeper), s.Network.Hold(proposer, laggard)
 		s.Sleep(350 * time.Millisecond)
 		laggard.Lag = 0

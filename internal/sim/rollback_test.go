@@ -173,20 +173,34 @@ func TestABatchFromALostHistoryIsFencedOff(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		backups := backUp(s.in(us))
-		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
-			if from.Region == us && to.Region != us {
-				return 5 * time.Second
-			}
-			return 0
+		sender, _, _ := s.cast(us)
+		var releases []func()
+		write := func() {
+			s.visitAt(sender).gets(causal, "SET k doomed", "OK")
+			s.Sleep(50 * time.Millisecond)
+			s.cutPower(s.in(us)...)
 		}
-		s.Network.Straggling, s.Network.StraggleTime = 1, time.Microsecond // so that later frames may overtake
-		s.visit(us).gets(causal, "SET k doomed", "OK")
-		s.Sleep(50 * time.Millisecond)
-		s.Network.LinkLag, s.Network.Straggling = nil, 0
-		s.restartOn(us, backups)
+		for _, receiver := range s.except(s.in(us)) {
+			inner := write
+			write = func() { releases = append(releases, s.Network.SetAside(sender, receiver, inner)) }
+		}
+		write()
+		for _, machine := range s.in(us) {
+			machine.ReplaceDisk(backups(machine))
+			s.switchOn(machine)
+		}
+		// The batch comes when both have answered, and before they have heard of the new epoch.
+		answers := func() uint64 { return s.counter(eu, "questions answered") + s.counter(ap, "questions answered") }
+		for before, deadline := answers(), s.Now()+recoveryBound; answers() < before+2 && s.Now() < deadline; {
+			s.Sleep(time.Millisecond)
+		}
+		for _, release := range releases {
+			release()
+		}
 		for end := s.Now() + 10*time.Second; s.Now() < end; s.Sleep(20 * time.Millisecond) {
 			if reader := s.visit(eu); reader.ask(causal, "GET k") == "doomed" {
-				reader.handTo(us).gets(causal, "GET k", "doomed", "NOQUORUM")
+				s.expect(false, "eu shows a write that it told us it did not have")
+				break
 			}
 		}
 	})

@@ -53,6 +53,7 @@ func (e *Exchange) answer(region hlc.Region) {
 		r.fencing = false
 		if fate == consensus.Applied {
 			r.answered = question
+			e.Counters["questions answered"]++
 		}
 	})
 }

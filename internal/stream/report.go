@@ -57,7 +57,7 @@ func (r *report) positions() [hlc.Regions]regional.Position {
 
 func (e *Exchange) ownReport() report {
 	m := e.Machine
-	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), wantsCopy: e.repair.wanted}
+	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), wantsCopy: e.repair.wanted || m.Copying()}
 	if m.Reconciling() {
 		own.question = e.question
 	}
@@ -99,6 +99,9 @@ func (e *Exchange) onReport(from topology.NodeID, sequence uint64, theirs report
 		r.flows[origin].acknowledge(r.streams[origin], theirs.streams[origin], newLeader, now)
 	}
 	r.report, r.sequence, r.node, r.reportedAt, r.heardAt = theirs, sequence, from, now, now
+	if theirs.wantsCopy {
+		r.keepUntil = now + keepForCopy
+	}
 	if newLeader && e.reported.term == e.term {
 		e.sendReport(region)
 	}

@@ -10,6 +10,10 @@ import (
 // only a few times faster than it was written, and mostly after the drain.
 const trimSpeed = 4
 
+// keepForCopy is how long streams are kept for a region after it last said that it is copying a table. The copy
+// is of no use without them, so this outlasts a change of leader there, and the wait for its streams to start again.
+const keepForCopy = 10 * time.Second
+
 // trim is the latest that was allowed of one stream.
 type trim struct {
 	through hlc.Timestamp
@@ -32,7 +36,7 @@ func (e *Exchange) Trim() (through hlc.Vector) {
 			r := &e.remotes[region]
 			needed := r.streams[origin].Revealed
 			const stalledAfter = 2 * time.Second
-			copying := r.wantsCopy && e.heard(region)
+			copying := e.Clock.Elapsed() < r.keepUntil
 			if !copying && e.Clock.Since(max(e.startedAt, r.flows[origin].revealedAt)) > stalledAfter {
 				needed = max(needed, e.Machine.TrimPoint(origin, uint64(e.BacklogBytes)))
 			}

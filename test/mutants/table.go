@@ -119,11 +119,15 @@ var mutants = []mutant{
 	{"stream-fence", "TestABatchFromALostHistoryIsFencedOff", "",
 		"regional/stream.go", "batch.Live && batch.Epoch <= position.Fenced", "false"},
 	{"trust-behind", "TestTrustDoesNothingForDisksThatAreKnownToBeBehind", "",
-		"consensus/group.go", "g.disk != recovery.Behind && g.Clock.Elapsed() < g.TrustedUntil", "g.Clock.Elapsed() < g.TrustedUntil"},
+		"consensus/memento.go", "return recovery.Behind", "return recovery.Unproven"},
 	{"operator-clock", "TestARolledBackRegionsNewWritesAreNotTakenForOldOnes", "",
 		"node/health.go", "n.Clock.Observe(operatorClock)", ""},
 	{"forked", "TestARegionThatReusedTimestampsStopsUntilItIsEmptied", "",
 		"regional/recovery.go", "!m.forked && ", ""},
+
+	// Shards that have stopped.
+	{"own-shard", "TestAStoppedShardRefusesTokensThatMayNameItsLastWrites", "",
+		"regional/stream.go", "!past.Within(m.Closed())", "false"},
 
 	// Moves.
 	{"leaver-in-roster", "TestALeaverMayHoldTheOnlyCopy", "",
@@ -131,7 +135,7 @@ var mutants = []mutant{
 	{"forgotten-move", "TestDisksFromBeforeAMoveFoundNothing", "",
 		"consensus/recovery/decide.go", "p.Isolated && !left.None()", "false"},
 	{"old-roster", "TestAnOldRosterWaitsForTheRestOfItsRegion", "",
-		"consensus/recovery/decide.go", "mayHaveMoved && len(p.SilentOutsiders) > 0", "mayHaveMoved && len(absent) > 0"},
+		"consensus/bootstrap.go", " || len(g.Peers.Ahead()) > 0", ""},
 
 	// Deletions.
 	{"tombstone-horizon", "TestTombstoneWaitsForEveryRegionToSeeIt", "",

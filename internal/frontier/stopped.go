@@ -1,0 +1,101 @@
+package frontier
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// The frontier is the least over all shards, so one shard that has stopped, here or in the origin,
+// would keep every other from showing that origin's writes. Aggregators therefore leave such a shard
+// out while the others flow, and until it has caught up with them again.
+//
+// That is safe because no replica takes the frontier's word for its own shard: it answers a token only
+// if it has itself received all that the token may name. The price is paid on the stopped shard alone.
+// Tokens soon name times that it has not received, and it refuses them.
+const (
+	// stoppedAfter outlasts a change of leader, and the differences between shards when a cut begins or ends.
+	stoppedAfter = 1500 * time.Millisecond
+	// flowLapse is longer than the time between reports from a node that rests.
+	flowLapse = 750 * time.Millisecond
+	// rejoinWithin is how near to the frontier a stopped shard must come before it counts again.
+	rejoinWithin = 200 * time.Millisecond
+)
+
+// Origins is a set of regions.
+type Origins uint8
+
+// With returns the set with a region added.
+func (o Origins) With(region hlc.Region) Origins { return o | 1<<region }
+
+// Has reports whether a region is in the set.
+func (o Origins) Has(region hlc.Region) bool { return o&(1<<region) != 0 }
+
+// flows is what an aggregator knows of one origin's streams.
+type flows struct {
+	// latestAt is when any of them last flowed, and since is when that began to be so without a lapse.
+	since, latestAt time.Duration
+	shards          []flow
+}
+
+type flow struct {
+	at      time.Duration // when it last flowed
+	stopped bool
+}
+
+// NoteFlowing takes the origins from which a shard that this node holds is receiving. Only its leader names any.
+func (t *Tracker) NoteFlowing(shard topology.ShardID, origins Origins) {
+	t.flowing[shard] = origins
+	t.hearFlowing(shard, origins)
+}
+
+func (t *Tracker) hearFlowing(shard topology.ShardID, origins Origins) {
+	now := t.clock.Elapsed()
+	for _, origin := range t.region.Others() {
+		if !origins.Has(origin) {
+			continue
+		}
+		f := &t.flows[origin]
+		if now-f.latestAt > flowLapse {
+			f.since = now
+		}
+		f.latestAt = now
+		f.shards[shard].at = now
+	}
+}
+
+// findStopped decides which shards to leave out. Only an aggregator hears of them all.
+func (t *Tracker) findStopped(aggregating bool) {
+	for _, origin := range t.region.Others() {
+		f := &t.flows[origin]
+		if !aggregating {
+			f.since = t.clock.Elapsed()
+		}
+		for shard := range f.shards {
+			one := &f.shards[shard]
+			// When a whole region goes, no shard is left to flow for so much longer than the rest.
+			silent := f.latestAt-max(one.at, f.since) > stoppedAfter
+			trailing := t.shards[shard][origin].Add(rejoinWithin) < t.frontier[origin]
+			stopped := aggregating && (silent || (one.stopped && trailing))
+			t.stale = t.stale || stopped != one.stopped
+			one.stopped = stopped
+		}
+	}
+}
+
+// leastFlowing returns, for each origin, the least time that the shards which have not stopped have received.
+func (t *Tracker) leastFlowing() (least hlc.Vector) {
+	for _, origin := range t.region.Others() {
+		earliest := hlc.Never
+		for shard, closed := range t.shards {
+			if !t.flows[origin].shards[shard].stopped {
+				earliest = min(earliest, closed[origin])
+			}
+		}
+		if earliest != hlc.Never {
+			least[origin] = earliest
+		}
+	}
+	return least
+}
