@@ -183,7 +183,12 @@ func (g *Group) truncateLog() {
 	if now < c.keepUntil {
 		limit = max(32*g.LogBytes, 4*checkpointBytes)
 	}
-	g.log.Truncate(unwanted, g.checkpoints.saved, limit)
+	// Raft hears that entries have been applied only a whole message at a time, and reads the rest when it campaigns.
+	saved := c.saved
+	if g.member.raft != nil {
+		saved = min(saved, g.member.raft.BasicStatus().Applied)
+	}
+	g.log.Truncate(unwanted, saved, limit)
 }
 
 // freeze leaves the checkpoint to Flush. Its caller may be a command's callback,

@@ -35,6 +35,7 @@ type vitals struct {
 	unwellAt   time.Duration
 	abroad     bool          // another region is heard
 	inTouchAt  time.Duration // when last it was, or no neighbour heard one either
+	stranded   bool
 	complaint  string
 	hung       bool
 	clockError time.Duration
@@ -63,7 +64,7 @@ func (p *Peers) Tick(complaint string) {
 	if complaint == "" && now-p.vitals.promptAt > slowAfter {
 		complaint = "no node of its region answers it promptly"
 	}
-	if p.stranded() && complaint == "" {
+	if p.longStranded() && complaint == "" {
 		complaint = "it cannot hear the other regions, and its neighbours can"
 	}
 	p.vitals.complaint = complaint
@@ -98,9 +99,11 @@ func (p *Peers) neighboursLag() bool {
 	return near != unheard && far+promptRoundTrip/2 < near
 }
 
-// stranded reports whether this node has for some time been the only one of its
-// neighbours that is cut off. As a leader it would hold up its region's streams.
-func (p *Peers) stranded() bool {
+// Stranded reports whether this node hears no other region, while a neighbour does.
+func (p *Peers) Stranded() bool { return p.vitals.stranded }
+
+// longStranded reports whether this node has been Stranded for some time. As a leader it would hold up its region's streams.
+func (p *Peers) longStranded() bool {
 	const patience = 3 * time.Second
 	v, othersAbroad := &p.vitals, false
 	v.abroad = false
@@ -108,7 +111,9 @@ func (p *Peers) stranded() bool {
 		v.abroad = v.abroad || !p.Near(id) && p.Alive(id)
 		othersAbroad = othersAbroad || p.Near(id) && p.Alive(id) && p.all[id].abroad
 	}
-	if v.abroad || !othersAbroad || !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return !p.Near(id) }) {
+	hasForeignNeighbours := slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return !p.Near(id) })
+	v.stranded = !v.abroad && othersAbroad && hasForeignNeighbours
+	if !v.stranded {
 		v.inTouchAt = p.clock.Elapsed()
 	}
 	return p.clock.Since(v.inTouchAt) > patience
