@@ -8,12 +8,13 @@ import (
 )
 
 // The frontier is the least over all shards, so one shard that has stopped, here or in the origin,
-// would keep every other from showing that origin's writes. Aggregators therefore leave such a shard
-// out while the others flow, and until it has caught up with them again.
+// would hold up every request on the others that needs that origin's later writes. Aggregators therefore
+// leave such a shard out while the others flow, and until it has caught up with them again.
 //
 // That is safe because no replica takes the frontier's word for its own shard: it answers a token only
 // if it has itself received all that the token may name. The price is paid on the stopped shard alone.
-// Tokens soon name times that it has not received, and it refuses them.
+// Whoever has seen one of those later writes may depend on a write that only the stopped machines have,
+// and is refused there. So the frontier passes a stopped shard only as far as some request needs.
 const (
 	// stoppedAfter outlasts a change of leader, and the differences between shards when a cut begins or ends.
 	stoppedAfter = 1500 * time.Millisecond
@@ -84,17 +85,42 @@ func (t *Tracker) findStopped(aggregating bool) {
 	}
 }
 
-// leastFlowing returns, for each origin, the least time that the shards which have not stopped have received.
-func (t *Tracker) leastFlowing() (least hlc.Vector) {
+// Need says that a request waits for a region's writes up to a time: for this region's
+// to reach another, or for another's to show here.
+func (t *Tracker) Need(origin hlc.Region, through hlc.Timestamp) {
+	if through > t.needed[origin] {
+		t.needed[origin] = through
+		t.stale = true
+	}
+}
+
+// Await is Includes for a request that will wait if the answer is no.
+func (t *Tracker) Await(past hlc.Vector) (included bool) {
+	if t.Includes(past) {
+		return true
+	}
 	for _, origin := range t.region.Others() {
-		earliest := hlc.Never
+		t.Need(origin, past[origin])
+	}
+	return false
+}
+
+// least returns, for each origin, the least time that the shards have received. Those that have stopped count
+// as having all that is needed.
+func (t *Tracker) least() (least hlc.Vector) {
+	for _, origin := range t.region.Others() {
+		flowing, stopped := hlc.Never, hlc.Never
 		for shard, closed := range t.shards {
-			if !t.flows[origin].shards[shard].stopped {
-				earliest = min(earliest, closed[origin])
+			if t.flows[origin].shards[shard].stopped {
+				stopped = min(stopped, closed[origin])
+			} else {
+				flowing = min(flowing, closed[origin])
 			}
 		}
-		if earliest != hlc.Never {
-			least[origin] = earliest
+		if flowing == hlc.Never {
+			least[origin] = stopped
+		} else {
+			least[origin] = min(flowing, max(stopped, t.needed[origin]))
 		}
 	}
 	return least

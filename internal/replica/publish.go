@@ -51,7 +51,9 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		}
 		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
 		r.waitlist.Await(&c.Call, func() *command.Error {
-			if !r.Frontier.Includes(result.vector) || !r.Received(result.vector) {
+			// The sweep is no client, and is not worth passing a stopped shard for.
+			included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
+			if !included || !r.Received(result.vector) {
 				return errDraining
 			}
 			return nil

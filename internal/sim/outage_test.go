@@ -260,7 +260,12 @@ func TestAStoppedShardRefusesTokensThatMayNameItsLastWrites(t *testing.T) {
 		effect := s.keyIn(healthy[0], "effect")
 		writer.gets(causal, "SET "+effect+" effect", "OK")
 		s.Sleep(3 * time.Second)
+		// Until somebody needs it, the effect does not show, and every key works for a client that stays in eu.
 		reader := s.visit(eu)
+		reader.gets(causal, "GET "+effect, "nil")
+		reader.gets(causal, "GET "+cause, "nil")
+		writer.handTo(eu).gets(causal, "GET "+effect, "effect")
+		s.Sleep(100 * time.Millisecond)
 		reader.gets(causal, "GET "+effect, "effect")
 		for _, level := range []command.Level{causal, strong} {
 			reader.gets(level, "GET "+cause, "NOQUORUM")

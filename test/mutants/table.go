@@ -57,7 +57,7 @@ var mutants = []mutant{
 	{"publish", "TestCutOffRegionRestartsAlone", "none",
 		"replica/publish.go", "len(lacking.Delta.Parts) == 0", "len(lacking.Delta.Parts) == 0 || c.Level == command.Strong"},
 	{"publish-wait", "TestEffectIsHiddenUntilItsCauseArrives", "cut",
-		"replica/publish.go", "!r.Frontier.Includes(result.vector)", "false"},
+		"replica/publish.go", "!included ||", "!included && false ||"},
 	{"sweep", "TestOutcomeOfDeadCoordinatorIsPublished", "",
 		"replica/replica.go", "r.sweep()", ""},
 
