@@ -31,7 +31,10 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [A disk that hangs](hung-disk.md)
 - [A rolling restart](rolling-restart.md)
 - [Moving shards](moves.md)
-- [A rollback that leaves no trace](rollbacks.md)
+- [A rollback that leaves no trace](rollbacks.md), since replaced by:
+- [Refusing until the disks are proven](refuse-until-proven.md)
+- [Bootstrapping from a proven majority, and vacant slots](bootstrap.md)
+- [A cut that outlasts the backlog](backlog-overflow.md)
 - [Commands on several keys](several-keys.md)
 - [A numeric cursor over rows in key order](scan.md)
 - [A consistent backup from shards that freeze at different moments](backup.md)

@@ -1,5 +1,7 @@
 # Proof that a disk has not gone back
 
+*Mementos remain, but an ID no longer speaks again: see [bootstrapping from a proven majority](bootstrap.md).*
+
 **Problem.** With one of a shard's three machines dead, restarting a second stopped the region's writes: an independent check had all
 48 refused. The restarted node could not show that its disk was current, so the dead one might hold the only copy of something. We had twice
 called that the price of safety. But a rolling upgrade or an out-of-memory kill beside a dead machine is an ordinary day, and we promise causal requests in any region that is reachable.

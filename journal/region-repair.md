@@ -1,5 +1,7 @@
 # A region that may have lost history
 
+*When a region may serve is now as in [refusing until the disks are proven](refuse-until-proven.md), and the seal is gone. The copy is as below, with [two changes](backlog-overflow.md).*
+
 **Problem.** Two requirements collide. A cut-off region that restarts whole must serve with no outside help. A
 region whose disks all went back must not answer until it has caught up. From inside, the two look alike.
 

@@ -1,5 +1,7 @@
 # A rollback that leaves no trace
 
+*Superseded by [refusing until the disks are proven](refuse-until-proven.md). None of what follows is still in the code.*
+
 **Problem.** Two requirements collide. A region that restarts whole while cut off must serve causal requests with no outside
 help. A causal read must include its token. If every volume in the region has been rolled back by snapshot, the nodes wake on
 disks that are, bit for bit, those of an honest restart at the time of the snapshot. The simulator showed the stale reads
@@ -54,7 +56,6 @@ What went wrong on the way:
 **The price.** A provisional token waits a round trip when it first crosses regions, and is `BEHIND` if its region is then cut off, however old it is. And if a region restarts in a cut
 with one shard still blocked, a token whose last write was the region's very last, and in that shard, is refused on every key until the shard is back.
 Two regions' provisional entries share one firm time, the later, which may fall in the other's outage; the earlier would hide a lost write.
-What remains is listed in [consistency.md](../docs/consistency.md#a-region-that-is-rolled-back-unnoticed-during-a-cut-may-not-know-it).
 
 ## The repair could lose writes
 

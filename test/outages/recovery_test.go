@@ -145,13 +145,14 @@ func (s *stage) losePower() (started time.Time) {
 	return started
 }
 
-// The absent machine can hold nothing that the others lack, since they went on without it.
+// Both of the machines that kept their votes have rebooted, so neither can prove that the third never returned.
+// The shard must wait, and an operator's word must end the wait and lose nothing.
 func TestPowerLossWithAMachineLongDead(t *testing.T) {
 	playAtEachSize(t, setup{}, func(s *stage) {
 		s.probes.avoid("us-3")
 		s.fault("crash", "us-3")
 		time.Sleep(longDead)
-		s.expectRecovery("from the power's return", s.losePower(), 15*time.Second, everywhere)
+		s.expectWaitUntil(s.losePower(), "trust-disks", "us", "--yes")
 	})
 }
 
@@ -162,26 +163,29 @@ func TestPowerLossThatOneMachineDoesNotSurvive(t *testing.T) {
 	for _, remedy := range [][]string{{"strike", "us-3", "--accept-loss"}, {"trust-disks", "us", "--yes"}} {
 		t.Run(remedy[0], func(t *testing.T) {
 			playAtEachSize(t, setup{}, func(s *stage) {
-				const target = 15 * time.Second
-				took, stuck := s.probes.awaitRecovery(s.losePower(), target, everywhere)
-				if len(stuck) == 0 {
-					s.note("from the power's return, with no command", seconds(took), seconds(target))
-					return
-				}
-				status, _ := s.tidemark("status")
-				namesMachine := strings.Contains(status, "tidemark strike us-3")
-				if !namesMachine || !strings.Contains(status, "tidemark "+remedy[0]) {
-					s.Errorf("status does not name the machine and the command:\n%s", status)
-				}
-				given := time.Now()
-				output, err := s.tidemark(remedy[0], remedy[1:]...)
-				if err != nil {
-					s.Errorf("%v: %v\n%s", remedy, err, output)
-				}
-				s.expectRecovery("from the command", given, target, everywhere)
+				s.expectWaitUntil(s.losePower(), remedy[0], remedy[1:]...)
 			})
 		})
 	}
+}
+
+// expectWaitUntil checks that shards wait for us-3 after a loss of power, that status says so, and that the
+// command which it offers ends the wait.
+func (s *stage) expectWaitUntil(powerReturned time.Time, remedy string, arguments ...string) {
+	const target = 15 * time.Second
+	if _, stuck := s.probes.awaitRecovery(powerReturned, target, everywhere); len(stuck) == 0 {
+		s.Error("every shard serves, although us-3 may hold the only copy of a write")
+	}
+	status, _ := s.tidemark("status")
+	if !strings.Contains(status, "tidemark strike us-3") || !strings.Contains(status, "tidemark "+remedy) {
+		s.Errorf("status does not name the machine and the command:\n%s", status)
+	}
+	given := time.Now()
+	output, err := s.tidemark(remedy, arguments...)
+	if err != nil {
+		s.Errorf("%s: %v\n%s", remedy, err, output)
+	}
+	s.expectRecovery("from the command", given, target, everywhere)
 }
 
 func TestARollingRebootOfEveryMachine(t *testing.T) {
