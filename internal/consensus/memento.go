@@ -14,12 +14,15 @@ import (
 //
 // Each change is saved before any message that relies on it is sent.
 type memento struct {
-	// stored is how far the log is durable. It is zero until the machine has voted since it last lost power.
+	// stored is how far the log must reach to be proven, which is normally how far it is durable.
+	// It is zero until the machine has voted since it last lost power.
 	stored raftlog.Point
 	// promised is the term of the latest bootstrap that the machine has promised.
 	promised uint64
 	// mapVersion is that of the latest placement which the machine has acted on.
 	mapVersion uint64
+	// written is the term of the latest entry or snapshot that the machine has begun to write.
+	written uint64
 }
 
 const mementoBytes = 64
@@ -27,8 +30,8 @@ const mementoBytes = 64
 // MementoBytes returns the size of Host.Mementos for a cluster with this many shards.
 func MementoBytes(shards int) int { return shards * 2 * mementoBytes }
 
-func (m *memento) fields() [4]*uint64 {
-	return [...]*uint64{&m.stored.Term, &m.stored.Index, &m.promised, &m.mapVersion}
+func (m *memento) fields() [5]*uint64 {
+	return [...]*uint64{&m.stored.Term, &m.stored.Index, &m.promised, &m.mapVersion, &m.written}
 }
 
 // mementoSlot returns this group's part of Host.Mementos: a checksum, and what it covers.
@@ -51,6 +54,8 @@ func (g *Group) examineDisk() recovery.Disk {
 		return recovery.Behind
 	case g.memento.stored == raftlog.Point{}:
 		return recovery.Unproven
+	case last.Term > max(g.memento.stored.Term, g.memento.written):
+		return recovery.Behind // it is of an abandoned history, whose terms came from faster clocks
 	}
 	return recovery.Proven
 }
@@ -70,6 +75,14 @@ func (g *Group) noteStored(durable raftlog.Point) {
 	g.noteMap(g.config.Version)
 }
 
+// noteWritten is called before the log's end moves to a term.
+func (g *Group) noteWritten(term uint64) {
+	if term != g.memento.written {
+		g.memento.written = term
+		g.saveMemento()
+	}
+}
+
 func (g *Group) noteMap(version uint64) {
 	g.memento.mapVersion = max(g.memento.mapVersion, version)
 	g.saveMemento()
@@ -81,6 +94,10 @@ func (g *Group) promised() uint64 { return max(g.log.Promised(), g.memento.promi
 // promiseTerm binds this machine to take part in no bootstrap with an earlier term.
 func (g *Group) promiseTerm(term uint64) {
 	g.memento.promised = term
+	// If the right disk came back, its log could show a vacant slot that this bootstrap has filled.
+	if g.disk == recovery.Behind && g.memento.stored != (raftlog.Point{}) {
+		g.memento.stored = raftlog.Point{Term: term}
+	}
 	g.saveMemento()
 	g.log.Promise(term, g.writes.start(g.Clock.Elapsed()))
 }

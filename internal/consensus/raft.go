@@ -235,5 +235,6 @@ func (g *Group) persist(message *raftpb.Message) {
 func (g *Group) appendToLog(entries []*raftpb.Entry) {
 	g.member.appends++
 	g.noteChanges(entries)
+	g.noteWritten(entries[len(entries)-1].GetTerm())
 	g.log.Append(entries, g.writes.start(g.Clock.Elapsed()))
 }

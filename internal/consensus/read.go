@@ -89,6 +89,9 @@ func (g *Group) onEnd(_ topology.NodeID, end logEnd) {
 // releaseReads ends the rounds in which the machine has caught up with a majority.
 func (g *Group) releaseReads() {
 	r := &g.reads
+	if !g.CaughtUp() { // a bootstrap's proposer applies entries that may yet be dropped
+		return
+	}
 	for len(r.rounds) > 0 && g.majorityOfVoters(func(id uint64) bool { return r.rounds[0].passed(id, g.applied) }) {
 		finished := r.rounds[0]
 		r.rounds = slices.Delete(r.rounds, 0, 1)

@@ -145,7 +145,11 @@ func (g *Group) forward() {
 
 func (g *Group) mayPropose() bool {
 	m := g.member
-	return m.leading.unappliedBytes < mostUnappliedBytes && m.raft.BasicStatus().LeadTransferee == raft.None
+	// Raft counts by the voters that it has applied. An earlier leader may already have ended a change that this
+	// one has yet to apply, and a member that has seen a slot vacated counts on being in every later quorum.
+	inheritsChange := len(g.changes) > 0 && !g.Leads()
+	return !inheritsChange && m.leading.unappliedBytes < mostUnappliedBytes &&
+		m.raft.BasicStatus().LeadTransferee == raft.None
 }
 
 // packOwn writes about a chunk of unsent commands, which are then this term's to propose.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ func TestAStalePrepareGetsNoPromise(t *testing.T) {
 		s.Sleep(400 * time.Millisecond)
 		releaseKeeper, releaseLaggard := s.Network.Hold(proposer, keeper), s.Network.Hold(proposer, laggard)
 		s.Sleep(350 * time.Millisecond)
+		s.expect(proposer.Status().Counters["foundings"] == 0, "%v has had its promise too soon", proposer)
 		laggard.Lag = 0
 		s.expect(s.raw(keeper, causal, "SET", "k", "acknowledged").Error == nil, "the other two elect nobody")
 		releaseKeeper()
@@ -119,4 +121,65 @@ func TestEitherMachineMayRebootBesideOneThatHasLongBeenDead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The snapshot is of a history that had its term from fast clocks, and that ended when the region lost all its disks.
+func TestASnapshotOfAnAbandonedHistoryIsNotTakenForTheBestLog(t *testing.T) {
+	for name, stop := range map[string]func(*world.Machine){
+		"after a reboot": (*world.Machine).Crash,
+		"with no reboot": (*world.Machine).Kill,
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second)
+				roster := s.roster(0, us)
+				setSkew := func(skew time.Duration) {
+					for _, machine := range roster {
+						machine.Skew = skew
+					}
+				}
+				heal := s.isolate(roster...)
+				s.Sleep(time.Second)
+				setSkew(time.Minute)
+				restart(roster...)
+				s.Sleep(3 * time.Second)
+				restored, image := roster[0], roster[0].Backup()
+				setSkew(0)
+				s.restartOn(us, emptyDisks)
+				heal()
+				s.awaitHealthy("stuck: a node does not become ready")
+
+				heal = s.isolate(roster...)
+				s.visitAt(restored).gets(causal, "SET k acknowledged", "OK")
+				stop(restored)
+				restored.ReplaceDisk(image)
+				restart(roster...)
+				s.Sleep(3 * time.Second)
+				heal()
+				s.settlesOn("GET k", "acknowledged")
+			})
+		})
+	}
+}
+
+// The snapshots are from before two moves, so the only log among the present members names none of the others.
+func TestALogFromBeforeEarlierMovesDoesNotShowWhoHasNeverVoted(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) { fullSize(shape); shape.NodesPerRegion = 6 }, func(s scene) {
+		first := s.roster(0, us)
+		stayer, shopper := first[0], s.visitAt(first[0])
+		shopper.gets(causal, "SET k old", "OK")
+		s.awaitDurable(s.Machines...)
+		backups := backUp(s.in(us))
+		for _, leaver := range first[1:] {
+			s.drain(leaver)
+			s.awaitMove()
+		}
+		shopper.gets(causal, "SET k new", "OK")
+		s.settlesOn("GET k", "new")
+
+		others := slices.DeleteFunc(s.roster(0, us), func(m *world.Machine) bool { return m == stayer })
+		s.drain(others[0])
+		s.restartOn(us, backups)
+		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
+	})
 }

@@ -76,7 +76,7 @@ func TestTwoRestartsWhileARegionIsAwayDoNotBlockTheStrongLog(t *testing.T) {
 }
 
 // The write is on the dead machine alone. The two that run would be a majority without it.
-func TestAnOldDiskIsNotRevived(t *testing.T) {
+func TestAnOldDiskIsNotTakenForAProvenOne(t *testing.T) {
 	stage(t, func(s scene) {
 		leader, keeper, ignorant := s.cast(us)
 		image := leader.Backup()
@@ -137,8 +137,8 @@ func TestARestartJustAfterADeathDoesNotBlock(t *testing.T) {
 	}
 }
 
-// The founder's view of the keeper is from before the write, and from the same ID.
-func TestAFenceFromBeforeARevivalFails(t *testing.T) {
+// The founder is cut off with a view of the keeper from before the write, and returns when only the keeper has that.
+func TestAFounderWithAnOldViewLosesNothing(t *testing.T) {
 	stage(t, func(s scene) {
 		roster := s.roster(0, us)
 		founder, keeper, third := roster[0:1], roster[1:2], roster[2:3]
@@ -146,7 +146,7 @@ func TestAFenceFromBeforeARevivalFails(t *testing.T) {
 		s.Sleep(time.Second)
 		healRegion, healThird := s.isolate(s.in(us)...), s.isolate(third...)
 		s.Sleep(2 * time.Second)
-		// The keeper is revived on the founder's word, and can take no entries from it.
+		// The founder's disk is stuck, so what it begins with the restarted keeper is lost with its power.
 		restart(keeper...)
 		founder[0].StickDisk(2 * time.Second)
 		s.Sleep(time.Second)
@@ -206,4 +206,32 @@ func TestStruckMachinesDoNotFormARivalGroup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The struck machines have proof of their disks, so no doubt holds them back. Only the silence of the rest does.
+func TestStruckMachinesDoNotFormARivalGroupWithARestoredOne(t *testing.T) {
+	stageWith(t, 3, quickToBury(5, 1), func(s scene) {
+		roster := s.roster(0, us)
+		restored, gone := roster[0], roster[1:]
+		s.visitAt(restored).gets(causal, "SET k old", "OK")
+		s.Sleep(time.Second)
+		image := restored.Backup()
+		gone[0].Kill()
+		gone[1].Kill()
+		s.Sleep(6 * time.Second)
+		s.strike(gone[0])
+		s.strike(gone[1])
+		s.Sleep(6 * time.Second)
+		s.visitAt(restored).gets(causal, "SET k new", "OK")
+
+		heal := s.isolate(roster...)
+		restored.ReplaceDisk(image)
+		for _, machine := range roster {
+			machine.Start()
+		}
+		s.Sleep(5 * time.Second)
+		s.visitAt(gone[0]).gets(causal, "SET k rival", "NOQUORUM")
+		heal()
+		s.settlesOn("GET k", "new")
+	})
 }

@@ -159,7 +159,7 @@ func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
 		s.restartOn(us, backups)
 		healAP()
 		healDeposed()
-		for range 5 {
+		for end := s.Now() + 10*time.Second; s.Now() < end; s.Sleep(100 * time.Millisecond) {
 			shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
 		}
 		healKeepers()
@@ -167,7 +167,43 @@ func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
 	})
 }
 
-// Every copy of the write is destroyed while a batch with it crawls towards eu. If eu
+// eu answers without the write, and then has it from ap. ap goes back in its turn, and so also answers without it.
+func TestAnAnswerFromBeforeTheThirdRegionWentBackIsNotEnough(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		// The region is still heard, but has no leader.
+		stopShard := func(region hlc.Region) (resume func()) {
+			leader, second, _ := s.cast(region)
+			healLeader, healSecond := s.isolate(leader), s.isolate(second)
+			s.Sleep(time.Second)
+			return func() { healLeader(); healSecond() }
+		}
+		shopper := s.visit(us)
+		shopper.gets(causal, "SET k old", "OK")
+		s.Sleep(6 * time.Second)
+		backups, healEU := backUp(s.Machines), s.isolate(s.in(eu)...)
+		s.Sleep(time.Second)
+		shopper.gets(causal, "SET k new", "OK")
+		shopper.handTo(ap).gets(causal, "GET k", "new")
+		resumeAP := stopShard(ap)
+		s.restartOn(us, backups)
+		healEU()
+		s.Sleep(4 * time.Second)
+
+		healUS := s.isolate(s.in(us)...)
+		resumeAP()
+		s.Sleep(4 * time.Second)
+		shopper.handTo(eu).gets(causal, "GET k", "new")
+		resumeEU := stopShard(eu)
+		s.restartOn(ap, backups)
+		healUS()
+		s.Sleep(5 * time.Second)
+		shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
+		resumeEU()
+		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
+	})
+}
+
+// Every copy of the write is destroyed while a batch with it is held up on its way to eu. If eu
 // took that batch after it had answered, its readers would have a write that us cannot show them.
 func TestABatchFromALostHistoryIsFencedOff(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {

@@ -137,6 +137,7 @@ func TestAnInterruptedCopyLeavesNoTraceInScansOrBackups(t *testing.T) {
 	copyingInUs(t, func(s scene, leader *world.Machine) {
 		defer s.isolate(s.in(us)...)()
 		s.Sleep(10 * time.Second)
+		s.expect(leader.Status().Replicas[0].Repairing, "the copy is not under way")
 
 		var cut *hlc.Vector
 		leader.Visit(func(n *node.Node) {

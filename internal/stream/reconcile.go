@@ -10,7 +10,8 @@ import (
 //
 //  1. Its leader puts a random question in its reports.
 //  2. Another region's leader commits a fence, and only then puts the question among its answers. So the
-//     positions in that report are not a deposed leader's, and no batch that is still on its way can add to them.
+//     positions in that report are not a deposed leader's, and no batch from the lost history can add to them.
+//     Only the third region's relays can, so the question is asked again if that one may have gone back.
 //  3. With both answers, and once it has taken back as much as either holds, the region resumes in a new epoch.
 //
 // One answer is not enough, since the other region may be the only one that has the latest writes.
@@ -26,6 +27,10 @@ func (e *Exchange) tickReconcile() {
 		}
 	}
 }
+
+// askAgain voids the answers so far. It is called when another region has a new term, in which its disks may
+// have gone back. Before that it may have relayed writes to the third, which had already answered without them.
+func (e *Exchange) askAgain() { e.question = e.Random.Uint64() | 1 }
 
 // reconciled reports whether both other regions have answered, and this one has all that they hold.
 func (e *Exchange) reconciled() bool {

@@ -94,6 +94,9 @@ func (e *Exchange) onReport(from topology.NodeID, sequence uint64, theirs report
 	if theirs.term < r.term && e.heard(region) || theirs.term == r.term && sequence <= r.sequence {
 		return
 	}
+	if theirs.term != r.term {
+		e.askAgain()
+	}
 	newLeader := theirs.term != r.term || !e.heard(region)
 	for origin := range r.flows {
 		r.flows[origin].acknowledge(r.streams[origin], theirs.streams[origin], newLeader, now)

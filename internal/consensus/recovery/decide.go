@@ -167,7 +167,12 @@ func (p Poll) keepVacancy(kept Voters, pair []Member) Decision {
 	if len(p.SilentOutsiders) > 0 && count(pair, isTrusted) == 0 {
 		return Decision{Action: AwaitMachines, Absent: p.SilentOutsiders, Trustable: true}
 	}
-	return Decision{Action: Bootstrap, Proposer: best(pair).Machine, Participants: pair, Kept: kept}
+	decision := Decision{Action: Bootstrap, Proposer: bestProven(pair).Machine, Participants: pair, Kept: kept}
+	// It is given time to answer, since its log would show it if an operator had had the slot filled.
+	if slices.ContainsFunc(p.Members, func(m Member) bool { return m.Machine == kept.Vacancy() && !m.Present }) {
+		decision.Absent = []topology.NodeID{kept.Vacancy()}
+	}
+	return decision
 }
 
 func isTrusted(m Member) bool { return m.Trusted }
@@ -186,6 +191,9 @@ func allTrusted(members []Member) []Member {
 func (p Poll) check(participants []Member, absent []topology.NodeID) Decision {
 	proposer := best(participants)
 	doubt := p.doubt(participants, proposer, len(absent) > 0)
+	if doubt.None() {
+		proposer = bestProven(participants)
+	}
 	left := doubt
 	for _, m := range participants {
 		if m.Trusted {
@@ -214,11 +222,15 @@ func (p Poll) check(participants []Member, absent []topology.NodeID) Decision {
 
 // provenVacancy returns a configuration with a vacant slot that a proven member, which is one of its voters,
 // has at the end of its log. A leader ends a change only after it is committed, so one that has ended was.
+// A later log without that vacancy means that the group may have gone on without the member, on an operator's word.
 func provenVacancy(members []Member) (Voters, bool) {
 	for _, m := range members {
 		vacant := m.Logged.Vacancy()
 		settled := len(m.Logged.Outgoing) == 0 && vacant != topology.Nobody
-		if m.Disk == Proven && settled && vacant != m.Machine && m.Logged.Names(m.Machine) {
+		superseded := slices.ContainsFunc(members, func(other Member) bool {
+			return m.Last.Before(other.Last) && other.Logged.Vacancy() != vacant
+		})
+		if m.Disk == Proven && settled && !superseded && vacant != m.Machine && m.Logged.Names(m.Machine) {
 			return m.Logged, true
 		}
 	}
@@ -246,11 +258,30 @@ func best(members []Member) Member {
 	return chosen
 }
 
+// bestProven is best for participants among whom every quorum has a proven member. A log that goes beyond all of
+// theirs adds nothing that was committed, and may be a snapshot of an abandoned history with a higher term.
+func bestProven(participants []Member) Member {
+	var limit raftlog.Point
+	for _, m := range participants {
+		if m.Disk == Proven && limit.Before(m.Last) {
+			limit = m.Last
+		}
+	}
+	chosen := best(slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return limit.Before(m.Last) }))
+	if chosen.Hung {
+		return best(participants)
+	}
+	return chosen
+}
+
 // doubt says how far the proven participants are from being in every quorum.
 func (p Poll) doubt(participants []Member, proposer Member, someAbsent bool) Doubt {
 	// In a move, a newcomer that has never had a vote has lost nothing, however empty its disk. The best log
 	// can say so only if nobody is absent, and if no bootstrap that it lacks may have given the newcomer one.
+	// Nor can a log that names a machine which has left, for it is from before an earlier move.
+	hasLeft := func(id uint64) bool { return !includes(p.Members, MachineOf(id)) }
 	logIsConclusive := !someAbsent && len(p.Members) > p.Slots && proposer.Last != raftlog.Genesis &&
+		!slices.ContainsFunc(slices.Concat(proposer.Logged.Incoming, proposer.Logged.Outgoing), hasLeft) &&
 		!slices.ContainsFunc(participants, func(m Member) bool { return m.Promised > proposer.Last.Term })
 
 	var doubt Doubt

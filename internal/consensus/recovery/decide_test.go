@@ -1,0 +1,343 @@
+package recovery
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// oldVoters returns a configuration of some machines' IDs from before any restart.
+func oldVoters(machines ...topology.NodeID) (ids []uint64) {
+	for _, machine := range machines {
+		ids = append(ids, NewID(machine, 0))
+	}
+	return ids
+}
+
+var (
+	full    = Voters{Incoming: oldVoters(0, 1, 2)}
+	vacant  = Voters{Incoming: append(oldVoters(0, 1), VacantID(2, 0))}
+	filling = Voters{Incoming: full.Incoming, Outgoing: vacant.Incoming}
+	moving  = Voters{Incoming: full.Incoming, Outgoing: oldVoters(0, 1, 3)}
+	nine    = Voters{Incoming: oldVoters(0, 1, 2, 3, 4, 5, 6, 7, 8)}
+)
+
+// traits are the words that describe a member. Without any, it has restarted on a proven disk.
+var traits = map[string]func(*Member){
+	"proven":   func(*Member) {},
+	"voting":   func(m *Member) { m.ID, m.Running = NewID(m.Machine, 0), m.Logged },
+	"led":      func(m *Member) { m.Led = true },
+	"rebooted": func(m *Member) { m.Disk = Unproven },
+	"trusted":  func(m *Member) { m.Disk, m.Trusted = Unproven, true },
+	"vouched":  func(m *Member) { m.Trusted = true },
+	"behind":   func(m *Member) { m.Disk = Behind },
+	"empty":    func(m *Member) { m.Disk, m.Last, m.Logged = Behind, raftlog.Genesis, Voters{} },
+	"ahead":    func(m *Member) { m.Last.Index++ },
+	"promised": func(m *Member) { m.Promised = m.Last.Term + 1 },
+	"slow":     func(m *Member) { m.Degraded = true },
+	"hung":     func(m *Member) { m.Degraded, m.Hung = true, true },
+	"absent":   func(m *Member) { *m = Member{Machine: m.Machine} },
+	"struck":   func(m *Member) { *m = Member{Machine: m.Machine, Struck: true} },
+	"vacant":   func(m *Member) { m.Logged = vacant },
+	"vacating": func(m *Member) { m.Logged = Voters{Incoming: vacant.Incoming, Outgoing: full.Incoming} },
+	"filling":  func(m *Member) { m.Logged = filling },
+	"unmoved":  func(m *Member) { m.Logged = Voters{Incoming: moving.Outgoing} },
+	"ancient":  func(m *Member) { m.Logged = Voters{Incoming: oldVoters(0, 1, 8)} },
+	"moving":   func(m *Member) { m.Logged = moving },
+}
+
+// pollOf reads members that are parted by commas. After a semicolon may come "isolated" and "outsider".
+func pollOf(description string) Poll {
+	members, region, _ := strings.Cut(description, ";")
+	poll := Poll{Slots: 3, Isolated: region != ""}
+	if strings.Contains(region, "outsider") {
+		poll.SilentOutsiders = []topology.NodeID{9}
+	}
+	described, voters := strings.Split(members, ","), full
+	if len(described) == len(nine.Incoming) {
+		poll.Slots, voters = len(described), nine
+	}
+	for index, words := range described {
+		machine := topology.NodeID(index)
+		m := Member{Machine: machine, Present: true, Answer: Answer{
+			ID: NewID(machine, 1<<63), Disk: Proven, Last: raftlog.Point{Term: 5, Index: 10}, Logged: voters,
+		}}
+		for word := range strings.FieldsSeq(words) {
+			traits[word](&m)
+		}
+		poll.Members = append(poll.Members, m)
+	}
+	return poll
+}
+
+func describe(d Decision) string {
+	text := [...]string{"elect", "bootstrap", "await", "await regions"}[d.Action]
+	if d.Action == Bootstrap {
+		var machines []topology.NodeID
+		for _, m := range d.Participants {
+			machines = append(machines, m.Machine)
+		}
+		text += fmt.Sprint(" by ", d.Proposer, " with ", machines)
+	}
+	if d.Action == AwaitMachines {
+		text += fmt.Sprint(" ", d.Absent)
+	}
+	if len(d.Kept.Incoming) > 0 {
+		text += ", kept"
+	}
+	if !d.Doubt.None() {
+		text += fmt.Sprint(", doubt ", d.Doubt.Needed, " of ", d.Doubt.Unproven)
+	}
+	if d.Trustable {
+		text += ", trustable"
+	}
+	return text
+}
+
+func expectDecisions(t *testing.T, tests [][2]string) {
+	t.Helper()
+	for _, test := range tests {
+		if got := describe(Decide(pollOf(test[0]))); got != test[1] {
+			t.Errorf("%s: got %q, want %q", test[0], got, test[1])
+		}
+	}
+}
+
+func TestAGroupThatCanElectIsLeftToIt(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"voting, voting, absent", "elect"},
+		{"voting, voting ahead, empty", "elect"},
+		{"voting led, proven, absent", "elect"},
+		{"voting, voting slow, absent", "elect"},
+		{"voting, voting slow, rebooted", "bootstrap by 0 with [0 1 2]"},
+		{"voting, voting hung led, proven", "bootstrap by 0 with [0 2]"},
+		{"vacant voting, vacant voting, absent", "elect"},
+		{"voting, proven, absent", "bootstrap by 0 with [0 1]"},
+	})
+}
+
+func TestAProvenMajorityNeedsNobodyElse(t *testing.T) {
+	const five, four = "proven, proven, proven, proven, proven", "proven, proven, proven, proven"
+	expectDecisions(t, [][2]string{
+		{"proven, proven, absent; isolated", "bootstrap by 0 with [0 1]"},
+		{"proven, ahead, absent", "bootstrap by 1 with [0 1]"},
+		{"slow, proven, absent", "bootstrap by 1 with [0 1]"},
+		{"empty, proven, proven; isolated", "bootstrap by 1 with [0 1 2]"},
+		{"rebooted ahead, proven, proven", "bootstrap by 1 with [0 1 2]"},
+		{"proven, absent, absent", "await [1 2]"},
+		{"proven, rebooted, absent", "await [2], trustable"},
+		{"proven, empty, absent", "await [2]"},
+		{"proven, behind, absent", "await [2]"},
+		{five + ", absent, absent, absent, absent", "bootstrap by 0 with [0 1 2 3 4]"},
+		{four + ", absent, absent, absent, absent, absent", "await [4 5 6 7 8]"},
+		{four + ", rebooted, empty, empty, empty, absent", "await [8], trustable"},
+	})
+}
+
+func TestAHungMemberCanProveButNotPropose(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"hung, proven, empty; isolated", "bootstrap by 1 with [0 1 2]"},
+		{"hung ahead, proven, empty", "await [0]"},
+		{"hung ahead, proven, proven", "bootstrap by 1 with [1 2]"},
+		{"hung, proven, absent", "await [0 2]"},
+		{"hung, hung, proven", "await [0 1]"},
+	})
+}
+
+func TestOneProvenDiskIsEnoughBesideAVacantSlot(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"vacant, empty, absent; isolated", "bootstrap by 0 with [0 1], kept"},
+		{"rebooted, vacant ahead, absent", "bootstrap by 1 with [0 1], kept"},
+		{"vacant, vacant, proven", "bootstrap by 0 with [0 1], kept"},
+		{"vacant, vacant rebooted ahead, absent", "bootstrap by 0 with [0 1], kept"},
+		{"vacant, empty, vacating ahead", "bootstrap by 0 with [0 1], kept"},
+		// Only a voter's proven log counts, and only once the change has ended.
+		{"vacant rebooted, empty, absent", "await [2]"},
+		{"vacant trusted, empty, absent", "await [2]"},
+		{"vacating, empty, absent", "await [2]"},
+		{"filling, empty, absent", "await [2]"},
+		{"absent, empty, vacant", "await [0]"},
+		// The third cannot stand in for either voter.
+		{"vacant ahead, absent, proven", "await [1], trustable"},
+		{"vacating ahead, absent, proven", "await [1], trustable"},
+		{"filling ahead, absent, proven", "await [1], trustable"},
+		{"vacant ahead, vacant hung, proven", "await [1], trustable"},
+		{"vacant ahead, struck, proven", "bootstrap by 0 with [0 2]"},
+		// A later log shows that the slot was filled.
+		{"vacant, empty, ahead", "bootstrap by 2 with [0 1 2]"},
+		{"vacant, rebooted ahead, absent", "await [2], trustable"},
+	})
+}
+
+func TestWithEveryMemberTheDoubtIsRecorded(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"rebooted, rebooted ahead, rebooted", "bootstrap by 1 with [0 1 2], doubt 2 of [0 1 2]"},
+		{"proven, rebooted ahead, empty", "bootstrap by 1 with [0 1 2], doubt 1 of [1]"},
+		{"empty, empty, empty", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
+		{"behind, behind, rebooted", "bootstrap by 0 with [0 1 2], doubt 2 of [2]"},
+		{"rebooted, rebooted, rebooted; isolated", "await regions, trustable"},
+		{"behind, behind, rebooted; isolated", "await regions"},
+		{"rebooted, rebooted, absent", "await [2], trustable"},
+	})
+}
+
+func TestAnOperatorStandsInForAProof(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"trusted, trusted, absent; isolated", "bootstrap by 0 with [0 1], doubt 2 of [0 1]"},
+		{"trusted, proven, absent", "bootstrap by 0 with [0 1], doubt 1 of [0]"},
+		{"trusted, rebooted, absent", "await [2], trustable"},
+		{"trusted, empty, absent", "await [2]"},
+		{"trusted, absent, absent", "await [1 2]"},
+		{"proven, empty, struck", "bootstrap by 0 with [0 1], doubt 1 of []"},
+		{"proven, empty, struck; isolated", "await regions"},
+		{"proven, struck, struck", "await [1 2]"},
+		{"proven, struck, absent", "await [2]"},
+	})
+}
+
+func TestASilentOutsiderMayKnowThatTheGroupHasMoved(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"proven, proven, proven; outsider", "bootstrap by 0 with [0 1 2]"},
+		{"proven, proven, struck; outsider", "bootstrap by 0 with [0 1]"},
+		{"proven, proven, absent; outsider", "await [2 9], trustable"},
+		{"proven, proven, rebooted; outsider", "await [9], trustable"},
+		{"vouched, proven, absent; outsider", "await [2 9], trustable"},
+		{"vouched, vouched, absent; outsider", "bootstrap by 0 with [0 1]"},
+		{"vacant, empty, absent; outsider", "await [9], trustable"},
+		{"vacant vouched, empty, absent; outsider", "bootstrap by 0 with [0 1], kept"},
+	})
+}
+
+// Machine 2 is the newcomer, and machine 3 is leaving.
+func TestAMoveCountsOnTheLeaverAndTheNewcomer(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"unmoved, unmoved, empty, unmoved ahead", "bootstrap by 3 with [0 1 2 3]"},
+		{"unmoved, unmoved, absent, unmoved", "bootstrap by 0 with [0 1 3]"},
+		{"unmoved, unmoved, empty, absent", "await [3]"},
+		{"moving, moving, absent, absent", "await [2 3]"},
+		{"unmoved, empty, empty, unmoved", "bootstrap by 0 with [0 1 2 3]"},
+		{"unmoved, empty, empty, moving", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
+		{"unmoved, empty, empty, unmoved promised", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
+		{"ancient, ancient rebooted, empty, empty", "bootstrap by 0 with [0 1 2 3], doubt 2 of [1]"},
+		{"empty, empty, empty, empty", "bootstrap by 0 with [0 1 2 3], doubt 3 of []"},
+	})
+}
+
+// The logs of the model. The abandoned one is of another history, with a higher term.
+var (
+	lacking   = raftlog.Point{Term: 5, Index: 9}
+	holding   = raftlog.Point{Term: 5, Index: 10}
+	abandoned = raftlog.Point{Term: 9, Index: 3}
+)
+
+// drawPoll commits an entry on a quorum, and then does to each member whatever its disk's state allows.
+// The operator's word is true.
+func drawPoll(random *rand.Rand, members, slots int, voters Voters) (poll Poll, quorum []int) {
+	poll = Poll{Slots: slots, Isolated: slots == 3 && random.IntN(2) == 0}
+	quorum = random.Perm(members)[:slots/2+1]
+	if voters.Vacancy() != topology.Nobody {
+		quorum = []int{0, 1}
+	}
+	health := random.Float64() // so that large groups are often near the boundary
+	for index := range members {
+		m := Member{Machine: topology.NodeID(index), Present: true}
+		m.ID, m.Disk, m.Logged = NewID(m.Machine, 1<<63), Proven, voters
+		for range 2 {
+			if random.Float64() > health {
+				kinds := []string{"rebooted", "trusted", "behind", "slow", "hung"}
+				traits[kinds[random.IntN(len(kinds))]](&m)
+			}
+		}
+		m.Trusted = m.Trusted && m.Disk != Behind
+		switch whole := m.Disk == Proven || m.Trusted; {
+		case whole && slices.Contains(quorum, index):
+			m.Last = holding
+		case whole:
+			m.Last = []raftlog.Point{lacking, holding}[random.IntN(2)]
+		default:
+			m.Last = []raftlog.Point{lacking, holding, lacking, holding, abandoned}[random.IntN(5)]
+		}
+		if m.Last != holding && random.IntN(2) == 0 {
+			m.Logged = Voters{Incoming: oldVoters(0, 1, 2, 3, 4, 5, 6, 7, 8)[:slots]}
+		}
+		if random.Float64() > health && random.IntN(2) == 0 {
+			m = Member{Machine: m.Machine, Struck: random.IntN(3) == 0}
+		}
+		poll.Members = append(poll.Members, m)
+	}
+	return poll, quorum
+}
+
+// flaw says how a bootstrap could lose the entry that a quorum has committed, or returns "".
+func flaw(poll Poll, quorum []int, d Decision) string {
+	left := d.Doubt
+	for _, m := range poll.those(isTrusted) {
+		left = left.Trusting(m.Machine)
+	}
+	proposer := poll.Members[d.Proposer]
+	stopsQuorum := slices.ContainsFunc(quorum, func(index int) bool {
+		return includes(d.Participants, topology.NodeID(index))
+	})
+	survives := count(d.Participants, func(m Member) bool { return m.Last == holding }) > 0
+	leftOut := count(poll.Members, func(m Member) bool { return !m.Struck && !includes(d.Participants, m.Machine) })
+	// Terms alone cannot tell an abandoned history, so only a proof by members that can write rules one out.
+	mayBeMisled := !d.Doubt.None() || count(d.Participants, canWrite) < len(d.Participants)
+
+	switch {
+	case !includes(d.Participants, d.Proposer) || proposer.Hung || count(d.Participants, canWrite) <= poll.Slots/2:
+		return "it cannot be written"
+	case !left.None() && (leftOut > 0 || poll.Isolated):
+		return "it has a doubt, and has not heard everyone"
+	case left.None() && !stopsQuorum:
+		return "the old quorum can go on"
+	case proposer.Last == abandoned && !mayBeMisled:
+		return "it takes an abandoned history for proven"
+	case proposer.Last == lacking && (left.None() || survives):
+		return "its log lacks the entry"
+	}
+	return ""
+}
+
+func TestNoBootstrapLosesACommittedEntryWithoutSayingSo(t *testing.T) {
+	for name, group := range map[string]struct {
+		members, slots int
+		voters         Voters
+	}{
+		"three":          {3, 3, full},
+		"a vacant slot":  {3, 3, vacant},
+		"a move":         {4, 3, moving},
+		"nine":           {9, 9, nine},
+		"a move of nine": {10, 9, Voters{Incoming: nine.Incoming, Outgoing: oldVoters(1, 2, 3, 4, 5, 6, 7, 8, 9)}},
+	} {
+		random, proven, doubted := rand.New(rand.NewPCG(1, 2)), 0, 0
+		for range 30_000 {
+			poll, quorum := drawPoll(random, group.members, group.slots, group.voters)
+			if group.members > group.slots {
+				// Whoever has been in a quorum is named by the logs that prove it.
+				for index := range poll.Members {
+					poll.Members[index].Logged = group.voters
+				}
+			}
+			decision := Decide(poll)
+			if decision.Action != Bootstrap {
+				continue
+			}
+			if found := flaw(poll, quorum, decision); found != "" {
+				t.Fatalf("%s: %s, but %s. The quorum was %v, of %+v", name, describe(decision), found, quorum, poll)
+			}
+			if decision.Doubt.None() {
+				proven++
+			} else {
+				doubted++
+			}
+		}
+		if proven < 1000 || doubted < 1000 {
+			t.Errorf("%s: only %d bootstraps were proven, and %d in doubt", name, proven, doubted)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// The scripts here try to commit a write without a member whose log says that it is in every quorum.
+
+// The follower has the entry that vacates the slot, and never hears that it is committed. So it can
+// still be elected with the vote of the member that was absent, and count that one's acknowledgements.
+func TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced(t *testing.T) {
+	stageWith(t, 5, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, follower, absent := s.cast(us)
+		healRegion, healAbsent := s.isolate(s.in(us)...), s.isolate(absent)
+		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+			if from == follower && to == leader {
+				return 30 * time.Millisecond
+			}
+			return 0
+		}
+		for end := s.Now() + time.Minute; leader.Status().Counters["slots vacated"] == 0 && s.Now() < end; {
+			s.Sleep(2 * time.Millisecond)
+		}
+		s.Sleep(10 * time.Millisecond)
+		healLink := s.Network.Cut([]*world.Machine{leader}, []*world.Machine{follower})
+		s.Sleep(100 * time.Millisecond)
+		healLeader := s.isolate(leader)
+		healLink()
+		s.Network.LinkLag = nil
+
+		elections := follower.Status().Counters["elections won"]
+		s.Go(func() {
+			s.Sleep(500 * time.Millisecond)
+			healAbsent()
+		})
+		s.Sleep(400 * time.Millisecond)
+		acknowledged := s.visitAt(follower).ask(causal, "SET k acknowledged") == "OK"
+		s.expect(follower.Status().Counters["elections won"] > elections, "the other two have elected nobody")
+
+		healAbsent = s.isolate(absent)
+		follower.ReplaceDisk(world.EmptyImage())
+		follower.Start()
+		healLeader()
+		s.Sleep(3 * time.Second)
+		healAbsent()
+		healRegion()
+		if acknowledged {
+			s.settlesOn("GET k", "acknowledged")
+		}
+	})
+}
+
+// An operator lets the group go on without one of its two voters, whose log goes on saying that it is in every quorum.
+func TestAVoterThatWasLeftOutDoesNotOverruleALaterLog(t *testing.T) {
+	for name, goOnWithout := range map[string]func(scene, *world.Machine){
+		"struck":  func(s scene, voter *world.Machine) { s.strike(voter) },
+		"trusted": func(s scene, _ *world.Machine) { s.trust(us) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second)
+				emptied, leftOut, keeper := s.cast(us)
+				healRegion := s.isolate(s.in(us)...)
+				keeper.Kill()
+				s.Sleep(20 * time.Second)
+				leftOut.Kill()
+				keeper.Start()
+				s.Sleep(3 * time.Second)
+				goOnWithout(s, leftOut)
+				s.Sleep(3 * time.Second)
+				s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
+
+				emptied.ReplaceDisk(world.EmptyImage())
+				s.Sleep(time.Second)
+				leftOut.Start()
+				emptied.Start()
+				s.Sleep(3 * time.Second)
+				healRegion()
+				s.settlesOn("GET k", "acknowledged")
+			})
+		})
+	}
+}
+
+// A voter starts on the wrong volume, and there promises a bootstrap that fills the slot. It then gets its own back.
+func TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		emptied, swapped, keeper := s.cast(us)
+		healRegion := s.isolate(s.in(us)...)
+		keeper.Kill()
+		s.Sleep(20 * time.Second)
+		swapped.Kill()
+		own := swapped.Backup()
+		swapped.ReplaceDisk(world.EmptyImage())
+		emptied.Crash()
+		for _, machine := range s.in(us) {
+			machine.Start()
+		}
+		s.Sleep(time.Second)
+		for _, machine := range s.in(us) {
+			machine.TrustDisk()
+		}
+		for end := s.Now() + 5*time.Second; emptied.Status().Counters["foundings"] == 0 && s.Now() < end; {
+			s.Sleep(50 * time.Microsecond)
+		}
+		swapped.Kill()
+		swapped.ReplaceDisk(own)
+		s.Sleep(3 * time.Second)
+		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
+
+		healKeeper := s.isolate(keeper)
+		emptied.ReplaceDisk(world.EmptyImage())
+		emptied.Start()
+		swapped.Start()
+		s.Sleep(3 * time.Second)
+		healKeeper()
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}
