@@ -17,7 +17,7 @@ The model cannot see a machine rejoin or lose its vote. It takes a member as rej
 service for the whole of a timeout, and a vote as gone after 30 s. From 10 s on the vote may be gone, and then only what is owed both ways is
 owed. Reading the groups' state would make it exact in those windows, but would let a bug in that state excuse itself.
 
-**Where the faults go.** After a seed's other faults, once the cluster is healthy, and chosen from a random source of their own.
+**Where the faults go.** After a seed's other faults, once the cluster is healthy.
 So existing seeds keep their schedules, and the model starts from a known state. The price is that a lasting fault never
 meets a lost disk, a move or frame loss. Mixing them would leave the model owing almost nothing.
 
@@ -40,3 +40,14 @@ A request begun at the deadline must succeed, with a timeout of 2 s and four tim
 
 A wrong guess: the check after a heal first gave reads 300 ms, and ran only at the end of a long episode. It found its outage in 1 of 450 seeds, since a
 small table is copied in a few round trips. It now gives 100 ms, and some episodes are a cut and nothing else.
+
+**What it found in the rewritten core** (measured; scripts are in `lasting_test.go` and `laggard_test.go`). Most failures had one theme: a timer
+that assumed a prompt quorum, when one member was absent and another lagged. Elections, the leader's check of its quorum, handovers, rounds of
+reads, attempts at repeatable writes, forwarding and repeated bootstraps each gave up just before the answer came, for ever. They now
+stretch by the measured round trip to the nearest majority, and only when that is two heartbeats or more (`consensus/slow.go`).
+Longer fixed timers were the other option, and were not tried: they would slow every ordinary failover to suit a 2 s lag.
+It also found a swap that could not commit hiding a vacant slot from the next bootstrap, and a hung leader outrunning its followers.
+
+**Still open.** A hung member whose log ends later than the others', in entries that reached no disk, makes a bootstrap wait for it,
+though all three machines run. Status names it, and `trust-disks` ends the wait. The model says that such a group owes service, so about one
+seed in 500 fails, and the oracle is not yet part of ordinary seeds.

@@ -83,6 +83,9 @@ func (g *Group) tickBootstrap() {
 		return
 	}
 	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
+	if gainsNothing(decision) || g.awaitsNewcomers(decision.Participants, waited) {
+		return
+	}
 	if len(decision.Absent) == 0 || waited > absentBeats*g.config.Heartbeat {
 		g.proposeBootstrap(decision)
 	}

@@ -22,6 +22,11 @@ type election struct {
 
 func (e *election) hear(now time.Duration) { e.spokeAt, e.heardAt, e.campaigns = now, now, 0 }
 
+// postpone puts off the next campaign as if one had begun now.
+func (e *election) postpone(now time.Duration) {
+	e.campaigns, e.campaignedAt = max(e.campaigns, 1), now
+}
+
 func (e *election) excuse(stall, now time.Duration) { e.heardAt = min(e.heardAt+stall, now) }
 
 // leading is what a leader keeps for one term.
@@ -32,9 +37,9 @@ type leading struct {
 	proposedBytes  int           // of the inbox's first item, in pieces
 	unappliedBytes int
 	joins          []join
-	swappedAt      uint64 // the index of the latest change of voters proposed
-	confirmed      uint64 // the latest version of the map that the group has been said to match
-	electedAt      time.Duration
+	swappedAt      uint64        // the index of the latest change of voters proposed
+	confirmed      uint64        // the latest version of the map that the group has been said to match
+	answersDueAt   time.Duration // when a slow quorum can have answered the first heartbeat
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	catchUp        catchUp
@@ -56,10 +61,11 @@ func (g *Group) noteLeader() {
 		m.election.hear(g.Clock.Elapsed())
 		g.logger.Info("no longer leading", "term", m.term)
 	}
-	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{electedAt: g.Clock.Elapsed(), handedOverAt: g.Clock.Elapsed()}
+	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{handedOverAt: g.Clock.Elapsed()}
 	if leader == g.self {
 		g.logger.Info("leading", "term", m.term)
 		g.Counters["elections won"]++
+		m.leading.answersDueAt = g.Clock.Elapsed() + g.slowQuorumTrip()
 		g.Nudge()
 	}
 }
@@ -83,7 +89,7 @@ func (g *Group) tickFollower() {
 	// A campaign takes two round trips, and a new one would void the votes that are on their way.
 	length := 2 * g.slowQuorumTrip()
 	if length > 0 && g.yields() {
-		delay += length
+		delay, pause = delay+length, pause+length
 	}
 	if silence < delay || (m.election.campaigns > 0 && g.Clock.Since(m.election.campaignedAt) < pause+length) {
 		return
@@ -141,9 +147,13 @@ func (g *Group) handOver() {
 	m := g.member
 	candidates, needed, patience := g.config.Roster[:g.config.Seats], peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
 	if g.Peers.Health(g.self) != peers.Unwell && !g.Leaving() {
+		if g.slowQuorumTrip() > 0 {
+			return // a mere preference is not worth a slow election
+		}
 		candidates, needed, patience = candidates[:slices.Index(candidates, g.self)], peers.Well, 3*patience
 	}
-	if g.Clock.Since(m.leading.handedOverAt) < patience || len(g.voters.VotersOutgoing) > 0 {
+	underWay := m.raft.BasicStatus().LeadTransferee != raft.None
+	if underWay || g.Clock.Since(m.leading.handedOverAt) < patience || len(g.voters.VotersOutgoing) > 0 {
 		return
 	}
 	for _, candidate := range candidates {

@@ -117,6 +117,10 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		g.noteApplied(from, e.reached)
+	case raftpb.MsgTimeoutNow: // Raft campaigns by itself, and the timer must leave it time to
+		m.election.postpone(g.Clock.Elapsed())
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.deferTo(message)
 	case raftpb.MsgSnap:
 		if message.GetTerm() >= m.term {
 			g.onSnapshotOffer(from, message)

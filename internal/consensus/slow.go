@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/raftlog"
 )
 
 // A group's timers assume that a majority answers within a heartbeat or two. When one member is absent and another
@@ -19,9 +20,21 @@ const maxQuorumTrip = 3 * time.Second
 
 // slowQuorumTrip returns the round trip to the nearest majority of voters, or zero if the usual timers allow for it.
 func (g *Group) slowQuorumTrip() time.Duration {
+	trip := max(g.majorityTrip(g.voters.Voters), g.majorityTrip(g.voters.VotersOutgoing))
+	if trip < 2*g.config.Heartbeat {
+		return 0
+	}
+	return min(trip, maxQuorumTrip)
+}
+
+// majorityTrip returns the round trip to the nearest majority of some voters, or zero if too few can answer.
+func (g *Group) majorityTrip(voters []uint64) time.Duration {
 	trips := make([]time.Duration, 0, 16)
-	for _, id := range g.voters.Voters {
-		switch machine := machineOf(id); {
+	for _, id := range voters {
+		machine := machineOf(id)
+		successor := g.voterOn(machine)
+		switch {
+		case successor != 0 && successor != id: // it is outgoing because its process has ended
 		case machine == g.self:
 			trips = append(trips, 0)
 		case g.mayAcknowledge(id):
@@ -29,15 +42,18 @@ func (g *Group) slowQuorumTrip() time.Duration {
 		}
 	}
 	slices.Sort(trips)
-	last := len(g.voters.Voters) / 2
-	if last >= len(trips) || trips[last] < 2*g.config.Heartbeat {
-		return 0
+	if last := len(voters) / 2; last < len(trips) {
+		return trips[last]
 	}
-	return min(trips[last], maxQuorumTrip)
+	return 0
 }
 
+// mayAcknowledge reports whether another member's ID can answer, as far as this one knows.
 func (g *Group) mayAcknowledge(voter uint64) bool {
 	machine := machineOf(voter)
+	if answer, answered := g.member.rejoin.answers[machine]; answered && answer.ID != voter {
+		return false // the machine has restarted
+	}
 	return !recovery.IsVacant(voter) && g.Peers.Alive(machine) && !g.Peers.Hung(machine)
 }
 
@@ -59,15 +75,59 @@ func (g *Group) yields() bool {
 	return false
 }
 
+// deferTo puts off this member's next slow campaign for one that has a better claim and could have its vote.
+// Two that go on side by side split the vote each time.
+func (g *Group) deferTo(request *raftpb.Message) {
+	theirs := raftlog.Point{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if theirs.Before(g.log.Last()) || g.slowQuorumTrip() == 0 || !g.yields() {
+		return
+	}
+	g.member.election.postpone(g.Clock.Elapsed())
+}
+
+// awaitsNewcomers reports whether the group has only just been bootstrapped, and its slowest
+// participant may still be on its way in. Another bootstrap would only send it back to the start.
+func (g *Group) awaitsNewcomers(participants []recovery.Member, waited time.Duration) bool {
+	if g.member.raft == nil || g.log.Last() != g.member.rejoin.since {
+		return false
+	}
+	// It hears of its ID, fetches the log and answers a probe, which leaves one round trip to spare.
+	const trips = 4
+	return slices.ContainsFunc(participants, func(other recovery.Member) bool {
+		return other.Machine != g.self && waited < trips*min(g.Peers.RoundTrip(other.Machine), maxQuorumTrip)
+	})
+}
+
+// gainsNothing reports whether a bootstrap would give votes only to those who have them, and can elect a leader.
+// A member whose slot is vacant looks like a reason for one, but only a leader can let it back in.
+func gainsNothing(decision recovery.Decision) bool {
+	takesPart := func(id uint64) bool {
+		return slices.ContainsFunc(decision.Participants, func(m recovery.Member) bool { return m.ID == id })
+	}
+	lacksQuorum := func(m recovery.Member) bool { return !m.Votes() || !m.Running.Quorum(takesPart) }
+	return len(decision.Kept.Incoming) > 0 && !slices.ContainsFunc(decision.Participants, lacksQuorum)
+}
+
 // Slowness returns how much longer than usual a command may take because its quorum needs a member that lags.
 // That is a round trip to the leader, one from there to the quorum, and one to spare.
 func (g *Group) Slowness() time.Duration { return 3 * g.slowQuorumTrip() }
 
+// inSlowHandover reports whether the leader has begun to hand over, and may not yet have been able to hear that
+// its successor has the whole log.
+func (g *Group) inSlowHandover() bool {
+	successor := g.member.raft.BasicStatus().LeadTransferee
+	if successor == raft.None {
+		return false
+	}
+	trip := min(g.Peers.RoundTrip(machineOf(successor)), maxQuorumTrip)
+	return trip >= 2*g.config.Heartbeat && g.Clock.Since(g.member.leading.handedOverAt) < 2*trip
+}
+
 // beat sends the leader's heartbeats. Raft's own tick also deposes a leader that no majority has answered lately,
-// so it is held back until the answers to a new leader's first heartbeats can have come.
+// and abandons a handover that has not ended. So it is held back until the answers can have come.
 func (g *Group) beat() {
 	m := g.member
-	if g.Clock.Since(m.leading.electedAt) >= g.slowQuorumTrip() {
+	if g.Clock.Elapsed() >= m.leading.answersDueAt && !g.inSlowHandover() {
 		m.raft.Tick()
 		return
 	}

@@ -144,6 +144,10 @@ func (g *Group) forward() {
 }
 
 func (g *Group) mayPropose() bool {
+	// A hung leader sends nothing. Entries that only it had would make a bootstrap wait for its disk.
+	if g.Peers.Hung(g.self) {
+		return false
+	}
 	m := g.member
 	// Raft counts by the voters that it has applied. An earlier leader may already have ended a change that this
 	// one has yet to apply, and a member that has seen a slot vacated counts on being in every later quorum.

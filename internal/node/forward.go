@@ -212,12 +212,26 @@ func (n *Node) tickForwards() {
 
 func (n *Node) seemsLost(sent forwarded) bool {
 	patience, waited := 250*time.Millisecond, n.Clock.Since(sent.sentAt)
-	trips := time.Duration(4) // if one of the two lags, the other's logs may need it at each step
+	const steps = 4 // of a request, each of which may need the replica that lags most
+	lag := steps * n.longestTrip(sent.shard)
 	if sent.call.Level == command.Strong || sent.call.Operation == command.Scan {
-		patience = time.Second
+		// A strong log may need a laggard that this node has never heard of, so each attempt
+		// gets twice the time that the request had already taken.
+		began := sent.call.Deadline - min(sent.call.Timeout, longestWait)
+		patience = max(time.Second, 2*(sent.sentAt-began))
 	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to {
-		patience, trips = 4*busyTick, 1
+		patience, lag = 4*busyTick, n.Peers.RoundTrip(sent.to)
 	}
 	// A node that hears everything late must not keep abandoning answers that are on their way.
-	return !n.Peers.Alive(sent.to) || waited > patience+trips*n.Peers.RoundTrip(sent.to)
+	return !n.Peers.Alive(sent.to) || waited > patience+lag
+}
+
+// longestTrip returns the round trip to the slowest of a shard's replicas in this region that is alive.
+func (n *Node) longestTrip(shard topology.ShardID) (longest time.Duration) {
+	for _, id := range n.roster(shard) {
+		if id != n.self && n.Peers.Alive(id) {
+			longest = max(longest, n.Peers.RoundTrip(id))
+		}
+	}
+	return longest
 }

@@ -30,7 +30,8 @@ func TestAJoinDelayedAcrossAnElectionKeepsNobodyOut(t *testing.T) {
 		deliverJoins := s.Network.SetAside(restarted, leader, func() { s.Sleep(4 * answerDelay) })
 		s.Network.LinkLag = nil
 		s.must(leader, causal, nil, "GET", "k")
-		s.expect(s.Until(recoveryBound, func() bool { return restarted.Status().Ready }), "%v does not rejoin", restarted)
+		rejoined := s.Until(recoveryBound, func() bool { return restarted.Status().Ready })
+		s.expect(rejoined, "%v does not rejoin", restarted)
 
 		deliverJoins()
 		third.Start()

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -17,16 +16,13 @@ import (
 // The faults in faults.go end by themselves within seconds, which hides any outage that lasts as long as its cause.
 // Those in this file stay until the oracle in liveness.go has seen what the cluster serves in spite of them.
 
-// drawLasting decides whether a run has lasting faults. It has a random source of its own, and
-// those faults come after the others, so a seed's other faults are the same either way.
-func (s *Shape) drawLasting(_ *rand.Rand, options Options) {
-	if options.Lasting {
-		// The rules of availability speak of full groups. Probes need room, and a retry can come very late.
-		usual := node.DefaultLimits()
-		s.NodesPerRegion = max(s.NodesPerRegion, topology.CopiesPerRegion)
-		s.Limits.Requests, s.Limits.OnceWindow = usual.Requests, usual.OnceWindow
-		s.Lasting = true
-	}
+// addLasting has a run go on to lasting faults. The rules of availability speak of full groups,
+// probes need room, and a retry can come very late, so the shape may have to change.
+func (s *Shape) addLasting() {
+	usual := node.DefaultLimits()
+	s.NodesPerRegion = max(s.NodesPerRegion, topology.CopiesPerRegion)
+	s.Limits.Requests, s.Limits.OnceWindow = usual.Requests, usual.OnceWindow
+	s.Lasting = true
 }
 
 // An episode is a few changes for the worse or the better, most of them to one shard's machines in one region.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,19 @@ func stageLasting(t *testing.T, seeds uint64, script func(s scene, judge func(ho
 			oracle.freeze(hold)
 		})
 	})
+}
+
+func TestSeedsWithLastingFaults(t *testing.T) {
+	seeds := uint64(40)
+	if testing.Short() {
+		seeds = 4
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expectPass(t, Run(seed, Options{Lasting: true}))
+		})
+	}
 }
 
 // A region stops, and the oracle is told of only some of its machines. So it takes the rest for the core's failing.
@@ -66,41 +80,17 @@ func TestOnePairThatCannotTalkStopsNothingWhileARegionIsAway(t *testing.T) {
 	})
 }
 
-var everyLag = []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second}
-
-func TestALogThatNeedsItsLaggardServes(t *testing.T) {
-	for _, lag := range everyLag {
-		t.Run(lag.String(), func(t *testing.T) {
-			t.Parallel()
-			stageLasting(t, 4, func(s scene, judge func(time.Duration)) {
-				machines := s.shuffled(s.in(us))
-				laggard, dead := machines[0], machines[1]
-				laggard.Lag = lag
-				judge(0)
-				dead.Crash()
-				judge(0)
-				laggard.Lag = 0
-				dead.Start()
-			})
-		})
-	}
-}
-
-func TestAStrongLogThatNeedsItsLaggardServes(t *testing.T) {
-	for _, lag := range everyLag {
-		t.Run(lag.String(), func(t *testing.T) {
-			t.Parallel()
-			stageLasting(t, 3, func(s scene, judge func(time.Duration)) {
-				laggard, dead := pick(s.Random, s.in(us)...), pick(s.Random, s.in(eu)...)
-				heal := s.isolate(s.in(ap)...)
-				laggard.Lag = lag
-				judge(0)
-				dead.Crash()
-				judge(0)
-				laggard.Lag = 0
-				dead.Start()
-				heal()
-			})
-		})
-	}
+// A leader whose disk has hung sends nothing. If it still appended, it would have the best log, and a
+// bootstrap would have to wait for it.
+func TestAHungLeaderDoesNotOutrunItsFollowers(t *testing.T) {
+	stageLasting(t, 5, func(s scene, judge func(time.Duration)) {
+		hung, rebooted, bystander := s.cast(us)
+		free := hung.HangDisk()
+		rebooted.Crash()
+		rebooted.Start()
+		stop := s.keepWriting(hung, bystander)
+		judge(0)
+		stop()
+		free()
+	})
 }

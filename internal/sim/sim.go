@@ -49,7 +49,9 @@ type Result struct {
 // Run simulates one seed.
 func Run(seed uint64, options Options) Result {
 	shape := drawShape(rand.New(rand.NewPCG(seed, 1)), options)
-	shape.drawLasting(rand.New(rand.NewPCG(seed, 3)), options)
+	if options.Lasting {
+		shape.addLasting()
+	}
 	return newRun(seed, options, shape).play(func(r *run) {
 		r.injectFaults()
 		if shape.Lasting {
