@@ -73,6 +73,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 
 - [Measuring every request, and a console that costs nothing unwatched](seeing.md)
 - [The simulator](simulator.md)
+- [Judging a run in which writes are destroyed](destroyed-writes.md)
 - [A liveness oracle](liveness.md)
 - [Checking a record of mixed-level requests](verify-checks.md)
 - [Showing that the tests can fail](mutants.md)

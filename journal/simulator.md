@@ -15,11 +15,9 @@ event loop waits for it.
 keeps each key to one type, so an unrecorded client also mixes types, overflows counts and writes large
 values; its keys need only converge and be collected.
 
-**Disk loss stays within the promise.** The alternative is to destroy disks freely and have the oracle
-work out which writes lost every copy. That needs knowledge of the logs, and any error in it hides a real loss.
-Instead each such fault first proves from outside that a copy will survive, or gives up
-(`internal/sim/diskloss.go`), and the oracle forgives nothing. The cost: what the store does after a loss
-beyond the promise is not simulated.
+**Most disk loss stays within the promise.** Those faults first prove from outside that a copy will survive, or give up
+(`internal/sim/diskloss.go`). Two others destroy disks freely, and the oracle [works out which writes lost every
+copy](destroyed-writes.md). That is the one place where it relies on the core's internal state to excuse anything.
 
 **Each seed uses a few kinds of fault and tiny limits.** With every fault at once the cluster is simply down.
 With real limits, eviction, snapshots and repair would never happen in ten seconds. The command prints how

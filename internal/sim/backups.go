@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/cell"
@@ -27,6 +28,7 @@ type frozenShard struct {
 // one cut. A backup is exactly the writes within its cut, so unless one is refused they are alike.
 func (r *run) compareBackups(*world.Machine) {
 	shard := topology.ShardID(r.Random.IntN(r.shape.Shards))
+	began := r.Now()
 	var frozen [2]frozenShard
 	var cut hlc.Vector
 	for index := range frozen {
@@ -44,6 +46,13 @@ func (r *run) compareBackups(*world.Machine) {
 		if contents[index] = r.readAt(&frozen[index], shard, cut); contents[index] == nil {
 			return
 		}
+	}
+	// The first backup rightly has a write that was destroyed before the second was read.
+	destroyedMeanwhile := func(write *world.Write) bool {
+		return write.Shard == shard && write.DestroyedAt >= began && write.Stamp <= cut[write.Region]
+	}
+	if slices.ContainsFunc(r.Writes(), destroyedMeanwhile) {
+		return
 	}
 	r.Counters["simulator: backups compared"]++
 	if !maps.Equal(contents[0], contents[1]) {

@@ -56,7 +56,7 @@ func (r *run) operate(client int) {
 		operation := r.traffic.Next(client, r.Now())
 		machine := r.Machines[r.Map.Find(operation.Node)]
 		outcome := history.Outcome{Error: history.Unsent}
-		if region := &r.regions[machine.Region]; !region.closed {
+		if region := &r.regions[machine.Region]; !region.closed && !r.onceWasDestroyed(operation) {
 			region.operations++
 			defer func() { region.operations-- }()
 			outcome = r.send(machine, operation)
@@ -80,7 +80,7 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 		request.Past = carried.past
 	}
 	region, here := &r.regions[machine.Region], uint8(1)<<machine.Region
-	excused := region.rebuilding
+	r.noteAttempt(operation.ID, machine.Region, &request)
 
 	r.Tracef("client", "#%d to %v: %v %v with %v", operation.ID, machine, operation.Level, operation.Words, request.Past)
 	response := machine.Call(&request)
@@ -94,7 +94,6 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 		}
 		r.tokens[operation.ID] = token{response.Past, shownBy & here}
 		region.told = region.told.Join(response.Past.Vector)
-	case excused || region.rebuilding:
 	case response.Error.Class == command.Behind && operation.Level == command.Causal && shownBy&here != 0:
 		r.Failf("BEHIND for a client that stayed in its region", "%v", operation)
 	}

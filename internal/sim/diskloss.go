@@ -12,10 +12,10 @@ import (
 )
 
 // The promise is that no acknowledged write is lost while one copy survives.
-// The faults in this file destroy copies, and the oracle forgives no loss, so
-// each of them first makes sure that one copy of everything that a client has
-// written or seen will be left, and says why it is sure. If other faults get in
-// the way of that, it gives up and destroys nothing.
+// The faults in this file test that as few as one are enough. Each of them first
+// makes sure that one copy of everything that a client has written or seen will be
+// left, and says why it is sure. If other faults get in the way of that, it gives
+// up and destroys nothing. Those in destroy.go take no such care.
 
 // preparation bounds each wait that comes before a loss.
 const preparation = 2 * time.Second
@@ -31,6 +31,9 @@ func alone(fault func(*run)) func(*run) {
 		r.losingCopies = true
 		if r.Until(preparation, r.allHealthy) && r.awaitDurable(r.Machines...) {
 			clear(r.restored)
+			if r.abandonedHistory {
+				r.backups, r.abandonedHistory = []backup{r.takeBackup()}, false
+			}
 			fault(r)
 		}
 		r.losingCopies = false
@@ -112,7 +115,7 @@ func (r *run) commitEverywhere(regions []hlc.Region) bool {
 // a majority of a strong group, so strong writes elsewhere go on.
 func (r *run) loseRegion() {
 	region := r.anyRegion()
-	heir := region.Others()[r.Random.IntN(hlc.Regions-1)]
+	heir := r.anyOther(region)
 	reopen, safe := r.evacuate(heir, region)
 	if !safe {
 		reopen()
@@ -120,9 +123,9 @@ func (r *run) loseRegion() {
 	}
 	r.cutPower(r.in(region)...)
 	reopen()
-	r.forgetRegions(region)
-	r.replaceDisks(r.in(region))
-	r.backups = nil
+	r.swapDisks(r.in(region))
+	r.noteDestruction(region)
+	r.switchOnLater(r.in(region)...)
 }
 
 // loseAllButOne takes every disk but one, once all clients have stopped, the
@@ -142,9 +145,10 @@ func (r *run) loseAllButOne() {
 	victims := r.except([]*world.Machine{survivor})
 	r.cutPower(victims...)
 	reopen()
-	r.forgetRegions(others[:]...)
-	r.replaceDisks(victims)
-	r.backups = nil
+	r.swapDisks(victims)
+	r.noteDestruction(others[0])
+	r.noteDestruction(others[1])
+	r.switchOnLater(victims...)
 }
 
 // evacuate closes regions to clients, and reports whether heir has come to hold
@@ -194,23 +198,14 @@ func (r *run) awaitCaughtUp(survivor *world.Machine) bool {
 	}) && r.awaitDurable(survivor)
 }
 
-// forgetRegions notes that regions have lost all their copies. Until they are
-// rebuilt, they may lack even what their own clients saw.
-func (r *run) forgetRegions(regions ...hlc.Region) {
-	for _, region := range regions {
-		r.regions[region].rebuilding = true
-	}
-	r.Go(func() {
-		r.Until(recoveryBound, r.allHealthy)
-		for _, region := range regions {
-			r.regions[region].rebuilding = false
-		}
-	})
+// replaceDisks starts machines that are off on other disks.
+func (r *run) replaceDisks(victims []*world.Machine) {
+	r.swapDisks(victims)
+	r.switchOnLater(victims...)
 }
 
-// replaceDisks starts machines that are off on empty disks, on disks of one
-// earlier moment, or on a mixture.
-func (r *run) replaceDisks(victims []*world.Machine) {
+// swapDisks gives machines that are off empty disks, disks of one earlier moment, or a mixture.
+func (r *run) swapDisks(victims []*world.Machine) {
 	mixed, age := r.Chance(0.3), r.Random.Int()
 	oldChance := pick(r.Random, 0, 0.5, 1, 1)
 	for _, victim := range victims {
@@ -228,10 +223,9 @@ func (r *run) replaceDisks(victims []*world.Machine) {
 		r.restored[victim.ID] = true
 		r.Counters["simulator: disks lost"]++
 	}
-	r.switchOnLater(victims...)
 }
 
-// A backup is every machine's disk at one moment. Backups are thrown away when
+// A backup is every machine's disk at one moment. Backups are thrown away after
 // a whole group is lost: they then belong to an abandoned history, and recovery
 // does not promise to tell that from the current one.
 type backup struct {
@@ -243,13 +237,17 @@ type backup struct {
 func (r *run) keepBackups() {
 	const kept = 8
 	for !r.stopping {
-		taken := backup{at: r.Now()}
-		for _, machine := range r.Machines {
-			taken.images = append(taken.images, machine.Backup())
-		}
-		r.backups = append(r.backups[max(len(r.backups)-kept+1, 0):], taken)
+		r.backups = append(r.backups[max(len(r.backups)-kept+1, 0):], r.takeBackup())
 		r.Sleep(r.Between(200*time.Millisecond, 1500*time.Millisecond))
 	}
+}
+
+func (r *run) takeBackup() backup {
+	taken := backup{at: r.Now()}
+	for _, machine := range r.Machines {
+		taken.images = append(taken.images, machine.Backup())
+	}
+	return taken
 }
 
 // strikeNode blocks a group, by killing one member and restarting another, and

@@ -35,12 +35,11 @@ var faults = map[string]func(*run){
 	"lose-two":    alone((*run).loseTwoOfThree),
 	"lose-region": alone((*run).loseRegion),
 	"lose-eight":  alone((*run).loseAllButOne),
+	"destroy":     alone((*run).destroyRegion),
+	"strike-last": alone((*run).strikeLastCopy),
 	"maroon":      (*run).maroonRegion,
 	"rollback":    alone((*run).rollBackMarooned),
 }
-
-// longFaults outlast most runs, and so happen only in those that ask for them.
-var longFaults = []string{"maroon", "rollback"}
 
 // FaultNames lists the kinds of fault.
 func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
@@ -146,11 +145,17 @@ func (r *run) twoSides() (these, those []*world.Machine) {
 	return these, r.some(r.except(these))
 }
 
-func (r *run) lagNode() {
-	victim := r.victim()
-	victim.Lag = spread(r.Random, 10*time.Millisecond, 2*time.Second).Round(time.Millisecond)
-	r.endure("%v lags by %v", victim, victim.Lag)
-	victim.Lag = 0
+func (r *run) lagNode() { r.lag(r.victim()) }
+
+func (r *run) lag(victims ...*world.Machine) {
+	lag := spread(r.Random, 10*time.Millisecond, 2*time.Second).Round(time.Millisecond)
+	for _, victim := range victims {
+		victim.Lag = lag
+	}
+	r.endure("%v lags by %v", victims, lag)
+	for _, victim := range victims {
+		victim.Lag = 0
+	}
 }
 
 func (r *run) pauseNode() {

@@ -35,11 +35,10 @@ func (r *run) rollBackMarooned() {
 		machine.ReplaceDisk(backup.images[machine.ID])
 		r.restored[machine.ID] = true
 	}
-	r.backups, r.regions[region].rebuilding = nil, true
+	r.noteDestruction(region)
 	r.Counters["simulator: rollbacks in a cut"]++
 	r.maroon(region)
 	r.Until(recoveryBound, r.allHealthy)
-	r.regions[region].rebuilding = false
 }
 
 // trustDisks gives the operator's word for a region, unless that would be false.

@@ -109,8 +109,11 @@ type run struct {
 
 	keptOff      []int // by NodeID: how many faults want the machine off
 	losingCopies bool
+	attempts     map[sentWrite][]int // the operations that sent each causal or eventual write
 	backups      []backup
-	restored     []bool // by NodeID: the machine's disk was replaced, and the cluster has not been healthy since
+	// abandonedHistory means that a whole group has been lost since the cluster was last known to be healthy.
+	abandonedHistory bool
+	restored         []bool // by NodeID: the machine's disk was replaced, and the cluster has not been healthy since
 }
 
 // region is what the simulator knows of one region's clients.
@@ -118,7 +121,7 @@ type region struct {
 	told       hlc.Vector // the join of every token that it has given out
 	operations int        // in progress, or still to be retried
 	closed     bool       // to new requests
-	rebuilding bool       // after losing all its copies
+	destroyed  bool       // it has lost copies that may have been a write's last
 }
 
 func newRun(seed uint64, options Options, shape Shape) *run {
@@ -136,6 +139,7 @@ func newRun(seed uint64, options Options, shape Shape) *run {
 		result:    Result{Seed: seed, Options: options, Shape: shape},
 		traffic:   traffic.New(traffic.Config{Seed: seed, Clients: shape.Clients, Nodes: nodes, Timeout: shape.Timeout}),
 		tokens:    map[int]token{},
+		attempts:  map[sentWrite][]int{},
 		probeKeys: probeKeys(layout),
 		restored:  make([]bool, len(layout.Nodes)),
 		keptOff:   make([]int, len(layout.Nodes)),
@@ -172,6 +176,7 @@ func (r *run) startCluster() bool {
 }
 
 func (r *run) judge() {
+	r.markDestroyed()
 	record := r.traffic.History()
 	// Faults overlap too freely to say which answers were owed during them. The
 	// world holds requests to their timeouts, and recover holds the cluster to a bound.

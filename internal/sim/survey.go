@@ -43,6 +43,7 @@ func (r *run) scan(machine *world.Machine) {
 		}
 		if cursor = reply.Elements[0].String(); cursor == "0" {
 			r.Counters["simulator: scans finished"]++
+			r.forgiveDestroyed(owed)
 			if len(owed) > 0 {
 				r.Failf("SCAN missed a key", "%v, in %s: %q", level, r.Map.Regions[machine.Region], slices.Sorted(maps.Keys(owed)))
 			}
@@ -51,14 +52,25 @@ func (r *run) scan(machine *world.Machine) {
 	}
 }
 
-// lastingKeys returns the keys that are never deleted, and that a region has acknowledged
-// a write to. With others, it adds those of the other regions, and a token for them.
-func (r *run) lastingKeys(region hlc.Region, others bool) (keys map[string]bool, past command.Past) {
-	keys = map[string]bool{}
+// forgiveDestroyed removes the keys of whose writes none has a copy left.
+func (r *run) forgiveDestroyed(owed map[string][]int) {
+	if len(owed) == 0 {
+		return
+	}
+	writes := r.recordedWrites()
+	maps.DeleteFunc(owed, func(_ string, ids []int) bool {
+		return all(ids, func(id int) bool { return writes[id] != nil && writes[id].DestroyedAt > 0 })
+	})
+}
+
+// lastingKeys returns the keys that are never deleted, with the writes to them that a region has
+// acknowledged. With others, it adds those of the other regions, and a token for them.
+func (r *run) lastingKeys(region hlc.Region, others bool) (keys map[string][]int, past command.Past) {
+	keys = map[string][]int{}
 	for _, operation := range r.traffic.History().Operations {
 		adds := operation.Words[0] == "XADD" || operation.Words[0] == "INCRBY" && shapeOf(operation.Key()) != "reset"
 		if adds && operation.Answered() && (others || operation.Region == r.Map.Regions[region]) {
-			keys[operation.Key()] = true
+			keys[operation.Key()] = append(keys[operation.Key()], operation.ID)
 			past = past.Merge(r.tokens[operation.ID].past)
 		}
 	}

@@ -135,6 +135,11 @@ var mutants = []mutant{
 		"regional/recovery.go", "!m.lacking() && ", ""},
 	{"merged-tombstones", "TestACopyContinuesOnlyFromACheckpointWithEveryTombstoneThatItNeeds", "",
 		"regional/copy.go", "m.merging() && horizon", "false && horizon"},
+	{"first-answer", "TestSeedsThatDestroyWrites", "",
+		"stream/reconcile.go", "for _, region := range e.region.Others() {\n\t\tr := &e.remotes[region]\n",
+		"for index, region := range e.region.Others() {\nr := &e.remotes[region]\n" +
+			"other := &e.remotes[e.region.Others()[1-index]]\n" +
+			"if r.answers[e.region] != e.question && other.answers[e.region] == e.question {\ncontinue\n}\n"},
 	{"stream-fence", "TestABatchFromALostHistoryIsFencedOff", "",
 		"regional/stream.go", "batch.Live && batch.Epoch <= position.Fenced", "false"},
 	{"trust-behind", "TestTrustDoesNothingForDisksThatAreKnownToBeBehind", "",

@@ -8,10 +8,13 @@ import (
 )
 
 // Image is the durable content of a machine's two stores at one moment.
-type Image struct{ log, state *memory.Store }
+type Image struct {
+	log, state *memory.Store
+	takenAt    time.Duration
+}
 
 // EmptyImage returns a new disk.
-func EmptyImage() Image { return Image{memory.New(), memory.New()} }
+func EmptyImage() Image { return Image{log: memory.New(), state: memory.New()} }
 
 // A drive is a store that syncs in groups, each taking a random time.
 type drive struct {
@@ -102,7 +105,7 @@ func (m *Machine) Backup() Image {
 	if m.boot == nil {
 		return m.image
 	}
-	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss()}
+	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now}
 }
 
 // ReplaceDisk gives the machine another disk, after cutting its power if its node is running.

@@ -211,7 +211,9 @@ func (b *boot) flushBy(due time.Duration) {
 func (b *boot) flush() {
 	const longestSleep = time.Hour
 	b.flushAt = never
+	b.watchWrites()
 	next := b.node.Flush()
+	b.noteCopies()
 	b.compareWithTwins()
 	if !b.node.NeedsFlush() {
 		b.flushBy(b.origin + min(next, b.time().Monotonic+longestSleep))

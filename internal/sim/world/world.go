@@ -62,6 +62,7 @@ type World struct {
 	agenda    agenda
 	halted    bool
 	twins     twins
+	copies    copies
 	processes []*process
 	running   *process
 }
@@ -71,6 +72,7 @@ func New(config Config) *World {
 	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}, twins: twins{seen: map[logPoint]sighting{}}}
 	w.digestKey = keyed.NewKey(config.Random)
 	w.Network = newNetwork(w)
+	w.copies = newCopies(len(config.Map.Shards))
 	for id := range config.Map.Nodes {
 		w.Machines = append(w.Machines, newMachine(w, topology.NodeID(id)))
 	}

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // checkReads goes through the answers in the order that they came, building
@@ -17,7 +18,7 @@ func (c *checker) checkReads() {
 		if a.write == nil || a.write.answer == a {
 			a.view = c.decode(a)
 		}
-		var buried []*write
+		var buried []burial
 		if a.view != nil {
 			buried = c.judge(a)
 		}
@@ -44,8 +45,8 @@ type judgement struct {
 	deduced  []*write // deletions that the reply shows, as nothing else explains what it lacks
 }
 
-// judge checks a reply, and returns the writes that it shows to be gone for good.
-func (c *checker) judge(read *attempt) (buried []*write) {
+// judge checks a reply, and returns the writes that it shows to have been replaced.
+func (c *checker) judge(read *attempt) (buried []burial) {
 	for _, w := range read.view.shown {
 		read.learn(w)
 		w.stamped = w.effect == assign
@@ -64,12 +65,12 @@ func (c *checker) judge(read *attempt) (buried []*write) {
 	for _, w := range read.view.shown {
 		j.checkStillLive(w)
 		if _, compares := read.expected(); compares && j.noteWin(read.write, w) {
-			buried = append(buried, w)
+			buried = append(buried, burial{w, read, forever})
 		}
 	}
 	for _, w := range j.required {
 		if read.view.spans(w) && !read.view.shows(w) && j.checkAbsence(w) {
-			buried = append(buried, w)
+			buried = append(buried, burial{w, read, j.replacedUntil(w)})
 		}
 	}
 	return buried
@@ -101,7 +102,7 @@ func (c *checker) newJudgement(read *attempt) *judgement {
 func (j *judgement) findRequired() {
 	j.required = j.required[:0]
 	for _, w := range j.read.key.writes {
-		known := w.witness != nil && (j.read.Final || j.known.holds(w))
+		known := w.witness != nil && w.outlasts(j.read) && (j.read.Final || j.known.holds(w))
 		if w != j.read.write && known || slices.Contains(j.deduced, w) {
 			j.required = append(j.required, w)
 		}
@@ -143,11 +144,11 @@ func (j *judgement) checkStillLive(shown *write) {
 		}, "#%d shows %s, though it must reflect #%d, which replaced it", j.read.ID, shown.value, later.ID)
 		return
 	}
-	earlier := j.known.find(shown.buried)
-	if j.read.Final && len(shown.buried) > 0 {
-		earlier = shown.buried[0]
-	}
-	if earlier != nil {
+	index := slices.IndexFunc(shown.buried, func(b burial) bool {
+		return j.read.Return < b.until && (j.read.Final || j.known.has(b.by))
+	})
+	if index >= 0 {
+		earlier := shown.buried[index].by
 		j.violate(j.promise, func() []*attempt {
 			if j.read.Final {
 				return append(earlier.why(shown, earlier.token), j.read)
@@ -184,11 +185,23 @@ func (j *judgement) checkAbsence(missing *write) bool {
 	return true
 }
 
+// replacedUntil returns the earliest that what explains a write's absence can have been destroyed.
+func (j *judgement) replacedUntil(missing *write) time.Duration {
+	if winner := j.read.view.holder(missing.field); winner != nil && missing.effect != add {
+		return winner.destroyedAt
+	}
+	until := forever
+	for _, remover := range j.removersOf(missing) {
+		until = min(until, remover.destroyedAt)
+	}
+	return until
+}
+
 // removersOf returns the deletions that could explain why a write is not shown.
 func (j *judgement) removersOf(missing *write) (removers []*write) {
 	for _, w := range j.read.key.writes {
 		deletes := w.effect == erase || w.effect == sweep
-		if !deletes || w == j.read.write || !w.touches(missing.field) || !w.possibleBy(j.read.Return) {
+		if !deletes || w == j.read.write || !w.touches(missing.field) || !w.possibleFor(j.read) {
 			continue
 		}
 		// Resetting a count takes only the increments that it saw. A field is

@@ -5,6 +5,9 @@
 // Every check is sound. A write in doubt may take effect at any later time or
 // never, and a violation is reported only if no such choice explains the record.
 //
+// The only loss that it allows is of a write which the history says was destroyed.
+// Such a write is owed like any other until then, and must be absent afterwards.
+//
 // It understands the commands that package traffic sends, on keys that keep one
 // type and are never written the same value twice.
 package check
@@ -30,6 +33,7 @@ const (
 	Refusal      Promise = "refused means never"
 	Once         Promise = "once"
 	Durable      Promise = "nothing acknowledged is lost"
+	Gone         Promise = "a destroyed write stays gone"
 	Convergent   Promise = "convergence"
 	Minority     Promise = "the minority refuses"
 	Available    Promise = "availability"

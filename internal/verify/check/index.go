@@ -71,6 +71,8 @@ type write struct {
 	earliest time.Duration // when the first such attempt was sent
 	answer   *attempt      // the first to be answered
 	witness  *attempt      // the first operation to prove that it took effect
+	// destroyedAt is when its last copy was destroyed, or forever.
+	destroyedAt time.Duration
 	// stamped means that it certainly competes by timestamp. A deletion that
 	// found nothing may have left no trace.
 	stamped bool
@@ -79,7 +81,15 @@ type write struct {
 
 	after  past       // what it carried, whichever attempt took effect
 	seen   []*attempt // the tokens where it enters a past
-	buried []*attempt // the tokens of reads that found it overwritten or removed
+	buried []burial
+}
+
+// A burial is a read's finding that a write had been overwritten or removed.
+type burial struct {
+	write *write
+	by    *attempt
+	// until is when the finding lapses, because what may have replaced the write was destroyed.
+	until time.Duration
 }
 
 type syntax struct {
@@ -131,6 +141,9 @@ func (c *checker) newAttempt(id int) (*attempt, error) {
 	if next.ID != id || len(next.Words) < 2 || next.Level > command.Strong || !slices.Contains(syntaxes[next.Words[0]].words, len(next.Words)) {
 		return nil, fmt.Errorf("operation %d (%v) is not one that the checker understands", id, next.Words)
 	}
+	if next.DestroyedAt > 0 && (next.strong() || !syntaxes[next.Words[0]].writes) {
+		return nil, fmt.Errorf("operation %d is said to be destroyed, which only a causal or eventual write can be", id)
+	}
 	for _, giver := range next.Carries {
 		if giver < 0 || giver >= id || !c.attempts[giver].Answered() || c.attempts[giver].Return > next.Call {
 			return nil, fmt.Errorf("operation %d carries a token that operation %d had not got", id, giver)
@@ -157,7 +170,7 @@ func (k *key) groupWrites() {
 			scope.region = ""
 		}
 		if next.Once == "" || groups[scope] == nil {
-			groups[scope] = &write{attempt: next, number: len(k.writes)}
+			groups[scope] = &write{attempt: next, number: len(k.writes), destroyedAt: forever}
 			k.writes = append(k.writes, groups[scope])
 		}
 		next.write = groups[scope]
@@ -172,6 +185,9 @@ func (w *write) include(next *attempt) {
 	}
 	if next.Answered() && (w.answer == nil || next.Return < w.answer.Return) {
 		w.answer = next
+	}
+	if next.DestroyedAt > 0 {
+		w.destroyedAt = next.DestroyedAt
 	}
 }
 
@@ -269,6 +285,14 @@ func (w *write) conditionFailed() bool {
 
 // possibleBy reports whether the write could have taken effect by then.
 func (w *write) possibleBy(then time.Duration) bool { return w.possible && w.earliest <= then }
+
+// possibleFor reports whether the write could have been there at some moment of an operation.
+func (w *write) possibleFor(a *attempt) bool {
+	return w.possibleBy(a.Return) && a.Call <= w.destroyedAt
+}
+
+// outlasts reports whether a copy of the write, if it took effect, was left when an operation ended.
+func (w *write) outlasts(a *attempt) bool { return a.Return < w.destroyedAt }
 
 // touches reports whether the write can change a field.
 func (w *write) touches(field string) bool { return w.effect == sweep || w.field == field }

@@ -80,13 +80,18 @@ func search(events []event) porcupine.CheckResult {
 // events returns what was known of the key at the horizon.
 func (m *model) events(horizon time.Duration) (events []event) {
 	for _, arrival := range m.arrivals {
-		if w := arrival.write; w.earliest <= horizon {
-			events = append(events, event{w.attempts, w.earliest, m.deadline(w, horizon), arrival.step, false})
+		w := arrival.write
+		deadline := m.deadline(w, horizon)
+		// A write that was destroyed had not arrived, or the agreed state would have been a copy of it.
+		// If a strong operation says otherwise, the later ones are held to that.
+		if w.earliest <= horizon && (w.destroyedAt == forever || deadline < forever) {
+			events = append(events, event{w.attempts, w.earliest, deadline, arrival.step, false})
 		}
 	}
 	for _, read := range m.key.attempts {
 		if read.write == nil && read.strong() && read.view != nil && read.Return <= horizon {
-			events = append(events, event{[]*attempt{read}, read.Call, read.Return, m.covering(read.sent(), m.read(read)), true})
+			step := m.covering(read, m.read(read))
+			events = append(events, event{[]*attempt{read}, read.Call, read.Return, step, true})
 		}
 	}
 	for _, w := range m.key.writes {
@@ -97,7 +102,7 @@ func (m *model) events(horizon time.Duration) (events []event) {
 		witnessed := w.witness != nil && w.witness.Return <= horizon
 		next := event{w.attempts, w.earliest, forever, m.strongWrite(w, answered, witnessed), !w.possible}
 		if answered {
-			next.until, next.step = w.answer.Return, m.covering(w.after, next.step)
+			next.until, next.step = w.answer.Return, m.covering(w.answer, next.step)
 		}
 		if witnessed {
 			next.until = min(next.until, w.witness.Return)
@@ -112,7 +117,7 @@ func (m *model) deadline(w *write, horizon time.Duration) time.Duration {
 	deadline := forever
 	for _, a := range m.key.attempts {
 		counts := a.strong() && a.Answered() && (a.write == nil || a.write.answer == a) && a.Return <= min(horizon, deadline)
-		if counts && (a.actsOn().holds(w) || a.view != nil && a.view.shows(w)) {
+		if counts && (a.actsOn().holds(w) && w.outlasts(a) || a.view != nil && a.view.shows(w)) {
 			deadline = a.Return
 		}
 	}

@@ -114,7 +114,7 @@ func (m *model) readMembers(read *attempt) step {
 		if read.view.spans(w) {
 			spanned |= 1 << w.number
 		}
-		reset = reset || w.effect == sweep && !w.strong() && w.possibleBy(read.Return)
+		reset = reset || w.effect == sweep && !w.strong() && w.possibleFor(read)
 	}
 	return func(s state) []state {
 		if reset {
@@ -154,11 +154,12 @@ func (m *model) addArrivals(w *write) {
 	}
 }
 
-// covering lets a step happen only once the weaker writes in its token have arrived.
-func (m *model) covering(token past, then step) step {
+// covering lets an operation's step happen only once the weaker writes in its token have arrived.
+func (m *model) covering(a *attempt, then step) step {
 	var needed uint64
+	token := a.actsOn()
 	for index, arrival := range m.arrivals {
-		if token.holds(arrival.write) {
+		if token.holds(arrival.write) && arrival.write.outlasts(a) {
 			needed |= 1 << index
 		}
 	}

@@ -111,7 +111,7 @@ func (a *attempt) learn(w *write) {
 
 // issueToken gives an answered operation its token: what it carried, what it
 // learnt, and what that depended on.
-func (c *checker) issueToken(a *attempt, buried []*write) {
+func (c *checker) issueToken(a *attempt, buried []burial) {
 	if !a.carried {
 		return
 	}
@@ -138,9 +138,10 @@ func (c *checker) issueToken(a *attempt, buried []*write) {
 			w.seen = append(w.seen, a)
 		}
 	}
-	for _, w := range buried {
-		if a.token.find(w.buried) == nil {
-			w.buried = append(w.buried, a)
+	for _, found := range buried {
+		implies := func(earlier burial) bool { return earlier.until >= found.until && a.token.has(earlier.by) }
+		if w := found.write; !slices.ContainsFunc(w.buried, implies) {
+			w.buried = append(w.buried, found)
 		}
 	}
 }

@@ -18,8 +18,8 @@ import (
 //
 // Each client carries its last token, unless "bare"; "+ann" adds ann's. Line n
 // runs from second n to n and a half, unless a span is given. "final" marks a
-// final read. A result in capitals, other than OK, is an error. A cart reads as
-// "field value ...", and a thread as "id=text ...".
+// final read, and "destroyed=2.7" a write that had no copy left from then on. A result in
+// capitals, other than OK, is an error. A cart reads as "field value ...", and a thread as "id=text ...".
 func script(t *testing.T, text string) *history.History {
 	t.Helper()
 	record := &history.History{}
@@ -63,6 +63,8 @@ func modify(t *testing.T, operation *history.Operation, word string, tokens map[
 		operation.Region = word[1:]
 	case strings.HasPrefix(word, "once="):
 		operation.Once = word
+	case strings.HasPrefix(word, "destroyed="):
+		operation.DestroyedAt, _ = time.ParseDuration(strings.TrimPrefix(word, "destroyed=") + "s")
 	case isSpan:
 		operation.Call, _ = time.ParseDuration(from + "s")
 		operation.Return, _ = time.ParseDuration(until + "s")

@@ -9,7 +9,7 @@ func (j *judgement) checkFieldCount() {
 	evidence := []*attempt{read}
 	for _, w := range read.key.writes {
 		counted := !view.oneField || w.field == view.field
-		if !counted || w.effect != assign || w == read.write || !w.possibleBy(read.Return) {
+		if !counted || w.effect != assign || w == read.write || !w.possibleFor(read) {
 			continue
 		}
 		written[w.field] = true
@@ -40,14 +40,11 @@ func (j *judgement) checkTotal() {
 	var least, most, certain int64
 	onlyGrows := true
 	for _, w := range read.key.writes {
-		amount := w.amount
-		if read.key.kind == thread {
-			amount = 1
-		}
+		amount := w.share()
 		onlyGrows = onlyGrows && amount >= 0
 		if w == read.write || slices.Contains(j.required, w) {
 			certain += amount
-		} else if w.possibleBy(read.Return) {
+		} else if w.possibleFor(read) {
 			least, most = least+min(amount, 0), most+max(amount, 0)
 		}
 	}
@@ -73,12 +70,31 @@ func (j *judgement) checkTotalHasNotFallen(total int64) {
 		if !j.read.Final && !j.known.has(earlier) {
 			continue
 		}
-		if rest := total - j.entriesSince(earlier); rest < earlier.view.total {
+		if rest := total - j.entriesSince(earlier); rest < earlier.view.total-j.destroyedSince(earlier) {
 			j.violate(j.promise, func() []*attempt { return trail(j.read, earlier) },
 				"#%d goes back to %d from the %d of #%d", j.read.ID, rest, earlier.view.total, earlier.ID)
 			return
 		}
 	}
+}
+
+// share returns what a write adds to a count, or to a thread's length.
+func (w *write) share() int64 {
+	if w.key.kind == thread {
+		return 1
+	}
+	return w.amount
+}
+
+// destroyedSince returns how much of an earlier total can have been destroyed before this reply.
+// A write that had reached another region than its own was not.
+func (j *judgement) destroyedSince(earlier *attempt) (total int64) {
+	for _, w := range j.read.key.writes {
+		if w.Region == earlier.Region && w.possibleFor(earlier) && !w.outlasts(j.read) {
+			total += w.share()
+		}
+	}
+	return total
 }
 
 // entriesSince counts the entries of a thread that the reply includes and an earlier one cannot have.

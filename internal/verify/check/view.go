@@ -105,6 +105,8 @@ func (r *reader) show(field, text string) *write {
 		r.reject(Refusal, w.attempts, "#%d shows %s, whose write was refused", r.read.ID, text)
 	case w.earliest > r.read.Return:
 		r.reject(Written, w.attempts, "#%d shows %s before any attempt that could have written it", r.read.ID, text)
+	case r.read.Call > w.destroyedAt:
+		r.reject(Gone, w.attempts, "#%d shows %s, of which no copy was left", r.read.ID, text)
 	case r.view.shows(w):
 		r.reject(Once, w.attempts, "#%d shows %s twice", r.read.ID, text)
 	default:

@@ -43,6 +43,9 @@ type Operation struct {
 	// Final marks the last reads of a key, after Quiet: an eventual one from
 	// each holder, and perhaps a strong one. They must all agree.
 	Final bool `json:"final,omitempty"`
+	// DestroyedAt, unless zero, is when the last copy of this causal or eventual write was destroyed or struck.
+	// Only one who can see every disk may say so. From then on nobody is owed the write, and nobody may be shown it.
+	DestroyedAt time.Duration `json:"destroyed_at,omitempty"`
 
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
@@ -101,6 +104,9 @@ func (o Operation) String() string {
 	fmt.Fprintf(&line, " %s -> %s", strings.Join(o.Words, " "), result)
 	if o.Final {
 		line.WriteString(" (final)")
+	}
+	if o.DestroyedAt > 0 {
+		fmt.Fprintf(&line, " (destroyed at %.3fs)", o.DestroyedAt.Seconds())
 	}
 	return line.String()
 }
