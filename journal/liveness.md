@@ -50,4 +50,5 @@ It also found a swap that could not commit hiding a vacant slot from the next bo
 
 **Still open.** A hung member whose log ends later than the others', in entries that reached no disk, makes a bootstrap wait for it,
 though all three machines run. Status names it, and `trust-disks` ends the wait. The model says that such a group owes service, so about one
-seed in 500 fails, and the oracle is not yet part of ordinary seeds.
+seed in 400 fails. As many fail with four faults at once: a region away, a cut pair, and one dead and one lagging machine beside one of
+that pair. A detour avoids unwell machines, which probably leaves none. So the oracle is not yet part of ordinary seeds.
