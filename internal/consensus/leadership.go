@@ -73,6 +73,11 @@ func (g *Group) noteLeader() {
 // tickFollower gives up on a silent leader, and campaigns when its turn comes.
 func (g *Group) tickFollower() {
 	m, beat := g.member, g.config.Heartbeat
+	// A leader whose process has died need not be waited for. The half beat that is left lets the other members
+	// learn of it too. If they have not, they refuse the pre-vote, so a false alarm deposes nobody.
+	if m.leader != topology.Nobody && g.Peers.Disconnected(m.leader) {
+		m.election.heardAt = min(m.election.heardAt, g.Clock.Elapsed()-3*beat-beat/2)
+	}
 	silence := g.Clock.Since(m.election.heardAt)
 	// Members refuse to vote while they remember a leader, so all must forget
 	// it a little before the first of them campaigns.

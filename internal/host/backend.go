@@ -55,6 +55,9 @@ func (h *host) receive(from topology.NodeID, frames [][]byte) {
 	if h.watchdog.withdrawn() {
 		return
 	}
+	if len(frames) == 0 {
+		h.core.Peers.NoteDisconnection(from)
+	}
 	for _, frame := range frames {
 		if err := h.core.Receive(frame); err != nil {
 			h.noteMalformed(from, err)

@@ -150,8 +150,22 @@ func (p *Peers) Complaint() string { return p.vitals.complaint }
 // Alive reports whether a node has been heard from lately. This node always has.
 func (p *Peers) Alive(id topology.NodeID) bool {
 	const missedPings = 4
-	return id == p.self || int(id) < len(p.all) && p.clock.Since(p.all[id].heardAt) < missedPings*p.all[id].pingEvery
+	if id == p.self {
+		return true
+	}
+	return int(id) < len(p.all) && !p.Disconnected(id) && p.clock.Since(p.all[id].heardAt) < missedPings*p.all[id].pingEvery
 }
+
+// NoteDisconnection takes word that a peer has closed its connection, as the kernel does for a process that dies.
+// That is only a hint, which the peer's next frame cancels, but it comes long before its silence would be noticed.
+func (p *Peers) NoteDisconnection(id topology.NodeID) {
+	if int(id) < len(p.all) {
+		p.all[id].disconnected = true
+	}
+}
+
+// Disconnected reports whether a peer has closed its connection, and not been heard since.
+func (p *Peers) Disconnected(id topology.NodeID) bool { return p.all[id].disconnected }
 
 // SetHung says whether this node's disk has stopped taking writes.
 func (p *Peers) SetHung(hung bool) { p.vitals.hung = hung }

@@ -58,16 +58,17 @@ type Peers struct {
 }
 
 type peer struct {
-	pingEvery  time.Duration // zero for a stranger
-	metAt      time.Duration
-	mapVersion uint64
-	outbox     wire.Writer
-	dueAt      time.Duration
-	sequence   uint64
-	sentAt     time.Duration // directly
-	boot       uint64
-	windows    []window // of its latest boots
-	overtaken  bool     // its latest frame came after one that it had sent later
+	pingEvery    time.Duration // zero for a stranger
+	metAt        time.Duration
+	mapVersion   uint64
+	outbox       wire.Writer
+	dueAt        time.Duration
+	sequence     uint64
+	sentAt       time.Duration // directly
+	boot         uint64
+	windows      []window // of its latest boots
+	overtaken    bool     // its latest frame came after one that it had sent later
+	disconnected bool     // it has closed its connection since its latest frame
 
 	heardAt    time.Duration // by any route
 	directAt   time.Duration
@@ -346,7 +347,7 @@ func (p *Peers) hear(h *header) {
 	if h.hung && !other.hung {
 		other.hungAt = now
 	}
-	other.hung = h.hung
+	other.hung, other.disconnected = h.hung, false
 	other.wallOrigin, other.abroad = h.wall.Add(-now), h.abroad
 	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
 	if other.mapVersion = h.mapVersion; h.mapVersion > p.cluster.Version && !slices.Contains(p.ahead, h.from) {

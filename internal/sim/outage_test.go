@@ -304,7 +304,7 @@ func TestARegionThatStopsWholeLeavesEveryShardWorkingElsewhere(t *testing.T) {
 
 // A checkout waits until its cart has reached another region, which waits for every shard.
 func TestAFailoverDelaysOtherShardsBriefly(t *testing.T) {
-	for _, how := range []string{"nothing", "crash", "retire"} {
+	for _, how := range []string{"nothing", "crash", "kill", "retire"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			stageWith(t, 1, sized(5, 5), func(s scene) {
@@ -317,8 +317,11 @@ func TestAFailoverDelaysOtherShardsBriefly(t *testing.T) {
 						victim.Visit(func(n *node.Node) { done = how != "retire" || n.Retire() })
 						return done
 					})
-					if how != "nothing" {
+					switch how {
+					case "crash", "retire":
 						victim.Crash()
+					case "kill":
+						victim.Kill()
 					}
 				})
 				var slowest [hlc.Regions]time.Duration
@@ -338,4 +341,42 @@ func TestAFailoverDelaysOtherShardsBriefly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A member that wrongly takes its leader for dead must not depose it.
+func TestAFalseDisconnectionCausesNoElection(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.Sleep(4 * time.Second)
+		roster := s.roster(0, us)
+		won := func() (count uint64) {
+			for _, machine := range s.Machines {
+				count += machine.Status().Counters["elections won"]
+			}
+			return count
+		}
+		before, shopper := won(), s.visitAt(roster[2])
+		for range 20 {
+			unmute := s.Network.Hold(roster[0], roster[1])
+			roster[1].Visit(func(n *node.Node) { n.Peers.NoteDisconnection(roster[0].ID) })
+			shopper.gets(causal, "SET "+s.keyIn(0, "cart")+" v", "OK")
+			s.Sleep(60 * time.Millisecond)
+			unmute()
+			s.Sleep(100 * time.Millisecond)
+		}
+		s.expect(won() == before, "%d elections were won", won()-before)
+	})
+}
+
+func TestAKilledLeaderIsReplacedBeforeItsSilenceWouldShow(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		s.Sleep(4 * time.Second)
+		roster := s.roster(0, us)
+		shopper, write := s.visitAt(roster[1]), "SET "+s.keyIn(0, "cart")+" v"
+		shopper.gets(causal, write, "OK")
+		roster[0].Kill()
+		killed := s.Now()
+		shopper.gets(causal, write, "OK")
+		s.expect(s.Now()-killed < 100*time.Millisecond, "the write took %v", s.Now()-killed)
+		roster[0].Start()
+	})
 }

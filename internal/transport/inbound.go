@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/quayside/tidemark/internal/certificate"
@@ -73,6 +75,9 @@ func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader, beneat
 	var frames [][]byte
 	for {
 		frame, err := readGrowingFrame(reader, MaxFrameBytes, grow)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) {
+			receive(from, nil)
+		}
 		if err != nil {
 			return
 		}

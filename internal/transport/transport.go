@@ -41,7 +41,7 @@ type Config struct {
 }
 
 // ReceiveFunc is given the frames that one read brought, and owns them, but
-// not the slice. It is called in the reactor's rounds.
+// not the slice. It is called in the reactor's rounds, and once more with no frames if the peer hangs up.
 type ReceiveFunc = func(from topology.NodeID, frames [][]byte)
 
 // Endpoint is one node's end of all its peer connections.

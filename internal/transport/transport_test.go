@@ -28,10 +28,13 @@ type pair struct {
 	layout *topology.Map
 	a, b   *Endpoint
 	heard  chan []byte
+	// hungUp gets a value when b is told that a has closed its connection.
+	hungUp chan struct{}
 }
 
 func newPair(t *testing.T) *pair {
 	p := &pair{layout: &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}}}, heard: make(chan []byte)}
+	p.hungUp = make(chan struct{}, 1)
 	p.a, p.layout.Nodes[0].PeerAddress = start(t, "a", "127.0.0.1:0")
 	p.b, p.layout.Nodes[1].PeerAddress = start(t, "b", "127.0.0.1:0")
 	p.a.Join("ours", p.layout, nil)
@@ -41,6 +44,9 @@ func newPair(t *testing.T) *pair {
 
 func (p *pair) joinB(t *testing.T) {
 	p.b.Join("ours", p.layout, func(_ topology.NodeID, frames [][]byte) {
+		if len(frames) == 0 && len(p.hungUp) == 0 {
+			p.hungUp <- struct{}{}
+		}
 		for _, frame := range frames {
 			select {
 			case p.heard <- frame:
@@ -105,6 +111,24 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 	for _, frame := range frames {
 		p.expect(t, frame)
+	}
+}
+
+func TestAPeerThatHangsUpIsReported(t *testing.T) {
+	p := newPair(t)
+	p.awaitContact(t, "hello")
+	if len(p.hungUp) > 0 {
+		t.Fatal("a peer that is connected was reported")
+	}
+	p.a.Close()
+	for deadline := time.After(patience); ; {
+		select {
+		case <-p.heard:
+		case <-p.hungUp:
+			return
+		case <-deadline:
+			t.Fatal("it was never reported")
+		}
 	}
 }
 

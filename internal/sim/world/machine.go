@@ -109,13 +109,22 @@ func (m *Machine) Start() {
 
 // Crash cuts the power. Each store keeps its own prefix of its unsynced writes.
 func (m *Machine) Crash() {
-	m.Kill()
+	m.stop()
 	clear(m.mementos)
 	m.history.PowerLosses++
 }
 
-// Kill is Crash for the process alone, so the machine's memory survives.
+// Kill is Crash for the process alone, so the machine's memory survives, and its peers see its connections close.
 func (m *Machine) Kill() {
+	for _, peer := range m.world.Machines {
+		if m.Up() && peer != m {
+			m.world.Network.disconnect(m, peer)
+		}
+	}
+	m.stop()
+}
+
+func (m *Machine) stop() {
 	if !m.Up() {
 		return
 	}
@@ -167,6 +176,12 @@ func (m *Machine) receive(from *Machine, frame []byte) {
 				m.world.Failf("frame refused", "%s refused a frame from %s: %v", m, from, err)
 			}
 		})
+	}
+}
+
+func (m *Machine) noteDisconnection(from *Machine) {
+	if b := m.boot; b != nil {
+		b.run(func() { b.node.Peers.NoteDisconnection(from.ID) })
 	}
 }
 

@@ -38,6 +38,8 @@ type link struct {
 const (
 	localDelay = 100 * time.Microsecond
 	jitter     = 200 * time.Microsecond
+	// resetShare is the share of lost frames that take their connection with them.
+	resetShare = 0.1
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -103,7 +105,13 @@ func (n *Network) link(from, to *Machine) *link {
 
 func (n *Network) send(from, to *Machine, frame []byte) {
 	n.record(from, to, frame)
-	if n.link(from, to).cuts > 0 || from.withdrawn() || n.world.Chance(n.Loss) {
+	if n.link(from, to).cuts > 0 || from.withdrawn() {
+		return
+	}
+	if n.world.Chance(n.Loss) {
+		if n.world.Chance(resetShare) {
+			n.disconnect(from, to)
+		}
 		return
 	}
 	if link := n.link(from, to); link.holding {
@@ -114,6 +122,17 @@ func (n *Network) send(from, to *Machine, frame []byte) {
 		n.carry(from, to, bytes.Clone(frame))
 	}
 	n.carry(from, to, frame)
+}
+
+// disconnect tells one machine, behind the frames that are on their way, that another's connection has closed.
+func (n *Network) disconnect(from, to *Machine) {
+	link := n.link(from, to)
+	arrival := max(link.lastArrival, n.world.now+n.delay(from.Region, to.Region)+to.Lag)
+	n.world.agenda.add(arrival, func() {
+		if link.cuts == 0 && !link.holding {
+			to.noteDisconnection(from)
+		}
+	})
 }
 
 func (n *Network) record(from, to *Machine, frame []byte) {
