@@ -36,6 +36,7 @@ const (
 	buryCommand
 	sweptCommand
 	mapCommand
+	fenceCommand
 )
 
 // Machine implements consensus.Machine.
@@ -45,9 +46,13 @@ type Machine struct {
 
 	table  *table.Table
 	ledger *once.Ledger
-	// journal lists the keys written, until two regions are known to have the outcomes.
+	// journal lists the keys that have changed, until two regions are known to have the outcomes.
 	journal *backlog.Queue
 	swept   hlc.Vector // how far each region has checked the journal
+	// sweptPast joins what the regions showed when they said so. It includes all that the journal has dropped.
+	sweptPast hlc.Vector
+	// fenced is, for each region, the latest epoch whose operations are refused.
+	fenced hlc.Vector
 
 	clock hlc.Timestamp // grows with every change
 	epoch hlc.Timestamp // zero from a bootstrap that may have lost entries until the next entry
@@ -67,7 +72,7 @@ type Machine struct {
 
 // Outcome is the result of a command.
 type Outcome struct {
-	// Refused means that the operation brought too old a state, and did nothing.
+	// Refused means that the operation brought too old a state, or one from a lost history, and did nothing.
 	Refused bool
 	Reply   []byte // of a write
 }
@@ -131,7 +136,9 @@ func (m *Machine) Apply(encoded []byte) {
 	case buryCommand:
 		m.applyBury(r)
 	case sweptCommand:
-		m.applySwept(r.Region(), r.Stamp())
+		m.applySwept(r.Region(), r.Stamp(), r.Vector())
+	case fenceCommand:
+		m.fenced = m.fenced.Join(r.Vector())
 	case mapCommand:
 		m.applyMap(r.Uint(), r.Rest())
 	default:
@@ -163,9 +170,21 @@ func (o Offer) encode(w *wire.Writer) {
 type Barrier struct {
 	Region  hlc.Region
 	Through hlc.Timestamp
+	// Epoch is that of the region's stream. A later one may close over those writes without them.
+	Epoch hlc.Timestamp
 }
 
-func decodeBarrier(r *wire.Reader) Barrier { return Barrier{r.Region(), r.Stamp()} }
+func decodeBarrier(r *wire.Reader) Barrier { return Barrier{r.Region(), r.Stamp(), r.Stamp()} }
+
+// Fence encodes the command that refuses, from then on, each region's operations from an epoch up to its entry.
+func Fence(epochs hlc.Vector) []byte {
+	w := wire.Writer{Bytes: []byte{fenceCommand}}
+	w.Vector(epochs)
+	return w.Bytes
+}
+
+// Fenced returns the latest epoch of each region whose operations are refused.
+func (m *Machine) Fenced() hlc.Vector { return m.fenced }
 
 // BarrierOf returns a command's barrier, which is zero if it has none.
 func BarrierOf(encoded []byte) Barrier {
@@ -183,6 +202,7 @@ func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barri
 	w.Byte(executeCommand)
 	w.Byte(byte(barrier.Region))
 	w.Stamp(barrier.Through)
+	w.Stamp(barrier.Epoch)
 	w.Stamp(settled)
 	offer.encode(&w)
 	if request.Operation.Writes() {
@@ -194,8 +214,9 @@ func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barri
 }
 
 func (m *Machine) applyExecute(r *wire.Reader) {
-	_, settled, vector := decodeBarrier(r), r.Stamp(), r.Vector()
-	if m.delta.Decode(r); settled < m.floor {
+	barrier, settled, vector := decodeBarrier(r), r.Stamp(), r.Vector()
+	m.delta.Decode(r)
+	if settled < m.floor || barrier.Epoch <= m.fenced[barrier.Region] {
 		m.outcome.Refused = true
 		return
 	}
@@ -203,6 +224,8 @@ func (m *Machine) applyExecute(r *wire.Reader) {
 	if len(m.delta.Parts) > 0 {
 		record.Merge(m.delta.Parts, vector)
 		m.clock = max(m.clock, vector.Latest()) + 1
+		// These cells have a stream of their own to travel in, but its every copy may yet be destroyed.
+		m.journal.Append(m.clock, m.delta.Key)
 	}
 	if !r.More() {
 		return
@@ -260,22 +283,29 @@ func (m *Machine) applyBury(r *wire.Reader) {
 	}
 }
 
-// Unswept visits the keys written after a point in the journal that region
-// has yet to check, in order, until visit returns false.
-func (m *Machine) Unswept(region hlc.Region, after hlc.Timestamp, visit func(written hlc.Timestamp, key []byte) bool) {
-	m.journal.Read(max(after, m.swept[region]), visit)
+// Journal visits the keys that have changed after a point, in order, until visit returns false.
+func (m *Machine) Journal(after hlc.Timestamp, visit func(written hlc.Timestamp, key []byte) bool) {
+	m.journal.Read(after, visit)
 }
 
-// Swept encodes a region's word that it has the outcome of every write up to through.
-func Swept(region hlc.Region, through hlc.Timestamp) []byte {
+// SweptBy returns how far a region has said that it has checked the journal.
+func (m *Machine) SweptBy(region hlc.Region) hlc.Timestamp { return m.swept[region] }
+
+// SweptPast returns a past that includes every outcome which the journal has dropped.
+func (m *Machine) SweptPast() hlc.Vector { return m.sweptPast }
+
+// Swept encodes a region's word that it has the outcome of every write up to through, among what is visible there.
+func Swept(region hlc.Region, through hlc.Timestamp, visible hlc.Vector) []byte {
 	w := wire.Writer{Bytes: []byte{sweptCommand, byte(region)}}
 	w.Stamp(through)
+	w.Vector(visible)
 	return w.Bytes
 }
 
 // applySwept forgets what two regions have. One could lose it before its stream had carried it off.
-func (m *Machine) applySwept(region hlc.Region, through hlc.Timestamp) {
+func (m *Machine) applySwept(region hlc.Region, through hlc.Timestamp, visible hlc.Vector) {
 	m.swept[region] = max(m.swept[region], through)
+	m.sweptPast = m.sweptPast.Join(visible)
 	sorted := m.swept
 	slices.Sort(sorted[:])
 	m.journal.Trim(sorted[1])
@@ -319,6 +349,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	}
 	r := wire.NewReader(saved)
 	m.clock, m.epoch, m.floor, m.swept, m.table.Collected = r.Stamp(), r.Stamp(), r.Stamp(), r.Vector(), r.Vector()
+	m.sweptPast, m.fenced = r.Vector(), r.Vector()
 	m.mapVersion, m.layout = r.Uint(), bytes.Clone(r.Blob())
 	m.ledger.Restore(r)
 	m.journal.Restore(r)
@@ -352,6 +383,8 @@ func (m *Machine) encodeOwn(w *wire.Writer) {
 	w.Stamp(m.floor)
 	w.Vector(m.swept)
 	w.Vector(m.table.Collected)
+	w.Vector(m.sweptPast)
+	w.Vector(m.fenced)
 	w.Uint(m.mapVersion)
 	w.Blob(m.layout)
 }

@@ -38,7 +38,7 @@ func (r *Replica) Mark(timeout time.Duration, done func(command.Response)) {
 		}
 		reached := r.agreed.Clock()
 		r.waitlist.Await(c, func() (obstacle *command.Error) {
-			r.agreed.Unswept(r.region, 0, func(oldest hlc.Timestamp, _ []byte) bool {
+			r.agreed.Journal(r.agreed.SweptBy(r.region), func(oldest hlc.Timestamp, _ []byte) bool {
 				if oldest <= reached {
 					obstacle = errNotSwept
 				}
@@ -75,13 +75,16 @@ func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
 		if !r.Frontier.Includes(past) || !r.Received(past) || past[r.region] > max(r.Clock.Now(), r.Frontier.Wanted()) {
 			return errNotSettled
 		}
+		if r.regional.SpansGap(past) || r.regional.HasGap(r.region) {
+			return errResweeping
+		}
 		return r.notServing()
 	}, func() {
 		r.regionalLog.Submit(regional.Cover(past[r.region], past), c.Deadline, func(fate consensus.Fate) {
 			switch {
 			case fate != consensus.Applied:
 				c.Fail(errNoRegionalQuorum)
-			case !r.Serving() || !r.regional.Passed(past):
+			case !r.Serving() || !r.regional.Passed(past) || r.regional.SpansGap(past):
 				c.Fail(errRepairing)
 			default:
 				next()

@@ -54,38 +54,48 @@ func (r *Replica) sweep() {
 		r.confirmSweep()
 	}
 	ripe := s.written.follow(r.agreed.Clock(), now, sweepDelay)
-	var keys [][]byte
-	through, examined := s.checked, 0
-	r.agreed.Unswept(r.region, s.checked, func(written hlc.Timestamp, key []byte) bool {
-		if written > ripe {
-			return false
-		}
-		if through = written; len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1]) {
-			keys = append(keys, bytes.Clone(key))
-		}
-		examined++
-		return len(keys) < roundKeys && examined < 64*roundKeys
-	})
-	r.publishAll(keys, func(ok bool) {
+	keys, through := r.journalRound(max(s.checked, r.agreed.SweptBy(r.region)), ripe)
+	if len(keys) == 0 {
+		return
+	}
+	s.busy = true
+	r.publishAll(keys, command.Eventual, func(ok bool) {
+		s.busy = false
 		if ok {
 			s.checked = through
 		}
 	})
 }
 
-// publishAll does for each key what the last step of a strong read would.
-func (r *Replica) publishAll(keys [][]byte, finished func(ok bool)) {
+// journalRound returns a round's keys from the part of the journal between two points, and how far they reach.
+func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
+	examined := 0
+	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+		if written > limit {
+			return false
+		}
+		through = written
+		if len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1]) {
+			keys = append(keys, bytes.Clone(key))
+		}
+		examined++
+		return len(keys) < roundKeys && examined < 64*roundKeys
+	})
+	return keys, through
+}
+
+// publishAll does for each key, of which there must be some, what the last step of a strong read would.
+// Only at the Strong level is that worth passing a stopped shard for.
+func (r *Replica) publishAll(keys [][]byte, level command.Level, finished func(ok bool)) {
 	remaining, ok := len(keys), true
-	r.sweeper.busy = remaining > 0
 	done := func(response command.Response) {
 		ok = ok && response.Error == nil
 		if remaining--; remaining == 0 {
-			r.sweeper.busy = false
 			finished(ok)
 		}
 	}
 	for _, key := range keys {
-		request := &command.Request{Command: command.Command{Operation: command.Exists, Key: key}}
+		request := &command.Request{Level: level, Command: command.Command{Operation: command.Exists, Key: key}}
 		r.publish(&Call{Call: call.Call{Request: request, Deadline: r.Clock.Elapsed() + housekeepingPatience, Done: done}}, []byte("+"))
 	}
 }
@@ -94,7 +104,8 @@ func (r *Replica) confirmSweep() {
 	s := &r.sweeper
 	through := s.checked
 	s.confirmedAt = r.Clock.Elapsed()
-	r.strongLog.Submit(agreed.Swept(r.region, through), s.confirmedAt+housekeepingPatience, func(fate consensus.Fate) {
+	swept := agreed.Swept(r.region, through, r.regional.Visible())
+	r.strongLog.Submit(swept, s.confirmedAt+housekeepingPatience, func(fate consensus.Fate) {
 		if fate == consensus.Applied {
 			s.confirmed = max(s.confirmed, through)
 		}

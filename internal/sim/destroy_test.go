@@ -115,7 +115,6 @@ func TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed(t *testing.T)
 
 // The strong log has the write, but every copy of its publication is destroyed, and the token names only that.
 func TestAStrongWriteOutlivesItsPublication(t *testing.T) {
-	t.Skip("a known wrong answer: the region resumes before the sweep has published the write again")
 	stageWith(t, 3, fullSize, func(s scene) {
 		shopper := s.visit(ap)
 		shopper.gets(strong, "SET k old", "OK")
@@ -135,7 +134,6 @@ func TestAStrongWriteOutlivesItsPublication(t *testing.T) {
 // A strong read has offered the write to the strong leader, which holds it at the barrier. When ap
 // resumes, its stream closes over the write's time without it, and that lifts the barrier.
 func TestAnOfferAtTheBarrierBringsNoDestroyedWriteBack(t *testing.T) {
-	t.Skip("a known wrong answer: the barrier does not tell a region's old history from its new one")
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		bystander, resume := s.stallStreams(0, ap)

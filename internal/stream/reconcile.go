@@ -9,8 +9,8 @@ import (
 // A region whose log may have lost writes asks the other two how much of its stream they hold:
 //
 //  1. Its leader puts a random question in its reports.
-//  2. Another region's leader commits a fence, and only then puts the question among its answers. So the
-//     positions in that report are not a deposed leader's, and no batch from the lost history can add to them.
+//  2. Another region's leader commits a fence in both logs, and only then puts the question among its answers. So
+//     the positions in that report are not a deposed leader's, and no batch from the lost history can add to them.
 //     Only the third region's relays can, so the question is asked again if that one may have gone back.
 //  3. With both answers, and once it has taken back as much as either holds, the region resumes in a new epoch.
 //

@@ -21,7 +21,7 @@ func (m *Model) Weak(id topology.ShardID, region hlc.Region) bool {
 			return false
 		}
 	}
-	return true
+	return m.StrongLogWorks(id) // for the strong writes whose publications the copy may have lost
 }
 
 // Strong reports whether a region owes a shard's strong requests.

@@ -1,0 +1,66 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// gaps marks the stretches of streams in which writes may have been destroyed, until that can mislead nobody.
+//
+// A region that has reconciled closes its stream over whatever it has lost. That may include the publication of a
+// strong write, which is all that the write's token names. The write itself is still in the strong log. So a token that
+// reaches into a gap or past it is not covered, in any region, until that region has swept the strong log again.
+type gaps struct {
+	// gapFrom is, for each origin, the first time that is in doubt, or zero.
+	gapFrom hlc.Vector
+	// gapsOpened counts them, so that a sweep closes only those from before it began.
+	gapsOpened uint64
+}
+
+func (g *gaps) openGap(origin hlc.Region, from hlc.Timestamp) {
+	if g.gapFrom[origin] == 0 || from < g.gapFrom[origin] {
+		g.gapFrom[origin] = from
+	}
+	g.gapsOpened++
+}
+
+// beforeGaps returns the part of a past that is earlier than every gap.
+func (g *gaps) beforeGaps(past hlc.Vector) hlc.Vector {
+	for origin, from := range g.gapFrom {
+		if from != 0 {
+			past[origin] = min(past[origin], from-1)
+		}
+	}
+	return past
+}
+
+// SpansGap reports whether a past may name a strong write that the table lacks, though its streams have passed it.
+func (m *Machine) SpansGap(past hlc.Vector) bool { return m.beforeGaps(past) != past }
+
+// HasGap reports whether a gap is open in an origin's stream.
+func (m *Machine) HasGap(origin hlc.Region) bool { return m.gapFrom[origin] != 0 }
+
+// Gaps returns how many gaps have been opened, and whether any still is.
+func (m *Machine) Gaps() (opened uint64, anyOpen bool) {
+	return m.gapsOpened, m.gapFrom != hlc.Vector{}
+}
+
+// Fenced returns, for each origin, the latest epoch that this region has fenced off.
+func (m *Machine) Fenced() hlc.Vector {
+	return hlc.Vector{m.streams[0].Fenced, m.streams[1].Fenced, m.streams[2].Fenced}
+}
+
+// CloseGaps encodes the command that ends a sweep which began after so many gaps had been opened.
+// Past names the strong writes that the sweep could not see, and must be within the frontier.
+func CloseGaps(opened uint64, past hlc.Vector) []byte {
+	w := wire.Writer{Bytes: []byte{closeGapsCommand}}
+	w.Uint(opened)
+	w.Vector(past)
+	return w.Bytes
+}
+
+func (m *Machine) applyCloseGaps(opened uint64, past hlc.Vector) {
+	if opened == m.gapsOpened && m.admit(0, past) {
+		m.gapFrom = hlc.Vector{}
+	}
+}

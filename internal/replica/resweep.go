@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"github.com/quayside/tidemark/internal/agreed"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+)
+
+var errResweeping = command.Errorf(command.NoQuorum,
+	"a region has been recovering, and this one is checking that it has every strong write; retry, or run tidemark status")
+
+// resweeper closes the regional machine's gaps, on its leader:
+//
+//  1. Fence the lost histories off in the strong log too, so that nothing from them can still be merged there.
+//     Every strong write that they acknowledged is ahead of that entry.
+//  2. Publish every key that the journal lists up to there.
+//  3. Wait for what the journal has dropped, which is in the past of the regions that said they had it.
+type resweeper struct {
+	term uint64
+	busy bool
+	// gaps is how many had been opened at the fence, and through is the journal's end as of the fence.
+	gaps             uint64
+	checked, through hlc.Timestamp
+	// published means that step 2 is over, and dropped is what step 3 waits for.
+	published bool
+	dropped   hlc.Vector
+}
+
+func (r *Replica) resweep() {
+	s := &r.resweeper
+	opened, anyOpen := r.regional.Gaps()
+	if s.busy || !anyOpen {
+		return
+	}
+	switch {
+	case s.term != r.regionalLog.Term() || s.gaps != opened:
+		r.fenceStrongLog(opened)
+	case !r.Serving():
+	case !s.published:
+		r.republish()
+	case r.Frontier.Await(s.dropped) && r.Received(s.dropped):
+		s.busy = true
+		deadline := r.Clock.Elapsed() + housekeepingPatience
+		r.regionalLog.Submit(regional.CloseGaps(s.gaps, s.dropped), deadline, func(consensus.Fate) { s.busy = false })
+	}
+}
+
+func (r *Replica) fenceStrongLog(gaps uint64) {
+	s, term := &r.resweeper, r.regionalLog.Term()
+	s.busy = true
+	deadline := r.Clock.Elapsed() + housekeepingPatience + r.strongLog.Slowness()
+	r.strongLog.Submit(agreed.Fence(r.regional.Fenced()), deadline, func(fate consensus.Fate) {
+		s.busy = false
+		if fate == consensus.Applied {
+			*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
+		}
+	})
+}
+
+// republish starts from the head of the journal, since this region's own mark there may be from a lost history.
+func (r *Replica) republish() {
+	s := &r.resweeper
+	keys, through := r.journalRound(s.checked, s.through)
+	if len(keys) == 0 {
+		s.published, s.dropped = true, r.agreed.SweptPast()
+		return
+	}
+	s.busy = true
+	r.publishAll(keys, command.Strong, func(ok bool) {
+		s.busy = false
+		if ok {
+			s.checked = through
+		}
+	})
+}
+
+// renewIfFenced begins a new epoch if the strong log has fenced off the present one. That happens when a region's
+// question is answered after an operator's word has already let it resume.
+func (r *Replica) renewIfFenced() {
+	fenced := r.agreed.Fenced()[r.region]
+	if r.renewing || !r.Serving() || fenced < r.regional.Position(r.region).Epoch {
+		return
+	}
+	r.renewing = true
+	deadline := r.Clock.Elapsed() + housekeepingPatience
+	r.regionalLog.Submit(regional.Renew(fenced), deadline, func(consensus.Fate) { r.renewing = false })
+}
