@@ -34,6 +34,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [A rollback that leaves no trace](rollbacks.md), since replaced by:
 - [Refusing until the disks are proven](refuse-until-proven.md)
 - [Bootstrapping from a proven majority, and vacant slots](bootstrap.md)
+- [Sweeping again after a region has lost writes](resweep.md)
 - [A cut that outlasts the backlog](backlog-overflow.md)
 - [Commands on several keys](several-keys.md)
 - [A numeric cursor over rows in key order](scan.md)

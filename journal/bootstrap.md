@@ -32,6 +32,9 @@ The survivor is proven, but the dead machine and the rebooted one make a majorit
 deaths and a return in one order, where the outage that it cures needed a death and a reboot. The vote goes after 15 s, which outlasts most restarts and pauses.
 An exception for the returning machine looked harmless. It is not: the voter that it replaces may be bootstrapping under the same rule, and both would succeed.
 
+**A review found six ways to lose a write or serve a stale one** after some thousands of seeds had passed, three of them in this rule. The last to be closed: an operator goes on without one of the
+two voters, which later restarts with its proven log that says nobody can commit without it. We first wrote "reboot it" in the guide. Now only a member whose process has stayed up can vouch alone.
+
 **What it does not cover.** If *both* voters reboot, neither is proven. Their logs say that the slot is vacant, but both may have gone back to that moment from a later one, at which
 the third machine had returned and taken a write. We first expected this case to serve by itself, and wrote a test that said so. A proof would need the other regions to keep a record of each
 vacancy, and then a machine could not get its vote back during a cut (reasoned). So the shard waits, and `trust-disks` ends the wait.

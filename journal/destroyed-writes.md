@@ -46,5 +46,5 @@ to the third before the destroyed one had restarted. Keeping that region from wo
 One mistake was in the oracle itself. It knew a write by its stamp, and a command that changes nothing shares its stamp with the next. The
 result was a false alarm, not a missed loss.
 
-The seeds found two wrong answers, listed in [testing.md](../docs/testing.md#writes-that-are-destroyed). Both come from a region
+The seeds found two wrong answers, which [a new sweep](resweep.md) mends. Both come from a region
 resuming on the word of the other regional logs alone, while the strong log still has business with its old history.

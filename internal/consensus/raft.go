@@ -77,7 +77,7 @@ func (g *Group) runRaft(state *raftpb.HardState) {
 	m.raft, m.rejoin.starting, m.progress.commit, g.dirty = node, false, state.GetCommit(), true
 	m.election.hear(g.Clock.Elapsed())
 	// The log now has all that the machine's earlier IDs can have acknowledged, or else records the doubt that it has.
-	g.disk = recovery.Proven
+	g.disk, g.hasRun = recovery.Proven, true
 	g.noteStored(g.log.Last())
 }
 
@@ -241,4 +241,11 @@ func (g *Group) appendToLog(entries []*raftpb.Entry) {
 	g.noteChanges(entries)
 	g.noteWritten(entries[len(entries)-1].GetTerm())
 	g.log.Append(entries, g.writes.start(g.Clock.Elapsed()))
+	g.noteWhenDurable()
+}
+
+// noteWhenDurable must follow each write that moves the log's end.
+func (g *Group) noteWhenDurable() {
+	last := g.log.Last()
+	g.writes.after(func() { g.durable = last })
 }

@@ -80,11 +80,15 @@ func (g *Group) answer() recovery.Answer {
 	a := recovery.Answer{
 		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
 		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
-		Disk: g.disk, Trusted: g.Trusted(), Logged: g.loggedVoters(),
+		Disk: g.disk, Trusted: g.Trusted(), Restarted: !g.hasRun, Logged: g.loggedVoters(),
 	}
 	// The clock matters only if a struck machine has a bootstrap that nobody else remembers.
 	byClock := uint64(g.Clock.Physical()) / 1000 * termsPerBootstrap
 	a.Term = max(m.term, a.Last.Term, a.Promised, byClock)
+	// What has not reached a hung disk was never acknowledged, and is no reason to wait for it.
+	if g.Peers.Hung(g.self) && g.durable.Before(a.Last) {
+		a.Last = g.durable
+	}
 	if m.raft != nil {
 		a.Running = votersOf(g.voters)
 	}

@@ -190,6 +190,7 @@ func (g *Group) install(snapshot mark, from *download) {
 	m.appends++
 	g.noteWritten(snapshot.applied.Term)
 	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
+	g.noteWhenDurable()
 	g.writes.after(func() { g.discard(old) })
 	g.changes = nil
 	if err := g.restore(); err != nil {

@@ -259,22 +259,25 @@ func (p *Peers) route(to topology.NodeID) topology.NodeID {
 	if here == there || p.linked(to) {
 		return to
 	}
-	if via, found := p.linkedIn(here.Third(there)); found {
-		return via
-	}
-	if _, reachable := p.linkedIn(there); reachable {
-		if via, found := p.linkedIn(here); found {
+	// A neighbour that is unwell is slow at best, but it may be the only one left.
+	for _, minHealth := range [...]Health{Convalescent, Unwell} {
+		if via, found := p.linkedIn(here.Third(there), minHealth); found {
 			return via
+		}
+		if _, reachable := p.linkedIn(there, Unwell); reachable {
+			if via, found := p.linkedIn(here, minHealth); found {
+				return via
+			}
 		}
 	}
 	return to
 }
 
 // linkedIn returns a neighbour in a region that could pass a frame on. Different nodes pick different ones.
-func (p *Peers) linkedIn(region hlc.Region) (via topology.NodeID, found bool) {
+func (p *Peers) linkedIn(region hlc.Region, minHealth Health) (via topology.NodeID, found bool) {
 	for offset := range p.neighbours {
 		via = p.neighbours[(int(p.self)+offset)%len(p.neighbours)]
-		if p.regionOf(via) == region && p.linked(via) && p.all[via].health != Unwell {
+		if p.regionOf(via) == region && p.linked(via) && p.all[via].health >= minHealth {
 			return via, true
 		}
 	}

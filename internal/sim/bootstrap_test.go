@@ -183,3 +183,27 @@ func TestALogFromBeforeEarlierMovesDoesNotShowWhoHasNeverVoted(t *testing.T) {
 		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
 	})
 }
+
+// The voter that was left out still has a proven log which says that nothing can be committed without it.
+func TestAVoterThatWasLeftOutProvesNothingAlone(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		emptied, leftOut, keeper := s.cast(us)
+		healRegion := s.isolate(s.in(us)...)
+		keeper.Kill()
+		s.Sleep(20 * time.Second)
+		leftOut.Kill()
+		keeper.Start()
+		s.Sleep(3 * time.Second)
+		s.trust(us)
+		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
+		healKeeper := s.isolate(keeper)
+		emptied.ReplaceDisk(world.EmptyImage())
+		leftOut.Start()
+		emptied.Start()
+		s.Sleep(3 * time.Second)
+		healKeeper()
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}

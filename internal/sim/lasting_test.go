@@ -94,3 +94,20 @@ func TestAHungLeaderDoesNotOutrunItsFollowers(t *testing.T) {
 		free()
 	})
 }
+
+// All three run, but the one whose disk has just hung proposes the bootstrap. Its entry never reaches a disk or a
+// peer, so it must not make that log the best.
+func TestAHungProposerDoesNotStopTheNextBootstrap(t *testing.T) {
+	stageLasting(t, 3, func(s scene, judge func(time.Duration)) {
+		heal := s.isolate(s.in(us)...)
+		for _, machine := range s.in(us) {
+			machine.Crash()
+			machine.Start()
+		}
+		judge(3 * time.Second)
+		free := s.in(us)[0].HangDisk()
+		heal()
+		judge(0)
+		free()
+	})
+}

@@ -140,6 +140,12 @@ var mutants = []mutant{
 		"for index, region := range e.region.Others() {\nr := &e.remotes[region]\n" +
 			"other := &e.remotes[e.region.Others()[1-index]]\n" +
 			"if r.answers[e.region] != e.question && other.answers[e.region] == e.question {\ncontinue\n}\n"},
+	{"absent-witness", "TestAVoterThatWasLeftOutProvesNothingAlone", "",
+		"consensus/recovery/decide.go", "(!m.Restarted || seconded)", "(true || seconded)"},
+	{"gap", "TestAStrongWriteOutlivesItsPublication", "",
+		"regional/gap.go", "if from != 0 {", "if false {"},
+	{"strong-fence", "TestAnOfferAtTheBarrierBringsNoDestroyedWriteBack", "",
+		"agreed/agreed.go", "barrier.Epoch <= m.fenced[barrier.Region]", "barrier.Epoch == 0"},
 	{"stream-fence", "TestABatchFromALostHistoryIsFencedOff", "",
 		"regional/stream.go", "batch.Live && batch.Epoch <= position.Fenced", "false"},
 	{"trust-behind", "TestTrustDoesNothingForDisksThatAreKnownToBeBehind", "",

@@ -230,7 +230,14 @@ func provenVacancy(members []Member) (Voters, bool) {
 		superseded := slices.ContainsFunc(members, func(other Member) bool {
 			return m.Last.Before(other.Last) && other.Logged.Vacancy() != vacant
 		})
-		if m.Disk == Proven && settled && !superseded && vacant != m.Machine && m.Logged.Names(m.Machine) {
+		// An operator may have had the group go on without a member while it was down. The other voter's log
+		// would show that, but only if its disk has not gone back.
+		seconded := slices.ContainsFunc(members, func(other Member) bool {
+			isOtherVoter := other.Machine != m.Machine && other.Machine != vacant && m.Logged.Names(other.Machine)
+			return isOtherVoter && (other.Disk == Proven || other.Trusted)
+		})
+		informed := !superseded && (!m.Restarted || seconded)
+		if m.Disk == Proven && settled && informed && vacant != m.Machine && m.Logged.Names(m.Machine) {
 			return m.Logged, true
 		}
 	}

@@ -31,6 +31,7 @@ var (
 var traits = map[string]func(*Member){
 	"proven":   func(*Member) {},
 	"voting":   func(m *Member) { m.ID, m.Running = NewID(m.Machine, 0), m.Logged },
+	"back":     func(m *Member) { m.Restarted = true },
 	"led":      func(m *Member) { m.Led = true },
 	"rebooted": func(m *Member) { m.Disk = Unproven },
 	"trusted":  func(m *Member) { m.Disk, m.Trusted = Unproven, true },
@@ -168,6 +169,11 @@ func TestOneProvenDiskIsEnoughBesideAVacantSlot(t *testing.T) {
 		{"filling ahead, absent, proven", "await [1], trustable"},
 		{"vacant ahead, vacant hung, proven", "await [1], trustable"},
 		{"vacant ahead, struck, proven", "bootstrap by 0 with [0 2]"},
+		// A voter that has been down may have been left out meanwhile.
+		{"vacant back, empty, absent", "await [2]"},
+		{"vacant back, vacant rebooted, absent", "await [2], trustable"},
+		{"vacant back, vacant back, absent", "bootstrap by 0 with [0 1], kept"},
+		{"vacant back, vacant trusted, absent", "bootstrap by 0 with [0 1], kept"},
 		// A later log shows that the slot was filled.
 		{"vacant, empty, ahead", "bootstrap by 2 with [0 1 2]"},
 		{"vacant, rebooted ahead, absent", "await [2], trustable"},

@@ -40,6 +40,6 @@
 // An operator can stand in for a proof. Trusting a disk makes it count as proven, and striking a machine
 // excuses its absence under rule 3. Either way the Doubt is recorded as it stood without the operator's word.
 //
-// Either word can also fill a vacant slot in the absence of one of the two voters. If that one returns still proven,
-// its log misleads rule 2 unless a later log is present to supersede it. A reboot takes its proof away.
+// Either word can also fill a vacant slot in the absence of one of the two voters, whose log then misleads rule 2.
+// So a voter that has been down counts there only together with the other's proven or trusted disk.
 package recovery

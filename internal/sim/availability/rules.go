@@ -88,9 +88,11 @@ func (m *Model) hasQuorum(log group) bool {
 		if !away.mayBeEvicted() {
 			continue
 		}
-		// Without its vote every entry is on both of the others, so both are needed and one proof is enough.
+		// Without its vote every entry is on both of the others, so both are needed.
+		// One proof is enough, from a process that has stayed up.
 		rest := slices.DeleteFunc(slices.Clone(log), func(one member) bool { return one.id == away.id })
-		if !rest.all(m.present) || rest.count(counts) == 0 {
+		stayedUp := func(one member) bool { return one.seated && counts(one) }
+		if !rest.all(m.present) || rest.count(stayedUp) == 0 && !rest.all(counts) {
 			return false
 		}
 		if away.evicted {
