@@ -155,7 +155,8 @@ func (g *Group) handOver() {
 		if g.slowQuorumTrip() > 0 {
 			return // a mere preference is not worth a slow election
 		}
-		candidates, needed, patience = candidates[:slices.Index(candidates, g.self)], peers.Well, 3*patience
+		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
+		needed, patience = peers.Well, 3*patience
 	}
 	underWay := m.raft.BasicStatus().LeadTransferee != raft.None
 	if underWay || g.Clock.Since(m.leading.handedOverAt) < patience || len(g.voters.VotersOutgoing) > 0 {

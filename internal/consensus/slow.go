@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // A group's timers assume that a majority answers within a heartbeat or two. When one member is absent and another
@@ -46,6 +47,12 @@ func (g *Group) majorityTrip(voters []uint64) time.Duration {
 		return trips[last]
 	}
 	return 0
+}
+
+// answersLate reports whether the way to a member and back is longer than an election waits.
+// It may think itself well all the same, if only its link with this region is slow.
+func (g *Group) answersLate(member topology.NodeID) bool {
+	return g.Peers.RoundTrip(member) > 4*g.config.Heartbeat
 }
 
 // mayAcknowledge reports whether another member's ID can answer, as far as this one knows.

@@ -35,9 +35,24 @@ func (o Origins) Has(region hlc.Region) bool { return o&(1<<region) != 0 }
 
 // flows is what an aggregator knows of one origin's streams.
 type flows struct {
-	// latestAt is when any of them last flowed, and since is when that began to be so without a lapse.
-	since, latestAt time.Duration
-	shards          []flow
+	// flowing is the spell in which some of them have flowed, and witnessed that in which the third region has been heard.
+	flowing, witnessed spell
+	shards             []flow
+}
+
+// spell is the latest stretch of time in which something has kept happening without a lapse.
+type spell struct{ since, latestAt time.Duration }
+
+func (s *spell) extend(now time.Duration) {
+	if now-s.latestAt > flowLapse {
+		s.since = now
+	}
+	s.latestAt = now
+}
+
+// outlasts reports whether the spell has gone on for stoppedAfter beyond a moment.
+func (s *spell) outlasts(moment time.Duration) bool {
+	return s.latestAt-max(moment, s.since) > stoppedAfter
 }
 
 type flow struct {
@@ -58,10 +73,7 @@ func (t *Tracker) hearFlowing(shard topology.ShardID, origins Origins) {
 			continue
 		}
 		f := &t.flows[origin]
-		if now-f.latestAt > flowLapse {
-			f.since = now
-		}
-		f.latestAt = now
+		f.flowing.extend(now)
 		f.shards[shard].at = now
 	}
 }
@@ -71,14 +83,21 @@ func (t *Tracker) findStopped(aggregating bool) {
 	for _, origin := range t.region.Others() {
 		f := &t.flows[origin]
 		if !aggregating {
-			f.since = t.clock.Elapsed()
+			f.flowing.since, f.witnessed.since = t.clock.Elapsed(), t.clock.Elapsed()
 		}
 		for shard := range f.shards {
 			one := &f.shards[shard]
 			// When a whole region goes, no shard is left to flow for so much longer than the rest.
-			silent := f.latestAt-max(one.at, f.since) > stoppedAfter
-			trailing := t.shards[shard][origin].Add(rejoinWithin) < t.frontier[origin]
-			stopped := aggregating && (silent || (one.stopped && trailing))
+			silent := f.flowing.outlasts(one.at)
+			closed := t.shards[shard][origin]
+			// If the third region had the shard's writes as far as its frontier, it would have relayed them by now.
+			// So it has passed the shard, and its own writes may depend on what lies beyond.
+			overtaken := closed <= t.frontier[origin] && closed < t.abroad[origin] && f.witnessed.outlasts(one.at)
+			if overtaken {
+				t.Need(origin, t.abroad[origin])
+			}
+			trailing := closed.Add(rejoinWithin) < t.frontier[origin]
+			stopped := aggregating && (silent || overtaken || (one.stopped && trailing))
 			t.stale = t.stale || stopped != one.stopped
 			one.stopped = stopped
 		}

@@ -24,6 +24,7 @@ func servingMachine(t testing.TB, region hlc.Region) *Machine {
 		t.Fatal(err)
 	}
 	m.Apply(Resume(0))
+	m.Apply(CloseGaps(m.gapsOpened, hlc.Vector{}))
 	return m
 }
 

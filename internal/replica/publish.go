@@ -96,7 +96,7 @@ func (r *Replica) share(lacking regional.Publication, result outcome) {
 func (r *Replica) submitPublications() {
 	for _, open := range r.publications {
 		const patience = 10 * regionalHeartbeat
-		deadline := r.Clock.Elapsed() + patience
+		deadline := r.Clock.Elapsed() + patience + r.regionalLog.Slowness()
 		for _, result := range open.outcomes {
 			deadline = min(deadline, result.call.Deadline)
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus"
@@ -10,6 +12,9 @@ import (
 
 var errResweeping = command.Errorf(command.NoQuorum,
 	"a region has been recovering, and this one is checking that it has every strong write; retry, or run tidemark status")
+
+// fenceTimeout is long enough for a replica that hears the strong log only seconds late.
+const fenceTimeout = 10 * time.Second
 
 // resweeper closes the regional machine's gaps, on its leader:
 //
@@ -50,7 +55,7 @@ func (r *Replica) resweep() {
 func (r *Replica) fenceStrongLog(gaps uint64) {
 	s, term := &r.resweeper, r.regionalLog.Term()
 	s.busy = true
-	deadline := r.Clock.Elapsed() + housekeepingPatience + r.strongLog.Slowness()
+	deadline := r.Clock.Elapsed() + fenceTimeout
 	r.strongLog.Submit(agreed.Fence(r.regional.Fenced()), deadline, func(fate consensus.Fate) {
 		s.busy = false
 		if fate == consensus.Applied {
@@ -74,16 +79,4 @@ func (r *Replica) republish() {
 			s.checked = through
 		}
 	})
-}
-
-// renewIfFenced begins a new epoch if the strong log has fenced off the present one. That happens when a region's
-// question is answered after an operator's word has already let it resume.
-func (r *Replica) renewIfFenced() {
-	fenced := r.agreed.Fenced()[r.region]
-	if r.renewing || !r.Serving() || fenced < r.regional.Position(r.region).Epoch {
-		return
-	}
-	r.renewing = true
-	deadline := r.Clock.Elapsed() + housekeepingPatience
-	r.regionalLog.Submit(regional.Renew(fenced), deadline, func(consensus.Fate) { r.renewing = false })
 }

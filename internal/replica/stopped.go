@@ -24,14 +24,22 @@ type streamWatch struct {
 
 func (r *Replica) watchStreams() {
 	closed, frontier := r.regional.Closed(), r.Frontier.Frontier()
-	// A replica that is out of touch with its leader cannot tell what the shard has received.
-	inTouch := r.regionalLog.Current() && !r.regionalLog.Leaderless(0)
+	inTouch := r.inTouch()
 	for _, origin := range r.region.Others() {
 		watch := &r.streams[origin]
 		if !inTouch || closed[origin] != watch.closed || closed[origin] >= frontier[origin] {
 			*watch = streamWatch{closed: closed[origin], liveAt: r.Clock.Elapsed()}
 		}
 	}
+}
+
+// inTouch reports whether this replica hears from its leader, without which it cannot tell what the shard has received.
+func (r *Replica) inTouch() bool { return r.regionalLog.Current() && !r.regionalLog.Leaderless(0) }
+
+// passedOver reports whether the frontier has reached a time in another region's writes without this shard.
+func (r *Replica) passedOver(origin hlc.Region, through hlc.Timestamp) bool {
+	closed := r.regional.Position(origin).Closed
+	return origin != r.region && closed < through && through <= r.Frontier.Frontier()[origin] && r.inTouch()
 }
 
 // cannotReceive reports whether a past needs more of a stream that has stopped.

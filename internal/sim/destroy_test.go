@@ -131,6 +131,25 @@ func TestAStrongWriteOutlivesItsPublication(t *testing.T) {
 	})
 }
 
+// So many publications are destroyed that ap has resumed long before anyone has published the last of them again.
+func TestATokenWaitsForTheSweepThatFollowsARecovery(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		bystander, resume := s.stallStreams(0, ap)
+		s.Together(2000, func(index int) { s.raw(bystander, strong, "SET", fmt.Sprint("earlier", index), "v") })
+		shopper := s.visitAt(bystander)
+		shopper.gets(strong, "SET k new", "OK")
+		for _, machine := range s.Machines {
+			machine.DiskDelay = 40 * time.Millisecond
+		}
+		s.destroy(ap, emptyDisks)
+		resume()
+		s.Together(hlc.Regions, func(region int) {
+			s.comesToGet(func() *visitor { return shopper.handTo(hlc.Region(region)) }, "GET k", "new")
+		})
+	})
+}
+
 // A strong read has offered the write to the strong leader, which holds it at the barrier. When ap
 // resumes, its stream closes over the write's time without it, and that lifts the barrier.
 func TestAnOfferAtTheBarrierBringsNoDestroyedWriteBack(t *testing.T) {

@@ -61,7 +61,9 @@ func (r *run) leaders(witness *world.Machine, shard topology.ShardID) (strong, r
 // healthy reports whether a node has caught up and hears all its peers.
 func healthy(m *world.Machine) bool {
 	report := m.Status()
-	repairing := slices.ContainsFunc(report.Replicas, func(replica status.Replica) bool { return replica.Repairing })
+	repairing := slices.ContainsFunc(report.Replicas, func(replica status.Replica) bool {
+		return replica.Repairing || replica.Resweeping
+	})
 	return report.Ready && len(report.Silent) == 0 && !repairing
 }
 

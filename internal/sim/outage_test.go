@@ -380,3 +380,25 @@ func TestAKilledLeaderIsReplacedBeforeItsSilenceWouldShow(t *testing.T) {
 		roster[0].Start()
 	})
 }
+
+// eu has passed the stopped shard while ap was away, and then loses the rest of us. Its writes depend on what lies beyond.
+func TestARegionThatWasAwayPassesAShardThatTheOtherHasPassed(t *testing.T) {
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		const stopped, healthy = 0, 2
+		healAP := s.isolate(s.in(ap)...)
+		dead := s.roster(stopped, us)[:2]
+		s.cutPower(dead...)
+		s.Sleep(4 * time.Second)
+		shopper, key := s.visitAt(s.roster(healthy, us)[0]), s.keyIn(healthy, "cart")
+		shopper.gets(causal, "SET "+key+" us", "OK")
+		shopper = shopper.handTo(eu)
+		shopper.gets(causal, "SET "+key+" eu", "OK")
+		healUS := s.isolate(s.in(us)...)
+		s.Sleep(2 * time.Second)
+		healAP()
+		s.comesToGet(func() *visitor { return shopper.handTo(ap) }, "GET "+key, "eu")
+		healUS()
+		restart(dead...)
+	})
+}

@@ -15,9 +15,11 @@ func TestAWriteAfterRecoveryFollowsThoseTakenBack(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		s.Sleep(2 * time.Second)
 		backups := backUp(s.in(us))
-		for lag := time.Duration(0); lag < 8*time.Second; lag += 20 * time.Millisecond { // ap's link to eu congests
+		// The link that carries ap's stream to eu congests. The others must not, since us needs the strong log to recover.
+		shipper := s.roster(0, ap)[0]
+		for lag := time.Duration(0); lag < 8*time.Second; lag += 20 * time.Millisecond {
 			s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
-				if from.Region == ap && to.Region == eu {
+				if from == shipper && to.Region == eu {
 					return lag
 				}
 				return 0

@@ -39,6 +39,9 @@ type Replica struct {
 	BacklogBytes uint64 `json:"backlog_bytes"`
 	// Repairing is true while the region checks or rebuilds its copy from the others.
 	Repairing bool `json:"repairing,omitempty"`
+	// Resweeping is true while the region checks that it has every strong write, after some region has recovered.
+	// Tokens that name that region's later writes wait for it.
+	Resweeping bool `json:"resweeping,omitempty"`
 	// Forked means that the region went on, by an operator's word, from disks that had in fact gone back, and
 	// reused timestamps that the others had passed. Its copy of the shard has stopped for good, and must be emptied.
 	Forked bool `json:"forked,omitempty"`

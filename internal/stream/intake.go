@@ -48,6 +48,9 @@ func (e *Exchange) onBatch(batch regional.Batch) {
 	if batch.After > accepted || batch.Closed <= accepted || in.waitingBytes > 2*windowChunks*e.ChunkBytes {
 		return // the sender goes back when it sees no progress
 	}
+	if e.awaitsStrongFence(batch.Origin) {
+		return
+	}
 	e.Clock.Observe(batch.Closed)
 	command := regional.Receive(batch)
 	in.accepted, in.waiting, in.waitingBytes = batch.Closed, append(in.waiting, command), in.waitingBytes+len(command)

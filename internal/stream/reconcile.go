@@ -9,10 +9,11 @@ import (
 // A region whose log may have lost writes asks the other two how much of its stream they hold:
 //
 //  1. Its leader puts a random question in its reports.
-//  2. Another region's leader commits a fence in both logs, and only then puts the question among its answers. So
-//     the positions in that report are not a deposed leader's, and no batch from the lost history can add to them.
+//  2. Another region's leader commits a fence, and only then puts the question among its answers. So the
+//     positions in that report are not a deposed leader's, and no batch from the lost history can add to them.
 //     Only the third region's relays can, so the question is asked again if that one may have gone back.
-//  3. With both answers, and once it has taken back as much as either holds, the region resumes in a new epoch.
+//  3. Those leaders put their fences in the strong log too, which then merges nothing more from the lost history.
+//  4. With both answers, one fence in the strong log, and as much as either holds, the region resumes in a new epoch.
 //
 // One answer is not enough, since the other region may be the only one that has the latest writes.
 
@@ -34,13 +35,15 @@ func (e *Exchange) askAgain() { e.question = e.Random.Uint64() | 1 }
 
 // reconciled reports whether both other regions have answered, and this one has all that they hold.
 func (e *Exchange) reconciled() bool {
+	fence := hlc.Never
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
 		if r.answers[e.region] != e.question || r.streams[e.region].Closed > e.Machine.Position(e.region).Closed {
 			return false
 		}
+		fence = min(fence, r.streams[e.region].Fenced)
 	}
-	return !e.repair.wanted
+	return !e.repair.wanted && e.FencedInStrongLog()[e.region] >= fence
 }
 
 // answer commits a fence for a region's question, if it has one that is not yet answered.
@@ -63,14 +66,21 @@ func (e *Exchange) answer(region hlc.Region) {
 	})
 }
 
+// awaitsStrongFence reports whether an origin's stream has a gap that the strong log has yet to let this region sweep.
+// The stream then stands still. Whoever read a write from beyond the gap would be refused for as long as that lasted.
+func (e *Exchange) awaitsStrongFence(origin hlc.Region) bool {
+	return e.Machine.HasGap(origin) && e.FencedInStrongLog()[origin] < e.Machine.Position(origin).Fenced
+}
+
 // checkEpoch acts on what another region says of this one's stream, once this one is adding to it again.
 func (e *Exchange) checkEpoch(theirs regional.Position) {
+	fenced := max(theirs.Fenced, e.FencedInStrongLog()[e.region])
 	switch m := e.Machine; {
 	case m.Reconciling() || m.Forked():
 	case m.ForksFrom(theirs):
 		e.submitOnce(regional.Halt(theirs))
-	case theirs.Fenced >= m.Position(e.region).Epoch:
-		e.submitOnce(regional.Renew(theirs.Fenced))
+	case fenced >= m.Position(e.region).Epoch:
+		e.submitOnce(regional.Renew(fenced))
 	}
 }
 

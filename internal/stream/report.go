@@ -66,7 +66,7 @@ func (e *Exchange) ownReport() report {
 		held.retainedAfter, held.last, _ = m.Retained(origin)
 		if source := &e.remotes[origin]; origin != e.region {
 			held.wanted = !e.heard(origin) || source.reconciling() || source.streams[origin].retainedAfter > held.Closed
-			if source.reconciling() && e.FencedInStrongLog()[origin] >= held.Fenced {
+			if source.reconciling() {
 				own.answers[origin] = source.answered
 			}
 		}

@@ -142,7 +142,7 @@ var mutants = []mutant{
 			"if r.answers[e.region] != e.question && other.answers[e.region] == e.question {\ncontinue\n}\n"},
 	{"absent-witness", "TestAVoterThatWasLeftOutProvesNothingAlone", "",
 		"consensus/recovery/decide.go", "(!m.Restarted || seconded)", "(true || seconded)"},
-	{"gap", "TestAStrongWriteOutlivesItsPublication", "",
+	{"gap", "TestATokenWaitsForTheSweepThatFollowsARecovery", "",
 		"regional/gap.go", "if from != 0 {", "if false {"},
 	{"strong-fence", "TestAnOfferAtTheBarrierBringsNoDestroyedWriteBack", "",
 		"agreed/agreed.go", "barrier.Epoch <= m.fenced[barrier.Region]", "barrier.Epoch == 0"},

@@ -68,6 +68,10 @@ type shard struct {
 	// unconfirmed means that a region's log may have been formed again on unproven disks, and that its copy may
 	// not yet have been checked against both other regions.
 	unconfirmed [hlc.Regions]bool
+	// unswept means that some copy has been unconfirmed since the strong log last surely worked.
+	unswept bool
+	// passed means that the shard may have stopped in a region that was in reach, and not have caught up since.
+	passed [hlc.Regions]bool
 }
 
 type group []member
@@ -123,10 +127,15 @@ func (m *Model) Observe(now time.Duration, facts Facts) {
 		for region, log := range s.regional {
 			log.follow(before, facts)
 			if !m.hasQuorum(log) && !log.majority(member.vouchedFor) {
-				s.unconfirmed[region] = true
+				s.unconfirmed[region], s.unswept = true, true
 			}
 			if log.trustedNow(before, facts) {
 				s.unconfirmed[region] = false
+			}
+		}
+		for region := range hlc.Region(hlc.Regions) {
+			if !facts.CutOff[region] && !m.Weak(topology.ShardID(index), region) {
+				s.passed[region] = true
 			}
 		}
 	}
@@ -219,12 +228,14 @@ func (m *Model) settle(id topology.ShardID) {
 		log := s.regional[region]
 		log.rejoin(m.present)
 		s.unconfirmed[region] = false
+		s.passed[region] = s.passed[region] && m.facts.CutOff[region]
 		if index, alone := m.soleAbsentee(log); alone && m.now-m.changedAt >= maxEviction {
 			log[index].evicted = true
 		}
 	}
 	if m.StrongLogWorks(id) {
 		s.strong.rejoin(m.presentInMajority)
+		s.unswept = slices.Contains(s.unconfirmed[:], true)
 	}
 }
 

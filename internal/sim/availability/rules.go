@@ -37,14 +37,15 @@ func (m *Model) Paired(id topology.ShardID, region hlc.Region) bool {
 }
 
 // Whole reports whether a shard serves in every region that is not cut off. It then owes requests there
-// that carry tokens from any of those regions, and from any other whole shard.
+// that carry tokens from any of those regions, and from any other whole shard. A shard that had stopped
+// in a region before that was cut off is still stopped, for the others.
 func (m *Model) Whole(id topology.ShardID) bool {
 	for region := range hlc.Region(hlc.Regions) {
-		if !m.facts.CutOff[region] && !m.Weak(id, region) {
+		if cutOff := m.facts.CutOff[region]; (cutOff && m.shards[id].passed[region]) || (!cutOff && !m.Weak(id, region)) {
 			return false
 		}
 	}
-	return true
+	return !m.shards[id].unswept || m.StrongLogWorks(id)
 }
 
 // Connected reports whether two regions can talk.
