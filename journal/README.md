@@ -35,6 +35,7 @@ On a quiet one the same commit held 20,000 ops/s in three runs of three, with a 
 - [Refusing until the disks are proven](refuse-until-proven.md)
 - [Bootstrapping from a proven majority, and vacant slots](bootstrap.md)
 - [Sweeping again after a region has lost writes](resweep.md)
+- [One shard's trouble stays its own](stopped-shards.md)
 - [A cut that outlasts the backlog](backlog-overflow.md)
 - [Commands on several keys](several-keys.md)
 - [A numeric cursor over rows in key order](scan.md)

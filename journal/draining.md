@@ -88,3 +88,12 @@ searched the disk while the filter was rebuilt. Stacks show that a restarted nod
 counted only bytes; it now also ends after 128 such reads. The longest turn after a restart under load was 110 ms
 without that and 70 ms with it, on different nodes that held the same shards. An entry is never split, so one with many uncached keys still makes a long turn.
 In that run, where six nodes restarted together, a second's p99 was still up to 1.3 s; we did not find why.
+
+## At full load
+
+Nine machines of eight cores, with a backlog of about ten million writes and `shop` left on at 400,000 ops/s, in one run, and a second for the profile.
+`ap` had caught up 56 s after the heal, and about a million requests failed there; `us` and `eu` took 26 s, and failed only tokens that crossed.
+
+A ten-second profile of a node in `ap` has its core 90% busy: 4.0 s revealing, 1.4 s polling requests that wait for the frontier, and 1.6 s applying commands.
+Beside it, checkpoints took 4.9 s of other cores, half of that in sorting. So pacing alone could end the failures but not reach 30 s:
+at 2.5 µs a write, what the live load leaves of one core needs over a minute for 16 million (reasoned). The work has to be avoided, or spread over cores.

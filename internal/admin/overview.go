@@ -176,7 +176,7 @@ func (o *Overview) findStoppedCopies() {
 }
 
 func (o *Overview) findNodeProblems() {
-	var joining []string
+	var joining, resweeping []string
 	hearers := map[string][]string{} // those who cannot hear the same running nodes
 	for _, answer := range o.Nodes {
 		report := answer.Report
@@ -205,6 +205,8 @@ func (o *Overview) findNodeProblems() {
 		}
 		if !report.Ready {
 			joining = append(joining, answer.Name)
+		} else if report.resweeping() {
+			resweeping = append(resweeping, answer.Name)
 		}
 		if unheard := strings.Join(slices.DeleteFunc(slices.Clone(report.Silent), o.isDown), ", "); unheard != "" {
 			hearers[unheard] = append(hearers[unheard], answer.Name)
@@ -212,6 +214,10 @@ func (o *Overview) findNodeProblems() {
 	}
 	for _, unheard := range slices.Sorted(maps.Keys(hearers)) {
 		o.addProblem(fmt.Sprintf("%s cannot hear the running %s.", strings.Join(hearers[unheard], ", "), unheard), "Check the network between them, and their logs.")
+	}
+	if len(resweeping) > 0 {
+		o.addProblem("Checking strong writes after a region's recovery: "+strings.Join(resweeping, ", ")+".",
+			"That region's new tokens are refused there meanwhile. It needs the strong logs, and that region to serve.")
 	}
 	if len(joining) > 0 {
 		o.addProblem("Not caught up: "+strings.Join(joining, ", ")+".", "Wait for this before restarting another node.")

@@ -73,7 +73,7 @@ func condition(report *Report) string {
 		return "disk full"
 	case slices.ContainsFunc(report.Replicas, func(replica status.Replica) bool { return replica.Repairing }):
 		return "repairing"
-	case slices.ContainsFunc(report.Replicas, func(replica status.Replica) bool { return replica.Resweeping }):
+	case report.resweeping():
 		return "checking strong writes"
 	case !report.Ready:
 		return "not ready"

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
@@ -92,4 +93,8 @@ func (r *Report) Obstacle(level command.Level) string {
 		return "not every log here has its vote back and is in touch with its leader"
 	}
 	return ""
+}
+
+func (r *Report) resweeping() bool {
+	return slices.ContainsFunc(r.Replicas, func(replica status.Replica) bool { return replica.Resweeping })
 }
