@@ -13,15 +13,33 @@ import (
 type gaps struct {
 	// gapFrom is, for each origin, the first time that is in doubt, or zero.
 	gapFrom hlc.Vector
+	// gapEpoch is, for each origin, the epoch that the gap follows. Whatever still arrives from that one is whole.
+	gapEpoch hlc.Vector
 	// gapsOpened counts them, so that a sweep closes only those from before it began.
 	gapsOpened uint64
 }
 
-func (g *gaps) openGap(origin hlc.Region, from hlc.Timestamp) {
-	if g.gapFrom[origin] == 0 || from < g.gapFrom[origin] {
-		g.gapFrom[origin] = from
+// openGap starts a gap where an origin's stream now ends, unless an earlier one is open.
+func (m *Machine) openGap(origin hlc.Region) {
+	if !m.HasGap(origin) {
+		m.gapFrom[origin], m.gapEpoch[origin] = m.streams[origin].Closed+1, m.streams[origin].Epoch
+	}
+	m.gapsOpened++
+}
+
+// openAllGaps is for a region that has lost history of its own, which may have had gaps open in any stream.
+func (g *gaps) openAllGaps() {
+	for origin := range g.gapFrom {
+		g.gapFrom[origin], g.gapEpoch[origin] = 1, hlc.Max
 	}
 	g.gapsOpened++
+}
+
+// narrowGap must be called when an origin's stream has been closed further.
+func (m *Machine) narrowGap(origin hlc.Region) {
+	if position := &m.streams[origin]; m.HasGap(origin) && position.Epoch == m.gapEpoch[origin] {
+		m.gapFrom[origin] = position.Closed + 1
+	}
 }
 
 // beforeGaps returns the part of a past that is earlier than every gap.

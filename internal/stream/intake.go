@@ -48,7 +48,7 @@ func (e *Exchange) onBatch(batch regional.Batch) {
 	if batch.After > accepted || batch.Closed <= accepted || in.waitingBytes > 2*windowChunks*e.ChunkBytes {
 		return // the sender goes back when it sees no progress
 	}
-	if e.awaitsStrongFence(batch.Origin) {
+	if batch.Epoch != e.Machine.Position(batch.Origin).Epoch && e.awaitsStrongFence(batch.Origin) {
 		return
 	}
 	e.Clock.Observe(batch.Closed)

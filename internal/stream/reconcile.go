@@ -67,7 +67,7 @@ func (e *Exchange) answer(region hlc.Region) {
 }
 
 // awaitsStrongFence reports whether an origin's stream has a gap that the strong log has yet to let this region sweep.
-// The stream then stands still. Whoever read a write from beyond the gap would be refused for as long as that lasted.
+// The stream then stops at the gap. Whoever read a write from beyond the gap would be refused for as long as that lasted.
 func (e *Exchange) awaitsStrongFence(origin hlc.Region) bool {
 	return e.Machine.HasGap(origin) && e.FencedInStrongLog()[origin] < e.Machine.Position(origin).Fenced
 }
