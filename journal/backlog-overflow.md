@@ -15,5 +15,9 @@ arrive, so for a moment after it the shard waits for the frontier.
 Cells merge in any order, so rows from a later moment do no harm as long as the streams are replayed from the earliest moment and nothing shows before the latest. The position is in the
 receiver's log, so either end may change its leader, and the source may be the other region.
 
+**Nothing is trimmed while a copy is wanted.** A later run on real processes still had both healthy regions copy. Our first guess was that they had counted as stalled just after
+the heal; a script for that passed without the mend, which was dropped. In fact `ap` had trimmed its own stream while its source's checkpoint was on its way, so it could only merge.
+Its leader was then paused, and a merge that is given up obliges the others to copy.
+
 **Result.** On real processes, eventual reads in the two healthy regions after the heal went from 93-95% to 100% (`go test -tags outages ./test/outages -run Backlog`).
 `TestACutThatOutlastsTheBacklogCostsTheOtherRegionsNothing` changes both leaders more often than a whole copy would allow.

@@ -92,10 +92,13 @@ func (g *Group) deferTo(request *raftpb.Message) {
 	g.member.election.postpone(g.Clock.Elapsed())
 }
 
-// awaitsNewcomers reports whether the group has only just been bootstrapped, and its slowest
-// participant may still be on its way in. Another bootstrap would only send it back to the start.
+// awaitsNewcomers reports whether the group has only just been bootstrapped, by this member or with its promise,
+// and its slowest participant may still be on its way in. Another bootstrap would only send it back to the start.
 func (g *Group) awaitsNewcomers(participants []recovery.Member, waited time.Duration) bool {
-	if g.member.raft == nil || g.log.Last() != g.member.rejoin.since {
+	m := g.member
+	proposed := m.raft != nil && g.log.Last() == m.rejoin.since
+	promised := m.raft == nil && m.bootstrap.term != 0
+	if !proposed && !promised {
 		return false
 	}
 	// It hears of its ID, fetches the log and answers a probe, which leaves one round trip to spare.

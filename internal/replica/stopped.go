@@ -46,7 +46,7 @@ func (r *Replica) passedOver(origin hlc.Region, through hlc.Timestamp) bool {
 func (r *Replica) cannotReceive(past hlc.Vector) bool {
 	for _, origin := range r.region.Others() {
 		watch := &r.streams[origin]
-		if past[origin] > watch.closed && r.Clock.Since(watch.liveAt) > streamStoppedAfter {
+		if past[origin] > watch.closed && r.Clock.Since(watch.liveAt) > streamStoppedAfter+r.regionalLog.Slowness() {
 			return r.regional.Position(origin).Closed == watch.closed
 		}
 	}

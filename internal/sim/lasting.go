@@ -48,6 +48,10 @@ func (r *run) injectLastingFaults() {
 	if !r.awaitHealthy("stuck: a node does not become ready") {
 		return
 	}
+	if !r.Until(recoveryBound, func() bool { return !slices.ContainsFunc(r.Machines, passesOverAShard) }) {
+		r.Failf("stuck: a shard stays behind the frontier", "although every node is ready")
+		return
+	}
 	e := &episode{oracle: r.newOracle(), shard: r.anyShard(), region: r.anyRegion()}
 	e.play()
 	for len(e.inForce) > 0 {
@@ -280,4 +284,17 @@ func (e *episode) healRegion() {
 	if e.has("lag") || e.has("hang") || e.expectNoGap(stayed, 4*time.Second) {
 		e.freeze(0)
 	}
+}
+
+// passesOverAShard reports whether a shard that a machine leads is still behind its region's frontier, as after a stop.
+// The oracle's model begins with none that is.
+func passesOverAShard(machine *world.Machine) (passes bool) {
+	machine.Visit(func(n *node.Node) {
+		for _, shard := range n.Cluster.Held(machine.ID) {
+			if held := n.Replica(shard); held != nil && held.Logs()[0].Leads() && !held.Received(n.Frontier.Frontier()) {
+				passes = true
+			}
+		}
+	})
+	return passes
 }

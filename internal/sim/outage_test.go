@@ -402,3 +402,29 @@ func TestARegionThatWasAwayPassesAShardThatTheOtherHasPassed(t *testing.T) {
 		restart(dead...)
 	})
 }
+
+// ap's own writes reach the others while its copy's first page is on its way. It must keep them to replay over
+// that page's checkpoint. Otherwise it could only merge, which stops it, and which the others must copy if it is given up.
+func TestARegionThatKeepsWritingStillCopiesAfresh(t *testing.T) {
+	stageAtFullSize(t, func(limits *node.Limits) { limits.BacklogBytes, limits.ChunkBytes = 2000, 200 }, func(s scene) {
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(ap)...)
+		for index := range 400 {
+			s.raw(s.in(us)[0], causal, "SET", fmt.Sprint("key", index), "some value")
+		}
+		s.Sleep(4 * time.Second)
+		for _, machine := range s.except(s.in(ap)) {
+			machine.StateDelay = 300 * time.Millisecond
+		}
+		heal()
+		var copying, afresh bool
+		s.Until(recoveryBound, func() bool {
+			s.raw(s.in(ap)[0], causal, "INCR", "busy")
+			s.in(ap)[0].Visit(func(n *node.Node) {
+				copying, afresh = n.Replica(0).Regional().Copying(), n.Replica(0).Regional().CopiesAfresh()
+			})
+			return copying
+		})
+		s.expect(afresh, "ap does not copy afresh; copying: %v", copying)
+	})
+}

@@ -27,7 +27,8 @@ type trim struct {
 // have to copy its table to get that write, and it could not start afresh from theirs. So in a long cut
 // its stream grows until the disk is full, and the node then refuses writes.
 func (e *Exchange) Trim() (through hlc.Vector) {
-	if !e.active() {
+	// A copy can start afresh only if the streams reach back to its source's checkpoint, which is some time on its way.
+	if !e.active() || e.repair.wanted {
 		return through
 	}
 	for origin := range hlc.Region(hlc.Regions) {
