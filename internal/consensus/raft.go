@@ -246,6 +246,13 @@ func (g *Group) appendToLog(entries []*raftpb.Entry) {
 
 // noteWhenDurable must follow each write that moves the log's end.
 func (g *Group) noteWhenDurable() {
-	last := g.log.Last()
-	g.writes.after(func() { g.durable = last })
+	m, last := g.member, g.log.Last()
+	g.writes.after(func() {
+		g.durable = last
+		// The entries are about to be acknowledged, so an answer that left them out must get no promise.
+		if m.understated {
+			m.understated = false
+			m.appends++
+		}
+	})
 }

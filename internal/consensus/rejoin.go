@@ -88,6 +88,7 @@ func (g *Group) answer() recovery.Answer {
 	// What has not reached a hung disk was never acknowledged, and is no reason to wait for it.
 	if g.Peers.Hung(g.self) && g.durable.Before(a.Last) {
 		a.Last = g.durable
+		m.understated = true
 	}
 	if m.raft != nil {
 		a.Running = votersOf(g.voters)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -106,4 +107,21 @@ func BenchmarkReveal(b *testing.B) {
 		listener.Apply(Cover(0, last))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*turns), "ns/write")
+}
+
+// If its vector were smaller, another region could take a token for covered while the write waited behind the other.
+func TestAWriteDependsOnAllThatThoseTakenBackDid(t *testing.T) {
+	lost, witness, recovering := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, us)
+	cause := witness.increment(t, "cause", hlc.Vector{})
+	lost.Apply(Receive(witness.batchFor(lost)))
+	effect := lost.increment(t, "effect", cause)
+
+	recovering.Bootstrap(1, recovery.Doubt{Needed: 1})
+	recovering.Apply(Receive(witness.batchFor(recovering)))
+	recovering.Apply(Receive(lost.batchFor(recovering)))
+	recovering.Apply(Cover(0, cause))
+	recovering.Apply(Resume(1))
+	if later := recovering.increment(t, "unrelated", hlc.Vector{}); !effect.Within(later) {
+		t.Errorf("a write with the vector %v follows one with %v", later, effect)
+	}
 }

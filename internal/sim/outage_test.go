@@ -428,3 +428,17 @@ func TestARegionThatKeepsWritingStillCopiesAfresh(t *testing.T) {
 		s.expect(afresh, "ap does not copy afresh; copying: %v", copying)
 	})
 }
+
+// The read has nothing to offer or to publish, so only this rule refuses it.
+func TestAShardThatWaitsRefusesStrongReads(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, second, survivor := s.cast(us)
+		s.cutPower(leader, second)
+		second.Start()
+		s.Sleep(6 * time.Second)
+		s.visitAt(survivor).gets(causal, "GET k", "nil")
+		s.visitAt(survivor).gets(strong, "GET k", "NOQUORUM")
+		leader.Start()
+	})
+}
