@@ -68,7 +68,7 @@ type shard struct {
 	// unconfirmed means that a region's log may have been formed again on unproven disks, and that its copy may
 	// not yet have been checked against both other regions.
 	unconfirmed [hlc.Regions]bool
-	// unswept means that some copy has been unconfirmed since the strong log last surely worked.
+	// unswept means that some copy has been unconfirmed and in reach since the strong log last surely worked.
 	unswept bool
 	// passed means that the shard may have stopped in a region that was in reach, and not have caught up since.
 	passed [hlc.Regions]bool
@@ -127,18 +127,32 @@ func (m *Model) Observe(now time.Duration, facts Facts) {
 		for region, log := range s.regional {
 			log.follow(before, facts)
 			if !m.hasQuorum(log) && !log.majority(member.vouchedFor) {
-				s.unconfirmed[region], s.unswept = true, true
+				s.unconfirmed[region] = true
 			}
+			s.unswept = s.unswept || s.asksOthers(hlc.Region(region), facts)
 			if log.trustedNow(before, facts) {
 				s.unconfirmed[region] = false
 			}
 		}
 		for region := range hlc.Region(hlc.Regions) {
-			if !facts.CutOff[region] && !m.Weak(topology.ShardID(index), region) {
+			// The shards of a region that is wholly down stop together, but they need not start together.
+			mayTrail := m.isDown(region, before) || !m.Weak(topology.ShardID(index), region)
+			if mayTrail && !facts.CutOff[region] && !m.isDown(region, facts) {
 				s.passed[region] = true
 			}
 		}
 	}
+}
+
+// asksOthers reports whether a region may be asking the others what they hold, which opens a gap in their copies.
+func (s *shard) asksOthers(region hlc.Region, facts Facts) bool {
+	return s.unconfirmed[region] && !facts.CutOff[region]
+}
+
+func (m *Model) isDown(region hlc.Region, facts Facts) bool {
+	return !slices.ContainsFunc(m.layout.NodesIn(region), func(id topology.NodeID) bool {
+		return facts.Machines[id].Running
+	})
 }
 
 func timeout(before, after Facts) time.Duration {
@@ -235,7 +249,10 @@ func (m *Model) settle(id topology.ShardID) {
 	}
 	if m.StrongLogWorks(id) {
 		s.strong.rejoin(m.presentInMajority)
-		s.unswept = slices.Contains(s.unconfirmed[:], true)
+		s.unswept = false
+		for region := range hlc.Region(hlc.Regions) {
+			s.unswept = s.unswept || s.asksOthers(region, m.facts)
+		}
 	}
 }
 
