@@ -135,6 +135,10 @@ func (g *Group) onPrepare(from topology.NodeID, p prepare) {
 		g.takeNewID()
 		g.member.bootstrap.term = p.term
 		g.promiseTerm(p.term)
+		// This bootstrap may fill a slot whose vacancy the member has yet to fetch, and then go on without it.
+		if logged := g.loggedVoters(); logged.Vacancy() == topology.Nobody || len(logged.Outgoing) > 0 {
+			g.upToDate = false
+		}
 	}
 	reply := func() {
 		promised := promise{term: p.term}

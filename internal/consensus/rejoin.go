@@ -80,7 +80,7 @@ func (g *Group) answer() recovery.Answer {
 	a := recovery.Answer{
 		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
 		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
-		Disk: g.disk, Trusted: g.Trusted(), Restarted: !g.hasRun, Logged: g.loggedVoters(),
+		Disk: g.disk, Trusted: g.Trusted(), Lapsed: !g.upToDate, Logged: g.loggedVoters(),
 	}
 	// The clock matters only if a struck machine has a bootstrap that nobody else remembers.
 	byClock := uint64(g.Clock.Physical()) / 1000 * termsPerBootstrap

@@ -147,7 +147,7 @@ var mutants = []mutant{
 			"other := &e.remotes[e.region.Others()[1-index]]\n" +
 			"if r.answers[e.region] != e.question && other.answers[e.region] == e.question {\ncontinue\n}\n"},
 	{"absent-witness", "TestAVoterThatWasLeftOutProvesNothingAlone", "",
-		"consensus/recovery/decide.go", "(!m.Restarted || seconded)", "(true || seconded)"},
+		"consensus/recovery/decide.go", "(!m.Lapsed || seconded)", "(true || seconded)"},
 	{"gap", "TestATokenWaitsForTheSweepThatFollowsARecovery", "",
 		"regional/gap.go", "if from != 0 {", "if false {"},
 	{"strong-fence", "TestAnOfferAtTheBarrierBringsNoDestroyedWriteBack", "",

@@ -34,8 +34,9 @@ type Answer struct {
 	Disk Disk
 	// Trusted means that an operator has lately said that the disk was not restored. It is never set if the disk is Behind.
 	Trusted bool
-	// Restarted means that the member's process has yet to run Raft. It may have been down for any length of time.
-	Restarted bool
+	// Lapsed means that a vacant slot may have been filled without the member's knowing. It has not run Raft
+	// since its process started, or since it promised a bootstrap while its log showed no vacancy.
+	Lapsed bool
 
 	// Running is the configuration by which the member runs Raft. It is empty while the member does not.
 	Running Voters
@@ -64,7 +65,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Bool(a.Led)
 	w.Byte(byte(a.Disk))
 	w.Bool(a.Trusted)
-	w.Bool(a.Restarted)
+	w.Bool(a.Lapsed)
 	a.Running.Encode(w)
 	a.Logged.Encode(w)
 }
@@ -74,7 +75,7 @@ func DecodeAnswer(r *wire.Reader) Answer {
 	return Answer{
 		ID: r.Fixed(), Appends: r.Uint(), Term: r.Fixed(), Promised: r.Fixed(), MapVersion: r.Uint(),
 		Last: raftlog.DecodePoint(r), Applied: raftlog.DecodePoint(r), Leads: r.Bool(), Led: r.Bool(),
-		Disk: Disk(r.Byte()), Trusted: r.Bool(), Restarted: r.Bool(),
+		Disk: Disk(r.Byte()), Trusted: r.Bool(), Lapsed: r.Bool(),
 		Running: DecodeVoters(r), Logged: DecodeVoters(r),
 	}
 }

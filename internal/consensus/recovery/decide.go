@@ -236,7 +236,7 @@ func provenVacancy(members []Member) (Voters, bool) {
 			isOtherVoter := other.Machine != m.Machine && other.Machine != vacant && m.Logged.Names(other.Machine)
 			return isOtherVoter && (other.Disk == Proven || other.Trusted)
 		})
-		informed := !superseded && (!m.Restarted || seconded)
+		informed := !superseded && (!m.Lapsed || seconded)
 		if m.Disk == Proven && settled && informed && vacant != m.Machine && m.Logged.Names(m.Machine) {
 			return m.Logged, true
 		}

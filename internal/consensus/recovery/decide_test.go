@@ -31,7 +31,7 @@ var (
 var traits = map[string]func(*Member){
 	"proven":   func(*Member) {},
 	"voting":   func(m *Member) { m.ID, m.Running = NewID(m.Machine, 0), m.Logged },
-	"back":     func(m *Member) { m.Restarted = true },
+	"back":     func(m *Member) { m.Lapsed = true },
 	"led":      func(m *Member) { m.Led = true },
 	"rebooted": func(m *Member) { m.Disk = Unproven },
 	"trusted":  func(m *Member) { m.Disk, m.Trusted = Unproven, true },
