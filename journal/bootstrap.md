@@ -41,12 +41,17 @@ vacancy, and then a machine could not get its vote back during a cut (reasoned).
 
 ## Figures
 
-Real processes under `shop`, with three and five nodes a region, single runs on a busy machine: `go test -tags outages ./test/outages`. Before, none recovered.
+Real processes under `shop`, with three and five nodes a region, single runs at 3fef1e0: `go test -tags outages ./test/outages`. Before, none recovered.
 
 | fault | writes work again after |
 | --- | --- |
-| a replica lags by 0.2 s, and another reboots | 1.6 s, 1.2 s |
-| the same with 2 s | 6.8 s, 6.3 s |
-| a machine dead for 30 s, and a second reboots | 1.0 s, 1.0 s |
-| a hung disk, and a neighbour restarts | 1.8 s |
-| a region away, and a pair of leaders cut | 1.0 s, 1.1 s |
+| a replica lags by 0.2 s, and another reboots | 1.5 s, 1.1 s |
+| the same with 2 s | 4.9 s, 4.8 s |
+| a machine dead for 30 s, and a second reboots | 1.3 s, 1.2 s |
+| a hung disk, and a neighbour restarts | 1.2 s, 1.3 s |
+| a region away, and a pair of leaders cut | 1.0 s, 1.0 s |
+
+## Doubts that remain, only reasoned about
+
+- A batch that one region relays is not fenced. It matters only if the origin and the relay both lose their disks while it is still on its way.
+- In a bootstrap with no proof, only the clocks put its term above that of an abandoned history. A snapshot of one, taken with fast clocks, could pass for the best log.

@@ -13,7 +13,10 @@ restored one are the same bit for bit, so any rule that serves the first gives w
 | Always refuse, unless a memento proves the disks or an operator vouches for them (built) | One rule, never stale. A region that *reboots* in a cut needs one command |
 
 **Choice.** The third. Provisional tokens, anchors, the frontier's gaps, the seal and both grace periods went, and so did the oracle's excuse.
-On real processes a region serves 1.1 to 1.4 s after `trust-disks` (`go test -tags outages ./test/outages -run PowerLoss`, single runs).
+On real processes a region serves 0.4 to 0.6 s after `trust-disks` (`go test -tags outages ./test/outages -run PowerLoss`, single runs).
+
+The cost on `shop`, with the other mends of the time, does not show above the noise. In the one pair of three that was quiet for both, d77a6e2 and 863c842 had a write p99 of
+9.5 and 9.2 ms at 400,000 ops/s, and did 24,600 and 25,200 operations a CPU-second (`scripts/benchmarks --rates 200000,400000 --seconds 12 load`). The second pair had 11.0 and 10.4 ms. The first ran on a starved host.
 
 ## What the other regions must say
 

@@ -50,5 +50,13 @@ checkouts and messages, on every key, in a whole region. **Neither meets both ai
 
 Other shards' crossing tokens and checkouts wait for the election and one round trip. On real processes the slowest went from 165 to 385 ms when a leader was killed.
 Of that, 160 ms was the silence after which a follower campaigns. A shorter silence would depose leaders on a busy machine, but a dead process's connections close at once, so a follower now
-takes that as the silence. A false alarm is harmless, as the other follower refuses the pre-vote. In the simulator the slowest checkout, 56 ms with no fault, takes 115 ms when a leader's process dies and 256 ms when its machine does.
+takes that as the silence. A false alarm is harmless, as the other follower refuses the pre-vote. With ten nodes a region, on a quiet machine, over nine kills for each of 05f5c7c and a15775e in turn
+(`go test -tags outages ./test/outages -v -run Failover -wide 10`):
+
+| slowest request to another shard, ms | no fault | before | after |
+| --- | --- | --- | --- |
+| strong | 74 to 103 | 81 to 191 | 76 to 88 |
+| with a token from another region | 124 to 160 | 297 to 375 | 189 to 262 |
+
+That does nothing for a machine that dies silently. In the simulator the slowest checkout, 56 ms with no fault, takes 115 ms when a leader's process dies and 256 ms when its machine does.
 Keeping the other regions' reports on followers would save half a round trip more, for three times the reports (reasoned).

@@ -146,13 +146,15 @@ func (r *run) loseAllButOne() {
 	r.cutPower(victims...)
 	reopen()
 	r.swapDisks(victims)
+	r.ForgetCopiesIn(others[1])
 	r.noteDestruction(others[0])
 	r.noteDestruction(others[1])
 	r.switchOnLater(victims...)
 }
 
 // evacuate closes regions to clients, and reports whether heir has come to hold
-// all that their clients were told. A causal read there is the proof.
+// all that their clients were told, going by a causal read there. A shard that the frontier has
+// passed may still lack some, and noteDestruction then counts those.
 func (r *run) evacuate(heir hlc.Region, regions ...hlc.Region) (reopen func(), safe bool) {
 	setClosed := func(closed bool) {
 		for _, region := range regions {

@@ -122,15 +122,23 @@ func (s *stream) noteSurvivors(position regional.Position) {
 	}
 }
 
+// ForgetCopiesIn stops counting a region's copies of the others' writes. When two regions are destroyed
+// together it must be called for both first, or each would pass for a copy of the other.
+func (w *World) ForgetCopiesIn(region hlc.Region) {
+	for shard := range w.copies.streams {
+		for origin := range hlc.Region(hlc.Regions) {
+			w.copies.streams[shard][origin].held[region] = 0
+		}
+	}
+}
+
 // NoteDestruction works out which of a region's writes have no copy left. All of its machines must be off, with
 // the disks that they will start on. Those of the struck machines do not count.
 //
 // The strong logs need no search. They take in a weaker write only once a second region has it.
 func (w *World) NoteDestruction(region hlc.Region, struck ...*Machine) {
+	w.ForgetCopiesIn(region)
 	for shard := range topology.ShardID(len(w.copies.streams)) {
-		for origin := range hlc.Region(hlc.Regions) {
-			w.copies.streams[shard][origin].held[region] = 0
-		}
 		s, logs := &w.copies.streams[shard][region], w.logsLeft(region, shard, struck)
 		lost := loss{epochs: slices.Clone(s.epochs)}
 		for _, write := range w.copies.writes {
