@@ -48,7 +48,7 @@ stretch by the measured round trip to the nearest majority, and only when that i
 Longer fixed timers were the other option, and were not tried: they would slow every ordinary failover to suit a 2 s lag.
 It also found a swap that could not commit hiding a vacant slot from the next bootstrap, and a hung leader outrunning its followers.
 
-**Still open.** A hung member whose log ends later than the others', in entries that reached no disk, makes a bootstrap wait for it,
-though all three machines run. Status names it, and `trust-disks` ends the wait. The model says that such a group owes service, so about one
-seed in 400 fails. As many fail with four faults at once: a region away, a cut pair, and one dead and one lagging machine beside one of
-that pair. A detour avoids unwell machines, which probably leaves none. So the oracle is not yet part of ordinary seeds.
+**What long runs then found**, each in about one seed in a thousand: a hung member's entries that had reached no disk made a bootstrap wait; a detour avoided the only machine left, as it was unwell;
+a member that lagged proposed a bootstrap of its own just after promising another's; a slow quorum's stream was taken for one that had stopped; and [two faults in passing a shard](stopped-shards.md).
+
+**Still open.** Seven seeds of 50,384 [fail](../docs/fault-runs.md#the-simulator).
