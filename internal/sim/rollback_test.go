@@ -140,6 +140,37 @@ func TestOneOtherRegionsWordIsNotEnough(t *testing.T) {
 	})
 }
 
+// splitRegion parts a region's machines from each other and from nobody else. Its own logs are left with no leader,
+// but a strong leader in another region still reaches every one of them.
+func (s scene) splitRegion(region hlc.Region) (heal func()) {
+	machines := s.in(region)
+	healFirst, healRest := s.Network.Separate(machines[:1], machines[1:]), s.Network.Separate(machines[1:2], machines[2:])
+	s.Sleep(2 * time.Second)
+	return func() { healFirst(); healRest() }
+}
+
+// eu has the write and no leader, and ap answers without it. The strong log works and takes ap's fence, so only
+// the want of eu's answer holds us back.
+func TestARegionWaitsForOneThatIsHeardButCannotAnswer(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		shopper := s.visit(us)
+		shopper.gets(causal, "SET k old", "OK")
+		s.Sleep(4 * time.Second)
+		backups, healAP := backUp(s.in(us)), s.splitRegion(ap)
+		shopper.gets(causal, "SET k new", "OK")
+		shopper.handTo(eu).gets(causal, "GET k", "new")
+		healEU := s.splitRegion(eu)
+		s.restartOn(us, backups)
+		healAP()
+		s.Sleep(8 * time.Second)
+		s.expect(s.counter(ap, "questions answered") > 0, "ap has not answered")
+		shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
+		s.refusesEverything(us, "k")
+		healEU()
+		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
+	})
+}
+
 // eu's machines are in reach, but only a deposed leader among them, which lacks the write, can speak for the shard.
 func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
@@ -162,6 +193,8 @@ func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
 		for end := s.Now() + 10*time.Second; s.Now() < end; s.Sleep(100 * time.Millisecond) {
 			shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
 		}
+		// The strong log is down, and a token would wait for its sweep even if us had resumed.
+		s.refusesEverything(us, "k")
 		healKeepers()
 		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
 	})
@@ -169,22 +202,29 @@ func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
 
 // eu answers without the write, and then has it from ap. ap goes back in its turn, and so also answers without it.
 func TestAnAnswerFromBeforeTheThirdRegionWentBackIsNotEnough(t *testing.T) {
+	cutOffRegion := func(s scene, region hlc.Region) (heal func()) { return s.isolate(s.in(region)...) }
+	cutOffMajority := func(s scene, region hlc.Region) (heal func()) {
+		leader, second, _ := s.cast(region)
+		healLeader, healSecond := s.isolate(leader), s.isolate(second)
+		s.Sleep(time.Second)
+		return func() { healLeader(); healSecond() }
+	}
+	t.Run("cut off", func(t *testing.T) { stageOutdatedAnswer(t, cutOffRegion, cutOffMajority) })
+	// Only here can the strong log take eu's fence, without which us would wait whatever the answers were.
+	t.Run("split", func(t *testing.T) { stageOutdatedAnswer(t, scene.splitRegion, scene.splitRegion) })
+}
+
+// In stageOutdatedAnswer, deprive keeps writes from a region, and stopShard leaves one heard but with no leader.
+func stageOutdatedAnswer(t *testing.T, deprive, stopShard func(scene, hlc.Region) (heal func())) {
 	stageWith(t, 3, fullSize, func(s scene) {
-		// The region is still heard, but has no leader.
-		stopShard := func(region hlc.Region) (resume func()) {
-			leader, second, _ := s.cast(region)
-			healLeader, healSecond := s.isolate(leader), s.isolate(second)
-			s.Sleep(time.Second)
-			return func() { healLeader(); healSecond() }
-		}
 		shopper := s.visit(us)
 		shopper.gets(causal, "SET k old", "OK")
 		s.Sleep(6 * time.Second)
-		backups, healEU := backUp(s.Machines), s.isolate(s.in(eu)...)
+		backups, healEU := backUp(s.Machines), deprive(s, eu)
 		s.Sleep(time.Second)
 		shopper.gets(causal, "SET k new", "OK")
 		shopper.handTo(ap).gets(causal, "GET k", "new")
-		resumeAP := stopShard(ap)
+		resumeAP := stopShard(s, ap)
 		s.restartOn(us, backups)
 		healEU()
 		s.Sleep(4 * time.Second)
@@ -193,11 +233,12 @@ func TestAnAnswerFromBeforeTheThirdRegionWentBackIsNotEnough(t *testing.T) {
 		resumeAP()
 		s.Sleep(4 * time.Second)
 		shopper.handTo(eu).gets(causal, "GET k", "new")
-		resumeEU := stopShard(eu)
+		resumeEU := stopShard(s, eu)
 		s.restartOn(ap, backups)
 		healUS()
 		s.Sleep(5 * time.Second)
 		shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")
+		s.refusesEverything(us, "k")
 		resumeEU()
 		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET k", "new")
 	})

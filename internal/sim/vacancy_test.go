@@ -86,8 +86,43 @@ func TestAVoterThatWasLeftOutDoesNotOverruleALaterLog(t *testing.T) {
 	}
 }
 
+// The voter that was left out has lapsed, but the other one's trusted disk seconds it. Only the later log on
+// that disk shows that the slot was filled. The operator's word is true both times.
+func TestAVoterThatWasLeftOutDoesNotOverruleATrustedLog(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		rebooted, leftOut, keeper := s.cast(us)
+		healRegion := s.isolate(s.in(us)...)
+		keeper.Kill()
+		s.Sleep(20 * time.Second)
+		leftOut.Kill()
+		keeper.Start()
+		s.Sleep(3 * time.Second)
+		s.trust(us)
+		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
+
+		keeper.Kill()
+		rebooted.Crash()
+		rebooted.Start()
+		leftOut.Start()
+		s.Sleep(3 * time.Second)
+		s.trust(us)
+		s.visitAt(rebooted).gets(causal, "GET k", "acknowledged")
+		keeper.Start()
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}
+
 // A voter starts on the wrong volume, and there promises a bootstrap that fills the slot. It then gets its own back.
+// It has lapsed, which is enough beside an empty disk. Beside an old one that an operator wrongly vouches for, only
+// the promise keeps the two from going on without the write.
 func TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne(t *testing.T) {
+	t.Run("beside an empty disk", func(t *testing.T) { stagePromiseOnAnEmptyDisk(t, false) })
+	t.Run("beside a wrongly trusted disk", func(t *testing.T) { stagePromiseOnAnEmptyDisk(t, true) })
+}
+
+func stagePromiseOnAnEmptyDisk(t *testing.T, wronglyTrusted bool) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		emptied, swapped, keeper := s.cast(us)
@@ -95,7 +130,10 @@ func TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne(t *testing.T) {
 		keeper.Kill()
 		s.Sleep(20 * time.Second)
 		swapped.Kill()
-		own := swapped.Backup()
+		own, replacement := swapped.Backup(), world.EmptyImage()
+		if wronglyTrusted {
+			replacement = emptied.Backup()
+		}
 		swapped.ReplaceDisk(world.EmptyImage())
 		emptied.Crash()
 		for _, machine := range s.in(us) {
@@ -114,9 +152,13 @@ func TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne(t *testing.T) {
 		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
 
 		healKeeper := s.isolate(keeper)
-		emptied.ReplaceDisk(world.EmptyImage())
+		emptied.ReplaceDisk(replacement)
 		emptied.Start()
 		swapped.Start()
+		if wronglyTrusted {
+			s.Sleep(time.Second)
+			emptied.TrustDisk()
+		}
 		s.Sleep(3 * time.Second)
 		healKeeper()
 		healRegion()

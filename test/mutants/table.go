@@ -112,7 +112,7 @@ var mutants = []mutant{
 		"consensus/recovery/decide.go", "(!left.None() || lacksNeededVoter)", "(!left.None() || lacksNeededVoter && false)"},
 	{"inherited-change", "TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced", "",
 		"consensus/submit.go", "len(g.changes) > 0 && !g.Leads()", "false"},
-	{"superseded-vacancy", "TestAVoterThatWasLeftOutDoesNotOverruleALaterLog", "",
+	{"superseded-vacancy", "TestAVoterThatWasLeftOutDoesNotOverruleATrustedLog", "",
 		"consensus/recovery/decide.go", "m.Last.Before(other.Last) && ", "false && "},
 	{"promise-on-old-disk", "TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne", "",
 		"consensus/memento.go", "g.disk == recovery.Behind && ", "false && "},
@@ -132,7 +132,7 @@ var mutants = []mutant{
 		"consensus/memento.go", "return recovery.Unproven", "return recovery.Proven"},
 	{"one-witness", "TestTrustEndsAWaitForARegionThatCannotAnswer", "",
 		"stream/reconcile.go", "r.answers[e.region] != e.question || ", ""},
-	{"either-witness", "TestADeposedLeaderDoesNotAnswerForItsRegion", "",
+	{"either-witness", "TestARegionWaitsForOneThatIsHeardButCannotAnswer", "",
 		"stream/reconcile.go", "r.answers[e.region] != e.question || ",
 		"r.answers[e.region] != e.question && e.remotes[e.region.Third(region)].answers[e.region] != e.question || "},
 	{"outdated-answer", "TestAnAnswerFromBeforeTheThirdRegionWentBackIsNotEnough", "",
@@ -141,7 +141,7 @@ var mutants = []mutant{
 		"regional/recovery.go", "!m.lacking() && ", ""},
 	{"merged-tombstones", "TestACopyContinuesOnlyFromACheckpointWithEveryTombstoneThatItNeeds", "",
 		"regional/copy.go", "m.merging() && horizon", "false && horizon"},
-	{"first-answer", "TestSeedsThatDestroyWrites", "",
+	{"first-answer", "TestARegionWaitsForOneThatIsHeardButCannotAnswer", "",
 		"stream/reconcile.go", "for _, region := range e.region.Others() {\n\t\tr := &e.remotes[region]\n",
 		"for index, region := range e.region.Others() {\nr := &e.remotes[region]\n" +
 			"other := &e.remotes[e.region.Others()[1-index]]\n" +
