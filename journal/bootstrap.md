@@ -51,6 +51,9 @@ Real processes under `shop`, with three and five nodes a region, single runs at 
 | a hung disk, and a neighbour restarts | 1.2 s, 1.3 s |
 | a region away, and a pair of leaders cut | 1.0 s, 1.0 s |
 
+A voter that was only cut off when the operator went on without it has stayed up, and still vouches alone. A script lost a write that way, as it bootstrapped before the member with the later log
+had answered. It now gives that member time. If that one is away too, the write is still lost, so the guide says to stop such a machine first.
+
 ## Doubts that remain, only reasoned about
 
 - A batch that one region relays is not fenced. It matters only if the origin and the relay both lose their disks while it is still on its way.

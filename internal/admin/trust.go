@@ -74,6 +74,7 @@ func (t *Trust) Stakes() string {
 You would be vouching that none of these machines' disks was restored from a
 snapshot or a copy, or has otherwise gone back in time. If that is so, nothing is
 lost. A disk that is empty, or is known to have gone back, is not trusted anyway.
+First stop any machine that is left out and may still be running, even cut off.
 
 If it is not so, reads there can miss acknowledged writes, even with their tokens,
 and writes that only those disks or an absent machine held are lost for good. A

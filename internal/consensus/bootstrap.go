@@ -80,13 +80,15 @@ func (g *Group) tickBootstrap() {
 	}
 	decision := recovery.Decide(g.poll())
 	if decision.Action != recovery.Bootstrap || decision.Proposer != g.self || g.Clock.Physical() < plausibleTime {
+		m.rejoin.undecidedAt = g.Clock.Elapsed()
 		return
 	}
 	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
 	if gainsNothing(decision) || g.awaitsNewcomers(decision.Participants, waited) {
 		return
 	}
-	if len(decision.Absent) == 0 || waited > absentBeats*g.config.Heartbeat {
+	// After a cut the answers come in any order, and an absent member's may yet show a later log.
+	if len(decision.Absent) == 0 || min(waited, g.Clock.Since(m.rejoin.undecidedAt)) > absentBeats*g.config.Heartbeat {
 		g.proposeBootstrap(decision)
 	}
 }

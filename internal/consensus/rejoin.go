@@ -30,6 +30,8 @@ type rejoin struct {
 	fetchAt  time.Duration
 	fetched  raftlog.Point // the end of the latest entries fetched
 	starting bool
+	// undecidedAt is when it was last not this member's turn to bootstrap the group.
+	undecidedAt time.Duration
 	// since is a point in the log at which this ID was a voter.
 	since raftlog.Point
 	// finished means that the group can again spare as many members as before.

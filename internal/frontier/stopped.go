@@ -18,6 +18,8 @@ import (
 const (
 	// stoppedAfter outlasts a change of leader, and the differences between shards when a cut begins or ends.
 	stoppedAfter = 1500 * time.Millisecond
+	// returnGrace is for a region that is back from an outage or a cut, whose shards recover one after another.
+	returnGrace = 4 * time.Second
 	// flowLapse is longer than the time between reports from a node that rests.
 	flowLapse = 750 * time.Millisecond
 	// rejoinWithin is how near to the frontier a stopped shard must come before it counts again.
@@ -50,9 +52,9 @@ func (s *spell) extend(now time.Duration) {
 	s.latestAt = now
 }
 
-// outlasts reports whether the spell has gone on for stoppedAfter beyond a moment.
+// outlasts reports whether the spell is past its beginning, and has gone on for stoppedAfter beyond a moment.
 func (s *spell) outlasts(moment time.Duration) bool {
-	return s.latestAt-max(moment, s.since) > stoppedAfter
+	return s.latestAt-s.since > returnGrace && s.latestAt-moment > stoppedAfter
 }
 
 type flow struct {

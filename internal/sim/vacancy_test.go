@@ -165,3 +165,29 @@ func stagePromiseOnAnEmptyDisk(t *testing.T, wronglyTrusted bool) {
 		s.settlesOn("GET k", "acknowledged")
 	})
 }
+
+// The voter is cut off and never restarts, so it has not lapsed. Only the later log shows that it was left out.
+func TestAVoterThatWasCutOffDoesNotOverruleALaterLog(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		emptied, leftOut, keeper := s.cast(us)
+		healRegion := s.isolate(s.in(us)...)
+		keeper.Kill()
+		s.Sleep(20 * time.Second)
+		healLeftOut := s.isolate(leftOut)
+		keeper.Start()
+		s.Sleep(3 * time.Second)
+		emptied.TrustDisk()
+		keeper.TrustDisk()
+		s.Sleep(3 * time.Second)
+		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
+
+		emptied.ReplaceDisk(world.EmptyImage())
+		s.Sleep(time.Second)
+		healLeftOut()
+		emptied.Start()
+		s.Sleep(3 * time.Second)
+		healRegion()
+		s.settlesOn("GET k", "acknowledged")
+	})
+}
