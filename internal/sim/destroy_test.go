@@ -12,6 +12,7 @@ import (
 )
 
 func TestSeedsThatDestroyWrites(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(40)
 	if testing.Short() {
 		seeds = 6

@@ -23,6 +23,7 @@ func stageLasting(t *testing.T, seeds uint64, script func(s scene, judge func(ho
 }
 
 func TestSeedsWithLastingFaults(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(40)
 	if testing.Short() {
 		seeds = 4

@@ -450,6 +450,7 @@ func TestTrustDoesNothingForDisksThatAreKnownToBeBehind(t *testing.T) {
 }
 
 func TestMaroonedRegionsUnderLoad(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

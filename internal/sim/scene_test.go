@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,11 +24,28 @@ const (
 // A scene is a run of nine nodes and one shard, in which a script makes every request and fault.
 type scene struct{ *run }
 
-// stage plays a script under several seeds. TRACE=1 prints all that happens.
+// stage plays a script under several seeds, beside other tests. TRACE=1 prints all that happens.
 func stage(t *testing.T, script func(scene)) { stageWith(t, 5, func(*Shape) {}, script) }
 
 // stageWith is stage for a script that is costly, or needs a shape of its own.
 func stageWith(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene)) {
+	runInParallel(t)
+	stageAlone(t, seeds, adjust, script)
+}
+
+// runInParallel is t.Parallel for a test that may have called it already, as one that stages two scripts has.
+// Package testing offers no way to ask, and answers a second call with a panic that changes nothing.
+func runInParallel(t *testing.T) {
+	defer func() {
+		if refusal := recover(); refusal != nil && !strings.Contains(fmt.Sprint(refusal), "called multiple times") {
+			panic(refusal)
+		}
+	}()
+	t.Parallel()
+}
+
+// stageAlone is stageWith for a script that measures the whole process, such as its memory: no other test runs meanwhile.
+func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene)) {
 	const ms = time.Millisecond
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -14,6 +14,7 @@ func expectPass(t *testing.T, result Result) {
 }
 
 func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(200)
 	if testing.Short() {
 		seeds = 20
@@ -27,6 +28,7 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestEachFaultAlone(t *testing.T) {
+	t.Parallel()
 	for _, name := range FaultNames() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -36,6 +38,7 @@ func TestEachFaultAlone(t *testing.T) {
 }
 
 func TestUnnoticedRollbacks(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +49,7 @@ func TestUnnoticedRollbacks(t *testing.T) {
 }
 
 func TestSeedsWithMoves(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(60)
 	if testing.Short() {
 		seeds = 6
@@ -59,12 +63,14 @@ func TestSeedsWithMoves(t *testing.T) {
 }
 
 func TestNoErrorsWithoutFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		expectPass(t, Run(seed, Options{NodesPerRegion: 1 + int(seed%5), Faults: []string{}}))
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	seen := map[uint64]bool{}
 	for seed := range uint64(10) {
 		first, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard})
