@@ -2,8 +2,12 @@ package faults
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -141,5 +145,37 @@ func TestHeldFramesAreBounded(t *testing.T) {
 	r.releaseAll()
 	if kept := len(r.delivered); kept != maxHeldBytes>>20 {
 		t.Errorf("%d MiB were kept, want %d", kept, maxHeldBytes>>20)
+	}
+}
+
+func TestAHangHoldsUpEveryKindOfFile(t *testing.T) {
+	const category = vfs.WriteCategoryUnspecified
+	for kind, open := range map[string]func(files vfs.FS, old string) (vfs.File, error){
+		"created":  func(files vfs.FS, old string) (vfs.File, error) { return files.Create(old+".new", category) },
+		"reopened": func(files vfs.FS, old string) (vfs.File, error) { return files.OpenReadWrite(old, category) },
+		"reused": func(files vfs.FS, old string) (vfs.File, error) {
+			return files.ReuseForWrite(old, old+".new", category)
+		},
+	} {
+		r, old := newRig(t), filepath.Join(t.TempDir(), "old")
+		os.WriteFile(old, nil, 0o600)
+		file, err := open(r.Files(), old)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.supervisor.Hang(0)
+		written := make(chan struct{})
+		go func() {
+			file.Write([]byte("entry"))
+			close(written)
+		}()
+		select {
+		case <-written:
+			t.Errorf("a write to a %s file went through a hung disk", kind)
+		case <-time.After(10 * longestWait):
+		}
+		r.supervisor.Heal()
+		<-written
+		file.Close()
 	}
 }
