@@ -45,20 +45,23 @@ func (g *Group) proposePiece() {
 func (g *Group) applyLastPiece(r *wire.Reader) {
 	g.beginApplying(r)
 	commands := bytes.Join(append(g.pieces, r.Rest()), nil)
-	g.pieces = nil
+	g.dropPieces()
 	g.applyCommands(wire.NewReader(commands))
 }
+
+func (g *Group) dropPieces() { g.pieces, g.checkpoints.savedPieces = nil, 0 }
 
 // savePieces makes those applied so far part of a checkpoint. It cannot wait for
 // the rest, which may need the very member that is waiting for a snapshot.
 func (g *Group) savePieces(batch *disk.Batch, space disk.Space) {
-	if g.checkpoints.hasPieces {
+	c := &g.checkpoints
+	if c.hasPieces && c.savedPieces == 0 { // they are an earlier command's
 		batch.DeleteSpan(space.Span())
 	}
-	for index, piece := range g.pieces {
-		batch.Put(space.Key(binary.BigEndian.AppendUint32(nil, uint32(index))), piece)
+	for index := c.savedPieces; index < len(g.pieces); index++ {
+		batch.Put(space.Key(binary.BigEndian.AppendUint32(nil, uint32(index))), g.pieces[index])
 	}
-	g.checkpoints.hasPieces = len(g.pieces) > 0
+	c.hasPieces, c.savedPieces = len(g.pieces) > 0, len(g.pieces)
 }
 
 func (g *Group) restorePieces(space disk.Space) {
@@ -67,5 +70,5 @@ func (g *Group) restorePieces(space disk.Space) {
 		g.pieces = append(g.pieces, bytes.Clone(piece))
 		return true
 	})
-	g.checkpoints.hasPieces = len(g.pieces) > 0
+	g.checkpoints.hasPieces, g.checkpoints.savedPieces = len(g.pieces) > 0, len(g.pieces)
 }

@@ -183,7 +183,7 @@ func TestAFullCartRefusesToGrowUntilItShrinks(t *testing.T) {
 	for field := 0; reply == "1" && field < 100; field++ {
 		reply = do(fmt.Sprint("HSET k ", field, " ", large))
 	}
-	if !strings.HasPrefix(reply, "(error) ERR") || record.LiveBytes() > evaluate.MaxCollectionBytes {
+	if !strings.HasPrefix(reply, "(error) ERR") || record.LiveBytes() > command.MaxCollectionBytes {
 		t.Errorf("at %d bytes the reply is %s", record.LiveBytes(), reply)
 	}
 	if reply = do("HMGET k" + strings.Repeat(" 0", 100)); !strings.HasPrefix(reply, "(error) ERR") {
@@ -191,5 +191,21 @@ func TestAFullCartRefusesToGrowUntilItShrinks(t *testing.T) {
 	}
 	if do("HDEL k 0") != "1" || do("HSET k other "+large) != "1" {
 		t.Error("removing a field made no room")
+	}
+}
+
+func TestDeletingMissingFieldsLeavesOnlySoManyTombstones(t *testing.T) {
+	record := newRecord()
+	for round := range 4 {
+		var text strings.Builder
+		for field := range 50000 {
+			fmt.Fprintf(&text, " %d:%d", round, field)
+		}
+		if reply := run(t, record, cell.Author{Stamp: 1}, "HDEL k"+text.String()); reply != "0" {
+			t.Fatalf("HDEL got %s", reply)
+		}
+	}
+	if record.Elements() > 2*evaluate.MaxCollectionElements {
+		t.Errorf("the key has %d tombstones", record.Elements())
 	}
 }

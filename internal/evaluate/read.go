@@ -141,7 +141,7 @@ func readFields(record *table.Record, fields [][]byte) []byte {
 	reply := resp.AppendArray(nil, len(fields))
 	for _, field := range fields {
 		// Naming one large field many times must not exhaust memory.
-		if reply = appendCell(reply, record.Cell(fieldName(field))); len(reply) > 2*MaxCollectionBytes {
+		if reply = appendCell(reply, record.Cell(fieldName(field))); len(reply) > 2*command.MaxCollectionBytes {
 			return errorReply(command.Invalid, "the reply would be too large; ask for fewer fields")
 		}
 	}

@@ -18,6 +18,14 @@ const (
 // ElementFraming is what an element takes, when encoded, beyond its name and value.
 const ElementFraming = 16
 
+// SizeOf returns about what parts take when they are encoded. Every limit on the size of a key counts in this way.
+func SizeOf(parts ...cell.Part) (size int) {
+	for _, part := range parts {
+		size += ElementFraming + len(part.Name) + part.Cell.Size()
+	}
+	return size
+}
+
 // head is a key's own row. It lets a write to a collection touch one element.
 type head struct {
 	vector       hlc.Vector
@@ -85,7 +93,7 @@ func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
 	h.elementCount += sign
 	h.latestEntry = max(h.latestEntry, entryRank(part.Name))
 	h.digest.Toggle(part.Cell.Fingerprint(digestKey, part.Name))
-	size := sign * (ElementFraming + len(part.Name) + part.Cell.Size())
+	size := sign * SizeOf(part)
 	if !part.Cell.Live() {
 		h.deadBytes += size
 		return

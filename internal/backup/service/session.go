@@ -18,7 +18,8 @@ const (
 	// mostSessions bounds those of one shard. More are refused.
 	mostSessions = 2
 	// mostTappedBytes bounds a shard's writes from its freezing to the cut. Past it, the backup starts again.
-	mostTappedBytes = 64 << 20
+	// No one write can fill it.
+	mostTappedBytes = command.MaxLoggedBytes
 	abandonAfter    = time.Minute
 )
 
