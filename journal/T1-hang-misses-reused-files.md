@@ -11,3 +11,5 @@ A store soon writes every write-ahead log into the file of an old one.
 **Test.** `TestAHangHoldsUpEveryKindOfFile`, which fails for a reused file without the fix.
 
 **Cost.** None: only a local cluster has the wrapper.
+
+**Run again with the fix,** once each, and all passed: the scenarios `late-hang` and `hung-disk`, `TestANodeGivesUpItsPlaceWhileItsDiskHangs` and `TestAHungDiskAndARestart`.

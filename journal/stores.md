@@ -1,6 +1,7 @@
 # Two Pebble stores, and what happens when the disk fails
 
-*Partly superseded: [checkpoints are now tables of their own, and most log entries outlive the memtable](write-latency.md).*
+*Partly superseded: [checkpoints are now tables of their own, and most log entries outlive the memtable](write-latency.md).
+[Only the damaged store is set aside, and its node does not count as empty](L17-damaged-is-not-empty.md).*
 
 **Problem.** Raft logs want a fast fsync and are deleted within seconds. Applied state wants large batches and
 fast misses. In one database a checkpoint would delay log writes, since they share a write-ahead log

@@ -16,7 +16,8 @@ func newStrikeCommand() *cobra.Command {
 		Short: "Let blocked groups go on without a dead machine",
 		Long: `Let blocked groups go on without a dead machine. Acknowledged writes that only
 that machine still holds are lost. Without --accept-loss this changes nothing,
-and tells what is at stake. A strike lasts until the machine is heard from.`,
+and tells what is at stake. A strike lasts until the machine is heard from.
+For a running machine whose data is damaged, it gives up only that data.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			members, err := cluster.members(command.Context())
@@ -32,6 +33,12 @@ and tells what is at stake. A strike lasts until the machine is heard from.`,
 				return fmt.Errorf("nothing was changed; to go ahead, add --accept-loss")
 			}
 			told, err := strike.Carry(command.Context())
+			if strike.Damaged() {
+				if err == nil {
+					fmt.Fprintf(command.OutOrStdout(), "%s goes on without its damaged data.\n", arguments[0])
+				}
+				return err
+			}
 			fmt.Fprintf(command.OutOrStdout(), "%d of the %d other nodes have struck %s.\n", told, len(members)-1, arguments[0])
 			return err
 		},

@@ -26,6 +26,8 @@ const (
 	endRequestMessage
 	endMessage
 	sightingMessage
+	earlierRequestMessage
+	earlierMessage
 )
 
 func (g *Group) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {

@@ -31,6 +31,8 @@ type download struct {
 	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
 	early     bool
 	restUntil time.Duration
+	// mending means that it is to go under a log that has lost its state.
+	mending bool
 
 	// Pages that come during one write go together in the next, since a busy
 	// store takes much the same time over a small write as over a large one.
@@ -127,10 +129,15 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		d.staged = new(disk.Batch)
 	}
 	staging := g.generation(g.log.Generation() + 1)
-	transfer.EachRow(page.Rows, func(name, value []byte) { d.staged.Put(staging.Key(name), value) })
+	transfer.EachRow(page.Rows, func(name, value []byte) {
+		if len(name) == 0 || name[0] != markRow {
+			d.staged.Put(staging.Key(name), value)
+		}
+	})
 	switch {
 	case len(page.Next) == 0:
 		d.whole = &snapshot
+		d.staged.Put(staging.Sub(markRow).Prefix, page.Header) // last, so that only a whole generation has one
 	case d.early:
 		d.restUntil = g.Clock.Elapsed() + time.Second*time.Duration(len(page.Rows))/moveBytesPerSecond
 	case d.stagedPages == mostStagedPages:
@@ -166,6 +173,9 @@ func (g *Group) writeStaged(d *download) {
 // if the log goes through it, for later entries there may have been acknowledged.
 func (g *Group) needs(snapshot mark) bool {
 	m := g.member
+	if g.download.mending {
+		return g.mendedBy(snapshot.applied)
+	}
 	if g.download.early { // any history will do, as an old disk would
 		return m.raft == nil && !m.rejoin.starting && g.log.Last() == raftlog.Genesis
 	}
@@ -178,6 +188,10 @@ func (g *Group) needs(snapshot mark) bool {
 
 // install is, to Raft, a restart of this ID with its term and vote intact.
 func (g *Group) install(snapshot mark, from *download) {
+	if from.mending {
+		g.mend(snapshot)
+		return
+	}
 	m, old := g.member, g.generation(g.log.Generation())
 	if m.raft != nil {
 		current := m.raft.BasicStatus()
@@ -192,7 +206,7 @@ func (g *Group) install(snapshot mark, from *download) {
 	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
 	g.noteWhenDurable()
 	g.writes.after(func() { g.discard(old) })
-	g.changes = nil
+	g.changes, g.damage.lostState = nil, false
 	if err := g.restore(); err != nil {
 		panic(fmt.Sprintf("consensus: a snapshot that was just written is unreadable: %v", err))
 	}

@@ -124,6 +124,8 @@ func TestStartTakesWhateverTheFolderHolds(t *testing.T) {
 		{"empty", func() error { return os.RemoveAll(victim.Data) }},
 		{"old", func() error { os.RemoveAll(victim.Data); return os.Rename(old, victim.Data) }},
 		{"damaged-stores", func() error { return garble(victim.Data, "stores/state/MANIFEST-*") }},
+		{"damaged-log", func() error { return garble(victim.Data, "stores/log/MANIFEST-*") }},
+		{"missing-log", func() error { return os.RemoveAll(filepath.Join(victim.Data, "stores/log")) }},
 		{"damaged-identity", func() error { return garble(victim.Data, "identity.json") }},
 	} {
 		cluster.fault("kill eu-2")
@@ -137,8 +139,9 @@ func TestStartTakesWhateverTheFolderHolds(t *testing.T) {
 		cluster.awaitHealthy()
 		await(t, victim.Addr, "EVENTUAL - GET latest", step.name)
 	}
-	if aside, _ := filepath.Glob(filepath.Join(victim.Data, "damaged-*", "state")); len(aside) != 2 {
-		t.Errorf("the damaged copies that were kept are %v, want two", aside)
+	if aside, _ := filepath.Glob(filepath.Join(victim.Data, "damaged-*", "*")); !slices.Equal(aside,
+		[]string{filepath.Join(victim.Data, "damaged-1", "state"), filepath.Join(victim.Data, "damaged-2", "log")}) {
+		t.Errorf("what was set aside is %v, want the two damaged stores and nothing else", aside)
 	}
 
 	// A death that dev did not cause is listed too, and is not undone.

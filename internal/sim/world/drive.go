@@ -11,6 +11,7 @@ import (
 type Image struct {
 	log, state *memory.Store
 	takenAt    time.Duration
+	logLost    bool
 }
 
 // EmptyImage returns a new disk.
@@ -105,7 +106,7 @@ func (m *Machine) Backup() Image {
 	if m.boot == nil {
 		return m.image
 	}
-	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now}
+	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost}
 }
 
 // ReplaceDisk gives the machine another disk, after cutting its power if its node is running.
@@ -114,6 +115,18 @@ func (m *Machine) ReplaceDisk(image Image) {
 		m.Crash()
 	}
 	m.image = image
+}
+
+// DamageLog kills the node, and sets its log store aside as its host would.
+func (m *Machine) DamageLog() {
+	m.Kill()
+	m.image.log, m.image.logLost = memory.New(), true
+}
+
+// DamageState is DamageLog for the state store.
+func (m *Machine) DamageState() {
+	m.Kill()
+	m.image.state = memory.New()
 }
 
 // Durability returns a test of whether all that the running node has written

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// lastCopy leaves a write on one machine only, in a region that is cut off. The other two are down: one
+// that was stopped before the write, and one that has lost its disk. The keeper's log no longer reaches back to its start.
+func (s scene) lastCopy() (keeper, stale, emptied *world.Machine, heal func()) {
+	keeper, stale, emptied = s.cast(us)
+	shopper := s.visitAt(keeper)
+	for range 20 {
+		s.expect(shopper.ask(causal, "INCR n") != "UNKNOWN", "a write failed with no fault")
+		s.Sleep(s.Limits.CheckpointInterval / 8)
+	}
+	heal = s.isolate(s.in(us)...)
+	stale.Kill()
+	shopper.gets(causal, "SET k last", "OK")
+	s.Sleep(2 * s.Limits.CheckpointInterval)
+	emptied.ReplaceDisk(world.EmptyImage())
+	return keeper, stale, emptied, heal
+}
+
+func briefCheckpoints(shape *Shape) {
+	fullSize(shape)
+	shape.Limits.CheckpointInterval = time.Second
+}
+
+func (s scene) expectWaitFor(damaged, witness *world.Machine) {
+	s.Sleep(10 * time.Second)
+	own, other := damaged.Status().Replicas[0].Regional, witness.Status().Replicas[0].Regional
+	s.expect(own.Damaged && slices.Equal(other.WaitingFor, []string{damaged.Name}), "the group does not wait for %v: it says %+v, and %v says %+v", damaged, own, witness, other)
+	s.visitAt(witness).gets(causal, "SET k rival", "NOQUORUM")
+}
+
+func (s scene) giveUpDamaged(machine *world.Machine) {
+	machine.Visit(func(n *node.Node) { s.expect(n.GiveUpDamaged(), "no group waits for %v", machine) })
+}
+
+func TestADamagedStateCostsNoWriteInTheLog(t *testing.T) {
+	for name, reboots := range map[string]bool{"restart": false, "reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 5, briefCheckpoints, func(s scene) {
+				keeper, stale, emptied, heal := s.lastCopy()
+				if keeper.DamageState(); reboots {
+					keeper.Crash()
+				}
+				restart(keeper, stale, emptied)
+				heal()
+				s.settlesOn("GET k", "last")
+				s.settlesOn("GET n", "20")
+				s.expect(keeper.Status().Counters["logs mended"] > 0, "the script needs a log that cannot be applied from its start")
+			})
+		})
+	}
+}
+
+// The other two would be a majority without it, and with it every member would have been heard from.
+func TestADamagedMachineIsNotHeardFromUntilItIsStruck(t *testing.T) {
+	stageWith(t, 5, briefCheckpoints, func(s scene) {
+		keeper, stale, emptied, heal := s.lastCopy()
+		keeper.DamageLog()
+		restart(keeper, stale, emptied)
+		heal()
+		s.expectWaitFor(keeper, stale)
+		keeper.Crash()
+		keeper.Start()
+		stale.TrustDisk()
+		keeper.TrustDisk()
+		s.expectWaitFor(keeper, stale)
+		s.giveUpDamaged(keeper)
+		s.settlesOn("GET k", "last") // from the checkpoint in the store that was sound
+	})
+}
+
+func TestALogThatNobodyCanMendWaitsForAStrike(t *testing.T) {
+	stageWith(t, 3, briefCheckpoints, func(s scene) {
+		keeper, second, third := s.cast(us)
+		s.visitAt(keeper).gets(causal, "SET k kept", "OK")
+		s.settlesOn("GET k", "kept")
+		s.Sleep(4 * s.Limits.CheckpointInterval)
+		keeper.DamageState()
+		second.ReplaceDisk(world.EmptyImage())
+		third.ReplaceDisk(world.EmptyImage())
+		restart(keeper, second, third)
+		s.expectWaitFor(keeper, second)
+		s.giveUpDamaged(keeper)
+		s.settlesOn("GET k", "kept")
+	})
+}
+
+// Each machine in turn is damaged, and may be again or lose power while it refills. None needs an operator.
+func TestADamagedMachineRejoinsALeaderByItself(t *testing.T) {
+	stageWith(t, 8, func(*Shape) {}, func(s scene) {
+		for round, machine := range s.shuffled(s.Machines) {
+			s.raw(machine, causal, "SET", "k", fmt.Sprint(round))
+			s.settlesOn("GET k", fmt.Sprint(round))
+			for range 1 + s.Random.IntN(3) {
+				pick(s.Random, machine.DamageLog, machine.DamageState, machine.Crash)()
+				machine.Start()
+				s.Sleep(s.Between(0, 500*time.Millisecond))
+			}
+			s.awaitHealthy("stuck: a damaged node does not become ready")
+			group := machine.Status().Replicas[0]
+			s.expect(!group.Regional.Damaged && !group.Strong.Damaged, "%v has rejoined, and still counts as damaged", machine)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/identity"
+)
+
+// Each region has one machine, so nobody can refill this one's regional logs.
+func TestStatusSaysThatAShardWaitsForDamagedData(t *testing.T) {
+	m := foundMachines(t)
+	expect(t, m.clients["us-1"], "STRONG - SET stock 5", "OK")
+	fails(t, "us-1 is running", "strike", "--config", m.config, "us-1", "--accept-loss")
+	m.stop("us-1")
+	must(t, garble(m.folder("us-1"), "stores/log/MANIFEST-*"))
+	m.start("us-1")
+	awaitStatus(t, "--config", m.config, hasProblem("us-1 is running, but counts as absent because its data is damaged"))
+	m.stop("us-1")
+	m.start("us-1")
+	awaitStatus(t, "--config", m.config, hasProblem("us-1 is running, but counts as absent because its data is damaged"))
+	fails(t, "`tidemark strike us-1`", "status", "--config", m.config)
+	fails(t, "Keep its damaged-N folder", "strike", "--config", m.config, "us-1")
+	succeeds(t, "strike", "--config", m.config, "us-1", "--accept-loss")
+	awaitStatus(t, "--config", m.config, healthy)
+	await(t, m.clients["us-1"], "STRONG - GET stock", "5")
+}
+
+func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
+	m := foundMachines(t)
+	m.stop("us-1")
+	folder := m.folder("us-1")
+	path := filepath.Join(folder, identity.FileName)
+	current, err := os.ReadFile(path)
+	must(t, err)
+	_, record, _ := strings.Cut(strings.TrimSuffix(string(current), "}\n"), `"record":`)
+	record = strings.Replace(record, fmt.Sprintf(`"version":%d`, identity.Format), `"version":4`, 1)
+	earlier := fmt.Sprintf(`{"crc32":%d,"record":%s}`, crc32.ChecksumIEEE([]byte(record)), record)
+	must(t, os.Remove(filepath.Join(folder, "stores", identity.FileName))) // format 4 had no second copy
+
+	for content, want := range map[string]string{earlier: "has format 4", "garbled": "no sound identity.json"} {
+		must(t, os.WriteFile(path, []byte(content), 0o600))
+		before := contents(t, folder)
+		fails(t, want, m.nodeCommand("us-1", folder)...)
+		if !maps.Equal(before, contents(t, folder)) {
+			t.Errorf("a folder that was refused with %q was changed", want)
+		}
+	}
+}
