@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,8 @@ func (c *tally) SetTime(now node.Time) {
 	c.wentBack = c.wentBack || now.Monotonic < c.now.Monotonic
 	c.now = now
 }
+
+func (c *tally) Lapse() error { return nil }
 
 func (c *tally) NeedsFlush() bool { return c.queued > c.flushed }
 
@@ -157,6 +160,24 @@ func TestAFloodOfCallsIsSpreadOverTurns(t *testing.T) {
 		most := slices.Max(slices.Collect(maps.Values(inTurn)))
 		if started != batches*batchSize || most > int(turnTime/each)+(batches+1)*callsPerLook {
 			t.Errorf("%d calls started, %d of them in one turn", started, most)
+		}
+	})
+}
+
+func TestTheCoreIsToldOfSleepButNotOfAWallClockThatJumps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var skew, asleep atomic.Int64
+		l, core := newLoop(reactor.NewPortable(), func() time.Duration { return time.Duration(skew.Load()) }), new(tally)
+		l.sleep.total = func() time.Duration { return time.Hour + time.Duration(asleep.Load()) }
+		l.start(func(node.Time) (driven, error) { return core, nil })
+		defer l.stop()
+		for _, slept := range []time.Duration{0, time.Minute, time.Minute} {
+			asleep.Store(int64(slept))
+			skew.Add(int64(24 * time.Hour))
+			l.run(func() {})
+			if synctest.Wait(); core.now.Monotonic != slept {
+				t.Errorf("after %v asleep, the core's clock reads %v", slept, core.now.Monotonic)
+			}
 		}
 	})
 }

@@ -153,3 +153,70 @@ func TestOneWrongWallClockIsIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageThatHasBeenLongOnItsWayIsDropped(t *testing.T) {
+	n := newNetwork(t, [3]time.Duration{})
+	late, justInTime := n.post(1), n.post(2)
+	n.cut = true
+	n.wait(peers.LongestDelay - time.Second)
+	n.cut = false
+	n.deliver(justInTime)
+	n.wait(2 * time.Second)
+	n.deliver(late) // it keeps time with the one before, so only its echo shows its age
+	n.expect(2)
+	n.run(time.Second)
+	n.deliver(n.post(3))
+	n.expect(2, 3)
+	n.expectNoLapse()
+}
+
+// wait lets time pass with no frames.
+func (n *network) wait(duration time.Duration) {
+	n.now += duration
+	for id := range n.clocks {
+		n.clocks[id].Advance(n.now)
+	}
+}
+
+func (n *network) expectNoLapse() {
+	n.Helper()
+	for _, node := range n.nodes {
+		if err := node.Lapse(); err != nil {
+			n.Error(err)
+		}
+	}
+}
+
+func TestAClockThatRanSlowThroughALongCutHasNotStopped(t *testing.T) {
+	n := newNetwork(t, [3]time.Duration{})
+	const cut = 30 * 24 * time.Hour
+	n.clocks[eu].Advance(n.now + cut + cut/1000)
+	n.wait(cut)
+	for round := range uint64(3) {
+		if round == 2 {
+			n.nodes[us].Send(ap, peers.Address{}, func(w *wire.Writer) { w.Uint(1) })
+		}
+		for id, node := range n.nodes {
+			n.clocks[id].Advance(n.clocks[id].Elapsed() + time.Second)
+			node.Tick("")
+			node.Flush()
+		}
+		for ; len(n.inFlight) > 0; n.inFlight = n.inFlight[1:] {
+			n.deliver(n.inFlight[0])
+		}
+	}
+	n.expect(1)
+	n.expectNoLapse()
+}
+
+// The snapshot is a second process with the same boot, which has sent less than the first went on to.
+func TestAProcessThatWasResumedFromASnapshotIsToldSo(t *testing.T) {
+	n := newNetwork(t, [3]time.Duration{})
+	n.boots = n.nodes[ap].Boot() - 1
+	n.start(ap)
+	n.deliver(n.post(1))
+	n.expect()
+	if n.nodes[ap].Lapse() == nil {
+		t.Error("it goes on, although it has forgotten what it acknowledged")
+	}
+}

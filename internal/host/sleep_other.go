@@ -1,0 +1,8 @@
+//go:build !linux
+
+package host
+
+import "time"
+
+// timeAsleep is unknown here, so only its peers can tell a node that it has slept.
+func timeAsleep() time.Duration { return 0 }

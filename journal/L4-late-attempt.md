@@ -1,0 +1,28 @@
+# L4: an old attempt ran after its id was forgotten
+
+**How it showed.** A client sent a write to a paused node, repeated it at another, and got its answer. The node woke half an hour later, read its socket
+and ran the write again: an `INCR` counted twice, and a strong `SET` undid a later one.
+
+**Cause.** A request's time counted from when a core first saw it. Nothing bounded its wait in a socket, in a frame, or in the queues of a process that stood still.
+
+**Fix.** One bound, `peers.LongestDelay`, of two minutes, measured on monotonic clocks alone.
+
+- A core whose clock jumps by more has *lapsed*, and its host starts a new process before any other event. That is rid of sockets, submissions and queued frames alike.
+  The host adds the time for which Linux says that the machine slept, and opens the clients' port only once the core runs.
+- Each frame already echoed its receiver's clock, which bounds its age. An older one is dropped.
+- A node reckons each peer's clock from its last frame, and ignores a frame that is behind that by more than the bound. Its echo then shows the sender that its clock has stopped, and the sender lapses.
+- A frame also says how many its sender has had from the receiver. A process that has sent fewer was resumed from a snapshot, and lapses.
+- A lapse wipes the memento, since a snapshot of memory would bring back a matching one.
+- Ids are kept for 18 minutes, not 16, so that a repeat at the fifteenth can still use its minute and meet one such delay.
+
+Refusing writes for a few seconds after a jump was tried first. It missed all that was already submitted. Wall clocks were left out because one that is set right would restart its node, and a fault in the time service all of them.
+
+**What is left.** Each place has the bound, so a repeat sent in the last minutes of its fifteen could still outlive its id by meeting several near-two-minute delays in a row.
+A suspension that no clock of the machine counts, or a resumed snapshot, is known only to peers that have run since before it. A snapshot under two minutes old goes unnoticed if it has sent as many frames as its original before it hears a peer.
+A wait on the client's side of the socket cannot be seen.
+
+**Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/sim/latewrite_test.go`, and three in `internal/peers`.
+The mutants are `paused-process`, `stopped-clock`, `overdue-frame` and `resumed-snapshot`.
+
+**Cost.** Eight bytes more in each frame, and an eighth more `ONCE` records. A pause or stall of over two minutes counts as a reboot, so a region whose machines all have one waits for the other two.
+A link that lags by over two minutes is a cut.
