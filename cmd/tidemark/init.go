@@ -13,6 +13,7 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var configPath string
+	var trial bool
 	command := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Found a new cluster, once, on running and empty nodes",
@@ -30,7 +31,7 @@ func newInitCommand() *cobra.Command {
 				}
 				keyring = certificate.NewKeyring(keys)
 			}
-			founded, err := identity.Found(command.Context(), transport.Dialer(keyring), settings)
+			founded, err := identity.Found(command.Context(), transport.Dialer(keyring), settings, trial)
 			if err != nil {
 				return err
 			}
@@ -40,5 +41,6 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	requireConfig(command, &configPath)
+	command.Flags().BoolVar(&trial, "trial", false, "allow one node in each region, which acknowledges writes from one disk; only for trying things out")
 	return command
 }

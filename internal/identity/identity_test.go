@@ -73,7 +73,7 @@ func TestOneOfManyFoundersWins(t *testing.T) {
 	outcomes := make(chan *Identity)
 	for range founders {
 		go func() {
-			founded, _ := Found(t.Context(), transport.DialTCP, settings)
+			founded, _ := Found(t.Context(), transport.DialTCP, settings, true)
 			outcomes <- founded
 		}()
 	}
@@ -106,7 +106,7 @@ func TestFoundingNeedsEveryNodeEmptyAndReachable(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for want, dial := range map[string]transport.DialFunc{"ap: unreachable": withoutLast, "ap already belongs": transport.DialTCP} {
-		if _, err := Found(ctx, dial, settings); err == nil || !strings.Contains(err.Error(), want) || keepers[0].Current() != nil {
+		if _, err := Found(ctx, dial, settings, true); err == nil || !strings.Contains(err.Error(), want) || keepers[0].Current() != nil {
 			t.Errorf("got %v, want %q and no change", err, want)
 		}
 	}
@@ -123,5 +123,33 @@ func TestOnlyAnOutnumberedNodeIsForeign(t *testing.T) {
 	keepers[2].Adopt(ours)
 	if err := keepers[0].CheckAgainstPeers(t.Context(), transport.DialTCP); err == nil {
 		t.Error("a foreign node was let start")
+	}
+}
+
+func TestOnlyATrialAcknowledgesFromOneDiskAndNoClusterFromOneRegion(t *testing.T) {
+	unreachable := func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("unreachable") }
+	const accepted = "must be running" // which is checked next
+	for _, example := range []struct {
+		nodes [3]int
+		trial bool
+		want  string
+	}{
+		{[3]int{3, 1, 1}, false, "us would keep 3 copies of each key and eu 1"},
+		{[3]int{3, 1, 1}, true, "us would keep 3 copies"},
+		{[3]int{3, 3, 2}, false, "and ap 2"},
+		{[3]int{1, 1, 1}, false, "from one disk"},
+		{[3]int{1, 1, 1}, true, accepted},
+		{[3]int{2, 2, 2}, false, accepted},
+		{[3]int{5, 3, 4}, false, accepted},
+	} {
+		settings := &config.Config{Regions: []string{"us", "eu", "ap"}}
+		for index, region := range settings.Regions {
+			for number := range example.nodes[index] {
+				settings.Nodes = append(settings.Nodes, config.Node{Name: fmt.Sprint(region, number), Region: region})
+			}
+		}
+		if _, err := Found(t.Context(), unreachable, settings, example.trial); !strings.Contains(fmt.Sprint(err), example.want) {
+			t.Errorf("%+v gave %v", example, err)
+		}
 	}
 }

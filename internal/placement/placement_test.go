@@ -3,6 +3,7 @@ package placement_test
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -97,5 +98,32 @@ func TestARegionKeepsEnoughNodes(t *testing.T) {
 	}
 	if settle(t, layout); placement.Remove("0-1")(layout) != nil || placement.Drain("0-2")(layout) == nil {
 		t.Error("the fourth node may go, and the third may not")
+	}
+}
+
+// Founding is the only place that checks the number of copies.
+func TestNoChangeAltersTheNumberOfCopies(t *testing.T) {
+	for _, founded := range []int{1, 2, 3, 5} {
+		layout, random := found(founded, 6), rand.New(rand.NewPCG(uint64(founded), 0))
+		for range 2000 {
+			id := random.IntN(len(layout.Nodes))
+			name := layout.Nodes[id].Name
+			changes := []placement.Change{
+				placement.Add(node(hlc.Region(random.IntN(hlc.Regions)), random.IntN(6))), placement.Drain(name), placement.Remove(name),
+				func(layout *topology.Map) error { layout.Nodes[id].Dead = !layout.Nodes[id].Dead; return nil },
+			}
+			_ = changes[random.IntN(len(changes))](layout) // many are refused
+			placement.Improve(layout)
+			layout.Shards[random.IntN(len(layout.Shards))].Leaving = nil
+			for _, shard := range layout.Shards {
+				for _, roster := range shard.Rosters {
+					holders := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(roster))),
+						func(id topology.NodeID) bool { return layout.Nodes[id].State == topology.Removed })
+					if len(holders) != min(founded, topology.CopiesPerRegion) {
+						t.Fatalf("a cluster founded with %d nodes to a region has the roster %v", founded, roster)
+					}
+				}
+			}
+		}
 	}
 }

@@ -32,6 +32,25 @@ func TestStrikeUnblocksGroup(t *testing.T) {
 	})
 }
 
+func TestTheLastMachineOfARegionAcknowledgesNothingAlone(t *testing.T) {
+	stage(t, func(s scene) {
+		first, second, last := s.cast(us)
+		s.must(last, command.Causal, nil, "SET", "k", "kept")
+		first.Crash()
+		second.Crash()
+		s.Sleep(time.Second)
+		s.strike(first)
+		s.strike(second)
+		for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+			s.Sleep(3 * time.Second)
+			write := s.try(last, command.Causal, nil, "SET", key, "on one disk")
+			s.expect(!write.Answered(), "a write was acknowledged from one disk: %v", write)
+		}
+		first.Start()
+		second.Start()
+	})
+}
+
 // The strong leader's region has no working regional log, so its frontier stands
 // still. The other two regions must still be able to pass the barrier.
 func TestBlockedRegionDoesNotHoldUpTheBarrier(t *testing.T) {

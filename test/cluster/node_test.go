@@ -77,7 +77,7 @@ func foundMachines(t *testing.T) *machines {
 	m := newMachines(t)
 	m.start(machineNames...)
 	m.awaitUnfounded(machineNames...)
-	succeeds(t, "init", "--config", m.config)
+	succeeds(t, "init", "--trial", "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)
 	return m
 }
@@ -87,11 +87,14 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	m.start("us-1", "eu-1")
 	m.awaitUnfounded("us-1", "eu-1")
 	fails(t, "tidemark init", "status", "--config", m.config)
-	fails(t, "ap-1:", "init", "--config", m.config)
+	fails(t, "ap-1:", "init", "--trial", "--config", m.config)
 	m.start("ap-1")
 	m.awaitUnfounded(machineNames...)
-	succeeds(t, "init", "--config", m.config)
-	fails(t, "already belongs", "init", "--config", m.config)
+	succeeds(t, "init", "--trial", "--config", m.config)
+	fails(t, "already belongs", "init", "--trial", "--config", m.config)
+	if report := eventuallySucceeds(t, "status", "--config", m.config); !strings.Contains(report, "only for trying things out") {
+		t.Errorf("status does not say that writes are acknowledged from one disk:\n%s", report)
+	}
 	awaitStatus(t, "--config", m.config, healthy)
 	expect(t, m.clients["ap-1"], "STRONG - SET stock 5", "OK")
 	if text := eventuallySucceeds(t, "status", m.clients["eu-1"]); !strings.Contains(text, m.clients["ap-1"]) {

@@ -82,7 +82,7 @@ func (m *secureMachines) awaitAt(name string, entry login.Login, command, want s
 func (m *secureMachines) found() {
 	m.start(machineNames...)
 	m.await(m.login("ann"), "PING", "this node is empty")
-	eventually(m.t, func() error { _, err := tidemark(m.t, "init", "--config", m.config); return err })
+	eventually(m.t, func() error { _, err := tidemark(m.t, "init", "--trial", "--config", m.config); return err })
 	m.await(m.login("shop"), "STRONG - SET cart:ann teapot", "OK")
 }
 
@@ -131,7 +131,7 @@ func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
 	must(t, os.WriteFile(impostor.config, []byte(contents(t, m.config)[m.config]), 0o600))
 	theirs := impostor.folder("certs/ca.pem")
 	must(t, os.WriteFile(theirs, []byte(contents(t, theirs)[theirs]+contents(t, m.dir)[m.folder("certs/ca.pem")]), 0o600))
-	fails(t, "bad certificate", "init", "--config", impostor.config)
+	fails(t, "bad certificate", "init", "--trial", "--config", impostor.config)
 	impostor.start("ap-1")
 	eventually(t, func() error {
 		if log := m.folder("us-1") + ".log"; !strings.Contains(contents(t, log)[log], "unknown authority") {
@@ -318,7 +318,7 @@ func TestOnlyAnAdminBacksUpAndARestoreFillsStrongOnlyKeys(t *testing.T) {
 
 	to.configure(secureSettings + "\nstrong_only = ['cart:']")
 	to.start(machineNames...)
-	eventually(t, func() error { _, err := tidemark(t, "init", "--config", to.config); return err })
+	eventually(t, func() error { _, err := tidemark(t, "init", "--trial", "--config", to.config); return err })
 	to.await(to.login("shop"), "STRONG - EXISTS cart:ann", "[0")
 	fails(t, "NOPERM", to.as("shop", "restore", backup)...)
 	succeeds(t, to.as("ann", "restore", backup)...)
