@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/backup/service"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// During the restore, the only shard has moved from us to a new machine. The old one is cut off, and has not heard.
+func TestARestoreWaitsForEveryNodeThatBelievesItHoldsAShard(t *testing.T) {
+	node := func(name string, region hlc.Region) topology.Node {
+		return topology.Node{Name: name, Region: region, ClientAddress: name}
+	}
+	before := topology.New([...]string{"us", "eu", "ap"}, 1, []topology.Node{node("us", 0), node("eu", 1), node("ap", 2)}, 1)
+	after := before.Clone()
+	after.Version, after.Nodes, after.Shards[0].Rosters[0] = 2, append(after.Nodes, node("new", 0)), []topology.NodeID{3}
+
+	var mutex sync.Mutex
+	var settled []string
+	cluster := Cluster{layout: *before, Stopped: []string{"ap"}}
+	cluster.Call = func(_ context.Context, address string, words ...string) (resp.Value, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		var reply service.Message
+		if service.Verb(words[2]) == service.Settle {
+			settled = append(settled, address)
+		} else if address == "us" {
+			reply.Data, _ = json.Marshal(before)
+		} else {
+			reply.Data, _ = json.Marshal(after)
+		}
+		return resp.Value{Bytes: []byte(reply.Encode())}, nil
+	}
+	err := cluster.awaitEveryCopy(t.Context(), hlc.Vector{})
+	if slices.Sort(settled); err != nil || !slices.Equal(slices.Compact(settled), []string{"eu", "new", "us"}) {
+		t.Errorf("it waited for %v: %v", settled, err)
+	}
+}

@@ -1,0 +1,13 @@
+# L5: a restore succeeded while a node lacked the data
+
+**How it showed.** A node was cut off during a restore, which reported success. That node then denied every restored key, and just after the heal a strong `SET NX` there overwrote restored holds.
+
+**Cause.** The restore waited for one replica of each shard in each region. But clients come with no tokens and the agreed state has no restored key, so nothing else keeps a replica that lags from answering.
+
+**Fix.** The restore ends by asking every node for its own map, and waiting until each shard that it believes it holds has everything. It goes round again if it learns of a later map, so moves and new machines count too.
+A node that refuses the connection is excused, since a new process serves nothing until it has caught up; a firewall that rejects the operator's connections to a running node would fool this.
+A machine that is off cannot be told from one that is paused, so the operator names it with `--stopped`.
+
+**Tests.** `TestRestoreDoesNotSucceedWhileARunningNodeLacksIt` on real processes, and `TestARestoreWaitsForEveryNodeThatBelievesItHoldsAShard`, with the mutant `restore-stragglers`.
+
+**Cost.** A restore does not end while any node is cut off, paused, or off and not named.
