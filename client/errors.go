@@ -12,7 +12,8 @@ type Error struct {
 }
 
 // Only ErrUnknown leaves open whether a write took effect. After any error that
-// is not ErrUnknown, a context's included, it did not and never will.
+// is not ErrUnknown, a context's included, it did not and never will. A refused repeat
+// of a write that is in doubt is both ErrUnknown and its refusal; see Session.Once.
 var (
 	// ErrUnknown means that a write may have taken effect, or may yet.
 	ErrUnknown = &Error{Class: "UNKNOWN"}
