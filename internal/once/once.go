@@ -26,6 +26,7 @@ type Ledger struct {
 	current, previous generation
 
 	unsaved, saving recent
+	unsavedBytes    int
 	rowKey          wire.Writer
 	expired         bool // a generation awaits deletion
 	reading         bool // part of a filter is on its way from the disk
@@ -83,12 +84,13 @@ func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (
 // Waits counts the ids that were looked for on disk.
 func (l *Ledger) Waits() int { return l.waits }
 
-// Remember records an id's reply, unless the id is empty.
+// Remember records an id's reply, in place of any earlier one, unless the id is empty.
 func (l *Ledger) Remember(key, id, reply []byte) {
 	if len(id) > 0 {
 		rowKey := l.keyOf(l.number, key, id)
 		hashed := l.hash(rowKey)
 		l.unsaved.add(hashed, rowKey, reply)
+		l.unsavedBytes += len(rowKey) + len(reply)
 		l.current.add(hashed)
 	}
 }
@@ -103,6 +105,16 @@ func (l *Ledger) keyOf(number uint64, key, id []byte) []byte {
 	return w.Bytes
 }
 
+// SplitRowName takes apart a row's key, less the ledger's prefix. It gives nothing if that is malformed.
+func SplitRowName(name []byte) (key, id []byte) {
+	r := wire.NewReader(name)
+	r.Fixed()
+	return r.Blob(), r.Rest()
+}
+
+// Unsaved returns the size of what has been remembered since the last checkpoint.
+func (l *Ledger) Unsaved() int { return l.unsavedBytes }
+
 // Checkpoint adds every change to batch, and what Restore needs to header.
 // Call saved once the batch is durable, and before the next checkpoint.
 func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func()) {
@@ -110,7 +122,7 @@ func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func(
 	if l.expired {
 		batch.DeleteSpan(disk.Span{Start: l.space.Prefix, End: l.keyOf(l.number-1, nil, nil)})
 	}
-	l.unsaved, l.saving, l.expired = nil, l.unsaved, false
+	l.unsaved, l.unsavedBytes, l.saving, l.expired = nil, 0, l.unsaved, false
 	l.Summarize(header)
 	return func() { l.saving = nil }
 }

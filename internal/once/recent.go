@@ -33,8 +33,11 @@ func (r recent) find(hashed uint64, rowKey []byte) (reply []byte, found bool) {
 		}
 		for row := range page.rows.Changes() {
 			if bytes.Equal(row.Key, rowKey) {
-				return bytes.Clone(row.Value), true
+				reply, found = bytes.Clone(row.Value), true // unless a later row replaces it
 			}
+		}
+		if found {
+			return reply, true
 		}
 	}
 	return nil, false

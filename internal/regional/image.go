@@ -98,8 +98,9 @@ func (t *Tap) Between(image *Image, cut hlc.Vector) (deltas []cell.Delta, err er
 		r := wire.NewReader(write.record)
 		if vector := decodeStreamed(r).vector; vector[write.origin] > image.revealed[write.origin] && vector.Within(cut) {
 			var delta cell.Delta
-			delta.Decode(r)
-			deltas = append(deltas, delta)
+			if delta.Decode(r); len(delta.Parts) > 0 { // or the record is only for a receipt
+				deltas = append(deltas, delta)
+			}
 		}
 		r.Must()
 	}

@@ -50,7 +50,7 @@ func (r *run) work(step func()) {
 }
 
 // operate sends a client's next request and its repeats. The regions stay busy
-// until the last of them, since ONCE cannot outlive all of a region's disks.
+// until the last of them, so that an evacuation leaves no write in doubt.
 func (r *run) operate(client int) {
 	for first := true; first || r.traffic.Repeating(client); first = false {
 		operation := r.traffic.Next(client, r.Now())

@@ -109,8 +109,11 @@ func TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed(t *testing.T)
 		s.awaitHealthy("stuck: a node does not become ready")
 		shopper.gets(causal, "GET destroyed", "nil")
 		shopper.gets(causal, "ONCE a INCR remembered", "1")
-		shopper.gets(causal, "ONCE b INCR exported", "2")
+		shopper.gets(causal, "ONCE b INCR exported", "1")
 		shopper.gets(causal, "ONCE c INCR destroyed", "1")
+		for _, key := range []string{"remembered", "exported", "destroyed"} {
+			s.settlesOn("GET "+key, "1")
+		}
 	})
 }
 

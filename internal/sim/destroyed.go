@@ -71,12 +71,12 @@ func (r *run) markDestroyed() {
 	}
 }
 
-// onceWasDestroyed reports whether an operation repeats a write of whose ONCE id no copy is left.
-// It could take effect again, and the checker cannot follow a value that is written twice, so it is not sent.
+// onceWasDestroyed reports whether an operation repeats a write of which no copy is left, and so none of its ONCE id.
+// It would rightly take effect again, and the checker cannot follow a value that is written twice, so it is not sent.
 func (r *run) onceWasDestroyed(operation history.Operation) bool {
 	if operation.Once == "" || !r.regions[r.Machines[r.Map.Find(operation.Node)].Region].destroyed {
 		return false
 	}
 	write := r.recordedWrites()[operation.ID]
-	return write != nil && write.Unlogged
+	return write != nil && write.DestroyedAt > 0
 }

@@ -20,8 +20,6 @@ type Write struct {
 	Command string // as regional.Write encodes it
 	Stamp   hlc.Timestamp
 	At      time.Duration // when the first replica applied it
-	// Unlogged means that no disk of its region has it any more, nor therefore its ONCE id.
-	Unlogged bool
 	// DestroyedAt, unless zero, is when its last copy was destroyed or struck. It goes back to zero if there
 	// proves to have been one more in a frame, in an entry that had not been applied, or on a struck
 	// machine that returned in time. That is settled before its region takes another write to the shard.
@@ -148,7 +146,6 @@ func (w *World) NoteDestruction(region hlc.Region, struck ...*Machine) {
 			if slices.ContainsFunc(logs, func(log savedLog) bool { return log.holds(write) }) {
 				continue
 			}
-			write.Unlogged = true
 			if write.Stamp > s.held.Latest() {
 				write.DestroyedAt = w.now
 				lost.writes = append(lost.writes, write)

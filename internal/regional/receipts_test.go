@@ -1,0 +1,175 @@
+package regional
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/transfer"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// incrementOnce returns the reply to an eventual INCR with an id.
+func (m *Machine) incrementOnce(key, id string) string {
+	parsed, _ := command.Parse([][]byte{[]byte("INCR"), []byte(key)})
+	m.Apply(Write(&command.Request{Command: parsed, Once: []byte(id)}))
+	return strings.Trim(string(m.Outcome().Reply), ":\r\n")
+}
+
+// holdsID reports whether the ledger that serves has one region's id.
+func (m *Machine) holdsID(origin hlc.Region, key, id string) bool {
+	return holdsSince(m.ledger, []byte(key), m.scoped(origin, []byte(id)), 0)
+}
+
+// save makes a checkpoint durable, and returns its header.
+func (m *Machine) save() []byte {
+	store, batch, header := m.space.Reader.(*memory.Store), new(disk.Batch), new(wire.Writer)
+	store.Write(batch, m.Checkpoint(batch, header))
+	store.Sync(store.Unsynced())
+	return header.Bytes
+}
+
+// pages returns a checkpoint as a copy would get it: one page of keys, and one of ids.
+func (m *Machine) pages() (saved []byte, keys, ids transfer.Page) {
+	saved = m.save()
+	space, rows := m.space.Sub(TablePrefix(saved)...), map[byte]*wire.Writer{keyRows: {}, ledgerRows: {}}
+	space.Scan(space.Span(), disk.Ascending, func(rowKey, row []byte) bool {
+		name := rowKey[len(space.Prefix):]
+		rows[name[0]].Blob(name)
+		rows[name[0]].Blob(row)
+		return true
+	})
+	return saved, transfer.Page{Rows: rows[keyRows].Bytes, Next: []byte{ledgerRows, 1}}, transfer.Page{Rows: rows[ledgerRows].Bytes}
+}
+
+func (m *Machine) copyFrom(t *testing.T, source *Machine) {
+	saved, keys, ids := source.pages()
+	for _, step := range [][]byte{BeginCopy(1, saved), CopyRows(1, keys), CopyRows(1, ids)} {
+		if m.Apply(step); m.Outcome().Refused {
+			t.Fatal("the copy was refused")
+		}
+	}
+}
+
+func TestAContinuedCopyTakesNoIDAheadOfItsWrite(t *testing.T) {
+	source, m := servingMachine(t, us), servingMachine(t, ap)
+	source.incrementOnce("n", "early")
+	saved, keys, _ := source.pages()
+	m.Apply(BeginCopy(1, saved))
+	m.Apply(CopyRows(1, keys))
+
+	source.incrementOnce("n", "late")
+	saved, _, ids := source.pages()
+	m.Apply(ContinueCopy(2, saved, []byte{ledgerRows}))
+	m.Apply(CopyRows(2, ids))
+	if m.Copying() || !m.holdsID(us, "n", "early") || m.holdsID(us, "n", "late") {
+		t.Fatal("the copy should have ended, with the id of the one write that it brought")
+	}
+	m.Apply(Receive(source.batchFor(m)))
+	if m.Apply(Cover(0, m.Closed())); !m.holdsID(us, "n", "late") {
+		t.Error("the stream did not bring the other id")
+	}
+}
+
+func TestIDsThatACopyHasStagedShareTheFateOfItsTable(t *testing.T) {
+	for _, finishes := range []bool{true, false} {
+		source, m := servingMachine(t, us), servingMachine(t, ap)
+		source.incrementOnce("n", "a")
+		saved, keys, ids := source.pages()
+		ids.Next = []byte{ledgerRows, 2}
+		m.Apply(BeginCopy(1, saved))
+		m.Apply(CopyRows(1, keys))
+		m.Apply(CopyRows(1, ids))
+		if err := m.Restore(m.space, m.save()); err != nil || !m.CopiesAfresh() || m.holdsID(us, "n", "a") {
+			t.Fatalf("after a restart (%v) the copy should be under way, and its ids not yet in use", err)
+		}
+		if finishes {
+			m.Apply(CopyRows(1, transfer.Page{}))
+		} else {
+			m.Apply(AbandonCopy())
+		}
+		if hasWrite := m.Record([]byte("n")).Cell("").Live(); hasWrite != finishes || m.holdsID(us, "n", "a") != finishes {
+			t.Errorf("the copy finishes: %v; the write is there: %v; its id is: %v", finishes, hasWrite, m.holdsID(us, "n", "a"))
+		}
+	}
+}
+
+func TestARegionKeepsItsOwnIDsThroughACopy(t *testing.T) {
+	for _, afresh := range []bool{true, false} {
+		source, m := servingMachine(t, us), servingMachine(t, ap)
+		m.incrementOnce("n", "a")
+		if !afresh {
+			m.claimStrays()
+		}
+		m.copyFrom(t, source)
+		if reply := m.incrementOnce("n", "a"); reply != "1" {
+			t.Errorf("afresh: %v; the repeat gave %q", afresh, reply)
+		}
+	}
+}
+
+func TestRegionsThatKeepCopyingEachOtherStillForget(t *testing.T) {
+	one, other := servingMachine(t, us), servingMachine(t, ap)
+	one.incrementOnce("n", "a")
+	const steps = 4 // in a window
+	for step := range 4 * steps {
+		for _, m := range []*Machine{one, other} {
+			m.age(m.onceWindow / steps)
+		}
+		other.claimStrays() // so that it merges
+		other.copyFrom(t, one)
+		if step < steps-1 && !other.holdsID(us, "n", "a") {
+			t.Fatalf("the id was forgotten within its window, at step %d", step)
+		}
+		one, other = other, one
+	}
+	if one.Remembers() || other.Remembers() {
+		t.Error("the id has outlasted four windows")
+	}
+}
+
+func TestTheLaterUseOfAnIDIsTheOneKept(t *testing.T) {
+	origin, late := servingMachine(t, us), servingMachine(t, ap)
+	origin.incrementOnce("n", "a")
+	late.Apply(Receive(origin.batchFor(late)))
+	late.Apply(Cover(0, late.Closed()))
+	origin.age(time.Hour)
+	origin.age(time.Hour)
+	origin.incrementOnce("n", "a")
+
+	origin.claimStrays() // so that it merges
+	origin.copyFrom(t, late)
+	late.Apply(Receive(origin.batchFor(late)))
+	late.Apply(Cover(0, late.Closed()))
+	for _, m := range []*Machine{origin, late} {
+		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, []byte("a"))); !bytes.HasSuffix(row, []byte(":2\r\n")) {
+			t.Errorf("region %d holds %q", m.region, row)
+		}
+	}
+}
+
+// docs/sizing.md quotes these.
+func TestWhatAReceiptCosts(t *testing.T) {
+	const writes, keyBytes, idBytes, replyBytes = 1000, 20, 24, len(":1\r\n")
+	measure := func(id string) (streamed, stored int) {
+		m := servingMachine(t, us)
+		m.age(30 * 24 * time.Hour)
+		for number := range writes {
+			m.incrementOnce(fmt.Sprintf("%0*d", keyBytes, number), id)
+		}
+		_, _, size := m.Retained(us)
+		return int(size) / writes, m.ledger.Unsaved() / writes
+	}
+	without, _ := measure("")
+	with, stored := measure(strings.Repeat("i", idBytes))
+	t.Logf("a record of the stream has %d bytes without an id and %d with; a row of the ledger has %d", without, with, stored)
+	if with-without > idBytes+replyBytes+2 || stored > keyBytes+idBytes+replyBytes+25 {
+		t.Error("a receipt costs more than is documented")
+	}
+}

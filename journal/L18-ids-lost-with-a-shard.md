@@ -1,0 +1,34 @@
+# L18: A region that lost a shard forgot its `ONCE` ids
+
+**How it showed.** A region came back on empty or restored disks and took its writes back from the others. A client then repeated
+a causal or eventual write, and it took effect again: counts doubled, and threads held a message twice.
+
+**Cause.** The ledger of ids was only in the region's own log. Streams and table copies carried the writes without it.
+
+**Fix.** A write's id and reply, its **receipt**, now go wherever the write does (`regional/receipts.go`).
+
+- The receipt ends the write's record in the stream, so relays and a region that takes its stream back have it too.
+  A write whose result changed nothing, such as an error, gets a record for its receipt alone.
+- Every region files it when the write enters the table, under the origin's name. A region answers only from its own, so the scope of an id is as it was.
+- A ledger is stored with its table, and is copied, staged and given up with it. So no id outlives its write, and answers for one that is gone.
+- In a copy the ids come after the keys. One that continues from a later checkpoint leaves that checkpoint's newer ids to the stream.
+- A copy takes only ids that are within their window. Otherwise regions that kept copying each other would never forget any.
+
+Refusing all writes with ids for 15 minutes after a loss would have cost no bytes, but the Go client gives every write an id.
+
+**Tests.** `TestAnIDComesBackWithItsWrite` (by stream, relay, copy, and copy of a copy) and those in `regional/receipts_test.go`.
+`TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed` used to expect the second effect. The seeds used to hold back a repeat
+once the write's own region had lost it, and now do so only if no region has it.
+
+**Cost.** Measured by `TestWhatAReceiptCosts`, for an `INCR` with a key of 20 bytes and an id of 24:
+
+- Its record in the stream goes from 67 to 97 bytes, so a backlog of such writes reaches its bound sooner. Writes with no id are unchanged.
+- Its row in the ledger has 73 bytes, of which 16 are new, and is on nine disks in place of three, for 16 to 32 minutes.
+  In memory it is a row until the next checkpoint, and 4 bytes or more of a filter. A shard's two filters are bounded at 6.3 MiB each, as before,
+  but fill three times as fast: past 1.6 million ids in one shard and window, more new ids are looked for on disk.
+- A copy is longer by its ids, and one that is interrupted among them takes them all again.
+- The formats of the stream and of the state changed.
+- A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 35 minutes.
+
+**What remains.** A copy that merges into a table that serves, and whose source is lost for good between the keys and the ids, leaves writes without
+their ids. If no other copy of those is left, and the origin has lost its disks too, a repeat takes effect again. This is reasoned, and was not run.
