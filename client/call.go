@@ -208,7 +208,7 @@ func (k *call) verdict(interruption error) error {
 	}
 	// A refusal speaks only for its own attempt, so it cannot lift the doubt about another.
 	if k.once != "" && (k.doubt || len(k.inFlight) > 0) {
-		failure = &Error{Class: ErrUnknown.Class, Once: k.once,
+		failure = &Error{Class: ErrUnknown.Class, Once: k.once, token: failure.token,
 			Message: fmt.Sprintf("the write may have taken effect; the last failure was %s %s", failure.Class, failure.Message)}
 	}
 	if interruption != nil {

@@ -95,6 +95,35 @@ func TestRetriesKeepTheirTokenAndOnceID(t *testing.T) {
 	}
 }
 
+func TestASessionTakesTheTokenOfAnError(t *testing.T) {
+	var attempts atomic.Int64
+	r := startRegion(t, func(_ int, call server.Call) {
+		past := call.Request.Past
+		past.Vector[1]++
+		switch key := string(call.Request.Key); {
+		case key == "doubtful" && attempts.Add(1) == 1:
+			refuse(call, command.Unknown)
+		case strings.Contains(key, "token="):
+			call.Done(command.Response{Error: command.Errorf(command.NoPermission, "not %q", key)})
+		default:
+			call.Done(command.Response{Error: command.Errorf(command.WrongType, "a cart"), Past: past})
+		}
+	})
+	session := r.dial(t).Session(tokenOf(hlc.Vector{4, 5, 6}))
+	_, _, err := session.Get(t.Context(), client.Causal, "cart")
+	if !errors.Is(err, client.ErrWrongType) || err.Error() != "tidemark: WRONGTYPE a cart" || session.Token() != tokenOf(hlc.Vector{4, 6, 6}) {
+		t.Errorf("after %v the session has %s", err, session.Token())
+	}
+	err = session.Set(t.Context(), client.Causal, "doubtful", "value")
+	if !errors.Is(err, client.ErrUnknown) || session.Token() != tokenOf(hlc.Vector{4, 7, 6}) {
+		t.Errorf("after %v the session has %s", err, session.Token())
+	}
+	_, _, err = session.Get(t.Context(), client.Causal, "a; token=b")
+	if !errors.Is(err, client.ErrNoPermission) || session.Token() != tokenOf(hlc.Vector{4, 7, 6}) {
+		t.Errorf("after %v the session has %s", err, session.Token())
+	}
+}
+
 func TestWhatAFailedWriteReports(t *testing.T) {
 	const silence, crash = "silence", "crash"
 	for _, c := range []struct {

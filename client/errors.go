@@ -1,6 +1,10 @@
 package client
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/quayside/tidemark/internal/token"
+)
 
 // Error is a failed call. Test for its class with errors.Is and the values below.
 type Error struct {
@@ -9,6 +13,9 @@ type Error struct {
 	// Once is set on ErrUnknown. Repeat the write with Session.Once and this
 	// id, within 15 minutes of the call, to settle it.
 	Once string
+
+	// token is set if the error tells of a key's state. The session takes it as it would a reply's.
+	token string
 }
 
 // Only ErrUnknown leaves open whether a write took effect. After any error that
@@ -56,8 +63,16 @@ func (e *Error) saying(message string) *Error { return &Error{Class: e.Class, Me
 
 func parseError(reply []byte) *Error {
 	class, message, _ := strings.Cut(string(reply), " ")
+	// An error that quotes a caller's words closes the quotation, so those never pass for a token.
+	if at := strings.LastIndex(message, token.InError); at >= 0 {
+		if last := message[at+len(token.InError):]; last != "" && strings.Trim(last, tokenAlphabet) == "" {
+			return &Error{Class: class, Message: message[:at], token: last}
+		}
+	}
 	return &Error{Class: class, Message: message}
 }
+
+const tokenAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
 
 // passing reports whether another attempt might succeed.
 func (e *Error) passing() bool {

@@ -34,9 +34,14 @@ func (q *Request) Abandoned() bool { return q.CallerGone != nil && q.CallerGone(
 // Response is the outcome of a request: an error, or a reply and the client's new past.
 type Response struct {
 	Reply []byte // the command's usual Redis reply, in RESP2; read-only
+	// Past is set beside an error too, if that tells of a key's state, as WRONGTYPE does.
+	// The client has then seen that state, and must not be shown an older one.
 	Past  Past
 	Error *Error
 }
+
+// HasPast reports whether the client should go on with the response's past, in place of the one that it sent.
+func (p *Response) HasPast() bool { return p.Error == nil || p.Past != Past{} }
 
 // Class is the first word of an error, which tells a client what it may assume.
 type Class string

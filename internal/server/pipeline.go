@@ -61,7 +61,7 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 func (p *pipeline) add(c *call) *command.Error {
 	if p.glance(c) {
 		// Once it is queued, a writer may send and recycle it.
-		past, inSession := c.response.Past, !c.prefixed && c.response.Error == nil
+		past, inSession := c.response.Past, !c.prefixed && c.response.HasPast()
 		if !p.enqueue(c, replyBytes(c.response)) {
 			return errNoMemory
 		}
@@ -275,7 +275,7 @@ func (c *call) mayWaitItsTurn() bool {
 func (p *pipeline) conclude(c *call, response command.Response) {
 	c.response, c.progress = response, finished
 	if !c.prefixed {
-		if response.Error == nil {
+		if response.HasPast() {
 			p.session = response.Past
 		}
 		p.sessionBusy = false

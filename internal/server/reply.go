@@ -74,7 +74,12 @@ func (w patientWriter) Write(content []byte) (written int, err error) {
 
 func (o *output) writeReply(writer *bufio.Writer, c *call) {
 	if err := c.response.Error; err != nil {
-		writer.Write(resp.AppendError(writer.AvailableBuffer(), string(err.Class), err.Message))
+		message := err.Message
+		// RESP has no room beside an error. A bare command's stays as Redis words it, since the session has its past.
+		if c.prefixed && c.response.HasPast() {
+			message = string(o.tokens.Append([]byte(message+token.InError), c.response.Past))
+		}
+		writer.Write(resp.AppendError(writer.AvailableBuffer(), string(err.Class), message))
 		return
 	}
 	if bytes.HasPrefix(c.response.Reply, []byte("-")) {

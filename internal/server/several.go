@@ -62,7 +62,7 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	case g.call.request.Operation.Writes():
 		g.responses[index] = response // it is small, and paid for
 	case g.gathered > maxGatheredBytes:
-		g.responses[index].Error, g.refused = errReplyTooLarge, true
+		g.responses[index], g.refused = command.Response{Error: errReplyTooLarge, Past: response.Past}, true
 	case size == 0 || p.charge(size, g.call == p.head):
 		g.responses[index] = response
 		g.call.gathered += size
@@ -116,15 +116,23 @@ func (g *gathering) finish() {
 
 // combine makes one response of those for each key. Its past includes them all.
 func combine(request *command.Request, responses []command.Response, resp3 bool) command.Response {
-	if err := failureOf(request, responses); err != nil {
-		return command.Response{Error: err}
-	}
-	past, count := responses[0].Past, int64(0)
+	past, count := command.Past{}, int64(0)
 	for _, response := range responses {
-		past = past.Merge(response.Past)
+		if past == (command.Past{}) {
+			past = response.Past
+		} else {
+			past = past.Merge(response.Past)
+		}
 		if string(response.Reply) == ":1\r\n" {
 			count++
 		}
+	}
+	if err := failureOf(request, responses); err != nil {
+		// These tell of what a key holds, or that some have been deleted. A refusal tells of nothing.
+		if err.Class == command.WrongType || err.Class == command.Invalid || err.Class == command.Unknown {
+			return command.Response{Error: err, Past: past}
+		}
+		return command.Response{Error: err}
 	}
 	if request.Operation != command.Get {
 		return command.Response{Reply: resp.AppendInteger(nil, count), Past: past}

@@ -51,10 +51,12 @@ func (v *visitor) ask(level command.Level, line string) string {
 	request.Past, request.Once, request.Timeout = v.past, []byte(once), 2*time.Second
 	response := v.machine.Call(&request)
 	v.Tracef("visitor", "at %v: %v %.60s -> %.60q %v", v.machine, level, line, response.Reply, response.Error)
+	if response.HasPast() {
+		v.past = response.Past
+	}
 	if response.Error != nil {
 		return string(response.Error.Class)
 	}
-	v.past = response.Past
 	reply, err := history.ParseReply(string(response.Reply))
 	v.expect(err == nil, "%.60s: %v", line, err)
 	return reply.String()
