@@ -118,7 +118,7 @@ func (g *gathering) finish() {
 func combine(request *command.Request, responses []command.Response, resp3 bool) command.Response {
 	past, count := command.Past{}, int64(0)
 	for _, response := range responses {
-		if past == (command.Past{}) {
+		if past == (command.Past{}) { // which it must stay if no key has one, and merging would change it
 			past = response.Past
 		} else {
 			past = past.Merge(response.Past)
