@@ -28,6 +28,12 @@ type Request struct {
 	CallerGone func() bool
 }
 
+// NeedsPast reports whether the request must act on a state that includes all of its past.
+//
+// An eventual one need not, unless it replaces or removes. Such a write resets only the increments and elements that its
+// region has. It could not reset the others when they came, since a count keeps running totals and not each increment.
+func (q *Request) NeedsPast() bool { return q.Level != Eventual || q.Operation.Replaces() }
+
 // Abandoned reports whether the request is known to be no longer wanted.
 func (q *Request) Abandoned() bool { return q.CallerGone != nil && q.CallerGone() }
 

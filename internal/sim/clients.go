@@ -89,12 +89,12 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 
 	switch {
 	case response.Error == nil:
-		if operation.Level > command.Eventual {
+		if request.NeedsPast() {
 			shownBy = here
 		}
 		r.tokens[operation.ID] = token{response.Past, shownBy & here}
 		region.told = region.told.Join(response.Past.Vector)
-	case response.Error.Class == command.Behind && operation.Level == command.Causal && shownBy&here != 0:
+	case response.Error.Class == command.Behind && operation.Level != command.Strong && request.NeedsPast() && shownBy&here != 0:
 		r.Failf("BEHIND for a client that stayed in its region", "%v", operation)
 	}
 	return operation.Outcome

@@ -79,7 +79,7 @@ func TestHonestTokensOutlastClocksThatWereDecadesFast(t *testing.T) {
 		shopper.gets(causal, "SET k w", "OK")
 		heal := s.cutOff(us)
 		shopper.handTo(us).gets(causal, "SET k x", "OK")
-		shopper.handTo(eu).gets(eventual, "SET other y", "OK")
+		shopper.handTo(eu).gets(eventual, "INCR other", "1")
 		heal()
 	})
 }
@@ -91,11 +91,11 @@ func TestATokenFromARegionWithFastClocksWaitsForNewsOfThem(t *testing.T) {
 		for _, step := range []struct {
 			skew time.Duration
 			want string
-		}{{20 * time.Hour, "OK"}, {fiftyYears, "BEHIND"}} {
+		}{{20 * time.Hour, "1"}, {fiftyYears, "BEHIND"}} {
 			s.restartWithSkew(s.in(ap), step.skew)
 			s.Sleep(3 * time.Second)
 			shopper.gets(causal, "SET k v", "OK")
-			shopper.handTo(us).gets(eventual, "SET other v", step.want)
+			shopper.handTo(us).gets(eventual, "INCR other", step.want)
 		}
 		heal()
 		shopper.tour()

@@ -97,7 +97,7 @@ func TestWriteActsOnItsToken(t *testing.T) {
 	})
 }
 
-func TestEventualWriteDoesNotWaitForItsToken(t *testing.T) {
+func TestEventualWriteWaitsForItsTokenOnlyIfItReplaces(t *testing.T) {
 	eachPair(t, everyLevel, []command.Level{eventual}, func(s scene, first, second command.Level) {
 		heal := s.cutOff(ap)
 		writer := s.visit(us)
@@ -105,11 +105,20 @@ func TestEventualWriteDoesNotWaitForItsToken(t *testing.T) {
 		writer.gets(first, "HSET cart hat 1", "1")
 		traveller := writer.handTo(ap)
 		traveller.gets(second, "INCRBY n 1", "1")
-		traveller.gets(second, "DEL cart", "0")
+		traveller.gets(second, "HINCRBY cart scarf 1", "1")
+		traveller.ask(second, "XADD thread * text hello")
+		// These would spare what their token names. A client that has stayed is served.
+		stayer := s.visit(ap)
+		for _, line := range []string{"SET n 0", "DEL cart", "HSET cart hat 2", "HDEL cart hat"} {
+			traveller.gets(second, line, "BEHIND")
+		}
+		stayer.gets(second, "SET mine a", "OK")
+		stayer.gets(second, "DEL mine", "1")
 		s.visit(ap).gets(eventual, "GET n", "1", "nil")
 		heal()
 		s.settlesOn("GET n", "6")
-		s.settlesOn("HGETALL cart", "[hat 1]")
+		s.settlesOn("XLEN thread", "1")
+		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
 	})
 }
 

@@ -128,7 +128,7 @@ func (j *judgement) nextDeduced() *write {
 // replacerOf returns a required write that has certainly overwritten or removed another, or nil.
 func (j *judgement) replacerOf(w *write) *write {
 	for _, later := range j.required {
-		replaces := later.effect != add && later.touches(w.field) && (later.covers() || later.stamped)
+		replaces := later.effect != add && later.touches(w.field)
 		if replaces && w.precedes(later) {
 			return later
 		}

@@ -120,7 +120,7 @@ func TestDeletions(t *testing.T) {
 			ann causal DEL x -> 1
 			ann causal SET x b -> OK
 			ann causal GET x -> nil`},
-		{"a deletion that found nothing may leave no trace", nothing, `
+		{"an eventual deletion removes what its token names", Causal, `
 			ann causal SET x a -> OK
 			ann eventual @eu DEL x -> 0
 			ann causal GET x -> a`},

@@ -90,7 +90,7 @@ func TestRepliesThatCountFields(t *testing.T) {
 		{"more than were written", Written, two + "bob eventual HLEN c -> 3"},
 		{"a deleted field is counted", Causal, two + "ann causal HDEL c f -> 1\nann causal HLEN c -> 2"},
 		{"a write misses the field in its token", Causal, two + "ann causal HSET c f d -> 1"},
-		{"an eventual one may", nothing, two + "ann eventual @eu HSET c f d -> 1"},
+		{"nor may an eventual one", Causal, two + "ann eventual @eu HSET c f d -> 1"},
 		{"a write finds a field that nobody wrote", Written, two + "ann causal HSET c h d -> 0"},
 		{"a deletion misses the field in its token", Causal, two + "ann causal HDEL c f -> 0"},
 		{"a deletion misses the cart in its token", Causal, two + "ann causal DEL c -> 0"},

@@ -300,4 +300,7 @@ func (w *write) touches(field string) bool { return w.effect == sweep || w.field
 func (a *attempt) strong() bool { return a.Level == command.Strong }
 
 // covers reports whether the operation must act on a state that includes its token.
-func (a *attempt) covers() bool { return a.Level != command.Eventual }
+// An eventual write that replaces or removes does too.
+func (a *attempt) covers() bool {
+	return a.Level != command.Eventual || slices.Contains([]string{"SET", "DEL", "HSET", "HDEL"}, a.Words[0])
+}

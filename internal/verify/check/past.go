@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/quayside/tidemark/internal/command"
 )
 
 // past is the true content of a token. Tokens are strung into chains, each one
@@ -88,7 +90,7 @@ func (w *write) fixPast(now time.Duration) {
 
 // dependencies returns what must be visible wherever the write is.
 func (w *write) dependencies() past {
-	if !w.covers() {
+	if w.Level == command.Eventual { // even one that waits for its token is not promised to pass it on
 		return nil
 	}
 	return w.after

@@ -46,7 +46,7 @@ func (c *checker) checkReplies() {
 		case !a.Answered() && !slices.Contains(faultClasses, a.Class()):
 			c.violate(Protocol, just(a), "#%d was well formed, but was blamed for its failure", a.ID)
 		case a.Class() == string(command.Behind) && !a.covers():
-			c.violate(Protocol, just(a), "#%d is eventual, and must not wait for its token", a.ID)
+			c.violate(Protocol, just(a), "#%d is an eventual read, increment or append, and must not wait for its token", a.ID)
 		case a.Answered() && !a.wellFormed():
 			c.violate(Protocol, just(a), "#%d has the wrong type of reply", a.ID)
 		case a.TokenLength > maxTokenLength:
