@@ -53,7 +53,7 @@ func (p *Peers) Dozing(id topology.NodeID) bool {
 		return false
 	}
 	other := &p.all[id]
-	return other.activity == resting && p.rest.activity >= awake && p.clock.Since(other.spokeAt) < 5*RestingBeat/2
+	return other.activity == resting && !other.deaf && p.rest.activity >= awake && p.clock.Since(other.spokeAt) < 5*RestingBeat/2
 }
 
 // Work notes that this node has something to do.
@@ -69,7 +69,7 @@ func (p *Peers) tickRest() {
 			if other.spokeDirectly {
 				other.directAt, other.linkAt = now, now
 			}
-			if other.pingEvery == regionalPing && other.roundTrip < promptRoundTrip {
+			if other.pingEvery == regionalPing && other.roundTrip < promptRoundTrip && other.spokeDirectly {
 				p.vitals.promptAt = now
 			}
 		}

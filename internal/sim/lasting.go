@@ -31,6 +31,7 @@ type episode struct {
 	shard   topology.ShardID
 	region  hlc.Region
 	inForce []lastingFault
+	partial bool // it also draws on the faults in partial.go
 }
 
 type lastingFault struct {
@@ -52,8 +53,12 @@ func (r *run) injectLastingFaults() {
 		r.Failf("stuck: a shard stays behind the frontier", "although every node is ready")
 		return
 	}
-	e := &episode{oracle: r.newOracle(), shard: r.anyShard(), region: r.anyRegion()}
-	e.play()
+	e := &episode{oracle: r.newOracle(), shard: r.anyShard(), region: r.anyRegion(), partial: r.result.Options.Partial}
+	if e.partial && r.shape.NodesPerRegion > topology.CopiesPerRegion && e.Chance(0.5) {
+		e.playMove()
+	} else {
+		e.play()
+	}
 	for len(e.inForce) > 0 {
 		e.lift(0)
 	}
@@ -61,6 +66,9 @@ func (r *run) injectLastingFaults() {
 
 func (e *episode) play() {
 	lasting := []func(){e.killForGood, e.hangDisk, e.lag, e.lag, e.cutRegion, e.cutRegion, e.isolate}
+	if e.partial {
+		lasting = append(lasting, e.killForGood, e.slowDisks, e.slowDisks, e.cutLinks, e.cutLinks, e.cutLinks)
+	}
 	passing := []func(){e.restartOne, e.restartOne, e.restartOne, e.restartMany}
 	first := lasting
 	if e.Chance(0.2) {
@@ -120,6 +128,9 @@ func (e *episode) drawHold() time.Duration {
 func (e *episode) add(name string, lift func()) {
 	e.inForce = append(e.inForce, lastingFault{name, lift})
 	e.Counters["simulator: lasting "+name]++
+	if e.has("link cut") && !e.everyCutHasAWayRound() {
+		e.lift(e.find("link cut"))
+	}
 	e.observe()
 }
 
@@ -177,11 +188,14 @@ func (e *episode) hangDisk() {
 // lag spares clusters with tiny chunks. A snapshot takes a round trip for each, so no bound would hold there.
 func (e *episode) lag() {
 	victim := e.target()
-	if victim == nil || e.has("lag") || e.Limits.ChunkBytes < node.DefaultLimits().ChunkBytes {
+	if victim == nil || e.has("lag") || e.has("slow disk") || e.Limits.ChunkBytes < node.DefaultLimits().ChunkBytes {
 		e.killForGood()
 		return
 	}
 	victim.Lag = spread(e.Random, 200*time.Millisecond, 2*time.Second).Round(time.Millisecond)
+	if e.partial && e.Chance(0.4) {
+		victim.Lag = e.Between(1800*time.Millisecond, 3*time.Second).Round(time.Millisecond)
+	}
 	e.note("%v keeps lagging by %v", victim, victim.Lag)
 	e.add("lag", func() { victim.Lag = 0 })
 }
@@ -190,7 +204,12 @@ func (e *episode) isolate() {
 	if victim := e.target(); victim != nil && !e.has("isolation") {
 		alone := []*world.Machine{victim}
 		e.note("%v stays isolated", victim)
-		e.add("isolation", e.Network.Separate(alone, e.except(alone)))
+		others := e.except(alone)
+		if e.partial && e.Chance(0.4) {
+			e.note("but only from its region")
+			others = e.neighboursOf(victim)
+		}
+		e.add("isolation", e.part(alone, others))
 	}
 }
 
@@ -201,7 +220,7 @@ func (e *episode) cutRegion() {
 	}
 	region := e.anyRegion()
 	e.note("%s stays cut off", e.Map.Regions[region])
-	e.add("cut", e.Network.Separate(e.in(region), e.except(e.in(region))))
+	e.add("cut", e.part(e.in(region), e.except(e.in(region))))
 	e.overflowBacklogs()
 }
 
@@ -236,7 +255,7 @@ func (e *episode) cutPair() {
 	}
 	if len(pair) >= 2 && !e.has("pair cut") {
 		e.note("%v and %v stay unable to talk", pair[0], pair[1])
-		e.add("pair cut", e.Network.Separate(pair[:1], pair[1:2]))
+		e.add("pair cut", e.part(pair[:1], pair[1:2]))
 	}
 }
 
@@ -281,7 +300,7 @@ func (e *episode) blackOut() {
 func (e *episode) healRegion() {
 	stayed := e.servingTogether()
 	e.lift(e.find("cut"))
-	if e.has("lag") || e.has("hang") || e.expectNoGap(stayed, 4*time.Second) {
+	if e.has("lag") || e.has("hang") || e.has("slow disk") || e.has("link cut") || e.expectNoGap(stayed, 4*time.Second) {
 		e.freeze(0)
 	}
 }

@@ -36,6 +36,20 @@ func TestSeedsWithLastingFaults(t *testing.T) {
 	}
 }
 
+func TestSeedsWithPartialFaults(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(20)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expectPass(t, Run(seed, Options{Faults: []string{}, Lasting: true, Partial: true}))
+		})
+	}
+}
+
 // A region stops, and the oracle is told of only some of its machines. So it takes the rest for the core's failing.
 func TestTheLivenessOracleCanFail(t *testing.T) {
 	shape := Shape{NodesPerRegion: 3, Shards: 1, SyncTime: time.Millisecond}

@@ -28,6 +28,11 @@ func (r *run) except(these []*world.Machine) []*world.Machine {
 	return slices.DeleteFunc(slices.Clone(r.Machines), func(m *world.Machine) bool { return slices.Contains(these, m) })
 }
 
+// neighboursOf returns the rest of a machine's region.
+func (r *run) neighboursOf(machine *world.Machine) []*world.Machine {
+	return slices.DeleteFunc(r.in(machine.Region), func(m *world.Machine) bool { return m == machine })
+}
+
 func (r *run) shuffled(machines []*world.Machine) []*world.Machine {
 	machines = slices.Clone(machines)
 	r.Random.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/verify/check"
 	"github.com/quayside/tidemark/internal/verify/traffic"
 )
@@ -29,6 +30,8 @@ type Options struct {
 	Moves bool
 	// Lasting has the run go on to faults that stay, and checks what is served meanwhile.
 	Lasting bool
+	// Partial adds to those the faults that leave a machine or a link half working, and moves.
+	Partial bool
 	// Trace, if not nil, gets the nodes' logs, every request and every fault.
 	// It does not change the run.
 	Trace io.Writer
@@ -51,6 +54,10 @@ func Run(seed uint64, options Options) Result {
 	shape := drawShape(rand.New(rand.NewPCG(seed, 1)), options)
 	if options.Lasting {
 		shape.addLasting()
+	}
+	// Few seeds have a machine to spare, which a move needs.
+	if options.Partial && options.NodesPerRegion == 0 && seed%5 == 0 {
+		shape.NodesPerRegion = max(shape.NodesPerRegion, topology.CopiesPerRegion+1)
 	}
 	return newRun(seed, options, shape).play(func(r *run) {
 		r.injectFaults()
@@ -76,6 +83,9 @@ func (r Result) Replay() string {
 	}
 	if r.Options.Lasting {
 		line += " --lasting"
+		if !r.Options.Partial {
+			line += " --partial=false"
+		}
 	}
 	return line + " --verbose"
 }

@@ -150,3 +150,48 @@ func TestTheNextPageIsReadBeforeItIsAskedFor(t *testing.T) {
 		t.Error("the view outlasts its read")
 	}
 }
+
+// The stalls come at every page, so patience that grew only with the copy's age would never be enough.
+func TestACopyOutlastsAStallAtEitherEndButNotAHang(t *testing.T) {
+	for name, row := range map[string]struct {
+		source, receiver time.Duration
+		ends             bool
+	}{
+		"the source stalls":   {source: 15 * time.Second, ends: true},
+		"the receiver stalls": {receiver: 15 * time.Second, ends: true},
+		"the source hangs":    {source: time.Minute},
+		"the receiver hangs":  {receiver: time.Minute},
+	} {
+		store, clock := memory.New(), new(hlc.Clock)
+		for _, key := range []string{"b1", "b2", "b3"} {
+			put(store, key)
+		}
+		store.Sync(store.Unsynced())
+		var pages []transfer.Page
+		source := transfer.Source{
+			Clock: clock, Store: store, PageBytes: 1, Send: func(_ topology.NodeID, page transfer.Page) { pages = append(pages, page) },
+			Freeze: func(ready func(transfer.Frozen)) { ready(transfer.Frozen{View: store.Freeze(), Prefix: []byte("b")}) },
+		}
+		pull := transfer.Start(1, clock, func(request transfer.Request) { source.Serve(0, request) })
+		ended, writing, readAt, writtenAt := false, false, row.source, time.Duration(0)
+		for now := time.Duration(0); !ended && pull.Tick(); now += 100 * time.Millisecond {
+			clock.Advance(now)
+			if source.Tick(); now >= readAt {
+				store.Sync(store.Unsynced())
+				readAt = now + row.source
+			}
+			for ; len(pages) > 0; pages = pages[1:] {
+				if pull.Accept(pages[0]) {
+					ended, writing, writtenAt = len(pages[0].Next) == 0, true, now+row.receiver
+				}
+			}
+			if writing && !ended && now >= writtenAt {
+				writing = false
+				pull.Continue()
+			}
+		}
+		if ended != row.ends {
+			t.Errorf("when %s, the copy has ended after %v: %v", name, clock.Elapsed(), ended)
+		}
+	}
+}

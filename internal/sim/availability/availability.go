@@ -18,6 +18,8 @@ const (
 	usualTimeout    = 15 * time.Second
 	hungDiskTimeout = 60 * time.Second
 	pairCutTimeout  = 5 * time.Second
+	// promisedLag is the longest for which those times hold. Recovery is a number of round trips, so beyond it they grow in step.
+	promisedLag = 2 * time.Second
 )
 
 const (
@@ -33,9 +35,10 @@ const (
 // Machine is the true state of one machine.
 type Machine struct {
 	Running  bool
-	Isolated bool // from every other machine
+	Isolated bool // from the rest of its region at least, one way or both
 	Hung     bool // no write to its disk finishes
-	Lag      time.Duration
+	// Lag is how much later than usual it acknowledges a write, whether it hears late or its disk is slow.
+	Lag time.Duration
 	// Starts, PowerLosses and Trusts count the machine's processes, the losses of its power, and the times that an
 	// operator has vouched for its disk.
 	Starts, PowerLosses, Trusts int
@@ -47,8 +50,8 @@ func (m Machine) Present() bool { return m.Running && !m.Isolated && !m.Hung }
 // Facts is the true state of the world.
 type Facts struct {
 	Machines []Machine         // by NodeID
-	CutOff   [hlc.Regions]bool // from both other regions; at most one is
-	PairCut  bool              // one pair of machines, in different regions, cannot talk
+	CutOff   [hlc.Regions]bool // from both other regions, one way or both; at most one is
+	PairCut  bool              // some other links are cut, but there is a way round each
 }
 
 // Model follows the facts of a cluster whose map does not change.
@@ -163,7 +166,11 @@ func timeout(before, after Facts) time.Duration {
 	case onlyPairCut && after.MaxLag() == 0:
 		return pairCutTimeout
 	}
-	return usualTimeout
+	return after.stretch(usualTimeout)
+}
+
+func (f Facts) stretch(timeout time.Duration) time.Duration {
+	return timeout / time.Millisecond * max(f.MaxLag(), promisedLag) / promisedLag * time.Millisecond
 }
 
 // MaxLag returns the lag of the slowest machine.
@@ -206,7 +213,7 @@ func (m *Model) advance(now time.Duration) {
 	m.now = now
 	settledAt := m.deadline
 	if m.facts.MaxLag() > 0 {
-		settledAt += usualTimeout // the deadline is for service, and a member rejoins after that
+		settledAt += m.facts.stretch(usualTimeout) // the deadline is for service, and a member rejoins after that
 	}
 	for index := range m.shards {
 		for _, log := range m.shards[index].regional {

@@ -30,6 +30,7 @@ var (
 	faults   = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
 	moves    = flag.Bool("moves", false, "move shards between machines all through each run")
 	lasting  = flag.Bool("lasting", false, "go on to faults that stay in every run, and check what is served meanwhile")
+	partial  = flag.Bool("partial", true, "with --lasting, also leave machines and links half working, and move shards")
 	verbose  = flag.Bool("verbose", false, "print the nodes' logs, every request and the nodes' last status, one seed at a time")
 	examples = flag.Int("examples", 1, "how many failures of each kind to print in full")
 	hang     = flag.Duration("hang", 5*time.Minute, "the real time after which a seed is taken to be in an endless loop")
@@ -47,9 +48,9 @@ func main() {
 func simulate() (passed bool) {
 	// A seed's live memory is small and its garbage is not.
 	debug.SetGCPercent(400)
-	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting}
+	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting, Partial: *lasting && *partial}
 	if *lasting && *moves {
-		log.Fatal("--lasting needs shards that stay where they are; leave out --moves")
+		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")
 	}
 	if *verbose {
 		options.Trace, *parallel = os.Stdout, 1

@@ -1,0 +1,13 @@
+# A4a: a leader that was leaving led on, and strong requests stopped
+
+**How it showed.** In the simulator's first runs with moves among the lasting faults: a machine was drained while the other two of its log were slow, or one slow and one dead.
+The move never ended, and the region refused the shard's strong requests.
+
+**Cause.** A leader handed over only to a member that was not unwell, and a leader's vote cannot be moved. Its vote in the strong log did move, so it could not serve
+strong requests, and the others were unfit to.
+
+**Fix.** A leader that is leaving hands over to an unwell member if there is no other.
+
+**Test.** `TestALeaderThatIsLeavingHandsOverEvenToTheUnwell`.
+
+**Cost.** Until the newcomer has its copy, a laggard may lead, which doubles the time that a write takes.
