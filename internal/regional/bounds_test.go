@@ -29,7 +29,7 @@ func (m *Machine) do(t testing.TB, words ...string) Outcome {
 // ship takes one machine's stream to another as a leader would, and fails if a log would drop any of it.
 func ship(t *testing.T, from, to *Machine) {
 	for closed := from.Closed()[from.region]; to.Closed()[from.region] < closed; {
-		batch, _ := from.ReadBatch(from.region, to.Closed()[from.region], closed, 256<<10)
+		batch, _ := from.ReadBatch(from.region, Position{}, to.Closed()[from.region], closed, 256<<10)
 		received := Receive(batch)
 		if len(received) > command.MaxLoggedBytes {
 			t.Fatalf("a batch takes %d bytes, and a log no more than %d", len(received), command.MaxLoggedBytes)

@@ -42,7 +42,7 @@ func TestACopyContinuesOnlyFromACheckpointWithEveryTombstoneThatItNeeds(t *testi
 			if !test.afresh {
 				m.claimStrays()
 			}
-			m.Apply(BeginCopy(1, checkpointAt(200, 50).encoded()))
+			m.Apply(BeginCopy(1, checkpointAt(200, 50).encoded(), Rewinds{}))
 			m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
 			if !m.Copying() || m.CopiesAfresh() != test.afresh {
 				t.Fatalf("Copying is %v, and CopiesAfresh %v", m.Copying(), m.CopiesAfresh())

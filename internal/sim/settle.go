@@ -243,13 +243,22 @@ func (r *run) expectAbsent(reads [][]string) {
 
 // awaitCollection requires that every state store shrinks to little more than its bookkeeping.
 func (r *run) awaitCollection() {
-	const bytesPerReplica = 1 << 10
+	// Each log's header is one row, which holds no key and grows only with the recoveries that it remembers.
+	const bytesPerHeader, bytesPerReplica = 3 << 10, 256
+	isHeader := func(key []byte) bool { return len(key) == 8 && key[7] == 'a' }
 	bloated := func(machine *world.Machine) bool {
-		allowed := bytesPerReplica * max(len(machine.Status().Replicas), 1)
+		replicas := max(len(machine.Status().Replicas), 1)
+		allowed, headers, headerBytes := bytesPerHeader, 0, 0
 		if r.Map.Version > 0 && r.Map.Holds(machine.ID, directory.Shard) {
 			allowed += len(r.Map.Encode())
 		}
-		return machine.StateBytes() > allowed
+		machine.State().Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(key, value []byte) bool {
+			if isHeader(key) && len(value) <= allowed && headers < 2*replicas {
+				headers, headerBytes = headers+1, headerBytes+len(key)+len(value)
+			}
+			return true
+		})
+		return machine.StateBytes()-headerBytes > bytesPerReplica*replicas
 	}
 	for deadline := r.Now() + 2*shortOnceWindow + recoveryBound; r.Now() < deadline; r.Sleep(time.Second) {
 		if !slices.ContainsFunc(r.Machines, bloated) {

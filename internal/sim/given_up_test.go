@@ -1,0 +1,169 @@
+package sim
+
+// The scripts here bring back disks that hold too much: writes that a recovery has given up, or that were never committed.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
+)
+
+var fastOrRight = map[string]time.Duration{"fast clocks": 5 * time.Minute, "right clocks": 0}
+
+// giveUpHistory has us add 100 to n in a cut, lose every disk, and recover without that write. It returns the disks.
+func (s scene) giveUpHistory(skew time.Duration) (snapshots diskSupply) {
+	s.visit(us).gets(causal, "INCRBY n 1", "1")
+	s.Sleep(4 * time.Second)
+	heal := s.restartTrusted(us, (*world.Machine).Backup, skew)
+	s.visit(us).gets(causal, "INCRBY n 100", "101")
+	s.awaitDurable(s.in(us)...)
+	snapshots = backUp(s.in(us))
+	s.cutPower(s.in(us)...)
+	s.Sleep(time.Second)
+	heal()
+	s.restartOn(us, emptyDisks)
+	s.Sleep(time.Second)
+	s.awaitHealthy("stuck: a node does not become ready")
+	return snapshots
+}
+
+// Each history has one write that the other lacks, so their counts agree. With ap's shard stopped, eu keeps the stream.
+func TestWritesThatWereGivenUpDoNotReplaceThoseThatFollowed(t *testing.T) {
+	for name, skew := range fastOrRight {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				snapshots := s.giveUpHistory(skew)
+				healAP, shopper := s.splitRegion(ap), s.visit(us)
+				shopper.gets(causal, "INCRBY n 10", "11")
+				shopper.handTo(eu).gets(causal, "GET n", "11")
+				s.restartOn(us, snapshots)
+				s.Sleep(2 * time.Second)
+				healAP()
+				s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET n", "11")
+				s.awaitHealthy("stuck: a node does not become ready")
+				shopper.gets(causal, "INCRBY n 1000", "1011")
+				s.settlesOn("GET n", "1011")
+			})
+		})
+	}
+}
+
+// giveUpSharedHistory has eu alone get a write of us's, and both then lose their disks. It returns eu's.
+func (s scene) giveUpSharedHistory(skew time.Duration) (snapshots diskSupply) {
+	s.visit(us).gets(causal, "INCRBY n 1", "1")
+	s.Sleep(4 * time.Second)
+	heal, lost := s.isolate(s.in(ap)...), s.except(s.in(ap))
+	for _, machine := range lost {
+		machine.Skew = skew
+	}
+	s.Sleep(3 * time.Second)
+	writer := s.visit(us)
+	writer.gets(causal, "INCRBY n 100", "101")
+	writer.handTo(eu).gets(causal, "GET n", "101")
+	s.awaitDurable(s.in(eu)...)
+	snapshots = backUp(s.in(eu))
+	s.cutPower(lost...)
+	s.Sleep(time.Second)
+	for _, machine := range lost {
+		machine.Skew = 0
+	}
+	heal()
+	s.restartOn(us, emptyDisks)
+	s.restartOn(eu, emptyDisks)
+	s.Sleep(time.Second)
+	s.awaitHealthy("stuck: a node does not become ready")
+	return snapshots
+}
+
+// The snapshot has closed times of us's present epoch, which us must not take for a sign that it has itself forked.
+func TestAnotherRegionsSnapshotBringsBackNoWriteThatWasGivenUp(t *testing.T) {
+	for name, skew := range fastOrRight {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				snapshots, shopper := s.giveUpSharedHistory(skew), s.visit(us)
+				shopper.gets(causal, "INCRBY n 10", "11")
+				s.restartOn(eu, snapshots)
+				s.comesToGet(func() *visitor { return shopper.handTo(eu) }, "GET n", "11")
+				shopper.gets(causal, "INCRBY n 1000", "1011")
+				s.settlesOn("GET n", "1011")
+			})
+		})
+	}
+}
+
+// us and eu each have a recovery that the other never heard of, and ap's disks are empty. No clock may choose between them.
+func TestRegionsOfRivalHistoriesWaitAndKeepBoth(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		older := backUp(s.Machines)
+		recoverFromOlder := func(write, reply string) (disks diskSupply) {
+			s.cutPower(s.Machines...)
+			s.Sleep(time.Second)
+			for region := range hlc.Region(hlc.Regions) {
+				s.restartOn(region, older)
+			}
+			s.awaitHealthy("stuck: a node does not become ready")
+			s.visit(us).gets(causal, write, reply)
+			s.settlesOn("GET n", reply)
+			s.awaitDurable(s.Machines...)
+			return backUp(s.Machines)
+		}
+		givenUp, present := recoverFromOlder("INCRBY n 100", "100"), recoverFromOlder("INCRBY n 10", "10")
+		s.cutPower(s.Machines...)
+		s.Sleep(time.Second)
+		s.restartOn(us, givenUp)
+		s.restartOn(eu, present)
+		s.restartOn(ap, emptyDisks)
+		s.Sleep(8 * time.Second)
+		for region := range hlc.Region(hlc.Regions) {
+			s.refusesEverything(region, "n")
+		}
+		s.expectStatus(us, "names its rival", func(r status.Replica) bool { return r.Rival == "eu" })
+		s.restartOn(us, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "10")
+	})
+}
+
+// The old leader goes on writing for a while after it is cut off, and so closes the time of its successor's write.
+// Each has one write that the other lacks, so their counts agree. Only the old leader's disk survives.
+func TestADeposedLeadersLastEntriesDoNotHideItsSuccessors(t *testing.T) {
+	for name, later := range map[string]bool{"and nothing later": false, "and later writes": true} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second)
+				// With ap's shard stopped, eu keeps the stream, and us need not copy a table.
+				healAP := s.splitRegion(ap)
+				leader, second, _ := s.cast(us)
+				s.visitAt(leader).gets(causal, "INCRBY n 1", "1")
+				s.Sleep(500 * time.Millisecond)
+				heal, shopper := s.isolate(leader), s.visitAt(second)
+				s.awaitSuccessor(leader, second, false)
+				shopper.gets(causal, "INCRBY n 10", "11")
+				s.Sleep(20 * time.Millisecond)
+				s.visitAt(leader).gets(causal, "INCRBY n 100", "UNKNOWN", "NOQUORUM")
+				if later {
+					shopper.gets(causal, "SET later v", "OK")
+				}
+				s.comesToGet(func() *visitor { return shopper.handTo(eu) }, "GET n", "11")
+				snapshot := leader.Backup()
+				s.cutPower(s.in(us)...)
+				s.Sleep(time.Second)
+				heal()
+				s.restartOn(us, func(machine *world.Machine) world.Image {
+					if machine == leader {
+						return snapshot
+					}
+					return world.EmptyImage()
+				})
+				healAP()
+				s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET n", "11")
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET n", "11")
+			})
+		})
+	}
+}

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// abandonAMerge leaves a region as the loss of a merging copy's source does: it claims strays.
+func (s scene) abandonAMerge(region hlc.Region) {
+	_, leader := s.leaders(s.in(region)[0], 0)
+	var header wire.Writer
+	header.Raw(make([]byte, 1024)) // of a table that has revealed nothing, and so can only be merged
+	leader.Visit(func(n *node.Node) {
+		log, deadline := n.Replica(0).Logs()[0], n.Clock.Elapsed()+time.Second
+		log.Submit(regional.BeginCopy(7, header.Bytes, regional.Rewinds{}), deadline, func(consensus.Fate) {})
+		log.Submit(regional.AbandonCopy(), deadline, func(consensus.Fate) {})
+	})
+	s.Sleep(time.Second)
+	s.expect(s.positions(region)[region].Strays == 1, "no strays were claimed: %+v", s.positions(region))
+}
+
+func (s scene) positions(region hlc.Region) (positions [hlc.Regions]regional.Position) {
+	s.in(region)[0].Visit(func(n *node.Node) {
+		for origin := range hlc.Region(hlc.Regions) {
+			positions[origin] = n.Replica(0).Regional().Position(origin)
+		}
+	})
+	return positions
+}
+
+// us and eu each claim strays while ap is away, and then lose power. They resume as soon as ap has answered, which
+// is before it has drained their streams as far as the strays. It must still get into both new epochs.
+func TestARegionThatIsBehindTwoNewEpochsWithStraysCatchesUp(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
+		sized(3, 1)(shape)
+		shape.Limits = node.DefaultLimits()
+		shape.Limits.ChunkBytes = 512
+	}, func(s scene) {
+		fill := func(region hlc.Region, prefix string, count int) {
+			s.Together(10, func(writer int) {
+				for index := range count / 10 {
+					s.raw(s.in(region)[0], causal, "SET", fmt.Sprint(prefix, writer, "-", index%3), strings.Repeat("v", 400))
+				}
+			})
+		}
+		fill(us, "a", 10)
+		fill(eu, "b", 10)
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(ap)...)
+		fill(us, "a", 1500)
+		fill(eu, "b", 1500)
+		s.abandonAMerge(us)
+		s.abandonAMerge(eu)
+		s.Sleep(8 * time.Second)
+		s.cutPower(s.in(us)...)
+		s.cutPower(s.in(eu)...)
+		s.Sleep(time.Second)
+		for _, machine := range append(s.in(us), s.in(eu)...) {
+			machine.Start()
+		}
+		s.Sleep(3 * time.Second)
+		heal()
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(causal, "SET last v", "OK")
+		shown := s.Until(120*time.Second, func() bool {
+			return string(s.raw(s.in(ap)[0], eventual, "EXISTS", "last").Reply) == ":1\r\n"
+		})
+		s.expect(shown, "ap is stuck\nus %+v\neu %+v\nap %+v\n%+v",
+			s.positions(us), s.positions(eu), s.positions(ap), s.in(ap)[0].Status().Replicas)
+	})
+}
+
+// The table is one page, which comes just after ap has said that it lacks the last write in it.
+func TestAPageFromALostHistoryIsFencedOff(t *testing.T) {
+	stageWith(t, 6, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.BacklogBytes = 2000
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		healAP := s.isolate(s.in(ap)...)
+		s.fillShard(us, 0, "a", 100)
+		s.Sleep(4 * time.Second)
+		healEU, shopper := s.splitRegion(eu), s.visit(us)
+		shopper.gets(causal, "SET k doomed", "OK")
+		healAP()
+		s.atOnceWhen("ap asks for a copy", func() bool { return s.counter(ap, "table copies") > 0 })
+		sender, _, _ := s.cast(us)
+		receiver, _, _ := s.cast(ap)
+		deliver := s.Network.SetAside(sender, receiver, func() {
+			s.Sleep(300 * time.Millisecond)
+			s.cutPower(s.in(us)...)
+		})
+		healEU()
+		answers := s.counter(ap, "questions answered")
+		s.restartOn(us, emptyDisks)
+		s.atOnceWhen("ap answers", func() bool { return s.counter(ap, "questions answered") > answers })
+		deliver()
+		s.Together(hlc.Regions, func(region int) {
+			s.comesToGet(func() *visitor { return shopper.handTo(hlc.Region(region)) }, "GET k", "nil")
+		})
+		s.settlesOn("GET k", "nil")
+	})
+}
+
+// As TestAWriteThatCameOnlyInACopysRowsIsKeptEverywhereOrNowhere, but no region may miss the write meanwhile, though eu is slow to copy.
+func TestRowsAheadOfTheirStreamReachEveryRegion(t *testing.T) {
+	stageWith(t, 3, smallBacklog(1), func(s scene) {
+		s.Sleep(4 * time.Second)
+		healAP := s.isolate(s.in(ap)...)
+		s.fillShard(us, 0, "a", 600)
+		s.Sleep(4 * time.Second)
+		healAP()
+		s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
+		s.Sleep(300 * time.Millisecond)
+		healEU, shopper, key := s.isolate(s.in(eu)...), s.visit(us), s.keyIn(0, "the-last-row")
+		shopper.gets(causal, "SET "+key+" v", "OK")
+		leader, _, _ := s.cast(ap)
+		restart(leader)
+		s.atOnceWhen("ap continues", func() bool { return s.counter(ap, "table copies continued") > 0 })
+		s.atOnceWhen("ap has the last row", func() bool { return s.leaderIs(ap, 0, isNotCopying) })
+		s.restartOn(us, emptyDisks)
+		healEU()
+		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+			if from.Region != eu && to.Region == eu {
+				return 100 * time.Millisecond
+			}
+			return 0
+		}
+		s.Until(2*time.Minute, func() bool { return s.leaderIs(us, 0, hasResumed) })
+		s.Together(hlc.Regions, func(region int) {
+			s.comesToGet(func() *visitor { return shopper.handTo(hlc.Region(region)) }, "GET "+key, "v")
+		})
+		s.settlesOn("GET "+key, "v")
+	})
+}
+
+// ap has never written, so it has nothing to take back. It has both answers, and is cut off before its copy has come.
+func TestAWipedRegionDoesNotAnswerFromItsEmptyTable(t *testing.T) {
+	stageWith(t, 3, smallChunks, func(s scene) {
+		s.fillShard(us, 0, "a", 600)
+		s.Sleep(4 * time.Second)
+		s.restartOn(ap, emptyDisks)
+		s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
+		s.Sleep(time.Second)
+		heal := s.isolate(s.in(ap)...)
+		s.Sleep(10 * time.Second)
+		s.refusesEverything(ap, s.keyIn(0, "a0"))
+		heal()
+		s.settlesOn("GET "+s.keyIn(0, "a0"), "some value")
+	})
+}

@@ -1,0 +1,84 @@
+package stream
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+)
+
+// Disks that are in doubt may hold too much, as well as too little. They may be a snapshot of a history that a later
+// recovery gave up, or a deposed leader's, whose last entries were never committed. Such a stream has closed the times
+// of writes that it lacks. So a region that reconciles compares its streams with each answer:
+//
+//   - It takes nothing from a region before it has compared with that one.
+//   - It gives nothing, and no region resumes on its answer, before it has compared with both.
+//   - If it holds what another has given up, it copies that one's table afresh, and takes that one's streams for its own.
+//
+// A region that is not reconciling is of the present history, since every recovery had its answer. Of two that
+// are, each may have given up the other. Unless the third settles that, both wait, and keep all that they have.
+
+func (r *remote) history(origin hlc.Region) regional.History {
+	return r.streams[origin].History(r.streams[origin].lineage)
+}
+
+// hasAnswered reports whether a region's latest report is an answer to this leader's question.
+func (e *Exchange) hasAnswered(r *remote) bool { return r.answers[e.region] == e.question }
+
+// givenUp returns the streams of which this region holds what another's answer shows to have been given up.
+func (e *Exchange) givenUp(r *remote) (origins regional.Rewinds) {
+	if !e.Machine.Reconciling() || !e.hasAnswered(r) {
+		return origins
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		origins[origin] = r.history(origin).GaveUp(e.Machine.History(origin))
+	}
+	// Only the region whose stream is the longer can see that the two differ.
+	theirs, closed := r.streams[e.region], e.Machine.Position(e.region).Closed
+	if r.history(e.region).Continues(e.Machine.History(e.region)) {
+		contradicted := closed > 0 && theirs.contradicts == closed
+		origins[e.region] = origins[e.region] || contradicted || e.Machine.Contradicts(e.region, theirs.Position, theirs.last)
+	}
+	return origins
+}
+
+// yields reports whether this region is known to hold something that has been given up.
+func (e *Exchange) yields() bool {
+	others := e.region.Others()
+	return slices.ContainsFunc(others[:], func(region hlc.Region) bool { return e.givenUp(&e.remotes[region]).Any() })
+}
+
+// trusts reports whether this region may add to its streams from another's.
+func (e *Exchange) trusts(r *remote) bool {
+	return !e.Machine.Reconciling() || e.hasAnswered(r) && !e.yields()
+}
+
+// vouches reports whether the other regions may take what this one holds.
+func (e *Exchange) vouches() bool {
+	others := e.region.Others()
+	return e.trusts(&e.remotes[others[0]]) && e.trusts(&e.remotes[others[1]])
+}
+
+// disowns reports whether a region is back on disks that hold what this one has given up. Its positions then mean nothing.
+func (e *Exchange) disowns(r *remote) (disowned bool) {
+	if !r.reconciling() {
+		return false
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		disowned = disowned || e.Machine.History(origin).GaveUp(r.history(origin))
+	}
+	return disowned
+}
+
+// Rival returns a region whose history has given up this one's, if this replica leads and can copy no table to mend that.
+func (e *Exchange) Rival() (rival hlc.Region, found bool) {
+	if !e.active() || e.repair.wanted || e.Machine.Copying() {
+		return 0, false
+	}
+	for _, region := range e.region.Others() {
+		if r := &e.remotes[region]; e.heard(region) && e.givenUp(r).Any() && (r.vouches || e.disowns(r)) {
+			return region, true
+		}
+	}
+	return 0, false
+}
