@@ -3,6 +3,7 @@ package regional
 import (
 	"testing"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
@@ -52,5 +53,64 @@ func TestACopyContinuesOnlyFromACheckpointWithEveryTombstoneThatItNeeds(t *testi
 				t.Errorf("the copy continues: %v", continues)
 			}
 		})
+	}
+}
+
+// The first rows may have writes that the origin has since lost, and closed its stream over.
+func TestACopyDoesNotContinueIntoANewEpoch(t *testing.T) {
+	m := servingMachine(t, ap)
+	m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
+	m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
+	later := checkpointAt(300, 0)
+	if len(m.CopyFrom(later.streams, 0)) == 0 {
+		t.Fatal("the copy does not continue even in the same epoch")
+	}
+	later.streams[0].Epoch = 250
+	m.Apply(ContinueCopy(2, later.encoded(), []byte("next")))
+	if !m.Outcome().Refused {
+		t.Error("the copy continues")
+	}
+}
+
+// The second checkpoint has one of the region's own writes, which nobody holds any more by the time that it resumes.
+func TestARegionThatResumesClaimsRowsAheadOfItsOwnStream(t *testing.T) {
+	m := servingMachine(t, ap)
+	m.Bootstrap(1, recovery.Doubt{Needed: 1})
+	m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
+	m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
+	later := checkpointAt(300, 0)
+	later.lastRevealed[ap] = 250
+	m.Apply(ContinueCopy(2, later.encoded(), []byte("next")))
+	m.Apply(CopyRows(2, transfer.Page{}))
+	m.Apply(Resume(1, 0))
+	if m.Reconciling() || m.Position(ap).Strays != 1 {
+		t.Errorf("Reconciling is %v, and the position %+v", m.Reconciling(), m.Position(ap))
+	}
+}
+
+// The last page was submitted by an earlier leader, and enters the log after the region has said what it holds.
+func TestAFenceInterruptsACopy(t *testing.T) {
+	m := servingMachine(t, ap)
+	m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
+	m.Apply(Fence(us, 300))
+	m.Apply(CopyRows(1, transfer.Page{}))
+	if closed := m.Position(us).Closed; closed != 0 || !m.Copying() {
+		t.Errorf("the stream is closed up to %d, and Copying is %v", closed, m.Copying())
+	}
+}
+
+// The rows so far have a write that neither the first checkpoint nor the third had.
+func TestACopyContinuesOnlyFromARegionWithEveryWriteInItsRows(t *testing.T) {
+	m := servingMachine(t, ap)
+	m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
+	m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
+	second := checkpointAt(300, 0)
+	second.lastRevealed[us] = 280
+	m.Apply(ContinueCopy(3, second.encoded(), []byte("next")))
+	if m.Outcome().Refused || len(m.CopyFrom(checkpointAt(280, 0).streams, 0)) == 0 {
+		t.Fatal("the copy does not continue even from a region that has the write")
+	}
+	if len(m.CopyFrom(checkpointAt(279, 0).streams, 0)) > 0 {
+		t.Error("the copy continues")
 	}
 }

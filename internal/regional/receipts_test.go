@@ -50,7 +50,7 @@ func (m *Machine) pages() (saved []byte, keys, ids transfer.Page) {
 
 func (m *Machine) copyFrom(t *testing.T, source *Machine) {
 	saved, keys, ids := source.pages()
-	for _, step := range [][]byte{BeginCopy(1, saved), CopyRows(1, keys), CopyRows(1, ids)} {
+	for _, step := range [][]byte{BeginCopy(1, saved, Rewinds{}), CopyRows(1, keys), CopyRows(1, ids)} {
 		if m.Apply(step); m.Outcome().Refused {
 			t.Fatal("the copy was refused")
 		}
@@ -61,7 +61,7 @@ func TestAContinuedCopyTakesNoIDAheadOfItsWrite(t *testing.T) {
 	source, m := servingMachine(t, us), servingMachine(t, ap)
 	source.incrementOnce("n", "early")
 	saved, keys, _ := source.pages()
-	m.Apply(BeginCopy(1, saved))
+	m.Apply(BeginCopy(1, saved, Rewinds{}))
 	m.Apply(CopyRows(1, keys))
 
 	source.incrementOnce("n", "late")
@@ -83,7 +83,7 @@ func TestIDsThatACopyHasStagedShareTheFateOfItsTable(t *testing.T) {
 		source.incrementOnce("n", "a")
 		saved, keys, ids := source.pages()
 		ids.Next = []byte{ledgerRows, 2}
-		m.Apply(BeginCopy(1, saved))
+		m.Apply(BeginCopy(1, saved, Rewinds{}))
 		m.Apply(CopyRows(1, keys))
 		m.Apply(CopyRows(1, ids))
 		if err := m.Restore(m.space, m.save()); err != nil || !m.CopiesAfresh() || m.holdsID(us, "n", "a") {

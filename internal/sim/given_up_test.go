@@ -167,3 +167,28 @@ func TestADeposedLeadersLastEntriesDoNotHideItsSuccessors(t *testing.T) {
 		})
 	}
 }
+
+// The first attempt is in the old leader's log alone, and the region is restored from that log after other writes have left it.
+func TestARetryAfterARestoreIsNotAnsweredFromADiscardedAttempt(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, second, _ := s.cast(us)
+		heal := s.isolate(leader)
+		s.visitAt(leader).gets(causal, "ONCE id INCRBY n 4", "UNKNOWN")
+		snapshot := leader.Backup()
+		s.cutPower(leader)
+		heal()
+		s.awaitSuccessor(leader, second, false)
+		s.visitAt(second).gets(causal, "SET other v", "OK")
+		s.Sleep(time.Second)
+		s.restartOn(us, func(machine *world.Machine) world.Image {
+			if machine == leader {
+				return snapshot
+			}
+			return world.EmptyImage()
+		})
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).gets(causal, "ONCE id INCRBY n 4", "4")
+		s.settlesOn("GET n", "4")
+	})
+}

@@ -1,0 +1,46 @@
+package regional
+
+import (
+	"testing"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+func historyOf(epoch, closed hlc.Timestamp, endings ...ending) History {
+	lineage := (*Lineage)(nil).then(ending{final: true})
+	for _, e := range endings {
+		lineage = lineage.then(e)
+	}
+	var w wire.Writer
+	lineage.Encode(&w)
+	return Position{Epoch: epoch, Closed: closed}.History(DecodeLineage(wire.NewReader(w.Bytes)))
+}
+
+// Every history begins in epoch 10.
+func TestWhichHistoryGaveUpWhich(t *testing.T) {
+	recovered := historyOf(60, 90, ending{10, 50, true})
+	var many []ending
+	for epoch := range hlc.Timestamp(2 * maxEndings) {
+		many = append(many, ending{10 + epoch, 10 + epoch, false})
+	}
+	for name, test := range map[string]struct {
+		first, second             History
+		firstGaveUp, secondGaveUp bool
+	}{
+		"the same epoch":                      {recovered, historyOf(60, 70, ending{10, 50, true}), false, false},
+		"empty disks":                         {recovered, Position{}.History(nil), false, false},
+		"a snapshot of what was kept":         {recovered, historyOf(10, 50), false, false},
+		"a snapshot of more":                  {recovered, historyOf(10, 51), true, false},
+		"more than an operator vouched for":   {historyOf(60, 90, ending{10, 50, false}), historyOf(10, 51), false, false},
+		"a recovery that is yet to be seen":   {historyOf(60, 50, ending{10, 50, true}), historyOf(10, 70), false, false},
+		"a trusted restart with fast clocks":  {recovered, historyOf(900, 950, ending{10, 50, false}), true, false},
+		"two recoveries that never met":       {recovered, historyOf(900, 950, ending{10, 40, true}), true, true},
+		"a snapshot from too long ago":        {historyOf(200, 210, many...), historyOf(10, 11), true, false},
+		"empty disks, and a lineage too long": {historyOf(200, 210, many...), Position{}.History(nil), false, false},
+	} {
+		if first, second := test.first.GaveUp(test.second), test.second.GaveUp(test.first); first != test.firstGaveUp || second != test.secondGaveUp {
+			t.Errorf("%s: the first gave up the second: %v, and the second the first: %v", name, first, second)
+		}
+	}
+}
