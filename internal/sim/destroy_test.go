@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,6 +115,82 @@ func TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed(t *testing.T)
 		for _, key := range []string{"remembered", "exported", "destroyed"} {
 			s.settlesOn("GET "+key, "1")
 		}
+	})
+}
+
+// The checker, which judges every script, must allow the fall in eu although the increment was made in us.
+func TestACountFallsByWhatTwoRegionsLoseTogether(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		writer, reader := s.in(us)[0], s.in(eu)[0]
+		kept := s.must(writer, causal, nil, "INCRBY", "n", "1")
+		s.must(s.in(ap)[0], causal, kept, "GET", "n")
+		s.awaitDurable(s.in(ap)...)
+		heal := s.isolate(s.in(ap)...)
+		lost := s.must(writer, causal, kept, "INCRBY", "n", "1")
+		counted := s.must(reader, causal, lost, "GET", "n")
+		s.expectValue(counted, "2")
+		s.cutPower(s.except(s.in(ap))...)
+		s.Sleep(time.Second) // for what was on its way to be dropped
+		s.ForgetCopiesIn(eu)
+		s.destroy(us, emptyDisks)
+		s.destroy(eu, emptyDisks)
+		heal()
+		s.expectValue(s.must(reader, causal, counted, "GET", "n"), "1")
+		s.expectDestroyed(lost)
+	})
+}
+
+// outliveRepeat leaves an XADD in doubt in the log of the leader of us alone, and has the other two machines answer
+// its repeat. They then lose their disks. The repeat leaves us first unless it is withheld.
+func (s scene) outliveRepeat(withheld bool) (repeat *history.Operation) {
+	s.Sleep(4 * time.Second)
+	leader, second, _ := s.cast(us)
+	add := []string{"XADD", "thread", "*", "text", "a"}
+	heal := s.isolate(leader)
+	first := s.tryOnce(leader, "id", add...)
+	s.expect(first.InDoubt(), "want it in doubt: %v", first)
+	snapshot := leader.Backup()
+	s.cutPower(leader)
+	heal()
+	s.awaitSuccessor(leader, second, false)
+	if withheld {
+		defer s.isolate(s.in(us)...)()
+	}
+	repeat = s.tryOnce(second, "id", add...)
+	s.expect(repeat.Answered(), "no answer: %v", repeat)
+	s.Sleep(time.Second)
+	s.cutPower(s.in(us)...)
+	s.Sleep(time.Second) // for what was on its way to be dropped
+	s.destroy(us, func(machine *world.Machine) world.Image {
+		if machine == leader {
+			return snapshot
+		}
+		return world.EmptyImage()
+	})
+	return repeat
+}
+
+func TestAnAttemptInDoubtTakesEffectAfterItsRepeatIsDestroyed(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		repeat := s.outliveRepeat(true)
+		id, _ := history.ParseReply(repeat.Reply)
+		for _, machine := range s.Machines {
+			read := s.must(machine, causal, repeat, "XRANGE", "thread", "-", "+")
+			s.expect(!strings.Contains(read.Reply, id.Text), "the destroyed entry is back: %v", read)
+		}
+		s.settlesOn("XLEN thread", "1")
+		s.expectDestroyed(repeat)
+	})
+}
+
+func TestAnAttemptInDoubtAddsNothingToARepeatThatSurvives(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		repeat := s.outliveRepeat(false)
+		for _, machine := range s.Machines {
+			s.must(machine, causal, repeat, "XRANGE", "thread", "-", "+")
+		}
+		s.settlesOn("XLEN thread", "1")
+		s.expectDestroyed()
 	})
 }
 

@@ -88,6 +88,18 @@ func (s scene) try(machine *world.Machine, level command.Level, after *history.O
 	if after != nil && after.Answered() {
 		operation.Carries = []int{after.ID}
 	}
+	return s.attempt(machine, operation)
+}
+
+// tryOnce makes one attempt at a causal write with a ONCE id.
+func (s scene) tryOnce(machine *world.Machine, id string, words ...string) *history.Operation {
+	operation := s.ownOperation(machine, command.Causal, words)
+	operation.Once = id
+	return s.attempt(machine, operation)
+}
+
+// attempt records an operation, sends it, and records its outcome.
+func (s scene) attempt(machine *world.Machine, operation history.Operation) *history.Operation {
 	operation.Outcome = history.Outcome{Error: history.Lost}
 	operation = s.traffic.Record(operation)
 	operation.Outcome = s.send(machine, operation)

@@ -78,22 +78,20 @@ func (r *run) require(machine *world.Machine, request command.Request) command.R
 	return response
 }
 
-// converge requires that all holders come to agree, and records their final reads.
-func (r *run) converge() bool {
+// converge requires that all holders agree by the deadline, and records their final reads.
+// The copies are compared before any strong read is made, because a strong read repairs them.
+func (r *run) converge(deadline time.Duration) bool {
 	reads, strongReads := r.finalReads()
-	if r.shape.patient() {
-		r.Sleep(sweepBound) // only the sweep can publish strong writes left in doubt
-	} else if !r.readStrongly(strongReads, false) {
-		return false
-	}
-	copies, agreed := r.awaitAgreement(slices.Concat(reads, scribbleReads()))
+	// Only the sweep can publish a strong write that was left in doubt, and until then the copies may agree without it.
+	r.Sleep(max(min(sweepBound, deadline-r.Now()-time.Second), 0))
+	copies, agreed := r.awaitAgreement(slices.Concat(reads, scribbleReads()), deadline)
 	if !agreed {
 		return false
 	}
 	for _, read := range slices.Concat(copies[:len(reads)]...) {
 		r.traffic.Record(read)
 	}
-	return r.readStrongly(strongReads, true)
+	return r.readStrongly(strongReads)
 }
 
 // finalReads returns a read of all of each recorded key, and those of them whose keys strong requests have used.
@@ -118,14 +116,14 @@ func scribbleReads() (reads [][]string) {
 	return reads
 }
 
-// readStrongly records a strong read of each key, which also publishes its outcome.
-func (r *run) readStrongly(reads [][]string, final bool) bool {
+// readStrongly records a final strong read of each key.
+func (r *run) readStrongly(reads [][]string) bool {
 	answered := true
 	r.Together(len(reads), func(index int) {
 		machine := pick(r.Random, r.Machines...)
 		read := r.ownOperation(machine, command.Strong, reads[index])
 		read.Outcome = outcomeOf(r.require(machine, parse(command.Strong, read.Words...)))
-		read.Return, read.Final = r.Now(), final
+		read.Return, read.Final = r.Now(), true
 		if answered = answered && read.Answered(); answered {
 			r.traffic.Record(read)
 		}
@@ -141,15 +139,18 @@ func (r *run) ownOperation(machine *world.Machine, level command.Level, words []
 	}
 }
 
-// awaitAgreement returns each holder's answer to each read, once all are alike.
-func (r *run) awaitAgreement(reads [][]string) (copies [][]history.Operation, agreed bool) {
+// awaitAgreement returns each holder's answer to each read, once all are alike, which they must be by the deadline.
+func (r *run) awaitAgreement(reads [][]string, deadline time.Duration) (copies [][]history.Operation, agreed bool) {
 	// A write that no replica shows yet would make for agreement too soon.
 	for region := range hlc.Region(hlc.Regions) {
 		if r.require(pick(r.Random, r.in(region)...), r.probeRead(0, command.Causal)).Error != nil {
 			return nil, false
 		}
 	}
-	deadline := r.Now() + check.ConvergenceLimit
+	if r.Now() > deadline {
+		r.Failf("stuck: recovery outlasts the time that copies have to agree", "by %v", r.Now()-deadline)
+		return nil, false
+	}
 	for rest := 20 * time.Millisecond; ; rest *= 2 {
 		copies = r.readCopies(reads)
 		odd := slices.IndexFunc(copies, func(answers []history.Operation) bool { return !alike(answers) })
@@ -233,7 +234,7 @@ func (r *run) expectAbsent(reads [][]string) {
 			r.Failf("a deleted key came back", "a strong read at %v finds %s", machine, reads[index][1])
 		}
 	})
-	copies, _ := r.awaitAgreement(reads)
+	copies, _ := r.awaitAgreement(reads, r.Now()+check.ConvergenceLimit)
 	for _, answers := range copies {
 		if answers[0].Reply != absent {
 			r.Failf("a deleted key came back", "%s", lines(answers))

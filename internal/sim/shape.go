@@ -34,8 +34,8 @@ type Shape struct {
 	DeletesAll bool // the run ends by deleting every key
 }
 
-// patient reports whether the run waits for work that no client waits for: the
-// sweep and collection. Few do, since that takes longer than all the rest.
+// patient reports whether the run waits for deleted data to be collected.
+// Few do, since that takes longer than all the rest.
 func (s Shape) patient() bool { return s.Limits.OnceWindow == shortOnceWindow }
 
 // shortOnceWindow lets a run see ONCE records collected. It outlasts a client's

@@ -166,7 +166,8 @@ func (r *run) play(trouble func(*run)) Result {
 		r.Go(r.keepBackups)
 		trouble(r)
 		r.note("faults are over")
-		if r.recover() && r.converge() && r.awaitOneHistory() && (r.shape.DeletesAll || r.shape.patient()) {
+		deadline := r.Now() + check.ConvergenceLimit
+		if r.recover() && r.converge(deadline) && r.awaitOneHistory() && (r.shape.DeletesAll || r.shape.patient()) {
 			r.deleteEverything()
 		}
 	})

@@ -194,14 +194,17 @@ func (s *stage) note(what, measured, target string) {
 	findings.lines = append(findings.lines, strings.Join([]string{name, what, measured, target}, "\t"))
 }
 
-// expectRecovery measures how long after a moment the chosen probes all work again. Missing the
-// target is only reported, since the machine may be busy. Missing it by far fails the test.
+// expectRecovery measures how long after a moment the chosen probes all work again, and fails
+// the test if that is past the target. It waits well beyond the target, so as to say by how much.
 func (s *stage) expectRecovery(what string, from time.Time, target time.Duration, chosen probeFilter) {
 	s.Helper()
 	bound := max(time.Minute, 2*target)
 	took, stuck := s.probes.awaitRecovery(from, bound, chosen)
 	if len(stuck) == 0 {
 		s.note(what, seconds(took), seconds(target))
+		if took > target {
+			s.Errorf("%s: recovery took %s, and the target is %s", what, seconds(took), seconds(target))
+		}
 		return
 	}
 	s.note(what, fmt.Sprintf("not in %v (%d probes stuck)", bound, len(stuck)), seconds(target))

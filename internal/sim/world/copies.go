@@ -24,6 +24,8 @@ type Write struct {
 	// proves to have been one more in a frame, in an entry that had not been applied, or on a struck
 	// machine that returned in time. That is settled before its region takes another write to the shard.
 	DestroyedAt time.Duration
+	// CopiesDestroyedAt is, for each other region, when it last lost its disks while it held the write, or zero.
+	CopiesDestroyedAt [hlc.Regions]time.Duration
 
 	point raftlog.Point
 }
@@ -123,6 +125,11 @@ func (s *stream) noteSurvivors(position regional.Position) {
 // ForgetCopiesIn stops counting a region's copies of the others' writes. When two regions are destroyed
 // together it must be called for both first, or each would pass for a copy of the other.
 func (w *World) ForgetCopiesIn(region hlc.Region) {
+	for _, write := range w.copies.writes {
+		if write.DestroyedAt == 0 && write.Stamp <= w.copies.streams[write.Shard][write.Region].held[region] {
+			write.CopiesDestroyedAt[region] = w.now
+		}
+	}
 	for shard := range w.copies.streams {
 		for origin := range hlc.Region(hlc.Regions) {
 			w.copies.streams[shard][origin].held[region] = 0

@@ -7,6 +7,7 @@
 //
 // The only loss that it allows is of a write which the history says was destroyed.
 // Such a write is owed like any other until then, and must be absent afterwards.
+// Its ONCE id goes with it, so the history may say that another attempt was then redone.
 //
 // It understands the commands that package traffic sends, on keys that keep one
 // type and are never written the same value twice.

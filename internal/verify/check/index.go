@@ -42,7 +42,7 @@ type key struct {
 	kind     kind
 	attempts []*attempt
 	writes   []*write
-	byValue  map[string]*write // by the value, entry or amount that it adds
+	byValue  map[string]*write // by the value, entry or amount that it is the first to add
 	totals   []*attempt        // the reads of a count, in order of return
 	wins     map[[2]*write]*attempt
 }
@@ -68,11 +68,13 @@ type write struct {
 	amount   int64
 
 	possible bool          // some attempt may have taken effect
-	earliest time.Duration // when the first such attempt was sent
+	earliest time.Duration // when the first such attempt was sent, or when it was redone
 	answer   *attempt      // the first to be answered
 	witness  *attempt      // the first operation to prove that it took effect
 	// destroyedAt is when its last copy was destroyed, or forever.
 	destroyedAt time.Duration
+	// previous and next are the writes that its ONCE id made before and after it, if the id was redone.
+	previous, next *write
 	// stamped means that it certainly competes by timestamp. A deletion that
 	// found nothing may have left no trace.
 	stamped bool
@@ -129,6 +131,9 @@ func (c *checker) index() error {
 	c.report.Coverage.Keys = len(c.keys)
 	for _, key := range c.keys {
 		key.groupWrites()
+		if err := key.linkRedoneWrites(); err != nil {
+			return err
+		}
 		if err := key.describeWrites(); err != nil {
 			return err
 		}
@@ -144,6 +149,9 @@ func (c *checker) newAttempt(id int) (*attempt, error) {
 	if next.DestroyedAt > 0 && (next.strong() || !syntaxes[next.Words[0]].writes) {
 		return nil, fmt.Errorf("operation %d is said to be destroyed, which only a causal or eventual write can be", id)
 	}
+	if next.RedoneAt > 0 && (next.strong() || next.Once == "" || next.Answered() && next.Return < next.RedoneAt) {
+		return nil, fmt.Errorf("operation %d cannot be redone: it is strong, has no ONCE id or was answered first", id)
+	}
 	for _, giver := range next.Carries {
 		if giver < 0 || giver >= id || !c.attempts[giver].Answered() || c.attempts[giver].Return > next.Call {
 			return nil, fmt.Errorf("operation %d carries a token that operation %d had not got", id, giver)
@@ -158,14 +166,18 @@ func (c *checker) newAttempt(id int) (*attempt, error) {
 }
 
 // groupWrites joins attempts that share a ONCE id: from anywhere if strong, within a region if not.
+// Those that were redone are a write apart.
 func (k *key) groupWrites() {
-	type scope struct{ once, region string }
+	type scope struct {
+		once, region string
+		redoneAt     time.Duration
+	}
 	groups := map[scope]*write{}
 	for _, next := range k.attempts {
 		if !syntaxes[next.Words[0]].writes {
 			continue
 		}
-		scope := scope{next.Once, next.Region}
+		scope := scope{next.Once, next.Region, next.RedoneAt}
 		if next.Level == command.Strong {
 			scope.region = ""
 		}
@@ -178,10 +190,31 @@ func (k *key) groupWrites() {
 	}
 }
 
+// linkRedoneWrites puts the writes that one ONCE id made in the order in which they took effect.
+func (k *key) linkRedoneWrites() error {
+	for _, w := range k.writes {
+		if w.RedoneAt == 0 {
+			continue
+		}
+		for _, other := range k.writes {
+			earlier := !other.strong() && other.Once == w.Once && other.Region == w.Region && other.RedoneAt < w.RedoneAt
+			if earlier && (w.previous == nil || w.previous.RedoneAt < other.RedoneAt) {
+				w.previous = other
+			}
+		}
+		if w.previous == nil || !slices.Equal(w.previous.Words, w.Words) {
+			return fmt.Errorf("operation %d is said to be redone, but no other attempt at it came first", w.ID)
+		}
+		w.previous.next = w
+	}
+	return nil
+}
+
 func (w *write) include(next *attempt) {
 	w.attempts = append(w.attempts, next)
-	if !next.Refused() && (!w.possible || next.Call < w.earliest) {
-		w.possible, w.earliest = true, next.Call
+	earliest := max(next.Call, next.RedoneAt)
+	if !next.Refused() && (!w.possible || earliest < w.earliest) {
+		w.possible, w.earliest = true, earliest
 	}
 	if next.Answered() && (w.answer == nil || next.Return < w.answer.Return) {
 		w.answer = next
@@ -199,7 +232,7 @@ func (k *key) describeWrites() error {
 	for _, w := range k.writes {
 		w.describe()
 		w.possible = w.possible && !w.conditionFailed()
-		adds := w.effect == assign || w.effect == add
+		adds := (w.effect == assign || w.effect == add) && w.previous == nil
 		switch {
 		case w.effect == sweep && (k.kind == thread || k.kind == count), w.effect == assign && k.kind > cart:
 			return fmt.Errorf("the checker does not understand %v on this type of key", w.Words)
@@ -215,7 +248,7 @@ func (k *key) describeWrites() error {
 func (k *key) isTally() bool {
 	var used uint64
 	for _, w := range k.writes {
-		if w.Words[0] == "DEL" {
+		if w.Words[0] == "DEL" || w.previous != nil {
 			continue
 		}
 		amount, _ := strconv.ParseUint(w.Words[2], 10, 63)
@@ -288,8 +321,23 @@ func (w *write) possibleBy(then time.Duration) bool { return w.possible && w.ear
 
 // possibleFor reports whether the write could have been there at some moment of an operation.
 func (w *write) possibleFor(a *attempt) bool {
-	return w.possibleBy(a.Return) && a.Call <= w.destroyedAt
+	return w.possibleBy(a.Return) && a.Call <= w.destroyedAt && !w.redoneBy(a.Return)
 }
+
+// possibleAt is possibleFor, but asks also that a destroyed write was in the operation's region at the time.
+func (w *write) possibleAt(a *attempt) bool {
+	if w.destroyedAt == forever || w.Region == a.Region {
+		return w.possibleFor(a)
+	}
+	return w.possibleFor(a) && slices.ContainsFunc(w.attempts, func(own *attempt) bool {
+		until, reached := own.CopiesDestroyedAt[a.Region]
+		return reached && a.Call <= until
+	})
+}
+
+// redoneBy reports whether the write's ONCE id had taken effect anew by then. A reply that comes later
+// is not of this write, since every machine that had it was stopped before its region could go on.
+func (w *write) redoneBy(then time.Duration) bool { return w.next != nil && w.next.RedoneAt <= then }
 
 // outlasts reports whether a copy of the write, if it took effect, was left when an operation ended.
 func (w *write) outlasts(a *attempt) bool { return a.Return < w.destroyedAt }

@@ -18,7 +18,8 @@ import (
 //
 // Each client carries its last token, unless "bare"; "+ann" adds ann's. Line n
 // runs from second n to n and a half, unless a span is given. "final" marks a
-// final read, and "destroyed=2.7" a write that had no copy left from then on. A result in
+// final read, and "destroyed=2.7" a write that had no copy left from then on. "eu=2.7" says that
+// eu had a copy of it until then, and "redone=3" that its ONCE id took effect anew. A result in
 // capitals, other than OK, is an error. A cart reads as "field value ...", and a thread as "id=text ...".
 func script(t *testing.T, text string) *history.History {
 	t.Helper()
@@ -65,6 +66,11 @@ func modify(t *testing.T, operation *history.Operation, word string, tokens map[
 		operation.Once = word
 	case strings.HasPrefix(word, "destroyed="):
 		operation.DestroyedAt, _ = time.ParseDuration(strings.TrimPrefix(word, "destroyed=") + "s")
+	case strings.HasPrefix(word, "eu="):
+		until, _ := time.ParseDuration(strings.TrimPrefix(word, "eu=") + "s")
+		operation.CopiesDestroyedAt = map[string]time.Duration{"eu": until}
+	case strings.HasPrefix(word, "redone="):
+		operation.RedoneAt, _ = time.ParseDuration(strings.TrimPrefix(word, "redone=") + "s")
 	case isSpan:
 		operation.Call, _ = time.ParseDuration(from + "s")
 		operation.Return, _ = time.ParseDuration(until + "s")
@@ -118,8 +124,13 @@ func expect(t *testing.T, record *history.History, breaks Promise) {
 	}
 }
 
+// run judges what the examples' replies say. They do not list the faults behind their errors, so no answer is owed.
 func run(t *testing.T, examples []example) {
 	for _, example := range examples {
-		t.Run(example.name, func(t *testing.T) { expect(t, script(t, example.script), example.breaks) })
+		t.Run(example.name, func(t *testing.T) {
+			record := script(t, example.script)
+			record.FaultsUnknown = true
+			expect(t, record, example.breaks)
+		})
 	}
 }

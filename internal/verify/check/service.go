@@ -9,13 +9,6 @@ import (
 	"github.com/quayside/tidemark/internal/verify/history"
 )
 
-// A region fails at a level if, between one fault and the next, it misses at
-// least minMissed of the answers that it owes and more than one in missedShare.
-const (
-	minMissed   = 3
-	missedShare = 50
-)
-
 // faultClasses are the errors that a well-formed request may get.
 var faultClasses = []string{
 	string(command.NoQuorum), string(command.Behind), string(command.Overloaded), string(command.Unknown),
@@ -67,19 +60,25 @@ func (a *attempt) wellFormed() bool {
 
 // checkOnce checks that a repeated write gets the first result. That it has
 // one effect follows from the other checks, which treat its attempts as one write.
+// It may be redone only when its earlier effect has been destroyed.
 func (c *checker) checkOnce() {
 	for _, a := range c.attempts {
+		if w := a.write; w != nil && w.attempt == a && w.previous != nil && w.RedoneAt < w.previous.destroyedAt {
+			c.violate(Once, just(slices.Concat(w.previous.attempts, w.attempts)...),
+				"#%d took effect while a copy of #%d, which has the same id, was left", w.ID, w.previous.ID)
+		}
 		if a.write != nil && a.Answered() && a.Reply != a.write.answer.Reply {
 			c.violate(Once, just(a.write.attempts...), "#%d repeats #%d, but got another result", a.ID, a.write.answer.ID)
 		}
 	}
 }
 
-// checkMinority checks that no strong request was answered without a majority.
+// checkMinority checks that no strong request was answered without a majority, and none at all from disks that may have gone back.
 func (c *checker) checkMinority() {
 	for _, fault := range c.record.Faults {
 		for _, a := range c.attempts {
-			if a.strong() && a.Answered() && a.Call > fault.Start && a.Return < fault.End && fault.Stranded.Include(a.Operation) {
+			barred := a.strong() && fault.Stranded.Include(a.Operation) || fault.Unproven.Include(a.Operation)
+			if barred && a.Answered() && a.Call > fault.Start && a.Return < fault.End {
 				c.violate(Minority, just(a), "#%d was answered during %q, from %.3f to %.3f s", a.ID, fault.What, fault.Start.Seconds(), fault.End.Seconds())
 			}
 		}
@@ -100,7 +99,7 @@ func (c *checker) checkTimeouts() {
 	}
 }
 
-// checkAvailability checks that each region answered at each level wherever that is promised.
+// checkAvailability checks that each region gave every answer that it owed.
 func (c *checker) checkAvailability() {
 	type stretch struct {
 		during string
@@ -109,13 +108,19 @@ func (c *checker) checkAvailability() {
 	}
 	var stretches []stretch
 	owed, missed := map[stretch]int{}, map[stretch][]*attempt{}
-	atHome := make([]bool, len(c.attempts))
+	// sources lists, for each attempt, regions that between them hold all that it carries.
+	// A region holds all of a token that it has answered a covering request with.
+	sources := make([][]string, len(c.attempts))
 	for _, a := range c.attempts {
-		// A region holds all of a token that it has answered a covering request with.
-		atHome[a.ID] = !slices.ContainsFunc(a.carries, func(giver *attempt) bool {
-			return giver.Region != a.Region || !giver.covers() && !atHome[giver.ID]
-		})
-		during, isOwed := c.owed(a, atHome[a.ID])
+		var regions []string
+		for _, giver := range a.carries {
+			if regions = append(regions, giver.Region); !giver.covers() {
+				regions = append(regions, sources[giver.ID]...)
+			}
+		}
+		slices.Sort(regions)
+		sources[a.ID] = slices.Compact(regions)
+		during, isOwed := c.owed(a, sources[a.ID])
 		if !isOwed {
 			continue
 		}
@@ -130,7 +135,7 @@ func (c *checker) checkAvailability() {
 		}
 	}
 	for _, at := range stretches {
-		if failures := missed[at]; len(failures) >= minMissed && len(failures)*missedShare > owed[at] {
+		if failures := missed[at]; len(failures) > 0 {
 			c.violate(Available, just(failures[0], failures[len(failures)/2], failures[len(failures)-1]),
 				"%s failed %d of %d %s requests %s", at.region, len(failures), owed[at], at.level, at.during)
 		}
@@ -138,7 +143,7 @@ func (c *checker) checkAvailability() {
 }
 
 // owed reports whether the store was bound to answer, and names the stretch of the run.
-func (c *checker) owed(a *attempt, atHome bool) (during string, isOwed bool) {
+func (c *checker) owed(a *attempt, sources []string) (during string, isOwed bool) {
 	var latest time.Duration
 	during = "before any fault"
 	for index := range c.record.Faults {
@@ -148,7 +153,10 @@ func (c *checker) owed(a *attempt, atHome bool) (during string, isOwed bool) {
 		}
 		inForce := a.overlaps(fault.Start, fault.End)
 		weakened := fault.Weakened.Include(a.Operation) || fault.Stranded.Include(a.Operation)
-		if inForce && (fault.Down.Include(a.Operation) || a.strong() && weakened || a.covers() && !atHome) {
+		crosses := slices.ContainsFunc(sources, func(source string) bool {
+			return source != a.Region && (slices.Contains(fault.Apart, source) || slices.Contains(fault.Apart, a.Region))
+		})
+		if inForce && (fault.Down.Include(a.Operation) || a.strong() && weakened || a.covers() && crosses) {
 			return "", false
 		}
 		if inForce && fault.Start >= latest {

@@ -10,26 +10,45 @@ import (
 
 func TestServiceDuringACut(t *testing.T) {
 	// The cut is from second 0.9 to 20, and its grace ends at 1.9.
-	cut := history.Fault{What: "cut ap", Start: 900 * time.Millisecond, End: 20 * time.Second, Grace: time.Second, Stranded: history.Places{"ap"}}
-	thrice := func(line string) string {
-		return "ann causal @ap SET x a -> OK\nbob causal GET x -> NOQUORUM\n" + strings.Repeat(line+"\n", 3)
+	cut := history.Fault{What: "cut ap", Start: 900 * time.Millisecond, End: 20 * time.Second, Grace: time.Second}
+	cut.Stranded, cut.Apart = history.Places{"ap"}, history.Places{"ap"}
+	once := func(line string) string {
+		return "ann causal @ap SET x a -> OK\nbob causal bare GET x -> nil\n" + line
 	}
 	for _, example := range []example{
-		{"the minority refuses", nothing, thrice("ann strong @ap GET x -> NOQUORUM")},
-		{"the minority answers", Minority, thrice("ann strong @ap GET x -> a")},
-		{"it answers after the heal", nothing, thrice("ann strong @ap 19-21 bare GET x -> nil")},
-		{"the minority refuses causal requests", Available, thrice("ann causal @ap GET x -> BEHIND")},
-		{"the majority refuses strong requests", Available, thrice("bob strong GET x -> NOQUORUM")},
-		{"within the grace", nothing, thrice("bob strong 1-2 GET x -> NOQUORUM")},
-		{"a token crosses the cut", nothing, thrice("ann causal @us GET x -> BEHIND")},
-		{"it is still refused long after", Available, thrice("ann causal @us 30-31 GET x -> BEHIND")},
-		{"a reply is very late", Timely, thrice("bob causal bare 2-70 GET x -> nil")},
+		{"the minority refuses", nothing, once("ann strong @ap GET x -> NOQUORUM")},
+		{"the minority answers", Minority, once("ann strong @ap GET x -> a")},
+		{"it answers after the heal", nothing, once("ann strong @ap 19-21 bare GET x -> nil")},
+		{"the minority refuses causal requests", Available, once("ann causal @ap GET x -> BEHIND")},
+		{"the majority refuses strong requests", Available, once("bob strong GET x -> NOQUORUM")},
+		{"within the grace", nothing, once("bob strong 1-2 bare GET x -> NOQUORUM")},
+		{"a token crosses the cut", nothing, once("ann causal @us GET x -> BEHIND")},
+		{"a token goes from the majority to the minority", nothing, once("bob causal @ap GET x -> BEHIND")},
+		{"a token stays within the majority", Available, once("bob causal @eu GET x -> BEHIND")},
+		{"it came there from across the cut", nothing, once("ann eventual @us GET x -> nil\nann causal @eu GET x -> BEHIND")},
+		{"it is still refused long after", Available, once("ann causal @us 30-31 GET x -> BEHIND")},
+		{"a reply is very late", Timely, once("bob causal bare 2-70 GET x -> nil")},
 	} {
 		t.Run(example.name, func(t *testing.T) {
 			record := script(t, example.script)
 			record.Faults = []history.Fault{cut}
 			expect(t, record, example.breaks)
 		})
+	}
+}
+
+func TestAFaultThatPartsNoRegionsExcusesNoToken(t *testing.T) {
+	record := script(t, "ann causal @ap SET x a -> OK\nbob causal GET x -> nil\nann causal @us GET x -> BEHIND")
+	record.Faults = []history.Fault{{What: "skew us-1", Start: 900 * time.Millisecond, End: time.Minute}}
+	expect(t, record, Available)
+}
+
+func TestUnprovenDisksMustAnswerNothing(t *testing.T) {
+	wait := history.Fault{Start: 900 * time.Millisecond, End: time.Minute, Down: history.Places{"ap"}, Unproven: history.Places{"ap"}}
+	for reply, breaks := range map[string]Promise{"NOQUORUM": nothing, "a": Minority} {
+		record := script(t, "ann causal @ap SET x a -> OK\nann eventual @ap GET x -> "+reply)
+		record.Faults = []history.Fault{wait}
+		expect(t, record, breaks)
 	}
 }
 

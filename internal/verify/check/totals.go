@@ -70,7 +70,7 @@ func (j *judgement) checkTotalHasNotFallen(total int64) {
 		if !j.read.Final && !j.known.has(earlier) {
 			continue
 		}
-		if rest := total - j.entriesSince(earlier); rest < earlier.view.total-j.destroyedSince(earlier) {
+		if rest := total - j.addedSince(earlier); rest < earlier.view.total-j.destroyedSince(earlier) {
 			j.violate(j.promise, func() []*attempt { return trail(j.read, earlier) },
 				"#%d goes back to %d from the %d of #%d", j.read.ID, rest, earlier.view.total, earlier.ID)
 			return
@@ -87,29 +87,25 @@ func (w *write) share() int64 {
 }
 
 // destroyedSince returns how much of an earlier total can have been destroyed before this reply.
-// A write that had reached another region than its own was not.
 func (j *judgement) destroyedSince(earlier *attempt) (total int64) {
 	for _, w := range j.read.key.writes {
-		if w.Region == earlier.Region && w.possibleFor(earlier) && !w.outlasts(j.read) {
+		if w.possibleAt(earlier) && !w.outlasts(j.read) {
 			total += w.share()
 		}
 	}
 	return total
 }
 
-// entriesSince counts the entries of a thread that the reply includes and an earlier one cannot have.
-func (j *judgement) entriesSince(earlier *attempt) (entries int64) {
-	if j.read.key.kind != thread {
-		return 0
-	}
-	included := j.read.view.shown
-	if j.read.view.totalOnly {
-		included = j.required
-	}
-	for _, w := range included {
-		if !w.possibleBy(earlier.Return) {
-			entries++
+// addedSince returns how much of its total the reply owes to writes that an earlier one cannot have included.
+func (j *judgement) addedSince(earlier *attempt) (total int64) {
+	for _, w := range j.read.key.writes {
+		included := j.read.view.shows(w)
+		if j.read.view.totalOnly {
+			included = w == j.read.write || slices.Contains(j.required, w)
+		}
+		if included && !w.possibleBy(earlier.Return) {
+			total += w.share()
 		}
 	}
-	return entries
+	return total
 }

@@ -98,6 +98,9 @@ func (r *reader) reject(promise Promise, others []*attempt, format string, argum
 // show adds the write of a value to the view.
 func (r *reader) show(field, text string) *write {
 	w := r.read.key.byValue[text]
+	for w != nil && w.redoneBy(r.read.Return) {
+		w = w.next
+	}
 	switch {
 	case w == nil || w.field != field:
 		r.reject(Written, nil, "#%d shows %s, which was never written there", r.read.ID, text)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/dev"
 	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/verify/history"
@@ -99,6 +101,7 @@ func (in *injector) spell(fault history.Fault, cause, meanwhile, mend func()) {
 	}
 	in.plan.Logf("%s", fault.What)
 	fault.Grace, fault.Began = grace, in.clients.Now()
+	fault.Apart = slices.Concat(fault.Apart, in.wholeRegions(slices.Concat(fault.Down, fault.Stranded)))
 	cause()
 	fault.Start = in.clients.Now()
 	in.depth++
@@ -111,6 +114,14 @@ func (in *injector) spell(fault history.Fault, cause, meanwhile, mend func()) {
 	if in.depth == 0 {
 		in.sleep(grace + calm)
 	}
+}
+
+// wholeRegions returns the regions that are among some places, by name or with every node.
+func (in *injector) wholeRegions(places []string) []string {
+	return slices.DeleteFunc(slices.Clone(in.regions), func(region string) bool {
+		leftOut := func(node string) bool { return !slices.Contains(places, node) }
+		return !slices.Contains(places, region) && slices.ContainsFunc(in.within(region), leftOut)
+	})
 }
 
 // network is a spell of one of the faults that heal ends. So does the end of any other within it.
@@ -182,6 +193,21 @@ func (in *injector) await(nodes []string, what string, met func(status.Node) boo
 
 func (in *injector) awaitReady(nodes []string) {
 	in.await(nodes, "ready", func(report status.Node) bool { return report.Ready })
+}
+
+// trustDisks gives an operator's word for a region, as `tidemark trust-disks` does.
+func (in *injector) trustDisks(region string) {
+	var members []admin.Member
+	for _, node := range in.nodes {
+		members = append(members, admin.Member{Name: node.Name, Region: node.Region, Address: node.Addr})
+	}
+	in.try(func() error {
+		trust, err := admin.PlanTrust(in.ctx, members, []string{region})
+		if err != nil {
+			return err
+		}
+		return trust.Give(in.ctx, io.Discard)
+	})
 }
 
 // within returns the nodes of some regions.

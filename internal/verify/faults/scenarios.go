@@ -27,7 +27,7 @@ var scripted = []Scenario{
 	{"isolate", "a strong leader is cut off from all other nodes", isolate},
 	{"cut", "a region is cut off from both others", func(in *injector) { in.cutOff(in.anyRegion(), in.linger) }},
 	{"link", "each link between two regions is cut in turn", cutLinks},
-	{"cut-restart", "a cut-off region restarts whole, and must serve again before the heal", cutAndRestart},
+	{"cut-restart", "a cut-off region restarts, and must serve; it reboots, and must refuse until trust-disks", cutAndRestart},
 	{"cut-kill", "a region is cut off while a node elsewhere is dead", cutAndKill},
 	{"kill-node", "a leader is killed", killLeader},
 	{"kill-beside", "a node is killed and restarted while another in its region is dead", killBeside},
@@ -123,7 +123,7 @@ func (in *injector) cutOff(region string, meanwhile func()) {
 	in.depth++
 	in.network(history.Fault{Stranded: history.Places{region}}, meanwhile, "cut", region)
 	in.depth--
-	in.spell(history.Fault{What: "the drain of " + region, Weakened: in.regions}, nothing, func() {
+	in.spell(history.Fault{What: "the drain of " + region, Weakened: in.regions, Apart: history.Places{region}}, nothing, func() {
 		in.awaitReady(in.running())
 		in.await(in.running(), "caught up", behindBy(time.Second))
 	}, nothing)
@@ -146,15 +146,26 @@ func cutLinks(in *injector) {
 	}
 }
 
-// cutAndRestart cannot wait for the region to be ready, which takes strong
-// requests too. It allows a fixed time for causal ones instead.
+// cutAndRestart restarts a cut-off region's processes, after which it must serve. It then reboots its machines,
+// which can no longer show that their disks have not gone back. So it must refuse, and serve again on an operator's word.
+//
+// It cannot wait for the region to be ready, which takes strong requests too. It allows a fixed time for causal ones instead.
 func cutAndRestart(in *injector) {
 	region := in.anyRegion()
 	nodes := in.within(region)
 	in.cutOff(region, func() {
 		in.sleep(calm)
-		in.spell(history.Fault{What: "restart " + region, Down: nodes}, func() { in.each("crash", nodes) }, func() {
+		in.spell(history.Fault{What: "restart " + region, Down: nodes}, func() { in.each("kill", nodes) }, func() {
 			in.each("start", nodes)
+			in.sleep(grace)
+		}, nothing)
+		in.linger()
+		in.spell(history.Fault{What: "reboot " + region, Down: nodes}, func() { in.each("crash", nodes) }, func() {
+			in.spell(history.Fault{What: "the wait of " + region, Unproven: nodes}, nothing, func() {
+				in.each("start", nodes)
+				in.linger()
+			}, nothing)
+			in.trustDisks(region)
 			in.sleep(grace)
 		}, nothing)
 		in.linger()

@@ -46,6 +46,12 @@ type Operation struct {
 	// DestroyedAt, unless zero, is when the last copy of this causal or eventual write was destroyed or struck.
 	// Only one who can see every disk may say so. From then on nobody is owed the write, and nobody may be shown it.
 	DestroyedAt time.Duration `json:"destroyed_at,omitempty"`
+	// CopiesDestroyedAt names the other regions that a destroyed write had reached, and when each last lost its copy.
+	CopiesDestroyedAt map[string]time.Duration `json:"copies_destroyed_at,omitempty"`
+	// RedoneAt, unless zero, is when this causal or eventual write took effect although another attempt with its
+	// ONCE id had done so before. The attempts that share a RedoneAt are a write of their own, with its own
+	// DestroyedAt. Only one who can see every log may say so.
+	RedoneAt time.Duration `json:"redone_at,omitempty"`
 
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
@@ -105,6 +111,9 @@ func (o Operation) String() string {
 	if o.Final {
 		line.WriteString(" (final)")
 	}
+	if o.RedoneAt > 0 {
+		fmt.Fprintf(&line, " (redone at %.3fs)", o.RedoneAt.Seconds())
+	}
 	if o.DestroyedAt > 0 {
 		fmt.Fprintf(&line, " (destroyed at %.3fs)", o.DestroyedAt.Seconds())
 	}
@@ -130,6 +139,10 @@ type Fault struct {
 	Weakened Places `json:"weakened,omitempty"`
 	// Stranded cannot reach a majority, and must not answer strong requests.
 	Stranded Places `json:"stranded,omitempty"`
+	// Unproven cannot show that their disks have not gone back, and must answer nothing.
+	Unproven Places `json:"unproven,omitempty"`
+	// Apart are regions that may not be exchanging writes with the rest, so that a token need not cross between the two sides.
+	Apart Places `json:"apart,omitempty"`
 }
 
 // Places lists regions and nodes by name.
