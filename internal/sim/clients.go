@@ -40,6 +40,9 @@ func (r *run) work(step func()) {
 	r.working++
 	r.Go(func() {
 		for !r.stopping {
+			if r.Now() < r.resumeAt {
+				r.Sleep(r.resumeAt - r.Now())
+			}
 			step()
 			if r.Chance(0.5) { // otherwise back to back, on a token as fresh as can be
 				r.Sleep(r.Between(0, 4*r.shape.Think))

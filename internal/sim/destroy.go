@@ -13,12 +13,13 @@ import (
 // they do lose writes. The world works out which, and the checker allows the loss of no other.
 
 // destroyRegion gives every machine of a region an empty disk or an earlier one, perhaps in a cut.
-func (r *run) destroyRegion() {
-	region := r.anyRegion()
+func (r *run) destroyRegion() { r.destroyWith(r.anyRegion(), r.swapDisks) }
+
+func (r *run) destroyWith(region hlc.Region, swap func([]*world.Machine)) {
 	machines, deprived := r.in(region), r.anyOther(region)
 	release := r.withhold(region, deprived)
 	r.cutPower(machines...)
-	r.swapDisks(machines)
+	swap(machines)
 	r.noteDestruction(region)
 	r.Counters["simulator: regions destroyed"]++
 	release()
@@ -58,7 +59,11 @@ func (r *run) strikeLastCopy() {
 		return
 	}
 	region := r.anyRegion()
-	roster := r.shuffled(r.roster(r.anyShard(), region))
+	r.strikeLastCopyIn(r.shuffled(r.roster(r.anyShard(), region)))
+}
+
+func (r *run) strikeLastCopyIn(roster []*world.Machine) {
+	region := roster[0].Region
 	struck, emptied, laggard := roster[0], roster[1], roster[2]
 	r.switchOff(laggard)
 	r.rest()

@@ -39,10 +39,25 @@ var faults = map[string]func(*run){
 	"strike-last": alone((*run).strikeLastCopy),
 	"maroon":      (*run).maroonRegion,
 	"rollback":    alone((*run).rollBackMarooned),
+
+	"old-snapshot":   alone((*run).restoreAbandonedHistory),
+	"fast-strike":    alone((*run).strikeAfterFastClocks),
+	"strike-running": alone((*run).strikeRunning),
+	"replace":        alone((*run).replaceMachines),
+	"add":            alone((*run).addMachine),
+	"freeze":         alone((*run).freezeNode),
 }
 
 // FaultNames lists the kinds of fault.
 func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// onlyByName are the faults that no seed picks for itself.
+var onlyByName = []string{"add", "fast-strike", "freeze", "old-snapshot", "replace", "strike-running"}
+
+// usualFaults lists the kinds of fault that a seed may pick.
+func usualFaults() []string {
+	return slices.DeleteFunc(FaultNames(), func(name string) bool { return slices.Contains(onlyByName, name) })
+}
 
 // injectFaults returns once the last fault has ended.
 func (r *run) injectFaults() {

@@ -32,7 +32,7 @@ func (r *run) rollBackMarooned() {
 	backup := pick(r.Random, r.backups...)
 	r.note("%s gets its disks of %v", r.Map.Regions[region], backup.at.Round(time.Millisecond))
 	for _, machine := range r.in(region) {
-		machine.ReplaceDisk(backup.images[machine.ID])
+		machine.ReplaceDisk(backup.of(machine))
 		r.restored[machine.ID] = true
 	}
 	r.noteDestruction(region)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +42,33 @@ func (r *run) takeBack(machine *world.Machine) {
 	described := r.Map.Nodes[machine.ID]
 	described.State, described.Dead = topology.Active, false
 	r.changeMap(placement.Add(described))
+}
+
+// addMachine brings a new machine into a region, and may drain an old one to make use of it.
+func (r *run) addMachine() {
+	if r.shape.NodesPerRegion < topology.CopiesPerRegion || r.shape.Lasting {
+		return // shards cannot move in the one case, and must not in the other
+	}
+	region := r.anyRegion()
+	old := r.in(region)
+	name := fmt.Sprintf("%s-%d", r.Map.Regions[region], len(old)+1)
+	r.note("add %s", name)
+	// A change in doubt may be made at any time, and the machine would then stay off, so it is repeated until it has been.
+	added := placement.Add(topology.Node{Name: name, Region: region, ClientAddress: name, PeerAddress: name})
+	if !r.Until(time.Minute, func() bool { return r.changeMap(added) && r.Map.Find(name) != topology.Nobody }) {
+		r.Failf("stuck: a machine cannot be added", "%s, for a minute", name)
+		return
+	}
+	machine := r.Machines[r.Map.Find(name)]
+	r.Counters["simulator: machines added"]++
+	r.kill(machine)
+	r.switchOnLater(machine)
+	if r.Chance(0.6) {
+		drained := pick(r.Random, old...)
+		r.note("drain %v", drained)
+		r.changeMap(placement.Drain(drained.Name))
+		r.rest()
+	}
 }
 
 // changeMap asks a holder of the first shard, a few times if need be, and reports whether the change was made.

@@ -116,14 +116,15 @@ type run struct {
 	probeKeys []string // one for each shard
 	working   int      // clients that have not stopped
 	stopping  bool
+	resumeAt  time.Duration // clients begin nothing new before this
 
-	keptOff      []int // by NodeID: how many faults want the machine off
+	keptOff      map[topology.NodeID]int // how many faults want the machine off
 	losingCopies bool
 	attempts     map[sentWrite][]int // the operations that sent each causal or eventual write
 	backups      []backup
 	// abandonedHistory means that a whole group has been lost since the cluster was last known to be healthy.
 	abandonedHistory bool
-	restored         []bool // by NodeID: the machine's disk was replaced, and the cluster has not been healthy since
+	restored         map[topology.NodeID]bool // the machine's disk was replaced, and the cluster has not been healthy since
 }
 
 // region is what the simulator knows of one region's clients.
@@ -151,8 +152,8 @@ func newRun(seed uint64, options Options, shape Shape) *run {
 		tokens:    map[int]token{},
 		attempts:  map[sentWrite][]int{},
 		probeKeys: probeKeys(layout),
-		restored:  make([]bool, len(layout.Nodes)),
-		keptOff:   make([]int, len(layout.Nodes)),
+		restored:  map[topology.NodeID]bool{},
+		keptOff:   map[topology.NodeID]int{},
 	}
 }
 

@@ -39,6 +39,9 @@ func (m *Machine) Call(request *command.Request) command.Response {
 	}
 	c := &call{boot: m.boot, caller: w.running, request: request}
 	m.boot.calls = append(m.boot.calls, c)
+	if m.boot.frozenUntil > w.now {
+		c.giveUpLater()
+	}
 	w.After(0, func() { c.boot.run(c.serve) })
 	w.suspend()
 	c.boot.calls = slices.DeleteFunc(c.boot.calls, func(other *call) bool { return other == c })
@@ -98,6 +101,8 @@ func (c *call) watch() {
 		c.disconnect()
 	}
 }
+
+func (c *call) giveUpLater() { c.boot.machine.world.After(c.request.Timeout, c.disconnect) }
 
 func (c *call) disconnect() {
 	c.release(command.Response{Error: command.Errorf(command.Unknown, "connection lost")})

@@ -174,6 +174,20 @@ func (l savedLog) holds(write *Write) bool {
 	return write.At <= l.takenAt && (l.Holds(write.point) || write.point.Index < l.Base().Index)
 }
 
+// HoldsDestroyedWrite reports whether a disk of a region may have a write that has since been destroyed: applied, or in its log.
+func (w *World) HoldsDestroyedWrite(image Image, region hlc.Region) bool {
+	return slices.ContainsFunc(w.copies.writes, func(write *Write) bool {
+		if write.DestroyedAt == 0 || write.DestroyedAt < image.takenAt {
+			return false
+		}
+		if write.At <= image.takenAt {
+			return true
+		}
+		log, err := raftlog.Open(image.log, consensus.Prefix(peers.Address{Channel: peers.RegionalLog, Shard: write.Shard}))
+		return write.Region == region && (err != nil || log.Holds(write.point))
+	})
+}
+
 func (w *World) logsLeft(region hlc.Region, shard topology.ShardID, struck []*Machine) (logs []savedLog) {
 	for _, m := range w.Machines {
 		if m.Region != region || slices.Contains(struck, m) {

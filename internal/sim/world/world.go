@@ -82,6 +82,9 @@ func New(config Config) *World {
 func (w *World) noteMap(taken *topology.Map) {
 	if taken.Version > w.Map.Version {
 		w.Map = taken
+		for _, added := range taken.Nodes[min(len(w.Machines), len(taken.Nodes)):] {
+			w.AddMachine(added)
+		}
 		w.Tracef("MAP", "%d: %v", taken.Version, taken.Shards)
 	}
 }
