@@ -4,7 +4,7 @@ Each was found by reading the tests. None was seen to hide a bug.
 
 | allowance | now |
 | --- | --- |
-| Seven seeds in eight read each key strongly before comparing copies, which publishes an outcome that the sweep forgot | Every seed and script gives the sweep 10 s, compares the copies, and only then reads strongly |
+| Seven seeds in eight read each key strongly before comparing copies, which publishes an outcome that the sweep forgot | Every seed and script gives the sweep up to 10 s, compares the copies, and only then reads strongly |
 | The simulator's 30 s for convergence began after several waits of up to 20 s each | They begin when the last fault ends |
 | `verify` forgave two misses, or 2%, in each stretch. A refused client sends little, so a total outage showed as four | One miss fails the run |
 | `verify` owed a token from another region nothing under any fault | It is excused only if it must pass between the rest and a region that the fault lists as `Apart` |
@@ -29,6 +29,6 @@ on the core of 0b1e928, with 80 seeds and three nodes a region:
 
 | `old-snapshot` | `fast-strike` | `strike-running` | `replace` | `freeze` | `add` |
 | --- | --- | --- | --- | --- | --- |
-| 1 failed | FASTN | 3 | 52 | 48 | 0 |
+| 1 failed | 7 | 3 | 52 | 48 | 0 |
 
-**Cost.** Each seed and script simulates up to 10 s more, of an idle cluster.
+**Cost.** Each seed and script waits for the sweep, which adds a few simulated seconds of an idle cluster.

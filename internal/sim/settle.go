@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/directory"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/verify/check"
 	"github.com/quayside/tidemark/internal/verify/history"
@@ -83,7 +84,7 @@ func (r *run) require(machine *world.Machine, request command.Request) command.R
 func (r *run) converge(deadline time.Duration) bool {
 	reads, strongReads := r.finalReads()
 	// Only the sweep can publish a strong write that was left in doubt, and until then the copies may agree without it.
-	r.Sleep(max(min(sweepBound, deadline-r.Now()-time.Second), 0))
+	r.Until(min(sweepBound, deadline-r.Now()-time.Second), func() bool { return all(r.Machines, swept) })
 	copies, agreed := r.awaitAgreement(slices.Concat(reads, scribbleReads()), deadline)
 	if !agreed {
 		return false
@@ -92,6 +93,23 @@ func (r *run) converge(deadline time.Duration) bool {
 		r.traffic.Record(read)
 	}
 	return r.readStrongly(strongReads)
+}
+
+// swept reports whether every region has said that it has all the outcomes of the strong logs that a machine holds.
+// That only ends a wait: whether it is true is for the comparison of copies to show.
+func swept(machine *world.Machine) bool {
+	unswept := false
+	machine.Visit(func(n *node.Node) {
+		for _, shard := range n.Cluster.Held(machine.ID) {
+			if held := n.Replica(shard); held != nil {
+				held.Agreed().Journal(0, func(hlc.Timestamp, []byte) bool {
+					unswept = true
+					return false
+				})
+			}
+		}
+	})
+	return !unswept
 }
 
 // finalReads returns a read of all of each recorded key, and those of them whose keys strong requests have used.
