@@ -52,6 +52,7 @@ func TestDeletingACartThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
 	if reply := origin.do(t, "DEL", "cart").Reply; reply[0] != '-' || origin.Record([]byte("cart")).LiveFields() != len(parts) {
 		t.Fatalf("one field past the bound, DEL got %q", reply)
 	}
+	origin.beginEntry()
 	origin.do(t, "HDEL", "cart", name(0)[1:])
 	origin.beginEntry()
 	if reply := origin.do(t, "DEL", "cart").Reply; string(reply) != ":1\r\n" {

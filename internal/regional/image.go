@@ -112,7 +112,7 @@ func (m *Machine) Visible() hlc.Vector { return m.shown(m.region) }
 
 // shown leaves out what visible has from the source of a copy that has not finished, and may never.
 func (h *header) shown(region hlc.Region) hlc.Vector {
-	shown := h.visible.Meet(h.frontier)
+	shown := h.visible.Meet(h.admitted)
 	shown[region] = h.visible[region]
 	return shown
 }

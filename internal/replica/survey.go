@@ -84,6 +84,8 @@ func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
 			switch {
 			case fate != consensus.Applied:
 				c.Fail(errNoRegionalQuorum)
+			case r.regional.Revealing() && !r.regional.Passed(past):
+				r.settle(c, past, next)
 			case !r.Serving() || !r.regional.Passed(past) || r.regional.SpansGap(past):
 				c.Fail(errRepairing)
 			default:

@@ -18,6 +18,9 @@ const (
 // ElementFraming is what an element takes, when encoded, beyond its name and value.
 const ElementFraming = 16
 
+// bulkyElement is the size past which reading an element takes longer than finding it.
+const bulkyElement = 16 << 10
+
 // SizeOf returns about what parts take when they are encoded. Every limit on the size of a key counts in this way.
 func SizeOf(parts ...cell.Part) (size int) {
 	for _, part := range parts {
@@ -35,6 +38,7 @@ type head struct {
 	liveEntries  int
 	liveBytes    int
 	deadBytes    int
+	bulkyBytes   int // of liveBytes, in elements of over bulkyElement
 	// No entry has ever had a name that starts with more than this. A new one
 	// nearly always does, and so need not be looked for on disk.
 	latestEntry uint64
@@ -52,6 +56,7 @@ func (h *head) encode(w *wire.Writer) {
 		w.Count(h.liveEntries)
 		w.Count(h.liveBytes)
 		w.Count(h.deadBytes)
+		w.Count(h.bulkyBytes)
 		w.Uint(h.latestEntry)
 		w.Fixed(h.digest[0])
 		w.Fixed(h.digest[1])
@@ -62,7 +67,7 @@ func (h *head) decode(room *cell.Room, r *wire.Reader) {
 	h.vector, h.value, h.elementCount = r.Vector(), cell.DecodeIn(room, r), int(r.Uint())
 	if h.elementCount > 0 {
 		h.liveFields, h.liveEntries, h.liveBytes, h.deadBytes = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Uint())
-		h.latestEntry = r.Uint()
+		h.bulkyBytes, h.latestEntry = int(r.Uint()), r.Uint()
 		h.digest = keyed.Digest{r.Fixed(), r.Fixed()}
 	}
 }
@@ -98,7 +103,9 @@ func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
 		h.deadBytes += size
 		return
 	}
-	h.liveBytes += size
+	if h.liveBytes += size; part.Cell.Size() > bulkyElement {
+		h.bulkyBytes += size
+	}
 	if part.Name[:1] == Fields {
 		h.liveFields += sign
 	} else {

@@ -1,0 +1,225 @@
+package regional
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/table"
+	"github.com/quayside/tidemark/internal/transfer"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+var largestValue = strings.Repeat("v", command.MaxValueBytes)
+
+// saveNow makes a checkpoint durable, and returns its header.
+func (m *Machine) saveNow() []byte {
+	var header wire.Writer
+	batch, store := new(disk.Batch), m.space.Reader.(*memory.Store)
+	store.ShowOnlyDurable()
+	store.Write(batch, m.Checkpoint(batch, &header))
+	store.Sync(store.Unsynced())
+	return header.Bytes
+}
+
+// restarted returns another machine in the same state, with nothing cached. Only one of the two may save again.
+func (m *Machine) restarted(t *testing.T) *Machine {
+	other := New(m.region, table.NewCache(16<<20, table.Secrets{}, nil), time.Minute)
+	if err := other.Restore(m.space, m.saveNow()); err != nil {
+		t.Fatal(err)
+	}
+	return other
+}
+
+// each gives every one of some keys a command, in an entry of its own.
+func (m *Machine) each(t *testing.T, keys int, words func(key string) []string) {
+	for key := range keys {
+		m.beginEntry()
+		m.do(t, words(fmt.Sprint(key))...)
+	}
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// No ration stands before a committed entry, and a node that restarts applies it with nothing cached.
+func TestAnEntryOfExtremeCommandsAtColdKeysTakesBoundedMemory(t *testing.T) {
+	const keys, mostBytes = 100, 4 * table.EntryEffort
+	long := func(key string) string { return key + strings.Repeat("k", command.MaxKeyBytes-len(key)) }
+	wideCart := func(key string) []string {
+		words := []string{"HSET", long(key)}
+		for field := range 1500 {
+			words = append(words, fmt.Sprint(field), "")
+		}
+		return words
+	}
+	longNames := func(key string) []string {
+		words := []string{"HSET", key}
+		for field := range 500 {
+			words = append(words, long(fmt.Sprint(field)), "")
+		}
+		return words
+	}
+	largeValue := func(key string) []string { return []string{"SET", key, largestValue} }
+	largeField := func(key string) []string { return []string{"HSET", key, "f", largestValue} }
+	for name, c := range map[string]struct{ fill, use func(key string) []string }{
+		"DEL of wide carts":        {wideCart, func(key string) []string { return []string{"DEL", long(key)} }},
+		"SET over long names":      {longNames, func(key string) []string { return []string{"SET", key, "v"} }},
+		"INCR of large values":     {largeValue, func(key string) []string { return []string{"INCR", key} }},
+		"DEL of large values":      {largeValue, func(key string) []string { return []string{"DEL", key} }},
+		"HINCRBY of large fields":  {largeField, func(key string) []string { return []string{"HINCRBY", key, "f", "1"} }},
+		"wide HSET with long keys": {func(key string) []string { return []string{"DEL", key} }, wideCart},
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm := servingMachine(t, us)
+			warm.each(t, keys, c.fill)
+			cold := warm.restarted(t)
+			applied := func(m *Machine) (count int) {
+				m.beginEntry()
+				for key := range keys {
+					if !m.do(t, c.use(fmt.Sprint(key))...).Deferred {
+						count++
+					}
+				}
+				return count
+			}
+			before := liveHeap()
+			count := applied(cold)
+			if grown := liveHeap() - before; grown > mostBytes || count == 0 || count > keys/4 {
+				t.Errorf("one entry applied %d of %d commands, and took %d MiB", count, keys, grown>>20)
+			}
+			if other := applied(warm); other != count {
+				t.Errorf("a replica with the keys cached applied %d commands, and one without %d", other, count)
+			}
+			if cold.beginEntry(); cold.do(t, c.use(fmt.Sprint(count))...).Refused {
+				t.Error("the next entry did not take the first command that was left")
+			}
+		})
+	}
+}
+
+// smallAgainstLarge returns two regions that have each written the same keys, the first with large values that win.
+func smallAgainstLarge(t *testing.T, keys int) (large, small *Machine) {
+	large, small = servingMachine(t, us), servingMachine(t, eu)
+	small.each(t, keys, func(key string) []string { return []string{"SET", key, "small"} })
+	large.Apply(Cover(small.clock, hlc.Vector{}))
+	large.each(t, keys, func(key string) []string { return []string{"SET", key, largestValue} })
+	return large.restarted(t), small
+}
+
+// finishEntry fails if the entry has left too much for a checkpoint, which it then takes.
+func (m *Machine) finishEntry(t *testing.T) {
+	if unsaved := m.Unsaved(); unsaved > table.EntryEffort+2*command.MaxValueBytes {
+		t.Fatalf("one entry changed %d MiB", unsaved>>20)
+	}
+	m.saveNow()
+}
+
+// Each loses, but moves its key's vector, so the large value is saved again.
+func TestSmallWritesThatMeetManyLargeValuesAreRevealedOverSeveralEntries(t *testing.T) {
+	const keys = 50
+	m, small := smallAgainstLarge(t, keys)
+	past := hlc.Vector{eu: small.Closed()[eu]}
+	m.Apply(Receive(small.batchFor(m)))
+	m.Apply(Cover(0, past))
+	for entries := 1; ; entries++ {
+		m.finishEntry(t)
+		m = m.restarted(t)
+		hidden := 0
+		for number := range keys {
+			key := fmt.Append(nil, number)
+			shown := m.Record(key).Vector()[eu] != 0
+			if !shown {
+				hidden++
+			}
+			if m.Shows(key, past) != shown || shown && !m.Record(key).Vector().Within(m.Visible()) {
+				t.Fatalf("after %d entries, key %d has the write: %v, but the machine says otherwise", entries, number, shown)
+			}
+		}
+		if m.Passed(past) != (hidden == 0) || m.Awaits(hlc.Vector{}) != (hidden > 0) || !m.Serving() || entries > keys {
+			t.Fatalf("after %d entries %d writes are hidden, which the machine does not know", entries, hidden)
+		}
+		if hidden == 0 {
+			return
+		}
+		if m.beginEntry(); m.do(t, "SET", "local", "v").Refused {
+			t.Fatal("a write that depends on nothing waited for the others")
+		}
+	}
+}
+
+// copyInto gives a machine another's table as one page, again and again until it has taken it all.
+func copyInto(t *testing.T, into *Machine, header []byte, rows []byte) {
+	into.beginEntry()
+	into.Apply(BeginCopy(1, header, Rewinds{}))
+	for into.Apply(CopyRows(1, transfer.Page{Rows: rows})); into.Outcome().Deferred; into.Apply(CopyRows(1, transfer.Page{Rows: rows})) {
+		into.finishEntry(t)
+		into.beginEntry()
+	}
+	if into.Outcome().Refused || into.Copying() {
+		t.Fatal("the copy did not end")
+	}
+}
+
+// image returns a checkpoint's header and all its table's rows.
+func (m *Machine) image() (header, rows []byte) {
+	header = m.saveNow()
+	var w wire.Writer
+	space := m.space.Sub(copyName(m.tableNumber)...)
+	space.Scan(space.Span(), disk.Ascending, func(key, row []byte) bool {
+		w.Blob(key[len(space.Prefix):])
+		w.Blob(row)
+		return true
+	})
+	return header, w.Bytes
+}
+
+func TestAPageOfSmallRowsThatMeetLargeValuesIsCopiedOverSeveralEntries(t *testing.T) {
+	const keys = 50
+	m, small := smallAgainstLarge(t, keys)
+	m.queues[us].Trim(m.clock) // so that it must merge the rows, and cannot start afresh
+	header, rows := small.image()
+	copyInto(t, m, header, rows)
+	m.finishEntry(t)
+	for key := range keys {
+		if record := m.Record(fmt.Append(nil, key)); record.Vector()[eu] == 0 || record.Size() != len(largestValue) {
+			t.Errorf("key %d lacks one of its writes", key)
+		}
+	}
+}
+
+// A copy afresh ends by going back in the streams, to where its rows stand.
+func TestATableDoesNotServeUntilTheStreamsHaveBeenReplayedOverItsCopy(t *testing.T) {
+	const keys = 50
+	m, source := servingMachine(t, us), servingMachine(t, eu)
+	header, rows := source.image()
+	source.each(t, keys, func(key string) []string { return []string{"SET", key, largestValue} })
+	m.Apply(Receive(source.batchFor(m)))
+	for m.Apply(Cover(0, source.Closed())); m.Revealing(); {
+		m.beginEntry()
+	}
+	copyInto(t, m, header, rows)
+	for entries := 1; !m.Serving(); entries++ {
+		if m.finishEntry(t); !m.Awaits(hlc.Vector{}) || entries > keys {
+			t.Fatal("the replay does not go on")
+		}
+		m = m.restarted(t)
+		m.beginEntry()
+	}
+	m.finishEntry(t)
+	for key := range keys {
+		if m.Record(fmt.Append(nil, key)).Size() == 0 {
+			t.Fatalf("the table serves without key %d, which it had shown", key)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package table
+
+// EntryEffort is how much an entry of a log may do before it begins nothing more. It is one event, with no
+// checkpoint inside it, and a command of a few bytes can read or rewrite a key of many megabytes.
+const EntryEffort = 16 << 20
+
+// rowEffort is what a row counts for beyond its bytes.
+const rowEffort = 128
+
+// Effort counts, in bytes, what one entry has read and changed. The zero Effort is that of a new entry.
+//
+// It goes only by what the keys hold, never by what is cached, so all replicas stop at the same
+// command, and so does one that replays its log. That makes the counting part of the state's format.
+type Effort struct {
+	bytes int
+	// large is the keys whose values have been counted. Each is read and saved once, however often it is used.
+	large map[string]bool
+}
+
+// Add counts all that has been done with a record since its table was asked for it.
+func (e *Effort) Add(r *Record) {
+	e.bytes, r.handled = e.bytes+rowEffort+len(r.key)+r.handled, 0
+	size := r.value.Size()
+	if size > lateRowBytes {
+		if e.large[string(r.key)] {
+			return
+		}
+		if e.large == nil {
+			e.large = map[string]bool{}
+		}
+		e.large[string(r.key)] = true
+	}
+	e.bytes += size
+}
+
+// Spent reports whether the entry has done its share.
+func (e *Effort) Spent() bool { return e.bytes >= EntryEffort }
