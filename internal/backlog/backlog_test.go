@@ -3,6 +3,7 @@ package backlog_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -137,4 +138,38 @@ func TestTwoReadersOfALongQueueWaitForTheDiskOnlyAtFirst(t *testing.T) {
 	if waits > 3 {
 		t.Errorf("the readers waited %d times", waits)
 	}
+}
+
+// A long cut can leave any number of large writes on disk, and a drain reads them all.
+func TestReadingLargeRecordsKeepsFewInMemory(t *testing.T) {
+	const records, size = 100, 2 << 20
+	store := memory.New()
+	store.ShowOnlyDurable()
+	space := disk.Space{Reader: store, Prefix: []byte("q")}
+	written, batch := backlog.New(space), new(disk.Batch)
+	for stamp := range hlc.Timestamp(records) {
+		written.Append(stamp+1, make([]byte, size))
+	}
+	var header wire.Writer
+	written.Checkpoint(batch, &header)
+	store.Write(batch, nil)
+	store.Sync(1)
+	liveHeap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+
+	queue, before := backlog.New(space), liveHeap()
+	queue.Restore(wire.NewReader(header.Bytes))
+	for after := range hlc.Timestamp(records) {
+		queue.Read(after, func(hlc.Timestamp, []byte) bool { return false })
+		queue.ReadAhead(store)
+		store.Sync(store.Unsynced())
+	}
+	if grown := liveHeap() - before; grown > 10*size {
+		t.Errorf("the queue holds %d MiB", grown>>20)
+	}
+	runtime.KeepAlive([]any{queue, written, batch})
 }

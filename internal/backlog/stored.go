@@ -14,6 +14,9 @@ const (
 	aheadChunks = 16
 	// cachedChunks lets one region trail another by a stream's window. Past it, the least recently used go.
 	cachedChunks = 8 * aheadChunks
+	// A chunk is as large as its largest record, so both are bounded by bytes too. But each reader keeps
+	// its chunk and the next, however large, or it would read them again at every tick.
+	aheadBytes, cachedBytes, leastCached = aheadChunks * chunkBytes, cachedChunks * chunkBytes, 2 * mostReaders
 	// mostReaders is how many places are read ahead of. Further readers wait for the disk.
 	mostReaders = 4
 )
@@ -40,7 +43,14 @@ func (c *cache) add(loaded []*chunk) {
 			c.chunks = append(c.chunks, next)
 		}
 	}
-	c.chunks = slices.Delete(c.chunks, 0, max(0, len(c.chunks)-cachedChunks))
+	kept, size := 0, 0
+	for _, cached := range slices.Backward(c.chunks) {
+		if size += len(cached.packed); kept == cachedChunks || kept >= leastCached && size > cachedBytes {
+			break
+		}
+		kept++
+	}
+	c.chunks = slices.Delete(c.chunks, 0, len(c.chunks)-kept)
 }
 
 func (c *cache) forget(through hlc.Timestamp) {
@@ -64,6 +74,7 @@ func (q *Queue) storedAfter(after hlc.Timestamp) *chunk {
 
 // load reads only the store, so it may run in the background.
 func (q *Queue) load(after hlc.Timestamp, count int) (loaded []*chunk) {
+	size := 0
 	q.space.Scan(disk.Span{Start: q.rowKey(after + 1), End: q.space.Span().End}, disk.Ascending, func(_, row []byte) bool {
 		next := &chunk{after: after, packed: bytes.Clone(row)}
 		r := wire.NewReader(next.packed)
@@ -73,8 +84,8 @@ func (q *Queue) load(after hlc.Timestamp, count int) (loaded []*chunk) {
 			next.last, next.records = stamp, append(next.records, record{stamp, uint32(end - len(content)), uint32(end)})
 		}
 		r.Must()
-		after, loaded = next.last, append(loaded, next)
-		return len(loaded) < count
+		after, loaded, size = next.last, append(loaded, next), size+len(row)
+		return len(loaded) < count && size < aheadBytes
 	})
 	return loaded
 }
@@ -83,11 +94,11 @@ func (q *Queue) load(after hlc.Timestamp, count int) (loaded []*chunk) {
 // need not hold up the core. It only saves time.
 func (q *Queue) ReadAhead(store disk.Store) {
 	for c := &q.cache; !c.loading && len(c.readers) > 0; c.readers = c.readers[1:] {
-		after, ahead := max(c.readers[0], q.trimmed), 0
+		after, ahead, size := max(c.readers[0], q.trimmed), 0, 0
 		for index := c.find(after); index >= 0 && ahead < aheadChunks; index = c.find(after) {
-			after, ahead = c.chunks[index].last, ahead+1
+			after, ahead, size = c.chunks[index].last, ahead+1, size+len(c.chunks[index].packed)
 		}
-		if ahead == aheadChunks || after >= q.older {
+		if ahead == aheadChunks || size >= aheadBytes || after >= q.older {
 			continue
 		}
 		var loaded []*chunk
