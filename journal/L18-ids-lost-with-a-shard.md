@@ -23,12 +23,12 @@ once the write's own region had lost it, and now do so only if no region has it.
 **Cost.** Measured by `TestWhatAReceiptCosts`, for an `INCR` with a key of 20 bytes and an id of 24:
 
 - Its record in the stream goes from 67 to 97 bytes, so a backlog of such writes reaches its bound sooner. Writes with no id are unchanged.
-- Its row in the ledger has 73 bytes, of which 16 are new, and is on nine disks in place of three, for 16 to 32 minutes.
+- Its row in the ledger has 73 bytes, of which 16 are new, and is on nine disks in place of three, for 18 to 36 minutes.
   In memory it is a row until the next checkpoint, and 4 bytes or more of a filter. A shard's two filters are bounded at 6.3 MiB each, as before,
   but fill three times as fast: past 1.6 million ids in one shard and window, more new ids are looked for on disk.
 - A copy is longer by its ids, and one that is interrupted among them takes them all again.
 - The formats of the stream and of the state changed.
-- A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 35 minutes.
+- A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 40 minutes.
 
 **What remains.** A copy that merges into a table that serves, and whose source is lost for good between the keys and the ids, leaves writes without
 their ids. If no other copy of those is left, and the origin has lost its disks too, a repeat takes effect again. This is reasoned, and was not run.
