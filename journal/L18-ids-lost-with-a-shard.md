@@ -30,5 +30,4 @@ once the write's own region had lost it, and now do so only if no region has it.
 - The formats of the stream and of the state changed.
 - A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 40 minutes.
 
-**What remains.** A copy that merges into a table that serves, and whose source is lost for good between the keys and the ids, leaves writes without
-their ids. If no other copy of those is left, and the origin has lost its disks too, a repeat takes effect again. This is reasoned, and was not run.
+**What remains** is [L18a](L18a-merged-without-ids.md).

@@ -28,6 +28,7 @@ const server = createServer(async (request, response) => {
     body = {};
     for (let index = 0; index < lines.length; index += 2) body[lines[index]] = Number(lines[index + 1]);
   } catch (error) {
+    token = error.message.match(/; token=([\w-]+)$/)?.[1] ?? token; // an error that tells of a key has one too
     const badToken = error.message.startsWith("BADTOKEN");
     if (badToken) token = "-"; // it would never work
     response.statusCode = badToken ? 400 : 503;

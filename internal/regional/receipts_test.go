@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -111,6 +112,21 @@ func TestARegionKeepsItsOwnIDsThroughACopy(t *testing.T) {
 		if reply := m.incrementOnce("n", "a"); reply != "1" {
 			t.Errorf("afresh: %v; the repeat gave %q", afresh, reply)
 		}
+	}
+}
+
+// Rows that were merged stay when their copy is given up, and the ids were to come after them.
+func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
+	known.Bug(t, "L18a", "without its id")
+	source, m := servingMachine(t, us), servingMachine(t, ap)
+	source.incrementOnce("n", "a")
+	saved, keys, _ := source.pages()
+	m.claimStrays() // so that it merges
+	m.Apply(BeginCopy(1, saved, Rewinds{}))
+	m.Apply(CopyRows(1, keys))
+	m.Apply(AbandonCopy())
+	if m.Record([]byte("n")).Cell("").Live() && !m.holdsID(us, "n", "a") {
+		t.Error("the write is there without its id")
 	}
 }
 

@@ -159,6 +159,10 @@ func prefixed(t *testing.T, send driver, level string) driver {
 		t.Helper()
 		if reply = send(level + " " + token + " TIMEOUT 20000 " + line); !strings.HasPrefix(reply, "(error)") {
 			reply, token = cutToken(t, reply)
+		} else if text, next, found := strings.Cut(reply, "; token="); found {
+			reply, token = text, next
+		} else if strings.Contains(reply, "WRONGTYPE") {
+			t.Errorf("%s: %s has no token", line, reply)
 		}
 		return reply
 	}
