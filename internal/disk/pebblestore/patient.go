@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ type patientFS struct {
 	vfs.FS
 	logger  *slog.Logger
 	fail    func(error)
+	probing sync.Mutex
 	waiting atomic.Int32
 	answers atomic.Uint64 // writes and syncs that the disk has finished, or refused for lack of space
 }

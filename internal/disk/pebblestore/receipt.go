@@ -1,0 +1,222 @@
+package pebblestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+// Pebble takes any bad record in its manifest for a torn end. It then forgets and deletes the tables that came
+// later, but still replays its newest write-ahead log. It also replays whichever of those logs it finds, and takes
+// one that ends between two records for whole. Either way the store would have a hole in the middle of its history.
+//
+// So each of these files has a receipt beside it, for as much of it as is known to be on the disk: a manifest's is
+// renewed at each sync, and a log's when it is closed. A receipt never comes before its file or outlasts it, whenever
+// the power fails. One that is itself missing or torn says nothing.
+//
+// The newest log can still lose its end unnoticed. The store has then gone back, with no hole, as a restored disk has.
+const (
+	manifestPrefix = "MANIFEST-"
+	logSuffix      = ".log"
+	receiptPrefix  = "receipt."
+	receiptBytes   = 8 + 4 + 4 // a length, the checksum of that much of the file, and a checksum of those two
+)
+
+type receipt struct {
+	length   uint64
+	checksum uint32
+}
+
+// Write adds to what the receipt is for.
+func (r *receipt) Write(content []byte) (int, error) {
+	r.length, r.checksum = r.length+uint64(len(content)), crc32.Update(r.checksum, crc32.IEEETable, content)
+	return len(content), nil
+}
+
+func (r receipt) save(file vfs.File) error {
+	encoded := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, r.length), r.checksum)
+	_, err := file.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0)
+	return err
+}
+
+type receiptFS struct{ vfs.FS }
+
+func (r receiptFS) isManifest(path string) bool {
+	return strings.HasPrefix(r.PathBase(path), manifestPrefix)
+}
+
+func (r receiptFS) hasReceipt(path string) bool {
+	return r.isManifest(path) || strings.HasSuffix(path, logSuffix)
+}
+
+// receiptOf leaves off a log's suffix, by which Pebble knows its own files.
+func (r receiptFS) receiptOf(path string) string {
+	return r.PathJoin(r.PathDir(path), receiptPrefix+strings.TrimSuffix(r.PathBase(path), logSuffix))
+}
+
+func (r receiptFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !r.hasReceipt(name) {
+		return r.FS.Create(name, category)
+	}
+	return r.replace(name, name, category, func() (vfs.File, error) { return r.FS.Create(name, category) })
+}
+
+func (r receiptFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return r.replace(old, name, category, func() (vfs.File, error) { return r.FS.ReuseForWrite(old, name, category) })
+}
+
+// replace opens a new file, with a receipt for none of it, in the place of an old one.
+func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	if err := r.removeReceipt(old); err != nil {
+		return nil, err
+	}
+	file, err := open()
+	if err != nil {
+		return nil, err
+	}
+	// This also keeps the marker of a new manifest from reaching the disk before the manifest's own name.
+	err = r.syncFolder(name)
+	opened := &receiptedFile{File: file, atEachSync: r.isManifest(name)}
+	if err == nil {
+		opened.receipt, err = r.FS.Create(r.receiptOf(name), category)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	if err := opened.written.save(opened.receipt); err != nil {
+		return nil, errors.Join(err, file.Close(), opened.receipt.Close())
+	}
+	return opened, nil
+}
+
+func (r receiptFS) Remove(name string) error {
+	if r.hasReceipt(name) {
+		if err := r.removeReceipt(name); err != nil {
+			return err
+		}
+	}
+	return r.FS.Remove(name)
+}
+
+func (r receiptFS) removeReceipt(name string) error {
+	if err := r.FS.Remove(r.receiptOf(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return r.syncFolder(name)
+}
+
+func (r receiptFS) syncFolder(ofFile string) error {
+	folder, err := r.OpenDir(r.PathDir(ofFile))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Open holds a file against its receipt. Pebble opens only the manifest and the logs that it still needs.
+func (r receiptFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if r.hasReceipt(name) {
+		if err := r.check(name); err != nil {
+			return nil, err
+		}
+	}
+	return r.FS.Open(name, options...)
+}
+
+func (r receiptFS) check(name string) error {
+	var encoded strings.Builder
+	if err := r.read(r.receiptOf(name), receiptBytes, &encoded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	saved := []byte(encoded.String())
+	if len(saved) != receiptBytes || crc32.ChecksumIEEE(saved[:12]) != binary.LittleEndian.Uint32(saved[12:]) {
+		return nil
+	}
+	wanted, found := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:])}, receipt{}
+	if err := r.read(name, wanted.length, &found); err != nil {
+		return err
+	} else if found != wanted {
+		return fmt.Errorf("%s is not as it was written", r.PathBase(name))
+	}
+	return nil
+}
+
+func (r receiptFS) read(name string, mostBytes uint64, into io.Writer) error {
+	file, err := r.FS.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(into, io.LimitReader(file, int64(mostBytes)))
+	return err
+}
+
+// checkNothingIsMissing looks for the files whose absence Pebble would not notice.
+func (r receiptFS) checkNothingIsMissing(folder string) error {
+	names, err := r.List(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	manifest, err := atomicfs.ReadMarker(r, folder, "manifest")
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if manifest == "" && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, logSuffix)) {
+			return fmt.Errorf("there is data in %s, but nothing says which is its manifest", name)
+		}
+		if of, isReceipt := strings.CutPrefix(name, receiptPrefix); isReceipt && !r.isManifest(of) && !slices.Contains(names, of+logSuffix) {
+			return fmt.Errorf("%s is missing", of+logSuffix)
+		}
+	}
+	return nil
+}
+
+func (r receiptFS) Unwrap() vfs.FS { return r.FS }
+
+// receiptedFile is written from its start, in order.
+type receiptedFile struct {
+	vfs.File
+	receipt    vfs.File
+	written    receipt
+	atEachSync bool
+}
+
+func (f *receiptedFile) Write(content []byte) (int, error) {
+	f.written.Write(content)
+	return f.File.Write(content)
+}
+
+func (f *receiptedFile) Sync() error {
+	if err := f.File.Sync(); err != nil || !f.atEachSync {
+		return err
+	}
+	return f.renew()
+}
+
+func (f *receiptedFile) renew() error {
+	if err := f.written.save(f.receipt); err != nil {
+		return err
+	}
+	return f.receipt.Sync()
+}
+
+func (f *receiptedFile) Close() error {
+	err := f.File.SyncData()
+	if err == nil {
+		err = f.renew()
+	}
+	return errors.Join(err, f.File.Close(), f.receipt.Close())
+}

@@ -1,0 +1,83 @@
+package pebblestore
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A read that fails this often in a row, on a disk that takes a write before each try, will not work after a restart either.
+	mostReadTries     = 4
+	readRetryInterval = 100 * time.Millisecond
+	// probeFile is written to learn whether the rest of the disk works.
+	probeFile = "probe"
+)
+
+func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := p.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return rereadFile{file, name, p}, nil
+}
+
+// reread tells a bad sector, which is damage, from a disk that fails as a whole or only for a moment, which is not.
+func (p *patientFS) reread(name string, attempt func() error) error {
+	err := attempt()
+	for tries := 1; errors.Is(err, syscall.EIO); tries++ {
+		if tries == mostReadTries {
+			return fmt.Errorf("%w: part of %s cannot be read: %w", ErrDamaged, name, err)
+		}
+		if time.Sleep(readRetryInterval); !p.works(p.PathJoin(p.PathDir(name), probeFile)) {
+			return err
+		}
+		err = attempt()
+	}
+	return err
+}
+
+// works writes a file and reads it back. A disk that is merely full works.
+func (p *patientFS) works(probe string) bool {
+	p.probing.Lock()
+	defer p.probing.Unlock()
+	file, err := p.FS.Create(probe, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return outOfSpace(err)
+	}
+	defer p.FS.Remove(probe)
+	defer file.Close()
+	if _, err = file.Write([]byte{1}); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		_, err = file.ReadAt(make([]byte, 1), 0)
+	}
+	return err == nil || outOfSpace(err)
+}
+
+type rereadFile struct {
+	vfs.File
+	name  string
+	files *patientFS
+}
+
+func (f rereadFile) Read(into []byte) (count int, err error) {
+	err = f.files.reread(f.name, func() error {
+		more, err := f.File.Read(into[count:])
+		count += more
+		return err
+	})
+	return count, err
+}
+
+func (f rereadFile) ReadAt(into []byte, offset int64) (count int, err error) {
+	err = f.files.reread(f.name, func() error {
+		count, err = f.File.ReadAt(into, offset)
+		return err
+	})
+	return count, err
+}
