@@ -16,10 +16,22 @@ func TestWhenADiskCountsAsFull(t *testing.T) {
 		{diskUsage{freeBytes: 50 * mib, totalBytes: 100 * mib}, false, false},
 		{diskUsage{freeBytes: large, totalBytes: large, unwrittenBytes: 300 * mib}, true, true},
 		{diskUsage{freeBytes: large, totalBytes: large, refusing: true}, true, true},
+		{diskUsage{freeBytes: 900 * mib, totalBytes: 2400 * mib, storedBytes: 1500 * mib}, true, true}, // a compaction may need it
+		{diskUsage{freeBytes: 21 << 30, totalBytes: large, storedBytes: large - 21<<30}, false, false},
+		{diskUsage{storedBytes: 1500 * mib}, false, false},
 		{diskUsage{}, false, false}, // the system would not say
 	} {
 		if becomes, stays := example.usage.full(false), example.usage.full(true); becomes != example.becomes || stays != example.stays {
 			t.Errorf("%+v: becomes full %v, stays full %v", example.usage, becomes, stays)
+		}
+	}
+}
+
+func TestOtherRegionsWritesStopAfterTheNodesOwn(t *testing.T) {
+	const mib = 1 << 20
+	for free, want := range map[int64]bool{900 * mib: false, 400 * mib: true} {
+		if usage := (diskUsage{freeBytes: free, totalBytes: 2400 * mib, storedBytes: 1500 * mib}); !usage.full(false) || usage.exhausted() != want {
+			t.Errorf("%+v: full %v, exhausted %v", usage, usage.full(false), usage.exhausted())
 		}
 	}
 }

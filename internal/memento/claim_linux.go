@@ -2,8 +2,8 @@ package memento
 
 import (
 	"errors"
-	"fmt"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,12 +19,14 @@ func claim(descriptor, size int) ([]byte, error) {
 	case int(file.Uid) != os.Geteuid() || file.Mode&0o077 != 0:
 		return nil, errors.New("another user could have written it")
 	}
-	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, fmt.Errorf("a node of the same name is using it: %w", err)
+	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, ErrInUse
+	} else if err != nil {
+		return nil, err
 	}
 	// Without its pages in hand, the process would die when the file system filled.
 	if err := unix.Fallocate(descriptor, 0, 0, int64(size)); err != nil {
 		return nil, err
 	}
-	return unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return syscall.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

@@ -24,6 +24,7 @@ type drive struct {
 	written, synced int // batches since the boot
 	syncing         bool
 	reading         int // in the background
+	scanned         int // bytes of rows
 }
 
 // mount gives a drive that shows its writes either as early or as late as a store may.
@@ -40,6 +41,14 @@ func (d *drive) Write(batch *disk.Batch, done func()) {
 	d.Store.Write(batch, done)
 	d.written++
 	d.startSync()
+}
+
+// Scan implements disk.Store.
+func (d *drive) Scan(span disk.Span, order disk.Order, visit func(key, value []byte) bool) {
+	d.Store.Scan(span, order, func(key, value []byte) bool {
+		d.scanned += len(value)
+		return visit(key, value)
+	})
 }
 
 // ReadLater implements disk.Store. Other events come both before the read and between it and done.
@@ -142,6 +151,9 @@ func (m *Machine) State() disk.Reader { return m.boot.state }
 
 // BackgroundReads returns how many reads of the running node's state store are in progress.
 func (m *Machine) BackgroundReads() int { return m.boot.state.reading }
+
+// ScannedBytes returns how much the running node has scanned of its state store.
+func (m *Machine) ScannedBytes() int { return m.boot.state.scanned }
 
 // LogBytes returns the size of the running node's log store.
 func (m *Machine) LogBytes() int { return m.boot.log.Size() }
