@@ -112,3 +112,39 @@ func TestADamagedMachineRejoinsALeaderByItself(t *testing.T) {
 		}
 	})
 }
+
+// In a cut, so that the region's own disks have the only copies, any of them are damaged or lose power, and again while
+// they mend. No disk is emptied. A write may be lost only if the group waited, and an operator gave damaged data up.
+func TestNoDamageLosesAWriteWithoutAStrike(t *testing.T) {
+	stageWith(t, 12, func(shape *Shape) { shape.Limits.CheckpointInterval = 300 * time.Millisecond }, func(s scene) {
+		heal, acknowledged := s.isolate(s.in(us)...), []string{}
+		for round := range 4 {
+			for write := range 8 {
+				if key := fmt.Sprint("k", round, "-", write); s.visit(us).ask(causal, "SET "+key+" kept") == "OK" {
+					acknowledged = append(acknowledged, key)
+				}
+				s.Sleep(s.Between(0, 200*time.Millisecond))
+			}
+			for _, machine := range s.shuffled(s.in(us))[:1+s.Random.IntN(round/2+2)] {
+				pick(s.Random, machine.DamageState, machine.DamageState, machine.DamageLog, machine.Kill, machine.Crash)()
+				s.After(s.Between(0, time.Second), machine.Start)
+			}
+			s.Sleep(s.Between(time.Second, 2*time.Second))
+		}
+		heal()
+		struck := false
+		for range 3 {
+			s.Sleep(5 * time.Second)
+			for _, machine := range s.in(us) {
+				machine.Visit(func(n *node.Node) { struck = n.GiveUpDamaged() || struck })
+			}
+		}
+		s.awaitHealthy("stuck: a damaged node does not become ready")
+		for _, key := range acknowledged {
+			if !struck {
+				s.settlesOn("GET "+key, "kept")
+			}
+		}
+		s.Tracef("script", "struck: %v", struck)
+	})
+}
