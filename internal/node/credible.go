@@ -18,6 +18,9 @@ func (n *Node) latestKnown() hlc.Timestamp {
 	return max(n.Clock.Latest(), n.Frontier.Wanted(), n.Frontier.Frontier().Latest())
 }
 
+// Reached returns this node's hybrid clock as of the latest Flush. Any goroutine may call it at any time.
+func (n *Node) Reached() hlc.Timestamp { return hlc.Timestamp(n.reached.Load()) }
+
 // Credible reports whether this node can believe that its cluster has issued a past.
 func (n *Node) Credible(past hlc.Vector) bool {
 	if past.Latest() <= n.Clock.Latest() {

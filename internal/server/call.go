@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/token"
 )
 
 const (
@@ -37,6 +38,7 @@ type call struct {
 	// orphaned means that the connection has closed, and the backend still has the request.
 	orphaned bool
 	sent     command.Past // what the client's token said
+	origin   token.Origin // of that token
 	resp3    bool
 	charged  int
 	gathered int           // the memory charged besides, for the replies to some of several keys

@@ -82,6 +82,10 @@ type harness struct {
 func start(t testing.TB, limits Limits, serve backend) *harness { return startOn(t, limits, serve) }
 
 func startOn(t testing.TB, limits Limits, serve Backend) *harness {
+	return startSigning(t, limits, serve, signer)
+}
+
+func startSigning(t testing.TB, limits Limits, serve Backend, tokens *token.Signer) *harness {
 	var nodes []topology.Node
 	for index, name := range []string{"us-1", "us-2", "eu-1", "ap-1"} {
 		nodes = append(nodes, topology.Node{Name: name, Region: hlc.Region(max(index-1, 0)), ClientAddress: fmt.Sprint("host:", index+1)})
@@ -92,7 +96,7 @@ func startOn(t testing.TB, limits Limits, serve Backend) *harness {
 		t.Fatal(err)
 	}
 	h := &harness{t: t, address: listener.Addr().String()}
-	h.Server = New(Config{Backend: serve, Tokens: signer, Map: func() *topology.Map { return layout }, Limits: limits})
+	h.Server = New(Config{Backend: serve, Tokens: tokens, Map: func() *topology.Map { return layout }, Limits: limits})
 	go h.Serve(wrappingListener{reactor.Listener{Listener: listener}, func(socket net.Conn) net.Conn {
 		return countingSocket{reactor.Beneath(socket), &h.writes}
 	}})

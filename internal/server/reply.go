@@ -77,7 +77,7 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 		message := err.Message
 		// RESP has no room beside an error. A bare command's stays as Redis words it, since the session has its past.
 		if c.prefixed && c.response.HasPast() {
-			message = string(o.tokens.Append([]byte(message+token.InError), c.response.Past))
+			message = string(o.tokens.Reissue([]byte(message+token.InError), c.response.Past, c.origin))
 		}
 		writer.Write(resp.AppendError(writer.AvailableBuffer(), string(err.Class), message))
 		return
@@ -97,7 +97,7 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 	if c.prefixed {
 		// A read that saw nothing new hands back the client's own token, and saves signing one.
 		if len(c.token) == 0 || c.response.Past != c.sent {
-			c.token = o.tokens.Append(c.token[:0], c.response.Past)
+			c.token = o.tokens.Reissue(c.token[:0], c.response.Past, c.origin)
 		}
 		writer.Write(resp.AppendBulk(writer.AvailableBuffer(), c.token))
 	}

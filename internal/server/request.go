@@ -62,7 +62,7 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	call := newCall(c.resp3)
 	request := &call.request
 	request.Level = level
-	if request.Past, err = c.server.config.Tokens.Parse(words[1]); err != nil {
+	if request.Past, call.origin, err = c.server.config.Tokens.Open(words[1]); err != nil {
 		return err
 	}
 	if c.server.config.Tokens.Fresh(words[1]) {
@@ -142,6 +142,16 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	if err := c.authorize(request); err != nil {
 		return err
 	}
-	request.Past, call.readAt = *c.pipeline.awaitSession(), c.readAt
+	session, err := c.renewSession()
+	if err != nil {
+		return err
+	}
+	request.Past, call.readAt = *session, c.readAt
 	return c.pipeline.add(call)
+}
+
+// renewSession is awaitSession for a use of the session, which must not keep a forged token alive after its key.
+func (c *connection) renewSession() (*command.Past, *command.Error) {
+	session := c.pipeline.awaitSession()
+	return session, c.server.config.Tokens.Renew(session, &c.origin)
 }

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -45,13 +47,15 @@ func labelOf(cluster string, number uint64) label {
 type Signer struct {
 	cluster string
 	keys    atomic.Pointer[keySet]
+	reached func() hlc.Timestamp
 }
 
 // keySet is one version of a cluster's keys. It never changes.
 type keySet struct {
 	accepted    []label
-	signing     int    // an index of accepted
-	signingText []byte // how the tokens that it signs end
+	numbers     []uint64 // of those accepted
+	signing     int      // an index of accepted
+	signingText []byte   // how the tokens that it signs end
 	coming      []label
 	workspaces  sync.Pool
 }
@@ -69,7 +73,7 @@ const maxRawBytes = 64 / 4 * 3
 
 // NewSigner returns the signer for the cluster with this id. The keys must be Usable.
 func NewSigner(cluster string, keys topology.TokenKeys) *Signer {
-	s := &Signer{cluster: cluster}
+	s := &Signer{cluster: cluster, reached: func() hlc.Timestamp { return hlc.At(time.Now()) }}
 	s.SetKeys(keys)
 	return s
 }
@@ -78,7 +82,7 @@ func NewSigner(cluster string, keys topology.TokenKeys) *Signer {
 func (s *Signer) SetKeys(keys topology.TokenKeys) {
 	set, accepted := new(keySet), slices.Clone(keys.Accepted)
 	for index, key := range accepted {
-		set.accepted = append(set.accepted, labelOf(s.cluster, key.Number))
+		set.accepted, set.numbers = append(set.accepted, labelOf(s.cluster, key.Number)), append(set.numbers, key.Number)
 		if key.Number == keys.Signing {
 			set.signing = index
 		}
@@ -103,29 +107,28 @@ func (s *Signer) Fresh(text []byte) bool {
 	return len(text) == Length && bytes.HasSuffix(text, s.keys.Load().signingText)
 }
 
-func (s *Signer) takeWorkspace() *workspace { return s.keys.Load().workspaces.Get().(*workspace) }
+func (k *keySet) takeWorkspace() *workspace { return k.workspaces.Get().(*workspace) }
 
 func (w *workspace) release() { w.keys.workspaces.Put(w) }
 
-// sign returns the MAC of a body, which lasts until the workspace is next used.
-func (w *workspace) sign(body []byte) []byte {
-	signing := w.keys.signing
-	return append(w.hmacOf(signing, body), w.keys.accepted[signing][:]...)
+// sign returns one key's MAC of a body, which lasts until the workspace is next used.
+func (w *workspace) sign(index int, body []byte) []byte {
+	return append(w.hmacOf(index, body), w.keys.accepted[index][:]...)
 }
 
-// check fails unless an accepted key made the MAC for this body.
-func (w *workspace) check(body, mac []byte) *command.Error {
+// check returns the accepted key that made the MAC for this body, and fails if none did.
+func (w *workspace) check(body, mac []byte) (Origin, *command.Error) {
 	named := label(mac[hmacBytes:])
 	for index, accepted := range w.keys.accepted {
 		if accepted == named && hmac.Equal(mac[:hmacBytes], w.hmacOf(index, body)) {
-			return nil
+			return Origin{w.keys, index}, nil
 		}
 	}
 	// BADTOKEN would have the client drop a good token, and with it the order of what it has seen.
 	if slices.Contains(w.keys.coming, named) {
-		return errNewKey
+		return Origin{}, errNewKey
 	}
-	return errForged
+	return Origin{}, errForged
 }
 
 func (w *workspace) hmacOf(index int, body []byte) []byte {
