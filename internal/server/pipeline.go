@@ -30,8 +30,9 @@ type pipeline struct {
 	beneath *reactor.Connection
 
 	// Only the reading goroutine uses these.
-	batch        []Call
-	readerWrites bool
+	batch         []Call
+	beforeWaiting func()
+	readerWrites  bool
 
 	// crowded means that a reply has been dropped since the last was made again.
 	crowded atomic.Bool
@@ -182,6 +183,7 @@ func (p *pipeline) await(ready func() bool) {
 		return
 	}
 	p.mutex.Unlock()
+	p.beforeWaiting()
 	p.flush()
 	p.beneath.StepAside()
 	p.mutex.Lock()
