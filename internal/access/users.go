@@ -51,6 +51,16 @@ func (u Users) Add(name string, rights Rights) (password string, err error) {
 	return password, nil
 }
 
+// HasAdmin reports whether any user is an admin.
+func (u Users) HasAdmin() bool {
+	for _, user := range u {
+		if user.Admin {
+			return true
+		}
+	}
+	return false
+}
+
 func digest(password string) string {
 	sum := sha256.Sum256([]byte(password))
 	return hex.EncodeToString(sum[:])

@@ -3,11 +3,11 @@ package dev
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -45,15 +45,19 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 
 // checkReady only reads, so that it leaves no key behind.
 func checkReady(ctx context.Context, members []admin.Member) error {
+	var probed []admin.Member // one of each region
 	for _, answer := range admin.Survey(ctx, members) {
-		if answer.Report == nil {
+		switch {
+		case answer.Report == nil:
 			return fmt.Errorf("%s does not answer: %s", answer.Name, answer.Error)
-		} else if !answer.Report.Ready {
+		case answer.Report.Removed: // it runs, so that it can be added again, but refuses every request
+		case !answer.Report.Ready:
 			return fmt.Errorf("%s is still joining its groups", answer.Name)
+		case !slices.ContainsFunc(probed, func(member admin.Member) bool { return member.Region == answer.Region }):
+			probed = append(probed, answer.Member)
 		}
 	}
-	for region := range hlc.Regions {
-		member := members[region*len(members)/hlc.Regions]
+	for _, member := range probed {
 		for _, level := range []command.Level{command.Eventual, command.Causal, command.Strong} {
 			if _, err := admin.Call(ctx, member.Address, level.String(), "-", "EXISTS", "tidemark:ready"); err != nil {
 				return fmt.Errorf("%s cannot yet answer at level %v: %w", member.Name, level, err)

@@ -99,6 +99,9 @@ func (h *host) reload() (err error) {
 	if err != nil {
 		return err
 	}
+	if h.guard.Policy().Users.HasAdmin() && !policy.Users.HasAdmin() {
+		return errors.New("the users file has no admin, so nobody could reload again; was it copied whole? Add one with `tidemark user add --admin`")
+	}
 	if keys != nil {
 		h.keyring.Replace(keys)
 		h.Logger.Info("took new certificates", "revocations", keys.Revocations())

@@ -324,3 +324,14 @@ func TestOnlyAnAdminBacksUpAndARestoreFillsStrongOnlyKeys(t *testing.T) {
 	succeeds(t, to.as("ann", "restore", backup)...)
 	to.await(to.login("shop"), "GET cart:ann", "teapot")
 }
+
+func TestAReloadThatWouldLeaveNoAdminChangesNothing(t *testing.T) {
+	m := newSecureMachines(t)
+	m.found()
+	must(t, os.WriteFile(m.folder("users.toml"), nil, 0o600))
+	if got := m.askAt("us-1", m.login("ann"), "TIDEMARK RELOAD"); !strings.Contains(got, "has no admin") {
+		t.Fatalf("reloading an empty users file gave %q", got)
+	}
+	m.await(m.login("ann"), "TIDEMARK NODES", "us-1")
+	m.await(m.login("shop"), "GET cart:ann", "teapot")
+}

@@ -69,3 +69,21 @@ func TestEveryKindOfDamageIsFound(t *testing.T) {
 		t.Errorf("a folder with %v should not take another backup", paths)
 	}
 }
+
+// Zeros are empty items, and compress to almost nothing.
+func TestASmallArchiveCannotTakeMuchMemory(t *testing.T) {
+	const items = 1 << 20
+	folder := t.TempDir()
+	part, err := WritePart(folder, 0, func(yield func(Page, error) bool) { yield(make(Page, 3*items), nil) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	var total, most int
+	err = part.Read(folder, func(some []Item) error {
+		total, most = total+len(some), max(most, len(some))
+		return nil
+	})
+	if err != nil || total != items || most > 16<<10 {
+		t.Errorf("%d bytes gave %d items, up to %d at once: %v", part.Bytes, total, most, err)
+	}
+}

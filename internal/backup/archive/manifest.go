@@ -88,7 +88,8 @@ func Verify(folder string) (Manifest, error) {
 		return Manifest{}, err
 	}
 	var readers errgroup.Group
-	readers.SetLimit(runtime.GOMAXPROCS(0))
+	const mostReaders = 8 // each may hold mostPageBytes
+	readers.SetLimit(min(runtime.GOMAXPROCS(0), mostReaders))
 	for _, part := range manifest.Parts {
 		readers.Go(func() error { return part.Read(folder, func([]Item) error { return nil }) })
 	}

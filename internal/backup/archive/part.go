@@ -19,7 +19,9 @@ import (
 const (
 	// mostPageBytes is far above any page that a node sends. It keeps a damaged length from exhausting memory.
 	mostPageBytes = 16 << 20
-	windowBytes   = 1 << 20
+	// mostItems bounds those that are decoded at once. An empty one takes 3 bytes of a page, and 72 of memory.
+	mostItems   = 16 << 10
+	windowBytes = 1 << 20
 )
 
 // Part is one file of a backup: a zstd stream of pages, each after its length.
@@ -77,7 +79,7 @@ func writePages(to io.Writer, pages iter.Seq2[Page, error]) (keys int64, _ error
 	return keys, nil
 }
 
-// Read visits each page's items until visit fails. Only at the end does it know that they were sound.
+// Read visits the items, some at a time, until visit fails. Only at the end does it know that they were sound.
 func (p Part) Read(folder string, visit func([]Item) error) error {
 	path := filepath.Join(folder, filepath.Base(p.File))
 	file, err := os.Open(path)
@@ -92,7 +94,7 @@ func (p Part) Read(folder string, visit func([]Item) error) error {
 	}
 	defer pages.Close()
 	for {
-		switch items, err := readPage(pages); {
+		switch page, err := readPage(pages); {
 		case err == io.EOF && p.Checksum == fmt.Sprintf("%x", hash.Sum(nil)):
 			return nil
 		case err == io.EOF:
@@ -100,14 +102,19 @@ func (p Part) Read(folder string, visit func([]Item) error) error {
 		case err != nil:
 			return damaged(path, err)
 		default:
-			if err := visit(items); err != nil {
-				return err
+			for len(page) > 0 {
+				var items []Item
+				if items, page, err = page.cut(mostItems); err != nil {
+					return damaged(path, err)
+				} else if err := visit(items); err != nil {
+					return err
+				}
 			}
 		}
 	}
 }
 
-func readPage(pages io.Reader) ([]Item, error) {
+func readPage(pages io.Reader) (Page, error) {
 	var size uint32
 	if err := binary.Read(pages, binary.BigEndian, &size); err != nil {
 		return nil, err
@@ -115,8 +122,6 @@ func readPage(pages io.Reader) ([]Item, error) {
 		return nil, fmt.Errorf("a page claims to have %d bytes", size)
 	}
 	page := make(Page, size)
-	if _, err := io.ReadFull(pages, page); err != nil {
-		return nil, err
-	}
-	return page.Items()
+	_, err := io.ReadFull(pages, page)
+	return page, err
 }
