@@ -1,6 +1,8 @@
 package certificate
 
 import (
+	"crypto/tls"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,5 +48,26 @@ func TestMakeIssuesOnlyWhatIsLacking(t *testing.T) {
 	os.Remove(signerPath(folder))
 	if written, err := Make(folder, Order{Hosts: hosts}); err == nil || len(written) > 0 {
 		t.Errorf("without the authority's key, wrote %v (%v)", written, err)
+	}
+}
+
+func TestAClientOfTLS12GetsNoCBC(t *testing.T) {
+	folder := t.TempDir()
+	if _, err := Make(folder, Order{Hosts: map[string][]string{"a": {"127.0.0.1"}}}); err != nil {
+		t.Fatal(err)
+	}
+	keys, err := Load(folder, Node("a"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for suite, allowed := range map[uint16]bool{
+		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256: true, tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA: false, tls.TLS_ECDHE_ECDSA_WITH_AES_256_CBC_SHA: false,
+	} {
+		near, far := net.Pipe()
+		go tls.Server(far, NewKeyring(keys).ForClients()).Handshake()
+		err := tls.Client(near, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{suite}}).Handshake()
+		if near.Close(); allowed != (err == nil) {
+			t.Errorf("%s gave %v", tls.CipherSuiteName(suite), err)
+		}
 	}
 }

@@ -52,7 +52,12 @@ func (r *Keyring) Replace(keys *Keys) {
 // ForClients returns the settings of a port that asks callers for no certificate.
 func (r *Keyring) ForClients() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
+		MinVersion: tls.VersionTLS12,
+		// Go's own list for TLS 1.2 still has CBC with SHA-1.
+		CipherSuites: []uint16{
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+			tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+		},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &r.Keys().own, nil },
 		// Small records suit browsers. Here they would split one write into many.
 		DynamicRecordSizingDisabled: true,

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"log/slog"
 	"net/http"
 
 	"github.com/quayside/tidemark/internal/access"
@@ -13,6 +14,8 @@ import (
 type Gate struct {
 	Guard   *access.Guard
 	Keyring *certificate.Keyring // nil without TLS
+	// Logger, unless nil, is told of wrong passwords.
+	Logger *slog.Logger
 }
 
 // Users lets any user through.
@@ -22,6 +25,7 @@ func (g Gate) Users(next http.Handler) http.Handler { return g.admit(false, next
 func (g Gate) Admins(next http.Handler) http.Handler { return g.admit(true, next) }
 
 func (g Gate) admit(onlyAdmins bool, next http.Handler) http.Handler {
+	var failures access.Failures
 	return http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
 		var entry login.Login
 		policy := g.Guard.Policy()
@@ -33,6 +37,10 @@ func (g Gate) admit(onlyAdmins bool, next http.Handler) http.Handler {
 		}
 		switch user := policy.Login(entry.User, entry.Password); {
 		case user == nil:
+			// A browser asks once with no password, to learn that it needs one.
+			if _, _, tried := request.BasicAuth(); tried && g.Logger != nil {
+				failures.Note(g.Logger, request.RemoteAddr)
+			}
 			reply.Header().Set("WWW-Authenticate", `Basic realm="Tidemark"`)
 			http.Error(reply, "give the name and password of a Tidemark user", http.StatusUnauthorized)
 		case onlyAdmins && !user.Admin:

@@ -2,9 +2,11 @@ package monitor
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/access"
@@ -32,5 +34,17 @@ func TestANodeWhoseCoreDoesNotAnswerStillSaysWhy(t *testing.T) {
 		if got := fmt.Sprint(reply.Code, " ", reply.Body); !regexp.MustCompile(c.want).MatchString(got) {
 			t.Errorf("%s, while %s, does not match %s:\n%s", c.path, c.phase, c.want, got)
 		}
+	}
+}
+
+func TestAWrongPasswordIsLoggedButNotShown(t *testing.T) {
+	var log strings.Builder
+	gate := Gate{Guard: new(access.Guard), Logger: slog.New(slog.NewTextHandler(&log, nil))}
+	gate.Guard.Enforce(&access.Policy{Users: access.Users{}})
+	request := httptest.NewRequest(http.MethodGet, "/metrics", nil)
+	request.SetBasicAuth("SECRET", "SECRET")
+	gate.Users(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), request)
+	if !strings.Contains(log.String(), "failed to log in") || strings.Contains(log.String(), "SECRET") {
+		t.Errorf("the log has %q", log.String())
 	}
 }

@@ -26,7 +26,7 @@ const (
 const (
 	rowByteCost     = time.Nanosecond
 	patternByteCost = 5 * time.Nanosecond
-	seekCost        = 20 * time.Microsecond // to get past a collection's elements
+	seekCost        = 20 * time.Microsecond // to get past a collection's elements, or other prefixes
 )
 
 // Step is the work of one SCAN command.
@@ -48,16 +48,45 @@ func NewStep(c *command.Command) *Step {
 }
 
 // Take examines keys from a place on. It may run outside the core.
+//
+// It passes over, uncounted, the keys that lack the pattern's literal prefix. The user may have no right to those,
+// and could otherwise count them by the steps that they take.
 func (s *Step) Take(stored table.Stored, from string) {
-	stored.Keys(from, func(key []byte, record *table.Record) bool {
-		if s.budget == 0 || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost {
-			s.Next = table.Place(key, "")
-			return false
+	prefix := s.pattern
+	if special := bytes.IndexAny(prefix, `*?[\`); special >= 0 {
+		prefix = prefix[:special]
+	}
+	for again := true; again; {
+		again = false
+		stored.Keys(from, func(key []byte, record *table.Record) bool {
+			if !bytes.HasPrefix(key, prefix) {
+				from, again = table.Place(nextWithPrefix(key, prefix), ""), true
+				return false
+			}
+			if s.budget == 0 || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost {
+				s.Next = table.Place(key, "")
+				return false
+			}
+			s.budget--
+			s.examine(key, record)
+			return true
+		})
+		if s.cost += seekCost; again && s.cost >= maxStepCost {
+			s.Next = from
+			return
 		}
-		s.budget--
-		s.examine(key, record)
-		return true
-	})
+	}
+}
+
+// nextWithPrefix returns the first possible key with a prefix that comes after a key without it. Keys sort by length first.
+func nextWithPrefix(key, prefix []byte) []byte {
+	length := len(key)
+	if bytes.Compare(key, prefix) > 0 {
+		length++
+	}
+	next := make([]byte, max(length, len(prefix)))
+	copy(next, prefix)
+	return next
 }
 
 func (s *Step) examine(key []byte, record *table.Record) {

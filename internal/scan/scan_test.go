@@ -70,12 +70,20 @@ func TestTwoScansNeverShareABookmark(t *testing.T) {
 
 // storedKeys returns a table of numbered keys that each have one cell.
 func storedKeys(count int, prefix, name string, value []byte) table.Stored {
+	var keys []string
+	for number := range count {
+		keys = append(keys, fmt.Sprintf("%s%04d", prefix, number))
+	}
+	return storedWith(keys, name, value)
+}
+
+func storedWith(names []string, name string, value []byte) table.Stored {
 	store, batch := memory.New(), new(disk.Batch)
 	space := disk.Space{Reader: store, Prefix: []byte("t")}
 	keys := table.Open(space, table.NewCache(1<<20, table.Secrets{}, nil))
 	parts := []cell.Part{{Name: name, Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, value)}}
-	for number := range count {
-		keys.Record(fmt.Appendf(nil, "%s%04d", prefix, number)).Merge(parts, hlc.Vector{1})
+	for _, key := range names {
+		keys.Record([]byte(key)).Merge(parts, hlc.Vector{1})
 	}
 	store.Write(batch, keys.Checkpoint(batch))
 	store.Sync(store.Unsynced())
@@ -114,5 +122,29 @@ func TestAnOrdinaryStepExaminesAllThatItIsAskedTo(t *testing.T) {
 	step.Take(storedKeys(mostExamined, "cart:", "", make([]byte, 200)), "")
 	if step.Next != "" || step.found != mostExamined/10 {
 		t.Errorf("the step found %d keys, and stopped at %q", step.found, step.Next)
+	}
+}
+
+func TestAScanMissesNoKeyWithItsPrefixAndCountsNoOther(t *testing.T) {
+	keys := []string{""}
+	for index := 0; len(keys[index]) < 5; index++ {
+		keys = append(keys, keys[index]+"\x00", keys[index]+"m", keys[index]+"\xff")
+	}
+	stored := storedWith(keys, "", []byte("v"))
+	for _, prefix := range keys[:40] {
+		want, steps, found := 0, 0, 0
+		for _, key := range keys {
+			if strings.HasPrefix(key, prefix) {
+				want++
+			}
+		}
+		for place := ""; steps == 0 || place != ""; steps++ {
+			step := NewStep(&command.Command{Number: 1, Arguments: [][]byte{[]byte(prefix + "*"), nil}})
+			step.Take(stored, place)
+			place, found = step.Next, found+step.found
+		}
+		if found != want || steps != want {
+			t.Errorf("%d steps found %d of the %d keys that start %q", steps, found, want, prefix)
+		}
 	}
 }
