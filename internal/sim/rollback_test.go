@@ -209,13 +209,15 @@ func TestAnAnswerFromBeforeTheThirdRegionWentBackIsNotEnough(t *testing.T) {
 		s.Sleep(time.Second)
 		return func() { healLeader(); healSecond() }
 	}
-	t.Run("cut off", func(t *testing.T) { stageOutdatedAnswer(t, cutOffRegion, cutOffMajority) })
+	t.Run("cut off", func(t *testing.T) { stageOutdatedAnswer(t, cutOffRegion, cutOffMajority, false) })
 	// Only here can the strong log take eu's fence, without which us would wait whatever the answers were.
-	t.Run("split", func(t *testing.T) { stageOutdatedAnswer(t, scene.splitRegion, scene.splitRegion) })
+	t.Run("split", func(t *testing.T) { stageOutdatedAnswer(t, scene.splitRegion, scene.splitRegion, false) })
+	// And only here does ap stand by its answer before it has heard from eu, without which us would wait too.
+	t.Run("split, and trusted", func(t *testing.T) { stageOutdatedAnswer(t, scene.splitRegion, scene.splitRegion, true) })
 }
 
 // In stageOutdatedAnswer, deprive keeps writes from a region, and stopShard leaves one heard but with no leader.
-func stageOutdatedAnswer(t *testing.T, deprive, stopShard func(scene, hlc.Region) (heal func())) {
+func stageOutdatedAnswer(t *testing.T, deprive, stopShard func(scene, hlc.Region) (heal func()), trustAP bool) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		shopper := s.visit(us)
 		shopper.gets(causal, "SET k old", "OK")
@@ -235,6 +237,10 @@ func stageOutdatedAnswer(t *testing.T, deprive, stopShard func(scene, hlc.Region
 		shopper.handTo(eu).gets(causal, "GET k", "new")
 		resumeEU := stopShard(s, eu)
 		s.restartOn(ap, backups)
+		if trustAP {
+			s.Sleep(3 * time.Second)
+			s.trust(ap)
+		}
 		healUS()
 		s.Sleep(5 * time.Second)
 		shopper.handTo(us).gets(causal, "GET k", "NOQUORUM")

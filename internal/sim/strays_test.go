@@ -118,6 +118,7 @@ func TestRowsAheadOfTheirStreamReachEveryRegion(t *testing.T) {
 		healAP := s.isolate(s.in(ap)...)
 		s.fillShard(us, 0, "a", 600)
 		s.Sleep(4 * time.Second)
+		backups := backUp(s.in(us))
 		healAP()
 		s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
 		s.Sleep(300 * time.Millisecond)
@@ -127,11 +128,11 @@ func TestRowsAheadOfTheirStreamReachEveryRegion(t *testing.T) {
 		restart(leader)
 		s.atOnceWhen("ap continues", func() bool { return s.counter(ap, "table copies continued") > 0 })
 		s.atOnceWhen("ap has the last row", func() bool { return s.leaderIs(ap, 0, isNotCopying) })
-		s.restartOn(us, emptyDisks)
+		s.restartOn(us, backups)
 		healEU()
 		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
 			if from.Region != eu && to.Region == eu {
-				return 100 * time.Millisecond
+				return 200 * time.Millisecond
 			}
 			return 0
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
 )
 
 // collection is ample time to collect a tombstone that has no grace.
@@ -101,5 +102,67 @@ func TestAnOutdatedTombstoneLeavesACountAlone(t *testing.T) {
 		s.Sleep(10 * time.Second)
 		got := do("GET", "k")
 		s.expect(got == "$3\r\n101\r\n", "SET 100, INCR gave %q, then GET gives %q", reply, got)
+	})
+}
+
+// Every disk goes back to before the deletions, and the strong log starts again on those while no region can recover.
+// eu then gets its own disks back. The deletions are in its table alone, and their tombstones are gone.
+func TestAStrongLogThatWentBackBringsNoDeletedValueBack(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { fullSize(shape); noGrace(shape) }, func(s scene) {
+		client := s.visit(us)
+		client.gets(strong, "INCRBY n 100", "100")
+		client.gets(strong, "SET kept v", "OK")
+		client.gets(strong, "HSET cart hat 1 scarf 2", "2")
+		s.Sleep(4 * time.Second)
+		client.gets(strong, "SET unswept v", "OK")
+		s.Sleep(200 * time.Millisecond)
+		older := backUp(s.Machines)
+		for _, line := range []string{"DEL n", "HDEL cart hat", "DEL unswept"} {
+			client.gets(causal, line, "1")
+		}
+		s.Sleep(2 * collection)
+		s.expect(s.counter(eu, "tombstones collected") >= 3, "eu has not collected the tombstones")
+		s.cutPower(s.Machines...)
+		newer := backUp(s.in(eu))
+		s.Sleep(time.Second)
+		healAP := s.splitRegion(ap)
+		for _, region := range []hlc.Region{us, eu, ap} {
+			s.restartOn(region, older)
+		}
+		s.Sleep(8 * time.Second)
+		s.restartOn(eu, newer)
+		s.Sleep(3 * time.Second)
+		healAP()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(collection)
+		s.visit(ap).gets(causal, "GET unswept", "nil")
+		s.visit(ap).gets(strong, "INCR n", "1")
+		s.visit(us).gets(strong, "HLEN cart", "1")
+		s.visit(eu).gets(strong, "GET kept", "v")
+		s.settlesOn("GET n", "1")
+	})
+}
+
+// The strong write is in the agreed state alone when a later tombstone falls due. Then everything loses power.
+func TestAnUnpublishedWriteIsNotTakenForADeletedOne(t *testing.T) {
+	stageWith(t, 4, func(shape *Shape) { fullSize(shape); noGrace(shape) }, func(s scene) {
+		s.visit(us).gets(causal, "SET other v", "OK")
+		s.Sleep(4 * time.Second) // for leaders to stop moving
+		leader, follower, _ := s.cast(ap)
+		s.Network.SetAside(follower, leader, func() {
+			s.Go(func() { s.visitAt(follower).ask(strong, "ONCE id SET k v") })
+			s.Sleep(60 * time.Millisecond)
+			s.visit(us).gets(causal, "DEL other", "1")
+			s.atOnceWhen("us collects", func() bool { return s.counter(us, "tombstones collected") > 0 })
+			s.Sleep(20 * time.Millisecond)
+			s.cutPower(s.Machines...)
+		})
+		s.Sleep(3 * time.Second)
+		s.switchOnLater(s.Machines...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(time.Second)
+		client := s.visit(us)
+		client.gets(strong, "ONCE id SET k v", "OK")
+		client.gets(strong, "GET k", "v")
 	})
 }
