@@ -21,8 +21,8 @@ Refusing writes for a few seconds after a jump was tried first. It missed all th
 A suspension that no clock of the machine counts, or a resumed snapshot, is known only to peers that have run since before it. A snapshot under two minutes old goes unnoticed if it has sent as many frames as its original before it hears a peer.
 A wait on the client's side of the socket cannot be seen.
 
-**Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/sim/latewrite_test.go`, and three in `internal/peers`.
-The mutants are `paused-process`, `stopped-clock`, `overdue-frame` and `resumed-snapshot`.
+**Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/sim/latewrite_test.go`, three in `internal/peers`, and `TestAProcessThatWasAwayLeavesNoProofOfItsDisk`.
+The mutants are `paused-process`, `lapsed-memento`, `stopped-clock`, `overdue-frame` and `resumed-snapshot`.
 
 **Cost.** Eight bytes more in each frame, and an eighth more `ONCE` records. A pause or stall of over two minutes counts as a reboot, so a region whose machines all have one waits for the other two.
 A link that lags by over two minutes is a cut.
