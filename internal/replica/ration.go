@@ -110,3 +110,17 @@ func (r *Replica) putOff(c *Call, share *ration) bool {
 	})
 	return true
 }
+
+// mayLoad runs use, which asks for a key. Unless that is cached, the core must read it from the disk before
+// anyone knows its size. So the call waits as if it had the largest value, and pays for what it did have.
+func (r *Replica) mayLoad(c *Call, cached bool, use func()) {
+	share := r.Rations.of(evaluate.LoadCost(command.MaxValueBytes))
+	if !cached && r.putOff(c, share) {
+		return
+	}
+	before := r.Cache.Loaded()
+	use()
+	if cost := evaluate.LoadCost(r.Cache.Loaded() - before); cost >= evaluate.Negligible {
+		share.spend(cost)
+	}
+}
