@@ -26,7 +26,7 @@ type Image struct {
 // ImageOf takes over a frozen checkpoint of the machine.
 func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 	h, _ := decodeHeader(frozen.Header) // the caller's own checkpoint wrote it
-	space := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}.Sub(tableName(h.tableNumber)...)
+	space := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}.Sub(tableName(h.shownTable())...)
 	return &Image{Stored: table.Stored{Space: space}, Visible: h.shown(m.region), view: frozen.View, revealed: revealed(h.streams)}
 }
 
@@ -34,7 +34,7 @@ func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 func (i *Image) Close() { i.view.Close() }
 
 // StoredAt returns the prefix of the table's rows. It changes whenever a snapshot or a copy replaces them.
-func (m *Machine) StoredAt() []byte { return m.space.Key(tableName(m.tableNumber)) }
+func (m *Machine) StoredAt() []byte { return m.space.Key(tableName(m.shownTable())) }
 
 // The ways in which a tap can fail to hold all that has changed.
 var (
@@ -61,7 +61,7 @@ type taps []*Tap
 // at once if a repair is under way.
 func (m *Machine) OpenTap(mostBytes int) *Tap {
 	tap := &Tap{room: mostBytes}
-	if !m.Serving() || m.Copying() {
+	if !m.Serving() || m.Copying() || m.standIn.active {
 		tap.err = errTapBypassed
 	}
 	m.taps = append(m.taps, tap)
@@ -113,11 +113,14 @@ func (m *Machine) Visible() hlc.Vector { return m.shown(m.region) }
 // shown leaves out what visible has from the source of a copy that has not finished, and may never.
 func (h *header) shown(region hlc.Region) hlc.Vector {
 	shown := h.visible.Meet(h.admitted)
+	if h.standIn.active {
+		shown = h.visible.Meet(h.standIn.admitted)
+	}
 	shown[region] = h.visible[region]
 	return shown
 }
 
 // Passed reports whether every write within past has been revealed, and no more can come.
 func (m *Machine) Passed(past hlc.Vector) bool {
-	return past[m.region] <= m.streams[m.region].Closed && past.Without(m.region).Within(m.frontier)
+	return past[m.region] <= m.streams[m.region].Closed && past.Without(m.region).Within(m.shownFrontier())
 }

@@ -95,7 +95,7 @@ func TestIDsThatACopyHasStagedShareTheFateOfItsTable(t *testing.T) {
 		} else {
 			m.Apply(AbandonCopy())
 		}
-		if hasWrite := m.Record([]byte("n")).Cell("").Live(); hasWrite != finishes || m.holdsID(us, "n", "a") != finishes {
+		if hasWrite := m.table.Record([]byte("n")).Cell("").Live(); hasWrite != finishes || m.holdsID(us, "n", "a") != finishes {
 			t.Errorf("the copy finishes: %v; the write is there: %v; its id is: %v", finishes, hasWrite, m.holdsID(us, "n", "a"))
 		}
 	}

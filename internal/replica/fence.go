@@ -40,6 +40,9 @@ func (r *Replica) Progress() status.Progress {
 	for origin := range hlc.Region(hlc.Regions) {
 		position := r.regional.Position(origin)
 		progress.Held[origin], progress.Shown[origin] = r.regional.LastWrite(origin), position.Revealed
+		if r.regional.StandsIn() && origin != r.region {
+			progress.Shown[origin] = min(position.Revealed, r.regional.Frontier()[origin])
+		}
 		if position.Closed >= position.Epoch {
 			progress.Lineages[origin].Epoch = position.Epoch
 		}

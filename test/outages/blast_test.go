@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/bench/report"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/slot"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -48,10 +50,21 @@ func (s *stage) expectShare(what string, requests share, minPercent float64) {
 
 // Holders are neighbours on a ring, and a node leads two shards. So the least that can be stopped is two
 // shards, by killing the first and last of their holders. Killing all three stops four more.
-func TestBlastRadius(t *testing.T) {
+func TestBlastRadius(t *testing.T) { stopShards(t, false) }
+
+// This demands the same of the requests that need us's new writes to show in another region.
+func TestBlastRadiusOfWhatIsHeldBack(t *testing.T) {
+	known.Bug(t, "A1a", heldBack)
+	stopShards(t, true)
+}
+
+// heldBack starts the names of the rows for those requests.
+const heldBack = "held back: "
+
+func stopShards(t *testing.T, demandHeldBack bool) {
 	for _, killed := range [][]string{{"us-1", "us-3"}, {"us-1", "us-2", "us-3"}} {
 		t.Run(fmt.Sprintf("nodes=%d/killed=%d", *wide, len(killed)), func(t *testing.T) {
-			play(t, setup{nodesPerRegion: *wide}, func(s *stage) { s.measureBlastRadius(killed) })
+			play(t, setup{nodesPerRegion: *wide}, func(s *stage) { s.measureBlastRadius(killed, demandHeldBack) })
 		})
 	}
 }
@@ -66,7 +79,7 @@ func (s *stage) copiesOn(names []string, shard topology.ShardID) (count int) {
 	return count
 }
 
-func (s *stage) measureBlastRadius(killed []string) {
+func (s *stage) measureBlastRadius(killed []string, demandHeldBack bool) {
 	const measuredFor, minPercent = 20 * time.Second, 99
 	s.probes.avoid(killed...)
 	s.probes.add(true)
@@ -90,6 +103,10 @@ func (s *stage) measureBlastRadius(killed []string) {
 	var inUS share
 	s.probes.each(from, to, func(p *probe, made attempt) {
 		switch {
+		case !stopped(p.shard) && made.region != p.region && p.region == us && p.level != command.Eventual:
+			row(fmt.Sprintf(heldBack+"healthy shards, %v, token from us", p.level)).add(made.err)
+		case !stopped(p.shard) && !p.travels && p.region == us && p.level == command.Strong:
+			row(heldBack + "healthy shards, STRONG, in us").add(made.err)
 		case !stopped(p.shard) && made.region != p.region:
 			row(fmt.Sprintf("healthy shards, %v, token from another region", p.level)).add(made.err)
 		case !stopped(p.shard) && !p.travels:
@@ -103,6 +120,9 @@ func (s *stage) measureBlastRadius(killed []string) {
 	for _, sample := range s.shop.between(from, to) {
 		shard := topology.ShardID(sample.Slot * len(s.layout.Shards) / slot.Count)
 		switch {
+		case !stopped(shard) && (sample.Class == report.Crossed || sample.Region == us && sample.Class >= report.StrongRead):
+			row("shop: healthy shards, all requests").addSample(sample)
+			row(heldBack + "shop: healthy shards, " + sample.Class.String()).addSample(sample)
 		case !stopped(shard):
 			row("shop: healthy shards, all requests").addSample(sample)
 			row("shop: healthy shards, " + sample.Class.String()).addSample(sample)
@@ -114,7 +134,11 @@ func (s *stage) measureBlastRadius(killed []string) {
 		s.Errorf("the shards did not stop in us: %+v", inUS)
 	}
 	for _, name := range slices.Sorted(maps.Keys(shares)) {
-		s.expectShare(name, *shares[name], minPercent)
+		if strings.HasPrefix(name, heldBack) && !demandHeldBack {
+			s.expectShare(name, *shares[name], 0) // measured all the same
+		} else {
+			s.expectShare(name, *shares[name], minPercent)
+		}
 	}
 }
 

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"github.com/quayside/tidemark/internal/call"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/transfer"
+)
+
+// While a gap is open, a token that spans it may name a strong write whose publication was destroyed. Closing the gap
+// takes a sweep of every key, and a cut can put that off until the heal. So a request need only be sure of its own key.
+
+// mostSweptKeys bounds sweptKeys. At the bound all are forgotten, and each is published again when it is next asked for.
+const mostSweptKeys = 4096
+
+// sweptKeys are those that have been published for a request, since so many gaps had been opened. The agreed
+// state of a key that is selling fast is nearly always ahead of the region's, but then only by later writes.
+type sweptKeys struct {
+	gaps uint64
+	keys map[string]bool
+}
+
+// gapMayHide reports whether the request's token may name a strong write to its key that the region lacks.
+func (r *Replica) gapMayHide(request *command.Request) bool {
+	if !r.regional.SpansGap(request.Past.Vector) {
+		return false
+	}
+	if !r.agreedHasAllIn(request) {
+		return true
+	}
+	if opened, _ := r.regional.Gaps(); r.swept.gaps == opened && r.swept.keys[string(request.Key)] {
+		return false
+	}
+	ours, theirs := r.regional.Record(request.Key), r.agreed.Record(request.Key)
+	if theirs.Elements() == 0 { // not even deleted ones, which spares reading a large cart
+		return !ours.Cell("").Includes(theirs.Cell(""))
+	}
+	return len(theirs.Beyond(ours)) > 0
+}
+
+// agreedHasAllIn reports whether the agreed state here has every strong write that a gap can hide from the request.
+// Each is ahead of its history's fence in the strong log. So this holds even if the log has since been lost to a cut.
+func (r *Replica) agreedHasAllIn(request *command.Request) bool {
+	return r.regional.FencesFor(request.Past.Vector).Within(r.agreed.Fenced())
+}
+
+// sweepKey publishes a call's key if a gap holds the call up, since the sweep may be far from that key, or stopped.
+func (r *Replica) sweepKey(c *Call) {
+	if !r.gapMayHide(c.Request) || !r.agreedHasAllIn(c.Request) {
+		return
+	}
+	opened, _ := r.regional.Gaps()
+	key, forAnyToken := string(c.Key), r.regional.Fenced().Within(r.agreed.Fenced())
+	done := func(response command.Response) {
+		if now, _ := r.regional.Gaps(); response.Error != nil || now != opened || !forAnyToken {
+			return
+		}
+		if r.swept.gaps != opened || len(r.swept.keys) == 0 || len(r.swept.keys) == mostSweptKeys {
+			r.swept = sweptKeys{opened, map[string]bool{}}
+		}
+		r.swept.keys[key] = true
+		r.fetches++ // so that the calls which wait are looked at again
+	}
+	request := &command.Request{Level: command.Strong, Command: command.Command{Operation: command.Exists, Key: []byte(key)}}
+	r.publish(&Call{Call: call.Call{Request: request, Deadline: c.Deadline, Done: done}}, []byte("+"))
+}
+
+// saveFences has the strong log checkpoint a new fence while a gap is open. A process that restarts
+// in a cut would otherwise come back without it, since nobody could tell it that the entry was committed.
+func (r *Replica) saveFences() {
+	if _, anyOpen := r.regional.Gaps(); anyOpen && r.strongLog.CaughtUp() && r.agreed.Fenced() != r.savedFences {
+		r.savedFences = r.agreed.Fenced()
+		r.strongLog.Freeze(func(frozen transfer.Frozen) { frozen.View.Close() })
+	}
+}

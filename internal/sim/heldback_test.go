@@ -1,0 +1,113 @@
+package sim
+
+// While a shard is stopped in us, nothing that us writes shows elsewhere. That keeps the other regions' own clients served.
+// The tests that are marked ask for what it gives up.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/sim/world"
+)
+
+// The cause is on the dead machines alone. Its effect reaches eu, which must not show one without the other.
+func TestAStoppedShardHoldsBackTheEffectsOfItsLastWrites(t *testing.T) {
+	const stopped = 5
+	stageWith(t, 2, sized(6, 12), func(s scene) {
+		s.Sleep(4 * time.Second)
+		writer, cause := s.visitAt(s.except(s.roster(stopped, us))[0]), s.keyIn(stopped, "cause")
+		_, resume := s.stallStreams(stopped, us)
+		writer.gets(causal, "SET "+cause+" cause", "OK")
+		dead, healthy := s.stopShard(stopped)
+		resume()
+		s.Sleep(time.Second)
+		effect := s.keyIn(healthy[0], "effect")
+		writer.gets(causal, "SET "+effect+" effect", "OK")
+		s.Sleep(3 * time.Second)
+		writer.handTo(eu).gets(causal, "GET "+effect, "BEHIND")
+		writer.handTo(eu).gets(causal, "GET "+cause, "BEHIND")
+		reader := s.visit(eu)
+		reader.gets(causal, "GET "+effect, "nil")
+		reader.gets(causal, "GET "+cause, "nil")
+		s.switchOnLater(dead...)
+		s.comesToGet(func() *visitor { return writer.handTo(eu) }, "GET "+cause, "cause")
+	})
+}
+
+// eu has no fault. Its sweep after ap's recovery would like to have us's later writes, and must do without them.
+func TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion(t *testing.T) {
+	stageWith(t, 2, sized(6, 12), func(s scene) {
+		s.Sleep(5 * time.Second)
+		stop := s.shopInUS()
+		dead, healthy := s.stopShard(5)
+		s.Sleep(2 * time.Second)
+		for _, shard := range healthy { // us's word that it has swept these names its later writes
+			s.visit(eu).gets(strong, "INCR "+s.keyIn(shard, "sold"), "1")
+		}
+		s.Sleep(4 * time.Second)
+		s.restartOn(ap, (*world.Machine).Backup)
+		s.Sleep(12 * time.Second)
+		refused := s.refusedAtHome(eu)
+		s.expect(len(refused) == 0, "a client that never left eu is refused on shards %v", refused)
+		stop()
+		s.switchOnLater(dead...)
+	})
+}
+
+func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
+	known.Bug(t, "A1a", "hold mine gave")
+	stageWith(t, 2, sized(6, 12), func(s scene) {
+		s.Sleep(4 * time.Second)
+		dead, healthy := s.stopShard(5)
+		s.Sleep(3 * time.Second)
+		running := slices.DeleteFunc(s.in(us), func(m *world.Machine) bool { return !m.Up() })
+		s.Together(10, func(index int) {
+			shopper, cart := s.visitAt(pick(s.Random, running...)), s.keyIn(pick(s.Random, healthy...), fmt.Sprint("cart", index))
+			shopper.gets(causal, "HSET "+cart+" hat 1", "1")
+			shopper.gets(strong, "SET "+s.keyIn(healthy[index%3], "hold")+" mine", "OK")
+			for _, other := range us.Others() {
+				shopper.handTo(other).gets(causal, "HGET "+cart+" hat", "1")
+			}
+		})
+		s.switchOnLater(dead...)
+	})
+}
+
+func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {
+	known.Bug(t, "A1a", "unavailable: ")
+	stageWith(t, 1, sized(6, 12), func(s scene) {
+		s.Sleep(4 * time.Second)
+		oracle := s.newOracle()
+		oracle.owesWhatIsHeldBack = true
+		dead, _ := s.stopShard(5)
+		oracle.observe()
+		oracle.freeze(0)
+		s.switchOnLater(dead...)
+	})
+}
+
+// eu is to pass the stopped shard while ap is away, and then loses the rest of us. Its writes depend on what lies beyond.
+func TestARegionThatWasAwayPassesAShardThatTheOtherHasPassed(t *testing.T) {
+	known.Bug(t, "A1a", `gave "BEHIND"`)
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		const stopped, healthy = 0, 2
+		healAP := s.isolate(s.in(ap)...)
+		dead := s.roster(stopped, us)[:2]
+		s.cutPower(dead...)
+		s.Sleep(4 * time.Second)
+		shopper, key := s.visitAt(s.roster(healthy, us)[0]), s.keyIn(healthy, "cart")
+		shopper.gets(causal, "SET "+key+" us", "OK")
+		shopper = shopper.handTo(eu)
+		shopper.gets(causal, "SET "+key+" eu", "OK")
+		healUS := s.isolate(s.in(us)...)
+		s.Sleep(2 * time.Second)
+		healAP()
+		s.comesToGet(func() *visitor { return shopper.handTo(ap) }, "GET "+key, "eu")
+		healUS()
+		restart(dead...)
+	})
+}

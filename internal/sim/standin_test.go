@@ -1,0 +1,111 @@
+package sim
+
+// In these scripts ap returns from a cut that has outlasted some shards' backlogs, and no disk is lost.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/regional"
+)
+
+// One shard copies a small table and one a large. The third has a backlog that is within
+// its bound, and larger than a stream's window. The links come and go all through.
+func TestARegionServesItsOwnClientsWheneverTheCutReturns(t *testing.T) {
+	stageWith(t, 5, func(shape *Shape) {
+		smallBacklog(3)(shape)
+		shape.Limits.BacklogBytes = 20_000
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(ap)...)
+		for shard, count := range []int{500, 1200, 150} {
+			s.fillShard(us, shard, "a", count)
+		}
+		s.Sleep(4 * time.Second)
+		shopping, rounds := true, 0
+		s.Go(func() {
+			for seller := s.visit(us); shopping; s.Sleep(200 * time.Millisecond) {
+				seller.ask(causal, "INCR "+s.keyIn(s.Random.IntN(3), "listing"))
+				seller.machine = pick(s.Random, s.except(s.in(ap))...)
+			}
+		})
+		stopped := false
+		s.Go(func() {
+			for shopper := s.visit(ap); shopping; s.Sleep(50 * time.Millisecond) {
+				rounds++
+				for shard := range 3 {
+					shopper.ask(causal, "GET "+s.keyIn(shard, "listing"))
+					shopper.gets(causal, "INCR "+s.keyIn(shard, "cart"), fmt.Sprint(rounds))
+					s.visit(ap).gets(eventual, "EXISTS "+s.keyIn(shard, "none"), "0")
+				}
+			}
+			stopped = true
+		})
+		heal()
+		s.atOnceWhen("the small copy ends", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).StandsIn) })
+		caughtUp := func() bool { return s.visit(ap).ask(eventual, "EXISTS "+s.keyIn(1, "a0")) == "1" }
+		for cuts := 0; !caughtUp() && cuts < 40; cuts++ {
+			heal = s.isolate(s.in(ap)...)
+			s.Sleep(3 * time.Second)
+			heal()
+			s.Sleep(time.Duration(500+s.Random.IntN(2000)) * time.Millisecond)
+		}
+		s.expect(caughtUp(), "ap never catches up")
+		shopping = false
+		s.Until(time.Minute, func() bool { return stopped })
+		s.Until(time.Minute, s.allHealthy)
+		for shard := range 3 {
+			s.settlesOn("GET "+s.keyIn(shard, "cart"), fmt.Sprint(rounds))
+		}
+	})
+}
+
+// cutWhileATableStandsIn returns with ap cut off for a second time. Shard 0 has finished its copy, and shard 1 has not.
+// The writer's token names the key, which only the copy has.
+func (s scene) cutWhileATableStandsIn() (writer *visitor, key string, heal func()) {
+	s.Sleep(4 * time.Second)
+	heal = s.isolate(s.in(ap)...)
+	writer, key = s.visit(us), s.keyIn(0, "news")
+	writer.gets(causal, "SET "+key+" new", "OK")
+	s.fillShard(us, 0, "a", 100)
+	s.fillShard(us, 1, "a", 600)
+	s.Sleep(4 * time.Second)
+	heal()
+	s.atOnceWhen("the small copy ends", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).StandsIn) })
+	return writer, key, s.isolate(s.in(ap)...)
+}
+
+func TestAnOldTableAnswersThroughRestartsAndKeepsItsWrites(t *testing.T) {
+	stageWith(t, 3, smallBacklog(2), func(s scene) {
+		_, key, heal := s.cutWhileATableStandsIn()
+		shopper, cart := s.visit(ap), s.keyIn(0, "cart")
+		shopper.gets(causal, "INCR "+cart, "1")
+		s.Sleep(15 * time.Second) // for a checkpoint
+		shopper.gets(causal, "INCR "+cart, "2")
+		restart(s.in(ap)...)
+		s.Sleep(5 * time.Second)
+		shopper.gets(causal, "GET "+key, "nil")
+		shopper.gets(causal, "INCR "+cart, "3")
+		heal()
+		s.Until(time.Minute, s.allHealthy)
+		s.settlesOn("GET "+cart, "3")
+		s.settlesOn("GET "+key, "new")
+	})
+}
+
+// The frontier is told of a token that lies beyond the old table and short of the copy's past, as when it has passed the shard.
+func TestAnOldTableAnswersNoTokenThatOnlyTheCopyCovers(t *testing.T) {
+	stageWith(t, 3, smallBacklog(2), func(s scene) {
+		writer, key, heal := s.cutWhileATableStandsIn()
+		for _, machine := range s.in(ap) {
+			machine.Visit(func(n *node.Node) { n.Frontier.Learn(writer.past.Vector) })
+		}
+		s.Sleep(time.Second)
+		reader := writer.handTo(ap)
+		reader.gets(causal, "GET "+key, "NOQUORUM")
+		reader.gets(causal, "DEL "+key, "NOQUORUM")
+		heal()
+	})
+}

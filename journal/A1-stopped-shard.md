@@ -1,0 +1,21 @@
+# A1: a shard that stopped in one region refused clients of the other two
+
+**How it showed.** A region went down machine by machine. A minute later 14 of 20 shards refused clients who had never left `eu` or `ap`,
+and would have until `us` was rebuilt. `backup --without us` failed too.
+
+**Cause.** The healthy regions' frontiers [passed a shard](stopped-shards.md) that had stopped in `us`. Whoever then read a later write of `us`'s
+held a token that might name the stopped shard's last writes, which nobody else had.
+
+**Somebody must be refused.** Any key of the shard may have been written on the dead machines alone, by a client who then checks out. If the checkout is accepted, and
+a reader in `eu` sees it, that reader must be refused the key. So either checkouts in the faulty region or clients in the healthy ones are refused. The promise is to the second.
+
+**Fix.** A frontier passes a shard only if it has stopped in the frontier's own region. There is no exception for a region that is recovering, which had needed one twice:
+
+- The sweep after a recovery waited for a past that may name the held-back writes. After 5 s it now publishes the whole agreed table instead.
+- A copy of the faulty region's table has those writes. A region now copies the other one if it can. If it cannot, the copy waits, and `status` says so.
+
+**Tests.** `TestARegionThatGoesDownMachineByMachineLeavesTheOthersWorking`, `TestAShardThatStopsInOneRegionRefusesNobodyWhoStaysInAnother`,
+`TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion` and `TestARegionThatDiedPiecemealCanBeLeftOut`.
+
+**Cost,** which is known issue A1a. Nothing that the faulty region writes shows elsewhere, and a backup without that region lacks it.
+The tests that demanded otherwise are in `heldback_test.go`, marked as known to fail, with the liveness oracle's former duties.
