@@ -7,5 +7,6 @@
 **Fix.** A step reads about 1 MiB at most. After a quarter of a cache of large records, the census takes over, which keeps only hashes.
 
 **Test.** `TestWarmingLargeValuesStaysWithinTheCache` counts the bytes read, and fails without either half of the fix.
+On real processes the first case now peaks at 266 MiB after the restart (one run).
 
 **Cost.** A table of large values is less warm after a restart.

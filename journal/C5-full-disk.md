@@ -9,12 +9,14 @@ Deleted spans were compacted away only when more writes came, and a full node ta
 
 - The reserve grows with the stores, to two thirds of their size and at most 16 GiB.
 - While the disk counts as full, each store compacts its deleted spans. It finds them in its tables, so a restart does not forget them.
+  Compactions are not paced meanwhile: with pacing, a region of three machines took over a minute to resume.
 - With half of the reserve gone, a leader leaves other regions' writes in their backlogs. It does not stop sooner, because two regions
   that are full of backlog for each other can free it only by taking some in.
 
 A follower still stores whatever its leader commits, so a disk that is much smaller than its neighbours' can run out. So can one that is copying a table or a snapshot.
 
 **Tests.** `TestDeletedSpansAreFreedWithNoFurtherWrites`, `TestOtherRegionsWritesWaitWhileADiskIsExhausted` and `TestWhenADiskCountsAsFull`.
-On a real disk of 2,600 MiB, filled in a cut, the node took writes again at the first try, 30 s after the heal (one run).
+On file systems of 2,600 MiB, filled in a cut, the region took writes again at the first try, 30 s after the heal:
+one run with one machine, and one with three once compactions were no longer paced.
 
 **Cost.** Writes are refused earlier: on a disk of up to 40 GiB, once the stores take three fifths of it.

@@ -7,5 +7,6 @@
 **Fix.** `Exchange.Trim` first works out how far it may trim at all, and reads no further.
 
 **Test.** `TestABacklogPastItsLimitIsNotReadForEachWrite`. Without the fix, 20 small writes read 447 MiB of a backlog of 23 MiB.
+On real processes the first case's slowest write now takes 18 ms, and none fails (one run).
 
 **Cost.** None.
