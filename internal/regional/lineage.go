@@ -37,7 +37,14 @@ func (l *Lineage) value() Lineage {
 func (l *Lineage) then(last ending) *Lineage {
 	old := l.value()
 	excess := max(0, len(old.endings)+1-maxEndings)
-	return &Lineage{old.forgotten + excess, append(slices.Clone(old.endings[excess:]), last)}
+	endings := append(slices.Clone(old.endings[excess:]), last)
+	// A stream that was taken back may bear the name of an epoch that it never reached.
+	for index := range endings {
+		if e := &endings[index]; e.closed > last.closed {
+			e.closed, e.final = last.closed, e.final || last.final
+		}
+	}
+	return &Lineage{old.forgotten + excess, endings}
 }
 
 // Encode writes the lineage.

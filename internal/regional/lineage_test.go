@@ -34,6 +34,7 @@ func TestWhichHistoryGaveUpWhich(t *testing.T) {
 		"a snapshot of more":                  {recovered, historyOf(10, 51), true, false},
 		"more than an operator vouched for":   {historyOf(60, 90, ending{10, 50, false}), historyOf(10, 51), false, false},
 		"a recovery that is yet to be seen":   {historyOf(60, 50, ending{10, 50, true}), historyOf(10, 70), false, false},
+		"more than a second recovery kept":    {historyOf(70, 90, ending{10, 50, true}, ending{60, 30, true}), historyOf(10, 40), true, false},
 		"a trusted restart with fast clocks":  {recovered, historyOf(900, 950, ending{10, 50, false}), true, false},
 		"two recoveries that never met":       {recovered, historyOf(900, 950, ending{10, 40, true}), true, true},
 		"a snapshot from too long ago":        {historyOf(200, 210, many...), historyOf(10, 11), true, false},

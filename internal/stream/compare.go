@@ -22,6 +22,13 @@ func (r *remote) history(origin hlc.Region) regional.History {
 	return r.streams[origin].History(r.streams[origin].lineage)
 }
 
+func (r *remote) gaveUp(other *remote) (gaveUp bool) {
+	for origin := range hlc.Region(hlc.Regions) {
+		gaveUp = gaveUp || r.history(origin).GaveUp(other.history(origin))
+	}
+	return gaveUp
+}
+
 // hasAnswered reports whether a region's latest report is an answer to this leader's question.
 func (e *Exchange) hasAnswered(r *remote) bool { return r.answers[e.region] == e.question }
 
@@ -76,7 +83,10 @@ func (e *Exchange) Rival() (rival hlc.Region, found bool) {
 		return 0, false
 	}
 	for _, region := range e.region.Others() {
-		if r := &e.remotes[region]; e.heard(region) && e.givenUp(r).Any() && (r.vouches || e.disowns(r)) {
+		r, third := &e.remotes[region], &e.remotes[e.region.Third(region)]
+		// A third region that serves shows which of two rivals is outdated, and only that one is told so.
+		undecided := e.disowns(r) && (third.reconciling() || !third.gaveUp(r))
+		if e.heard(region) && e.givenUp(r).Any() && (r.vouches || undecided) {
 			return region, true
 		}
 	}
