@@ -7,6 +7,6 @@
 **Fix.** A word records its region's epoch and what that region showed, and one from a fenced epoch is refused. If no region that vouched can be shown still to have the outcomes,
 the sweep publishes the whole agreed table. Keeping the journal for all three regions would let it grow without bound while one is dead, and would not cover three losses in turn.
 
-**Tests.** `TestAStrongWriteShowsAfterTwoRegionsLoseTheirDisks`.
+**Tests.** `TestAStrongWriteShowsAfterTwoRegionsLoseTheirDisks`. The same faults on real processes, which had failed 4 runs of 4, passed their one run.
 
 **Cost.** After such a loss each region reads the shard's whole agreed table once, and `SCAN` and backups wait for that. The strong log's header grows by 96 bytes.
