@@ -18,7 +18,7 @@ Refusing all writes with ids for 15 minutes after a loss would have cost no byte
 
 **Tests.** `TestAnIDComesBackWithItsWrite` (by stream, relay, copy, and copy of a copy) and those in `regional/receipts_test.go`.
 `TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed` used to expect the second effect. The seeds used to hold back a repeat
-once the write's own region had lost it, and now do so only if no region has it.
+once the write's own region had lost it, and now do so only if no region has it. At the end they also repeat writes that outlived their region's disks.
 
 **Cost.** Measured by `TestWhatAReceiptCosts`, for an `INCR` with a key of 20 bytes and an id of 24:
 

@@ -158,3 +158,34 @@ func (r *run) onceWasDestroyed(operation history.Operation) bool {
 	write := r.recordedWrites()[operation.ID]
 	return write != nil && write.DestroyedAt > 0
 }
+
+// repeatSurvivors repeats, in each region that has lost its disks, some of its weaker writes that outlived them.
+// Clients repeat a write only at once, and so hardly ever across a recovery.
+func (r *run) repeatSurvivors() {
+	const most = 30
+	operations, effects := r.traffic.History().Operations, r.recordedWrites()
+	var survivors []history.Operation
+	for _, operation := range operations {
+		write := effects[operation.ID]
+		if write != nil && write.DestroyedAt == 0 && r.regions[write.Region].destroyed && operation.Once != "" && operation.Answered() {
+			survivors = append(survivors, operation)
+		}
+	}
+	for index := 0; index < len(survivors); index += len(survivors)/most + 1 {
+		first := survivors[index]
+		write := effects[first.ID]
+		if r.Now()+recoveryBound > write.At+r.Limits.OnceWindow {
+			continue
+		}
+		request := parse(first.Level, first.Words...)
+		request.Once = []byte(first.Once)
+		before := len(r.Writes())
+		response := r.require(pick(r.Random, r.in(write.Region)...), request)
+		anew := slices.ContainsFunc(r.Writes()[before:], func(made *world.Write) bool { return made.Shard == write.Shard })
+		if response.Error == nil && (anew || string(response.Reply) != first.Reply) {
+			r.Failf("a ONCE id did not come back with its write", "a repeat gave %q, and took effect: %v, after %v", response.Reply, anew, first)
+			return
+		}
+		r.Counters["simulator: writes repeated after a loss"]++
+	}
+}

@@ -168,7 +168,11 @@ func (r *run) play(trouble func(*run)) Result {
 		trouble(r)
 		r.note("faults are over")
 		deadline := r.Now() + check.ConvergenceLimit
-		if r.recover() && r.converge(deadline) && r.awaitOneHistory() && (r.shape.DeletesAll || r.shape.patient()) {
+		if !r.recover() || !r.converge(deadline) || !r.awaitOneHistory() {
+			return
+		}
+		r.repeatSurvivors()
+		if r.shape.DeletesAll || r.shape.patient() {
 			r.deleteEverything()
 		}
 	})
