@@ -11,6 +11,6 @@ So nothing goes round to a machine that is dead. A bare ping no longer counts as
 Frames within a region stay in it. Going round by another region was tried, and would keep a machine that its own region cannot reach in its logs, with every commit that needs it crossing the world.
 
 **Tests.** `TestARegionRecoversWhileTwoOfItsMachinesCannotTalk`, `TestAOneWayCutWithinARegionFailsNoWrite`, `TestFramesFindTheOneRelayThatReachesTheFarEnd`.
-The simulator's `Hold` now also holds what takes a detour, so that scripts which delay a message still do.
+The simulator's `Hold` now also holds what takes a detour, and `Sever` cuts that too, so that scripts which delay or stop a message still do.
 
 **Cost.** A frame is longer by two bytes, and one for every eight machines. A write that is on its way as a route changes may end `UNKNOWN`.

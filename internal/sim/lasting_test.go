@@ -126,3 +126,31 @@ func TestAHungProposerDoesNotStopTheNextBootstrap(t *testing.T) {
 		free()
 	})
 }
+
+// The leader's disk hangs just after it has synced an entry that the others have not, and they lose power. Nothing
+// shows that their disks never had it, so the shard must wait. The oracle may excuse that, and only while the entry is there.
+func TestAHungDiskIsWaitedForOnlyIfItHasTheBestLog(t *testing.T) {
+	for name, ahead := range map[string]bool{"ahead": true, "level": false} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, fullSize, func(s scene) {
+				s.Sleep(3 * time.Second)
+				oracle := s.newOracle()
+				leader, second, third := s.cast(us)
+				if ahead {
+					second.StickDisk(100 * time.Millisecond)
+					third.StickDisk(100 * time.Millisecond)
+					s.Go(func() { s.visitAt(leader).ask(causal, "SET k v") })
+					s.Sleep(50 * time.Millisecond)
+				}
+				defer leader.HangDisk()()
+				for _, machine := range []*world.Machine{second, third} {
+					machine.CrashLosingUnsynced()
+					machine.Start()
+				}
+				oracle.observe()
+				s.expect(oracle.model.Weak(0, us) != ahead, "service is owed: %v", oracle.model.Weak(0, us))
+				oracle.freeze(0)
+			})
+		})
+	}
+}

@@ -22,7 +22,7 @@ func (s scene) stallStreams(shard topology.ShardID, region hlc.Region) (bystande
 	if bystander = roster[1]; bystander == leader {
 		bystander = roster[2]
 	}
-	return bystander, s.Network.Separate([]*world.Machine{leader}, s.except(s.in(region)))
+	return bystander, s.Network.Sever([]*world.Machine{leader}, s.except(s.in(region)))
 }
 
 // The effect reaches ap and its cause, in another shard, does not. Whoever was

@@ -155,7 +155,7 @@ func TestAFounderWithAnOldViewLosesNothing(t *testing.T) {
 		s.Sleep(2 * time.Second)
 
 		healFromKeeper, healToKeeper := s.Network.Cut(keeper, founder), s.Network.Cut(founder, keeper)
-		healFounderThird := s.Network.Separate(founder, third)
+		healFounderThird := s.Network.Sever(founder, third)
 		s.Sleep(time.Second)
 		healThird()
 		s.Sleep(2 * time.Second)

@@ -492,7 +492,7 @@ func TestAnOldTokenGetsNoStaleAnswerFromAnUnevenSnapshot(t *testing.T) {
 			if nodes == 3 {
 				stalled = stalled[:1]
 			}
-			backups, reader := s.backUpUnevenly(s.visit(us), s.Network.Separate(stalled, s.except(s.in(ap))))
+			backups, reader := s.backUpUnevenly(s.visit(us), s.Network.Sever(stalled, s.except(s.in(ap))))
 
 			heal := s.restartAlone(ap, backups, 0)
 			for _, reader.machine = range s.in(ap) {

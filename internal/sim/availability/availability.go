@@ -52,6 +52,15 @@ type Facts struct {
 	Machines []Machine         // by NodeID
 	CutOff   [hlc.Regions]bool // from both other regions, one way or both; at most one is
 	PairCut  bool              // some other links are cut, but there is a way round each
+	// Foremost lists the members whose disks have hung with more of a log on them than any other member's disk has.
+	Foremost []Seat
+}
+
+// Seat is a machine's place in one of a shard's logs.
+type Seat struct {
+	Shard   topology.ShardID
+	Strong  bool
+	Machine topology.NodeID
 }
 
 // Model follows the facts of a cluster whose map does not change.

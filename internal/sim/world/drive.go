@@ -3,8 +3,11 @@ package world
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/raftlog"
 )
 
 // Image is the durable content of a machine's two stores at one moment.
@@ -144,6 +147,27 @@ func (m *Machine) Durability() func() bool {
 	b := m.boot
 	log, state := b.log.written, b.state.written
 	return func() bool { return b.log.synced >= log && b.state.synced >= state }
+}
+
+// DurableEnd returns where one of the machine's logs ends, counting only what has been synced.
+func (m *Machine) DurableEnd(address peers.Address) raftlog.Point {
+	store := m.image.log
+	if m.Up() {
+		store = m.boot.log.Image(0)
+	}
+	log, err := raftlog.Open(store, consensus.Prefix(address))
+	if err != nil {
+		m.world.Failf("a log cannot be read", "%v: %v", m, err)
+		return raftlog.Point{}
+	}
+	return log.Last()
+}
+
+// CrashLosingUnsynced is Crash with no luck.
+func (m *Machine) CrashLosingUnsynced() {
+	log, state := m.boot.log.Image(0), m.boot.state.Image(0)
+	m.Crash()
+	m.image.log, m.image.state = log, state
 }
 
 // State returns the running node's state store.
