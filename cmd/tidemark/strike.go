@@ -10,7 +10,7 @@ import (
 
 func newStrikeCommand() *cobra.Command {
 	var cluster clusterFlags
-	var acceptLoss bool
+	var acceptLoss, poweredOff bool
 	command := &cobra.Command{
 		Use:   "strike NODE",
 		Short: "Let blocked groups go on without a dead machine",
@@ -28,6 +28,7 @@ For a running machine whose data is damaged, it gives up only that data.`,
 			if err != nil {
 				return err
 			}
+			strike.PoweredOff = poweredOff
 			fmt.Fprint(command.OutOrStdout(), strike.Stakes())
 			if !acceptLoss {
 				return fmt.Errorf("nothing was changed; to go ahead, add --accept-loss")
@@ -45,5 +46,6 @@ For a running machine whose data is damaged, it gives up only that data.`,
 	}
 	cluster.addTo(command)
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go ahead, although acknowledged writes may be lost")
+	command.Flags().BoolVar(&poweredOff, admin.PoweredOffFlag, false, "vouch that the machine is not running; status says when a group needs this")
 	return command
 }

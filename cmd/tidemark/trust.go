@@ -12,7 +12,7 @@ import (
 
 func newTrustDisksCommand() *cobra.Command {
 	var cluster clusterFlags
-	var yes bool
+	var yes, inStrongLogs bool
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "trust-disks REGION...",
@@ -21,6 +21,9 @@ func newTrustDisksCommand() *cobra.Command {
 A shard with too many such copies waits for its absent machines, or for both other
 regions. This gives your word that the running machines of the named regions were
 not restored. Any shard that has a majority of such machines then serves again.
+
+The strong logs are shared by all regions, so a false word there can lose strong
+writes everywhere. It counts in them only with --risk-strong-writes.
 
 Without --yes this changes nothing, and tells what is at stake. With it, the exit
 status is 0 if every running machine took the word, whether or not all shards serve.`,
@@ -35,7 +38,7 @@ status is 0 if every running machine took the word, whether or not all shards se
 			if err != nil {
 				return err
 			}
-			if !yes {
+			if trust.InStrongLogs = inStrongLogs; !yes {
 				fmt.Fprint(output, trust.Stakes())
 				return errors.New("nothing was changed; to give your word, add --yes")
 			}
@@ -47,6 +50,7 @@ status is 0 if every running machine took the word, whether or not all shards se
 	}
 	cluster.addTo(command)
 	command.Flags().BoolVar(&yes, "yes", false, "give the word")
+	command.Flags().BoolVar(&inStrongLogs, admin.StrongLogsFlag, false, "let the word count in the strong logs too, where a false one can sell a hold twice in any region")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to watch for the shards to serve")
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/raftlog"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
@@ -26,6 +27,7 @@ const (
 	endRequestMessage
 	endMessage
 	sightingMessage
+	registrationMessage
 	earlierRequestMessage
 	earlierMessage
 )
@@ -171,14 +173,15 @@ func decodeSighting(r *wire.Reader) sighting {
 }
 
 // join asks the leader to replace a machine's voter.
-type join struct{ old, new uint64 }
+type join struct{ old, new, life uint64 }
 
 func (j join) encode(w *wire.Writer) {
 	w.Fixed(j.old)
 	w.Fixed(j.new)
+	w.Fixed(j.life)
 }
 
-func decodeJoin(r *wire.Reader) join { return join{r.Fixed(), r.Fixed()} }
+func decodeJoin(r *wire.Reader) join { return join{r.Fixed(), r.Fixed(), r.Fixed()} }
 
 // fetch asks for the entries that a newcomer lacks.
 type fetch struct {
@@ -219,15 +222,38 @@ func decodeWelcome(r *wire.Reader) welcome {
 }
 
 // prepare asks a member to promise a bootstrap's term, if its ID and its log are as it answered.
-type prepare struct{ term, id, appends uint64 }
+type prepare struct {
+	term, id, appends uint64
+	fills             bool     // it would leave no slot vacant
+	lives             []uint64 // of all who take part
+}
 
 func (p prepare) encode(w *wire.Writer) {
 	w.Fixed(p.term)
 	w.Fixed(p.id)
 	w.Uint(p.appends)
+	w.Bool(p.fills)
+	recovery.EncodeIDs(w, p.lives)
 }
 
-func decodePrepare(r *wire.Reader) prepare { return prepare{r.Fixed(), r.Fixed(), r.Uint()} }
+func decodePrepare(r *wire.Reader) prepare {
+	return prepare{r.Fixed(), r.Fixed(), r.Uint(), r.Bool(), recovery.DecodeIDs(r)}
+}
+
+// registration asks a member to enter a founding in the register. Its answers to probes show the outcome.
+type registration struct {
+	after uint64
+	next  recovery.Register
+}
+
+func (q registration) encode(w *wire.Writer) {
+	w.Fixed(q.after)
+	q.next.Encode(w)
+}
+
+func decodeRegistration(r *wire.Reader) registration {
+	return registration{r.Fixed(), recovery.DecodeRegister(r)}
+}
 
 // promise answers a prepare with the member's new ID, or with zero to refuse.
 type promise struct{ term, id uint64 }

@@ -57,6 +57,27 @@ func (g *Group) loggedVoters() recovery.Voters {
 	return voters
 }
 
+// loggedHistory returns the history that applying the whole log would give.
+func (g *Group) loggedHistory() recovery.History {
+	voters, history := votersOf(g.voters), g.history
+	for _, entry := range g.changes {
+		if voters = afterChange(voters, entry); entry.GetType() == raftpb.EntryConfChangeV2 {
+			history = historyAfter(history, decodeSwap(entry.Data), voters)
+		} else {
+			_, _, history = decodeBootstrap(wire.NewReader(entry.Data[1:]))
+		}
+	}
+	return history
+}
+
+// historyAfter amends a history for a change that leaves these voters. The change's context lists its newcomers' lives.
+func historyAfter(history recovery.History, change *raftpb.ConfChangeV2, voters recovery.Voters) recovery.History {
+	if len(change.Changes) == 0 { // the end of a joint change
+		return history
+	}
+	return history.Swapping(recovery.DecodeIDs(wire.NewReader(change.Context)), voters)
+}
+
 func afterChange(voters recovery.Voters, entry *raftpb.Entry) recovery.Voters {
 	if entry.GetType() != raftpb.EntryConfChangeV2 {
 		return recovery.DecodeVoters(wire.NewReader(entry.Data[1:]))

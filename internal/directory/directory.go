@@ -38,8 +38,9 @@ const (
 type Node interface {
 	// Register returns this node's part in the log that agrees on the map, or nil.
 	Register() Register
-	// Placed lists the moving shards whose logs here have no more need of those leaving.
-	Placed() []topology.ShardID
+	// Placed lists the moving shards whose logs here have no more need of those leaving,
+	// and those of their leavers that were struck.
+	Placed() (shards []topology.ShardID, struck []topology.NodeID)
 	// Follow acts on the map, which has just changed, and then calls done.
 	Follow(done func())
 }
@@ -152,6 +153,10 @@ func (d *Directory) adopt(encoded []byte) {
 	}
 	next := decode(encoded, d.layout)
 	if next == nil || next.Version <= d.layout.Version {
+		return
+	}
+	// This map may have the node erase a copy that was struck, and that it has had no other word of.
+	if self := d.Peers.Self(); next.Nodes[self].Struck > d.layout.Nodes[self].Struck && !d.SetAside() {
 		return
 	}
 	d.changing = true

@@ -28,6 +28,8 @@ var (
 type report struct {
 	version uint64
 	placed  []topology.ShardID
+	// struck lists the machines that leave those shards with a copy that was given up.
+	struck []topology.NodeID
 	// misjudged lists the nodes of its region that the map wrongly calls dead, or alive.
 	misjudged []topology.NodeID
 	heardAt   time.Duration
@@ -42,7 +44,8 @@ type planner struct {
 
 func (d *Directory) report() {
 	self := d.Peers.Self()
-	own := report{version: d.layout.Version, placed: d.node.Placed()}
+	own := report{version: d.layout.Version}
+	own.placed, own.struck = d.node.Placed()
 	for _, id := range d.layout.NodesIn(d.layout.Nodes[self].Region) {
 		silent := min(d.Peers.Silence(id), d.Clock.Since(d.Peers.MetAt(id))) > d.deadAfter
 		if dead := d.layout.Nodes[id].Dead; dead && d.Peers.Alive(id) || !dead && silent {
@@ -55,6 +58,7 @@ func (d *Directory) report() {
 	var w wire.Writer
 	w.Uint(own.version)
 	topology.EncodeIDs(&w, own.placed)
+	topology.EncodeIDs(&w, own.struck)
 	topology.EncodeIDs(&w, own.misjudged)
 	for _, holder := range d.layout.Holders(Shard) {
 		if holder == self {
@@ -66,7 +70,8 @@ func (d *Directory) report() {
 }
 
 func decodeReport(r *wire.Reader) report {
-	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), misjudged: topology.DecodeIDs[topology.NodeID](r)}
+	nodes := func() []topology.NodeID { return topology.DecodeIDs[topology.NodeID](r) }
+	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), struck: nodes(), misjudged: nodes()}
 }
 
 func (d *Directory) hear(from topology.NodeID, theirs report) {
@@ -141,6 +146,17 @@ func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
 	return changed
 }
 
+// markStruck tells those of a shard's leavers that were struck to set their copies aside before they erase them.
+func (d *Directory) markStruck(next *topology.Map, leavers []topology.NodeID) {
+	for _, heard := range d.planner.reports {
+		for _, id := range heard.struck {
+			if slices.Contains(leavers, id) {
+				next.Nodes[id].Struck = next.Version
+			}
+		}
+	}
+}
+
 // finishMoves lets go of a shard's leavers once those who stay have seen them replaced. It does
 // not wait for a node that is itself to go, which may be down, and would be waiting for this move.
 func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
@@ -156,6 +172,7 @@ func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
 			}
 		}
 		if awaited == 0 && confirmed > len(shard.Leaving) {
+			d.markStruck(next, shard.Leaving)
 			shard.Leaving, shard.Since, changed = nil, next.Version, true
 		}
 	}

@@ -193,8 +193,8 @@ func TestStruckMachinesDoNotFormARivalGroup(t *testing.T) {
 				stop(gone[1])
 				heal := s.isolate(gone...)
 				s.Sleep(6 * time.Second)
-				s.strike(gone[0])
-				s.strike(gone[1])
+				s.strikePoweredOff(gone[0])
+				s.strikePoweredOff(gone[1])
 				s.Sleep(6 * time.Second)
 				shopper.gets(causal, "SET k new", "OK")
 
@@ -219,8 +219,8 @@ func TestStruckMachinesDoNotFormARivalGroupWithARestoredOne(t *testing.T) {
 		gone[0].Kill()
 		gone[1].Kill()
 		s.Sleep(6 * time.Second)
-		s.strike(gone[0])
-		s.strike(gone[1])
+		s.strikePoweredOff(gone[0])
+		s.strikePoweredOff(gone[1])
 		s.Sleep(6 * time.Second)
 		s.visitAt(restored).gets(causal, "SET k new", "OK")
 

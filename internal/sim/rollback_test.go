@@ -657,7 +657,7 @@ func TestARegionThatReusedTimestampsStopsUntilItIsEmptied(t *testing.T) {
 		s.Sleep(10 * time.Millisecond) // or a neighbour's last frame could tell a new process the right time
 		heal := s.restartAlone(ap, backups, -time.Hour)
 		for _, machine := range s.in(ap) {
-			machine.Visit(func(n *node.Node) { n.TrustDisks(0) })
+			machine.Visit(func(n *node.Node) { n.TrustDisks(0, true) })
 		}
 		s.Sleep(3 * time.Second)
 		s.visit(ap).gets(causal, "SET k forked", "OK")

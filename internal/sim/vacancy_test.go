@@ -57,8 +57,8 @@ func TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced(t *testing.T) {
 // An operator lets the group go on without one of its two voters, whose log goes on saying that it is in every quorum.
 func TestAVoterThatWasLeftOutDoesNotOverruleALaterLog(t *testing.T) {
 	for name, goOnWithout := range map[string]func(scene, *world.Machine){
-		"struck":  func(s scene, voter *world.Machine) { s.strike(voter) },
-		"trusted": func(s scene, _ *world.Machine) { s.trust(us) },
+		"struck":  func(s scene, voter *world.Machine) { s.strikePoweredOff(voter) },
+		"trusted": func(s scene, voter *world.Machine) { s.strikePoweredOff(voter); s.trust(us) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {
@@ -98,6 +98,7 @@ func TestAVoterThatWasLeftOutDoesNotOverruleATrustedLog(t *testing.T) {
 		leftOut.Kill()
 		keeper.Start()
 		s.Sleep(3 * time.Second)
+		s.strikePoweredOff(leftOut)
 		s.trust(us)
 		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
 
@@ -171,7 +172,6 @@ func TestAVoterThatWasCutOffDoesNotOverruleALaterLog(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		emptied, leftOut, keeper := s.cast(us)
-		healRegion := s.isolate(s.in(us)...)
 		keeper.Kill()
 		s.Sleep(20 * time.Second)
 		healLeftOut := s.isolate(leftOut)
@@ -180,6 +180,7 @@ func TestAVoterThatWasCutOffDoesNotOverruleALaterLog(t *testing.T) {
 		emptied.TrustDisk()
 		keeper.TrustDisk()
 		s.Sleep(3 * time.Second)
+		healRegion := s.isolate(s.in(us)...)
 		s.visitAt(keeper).gets(causal, "SET k acknowledged", "OK")
 
 		emptied.ReplaceDisk(world.EmptyImage())

@@ -18,6 +18,7 @@ func (m *Map) Encode() []byte {
 		}
 		w.Byte(byte(node.Region))
 		w.Bool(node.Dead)
+		w.Uint(node.Struck)
 	}
 	for _, shard := range m.Shards {
 		for _, roster := range shard.Rosters {
@@ -38,7 +39,7 @@ func Decode(encoded []byte) *Map {
 	m.TokenKeys = decodeTokenKeys(r)
 	for count := r.Count(); count > 0 && r.More(); count-- {
 		m.Nodes = append(m.Nodes, Node{
-			Name: text(), Rack: text(), ClientAddress: text(), PeerAddress: text(), State: State(text()), Region: r.Region(), Dead: r.Bool(),
+			Name: text(), Rack: text(), ClientAddress: text(), PeerAddress: text(), State: State(text()), Region: r.Region(), Dead: r.Bool(), Struck: r.Uint(),
 		})
 	}
 	for r.More() {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -14,9 +15,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/dev"
 	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/disk/pebblestore"
 )
 
 // local is a run of `tidemark dev`.
@@ -284,6 +289,20 @@ func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
 	succeeds(t, "strike", "us-3", "--dir", cluster.dir, "--accept-loss")
 	await(t, us, "CAUSAL - SET other value", "OK")
 	await(t, us, "CAUSAL - GET note", "kept")
+
+	cluster.fault("start us-3")
+	cluster.awaitHealthy()
+	// What it has set aside is a whole store.
+	kept, err := pebblestore.Open(filepath.Join(cluster.node("us-3").Data, "struck-1", "log"), pebblestore.Options{
+		Use: pebblestore.Log, FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), Complete: func([]func()) {}, Fail: func(err error) { t.Error(err) },
+	})
+	must(t, err)
+	defer kept.Close()
+	rows := 0
+	kept.Scan(disk.Span{End: []byte{0xff}}, disk.Ascending, func(_, _ []byte) bool { rows++; return true })
+	if rows == 0 {
+		t.Error("the copy that us-3 set aside is empty")
+	}
 }
 
 func TestOnlyDevCanStartANodeThatTakesFaults(t *testing.T) {

@@ -90,3 +90,22 @@ func TestTheWordDoesNothingForEmptyDisksAndSaysSo(t *testing.T) {
 	}
 	expect(t, ap.Addr, "CAUSAL - TIMEOUT 500 GET note", "NOQUORUM")
 }
+
+func TestTheWordCountsInStrongLogsOnlyWithItsFlag(t *testing.T) {
+	cluster := startDev(t, t.TempDir(), 1)
+	us := cluster.node("us-1").Addr
+	expect(t, us, "STRONG - SET hold alice", "OK")
+	cluster.faultEach("crash", "ap-1", "us-1")
+	cluster.fault("start us-1")
+	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
+		return everyShardBlockedIn("us")(overview) && everyShardBlockedIn("")(overview)
+	})
+	fails(t, "--risk-strong-writes` ends the wait", "status", "--dir", cluster.dir)
+	succeeds(t, "trust-disks", "--dir", cluster.dir, "--timeout", "50s", "--yes", "us")
+	await(t, us, "CAUSAL - SET note v", "OK")
+	expect(t, us, "STRONG - TIMEOUT 1000 GET hold", "NOQUORUM")
+
+	fails(t, "lost in EVERY region", "trust-disks", "--dir", cluster.dir, "--risk-strong-writes", "us")
+	succeeds(t, "trust-disks", "--dir", cluster.dir, "--risk-strong-writes", "--yes", "us")
+	await(t, us, "STRONG - GET hold", "alice")
+}

@@ -138,7 +138,7 @@ func (m *Model) Observe(now time.Duration, facts Facts) {
 		s.strong.follow(before, facts)
 		for region, log := range s.regional {
 			log.follow(before, facts)
-			if !m.hasQuorum(log) && !log.majority(member.vouchedFor) {
+			if !m.hasQuorum(log, m.registers(topology.ShardID(index), hlc.Region(region))) && !log.majority(member.vouchedFor) {
 				s.unconfirmed[region] = true
 			}
 			s.unswept = s.unswept || s.asksOthers(hlc.Region(region), facts)

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quayside/tidemark/internal/consensus"
@@ -31,6 +32,17 @@ type drive struct {
 }
 
 // mount gives a drive that shows its writes either as early or as late as a store may.
+// Contains reports whether some row of either store has the text in it.
+func (i Image) Contains(text string) (found bool) {
+	for _, store := range [...]*memory.Store{i.log, i.state} {
+		store.Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(_, value []byte) bool {
+			found = found || bytes.Contains(value, []byte(text))
+			return !found
+		})
+	}
+	return found
+}
+
 func (b *boot) mount(image *memory.Store) *drive {
 	store := image.Image(0)
 	if b.lateReads {
