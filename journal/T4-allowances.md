@@ -13,6 +13,8 @@ Each was found by reading the tests. None was seen to hide a bug.
 `TestServiceDuringACut` and `TestAFaultThatPartsNoRegionsExcusesNoToken` show that the new rules of `verify` can fail.
 The checker's other examples list no faults for their errors, and had passed on the two forgiven misses; they are now judged with `FaultsUnknown`.
 
+With no miss forgiven, `TestPromisesHoldUnderFaults` passed six runs of six on two cores of a busy machine, and missed none of about 21,000 owed answers in each.
+
 ## Two false alarms
 
 - **Seed 3000311.** A count fell by increments that were destroyed with two regions, and the checker allowed only for those made in the reader's.
@@ -21,6 +23,8 @@ The checker's other examples list no faults for their errors, and had passed on 
 - **Seed 1048628.** Every copy of a repeated write was destroyed, and its first attempt, long in doubt, then took effect. The simulator kept one write for each `ONCE` id.
   It now tells the checker when an id took effect anew, which is allowed only after the earlier effect was destroyed
   (`TestAnAttemptInDoubtTakesEffectAfterItsRepeatIsDestroyed`, `TestAnAttemptInDoubtMayTakeEffectOnceItsRepeatIsDestroyed`).
+
+Both seeds fail with `--lasting` at 0b1e928, and pass on the same core with the mended checker.
 
 ## What seeds left out
 

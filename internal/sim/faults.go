@@ -51,8 +51,8 @@ var faults = map[string]func(*run){
 // FaultNames lists the kinds of fault.
 func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
 
-// onlyByName are the faults that no seed picks for itself.
-var onlyByName = []string{"add", "fast-strike", "freeze", "old-snapshot", "replace", "strike-running"}
+// onlyByName are the faults that no seed picks for itself, since they show bugs that are still open.
+var onlyByName = []string{"fast-strike", "old-snapshot", "replace", "strike-running"}
 
 // usualFaults lists the kinds of fault that a seed may pick.
 func usualFaults() []string {
