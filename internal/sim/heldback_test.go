@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // The cause is on the dead machines alone. Its effect reaches eu, which must not show one without the other.
@@ -44,6 +46,7 @@ func TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion(t *testing.
 		stop := s.shopInUS()
 		dead, healthy := s.stopShard(5)
 		s.Sleep(2 * time.Second)
+		stop()
 		for _, shard := range healthy { // us's word that it has swept these names its later writes
 			s.visit(eu).gets(strong, "INCR "+s.keyIn(shard, "sold"), "1")
 		}
@@ -52,7 +55,10 @@ func TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion(t *testing.
 		s.Sleep(12 * time.Second)
 		refused := s.refusedAtHome(eu)
 		s.expect(len(refused) == 0, "a client that never left eu is refused on shards %v", refused)
-		stop()
+		for _, shard := range healthy {
+			swept := s.leaderIs(eu, topology.ShardID(shard), func(m *regional.Machine) bool { return !m.HasGap(ap) })
+			s.expect(swept, "eu's sweep of shard %d still waits for us", shard)
+		}
 		s.switchOnLater(dead...)
 	})
 }
