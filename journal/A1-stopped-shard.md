@@ -19,3 +19,17 @@ a reader in `eu` sees it, that reader must be refused the key. So either checkou
 
 **Cost,** which is known issue A1a. Nothing that the faulty region writes shows elsewhere, and a backup without that region lacks it.
 The tests that demanded otherwise are in `heldback_test.go`, marked as known to fail, with the liveness oracle's former duties.
+
+One run on a busy machine, with ten nodes a region and two of 20 shards stopped in `us`
+(`go test -tags outages ./test/outages -v -run 'TestBlastRadius$/.*/killed=2' -wide 10`):
+
+| requests | succeed |
+| --- | --- |
+| all of `shop`, on healthy shards | 99.75% of 27,913 |
+| the stopped shards' keys, for clients who stay in `eu` or `ap`, at each level | 100% |
+| causal and eventual requests at home, in all three regions; strong ones in `eu` and `ap` | 100% |
+| a fresh token from `us`, abroad | **none** of 321 |
+| `shop`'s strong writes in `us`: after the client's own write; with an older token | **none** of 15; **16%** of 31 |
+| `shop`'s strong reads in `us` | 89% of 166 |
+
+A shard that has stopped in two regions is passed in both, and that lifts the barrier. Strong writes can then depend on what the third region cannot show, and it refuses strong requests on those keys.
