@@ -17,6 +17,7 @@ over 56 MiB. The two limits had been chosen apart, and a publication and a buria
 **Tests.** `TestDeletingACartThatFourLogsFilledAtOnceStopsNoStream` is the first case. It took 17 GB and 50 s on nine simulated machines, and takes
 under 3 GB and about 10 s on three. At the bounds: `TestDeletingACartThatFourLogsFilledDoesNotStopTheStream`, `TestAPublicationTooLargeForOneRecordStopsNoStream`
 and `TestAKeyDoesNotGrowTooLargeToPublish`, each seen to fail without its part of the fix. On a real secure cluster the 60,000 fields were deleted, and later writes crossed.
-No snapshot, copy or backup was run with a record at the bound.
+With nine nodes they were deleted in a cut, an emptied node refilled, and after the heal the cluster was healthy in 13 s and was backed up. No node passed 1,400 MiB.
+No snapshot, copy or backup was run with a record at the bound itself.
 
 **Cost.** A frame may have 96 MiB, not 64. The widest deletion is still one event on each replica.

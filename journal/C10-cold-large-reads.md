@@ -10,7 +10,7 @@ room for it. The cache keeps no saved large record while it is 32 MiB over its b
 
 **Tests.** `TestColdLargeKeysReadInOneTurnStayNearTheCache` is the first case. `TestFetchesThatWaitForTheCoreAreBoundedForTheWholeNode` and
 `TestRequestsForLargeValuesThatAreNotCachedAreRationed` were each seen to fail without their fix. On real processes with `cache_mib = 256`,
-2,500 such reads peaked at 1,215 MiB, where they had taken 2,039. Floods of 3,000 failing `INCR`s of such keys, eventual and then strong, were
+2,500 such reads peaked at 778 MiB, where they had taken 2,039. Floods of 3,000 failing `INCR`s of such keys, eventual and then strong, were
 nearly all refused with `OVERLOADED`; the node peaked at 1,473 MiB, and another user waited 0.5 s at most.
 
 **Cost.** A cold key of over 96 KiB is read twice. A node has about 680 fetches under way at most, so other users' cold keys wait behind a flood.

@@ -15,8 +15,9 @@ The other way was to stop inside an entry and save a checkpoint there. Snapshots
 **Tests.** `TestDeletionsOfWideCartsAreRationedWhenTheyAreNotCached` is the first case. These fail with no limit on effort:
 `TestAnEntryOfExtremeCommandsAtColdKeysTakesBoundedMemory`, `TestMachinesThatHoldAnEntryOfManyWideDeletionsStartAndAgree`,
 `TestWritesThatAnEntryLeavesAreSentAgain` and `TestAnEntryLeavesOperationsOnLargeKeysToTheNext`. The limit for the whole node has no test.
-With the limit at 400 bytes, so that most entries reach it, 300 random seeds passed.
-On a real secure cluster limited to 3.5 GiB a node, none died. That `DEL` itself ended `UNKNOWN`, as its node stalled on a very busy machine.
+With the limit at 400 bytes, so that most entries reach it, 1,000 random seeds passed.
+On a real secure cluster limited to 3.5 GiB a node, none died, with one node in each region or with three. That `DEL` itself ended `UNKNOWN` both times,
+on a very busy machine: each of those carts takes 0.6 s of the core, and after a second a node counts as stalled.
 
 **Cost.** A write to a key that is not cached waits for one more read, which was not measured. One that is left to a later entry waits 20 ms.
 The way of counting is part of the state's format. One deletion is still whole: 64 MiB of rows for the widest cart under the longest key, and four times that if four logs filled it.
