@@ -12,5 +12,5 @@ but that was a founding: every proof is void if no sound member knows of the reg
 
 **Cost.** Eight bytes for each member in a header, and in a log's first row during a bootstrap. A shard whose processes all restart at once serves again 0.3 s later in a cut, and otherwise once the strong log has caught up.
 
-**What is left: L3a.** Put back a majority of old machines in a cut, with none present that met their successors. Their disks, their mementos and all that they hear are then just as if
+**What is left: L3b.** Put back a majority of old machines in a cut, with none present that met their successors. Their disks, their mementos and all that they hear are then just as if
 their processes had been stopped for that long and started again, and a cut-off region must serve after that. No rule can treat the two differently.

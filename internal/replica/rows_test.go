@@ -3,7 +3,7 @@ package replica
 import "testing"
 
 func TestAFamilyEndsWithItsKey(t *testing.T) {
-	const regionalTable, agreedTable = "\x00\x07\x00\x00\x00\x00\x02bt\x81\x01", "\x00\x07\x01\x00\x00\x00\x02bt"
+	const regionalTable, agreedTable = "\x00\x07\x00\x00\x00\x00\x02bt\x81\x01k", "\x00\x07\x01\x00\x00\x00\x02bt"
 	for _, row := range []struct{ family, rest string }{
 		{regionalTable + "\x00\x04cart", "fhat"},
 		{agreedTable + "\x00\x04cart", "fhat"},
