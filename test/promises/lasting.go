@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -118,12 +117,9 @@ func (r *run) hungDisks() {
 // lateHang hangs disks that have taken some megabytes. A write that is acknowledged then was either not on two
 // disks, or the fault did not act, and then no test that relies on it shows anything.
 func (r *run) lateHang() {
-	c := r.caller("us")
 	for _, reg := range shuffled(r, regions) {
 		r.round("all but one of the disks of "+reg+" hang, after 20 MB more", func() {
-			for i := range 400 {
-				c.try(reg, eventual, "", "SET", fmt.Sprint("filler:", i), strings.Repeat(fmt.Sprintf("%010d", r.rng.Int31()), 5000))
-			}
+			r.fill(reg, 20)
 			r.all("hang", shuffled(r, r.in(reg))[1:]...)
 			r.refuse(3*second, "writes", "P55", reg)
 		})

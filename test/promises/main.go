@@ -61,7 +61,7 @@ func main() {
 	} else if !known || r.bin == "" || r.rate < 1 {
 		err = errors.New("give -bin and a known -scenario; see -h")
 	} else if r.dir, err = makeFolder(all.out, h); err == nil {
-		r.dur, r.lossy, r.secure = cmp.Or(r.dur, sc.dur), sc.lossy, slices.Contains(sc.args, "--secure")
+		r.dur, r.lossy, r.volumes, r.secure = cmp.Or(r.dur, sc.dur), sc.lossy, sc.volumes, slices.Contains(sc.args, "--secure")
 		r.args = append([]string{"--nodes", fmt.Sprint(cmp.Or(*nodes, sc.nodes, 3)), "--port", fmt.Sprint(all.port), "--rtt", cmp.Or(*rtt, sc.rtt, "40,60,80")}, sc.args...)
 		if *backlog != "" {
 			r.args = append(r.args, "--backlog-kib", *backlog)
@@ -197,6 +197,10 @@ func (r *run) within(limit time.Duration, f func()) {
 	defer cancel()
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	r.rng, r.t0 = rand.New(rand.NewSource(r.h.Seed)), time.Now()
+	if r.volumes {
+		defer r.mountVolumes()()
+	}
+	defer r.dropMementos()
 	defer r.panics()
 	defer r.stopDev()
 	r.startDev()

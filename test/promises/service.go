@@ -111,7 +111,7 @@ func (c *checker) served(f *Fault) {
 // waits a second before it dials a dead node again.
 func (h *History) excused(o *Op) bool {
 	return o.Err == "NOCONN" || slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		return f.On == o.Node && o.Ret > f.From && o.Call < f.To && slices.Contains([]string{"kill", "pause", "isolate", "hang", "lag"}, f.Kind)
+		return f.On == o.Node && o.Ret > f.From && o.Call < f.To && slices.Contains([]string{"kill", "pause", "isolate", "hang", "lag", "full", "slow", "one-way"}, f.Kind)
 	})
 }
 

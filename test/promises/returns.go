@@ -1,0 +1,191 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// In these scenarios a machine that the cluster went on without comes back, as sure of itself as when it left.
+// A copy of every write survives, so nothing may be lost or stale.
+func init() {
+	watch(map[string]scenario{
+		"replaced-returns":   {play: (*run).replacedReturns, dur: 90 * second},
+		"old-region-returns": {play: (*run).oldRegionReturns},
+		"strike-running":     {play: (*run).strikeRunning, dur: 90 * second},
+	})
+}
+
+// mementos is how the names of this cluster's files in /dev/shm begin, or "" if it was never founded.
+func (r *run) mementos() string {
+	text, _ := os.ReadFile(filepath.Join(r.dir, "cluster", "identity.json"))
+	if id := regexp.MustCompile(`"id": *"(\w+)"`).FindSubmatch(text); id != nil {
+		return "/dev/shm/tidemark-" + string(id[1]) + "-"
+	}
+	return ""
+}
+
+func (r *run) dropMementos() {
+	if prefix := r.mementos(); prefix != "" {
+		for _, file := range must(filepath.Glob(prefix + "*")) {
+			os.Remove(file)
+		}
+	}
+}
+
+// putAside plays the replacement of a machine whose process was killed. It keeps its disk and its memento, and an
+// empty machine takes its name. The result swaps them back, once the new one is down.
+func (r *run) putAside(name string) (putBack func()) {
+	data, old, memento := r.nodes()[name].Data, filepath.Join(r.dir, fmt.Sprint("old", r.serial.Add(1))), r.mementos()+name
+	r.say("%s is replaced by an empty machine", name)
+	r.must(errors.Join(os.Rename(data, old), os.Mkdir(data, 0o755), os.Rename(memento, memento+".aside")))
+	return func() {
+		r.say("the old %s is put back", name)
+		r.replace(data, old, false)
+		r.must(os.Rename(memento+".aside", memento))
+	}
+}
+
+// pester reads writes with their tokens in a region for a while. A refusal will do; the checks judge any answer.
+func (r *run) pester(span time.Duration, reg string, writes []*Op) {
+	for begun := r.now(); r.now() < begun+span && r.ctx.Err() == nil; r.sleep(50 * time.Millisecond) {
+		nodes := r.running(reg)
+		each(writes, 64, func(w *Op) {
+			r.send(&Op{Sess: "planter", Node: nodes[int(r.serial.Add(1))%len(nodes)], Level: causal, Token: w.NewToken, After: []int{w.ID}, Cmd: readOf(w.key())})
+		})
+	}
+}
+
+// replacedReturns puts an old machine back beside one that missed the latest writes, while their one copy is down.
+func (r *run) replacedReturns() {
+	for _, blind := range []string{"saw the replacement", "had long been down"} {
+		reg := one(r.rng, regions)
+		h := r.shard(reg)
+		r.round(fmt.Sprintf("the old %s returns beside %s, which %s", h[0], h[2], blind), func() {
+			if blind == "had long been down" {
+				r.fault("kill", h[2])
+				r.sleep(20 * second)
+			}
+			r.fault("kill", h[0])
+			putBack := r.putAside(h[0])
+			r.fault("start", h[0])
+			if blind == "had long been down" {
+				r.regain(remedy, causal, strong, "P34")
+			} else {
+				r.mend()
+				r.fault("kill", h[2])
+			}
+			r.fault("cut", reg)
+			writes := r.plant(reg, causal, 24)
+			r.all("crash", h[:2]...)
+			putBack()
+			r.all("start", h[0], h[2])
+			r.pester(4*second, reg, writes)
+			r.fault("heal")
+			r.pester(6*second, reg, writes)
+			r.fault("start", h[1])
+			r.reread(writes, causal, "P35", regions...)
+		})
+		r.settle()
+	}
+	reg := one(r.rng, regions)
+	var putBack []func()
+	for _, n := range r.in(reg) {
+		r.round(reg+" moves to new machines, one at a time", func() {
+			r.fault("kill", n)
+			putBack = append(putBack, r.putAside(n))
+		})
+	}
+	r.goBack(reg, putBack)
+}
+
+// oldRegionReturns replaces all of a region's machines at one moment, so that no old one has heard of a new one.
+func (r *run) oldRegionReturns() {
+	reg := one(r.rng, regions)
+	var putBack []func()
+	r.round(reg+" moves to new machines, all at once", func() {
+		r.quietly(func() { r.all("kill", r.in(reg)...); r.dropIDs(0, reg) })
+		for _, n := range r.in(reg) {
+			putBack = append(putBack, r.putAside(n))
+		}
+	})
+	r.goBack(reg, putBack)
+}
+
+// goBack returns a region to its old machines, with the network whole, once its writes have spread.
+func (r *run) goBack(reg string, putBack []func()) {
+	r.round(reg+" goes back to its old machines", func() {
+		writes := append(r.plant(reg, causal, 24), r.plant(reg, strong, 24)...)
+		r.quietly(func() { r.all("crash", r.in(reg)...); r.dropIDs(0, reg) })
+		for _, f := range putBack {
+			f()
+		}
+		r.all("start", r.in(reg)...)
+		r.pester(4*second, reg, writes)
+		r.reread(writes, causal, "P35", regions...)
+	})
+}
+
+// strikeRunning strikes, or trusts around, machines that are only cut off, and which clients still reach. It never
+// says that they are powered off. All earlier writes have spread, and none that is acknowledged afterwards may be lost.
+func (r *run) strikeRunning() {
+	strike := func(nodes ...string) { // they are frozen meanwhile, as a machine that answers the operator cannot be struck
+		r.frozen(nodes[0], func(node) {
+			r.frozen(nodes[len(nodes)-1], func(node) {
+				for _, n := range nodes {
+					r.operate("strike", n, "--accept-loss")
+				}
+			})
+		})
+	}
+	g := shuffled(r, regions)
+	r.round("two of a shard are cut off together, and struck", func() {
+		h := r.shard(g[0])
+		r.quietly(func() {
+			each(r.names, len(r.names), func(n string) {
+				if !slices.Contains(h[:2], n) {
+					r.fault("sever", h[0], n)
+					r.fault("sever", h[1], n)
+				}
+			})
+			strike(h[:2]...)
+		})
+		r.owe(12*second, both(g[1], g[2])...)
+	})
+	r.settle()
+	for i, how := range []string{"struck", "trusted around", "struck as one of two voters"} {
+		reg := g[i]
+		h := r.shard(reg)
+		r.round(fmt.Sprintf("%s is cut off and %s, and returns beside an empty disk", h[0], how), func() {
+			if i == 2 {
+				r.fault("crash", h[2])
+				r.sleep(18 * second)
+				r.fault("start", h[2])
+				r.fault("isolate", h[0])
+			} else {
+				r.quietly(func() { r.fault("isolate", h[0]) })
+				r.reboot(h[1:]...)
+			}
+			if r.sleep(3 * second); how == "trusted around" {
+				r.trust(reg)
+			} else {
+				strike(h[0])
+			}
+			r.regain(remedy, causal, strong, map[bool]string{true: "P37", false: "P38"}[i == 1])
+			r.fault("cut", reg)
+			writes := r.plant(reg, causal, 24)
+			r.all("crash", h[1:]...)
+			r.empty(h[1])
+			r.fault("heal")
+			r.fault("start", h[1])
+			r.pester(10*second, reg, writes)
+			r.fault("start", h[2])
+			r.reread(writes, causal, "P35", regions...)
+		})
+		r.settle()
+	}
+}
