@@ -30,7 +30,7 @@ func (r *Replica) publishedThrough() hlc.Timestamp {
 
 // forgottenThrough returns the time up to which the agreed state may hold values whose tombstones are gone.
 func (r *Replica) forgottenThrough() hlc.Timestamp {
-	return min(r.regional.Horizon(), r.regional.Settled(), r.agreed.DoubtedAt())
+	return min(r.regional.Horizon(), r.agreed.DoubtedAt())
 }
 
 // toPublish returns the cells of the agreed state that the region lacks, with tombstones in place of what it has deleted.
