@@ -15,7 +15,7 @@ import (
 
 var fastOrRight = map[string]time.Duration{"fast clocks": 5 * time.Minute, "right clocks": 0}
 
-// giveUpHistory has us add 100 to n in a cut, lose every disk, and recover without that write. It returns the disks.
+// giveUpHistory has us add 100 to n in a cut, lose every disk, and begin to recover without that write. It returns the disks.
 func (s scene) giveUpHistory(skew time.Duration) (snapshots diskSupply) {
 	s.visit(us).gets(causal, "INCRBY n 1", "1")
 	s.Sleep(4 * time.Second)
@@ -27,9 +27,26 @@ func (s scene) giveUpHistory(skew time.Duration) (snapshots diskSupply) {
 	s.Sleep(time.Second)
 	heal()
 	s.restartOn(us, emptyDisks)
-	s.Sleep(time.Second)
-	s.awaitHealthy("stuck: a node does not become ready")
 	return snapshots
+}
+
+// eu has answered, but has seen nothing of the new epoch, so it cannot tell that us's snapshot was given up. Only ap can.
+func TestWritesThatWereGivenUpReachNoRegionThatIsBehind(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		snapshots, answers := s.giveUpHistory(0), s.counter(eu, "questions answered")
+		s.atOnceWhen("us copies", func() bool { return s.counter(eu, "questions answered") > answers && s.leaderIs(us, 0, isCopying) })
+		healEU, shopper := s.splitRegion(eu), s.visit(us)
+		s.atOnceWhen("us resumes", func() bool { return s.leaderIs(us, 0, hasResumed) })
+		shopper.gets(causal, "INCRBY n 10", "11")
+		s.comesToGet(func() *visitor { return shopper.handTo(ap) }, "GET n", "11")
+		healAP := s.splitRegion(ap)
+		s.restartOn(us, snapshots)
+		healEU()
+		s.Sleep(8 * time.Second)
+		s.visit(eu).gets(eventual, "GET n", "1", "11")
+		healAP()
+		s.settlesOn("GET n", "11")
+	})
 }
 
 // Each history has one write that the other lacks, so their counts agree. With ap's shard stopped, eu keeps the stream.
@@ -38,6 +55,8 @@ func TestWritesThatWereGivenUpDoNotReplaceThoseThatFollowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {
 				snapshots := s.giveUpHistory(skew)
+				s.Sleep(time.Second)
+				s.awaitHealthy("stuck: a node does not become ready")
 				healAP, shopper := s.splitRegion(ap), s.visit(us)
 				shopper.gets(causal, "INCRBY n 10", "11")
 				shopper.handTo(eu).gets(causal, "GET n", "11")
