@@ -22,3 +22,6 @@ A false word now lets the other regions, too, miss a destroyed strong write unti
 
 **What still waits** is known issue A7a. If a cut comes before the sweep has ended, a key is refused whose agreed state depends on writes beyond the cut. That state cannot be shown, and may cover a write that the token names.
 After a restart in that cut a replica cannot tell that its agreed state was committed, so it publishes nothing, and any key that lacks a strong write is refused.
+
+**Run again with the fix,** on real processes: `cut-after-recovery` and `trust-while-strong-waits` passed 3 of 3 each. `blocked-neighbour` passed 4 of 4 with
+[`--risk-strong-writes`](L13-word-in-strong-logs.md). Without that flag its strong requests are refused, in 2 of 2, and nothing else is.

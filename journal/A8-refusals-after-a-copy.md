@@ -23,3 +23,5 @@ A copy that must be stood in for ends 200 ms later. The header, reports and the 
 **What still waits.** A shard refuses while it replays its own writes over the copy. After the leap each reveals its backlog, and a token that is ahead of it waits. Both are local work, and neither has been measured at full size.
 A leap that gets no nearer for 25 s while every region is heard is given up, since two regions' repairs could otherwise wait for each other (reasoned only).
 A shard that merges a copy, or has lost its disks, has no old table to answer from.
+
+**Run again with the fix,** on real processes: `backlog` and `uneven-copy` passed 3 of 3 each.
