@@ -10,6 +10,6 @@ In the election both survivors had their pre-votes granted, and split the vote.
 the other logs' quorums, so it holds a command for 10 s. A member that defers to another drops the campaign that it has under way.
 
 **Tests.** `TestARegionRecoversWhileAnothersQuorumIsSlow`, `TestARegionRecoversWhileAnothersDisksAreSlow`, `TestARegionWithASlowQuorumCanCopyATable`,
-`TestTheBarrierWaitsForASlowQuorum`, `TestTwoSlowPreVotesDoNotSplitTheVote`.
+`TestTheBarrierWaitsForASlowQuorum`, `TestTwoSlowPreVotesDoNotSplitTheVote`. On real processes at a lag of 2.1 s, `us` served 5 s after its reboot (one run).
 
 **Cost.** A strong write that ended `UNKNOWN` at the barrier can take effect up to 10 s later, not 2, and takes room in the leader's 32 MiB inbox meanwhile.

@@ -6,8 +6,9 @@ The move never ended, and the region refused the shard's strong requests.
 **Cause.** A leader handed over only to a member that was not unwell, and a leader's vote cannot be moved. Its vote in the strong log did move, so it could not serve
 strong requests, and the others were unfit to.
 
-**Fix.** A leader that is leaving hands over to an unwell member if there is no other.
+**Fix.** A leader that is leaving hands over to an unwell member if there is no other. A slow leader then has to let the newcomer in, and would step down before it
+could hear from that, so it puts off its check of the quorum for as long.
 
-**Test.** `TestALeaderThatIsLeavingHandsOverEvenToTheUnwell`.
+**Tests.** `TestALeaderThatIsLeavingHandsOverEvenToTheUnwell`, `TestASlowLeaderOutlastsTheSwapThatItMade`.
 
 **Cost.** Until the newcomer has its copy, a laggard may lead, which doubles the time that a write takes.

@@ -6,6 +6,6 @@
 
 **Fix.** The oracle reads the synced part of each disk, and excuses a log only while a hung disk has more of it than every other. A node's own word counts for nothing, and `status` must still name the machine.
 
-**Test.** `TestAHungDiskIsWaitedForOnlyIfItHasTheBestLog`, which also shows that a hung disk that is level with the others excuses nothing.
+**Test.** `TestAHungDiskIsWaitedForOnlyIfItHasTheBestLog`, which also shows that a hung disk that is level with the others excuses nothing. The seed passes at e5ec1db with this change.
 
 **Cost.** None.
