@@ -16,6 +16,7 @@ func init() {
 	watch(map[string]scenario{
 		"replaced-returns":   {play: (*run).replacedReturns, dur: 90 * second},
 		"old-region-returns": {play: (*run).oldRegionReturns},
+		"swap-storm":         {play: (*run).swapStorm, dur: 120 * second},
 		"strike-running":     {play: (*run).strikeRunning, dur: 90 * second},
 	})
 }
@@ -40,13 +41,14 @@ func (r *run) dropMementos() {
 // putAside plays the replacement of a machine whose process was killed. It keeps its disk and its memento, and an
 // empty machine takes its name. The result swaps them back, once the new one is down.
 func (r *run) putAside(name string) (putBack func()) {
-	data, old, memento := r.nodes()[name].Data, filepath.Join(r.dir, fmt.Sprint("old", r.serial.Add(1))), r.mementos()+name
-	r.say("%s is replaced by an empty machine", name)
-	r.must(errors.Join(os.Rename(data, old), os.Mkdir(data, 0o755), os.Rename(memento, memento+".aside")))
+	id := fmt.Sprint("old", r.serial.Add(1))
+	data, old, memento := r.nodes()[name].Data, filepath.Join(r.dir, id), r.mementos()+name
+	r.say("%s is put aside as %s, for an empty machine", name, id)
+	r.must(errors.Join(os.Rename(data, old), os.Mkdir(data, 0o755), os.Rename(memento, memento+id)))
 	return func() {
-		r.say("the old %s is put back", name)
+		r.say("%s is put back as %s", id, name)
 		r.replace(data, old, false)
-		r.must(os.Rename(memento+".aside", memento))
+		r.must(os.Rename(memento+id, memento))
 	}
 }
 
@@ -185,6 +187,53 @@ func (r *run) strikeRunning() {
 			r.pester(10*second, reg, writes)
 			r.fault("start", h[2])
 			r.reread(writes, causal, "P35", regions...)
+		})
+		r.settle()
+	}
+}
+
+// swapStorm has several machines take turns under one name, each keeping its disk and its memento, while
+// the shard's other two fail. Those keep their disks, and one of them has each write, so nothing may be lost.
+func (r *run) swapStorm() {
+	for i := range 4 {
+		reg := one(r.rng, regions)
+		h := r.shard(reg)
+		r.round(fmt.Sprint("machines take turns as ", h[0]), func() {
+			var shelf []func()
+			down := map[string]bool{}
+			stop := func(verb, n string) {
+				if !down[n] {
+					r.fault(verb, n)
+				}
+				down[n] = true
+			}
+			start := func(n string) { r.fault("start", n); down[n] = false }
+			if i%2 == 1 { // so that it loses its vote
+				stop("kill", one(r.rng, h))
+				r.sleep(17 * second)
+			}
+			for begun := r.now(); r.now() < begun+20*second && r.ctx.Err() == nil; r.sleep(time.Duration(r.rng.Intn(1800)) * time.Millisecond) {
+				switch dice, n := r.rng.Intn(12), one(r.rng, h[1:]); {
+				case dice < 4:
+					if stop("kill", h[0]); len(shelf) == 0 || dice == 0 {
+						shelf = append(shelf, r.putAside(h[0]))
+					} else {
+						at := r.rng.Intn(len(shelf))
+						putBack := shelf[at]
+						shelf[at] = r.putAside(h[0])
+						putBack()
+					}
+					start(h[0])
+				case dice < 6:
+					stop(one(r.rng, []string{"kill", "crash"}), n)
+				case dice < 9:
+					start(n)
+				case dice == 9:
+					r.fault("cut", reg)
+				default:
+					r.fault("heal")
+				}
+			}
 		})
 		r.settle()
 	}

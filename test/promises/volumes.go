@@ -210,7 +210,7 @@ func (r *run) fullDisks() {
 			r.regain(remedy, causal, strong, "P44")
 		})
 	}
-	r.round("every disk is full, and everything loses power", func() {
+	r.round("every disk is full, and everything reboots", func() {
 		relieve := r.fillUp(0, r.names...)
 		r.sleep(grace)
 		r.all("crash", r.names...)
