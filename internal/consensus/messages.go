@@ -225,6 +225,7 @@ func decodeWelcome(r *wire.Reader) welcome {
 type prepare struct {
 	term, id, appends uint64
 	fills             bool     // it would leave no slot vacant
+	behind            bool     // it takes the receiver's disk to be behind, whatever the memento says
 	lives             []uint64 // of all who take part
 }
 
@@ -233,11 +234,12 @@ func (p prepare) encode(w *wire.Writer) {
 	w.Fixed(p.id)
 	w.Uint(p.appends)
 	w.Bool(p.fills)
+	w.Bool(p.behind)
 	recovery.EncodeIDs(w, p.lives)
 }
 
 func decodePrepare(r *wire.Reader) prepare {
-	return prepare{r.Fixed(), r.Fixed(), r.Uint(), r.Bool(), recovery.DecodeIDs(r)}
+	return prepare{r.Fixed(), r.Fixed(), r.Uint(), r.Bool(), r.Bool(), recovery.DecodeIDs(r)}
 }
 
 // registration asks a member to enter a founding in the register. Its answers to probes show the outcome.

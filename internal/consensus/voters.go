@@ -57,6 +57,19 @@ func (g *Group) loggedVoters() recovery.Voters {
 	return voters
 }
 
+// filled is Filled in the member's answer.
+func (g *Group) filled() (vacant uint64) {
+	voters := votersOf(g.voters)
+	for _, entry := range g.changes {
+		vacant = 0
+		if index := slices.IndexFunc(voters.Outgoing, recovery.IsVacant); index >= 0 && entry.GetType() == raftpb.EntryConfChangeV2 {
+			vacant = voters.Outgoing[index]
+		}
+		voters = afterChange(voters, entry)
+	}
+	return vacant
+}
+
 // loggedHistory returns the history that applying the whole log would give.
 func (g *Group) loggedHistory() recovery.History {
 	voters, history := votersOf(g.voters), g.history

@@ -95,6 +95,22 @@ func TestALogThatNobodyCanMendWaitsForAStrike(t *testing.T) {
 	})
 }
 
+// The strike is of the damaged state. The log is sound, and has the only copy of a write.
+func TestALogThatNobodyCanMendIsSetAsideBeforeItIsGivenUp(t *testing.T) {
+	stageWith(t, 2, briefCheckpoints, func(s scene) {
+		keeper, stale, emptied, heal := s.lastCopy()
+		keeper.DamageState()
+		stale.ReplaceDisk(world.EmptyImage())
+		restart(keeper, stale, emptied)
+		heal()
+		s.expectWaitFor(keeper, stale)
+		s.giveUpDamaged(keeper)
+		s.awaitHealthy("stuck: a node does not become ready")
+		kept := keeper.SetAside()
+		s.expect(len(kept) == 1 && kept[0].Contains("last"), "%v has set %d copies aside, or none with the write", keeper, len(kept))
+	})
+}
+
 // Each machine in turn is damaged, and may be again or lose power while it refills. None needs an operator.
 func TestADamagedMachineRejoinsALeaderByItself(t *testing.T) {
 	stageWith(t, 8, func(*Shape) {}, func(s scene) {

@@ -235,3 +235,31 @@ func TestStruckMachinesDoNotFormARivalGroupWithARestoredOne(t *testing.T) {
 		s.settlesOn("GET k", "new")
 	})
 }
+
+// The struck machines hear that there is a later map, but cannot take it until they have set their copies aside.
+func TestStruckMachinesThatHearOfALaterMapFormNoRivalGroup(t *testing.T) {
+	stageWith(t, 2, quickToBury(5, 1), func(s scene) {
+		roster := s.roster(0, us)
+		shopper, gone := s.visitAt(roster[0]), roster[1:]
+		shopper.gets(causal, "SET k old", "OK")
+		s.Sleep(time.Second)
+		gone[0].Kill()
+		gone[1].Kill()
+		s.Sleep(6 * time.Second)
+		s.strikePoweredOff(gone[0])
+		s.strikePoweredOff(gone[1])
+		s.Sleep(6 * time.Second)
+		shopper.gets(causal, "SET k new", "OK")
+
+		roster[0].Kill() // whose answers would show them the register
+		for _, machine := range gone {
+			machine.CopyLag = 10 * time.Second
+			machine.Start()
+		}
+		s.Sleep(5 * time.Second)
+		s.visitAt(gone[0]).gets(causal, "GET k", "new", "NOQUORUM")
+		roster[0].Start()
+		s.Sleep(10 * time.Second)
+		s.settlesOn("GET k", "new")
+	})
+}

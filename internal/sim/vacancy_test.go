@@ -46,8 +46,9 @@ func TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced(t *testing.T) {
 		follower.Start()
 		healLeader()
 		s.Sleep(3 * time.Second)
+		healRegion() // the leader vouches alone only once it can ask the strong log
+		s.Sleep(5 * time.Second)
 		healAbsent()
-		healRegion()
 		if acknowledged {
 			s.settlesOn("GET k", "acknowledged")
 		}

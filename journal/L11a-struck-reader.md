@@ -1,0 +1,14 @@
+# L11a: A struck machine that still ran gave stale answers to tokens
+
+**How it showed.** Two machines ran in a cut with clocks an hour fast. One lost its disk, and the other was cut off from every node and struck. A client wrote to the new group, and read the old value at the struck machine with its token.
+
+**Cause.** The struck copy had closed the region's time an hour ahead. Nothing that was left had heard of that, so the new group stamped its writes within it.
+
+**Fix, in part.** A machine that is [cast away](L11-struck-pair.md) answers no token that names a write of its region.
+
+**What is left.** It takes five seconds of silence to be cast away, and a strike can take effect sooner. An exact cure needs tokens that name each shard's founding, which they have no room for.
+A strike could instead wait out those seconds, which would slow every strike and still rest on the pace of a clock.
+
+**Test.** `TestAStruckMachineThatStillRunsAnswersNoLaterToken`.
+
+**Cost.** Machines that hear neither another region nor most of their own refuse those causal reads, as they already refused writes. Eventual reads work.
