@@ -5,10 +5,11 @@
 **Cause.** The struck copy had closed the region's time an hour ahead. Nothing that was left had heard of that, so the new group stamped its writes within it.
 
 **Fix, in part.** A machine that is [cast away](L11-struck-pair.md) answers no token that names a write of its region.
+A strike that gives up a copy takes effect only once that machine has been silent for a second longer than that takes, or with `--powered-off`.
 
-**What is left.** It takes five seconds of silence to be cast away, and a strike can take effect sooner. An exact cure needs tokens that name each shard's founding, which they have no room for.
-A strike could instead wait out those seconds, which would slow every strike and still rest on the pace of a clock.
+**What is left.** A machine that is cut off together with one of another region, or with most of its own, is not cast away. The wait also rests on the pace of two clocks. An exact cure needs tokens that name each
+shard's founding, which they have no room for. A wider fence is still to be tried: no member that has been five seconds without a leader answers such a token.
 
 **Test.** `TestAStruckMachineThatStillRunsAnswersNoLaterToken`.
 
-**Cost.** Machines that hear neither another region nor most of their own refuse those causal reads, as they already refused writes. Eventual reads work.
+**Cost.** Machines that hear neither another region nor most of their own refuse those causal reads, as they already refused writes. Eventual reads work. A strike takes up to six seconds.
