@@ -51,14 +51,6 @@ var faults = map[string]func(*run){
 // FaultNames lists the kinds of fault.
 func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
 
-// onlyByName are the faults that no seed picks for itself, since they show bugs that are still open.
-var onlyByName = []string{"fast-strike", "old-snapshot", "replace", "strike-running"}
-
-// usualFaults lists the kinds of fault that a seed may pick.
-func usualFaults() []string {
-	return slices.DeleteFunc(FaultNames(), func(name string) bool { return slices.Contains(onlyByName, name) })
-}
-
 // injectFaults returns once the last fault has ended.
 func (r *run) injectFaults() {
 	end := r.Now() + r.shape.FaultTime

@@ -119,7 +119,7 @@ func shrink[N ~int | ~int64](random *rand.Rand, chance float64, limit *N, least,
 }
 
 func drawFaults(random *rand.Rand) []string {
-	names := usualFaults()
+	names := FaultNames()
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	names = names[:spread(random, 1, len(names))]
 	slices.Sort(names)

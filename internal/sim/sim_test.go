@@ -29,7 +29,7 @@ func TestFixedSeeds(t *testing.T) {
 
 func TestEachFaultAlone(t *testing.T) {
 	t.Parallel()
-	for _, name := range usualFaults() {
+	for _, name := range FaultNames() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			expectPass(t, Run(1, Options{NodesPerRegion: 3, Faults: []string{name}}))
