@@ -24,6 +24,10 @@ var replyKinds = map[string]string{
 
 // checkReplies checks the form of every outcome.
 func (c *checker) checkReplies() {
+	sources := c.sources()
+	stayed := func(a *attempt) bool {
+		return !slices.ContainsFunc(sources[a.ID], func(source string) bool { return source != a.Region })
+	}
 	coverage := &c.report.Coverage
 	coverage.Operations = len(c.attempts)
 	for _, a := range c.attempts {
@@ -40,6 +44,8 @@ func (c *checker) checkReplies() {
 			c.violate(Protocol, just(a), "#%d was well formed, but was blamed for its failure", a.ID)
 		case a.Class() == string(command.Behind) && !a.covers():
 			c.violate(Protocol, just(a), "#%d is an eventual read, increment or append, and must not wait for its token", a.ID)
+		case a.Class() == string(command.Behind) && a.Level == command.Eventual && stayed(a):
+			c.violate(Protocol, just(a), "#%d is eventual, and has no token from another region to wait for", a.ID)
 		case a.Answered() && !a.wellFormed():
 			c.violate(Protocol, just(a), "#%d has the wrong type of reply", a.ID)
 		case a.TokenLength > maxTokenLength:
@@ -99,17 +105,9 @@ func (c *checker) checkTimeouts() {
 	}
 }
 
-// checkAvailability checks that each region gave every answer that it owed.
-func (c *checker) checkAvailability() {
-	type stretch struct {
-		during string
-		region string
-		level  command.Level
-	}
-	var stretches []stretch
-	owed, missed := map[stretch]int{}, map[stretch][]*attempt{}
-	// sources lists, for each attempt, regions that between them hold all that it carries.
-	// A region holds all of a token that it has answered a covering request with.
+// sources lists, for each attempt, regions that between them hold all that it carries.
+// A region holds all of a token that it has answered a covering request with.
+func (c *checker) sources() [][]string {
 	sources := make([][]string, len(c.attempts))
 	for _, a := range c.attempts {
 		var regions []string
@@ -120,6 +118,21 @@ func (c *checker) checkAvailability() {
 		}
 		slices.Sort(regions)
 		sources[a.ID] = slices.Compact(regions)
+	}
+	return sources
+}
+
+// checkAvailability checks that each region gave every answer that it owed.
+func (c *checker) checkAvailability() {
+	type stretch struct {
+		during string
+		region string
+		level  command.Level
+	}
+	var stretches []stretch
+	owed, missed := map[stretch]int{}, map[stretch][]*attempt{}
+	sources := c.sources()
+	for _, a := range c.attempts {
 		during, isOwed := c.owed(a, sources[a.ID])
 		if !isOwed {
 			continue
