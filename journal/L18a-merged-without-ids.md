@@ -1,15 +1,15 @@
-# L18a: A merge that is given up leaves writes without their ids (open)
+# L18a: A merge that is given up leaves writes without their ids
 
-**How it shows.** It was found by reasoning about the fix of [L18](L18-ids-lost-with-a-shard.md), and is shown on the state machine alone, not on a cluster.
-A region that cannot copy a table afresh merges its rows, and keeps those that it has if the source is lost. The ids were to come after them.
-If the writes' origin and the other region both lose their disks just then, those rows are the only copy, and a repeat takes effect again.
+**How it showed.** A region that cannot copy a table afresh merges its rows, and keeps those that it has if the source is lost. The ids were to come after them.
+When both other regions lost their disks just then, those rows were the only copy, and a repeat took effect again.
 
-**Why it is not mended.** These were worked through, and none was built.
+**Cause.** Ids after the rows can be missed, and ids before them would answer for writes that never came. A key's ids cannot go in one page with its row, since a hot key has millions.
 
-- Ids before the rows would answer for writes that never came, which is worse.
-- A key's ids cannot go in one page with its row, since a hot key has millions.
-- Ids could be staged first, and those of the keys that had come be moved over when the merge is given up. That is the sound way, but it is a second
-  copy within the first, which must be bounded, survive restarts and hold up whoever copies this region.
-- Refusing writes with ids for a window afterwards would stop every write of the Go client on the shard, nearly always for nothing.
+**Fix.** They go both before and after. A merge first takes all the ids as **doubtful**, with no reply. The end of the copy confirms them, as does the stream.
+A doubtful id is copied with its table like any other. A repeat that finds one is not applied, and gets `UNKNOWN`. Other ids are served as ever, so only repeats of the very writes in question are refused.
 
-**Test.** `TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID`, which is expected to fail.
+**Tests.** `TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID`, which now takes the ids first as a leader does, and `TestARepeatFindsAWriteThatCameInAMergeThatWasGivenUp` on a cluster.
+The mutants are `receipt-before-merge` and `receipt-in-doubt`.
+
+**Cost.** A merge, during which its shard does not serve, fetches the ids twice, and once more each time that it is interrupted. The regional log has a new command.
+After such a loss a repeat stays `UNKNOWN` for as long as its id lasts, whether or not its write survived.

@@ -17,8 +17,8 @@ and ran the write again: an `INCR` counted twice, and a strong `SET` undid a lat
 
 Refusing writes for a few seconds after a jump was tried first. It missed all that was already submitted. Wall clocks were left out because one that is set right would restart its node, and a fault in the time service all of them.
 
-**What is left.** Each place has the bound, so a repeat sent in the last minutes of its fifteen could still outlive its id by meeting several near-two-minute delays in a row.
-A suspension that no clock of the machine counts, or a resumed snapshot, is known only to peers that have run since before it. A snapshot under two minutes old goes unnoticed if it has sent as many frames as its original before it hears a peer.
+**What is left.** Several delays in a row were [L4b](L4b-several-delays.md), and a wait behind others on a connection [L4c](L4c-behind-others.md).
+A suspension that no clock of the machine counts, or a resumed snapshot, [needs a witness](L4a-suspended-with-no-witness.md). A snapshot under two minutes old goes unnoticed if it has sent as many frames as its original before it hears a peer.
 A wait on the client's side of the socket cannot be seen.
 
 **Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/sim/latewrite_test.go`, three in `internal/peers`, and `TestAProcessThatWasAwayLeavesNoProofOfItsDisk`.

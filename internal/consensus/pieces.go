@@ -27,7 +27,7 @@ func (g *Group) proposePiece() {
 	if l.unappliedBytes >= chunksInProgress*g.ChunkBytes {
 		return
 	}
-	rest, w := l.inbox[0][l.proposedBytes:], wire.Writer{Bytes: g.entry[:0]}
+	rest, w := l.inbox[0].packed[l.proposedBytes:], wire.Writer{Bytes: g.entry[:0]}
 	if len(rest) > g.ChunkBytes {
 		w.Byte(pieceEntry)
 		w.Raw(rest[:g.ChunkBytes])

@@ -170,6 +170,20 @@ func TestAMessageThatHasBeenLongOnItsWayIsDropped(t *testing.T) {
 	n.expectNoLapse()
 }
 
+func TestAMessageThatWaitedInAProcessThatStoodStillIsNotSent(t *testing.T) {
+	n := newNetwork(t, [3]time.Duration{})
+	n.nodes[us].Send(ap, peers.Address{}, func(w *wire.Writer) { w.Uint(1) })
+	n.wait(peers.LongestStep + time.Second)
+	n.nodes[ap].Tick("")
+	n.nodes[ap].Flush()
+	for _, f := range n.inFlight { // so that us hears before it speaks
+		n.deliver(f)
+	}
+	n.run(time.Second)
+	n.deliver(n.post(2))
+	n.expect(2)
+}
+
 // wait lets time pass with no frames.
 func (n *network) wait(duration time.Duration) {
 	n.now += duration

@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// mostReadBytes keeps one read short, since not even the collector can interrupt it.
-const mostReadBytes = 256 << 10
-
 // nativeSocket is told only of changes, so it may sleep only once it has found that there is nothing to read.
 type nativeSocket struct {
 	poller   *epoll

@@ -11,7 +11,6 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -23,9 +22,11 @@ func (m *Machine) incrementOnce(key, id string) string {
 	return strings.Trim(string(m.Outcome().Reply), ":\r\n")
 }
 
-// holdsID reports whether the ledger that serves has one region's id.
+// holdsID reports whether the ledger that serves has one region's id, and not in doubt.
 func (m *Machine) holdsID(origin hlc.Region, key, id string) bool {
-	return holdsSince(m.ledger, []byte(key), m.scoped(origin, []byte(id)), 0)
+	row, found := m.ledger.Recall([]byte(key), m.scoped(origin, []byte(id)))
+	f, _ := decodeFiled(row)
+	return found && !f.doubtful()
 }
 
 // save makes a checkpoint durable, and returns its header.
@@ -115,18 +116,27 @@ func TestARegionKeepsItsOwnIDsThroughACopy(t *testing.T) {
 	}
 }
 
-// Rows that were merged stay when their copy is given up, and the ids were to come after them.
+// Rows that were merged stay when their copy is given up. The origin then takes them back, and gets a repeat.
 func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
-	known.Bug(t, "L18a", "without its id")
-	source, m := servingMachine(t, us), servingMachine(t, ap)
-	source.incrementOnce("n", "a")
-	saved, keys, _ := source.pages()
-	m.claimStrays() // so that it merges
-	m.Apply(BeginCopy(1, saved, Rewinds{}))
-	m.Apply(CopyRows(1, keys))
-	m.Apply(AbandonCopy())
-	if m.Record([]byte("n")).Cell("").Live() && !m.holdsID(us, "n", "a") {
-		t.Error("the write is there without its id")
+	for _, test := range []struct {
+		pages        int // that come before the merge is given up
+		reply, count string
+	}{{0, "-UNKNOWN", ""}, {1, "-UNKNOWN", "1"}, {2, "1", "1"}} {
+		source, m, emptied := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, us)
+		source.incrementOnce("n", "a")
+		saved, keys, ids := source.pages()
+		m.claimStrays() // so that it merges
+		m.Apply(BeginCopy(1, saved, Rewinds{}))
+		m.Apply(ForeseeIDs(1, ids))
+		for _, page := range []transfer.Page{keys, ids}[:test.pages] {
+			m.Apply(CopyRows(1, page))
+		}
+		m.Apply(AbandonCopy())
+		emptied.copyFrom(t, m)
+		reply, count := emptied.incrementOnce("n", "a"), string(emptied.Record([]byte("n")).Cell("").Value())
+		if !strings.HasPrefix(reply, test.reply) || count != test.count {
+			t.Errorf("after %d pages the repeat gives %q, and leaves the count at %q", test.pages, reply, count)
+		}
 	}
 }
 
@@ -167,6 +177,26 @@ func TestTheLaterUseOfAnIDIsTheOneKept(t *testing.T) {
 		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, []byte("a"))); !bytes.HasSuffix(row, []byte(":2\r\n")) {
 			t.Errorf("region %d holds %q", m.region, row)
 		}
+	}
+}
+
+// This is why an eventual SET waits for its token. A SET k 0 with the token must leave 5 of one history and 8 of
+// the other, and a region that gets a table in place of the stream has nothing by which to tell them apart.
+func TestATableCannotTellHowMuchOfACountATokenNames(t *testing.T) {
+	history := func(named, later string) (token hlc.Vector, rows []byte) {
+		m := servingMachine(t, us)
+		add := func(amount string) hlc.Vector {
+			parsed, _ := command.Parse([][]byte{[]byte("INCRBY"), []byte("k"), []byte(amount)})
+			m.Apply(Write(&command.Request{Command: parsed}))
+			return m.Outcome().Vector
+		}
+		token, _ = add(named), add(later)
+		_, keys, _ := m.pages()
+		return token, keys.Rows
+	}
+	oneToken, oneTable := history("10", "5")
+	if token, table := history("7", "8"); token != oneToken || !bytes.Equal(table, oneTable) || len(table) == 0 {
+		t.Error("the histories can be told apart, so perhaps an eventual SET need not wait")
 	}
 }
 

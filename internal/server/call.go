@@ -43,6 +43,7 @@ type call struct {
 	charged  int
 	gathered int           // the memory charged besides, for the replies to some of several keys
 	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
+	queued   time.Duration // how long it may have been in the socket before that
 	pipeline *pipeline
 	next     *call
 

@@ -198,3 +198,26 @@ func TestConnectionsAreBounded(t *testing.T) {
 	h.eventually("the first has gone", func() bool { return h.connected() == 0 })
 	h.dial().script("PING", "PONG")
 }
+
+// Bare commands run one after another, so the write is not even parsed until the client could have repeated it elsewhere.
+func TestAWriteThatHasWaitedLongBehindOthersIsNotStarted(t *testing.T) {
+	const attempt = time.Second
+	slowReads := func(call Call) {
+		if string(call.Request.Key) == "slow" {
+			time.AfterFunc(2*attempt, func() { describe(call) })
+		} else if !call.Postponed() {
+			describe(call)
+		}
+	}
+	for name, between := range map[string]int{"in hand": 0, "in the socket": 10_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := start(t, Limits{Attempt: attempt}, slowReads).dial()
+			lines := slices.Concat([]string{"GET slow", "CAUSAL…"}, slices.Repeat([]string{"GET k", "CAUSAL…"}, between+1))
+			client.script(append(lines,
+				"CAUSAL - ONCE a INCR k", "(error) OVERLOADED…",
+				"CAUSAL - ONCE a DEL j k", "(error) OVERLOADED…",
+				"CAUSAL - INCR k", "[CAUSAL…")...)
+		})
+	}
+}

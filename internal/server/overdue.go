@@ -9,7 +9,26 @@ import (
 var (
 	errStalledRead  = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
 	errStalledWrite = command.Errorf(command.Unknown, "this node stalled during the write, perhaps on its disk; retry at another with the same ONCE id")
+	errOutwaited    = command.Errorf(command.Overloaded, "the write waited too long behind others on its connection; retry it")
 )
+
+// outwaited reports whether a write with an id has no time left, and otherwise cuts its timeout to what there is.
+// It may have been repeated and answered elsewhere meanwhile, and must not start once that id could be forgotten.
+func (c *call) outwaited(request *command.Request) bool {
+	if len(request.Once) == 0 {
+		return false
+	}
+	p := c.pipeline
+	left := p.server.config.Limits.Attempt - c.queued - (time.Since(p.server.started) - c.readAt)
+	if 0 < left && left < request.Timeout {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		request.Timeout = left
+	}
+	return left <= 0
+}
+
+func (g *gathering) outwaited(part *command.Request) bool { return g.call.outwaited(part) }
 
 // FailOverdue answers the calls that are past their timeouts. It is for when the
 // backend has stalled and cannot, and they hold up every reply behind them.

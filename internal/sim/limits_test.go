@@ -102,7 +102,7 @@ func TestOnceLastsFifteenMinutes(t *testing.T) {
 		repeat("1")
 		s.Sleep(15 * time.Minute)
 		repeat("1")
-		s.Sleep(26 * time.Minute)
+		s.Sleep(30 * time.Minute)
 		repeat("2")
 	})
 }
