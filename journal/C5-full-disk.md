@@ -13,7 +13,7 @@ Deleted spans were compacted away only when more writes came, and a full node ta
 - With half of the reserve gone, a leader leaves other regions' writes in their backlogs. It does not stop sooner, because two regions
   that are full of backlog for each other can free it only by taking some in.
 
-A follower still stores whatever its leader commits, so a disk that is much smaller than its neighbours' can run out. So can one that is copying a table or a snapshot.
+That did not help [a follower with a smaller disk](C5a-smaller-follower.md), or [regions that were all full at once](C5b-all-regions-full.md).
 
 **Tests.** `TestDeletedSpansAreFreedWithNoFurtherWrites`, `TestOtherRegionsWritesWaitWhileADiskIsExhausted` and `TestWhenADiskCountsAsFull`.
 On file systems of 2,600 MiB, filled in a cut, the region took writes again at the first try, 30 s after the heal:

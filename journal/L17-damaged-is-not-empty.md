@@ -17,7 +17,8 @@ Otherwise the group waits. `status` names the node, and `tidemark strike` of it,
 A download now writes its mark last, so that a generation with a mark is whole even when no log says so.
 
 **Tests.** `TestADamagedStateCostsNoWriteInTheLog`, `TestADamagedMachineIsNotHeardFromUntilItIsStruck`, `TestADamagedIdentityFileCostsNoStore`,
-`TestNoDamageLosesAWriteWithoutAStrike` (run once with 300 seeds) and, on real processes, `TestStatusSaysThatAShardWaitsForDamagedData`. The mutants are `damaged-heard`, `damaged-forgotten`, `damaged-checkpoint` and `damaged-earlier`.
+`TestNoDamageLosesAWriteWithoutAStrike` (run once with 300 seeds), `TestNoDamageInAMoveLosesAWriteWithoutAStrike` (likewise), `TestAMachineThatAShardMovedToKeepsItsStateWhenItsLogIsDamaged`
+and, on real processes, `TestStatusSaysThatAShardWaitsForDamagedData`. The mutants are `damaged-heard`, `damaged-forgotten`, `damaged-checkpoint` and `damaged-earlier`.
 
 **Cost.** A group that has a damaged member and needs rule 3 now waits for an operator, unless the member can mend itself. With one machine
 to a region that is so for any damaged store. The data folder's format is 5, answers have one more field, and there are two new messages.

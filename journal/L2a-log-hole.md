@@ -8,8 +8,7 @@ With an earlier one removed or emptied, it opened with its last write and withou
 **Fix.** Each log has a receipt too, which is completed when the log is closed and removed before the log is deleted or reused.
 A receipt with no log, or a log that does not match, is damage.
 
-The newest log of a process that was killed can still lose its end unnoticed by the store. That leaves no hole: the store has gone back,
-as a restored disk has, and the memento and the rules of recovery deal with that.
+That left out the newest log of a process that was killed, which is [L2b](L2b-newest-log.md).
 
 **Test.** `TestAHarmedWriteAheadLogLeavesNoHole`, which failed for both stores before; the mutant is `log-receipt`.
 

@@ -5,7 +5,7 @@
 **Cause.** The restore waited for one replica of each shard in each region. But clients come with no tokens and the agreed state has no restored key, so nothing else keeps a replica that lags from answering.
 
 **Fix.** The restore ends by asking every node for its own map, and waiting until each shard that it believes it holds has everything. It goes round again if it learns of a later map, so moves and new machines count too.
-A node that refuses the connection is excused, since a new process serves nothing until it has caught up; a firewall that rejects the operator's connections to a running node would fool this.
+At first a node that refused the connection was excused, which was [L5a](L5a-refused-connection.md).
 A machine that is off cannot be told from one that is paused, so the operator names it with `--stopped`.
 
 **Tests.** `TestRestoreDoesNotSucceedWhileARunningNodeLacksIt` on real processes, and `TestARestoreWaitsForEveryNodeThatBelievesItHoldsAShard`, with the mutant `restore-stragglers`.

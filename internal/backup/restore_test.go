@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/backup/service"
@@ -41,5 +42,25 @@ func TestARestoreWaitsForEveryNodeThatBelievesItHoldsAShard(t *testing.T) {
 	err := cluster.awaitEveryCopy(t.Context(), hlc.Vector{})
 	if slices.Sort(settled); err != nil || !slices.Equal(slices.Compact(settled), []string{"eu", "new", "us"}) {
 		t.Errorf("it waited for %v: %v", settled, err)
+	}
+}
+
+// A firewall that cuts a running node off may reject connections, just as a machine with no process does.
+func TestARestoreWaitsForANodeThatRefusesConnections(t *testing.T) {
+	nodes := []topology.Node{{Name: "us", ClientAddress: "us"}, {Name: "eu", Region: 1, ClientAddress: "eu"}, {Name: "ap", Region: 2, ClientAddress: "ap"}}
+	layout := topology.New([...]string{"us", "eu", "ap"}, 1, nodes, 1)
+	refusals, settled := 0, false
+	cluster := Cluster{layout: *layout, Stopped: []string{"us", "eu"}}
+	cluster.Call = func(_ context.Context, _ string, words ...string) (resp.Value, error) {
+		if refusals++; refusals <= 2 {
+			return resp.Value{}, syscall.ECONNREFUSED
+		}
+		settled = settled || service.Verb(words[2]) == service.Settle
+		var reply service.Message
+		reply.Data, _ = json.Marshal(layout)
+		return resp.Value{Bytes: []byte(reply.Encode())}, nil
+	}
+	if err := cluster.awaitEveryCopy(t.Context(), hlc.Vector{}); err != nil || !settled {
+		t.Errorf("the restore ended before the node had it all: %v", err)
 	}
 }

@@ -80,6 +80,18 @@ func Load(store disk.Reader, given *topology.Map) (*topology.Map, error) {
 	return stored, nil
 }
 
+// StruckMeanwhile reports whether a map that Load returned takes from a node a copy that was struck, and the map in its
+// store does not. The node then had that map from its peers as it started, and has yet to set the copy aside.
+func StruckMeanwhile(store disk.Reader, loaded *topology.Map, self topology.NodeID) bool {
+	var known uint64
+	if row, found := store.Get(rowKey); found {
+		if stored := decode(row, loaded); stored != nil && int(self) < len(stored.Nodes) {
+			known = stored.Nodes[self].Struck
+		}
+	}
+	return loaded.Nodes[self].Struck > known
+}
+
 // decode returns nil unless encoded is a map of the same cluster as known.
 func decode(encoded []byte, known *topology.Map) *topology.Map {
 	decoded := topology.Decode(encoded)

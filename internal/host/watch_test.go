@@ -35,3 +35,17 @@ func TestOtherRegionsWritesStopAfterTheNodesOwn(t *testing.T) {
 		}
 	}
 }
+
+// Other regions' backlogs once took the room that a compaction needed. It then took the last bytes, and the log waited behind it for good.
+func TestOtherRegionsWritesLeaveRoomForACompaction(t *testing.T) {
+	const mib, log = 1 << 20, 334 << 20
+	for _, total := range [...]int64{1500 * mib, 4000 * mib, 7000 * mib, 100_000 * mib} {
+		usage := diskUsage{totalBytes: total, storedBytes: log, freeBytes: total - log}
+		for !usage.exhausted() {
+			usage.stateBytes, usage.storedBytes, usage.freeBytes = usage.stateBytes+mib, usage.storedBytes+mib, usage.freeBytes-mib
+		}
+		if needed := min(usage.stateBytes, compactionBytes); usage.freeBytes+2*mib < needed {
+			t.Errorf("on a disk of %d MiB they stop with %d MiB free, and a compaction may need %d", total/mib, usage.freeBytes/mib, needed/mib)
+		}
+	}
+}

@@ -126,6 +126,15 @@ func TestOnlyAnOutnumberedNodeIsForeign(t *testing.T) {
 	}
 }
 
+// An earlier release's init checks nothing, and can ask this release's nodes.
+func TestANodeChecksTheCopiesOfTheClusterThatItIsAskedToFound(t *testing.T) {
+	settings, keepers := startKeepers(t)
+	answer := ask(t.Context(), transport.DialTCP, settings.Nodes[0], question{Found: settings.NewMap()})
+	if !strings.Contains(fmt.Sprint(answer.err), "from one disk") || keepers[0].Current() != nil {
+		t.Errorf("a founder that did not ask for a trial got %v", answer.err)
+	}
+}
+
 func TestOnlyATrialAcknowledgesFromOneDiskAndNoClusterFromOneRegion(t *testing.T) {
 	unreachable := func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("unreachable") }
 	const accepted = "must be running" // which is checked next

@@ -46,7 +46,7 @@ func TestOnlyAMemberIsToldMoreThanTheID(t *testing.T) {
 
 func TestOnlyTheOperatorFoundsAndNeverSeesTheSecrets(t *testing.T) {
 	settings, keepers := startKeepers(t)
-	asked, _ := json.Marshal(question{Found: settings.NewMap()})
+	asked, _ := json.Marshal(question{Found: settings.NewMap(), Trial: true})
 	if _, err := keepers[0].Answer(certificate.Node("ap"), asked); err == nil || keepers[0].Current() != nil {
 		t.Fatal("a node's certificate founded a cluster")
 	}

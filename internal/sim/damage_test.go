@@ -164,3 +164,67 @@ func TestNoDamageLosesAWriteWithoutAStrike(t *testing.T) {
 		s.Tracef("script", "struck: %v", struck)
 	})
 }
+
+// The damage comes at any step of a move or after it, to any of the region's machines. The region is cut off
+// just before its last writes, so that only its own disks have those. No disk is emptied.
+func TestNoDamageInAMoveLosesAWriteWithoutAStrike(t *testing.T) {
+	stageWith(t, 6, func(shape *Shape) { withASpare(shape); shape.Limits.CheckpointInterval = 300 * time.Millisecond }, func(s scene) {
+		var acknowledged []string
+		write := func() {
+			for range 4 {
+				if key := fmt.Sprint("k", len(acknowledged), "-", s.Now()); s.visit(us).ask(causal, "SET "+key+" kept") == "OK" {
+					acknowledged = append(acknowledged, key)
+				}
+				s.Sleep(s.Between(0, 150*time.Millisecond))
+			}
+		}
+		write()
+		s.drain(pick(s.Random, s.roster(0, us)...))
+		s.Sleep(s.Between(0, 2*time.Second))
+		heal := s.isolate(s.in(us)...)
+		for range 2 {
+			write()
+			for _, machine := range s.shuffled(s.in(us))[:1+s.Random.IntN(3)] {
+				pick(s.Random, machine.DamageState, machine.DamageLog, machine.Kill, machine.Crash)()
+				s.After(s.Between(0, time.Second), machine.Start)
+			}
+			s.Sleep(s.Between(time.Second, 2*time.Second))
+		}
+		heal()
+		struck := false
+		for range 3 {
+			s.Sleep(5 * time.Second)
+			for _, machine := range s.in(us) {
+				machine.Visit(func(n *node.Node) { struck = n.GiveUpDamaged() || struck })
+			}
+		}
+		s.awaitMove()
+		for _, key := range acknowledged {
+			if !struck {
+				s.settlesOn("GET "+key, "kept")
+			}
+		}
+	})
+}
+
+// The lost log store had the map that gave this machine the shard. It must not take its sound state for the remains of one that has left.
+func TestAMachineThatAShardMovedToKeepsItsStateWhenItsLogIsDamaged(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) { withASpare(shape); shape.Limits.CheckpointInterval = time.Second }, func(s scene) {
+		region := s.in(us)
+		stale, emptied, leaver, keeper := region[0], region[1], region[2], region[3]
+		s.drain(leaver)
+		s.awaitMove()
+		heal := s.isolate(region...)
+		stale.Kill()
+		s.Sleep(time.Second)
+		s.visitAt(keeper).gets(causal, "SET k last", "OK")
+		s.Sleep(2 * s.Limits.CheckpointInterval)
+		emptied.ReplaceDisk(world.EmptyImage())
+		keeper.DamageLog()
+		restart(keeper, stale, emptied)
+		heal()
+		s.expectWaitFor(keeper, stale)
+		s.giveUpDamaged(keeper)
+		s.settlesOn("GET k", "last")
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 )
 
@@ -58,5 +59,23 @@ func TestOtherRegionsWritesWaitWhileADiskIsExhausted(t *testing.T) {
 		shopper.gets(strong, "INCR n", "1")
 		exhaust(false)
 		s.settlesOn("GET last", "arrived")
+	})
+}
+
+// Only a leader looks at its room. A real follower goes on to its last byte, and can then free nothing.
+func TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom(t *testing.T) {
+	known.Bug(t, "C5a", "a follower with no room took")
+	const values, valueBytes = 40, 50 << 10
+	stageWith(t, 1, briefCheckpoints, func(s scene) {
+		leader, follower, _ := s.cast(ap)
+		follower.SetDiskFull(true)
+		follower.Visit(func(n *node.Node) { n.SetDiskExhausted(true) })
+		shopper, before := s.visitAt(leader), follower.LogBytes()+follower.StateBytes()
+		for number := range values {
+			shopper.gets(causal, fmt.Sprint("SET photo", number, " ", strings.Repeat("x", valueBytes)), "OK")
+		}
+		s.Sleep(5 * time.Second)
+		grown := follower.LogBytes() + follower.StateBytes() - before
+		s.expect(grown < values*valueBytes/4, "a follower with no room took %d KiB more", grown>>10)
 	})
 }

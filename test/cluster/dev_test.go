@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net"
@@ -132,6 +134,9 @@ func TestStartTakesWhateverTheFolderHolds(t *testing.T) {
 		{"damaged-log", func() error { return garble(victim.Data, "stores/log/MANIFEST-*") }},
 		{"missing-log", func() error { return os.RemoveAll(filepath.Join(victim.Data, "stores/log")) }},
 		{"damaged-identity", func() error { return garble(victim.Data, "identity.json") }},
+		{"damaged-identities", func() error {
+			return errors.Join(garble(victim.Data, "identity.json"), garble(victim.Data, "stores/identity.json"))
+		}},
 	} {
 		cluster.fault("kill eu-2")
 		if pid := cluster.node("eu-2").PID; pid != 0 {
@@ -144,9 +149,9 @@ func TestStartTakesWhateverTheFolderHolds(t *testing.T) {
 		cluster.awaitHealthy()
 		await(t, victim.Addr, "EVENTUAL - GET latest", step.name)
 	}
-	if aside, _ := filepath.Glob(filepath.Join(victim.Data, "damaged-*", "*")); !slices.Equal(aside,
-		[]string{filepath.Join(victim.Data, "damaged-1", "state"), filepath.Join(victim.Data, "damaged-2", "log")}) {
-		t.Errorf("what was set aside is %v, want the two damaged stores and nothing else", aside)
+	want := []string{"damaged-1/state", "damaged-2/log", "damaged-3/identity.json", "damaged-3/log", "damaged-3/state"}
+	if aside, _ := fs.Glob(os.DirFS(victim.Data), "damaged-*/*"); !slices.Equal(aside, want) {
+		t.Errorf("what was set aside is %v, want %v", aside, want)
 	}
 
 	// A death that dev did not cause is listed too, and is not undone.

@@ -90,6 +90,7 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	fails(t, "ap-1:", "init", "--trial", "--config", m.config)
 	m.start("ap-1")
 	m.awaitUnfounded(machineNames...)
+	fails(t, "--trial", "init", "--config", m.config)
 	succeeds(t, "init", "--trial", "--config", m.config)
 	fails(t, "already belongs", "init", "--trial", "--config", m.config)
 	if report := eventuallySucceeds(t, "status", "--config", m.config); !strings.Contains(report, "only for trying things out") {

@@ -79,10 +79,15 @@ func (m *secureMachines) awaitAt(name string, entry login.Login, command, want s
 	})
 }
 
-func (m *secureMachines) found() {
+func (m *secureMachines) found() { m.foundWith("--trial") }
+
+func (m *secureMachines) foundWith(flags ...string) {
 	m.start(machineNames...)
 	m.await(m.login("ann"), "PING", "this node is empty")
-	eventually(m.t, func() error { _, err := tidemark(m.t, "init", "--trial", "--config", m.config); return err })
+	eventually(m.t, func() error {
+		_, err := tidemark(m.t, append([]string{"init", "--config", m.config}, flags...)...)
+		return err
+	})
 	m.await(m.login("shop"), "STRONG - SET cart:ann teapot", "OK")
 }
 

@@ -18,11 +18,13 @@ import (
 // later, but still replays its newest write-ahead log. It also replays whichever of those logs it finds, and takes
 // one that ends between two records for whole. Either way the store would have a hole in the middle of its history.
 //
-// So each of these files has a receipt beside it, for as much of it as is known to be on the disk: a manifest's is
-// renewed at each sync, and a log's when it is closed. A receipt never comes before its file or outlasts it, whenever
-// the power fails. One that is itself missing or torn says nothing.
+// Near the end of the newest log it takes a bad record for a torn one too, and drops the sound ones after it.
 //
-// The newest log can still lose its end unnoticed. The store has then gone back, with no hole, as a restored disk has.
+// So each of these files has a receipt beside it, which is renewed at each sync, for as much of it as is known to be on the disk.
+// A receipt never comes before its file or outlasts it, whenever the power fails. One that is itself missing or torn says nothing.
+//
+// A log's receipt is synced only when the log is closed, or every commit would take two syncs. So after a loss of power
+// it may not cover the last seconds. Harm to those makes the store go back, with no hole, as a restored disk does.
 const (
 	manifestPrefix = "MANIFEST-"
 	logSuffix      = ".log"
@@ -84,7 +86,7 @@ func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, ope
 	}
 	// This also keeps the marker of a new manifest from reaching the disk before the manifest's own name.
 	err = r.syncFolder(name)
-	opened := &receiptedFile{File: file, atEachSync: r.isManifest(name)}
+	opened := &receiptedFile{File: file, syncsReceipt: r.isManifest(name)}
 	if err == nil {
 		opened.receipt, err = r.FS.Create(r.receiptOf(name), category)
 	}
@@ -189,9 +191,9 @@ func (r receiptFS) Unwrap() vfs.FS { return r.FS }
 // receiptedFile is written from its start, in order.
 type receiptedFile struct {
 	vfs.File
-	receipt    vfs.File
-	written    receipt
-	atEachSync bool
+	receipt      vfs.File
+	written      receipt
+	syncsReceipt bool // at each sync of the file, and not only when it is closed
 }
 
 func (f *receiptedFile) Write(content []byte) (int, error) {
@@ -199,24 +201,20 @@ func (f *receiptedFile) Write(content []byte) (int, error) {
 	return f.File.Write(content)
 }
 
-func (f *receiptedFile) Sync() error {
-	if err := f.File.Sync(); err != nil || !f.atEachSync {
+func (f *receiptedFile) Sync() error     { return f.renewAfter(f.File.Sync, f.syncsReceipt) }
+func (f *receiptedFile) SyncData() error { return f.renewAfter(f.File.SyncData, f.syncsReceipt) }
+
+func (f *receiptedFile) renewAfter(syncFile func() error, durably bool) error {
+	if err := syncFile(); err != nil {
 		return err
 	}
-	return f.renew()
-}
-
-func (f *receiptedFile) renew() error {
-	if err := f.written.save(f.receipt); err != nil {
+	if err := f.written.save(f.receipt); err != nil || !durably {
 		return err
 	}
 	return f.receipt.Sync()
 }
 
 func (f *receiptedFile) Close() error {
-	err := f.File.SyncData()
-	if err == nil {
-		err = f.renew()
-	}
+	err := f.renewAfter(f.File.SyncData, true)
 	return errors.Join(err, f.File.Close(), f.receipt.Close())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // Image is the durable content of a machine's two stores at one moment.
@@ -16,6 +17,8 @@ type Image struct {
 	log, state *memory.Store
 	takenAt    time.Duration
 	logLost    bool
+	// besideIdentity is the map that a host keeps outside its stores. Nil stands for the founding one.
+	besideIdentity *topology.Map
 }
 
 // EmptyImage returns a new disk.
@@ -31,7 +34,6 @@ type drive struct {
 	scanned         int // bytes of rows
 }
 
-// mount gives a drive that shows its writes either as early or as late as a store may.
 // Contains reports whether some row of either store has the text in it.
 func (i Image) Contains(text string) (found bool) {
 	for _, store := range [...]*memory.Store{i.log, i.state} {
@@ -43,6 +45,7 @@ func (i Image) Contains(text string) (found bool) {
 	return found
 }
 
+// mount gives a drive that shows its writes either as early or as late as a store may.
 func (b *boot) mount(image *memory.Store) *drive {
 	store := image.Image(0)
 	if b.lateReads {
@@ -130,7 +133,7 @@ func (m *Machine) Backup() Image {
 	if m.boot == nil {
 		return m.image
 	}
-	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost}
+	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost, m.boot.besideIdentity}
 }
 
 // ReplaceDisk gives the machine another disk, after cutting its power if its node is running.
