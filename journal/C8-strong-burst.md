@@ -5,7 +5,7 @@
 **Cause.** Each was priced while the thread was empty. After each, the node compared the whole thread with the region's copy.
 
 **Fix.** The calls on a collection of over 64 elements wait for the end of the entry, and share one comparison. A round of the sweep,
-which compares too, now ends after 16 MiB of keys; that part has no test.
+which compares too, now ends after 16 MiB of keys ([C3a](C3a-work-that-was-not-counted.md)).
 
 **Test.** `TestABurstOfStrongWritesToOneThreadIsNotQuadratic`. On a real secure cluster, another user's longest wait was 0.2 s.
 

@@ -70,6 +70,23 @@ func TestCellsFormALattice(t *testing.T) {
 	}
 }
 
+// The copy that gets it has what was held, or has collected that if it was a tombstone.
+func TestANarrowedCellMergesAsTheWholeWould(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		cells := history(random)
+		for range 200 {
+			held, part := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
+			whole := held.Merge(part)
+			narrowed := whole.NarrowedTo(part)
+			readsAlike := narrowed.Live() == whole.Live() && bytes.Equal(narrowed.Value(), whole.Value())
+			if narrowed.Size() > part.Size() || !equal(held.Merge(narrowed), whole) || held.Tombstone() && !readsAlike {
+				t.Fatalf("seed %d: %+v and %+v give %+v", seed, held, part, narrowed)
+			}
+		}
+	}
+}
+
 func TestConcurrentWrites(t *testing.T) {
 	us := func(stamp hlc.Timestamp) cell.Author { return cell.Author{Origin: 0, Stamp: stamp} }
 	eu := func(stamp hlc.Timestamp) cell.Author { return cell.Author{Origin: 1, Stamp: stamp} }

@@ -17,7 +17,7 @@ const (
 	// command, and a stream's batch, which is a chunk and one more record.
 	MaxLoggedBytes = MaxDeltaBytes + MaxCommandBytes + wrappingBytes
 	// MaxFrameBytes bounds a frame between nodes. The largest are a proposal, which is a chunk and one more
-	// command, and a page of a snapshot, which is four chunks and one more row. No row is larger than a command.
+	// command, and a stream's batch. A snapshot's large rows go in pieces.
 	MaxFrameBytes = MaxLoggedBytes + wrappingBytes
 
 	// wrappingBytes is room for what travels beside the one large thing: headers, ids, and the small things before it.

@@ -117,7 +117,7 @@ func (g *Group) discard(generation disk.Space) {
 
 func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 	d := g.download
-	if d == nil || !d.pull.Accept(page) {
+	if d == nil || !d.pull.Accept(&page) {
 		return
 	}
 	snapshot, err := decodeMark(page.Header)

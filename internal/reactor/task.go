@@ -21,6 +21,7 @@ type task struct {
 	yield func(stop) bool
 	aside bool
 	read  int // bytes, in this round
+	turns uint64
 }
 
 // The states of a task.
@@ -84,7 +85,7 @@ func (t *task) sleep() {
 
 func (t *task) pause(why stop) {
 	t.yield(why)
-	t.aside, t.read = false, 0
+	t.aside, t.read, t.turns = false, 0, t.turns+1
 }
 
 func (t *task) stepBack() {

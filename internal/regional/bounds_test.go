@@ -55,10 +55,14 @@ func TestDeletingACartThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
 	origin.beginEntry()
 	origin.do(t, "HDEL", "cart", name(0)[1:])
 	origin.beginEntry()
+	tap := origin.OpenTap(command.MaxLoggedBytes) // as a backup does
 	if reply := origin.do(t, "DEL", "cart").Reply; string(reply) != ":1\r\n" {
 		t.Fatalf("at the bound, DEL got %q", reply)
 	}
-	ship(t, origin, other)
+	if origin.CloseTap(tap); tap.err != nil {
+		t.Errorf("a backup that was under way would fail: %v", tap.err)
+	}
+	ship(t, origin.restarted(t), other) // from the disk
 	origin.Graves(func(grave Grave) bool {
 		if size := table.SizeOf(grave.Delta.Parts...); size > command.MaxCommandBytes {
 			t.Fatalf("a burial would take %d bytes", size)
@@ -81,6 +85,9 @@ func TestAPublicationTooLargeForOneRecordStopsNoStream(t *testing.T) {
 	origin.Apply(Publication{Delta: published}.Encode())
 	ship(t, origin, other)
 	for other.Apply(Cover(0, origin.Closed())); other.Awaits(origin.Closed()); {
+		if fields := other.Record(published.Key).LiveFields(); 0 < fields && fields < len(published.Parts) {
+			t.Errorf("another region shows %d of the %d fields of one publication", fields, len(published.Parts))
+		}
 		other.beginEntry()
 	}
 	if fields := other.Record(published.Key).LiveFields(); fields != len(published.Parts) {

@@ -223,3 +223,55 @@ func TestATableDoesNotServeUntilTheStreamsHaveBeenReplayedOverItsCopy(t *testing
 		}
 	}
 }
+
+// Each row takes the place of a large value, which has to be read first.
+func TestAPageOfSmallRowsThatReplaceLargeValuesIsCopiedOverSeveralEntries(t *testing.T) {
+	const keys = 50
+	m, source := servingMachine(t, us), servingMachine(t, eu)
+	m.each(t, keys, func(key string) []string { return []string{"SET", key, largestValue} })
+	source.Apply(Cover(m.clock, hlc.Vector{}))
+	source.each(t, keys, func(key string) []string { return []string{"SET", key, "small"} })
+	m = m.restarted(t)
+	m.queues[us].Trim(m.clock) // so that it must merge the rows, and cannot start afresh
+	header, rows := source.image()
+	m.beginEntry()
+	m.Apply(BeginCopy(1, header, Rewinds{}))
+	if m.Apply(CopyRows(1, transfer.Page{Rows: rows})); m.cache.Loaded() > table.EntryEffort+command.MaxValueBytes {
+		t.Errorf("one entry read %d MiB", m.cache.Loaded()>>20)
+	}
+}
+
+// The copy's past is far ahead, so its stand-in may have to answer for as long as a cut lasts.
+func TestAStandInAnswersTheTokensThatItsTableGaveOut(t *testing.T) {
+	const keys = 50
+	m, writer, source := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+	writer.each(t, keys, func(key string) []string { return []string{"SET", key, largestValue} })
+	source.Apply(Receive(writer.batchFor(source)))
+	for source.Apply(Cover(0, writer.Closed())); source.Revealing(); {
+		source.beginEntry()
+	}
+	source.increment(t, "ahead", hlc.Vector{})
+	header, rows := source.image()
+
+	m.Apply(BeginCopy(1, header, Rewinds{}))
+	for m.Apply(CopyRows(1, transfer.Page{Rows: rows, Next: []byte{0xff}})); m.Outcome().Deferred; {
+		m.beginEntry()
+		m.Apply(CopyRows(1, transfer.Page{Rows: rows, Next: []byte{0xff}}))
+	}
+	m.beginEntry()
+	m.Apply(Receive(writer.batchFor(m)))
+	m.Apply(Cover(0, writer.Closed()))
+	token := m.Record([]byte("0")).Vector()
+	if token[eu] == 0 || !m.Revealing() {
+		t.Fatal("the writes were not revealed in part")
+	}
+	for m.Apply(CopyRows(1, transfer.Page{})); m.Outcome().Deferred; m.Apply(CopyRows(1, transfer.Page{})) {
+		m.beginEntry()
+	}
+	for m.Revealing() {
+		m.beginEntry()
+	}
+	if !m.StandsIn() || !m.Serving() || !m.Shows([]byte("0"), token) {
+		t.Errorf("StandsIn is %v, Serving %v, and the token is answered: %v", m.StandsIn(), m.Serving(), m.Shows([]byte("0"), token))
+	}
+}

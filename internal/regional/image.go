@@ -114,7 +114,7 @@ func (m *Machine) Visible() hlc.Vector { return m.shown(m.region) }
 func (h *header) shown(region hlc.Region) hlc.Vector {
 	shown := h.visible.Meet(h.admitted)
 	if h.standIn.active {
-		shown = h.visible.Meet(h.standIn.admitted)
+		shown = h.visible.Meet(h.standIn.frontier)
 	}
 	shown[region] = h.visible[region]
 	return shown

@@ -19,14 +19,13 @@ type standIn struct {
 	active bool
 	number uint64 // of its table
 	// These are as in header, when it was replaced.
-	frontier, admitted, collected hlc.Vector
+	frontier, collected hlc.Vector
 }
 
 func (s *standIn) encode(w *wire.Writer) {
 	if w.Bool(s.active); s.active {
 		w.Uint(s.number)
 		w.Vector(s.frontier)
-		w.Vector(s.admitted)
 		w.Vector(s.collected)
 	}
 }
@@ -35,7 +34,7 @@ func decodeStandIn(r *wire.Reader) standIn {
 	if !r.Bool() {
 		return standIn{}
 	}
-	return standIn{true, r.Uint(), r.Vector(), r.Vector(), r.Vector()}
+	return standIn{true, r.Uint(), r.Vector(), r.Vector()}
 }
 
 // StandsIn reports whether an old table answers for a copy that cannot yet.
@@ -78,7 +77,7 @@ func (m *Machine) setAside(serving bool) {
 		m.retire(m.table, m.tableNumber)
 		return
 	}
-	m.old, m.standIn = m.table, standIn{true, m.tableNumber, m.frontier, m.admitted, m.table.Collected}
+	m.old, m.standIn = m.table, standIn{true, m.tableNumber, m.frontier, m.table.Collected}
 }
 
 func (m *Machine) openStandIn() {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,5 +129,34 @@ func TestAClientIsReadFromWhileItsRepliesWait(t *testing.T) {
 	for sent := 1; sent <= count; sent++ {
 		client.send("CAUSAL - SET k v")
 		h.eventually("a later command is started", func() bool { return len(written) == sent })
+	}
+}
+
+// laboriousSocket yields a byte at a time and takes a turn's time over each, as TLS does when KeyUpdate messages come between the records.
+type laboriousSocket struct {
+	net.Conn
+	turn, reads uint64
+	mostInTurn  *atomic.Uint64
+}
+
+func (s *laboriousSocket) NetConn() net.Conn { return s.Conn }
+
+func (s *laboriousSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer[:1])
+	if turn := reactor.Beneath(s).Turns(); turn != s.turn {
+		s.turn, s.reads = turn, 0
+	}
+	s.reads++
+	s.mostInTurn.Store(max(s.mostInTurn.Load(), s.reads))
+	time.Sleep(2 * roundTime)
+	return count, err
+}
+
+func TestInputThatIsSlowToDecryptEndsItsTurn(t *testing.T) {
+	var mostInTurn atomic.Uint64
+	p := start(t, Limits{}, describe).dialWrapped(func(socket net.Conn) net.Conn { return &laboriousSocket{Conn: socket, mostInTurn: &mostInTurn} })
+	p.Write([]byte(strings.Repeat("\n", 40) + "PING\r\n"))
+	if p.expect("PONG"); mostInTurn.Load() > 2 {
+		t.Errorf("one turn had %d slow reads", mostInTurn.Load())
 	}
 }

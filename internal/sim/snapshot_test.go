@@ -49,3 +49,33 @@ func TestASnapshotOutlastsAShortSilence(t *testing.T) {
 		s.expect(installs(3*time.Second), "the snapshot began again")
 	})
 }
+
+// A deletion is one record of its stream, and so one row, which a cut keeps in every snapshot. The
+// links take as long over this one as those of a gigabit would over the deletion of a cart that four logs filled.
+func TestASnapshotWithALargeRecordGetsThrough(t *testing.T) {
+	const fields, fieldBytes = 2000, 1000
+	stageWith(t, 1, func(shape *Shape) {
+		sized(3, 1)(shape)
+		shape.Limits.ChunkBytes, shape.Limits.LogBytes, shape.Limits.CheckpointInterval = 8<<10, 1000, 100*time.Millisecond
+	}, func(s scene) {
+		leader, laggard, _ := s.cast(us)
+		words := []string{"HSET", "cart"}
+		for field := range fields {
+			words = append(words, fmt.Sprintf("%0*d", fieldBytes, field), "")
+		}
+		s.raw(leader, command.Causal, words...)
+		s.Sleep(5 * time.Second)
+		defer s.isolate(s.in(us)...)()
+		heal := s.isolate(laggard)
+		s.raw(leader, command.Causal, "DEL", "cart")
+		for range 30 {
+			s.raw(leader, command.Causal, "SET", "other", strings.Repeat("v", 1000))
+			s.Sleep(100 * time.Millisecond)
+		}
+		s.Network.BytesPerSecond = fields * fieldBytes * 125_000_000 / command.MaxDeltaBytes
+		heal()
+		installed := s.Until(time.Minute, func() bool { return laggard.Status().Counters["snapshots installed"] > 0 })
+		s.expect(installed, "no snapshot has been installed")
+		s.Network.BytesPerSecond = 0
+	})
+}

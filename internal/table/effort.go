@@ -35,3 +35,14 @@ func (e *Effort) Add(r *Record) {
 
 // Spent reports whether the entry has done its share.
 func (e *Effort) Spent() bool { return e.bytes >= EntryEffort }
+
+func (h *head) effortToScan() int { return rowEffort*h.elementCount + h.liveBytes + h.deadBytes }
+
+// EffortToCompare returns what Beyond would read of two records, counted in the same way.
+func (r *Record) EffortToCompare(other *Record) int {
+	effort := r.value.Size() + other.value.Size()
+	if !r.SameElements(other) {
+		effort += r.effortToScan() + other.effortToScan()
+	}
+	return effort
+}

@@ -1,12 +1,15 @@
 package transfer_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -22,9 +25,17 @@ type countedView struct {
 
 func (v countedView) Close() { *v.open-- }
 
+// valueOf gives the first and the last row of each hundred a value that must go in pieces.
+func valueOf(name string) []byte {
+	if strings.HasSuffix(name, "00") || strings.HasSuffix(name, "99") {
+		return []byte(strings.Repeat(name, 5000))
+	}
+	return []byte("value")
+}
+
 func put(store *memory.Store, key string) {
 	batch := new(disk.Batch)
-	batch.Put([]byte(key), []byte("value"))
+	batch.Put([]byte(key), valueOf(key[1:]))
 	store.Write(batch, nil)
 }
 
@@ -48,8 +59,12 @@ func TestACopyIsExactDespiteLossRepeatsAndLaterWrites(t *testing.T) {
 	var pull *transfer.Pull
 	done := false
 	receive := func(r *wire.Reader) {
-		if page := transfer.DecodePage(r); pull.Accept(page) {
-			transfer.EachRow(page.Rows, func(name, _ []byte) { got = append(got, string(name)) })
+		if page := transfer.DecodePage(r); pull.Accept(&page) {
+			transfer.EachRow(page.Rows, func(name, value []byte) {
+				if got = append(got, string(name)); !slices.Equal(value, valueOf(string(name))) {
+					t.Errorf("row %s has another value", name)
+				}
+			})
 			if put(store, "blater"); len(page.Next) > 0 {
 				pull.Continue()
 			}
@@ -115,13 +130,13 @@ func TestPagesOfTwoMomentsAreNotMixed(t *testing.T) {
 		}
 	}
 	pull := transfer.Start(2, clock, serve)
-	if !pull.Accept(latest) {
+	if !pull.Accept(&latest) {
 		t.Fatal("the first page was refused")
 	}
 	// The opening requests of an earlier copy, and then of this one, come again.
 	serve(transfer.Request{Session: 1, Opens: true})
 	serve(transfer.Request{Session: 2, Opens: true})
-	if pull.Continue(); pull.Accept(latest) || pull.Tick() {
+	if pull.Continue(); pull.Accept(&latest) || pull.Tick() {
 		t.Error("the copy goes on with a page of another moment")
 	}
 }
@@ -181,7 +196,7 @@ func TestACopyOutlastsAStallAtEitherEndButNotAHang(t *testing.T) {
 				readAt = now + row.source
 			}
 			for ; len(pages) > 0; pages = pages[1:] {
-				if pull.Accept(pages[0]) {
+				if pull.Accept(&pages[0]) {
 					ended, writing, writtenAt = len(pages[0].Next) == 0, true, now+row.receiver
 				}
 			}
@@ -193,5 +208,40 @@ func TestACopyOutlastsAStallAtEitherEndButNotAHang(t *testing.T) {
 		if ended != row.ends {
 			t.Errorf("when %s, the copy has ended after %v: %v", name, clock.Elapsed(), ended)
 		}
+	}
+}
+
+func TestTheLargestRowGoesInSmallFrames(t *testing.T) {
+	const pageBytes = 1 << 20
+	store, clock, batch, row := memory.New(), new(hlc.Clock), new(disk.Batch), make([]byte, command.MaxLoggedBytes)
+	rand.NewChaCha8([32]byte{}).Read(row)
+	batch.Put([]byte("b1"), row)
+	store.Write(batch, nil)
+	var latest transfer.Page
+	source := transfer.Source{
+		Clock: clock, Store: store, PageBytes: pageBytes, Send: func(_ topology.NodeID, page transfer.Page) { latest = page },
+		Freeze: func(ready func(transfer.Frozen)) { ready(transfer.Frozen{View: store.Freeze(), Prefix: []byte("b")}) },
+	}
+	pull := transfer.Start(1, clock, func(request transfer.Request) {
+		for source.Serve(0, request); store.Unsynced() > 0; {
+			store.Sync(1)
+		}
+	})
+	for range len(row) / pageBytes {
+		page := latest
+		if len(page.Rows) > 4*pageBytes {
+			t.Fatalf("a frame has %d MiB", len(page.Rows)>>20)
+		}
+		if pull.Accept(&page) {
+			transfer.EachRow(page.Rows, func(_, value []byte) {
+				if bytes.Equal(value, row) {
+					row = nil
+				}
+			})
+			break
+		}
+	}
+	if row != nil {
+		t.Error("the row did not arrive as it was")
 	}
 }
