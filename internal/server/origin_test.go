@@ -67,6 +67,23 @@ func TestAnOpenSessionKeepsNoForgedTokenAlive(t *testing.T) {
 	thief.script("MERGETOKENS "+thief.read(), "(error) BADTOKEN…", "SET k v", "(error) BADTOKEN…", "RESET", "RESET", "GET k", "CAUSAL k…")
 }
 
+// The second token is of the new key, and from a region whose clocks are fast.
+func TestASessionThatIdledThroughARetirementTakesAnHonestToken(t *testing.T) {
+	h, rotate, retire := startWithOwnKeys(t)
+	at := func(when time.Time) string {
+		return string(h.config.Tokens.Append(nil, command.Past{Vector: hlc.Vector{hlc.At(when)}}))
+	}
+	p := h.dial()
+	p.script("SESSION "+at(time.Now()), "OK")
+	rotate()
+	retire()
+	p.script("SESSION "+at(time.Now().Add(time.Hour)), "OK", "GET k", "CAUSAL k…")
+	p.send("SESSION")
+	if _, err := h.config.Tokens.Parse([]byte(p.read())); err != nil {
+		t.Errorf("the session's token gets %v", err)
+	}
+}
+
 func startWithOwnKeys(t *testing.T) (h *harness, rotate, retire func()) {
 	keys := topology.FirstTokenKeys(topology.TokenSecret{1})
 	tokens := token.NewSigner("ours", keys)
