@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
@@ -273,5 +274,26 @@ func TestAStandInAnswersTheTokensThatItsTableGaveOut(t *testing.T) {
 	}
 	if !m.StandsIn() || !m.Serving() || !m.Shows([]byte("0"), token) {
 		t.Errorf("StandsIn is %v, Serving %v, and the token is answered: %v", m.StandsIn(), m.Serving(), m.Shows([]byte("0"), token))
+	}
+}
+
+// Only the tail of a wide cart is cached, so each field before that is looked for on the disk by itself, and all in one event.
+func TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
+	known.Bug(t, "C7a", "times for the disk")
+	const fields = 20_000
+	missing := func(first int) []string {
+		words := []string{"HDEL", "cart"}
+		for field := range fields {
+			words = append(words, fmt.Sprintf("%08d", first-field))
+		}
+		return words
+	}
+	m := servingMachine(t, us)
+	m.do(t, missing(2*fields)...)
+	m = m.restarted(t)
+	m.beginEntry()
+	before := m.Waits()
+	if m.do(t, missing(fields)...); m.Waits()-before > fields/10 {
+		t.Errorf("an HDEL of %d fields waited %d times for the disk", fields, m.Waits()-before)
 	}
 }
