@@ -11,7 +11,7 @@ a causal or eventual write, and it took effect again: counts doubled, and thread
   A write whose result changed nothing, such as an error, gets a record for its receipt alone.
 - Every region files it when the write enters the table, under the origin's name. A region answers only from its own, so the scope of an id is as it was.
 - A ledger is stored with its table, and is copied, staged and given up with it. So no id outlives its write, and answers for one that is gone.
-- In a copy the ids come after the keys. One that continues from a later checkpoint leaves that checkpoint's newer ids to the stream.
+- In a copy the ids come after the keys. One that continues from a later checkpoint takes [the ids of the writes in its rows](L18b-rows-without-ids.md), and leaves the rest to the stream.
 - A copy takes only ids that are within their window. Otherwise regions that kept copying each other would never forget any.
 
 Refusing all writes with ids for 15 minutes after a loss would have cost no bytes, but the Go client gives every write an id.
@@ -30,4 +30,4 @@ once the write's own region had lost it, and now do so only if no region has it.
 - The formats of the stream and of the state changed.
 - A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 40 minutes.
 
-**What remained** was [L18a](L18a-merged-without-ids.md).
+**What remained** was [L18a](L18a-merged-without-ids.md). What still does is in [L18b](L18b-rows-without-ids.md) and [L18c](L18c-agreed-without-ids.md).

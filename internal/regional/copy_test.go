@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -112,5 +113,21 @@ func TestACopyContinuesOnlyFromARegionWithEveryWriteInItsRows(t *testing.T) {
 	}
 	if len(m.CopyFrom(checkpointAt(279, 0).streams, 0)) > 0 {
 		t.Error("the copy continues")
+	}
+}
+
+// The disks hold a write of ap's that was given up, and one of their own that the source lacks and no stream can replay.
+func TestDisksWithWritesThatWereGivenUpAndOthersThatWereNotCanBeRepaired(t *testing.T) {
+	known.Bug(t, "A6a", "no table can be copied")
+	m, source := servingMachine(t, us), servingMachine(t, ap)
+	saved := source.save()
+	source.increment(t, "given up", hlc.Vector{})
+	m.Apply(Receive(source.batchFor(m)))
+	m.Apply(Cover(0, m.Closed()))
+	m.increment(t, "own", hlc.Vector{})
+	m.queues[us].Trim(m.clock)
+	m.Bootstrap(1, recovery.Doubt{Needed: 1})
+	if m.Apply(BeginCopy(1, saved, Rewinds{ap: true})); m.Outcome().Refused {
+		t.Error("no table can be copied, so the shard waits for an operator")
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -76,6 +78,52 @@ func TestAContinuedCopyTakesNoIDAheadOfItsWrite(t *testing.T) {
 	m.Apply(Receive(source.batchFor(m)))
 	if m.Apply(Cover(0, m.Closed())); !m.holdsID(us, "n", "late") {
 		t.Error("the stream did not bring the other id")
+	}
+}
+
+// Both writes are later than the first checkpoint, and only one key's rows are.
+func TestAContinuedCopyTakesTheIDsOfTheWritesInItsRows(t *testing.T) {
+	source, m := servingMachine(t, us), servingMachine(t, ap)
+	saved, _, _ := source.pages()
+	from := append([]byte{keyRows}, table.Place([]byte("b"), "")...)
+	m.Apply(BeginCopy(1, saved, Rewinds{}))
+	m.Apply(CopyRows(1, transfer.Page{Next: from}))
+
+	source.incrementOnce("a", "id")
+	source.incrementOnce("b", "id")
+	saved, keys, ids := source.pages()
+	m.Apply(ContinueCopy(3, saved, from))
+	m.Apply(CopyRows(3, keys))
+	for range 2 * maxLegs { // transfers that bring nothing, and are not remembered
+		m.Apply(ContinueCopy(5, saved, []byte{ledgerRows}))
+	}
+	if err := m.Restore(m.space, m.save()); err != nil {
+		t.Fatal(err)
+	}
+	m.Apply(CopyRows(5, ids))
+	for key, want := range map[string]bool{"a": false, "b": true} {
+		if hasWrite, hasID := m.table.Record([]byte(key)).Cell("").Live(), m.holdsID(us, key, "id"); hasWrite != want || hasID != want {
+			t.Errorf("key %s has its write: %v, and its id: %v", key, hasWrite, hasID)
+		}
+	}
+}
+
+// A copy forgets all but its last few legs, and the ids of the writes in the others are left to the stream.
+func TestACopyThatIsContinuedManyTimesLeavesNoWriteWithoutItsID(t *testing.T) {
+	known.Bug(t, "L18b", "without its id")
+	source, m := servingMachine(t, us), servingMachine(t, ap)
+	saved, _, _ := source.pages()
+	m.Apply(BeginCopy(1, saved, Rewinds{}))
+	m.Apply(CopyRows(1, transfer.Page{Next: []byte{keyRows}}))
+	source.incrementOnce("n", "a")
+	saved, keys, ids := source.pages()
+	for count := range byte(maxLegs + 1) {
+		m.Apply(ContinueCopy(3, saved, m.copy.next))
+		m.Apply(CopyRows(3, transfer.Page{Rows: keys.Rows, Next: []byte{keyRows, 1, count}}))
+	}
+	m.Apply(CopyRows(3, ids))
+	if m.table.Record([]byte("n")).Cell("").Live() && !m.holdsID(us, "n", "a") {
+		t.Error("the write is there without its id")
 	}
 }
 

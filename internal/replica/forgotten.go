@@ -15,10 +15,8 @@ import (
 // publishedThrough returns a time up to which this leader knows that the region shows every strong outcome.
 func (r *Replica) publishedThrough() hlc.Timestamp {
 	// What the journal has dropped comes in the streams of the regions that had it.
-	for _, origin := range r.region.Others() {
-		if r.agreed.SweptPast()[origin] > r.regional.Position(origin).Revealed {
-			return 0
-		}
+	if !r.hasRevealed(r.agreed.SweptPast()) {
+		return 0
 	}
 	through := hlc.Never
 	r.agreed.Journal(max(r.sweeper.checked, r.agreed.SweptBy(r.region)), func(written hlc.Timestamp, _ []byte) bool {

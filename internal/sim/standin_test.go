@@ -4,11 +4,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // One shard copies a small table and one a large. The third has a backlog that is within
@@ -107,5 +110,41 @@ func TestAnOldTableAnswersNoTokenThatOnlyTheCopyCovers(t *testing.T) {
 		reader.gets(causal, "GET "+key, "NOQUORUM")
 		reader.gets(causal, "DEL "+key, "NOQUORUM")
 		heal()
+	})
+}
+
+// Only us can give ap the table, and that has a write which a stopped shard holds back. So the leap gets no nearer.
+func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) {
+	known.Bug(t, "A8a", "once the leap is given up")
+	stageWith(t, 1, func(shape *Shape) {
+		smallBacklog(6)(shape)
+		shape.NodesPerRegion = 6
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		const stopped = 5
+		var healthy []int
+		for shard := range s.shape.Shards {
+			if !slices.Contains(s.roster(topology.ShardID(shard), us), s.roster(stopped, us)[0]) {
+				healthy = append(healthy, shard)
+			}
+		}
+		copied, streamed := healthy[1], healthy[0] // so that no shard stops in both us and eu
+		heal := s.isolate(s.in(ap)...)
+		s.fillShard(us, copied, "a", 100)
+		s.visit(us).gets(causal, "SET "+s.keyIn(streamed, "news")+" new", "OK")
+		s.Sleep(4 * time.Second)
+		dead, _ := s.stopShard(stopped)
+		dead = append(dead, s.roster(topology.ShardID(copied), eu)[:2]...)
+		s.cutPower(dead[2:]...)
+		s.Sleep(2 * time.Second)
+		s.visitAt(s.except(slices.Concat(dead, s.in(eu), s.in(ap)))[0]).gets(causal, "SET "+s.keyIn(copied, "held-back")+" v", "OK")
+		heal()
+		s.atOnceWhen("the copy ends", func() bool { return s.leaderIs(ap, topology.ShardID(copied), (*regional.Machine).StandsIn) })
+		s.Sleep(30 * time.Second)
+		shopper := s.visit(ap)
+		shopper.ask(causal, "GET "+s.keyIn(streamed, "news"))
+		answer := shopper.ask(causal, "SET "+s.keyIn(copied, "cart")+" v")
+		s.expect(answer == "OK", "a client that never left ap gets %s once the leap is given up", answer)
+		s.switchOnLater(dead...)
 	})
 }

@@ -1,0 +1,16 @@
+# L18b: A continued copy brought writes without their ids
+
+**How it showed.** A region's copy was continued from a later checkpoint, and its source then lost its disks. A write that had come only in the copy's rows
+[reached every region](L8-rows-ahead.md). Its repeat, with the same `ONCE` id, counted again.
+
+**Cause.** A continued copy took only the ids of its first checkpoint, lest one come without its write. It left the rest to a stream that was then destroyed.
+
+**Fix.** A copy remembers at which row each later checkpoint took over, and what that one had revealed. It takes an id if the key's rows are from a checkpoint that had the write.
+
+**Tests.** `TestAWriteThatCameOnlyInACopysRowsKeepsItsID`, which failed without the fix, and `TestAContinuedCopyTakesTheIDsOfTheWritesInItsRows`.
+
+**Cost.** While a copy is under way, the header has a row's name and a vector for each of up to 16 later checkpoints.
+
+**What remains** is in the README's known issues. The ids of writes in older parts than those 16, or in a collection whose rows are from two checkpoints, are still left to the stream.
+So are those that the source of a continued copy itself had ahead of its streams. The last two are reasoned only.
+Filing all such ids [in doubt](L18a-merged-without-ids.md) would close these, but the repeat of a write that was destroyed would then get `UNKNOWN`. It has not been tried.
