@@ -19,6 +19,7 @@ a reader in `eu` sees it, that reader must be refused the key. So either checkou
 
 **Cost,** which is known issue A1a. Nothing that the faulty region writes shows elsewhere, and a backup without that region lacks it.
 The tests that demanded otherwise are in `heldback_test.go`, marked as known to fail, with the liveness oracle's former duties.
+The oracle still demands every token that stays among the other two regions, unless shards have been stopped in two at once.
 
 One run on a busy machine, with ten nodes a region and two of 20 shards stopped in `us`
 (`go test -tags outages ./test/outages -v -run 'TestBlastRadius$/.*/killed=2' -wide 10`):
