@@ -11,6 +11,7 @@
 
 **Cost.** While a copy is under way, the header has a row's name and a vector for each of up to 16 later checkpoints.
 
-**What remains** is in the README's known issues. The ids of writes in older parts than those 16, or in a collection whose rows are from two checkpoints, are still left to the stream.
-So are those that the source of a continued copy itself had ahead of its streams. The last two are reasoned only.
-Filing all such ids [in doubt](L18a-merged-without-ids.md) would close these, but the repeat of a write that was destroyed would then get `UNKNOWN`. It has not been tried.
+The ids of later writes in older parts than those 16, or in a collection whose rows are from two checkpoints, are filed [in doubt](L18a-merged-without-ids.md)
+until the stream brings them. `TestACopyThatIsContinuedManyTimesLeavesNoWriteWithoutItsID` shows the first, with the mutant `receipt-of-old-leg`; the second has no test.
+
+**What may remain,** by reasoning only: ids that the source of a continued copy itself had ahead of its streams are left to the stream.

@@ -11,7 +11,6 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
@@ -108,9 +107,8 @@ func TestAContinuedCopyTakesTheIDsOfTheWritesInItsRows(t *testing.T) {
 	}
 }
 
-// A copy forgets all but its last few legs, and the ids of the writes in the others are left to the stream.
+// A copy forgets all but its last few legs, and the ids of the writes in the others are then in doubt.
 func TestACopyThatIsContinuedManyTimesLeavesNoWriteWithoutItsID(t *testing.T) {
-	known.Bug(t, "L18b", "without its id")
 	source, m := servingMachine(t, us), servingMachine(t, ap)
 	saved, _, _ := source.pages()
 	m.Apply(BeginCopy(1, saved, Rewinds{}))
@@ -122,8 +120,10 @@ func TestACopyThatIsContinuedManyTimesLeavesNoWriteWithoutItsID(t *testing.T) {
 		m.Apply(CopyRows(3, transfer.Page{Rows: keys.Rows, Next: []byte{keyRows, 1, count}}))
 	}
 	m.Apply(CopyRows(3, ids))
-	if m.table.Record([]byte("n")).Cell("").Live() && !m.holdsID(us, "n", "a") {
-		t.Error("the write is there without its id")
+	emptied := servingMachine(t, us)
+	emptied.copyFrom(t, m)
+	if emptied.incrementOnce("n", "a"); string(emptied.Record([]byte("n")).Cell("").Value()) != "1" {
+		t.Error("the write came without its id, and was applied again")
 	}
 }
 
