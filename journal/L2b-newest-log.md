@@ -10,7 +10,10 @@ A log's [receipt](L2a-log-hole.md) was written only when it was closed. So the n
 After a loss of power it lacks what the kernel had yet to write, commonly up to half a minute. Harm to those last records still makes the store go back, as a restored disk does.
 To close that too would take a second fsync in every commit.
 
-**Test.** `TestAHarmedNewestLogIsNotTakenForATornOne`, in which all 22 cases failed before; the mutant is `newest-log-receipt`.
+**Test.** `TestAHarmedNewestLogIsNotTakenForATornOne`, in which all cases failed before; the mutant is `newest-log-receipt`.
 On real processes the first case now has the store in `damaged-1`, with the write in it, and `status` says that the shards wait for that node (one run).
 
-**Cost.** One write of 16 bytes to the kernel's cache in each commit. Not measured. A folder that was copied file by file while its node was running will now mostly count as damaged.
+**Cost.** One write of 33 bytes to the kernel's cache in each commit. Not measured.
+
+At first a newest log that was cut short counted as damaged too. But so then did most folders that were copied while their node ran, and a region that was restored from those waited for a strike.
+A log that lacks its very end has no sound record to lose, so it counts as having gone back (`TestANewestLogThatOnlyLacksItsEndHasGoneBack`).

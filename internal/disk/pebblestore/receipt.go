@@ -25,26 +25,36 @@ import (
 //
 // A log's receipt is synced only when the log is closed, or every commit would take two syncs. So after a loss of power
 // it may not cover the last seconds. Harm to those makes the store go back, with no hole, as a restored disk does.
+//
+// Nor is it damage if a log that is still open lacks its very end, which is how a folder comes out that is copied file by file
+// while it is in use. No sound record follows what is missing, so that store too has only gone back.
 const (
 	manifestPrefix = "MANIFEST-"
 	logSuffix      = ".log"
 	receiptPrefix  = "receipt."
-	receiptBytes   = 8 + 4 + 4 // a length, the checksum of that much of the file, and a checksum of those two
+	endBytes       = 16
+	receiptBytes   = 8 + 4 + endBytes + 1 + 4 // the fields of a receipt, whether the file may lack its end, and a checksum of those
 )
 
 type receipt struct {
 	length   uint64
-	checksum uint32
+	checksum uint32         // of that much of the file
+	end      [endBytes]byte // its last bytes
 }
 
 // Write adds to what the receipt is for.
 func (r *receipt) Write(content []byte) (int, error) {
 	r.length, r.checksum = r.length+uint64(len(content)), crc32.Update(r.checksum, crc32.IEEETable, content)
+	last := content[max(len(content)-endBytes, 0):]
+	copy(r.end[copy(r.end[:], r.end[len(last):]):], last)
 	return len(content), nil
 }
 
-func (r receipt) save(file vfs.File) error {
+func (r receipt) save(file vfs.File, mayLackEnd bool) error {
 	encoded := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, r.length), r.checksum)
+	if encoded = append(append(encoded, r.end[:]...), 0); mayLackEnd {
+		encoded[len(encoded)-1] = 1
+	}
 	_, err := file.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0)
 	return err
 }
@@ -93,7 +103,7 @@ func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, ope
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if err := opened.written.save(opened.receipt); err != nil {
+	if err := opened.written.save(opened.receipt, false); err != nil {
 		return nil, errors.Join(err, file.Close(), opened.receipt.Close())
 	}
 	return opened, nil
@@ -141,13 +151,14 @@ func (r receiptFS) check(name string) error {
 		return err
 	}
 	saved := []byte(encoded.String())
-	if len(saved) != receiptBytes || crc32.ChecksumIEEE(saved[:12]) != binary.LittleEndian.Uint32(saved[12:]) {
+	if len(saved) != receiptBytes || crc32.ChecksumIEEE(saved[:receiptBytes-4]) != binary.LittleEndian.Uint32(saved[receiptBytes-4:]) {
 		return nil
 	}
-	wanted, found := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:])}, receipt{}
+	wanted := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
+	mayLackEnd, found := saved[12+endBytes] == 1, receipt{}
 	if err := r.read(name, wanted.length, &found); err != nil {
 		return err
-	} else if found != wanted {
+	} else if lacksEnd := found.length < wanted.length || found.end != wanted.end; found != wanted && !(mayLackEnd && lacksEnd) {
 		return fmt.Errorf("%s is not as it was written", r.PathBase(name))
 	}
 	return nil
@@ -208,7 +219,7 @@ func (f *receiptedFile) renewAfter(syncFile func() error, durably bool) error {
 	if err := syncFile(); err != nil {
 		return err
 	}
-	if err := f.written.save(f.receipt); err != nil || !durably {
+	if err := f.written.save(f.receipt, !durably); err != nil || !durably {
 		return err
 	}
 	return f.receipt.Sync()
