@@ -25,6 +25,7 @@ func (s scene) restartAlone(region hlc.Region, disks diskSupply, skew time.Durat
 		}
 	}
 	rejoin := s.isolate(s.in(region)...)
+	s.Sleep(time.Second) // or frames that were already on their way would tell the new processes the time
 	setSkew(skew)
 	s.restartOn(region, disks)
 	s.Sleep(4 * time.Second)
