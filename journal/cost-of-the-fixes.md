@@ -1,0 +1,32 @@
+# What the fixes cost
+
+Many of the fixes under [Bugs](README.md#bugs) add work to the common path: `ONCE` ids travel in streams, an entry's work is counted, a cold write fetches its key first,
+logs and manifests have receipts and more fsyncs, and an eventual `SET` waits for its token. Each page gives its own cost. This one gives their sum on [`shop`](../docs/workload.md).
+
+`0b1e928`, before them, against `8f989e7`, in three alternating runs on a 32-core virtual machine that ran nothing else. Later fixes are not in it.
+
+    scripts/benchmarks --rates 200000,400000 --seconds 15 load
+
+Each cell has the three runs in order. Times are p99s, in milliseconds.
+
+| ops/s | held | weak read | weak write | strong | ops per CPU-second | most MiB on a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, before | 3 of 3 | 3.1, 2.9, 3.3 | 8.3, 8.1, 9.4 | 101, 102, 103 | 16,301, 16,123, 16,059 | 1,118, 1,120, 1,120 |
+| 200,000 | 3 of 3 | 2.5, 3.3, 3.4 | 7.4, 8.6, 9.9 | 102, 103, 104 | 15,395, 15,980, 15,208 | 1,119, 1,121, 1,118 |
+| 400,000, before | 0 of 3 | 4.5, 4.2, 4.4 | 12.2, 11.3, 11.3 | 108, 107, 107 | 23,746, 24,455, 24,689 | 1,287, 1,281, 1,281 |
+| 400,000 | 0 of 3 | 4.4, 4.9, 7.3 | 11.9, 13.1, 20.5 | 109, 111, 125 | 24,108, 24,289, 25,049 | 1,295, 1,297, 1,314 |
+
+No request failed, no answer was wrong, and there was no election.
+
+- **CPU.** At 200,000 the median is 4.5% fewer operations a CPU-second, and the ranges do not overlap. At 400,000 no difference shows.
+- **Latency.** At 400,000 the median p99 of weak writes went from 11.3 to 13.1 ms. The host was uneven: the machine's processors waited 8, 9 and 32 s for it in the runs before,
+  and 11, 19 and 101 s in those after. That may be all of the 20.5 ms, and three runs cannot tell the rest from it.
+- **Memory.** About 15 MiB more at 400,000.
+- **Catching up** after a ten-minute cut took 118 s both before and after, in one run each: see [A14](A14-slow-convergence.md).
+
+**What this does not measure.**
+
+- *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.
+  The Go client gives every write an id, so its users send about eleven times as many through the streams. [L18](L18-ids-lost-with-a-shard.md) has the bytes for each.
+- *Cold writes.* This data fits in the cache.
+- *Eventual writes that wait.* `shop`'s only eventual write is `INCR`, which does not.
