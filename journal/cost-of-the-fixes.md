@@ -28,5 +28,7 @@ No request failed, no answer was wrong, and there was no election.
 
 - *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.
   The Go client gives every write an id, so its users send about eleven times as many through the streams. [L18](L18-ids-lost-with-a-shard.md) has the bytes for each.
-- *Cold writes.* This data fits in the cache.
+- *Cold writes.* This data fits in the cache. With `--flags="--listing-bytes 4096"` it does not, and we tried that at 200,000 ops/s for 10 s, against `f45daeb`, on a busy host.
+  The weak write p99 was 23 and 42 ms before, and 31, 18 and 36 after; operations a CPU-second were 13,169 and 13,863 before, and 12,999, 12,093 and 13,152 after. No request failed.
+  Take it as rough: our time limit ended every run before it had shut down, and one of the old code before it reported. In all six, `status` found the cluster unhealthy once; we did not look into why.
 - *Eventual writes that wait.* `shop`'s only eventual write is `INCR`, which does not.
