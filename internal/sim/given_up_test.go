@@ -34,7 +34,9 @@ func (s scene) giveUpHistory(skew time.Duration) (snapshots diskSupply) {
 func TestWritesThatWereGivenUpReachNoRegionThatIsBehind(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
 		snapshots, answers := s.giveUpHistory(0), s.counter(eu, "questions answered")
-		s.atOnceWhen("us copies", func() bool { return s.counter(eu, "questions answered") > answers && s.leaderIs(us, 0, isCopying) })
+		// So small a table can be copied between two looks, which only the counter then shows.
+		hasCopied := func() bool { return s.leaderIs(us, 0, isCopying) || s.counter(us, "table copies") > 0 }
+		s.atOnceWhen("us copies", func() bool { return s.counter(eu, "questions answered") > answers && hasCopied() })
 		healEU, shopper := s.splitRegion(eu), s.visit(us)
 		s.atOnceWhen("us resumes", func() bool { return s.leaderIs(us, 0, hasResumed) })
 		shopper.gets(causal, "INCRBY n 10", "11")
