@@ -1,10 +1,12 @@
-# L3e: A prepare that only the witness gets gives the proof back
+# L3e: A prepare that only the witness got gave the proof back
 
-**How it shows.** A witness knows of a machine's successor only by a promise. The old machine is put back, and the third proposes a bootstrap with both. The prepare to the old machine is lost, and the proposer stops.
-The other two go on without it. Its acknowledged write reads as nil with its token, and is still gone 30 s after it has returned with its disk.
+**How it showed.** A witness knew of a machine's successor only by a promise. The old machine was put back, and the third proposed a bootstrap with both. The prepare to the old machine was lost, and the proposer stopped.
+The other two went on without it, and a write that it had acknowledged was gone for good.
 
-**Cause.** The old machine [gives up its proof](L3b-proof-given-back.md) when its own prepare comes. But the prepares all go at once, and the witness's already puts the old life in the successor's place.
+**Cause.** The old machine [gives up its proof](L3b-proof-given-back.md) when its own prepare comes. But the witness's prepare had already put the old life in the successor's place.
 
-**Open.** The witness must not be asked until the old machine has promised.
+**Fix.** A later promise erases nothing. A name that a member has promised under two lives counts against both, until that member next runs Raft.
 
-**Test.** `TestAPrepareThatOnlyTheWitnessGetsGivesNoProofBack`, marked as known to fail.
+**Test.** `TestAPrepareThatOnlyTheWitnessGetsGivesNoProofBack`.
+
+**Cost.** A machine that reboots between two bootstraps which both fail may have to catch up before its proof counts again.

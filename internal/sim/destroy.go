@@ -76,7 +76,7 @@ func (r *run) strikeLastCopyIn(roster []*world.Machine) {
 	release()
 	r.switchOnLater(slices.DeleteFunc(r.in(region), func(m *world.Machine) bool { return m == struck })...)
 	r.rest()
-	r.strikePoweredOff(struck)
+	r.strikeStopped(struck)
 	r.Sleep(r.Between(500*time.Millisecond, 3*time.Second))
 	if r.Chance(0.5) {
 		r.swapDisks([]*world.Machine{struck})
