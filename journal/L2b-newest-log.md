@@ -7,8 +7,7 @@ After the heal `status` said `Healthy` and the second write read as nil with its
 A log's [receipt](L2a-log-hole.md) was written only when it was closed. So the node counted as heard from, with a disk that had gone back.
 
 **Fix.** A log's receipt is written after each sync of the log, but is itself not synced. It can thus lag, and never lead.
-After a loss of power it lacks what the kernel had yet to write, commonly up to half a minute. Harm to those last records still makes the store go back, as a restored disk does.
-To close that too would take a second fsync in every commit.
+After a loss of power it lacks what the kernel had yet to write, commonly up to half a minute. Harm to those last records is left to [L2c](L2c-harmed-twice.md).
 
 **Test.** `TestAHarmedNewestLogIsNotTakenForATornOne`, in which all cases failed before; the mutant is `newest-log-receipt`.
 On real processes the first case now has the store in `damaged-1`, with the write in it, and `status` says that the shards wait for that node (one run).

@@ -1,9 +1,20 @@
-# L2c: harm to the end of the newest log hides harm before it
+# L2c: harm to the end of the newest log hid harm before it
 
-**How it shows.** A bit is flipped in the first of a log's six records, and one in the last. The store opens with none of them, though four are sound.
+**How it showed.** A bit was flipped in the first of a log's six records, and one in the last. The store opened with none of them, though four were sound.
 
-**Cause.** [A log that lacks its very end](L2b-newest-log.md) counts as having gone back. That is judged by its length and its last 16 bytes, and what comes before is then not checked.
+**Cause.** [A log that lacks its very end](L2b-newest-log.md) counts as having gone back. That was judged by its length and its last 16 bytes, and what came before was then not checked.
+Nor was anything checked beyond a receipt that lagged after a power cut, or in a log whose receipt was harmed too. Pebble's own check is of little use there:
+it looks only at later blocks, and the count of synced bytes that it goes by leaves out every write that filled a block.
 
-**Open.** No fix has been tried. One is to excuse the end only if no sound record follows the first bad one.
+**Fix.** A store begins a record only when the one before is synced. So a record that begins soundly after a bad chunk is damage, whatever the receipt says (`pebblestore/records.go`).
+A torn write has none after it, and neither has a copy that missed the end. `Copy` no longer asks Pebble for a sync, which was the one way to have two records unsynced.
 
-**Test.** `TestHarmToTheEndOfTheNewestLogHidesNoOther`, marked as known to fail.
+Beyond its receipt, a reused log holds clients' old values, and a search of every byte would let a client forge damage. So there only the starts of blocks, and the lengths in headers, are followed.
+
+**What is left.** Harm to the last record alone can still pass for a missing end. So can harm to a chunk's length, kind or log number, if it is in the last 32 KiB and beyond the receipt,
+which takes a power cut or a harmed receipt as well. The store has then gone back, with no hole.
+
+**Tests.** `TestHarmToTheEndOfTheNewestLogHidesNoOther`, `TestASoundRecordAfterABadOneIsDamageWhateverTheReceiptSays`, and `TestAnOldValueThatLooksLikeRecordsIsNotDamage` for the fix's own danger.
+The mutants are `stranded-record` and `stranded-without-receipt`.
+
+**Cost.** A start after a kill reads the newest logs once more. A copy of a running folder counts as damaged if the node's writes overtook the copier within a reused log.

@@ -51,7 +51,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:     s.files,
 		Logger: logger{s},
-		// From this format on, damage inside the write-ahead log can be told from a torn end.
+		// The layout of a write-ahead log depends on this, and records.go must know it.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,

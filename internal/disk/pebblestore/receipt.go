@@ -21,13 +21,15 @@ import (
 // Near the end of the newest log it takes a bad record for a torn one too, and drops the sound ones after it.
 //
 // So each of these files has a receipt beside it, which is renewed at each sync, for as much of it as is known to be on the disk.
-// A receipt never comes before its file or outlasts it, whenever the power fails. One that is itself missing or torn says nothing.
+// A receipt never comes before its file or outlasts it, whenever the power fails. If one is itself missing or torn,
+// the file's own records are all that there is to go by (records.go).
 //
 // A log's receipt is synced only when the log is closed, or every commit would take two syncs. So after a loss of power
-// it may not cover the last seconds. Harm to those makes the store go back, with no hole, as a restored disk does.
+// it may not cover the last seconds. Harm to those is found if a sound record is found after it.
+// Otherwise it makes the store go back, with no hole, as a restored disk does.
 //
 // Nor is it damage if a log that is still open lacks its very end, which is how a folder comes out that is copied file by file
-// while it is in use. No sound record follows what is missing, so that store too has only gone back.
+// while it is in use. Provided that no sound record follows the first bad one, that store too has only gone back.
 const (
 	manifestPrefix = "MANIFEST-"
 	logSuffix      = ".log"
@@ -103,7 +105,7 @@ func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, ope
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if err := opened.written.save(opened.receipt, false); err != nil {
+	if err := opened.written.save(opened.receipt, !opened.syncsReceipt); err != nil {
 		return nil, errors.Join(err, file.Close(), opened.receipt.Close())
 	}
 	return opened, nil
@@ -152,7 +154,10 @@ func (r receiptFS) check(name string) error {
 	}
 	saved := []byte(encoded.String())
 	if len(saved) != receiptBytes || crc32.ChecksumIEEE(saved[:receiptBytes-4]) != binary.LittleEndian.Uint32(saved[receiptBytes-4:]) {
-		return nil
+		if r.isManifest(name) {
+			return r.checkEveryRecordIsSound(name)
+		}
+		return r.checkNoRecordIsStranded(name, 0)
 	}
 	wanted := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
 	mayLackEnd, found := saved[12+endBytes] == 1, receipt{}
@@ -160,6 +165,9 @@ func (r receiptFS) check(name string) error {
 		return err
 	} else if lacksEnd := found.length < wanted.length || found.end != wanted.end; found != wanted && !(mayLackEnd && lacksEnd) {
 		return fmt.Errorf("%s is not as it was written", r.PathBase(name))
+	}
+	if mayLackEnd {
+		return r.checkNoRecordIsStranded(name, wanted.length)
 	}
 	return nil
 }
