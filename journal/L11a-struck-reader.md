@@ -4,12 +4,21 @@
 
 **Cause.** The struck copy had closed the region's time an hour ahead. Nothing that was left had heard of that, so the new group stamped its writes within it.
 
-**Fix, in part.** A machine that is [cast away](L11-struck-pair.md) answers no token that names a write of its region.
-A strike that gives up a copy takes effect only once that machine has been silent for a second longer than that takes, or with `--powered-off`.
+**Fix.** A member answers for all the time that it has closed only under a lease of five seconds, which each message between leader and follower renews from when it was sent.
+A founding that gives up a copy waits until six seconds after the last such message of any participant, unless the machine is `--powered-off`. Readers outside the core look at the lease themselves, since a paused core cannot withdraw it.
 
-**What is left.** A machine that is cut off together with one of another region, or with most of its own, is not cast away. The wait also rests on the pace of two clocks. An exact cure needs tokens that name each
-shard's founding, which they have no room for. A wider fence is still to be tried: no member that has been five seconds without a leader answers such a token.
+Without the lease a member answers only within the strong log's clock, as of when the register had no founding that it has missed. Every later founding takes up that clock, so this part needs no time limit,
+and a member whose neighbours have died keeps answering.
 
-**Test.** `TestAStruckMachineThatStillRunsAnswersNoLaterToken`.
+| option | verdict |
+| --- | --- |
+| Refuse only when cast away | The first fix. A machine that was cut off in company, or paused, still answered |
+| Tokens that name each shard's founding | Exact, but they have no room |
+| Always wait six seconds after the register | Tried. It also delays the strike of a machine that has long been dead |
 
-**Cost.** Machines that hear neither another region nor most of their own refuse those causal reads, as they already refused writes. Eventual reads work. A strike takes up to six seconds.
+It rests on no clock's reading, but on no monotonic clock running a sixth slower than another, or [stopping](L4a-suspended-with-no-witness.md).
+
+**Tests.** `TestAStruckMachineThatStillRunsAnswersNoLaterToken`, in five cases, and `TestAMemberThatIsLeftAloneStillAnswersTokens`.
+
+**Cost.** A member that has had no leader for five seconds refuses causal reads of its region's writes that came after it last heard the strong log, as in a cut. It already refused writes. Eventual reads work.
+A strike takes up to six seconds. A promise has one more field, and a read outside the core looks at the clock.

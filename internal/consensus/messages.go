@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -258,11 +260,18 @@ func decodeRegistration(r *wire.Reader) registration {
 }
 
 // promise answers a prepare with the member's new ID, or with zero to refuse.
-type promise struct{ term, id uint64 }
+type promise struct {
+	term, id uint64
+	// quiet is how long it is since the member can have given another its standing.
+	quiet time.Duration
+}
 
 func (p promise) encode(w *wire.Writer) {
 	w.Fixed(p.term)
 	w.Fixed(p.id)
+	w.Int(int64(p.quiet))
 }
 
-func decodePromise(r *wire.Reader) promise { return promise{r.Fixed(), r.Fixed()} }
+func decodePromise(r *wire.Reader) promise {
+	return promise{r.Fixed(), r.Fixed(), time.Duration(r.Int())}
+}

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/consensus/recovery"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -19,6 +22,7 @@ func (r *registry) Register() (known recovery.Register, open bool) {
 	if !r.strongLog.CaughtUp() {
 		return recovery.Register{}, false
 	}
+	r.Clock.Observe(r.agreed.Clock()) // which secureTime relies on
 	return r.agreed.Register(r.region), r.strongLog.Leader() != topology.Nobody
 }
 
@@ -28,6 +32,23 @@ func (r *registry) Enter(after uint64, next recovery.Register) {
 	}
 	r.entering = true
 	r.strongLog.Submit(agreed.Register(r.region, after, next), r.housekeepingDeadline(), func(consensus.Fate) { r.entering = false })
+}
+
+// secureTime lets a member that is left alone go on answering tokens. Whoever learns of a founding takes up the strong log's clock with it.
+// So while the register has none that this copy has missed, no write that it may yet miss can be stamped within that clock.
+func (r *Replica) secureTime() {
+	latest := r.agreed.Register(r.region).Latest()
+	if !r.strongLog.CaughtUp() || !r.Serving() || latest != 0 && !slices.Contains(r.regionalLog.Foundings(), latest) {
+		return
+	}
+	r.secured = max(r.secured, r.agreed.Clock())
+	lapsing := r.regionalLog.StandingUntil() < r.Clock.Elapsed()+consensus.StandingLasts/2
+	if closed := r.regional.Closed()[r.region]; lapsing && r.secured < closed && !r.securing {
+		r.securing = true
+		r.Clock.Observe(closed)
+		// Any entry will do, for its leader's clock has passed that of each member that has sent it a command.
+		r.strongLog.Submit(agreed.Fence(hlc.Vector{}), r.housekeepingDeadline(), func(consensus.Fate) { r.securing = false })
+	}
 }
 
 // StruckLeavers lists the machines that are leaving the shard with a copy which one of its logs has given up.
