@@ -5,11 +5,11 @@ and the founding that followed took the same generation, with a lower term. The 
 
 **Cause.** A member was taken to know of the register's latest founding if its term was at least as high.
 
-**Fix, in part.** Its log must also list that founding. The old machines then prove nothing, and recover from the other regions.
+**Fix.** Its log must also list that founding. The old machines then prove nothing, and recover from the other regions.
 
-**What is left.** Such a log still outranks the present one. If it meets the others with no leader and no proven majority, the lists of foundings make the group wait for an operator, and nothing is lost.
-A cure is to reserve each generation in the register before any prepare carries it. That takes a second commit of the strong log, and attempts that fail would use generations up. It is not built.
+Such a log also outranked the present one by its terms, so a group that met it with no leader waited for an operator. Now a log gives way to one whose history was founded in the knowledge of it, and has had a leader since.
+That is the order which the terms were meant to give. Reserving each generation in the register would also do, but takes a second commit of the strong log, and attempts that fail would use generations up.
 
-**Tests.** `TestOldMachinesWithHighTermsProveNothing`, and for what is left `TestASnapshotThatSkippedAGenerationLoses`.
+**Tests.** `TestOldMachinesWithHighTermsProveNothing` and `TestASnapshotThatSkippedAGenerationLoses`.
 
 **Cost.** None in the usual case. A group that went on from a founding which was entered late, and whose founders have all rebooted since, needs every member for its next bootstrap.
