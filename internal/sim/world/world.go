@@ -89,6 +89,20 @@ func (w *World) noteMap(taken *topology.Map) {
 	}
 }
 
+// RecallMap takes Map back to the latest that some machine still has, for when all that had a later one may have lost their disks.
+func (w *World) RecallMap() {
+	w.Map = w.founded
+	for _, machine := range w.Machines {
+		held := machine.image.besideIdentity
+		if machine.Up() {
+			held = machine.boot.besideIdentity
+		}
+		if held != nil && held.Version > w.Map.Version {
+			w.Map = held
+		}
+	}
+}
+
 // Now returns the true time since the world began.
 func (w *World) Now() time.Duration { return w.now }
 
