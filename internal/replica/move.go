@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // placements reads where the two logs should be from the map.
@@ -26,6 +27,11 @@ func (r *Replica) FollowMap() {
 // Placed reports whether the shard is moving in this region, and both logs have finished.
 func (r *Replica) Placed() bool {
 	return len(r.Cluster.Shards[r.shard].Leaving) > 0 && r.regionalLog.Placed() && r.strongLog.Placed()
+}
+
+// Left reports whether the replica is moving away, and has no part in the regional log any more.
+func (r *Replica) Left() bool {
+	return r.regionalLog.Leaving() && !r.regionalLog.CaughtUp() && r.regionalLog.Leader() == topology.Nobody
 }
 
 // Close ends the replica, and answers or gives back every call that it has. Those that wait for a ration go at the next tick.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
 )
@@ -151,6 +152,51 @@ func TestRegionsOfRivalHistoriesWaitAndKeepBoth(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("GET n", "10")
 	})
+}
+
+// Here the strong log has one history, so that only the streams show the rivals: nobody heard of us's first recovery,
+// and that never heard of its second. Both are kept, since whichever the operator spares goes on.
+// The 10 is in either outcome, since a strong read has seen it.
+func TestRivalStreamsWaitUntilEitherIsEmptied(t *testing.T) {
+	for emptied, want := range map[hlc.Region]string{us: "11", eu: "111"} {
+		t.Run("to "+want, func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				s.visit(us).gets(causal, "INCRBY n 1", "1")
+				s.Sleep(4 * time.Second)
+				s.restartOn(us, (*world.Machine).Backup)
+				s.atOnceWhen("us reconciles", func() bool { return s.leaderIs(us, 0, (*regional.Machine).Reconciling) })
+				s.atOnceWhen("us resumes", func() bool { return s.leaderIs(us, 0, hasResumed) })
+				heal := s.isolate(s.in(us)...)
+				s.Sleep(time.Second)
+				s.visit(us).gets(causal, "INCRBY n 100", "101")
+				s.awaitDurable(s.in(us)...)
+				unheardOf := backUp(s.in(us))
+				s.cutPower(s.in(us)...)
+				s.Sleep(time.Second)
+				heal()
+				s.restartOn(us, emptyDisks)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.visit(us).gets(causal, "INCRBY n 10", "11")
+				s.settlesOn("GET n", "11")
+				s.awaitDurable(s.Machines...)
+
+				s.cutPower(s.Machines...)
+				s.Sleep(time.Second)
+				s.restartOn(us, unheardOf)
+				s.restartOn(eu, (*world.Machine).Backup)
+				s.restartOn(ap, emptyDisks)
+				s.Sleep(8 * time.Second)
+				for region := range hlc.Region(hlc.Regions) {
+					s.refusesEverything(region, "n")
+				}
+				s.expectStatus(us, "names eu as its rival", func(r status.Replica) bool { return r.Rival == "eu" && len(r.Strong.Unrelated) == 0 })
+				s.expectStatus(eu, "names us as its rival", func(r status.Replica) bool { return r.Rival == "us" })
+				s.restartOn(emptied, emptyDisks)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET n", want)
+			})
+		})
+	}
 }
 
 // The old leader goes on writing for a while after it is cut off, and so closes the time of its successor's write.
