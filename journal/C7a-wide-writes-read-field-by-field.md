@@ -1,11 +1,17 @@
-# C7a: a wide write reads its fields from the disk one by one (open)
+# C7a: a wide write read its fields from the disk one by one
 
-**How it showed.** The check's scenario `hostile` failed on a saturated machine: [C7](C7-order-of-fields.md)'s `HDEL`s stalled nodes of all three regions. On an
-idle cluster they cost each node of their region 3.6 to 4.4 s of CPU, and each other node 1.5 to 2.1 s.
+**How it showed.** The check's scenario `hostile` failed on a saturated machine: [C7](C7-order-of-fields.md)'s `HDEL`s stalled nodes of all three regions.
+In one run strong requests also failed during the next attack, on wide carts.
 
-**Cause.** Only the tail of a wide cart is cached. A write looks for each other field on the disk, once to evaluate it and once to merge it, all in one event.
-A lookup that finds nothing adds nothing to the entry's effort. The lookups were counted, but no profile was taken, so they may not be all of the time.
+**Cause.** Only the tail of a wide cart is cached. A write looked for each other field on the disk, once to evaluate it and once to merge it, all in one event.
+In profiles of the nine nodes those lookups took 4.7 s of the 10 s spent applying entries. The second stall was not the next attack's doing: the first one's
+tombstones were collected just then, with a lookup for each, which took 9.2 s of 15.
 
-**Why it is open.** It was found too late to fix and test. A wide write could read its key's elements with one scan. Nothing is lost, and no answer is wrong.
+**Fix.** Whatever is about to use 256 elements or more of a key reads them in one pass (`table/lookahead.go`): `HSET`, `HDEL`, `HMGET`, a restore, revealing,
+a strong offer, a publication, a burial and a collection. The pass starts again at the next name when it has gone 2 KiB without one, so scattered names
+cost about a lookup each. What it has read is dropped with that use, and effort is counted as before. A write sorts its fields, so each grave holds neighbours.
 
-**Test.** `TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes`, which is expected to fail.
+**Tests.** `TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes` and `TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes` failed without the fix.
+`TestLookingAheadChangesNoAnswer` compares it with a map. At seed 366365 `hostile` failed just before the fix, and with it answered every one of 53,612 requests.
+
+**Cost.** A write's cells are streamed in the order of their names, which changes no encoding. A wide write is still one event.

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/keyed"
@@ -101,7 +102,9 @@ func (d *Delta) Decode(r *wire.Reader) { d.DecodeIn(nil, r) }
 // DecodeIn is Decode, with a room for the cells.
 func (d *Delta) DecodeIn(room *Room, r *wire.Reader) {
 	d.Key, d.Parts = r.Blob(), d.Parts[:0]
-	for count := r.Count(); count > 0 && r.More(); count-- {
+	count := r.Count()
+	const leastPartBytes = 6
+	for d.Parts = slices.Grow(d.Parts, min(count, r.Remaining()/leastPartBytes)); count > 0 && r.More(); count-- {
 		d.Parts = append(d.Parts, Part{string(r.Blob()), DecodeIn(room, r)})
 	}
 }

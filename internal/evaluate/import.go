@@ -18,6 +18,7 @@ var ReplyLateImport = errorReply(command.Invalid, "keys have been deleted since 
 // restore began, so a late repeat does no harm. It has no limit on size:
 // concurrent writes may have taken the original past the usual one.
 func (w *Writer) importCells(c *command.Command) []byte {
+	w.record.LookAhead(len(c.Arguments)/2, func(index int) string { return string(c.Arguments[2*index]) })
 	for index := 0; index < len(c.Arguments); index += 2 {
 		name := string(c.Arguments[index])
 		if !namesCell(name) {

@@ -139,6 +139,7 @@ func scanLive(record *table.Record, collection string, visit func(cell.Part)) {
 
 func readFields(record *table.Record, fields [][]byte) []byte {
 	reply := resp.AppendArray(nil, len(fields))
+	record.LookAhead(len(fields), func(index int) string { return fieldName(fields[index]) })
 	for _, field := range fields {
 		// Naming one large field many times must not exhaust memory.
 		if reply = appendCell(reply, record.Cell(fieldName(field))); len(reply) > 2*command.MaxCollectionBytes {

@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
@@ -277,9 +278,8 @@ func TestAStandInAnswersTheTokensThatItsTableGaveOut(t *testing.T) {
 	}
 }
 
-// Only the tail of a wide cart is cached, so each field before that is looked for on the disk by itself, and all in one event.
+// Only the tail of a wide cart is cached, and all of a command's fields are looked for in one event.
 func TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
-	known.Bug(t, "C7a", "times for the disk")
 	const fields = 20_000
 	missing := func(first int) []string {
 		words := []string{"HDEL", "cart"}
@@ -296,4 +296,62 @@ func TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes(t *testing.T) 
 	if m.do(t, missing(fields)...); m.Waits()-before > fields/10 {
 		t.Errorf("an HDEL of %d fields waited %d times for the disk", fields, m.Waits()-before)
 	}
+}
+
+// The names come in no order, so a grave would have them from all over the cart if the write did not sort them.
+func TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
+	const fields = 10_000
+	wide := func(verb string) []string {
+		words := []string{verb, "cart"}
+		for field := range fields {
+			if words = append(words, fmt.Sprintf("%08d", field*7919%fields)); verb == "HSET" {
+				words = append(words, "v")
+			}
+		}
+		return words
+	}
+	cold := func(what string, m *Machine, use func(m *Machine)) *Machine {
+		m = m.restarted(t)
+		m.beginEntry()
+		if use(m); m.Waits() > fields/100 {
+			t.Errorf("%s of %d fields waited %d times for the disk", what, fields, m.Waits())
+		}
+		return m
+	}
+	here, there := servingMachine(t, us), servingMachine(t, eu)
+	reveal := func(m *Machine) {
+		m.Apply(Receive(here.batchFor(m)))
+		m.Apply(Cover(0, hlc.Vector{us: here.Closed()[us]}))
+	}
+	here.do(t, wide("HSET")...)
+	reveal(there)
+
+	here = cold("an HSET", here, func(m *Machine) { m.do(t, wide("HSET")...) })
+	there = cold("revealing an HSET", there, reveal)
+	here = cold("an HMGET", here, func(m *Machine) {
+		read := command.Command{Operation: command.HashGetMany}
+		for _, field := range wide("HMGET")[2:] {
+			read.Arguments = append(read.Arguments, []byte(field))
+		}
+		if reply := evaluate.Read(nil, m.Record([]byte("cart")), &read); strings.Count(string(reply), "v") != fields {
+			t.Error("the HMGET missed some fields")
+		}
+	})
+	here = cold("a publication", here, func(m *Machine) {
+		outcome := cell.Delta{Key: []byte("cart")}
+		for field := range fields {
+			written := cell.Cell{}.Set(cell.Author{Origin: cell.Strong, Stamp: m.clock + 1}, []byte("w"))
+			outcome.Parts = append(outcome.Parts, cell.Part{Name: fmt.Sprintf("%s%08d", table.Fields, field), Cell: written})
+		}
+		if m.Apply(Publication{Delta: outcome, StrongClock: m.clock + 1}.Encode()); m.Outcome().Refused {
+			t.Error("the publication was refused")
+		}
+	})
+	here = cold("an HDEL", here, func(m *Machine) { m.do(t, wide("HDEL")...) })
+	there = cold("revealing an HDEL", there, reveal)
+	cold("collecting the tombstones", there, func(m *Machine) {
+		if m.Apply(Collect(m.graves.Last(), 0, 0)); m.Record([]byte("cart")).Elements() != 0 {
+			t.Error("some tombstones were not collected")
+		}
+	})
 }

@@ -35,6 +35,7 @@ func (r *Replica) forgottenThrough() hlc.Timestamp {
 func (r *Replica) toPublish(theirs, ours *table.Record) []cell.Part {
 	parts := theirs.Beyond(ours)
 	if through := r.forgottenThrough(); through > 0 {
+		ours.LookAheadTo(parts)
 		for index, part := range parts {
 			parts[index].Cell = part.Cell.Merge(part.Cell.Forgotten(ours.Cell(part.Name), through))
 		}
@@ -48,7 +49,9 @@ func (r *Replica) toOffer(ours, theirs *table.Record) []cell.Part {
 	if through == 0 {
 		return parts
 	}
-	for _, part := range theirs.Beyond(ours) {
+	lacking := theirs.Beyond(ours)
+	ours.LookAheadTo(lacking)
+	for _, part := range lacking {
 		if tombstone := part.Cell.Forgotten(ours.Cell(part.Name), through); !tombstone.IsZero() {
 			parts = append(parts, cell.Part{Name: part.Name, Cell: tombstone})
 		}

@@ -214,6 +214,62 @@ func TestTableBehavesAsAMapDoes(t *testing.T) {
 	}
 }
 
+// writeWide changes or drops many cells together. They may be close or scattered, and some are named twice.
+func (t *trial) writeWide(key string) {
+	parts := make([]cell.Part, 256+t.random.IntN(t.names)/(1+t.random.IntN(8)))
+	for index := range parts {
+		t.clock++
+		name, by := t.name(), cell.Author{Stamp: t.clock}
+		old := t.current[key][name]
+		choices := []cell.Cell{old.Set(by, make([]byte, 1<<t.random.IntN(12))), old.Delete(by), old}
+		parts[index] = cell.Part{Name: name, Cell: choices[t.random.IntN(len(choices))]}
+	}
+	record := t.table.Record([]byte(key))
+	check := func() {
+		for _, part := range parts {
+			if got, want := record.Cell(part.Name), t.current[key][part.Name]; !same(cell.Part{Cell: got}, cell.Part{Cell: want}) {
+				t.Fatalf("%q %q is %v, want %v", key, part.Name, got, want)
+			}
+		}
+	}
+	record.LookAheadTo(parts[t.random.IntN(len(parts)):])
+	check()
+	switch t.random.IntN(4) {
+	case 0:
+	case 1:
+		record.Drop(parts...)
+		for _, part := range parts {
+			if part.Cell.Includes(t.current[key][part.Name]) {
+				delete(t.current[key], part.Name)
+			}
+		}
+	default:
+		record.Merge(parts, hlc.Vector{t.clock})
+		for _, part := range parts {
+			if !part.Cell.IsZero() {
+				t.current[key][part.Name] = t.current[key][part.Name].Merge(part.Cell)
+			}
+		}
+	}
+	check()
+}
+
+func TestLookingAheadChangesNoAnswer(t *testing.T) {
+	for seed, cacheBytes := range []int{1, 64 << 10, 64 << 20} {
+		cache := table.NewCache(cacheBytes, table.Secrets{}, nil)
+		trial := &trial{T: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), hits: map[string]int{}, names: 2000, cache: cache, durable: model{}}
+		for _, key := range keys {
+			trial.durable[key] = map[string]cell.Cell{}
+		}
+		trial.open(memory.New())
+		for range 300 {
+			trial.writeWide(keys[trial.random.IntN(3)])
+			trial.checkpoint()
+			trial.step()
+		}
+	}
+}
+
 func TestADroppedKeyLeavesItsVectorAndNoRows(t *testing.T) {
 	store := memory.New()
 	keys := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil))
