@@ -24,6 +24,8 @@ type Request struct {
 	Past    Past
 	Once    []byte // empty when the client gave no ONCE id
 	Timeout time.Duration
+	// User sent the request, and pays for it out of their own share of each node. It is empty where no password is needed.
+	User string
 	// CallerGone, if not nil, reports whether nobody will read the answer. It does not travel to other nodes.
 	CallerGone func() bool
 }

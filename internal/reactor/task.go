@@ -5,6 +5,7 @@ import (
 	"iter"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 )
 
 // task is a coroutine. Switching to one involves no scheduler, and so wakes no thread.
@@ -22,6 +23,9 @@ type task struct {
 	aside bool
 	read  int // bytes, in this round
 	turns uint64
+	// worked is the time that it has spent in rounds, up to resumedAt.
+	worked    time.Duration
+	resumedAt time.Time
 }
 
 // The states of a task.
@@ -45,7 +49,7 @@ func newTask(reactor *Reactor, roundBytes int, body func()) *task {
 	t.resume = t.drive
 	t.next, _ = iter.Pull(func(yield func(stop) bool) { // it always runs to its end
 		defer keepStack()
-		t.yield = yield
+		t.yield, t.resumedAt = yield, time.Now()
 		body()
 	})
 	return t
@@ -84,8 +88,16 @@ func (t *task) sleep() {
 }
 
 func (t *task) pause(why stop) {
+	t.worked = t.timeInRounds()
 	t.yield(why)
-	t.aside, t.read, t.turns = false, 0, t.turns+1
+	t.aside, t.read, t.turns, t.resumedAt = false, 0, t.turns+1, time.Now()
+}
+
+func (t *task) timeInRounds() time.Duration {
+	if t.aside {
+		return t.worked
+	}
+	return t.worked + time.Since(t.resumedAt)
 }
 
 func (t *task) stepBack() {
@@ -96,6 +108,7 @@ func (t *task) stepBack() {
 
 func (t *task) stepAside() {
 	if !t.aside {
+		t.worked = t.timeInRounds()
 		t.aside = true
 		t.yield(forOwnThread)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,5 +117,36 @@ func TestForwardedRequestsAreRationedAndRefusedClearly(t *testing.T) {
 			}
 		}
 		s.expect(false, "every node holds the shard")
+	})
+}
+
+// The node that takes the requests holds no replica, so it must say whose they are when it forwards them.
+func TestOneUsersFloodHoldsUpNoLikeRequestOfAnother(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { fullSize(shape); shape.NodesPerRegion = 4 }, func(s scene) {
+		machines := s.in(us)
+		machine := machines[slices.IndexFunc(machines, func(m *world.Machine) bool { return len(m.Status().Replicas) == 0 })]
+		s.raw(machine, command.Causal, withFields(10000, "HSET", "k")...)
+		s.Sleep(time.Second)
+		read := func(user string) *command.Error {
+			request := parse(command.Causal, "HGETALL", "k")
+			request.Timeout, request.User = 2*time.Second, user
+			return machine.Call(&request).Error
+		}
+		refused := 0
+		s.Together(800, func(index int) {
+			if index > 0 {
+				if read("flooder") != nil {
+					refused++
+				}
+				return
+			}
+			for range 5 {
+				s.Sleep(100 * time.Millisecond)
+				began := s.Now()
+				failure := read("other")
+				s.expect(failure == nil && s.Now()-began < 50*time.Millisecond, "another user got %v after %v", failure, s.Now()-began)
+			}
+		})
+		s.expect(refused > 400, "only %d of the flood were refused", refused)
 	})
 }
