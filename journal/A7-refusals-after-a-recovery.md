@@ -20,7 +20,7 @@ A region that had asked its question left a gap in the others even if an operato
 **Cost.** Two commands in the regional log, three fields in its header and one in reports. While a gap is open a request also looks at the agreed state, which may wait for the disk.
 A false word now lets the other regions, too, miss a destroyed strong write until the strong log works.
 
-**What still waits** is known issue A7a. If a cut comes before the sweep has ended, a key is refused whose agreed state depends on writes beyond the cut. That state cannot be shown, and may cover a write that the token names.
+**What still waited** became [A7a](A7a-unswept-key.md). If a cut comes before the sweep has ended, a key is refused whose agreed state depends on writes beyond the cut. That state cannot be shown, and may cover a write that the token names.
 After a restart in that cut a replica cannot tell that its agreed state was committed, so it publishes nothing, and any key that lacks a strong write is refused.
 
 **Run again with the fix,** on real processes: `cut-after-recovery` and `trust-while-strong-waits` passed 3 of 3 each. `blocked-neighbour` passed 4 of 4 with

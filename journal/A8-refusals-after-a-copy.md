@@ -20,7 +20,7 @@ and senders keep them while any shard of the region is getting nearer. `status` 
 **Cost.** The old table's disk space is held for longer, and the other shards' backlogs wait on the receiver's disk. Until the leap the region shows nothing new from either other region.
 A copy that must be stood in for ends 200 ms later. The header, reports and the frontier's messages have new fields.
 
-**What still waits** is known issue A8a. A shard refuses while it replays its own writes over the copy. After the leap each reveals its backlog, and a token that is ahead of it waits. Both are local work, and neither has been measured at full size.
+**What still waited** became [A8a](A8a-replay-merge-and-leap.md). A shard refuses while it replays its own writes over the copy. After the leap each reveals its backlog, and a token that is ahead of it waits. Both are local work, and neither has been measured at full size.
 A leap that gets no nearer for 25 s while every region is heard is given up, since two regions' repairs could otherwise wait for each other (reasoned only).
 A shard that merges a copy, or has lost its disks, has no old table to answer from.
 

@@ -17,7 +17,7 @@ const (
 	strideEvery = time.Second
 	// strideLapse outlasts a change of leader, and the wait before a copy starts.
 	strideLapse = 5 * time.Second
-	// leapPatience ends the wait for a leap that gets no nearer although every region is heard. Two regions'
+	// leapPatience ends the wait for a leap that gets no nearer although nothing is cut off or stopped. Two regions'
 	// repairs may each need the other's frontier to move. The frontier then goes on by steps.
 	leapPatience = 20 * time.Second
 )
@@ -45,6 +45,23 @@ func (t *Tracker) tickLeap() {
 // mayMoveTo reports whether a frontier leaves no shard between its two tables, or that is no longer waited for.
 func (t *Tracker) mayMoveTo(frontier hlc.Vector) bool {
 	return t.leap.Within(frontier) || t.leap == t.forgone
+}
+
+// AwaitAbsent says that a shard lacks some of the leap, and is waiting for another region's machines or for the strong log.
+//
+// That is a cut as far as this shard can tell, and the leap is kept as it is in a cut. To give it up would refuse clients who
+// never left this region, for another's fault. Keeping it cannot wedge the cluster: no machine needs this frontier in order to come
+// back, and once all have, leapPatience runs as usual. Nor can it make an answer wrong, since holding a frontier back is always safe.
+func (t *Tracker) AwaitAbsent() {
+	if t.absences == 0 || t.clock.Since(t.absentAt) >= strideEvery {
+		t.hearAbsences(t.absences + 1)
+	}
+}
+
+func (t *Tracker) hearAbsences(count uint64) {
+	if count > t.absences {
+		t.absences, t.absentAt, t.hopefulAt = count, t.clock.Elapsed(), t.clock.Elapsed()
+	}
 }
 
 // Stride says that a shard has taken in a part of a copy, or of a stream that a leap needs.

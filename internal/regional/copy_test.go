@@ -1,9 +1,12 @@
 package regional
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/consensus/recovery"
+	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/transfer"
@@ -129,5 +132,40 @@ func TestDisksWithWritesThatWereGivenUpAndOthersThatWereNotCanBeRepaired(t *test
 	m.Bootstrap(1, recovery.Doubt{Needed: 1})
 	if m.Apply(BeginCopy(1, saved, Rewinds{ap: true})); m.Outcome().Refused {
 		t.Error("no table can be copied, so the shard waits for an operator")
+	}
+}
+
+// This is why those disks wait. us and ap each delete a cart, and only one of them has seen its scarf. ap's deletion was given up and must
+// not return, and that of us must not be lost. So the scarf must end in one history and not in the other, but us's disks are the same in both.
+func TestATableCannotTellADeletionThatWasGivenUpFromOneThatWasNot(t *testing.T) {
+	history := func(seesScarf hlc.Region) (disks []byte) {
+		in := [...]*Machine{servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)}
+		pass := func(from, to hlc.Region) {
+			in[to].Apply(Receive(in[from].batchFor(in[to])))
+			in[to].Apply(Cover(0, in[to].Closed()))
+		}
+		in[eu].do(t, "HSET", "cart", "hat", "1")
+		pass(eu, us)
+		pass(eu, ap)
+		in[eu].do(t, "HSET", "cart", "scarf", "1")
+		pass(eu, seesScarf)
+		for _, region := range eu.Others() {
+			in[region].Apply(Cover(100, hlc.Vector{}))
+			in[region].do(t, "DEL", "cart")
+			pass(region, eu)
+		}
+		m := servingMachine(t, us) // which has lost its streams, and takes its writes back in a table
+		if m.copyFrom(t, in[eu]); m.table.Record([]byte("cart")).DeadBytes() == 0 || m.table.Record([]byte("cart")).LiveFields() > 0 {
+			t.Fatal("the table lacks a deletion")
+		}
+		disks = m.save()
+		m.space.Scan(disk.Span{Start: []byte{0}, End: []byte{255}}, disk.Ascending, func(name, row []byte) bool {
+			disks = slices.Concat(disks, name, row)
+			return true
+		})
+		return disks
+	}
+	if !bytes.Equal(history(us), history(ap)) {
+		t.Error("the histories can be told apart, so perhaps such disks need not wait")
 	}
 }

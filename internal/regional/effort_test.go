@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/evaluate"
@@ -162,14 +163,32 @@ func TestSmallWritesThatMeetManyLargeValuesAreRevealedOverSeveralEntries(t *test
 
 // copyInto gives a machine another's table as one page, again and again until it has taken it all.
 func copyInto(t *testing.T, into *Machine, header []byte, rows []byte) {
+	copyWithRewinds(t, into, header, rows, Rewinds{})
+}
+
+func copyWithRewinds(t *testing.T, into *Machine, header []byte, rows []byte, rewinds Rewinds) {
+	into.saveNow()
 	into.beginEntry()
-	into.Apply(BeginCopy(1, header, Rewinds{}))
-	for into.Apply(CopyRows(1, transfer.Page{Rows: rows})); into.Outcome().Deferred; into.Apply(CopyRows(1, transfer.Page{Rows: rows})) {
-		into.finishEntry(t)
-		into.beginEntry()
-	}
-	if into.Outcome().Refused || into.Copying() {
+	into.Apply(BeginCopy(1, header, rewinds))
+	into.copyOwnRows(t)
+	if into.insist(t, CopyRows(1, transfer.Page{Rows: rows})); into.Outcome().Refused || into.Copying() {
 		t.Fatal("the copy did not end")
+	}
+}
+
+// insist applies a command in one entry after another, until it is not deferred.
+func (m *Machine) insist(t *testing.T, command []byte) {
+	for m.Apply(command); m.Outcome().Deferred; m.Apply(command) {
+		m.finishEntry(t)
+		m.beginEntry()
+	}
+}
+
+// copyOwnRows gives the copy under way what it needs of the machine's own table, as one page.
+func (m *Machine) copyOwnRows(t *testing.T) {
+	if _, needed := m.OwnRowsFrom(); needed {
+		_, rows := m.image()
+		m.insist(t, CopyOwnRows(m.copy.id, transfer.Page{Rows: rows}))
 	}
 }
 
@@ -194,14 +213,19 @@ func TestAPageOfSmallRowsThatMeetLargeValuesIsCopiedOverSeveralEntries(t *testin
 	copyInto(t, m, header, rows)
 	m.finishEntry(t)
 	for key := range keys {
-		if record := m.Record(fmt.Append(nil, key)); record.Vector()[eu] == 0 || record.Size() != len(largestValue) {
+		if record := m.table.Record(fmt.Append(nil, key)); record.Vector()[eu] == 0 || record.Size() != len(largestValue) {
 			t.Errorf("key %d lacks one of its writes", key)
 		}
 	}
 }
 
-// A copy afresh ends by going back in the streams, to where its rows stand.
+// The rows of a copy afresh stand further back than the streams. Those are replayed before it ends, or afterwards if it rewinds one.
 func TestATableDoesNotServeUntilTheStreamsHaveBeenReplayedOverItsCopy(t *testing.T) {
+	t.Run("before", func(t *testing.T) { replayOverACopy(t, Rewinds{}) })
+	t.Run("afterwards", func(t *testing.T) { replayOverACopy(t, Rewinds{ap: true}) })
+}
+
+func replayOverACopy(t *testing.T, rewinds Rewinds) {
 	const keys = 50
 	m, source := servingMachine(t, us), servingMachine(t, eu)
 	header, rows := source.image()
@@ -210,7 +234,11 @@ func TestATableDoesNotServeUntilTheStreamsHaveBeenReplayedOverItsCopy(t *testing
 	for m.Apply(Cover(0, source.Closed())); m.Revealing(); {
 		m.beginEntry()
 	}
-	copyInto(t, m, header, rows)
+	if rewinds.Any() {
+		m.Bootstrap(1, recovery.Doubt{Needed: 1})
+	}
+	copyWithRewinds(t, m, header, rows, rewinds)
+	m.Apply(Resume(m.term, 0))
 	for entries := 1; !m.Serving(); entries++ {
 		if m.finishEntry(t); !m.Awaits(hlc.Vector{}) || entries > keys {
 			t.Fatal("the replay does not go on")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
@@ -57,6 +58,7 @@ func (m *Machine) copyFrom(t *testing.T, source *Machine) {
 		if m.Apply(step); m.Outcome().Refused {
 			t.Fatal("the copy was refused")
 		}
+		m.copyOwnRows(t)
 	}
 }
 
@@ -164,7 +166,7 @@ func TestARegionKeepsItsOwnIDsThroughACopy(t *testing.T) {
 	}
 }
 
-// Rows that were merged stay when their copy is given up. The origin then takes them back, and gets a repeat.
+// Rows that were merged and not staged stay when their copy is given up. The origin then takes them back, and gets a repeat.
 func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
 	for _, test := range []struct {
 		pages        int // that come before the merge is given up
@@ -173,7 +175,8 @@ func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
 		source, m, emptied := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, us)
 		source.incrementOnce("n", "a")
 		saved, keys, ids := source.pages()
-		m.claimStrays() // so that it merges
+		m.claimStrays()                           // so that it merges
+		m.Bootstrap(1, recovery.Doubt{Needed: 1}) // and into the table itself
 		m.Apply(BeginCopy(1, saved, Rewinds{}))
 		m.Apply(ForeseeIDs(1, ids))
 		for _, page := range []transfer.Page{keys, ids}[:test.pages] {

@@ -7,7 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-// standIn is the table that a copy afresh has replaced, while it still answers for the new one.
+// standIn is the table that a copy has replaced, while it still answers for the new one.
 //
 // The new table cannot serve until the region has its past, which is mostly in other shards. That may take as long as their
 // copies do, or until a cut heals. The old one is a true, older state, so it answers every token up to the frontier that it had.

@@ -43,6 +43,15 @@ func (r *Replica) agreedHasAllIn(request *command.Request) bool {
 	return r.regional.FencesFor(request.Past.Vector).Within(r.agreed.Fenced())
 }
 
+// maySweepAlone reports whether gaps may be swept from the agreed state here, though the strong log has not been heard since a restart.
+//
+// The state is then just what a replica has that stayed up through a cut. It was committed, so all that it shows did happen. It has
+// every fence, so it has all that the gaps can hide. And if it is old enough to hold a value whose tombstone is gone, the regional log refuses that.
+func (r *Replica) maySweepAlone() bool {
+	_, anyOpen := r.regional.Gaps()
+	return anyOpen && r.strongLog.Committed() && r.regional.Fenced().Within(r.agreed.Fenced())
+}
+
 // sweepKey publishes a call's key if a gap holds the call up, since the sweep may be far from that key, or stopped.
 func (r *Replica) sweepKey(c *Call) {
 	if !r.gapMayHide(c.Request) || !r.agreedHasAllIn(c.Request) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/topology"
@@ -113,9 +112,58 @@ func TestAnOldTableAnswersNoTokenThatOnlyTheCopyCovers(t *testing.T) {
 	})
 }
 
+// ap holds strays, so it cannot start afresh. Its leader restarts once while it copies us's rows, and once while it copies its own.
+func TestARegionServesItsOwnClientsWhileItMerges(t *testing.T) {
+	stageWith(t, 3, smallBacklog(2), func(s scene) {
+		s.Sleep(4 * time.Second)
+		s.fillShard(us, 0, "a", 10)
+		s.fillShard(eu, 0, "b", 10)
+		s.fillShard(ap, 0, "c", 300)
+		s.Sleep(4 * time.Second)
+		heal, old := s.isolate(s.in(ap)...), "ONCE old INCR "+s.keyIn(0, "old")
+		s.visit(ap).gets(causal, old, "1")
+		s.abandonAMerge(ap)
+		s.fillShard(us, 0, "a", 600)
+		s.Sleep(4 * time.Second)
+		shopping, stopped, rounds := true, false, 0
+		s.Go(func() {
+			for shopper := s.visit(ap); shopping; s.Sleep(50 * time.Millisecond) {
+				rounds++
+				for shard := range 2 {
+					increment := fmt.Sprint("ONCE ", rounds, " INCR ", s.keyIn(shard, "cart"))
+					for shopper.ask(causal, increment) != fmt.Sprint(rounds) { // its machine may be the one that restarts
+						shopper.machine = pick(s.Random, s.in(ap)...)
+						s.Sleep(50 * time.Millisecond)
+					}
+				}
+				s.expect(!s.leaderIs(ap, 0, func(m *regional.Machine) bool { return !m.Serving() }), "the shard does not serve")
+			}
+			stopped = true
+		})
+		heal()
+		restartWhen := func(what string, holds func(*regional.Machine) bool) {
+			s.atOnceWhen(what, func() bool { return s.leaderIs(ap, 0, holds) })
+			leader, _, _ := s.cast(ap)
+			restart(leader)
+		}
+		restartWhen("ap merges", func(m *regional.Machine) bool { return m.Copying() && !m.CopiesAfresh() })
+		restartWhen("ap copies its own rows", func(m *regional.Machine) bool {
+			from, _ := m.OwnRowsFrom()
+			return len(from) > 0
+		})
+		s.Until(time.Minute, s.allHealthy)
+		shopping = false
+		s.Until(time.Minute, func() bool { return stopped })
+		s.visit(ap).gets(causal, old, "1")
+		s.settlesOn("GET "+s.keyIn(0, "old"), "1")
+		s.settlesOn("GET "+s.keyIn(0, "cart"), fmt.Sprint(rounds))
+		s.settlesOn("GET "+s.keyIn(0, "a0"), "some value")
+		s.settlesOn("GET "+s.keyIn(0, "c0"), "some value")
+	})
+}
+
 // Only us can give ap the table, and that has a write which a stopped shard holds back. So the leap gets no nearer.
 func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) {
-	known.Bug(t, "A8a", "once the leap is given up")
 	stageWith(t, 1, func(shape *Shape) {
 		smallBacklog(6)(shape)
 		shape.NodesPerRegion = 6

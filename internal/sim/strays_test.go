@@ -14,15 +14,24 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-// abandonAMerge leaves a region as the loss of a merging copy's source does: it claims strays.
+// abandonAMerge leaves a region as the loss of a merging copy's source does: it claims strays. A shard that serves would
+// stage the merge, so for the length of these commands it is told that it lacks a write of a region that it is cut off from.
 func (s scene) abandonAMerge(region hlc.Region) {
 	_, leader := s.leaders(s.in(region)[0], 0)
 	var header wire.Writer
 	header.Raw(make([]byte, 1024)) // of a table that has revealed nothing, and so can only be merged
 	leader.Visit(func(n *node.Node) {
 		log, deadline := n.Replica(0).Logs()[0], n.Clock.Elapsed()+time.Second
-		log.Submit(regional.BeginCopy(7, header.Bytes, regional.Rewinds{}), deadline, func(consensus.Fate) {})
-		log.Submit(regional.AbandonCopy(), deadline, func(consensus.Fate) {})
+		origin := region.Others()[1]
+		at := n.Replica(0).Regional().Position(origin)
+		count := func(closed hlc.Timestamp, number uint64) []byte {
+			return regional.Receive(regional.Batch{Origin: origin, Closed: closed, Number: number, Epoch: at.Epoch, Fenced: at.Fenced})
+		}
+		for _, command := range [][]byte{
+			count(at.Closed+1, at.Number+1), regional.BeginCopy(7, header.Bytes, regional.Rewinds{}), regional.AbandonCopy(), count(at.Closed+2, at.Number),
+		} {
+			log.Submit(command, deadline, func(consensus.Fate) {})
+		}
 	})
 	s.Sleep(time.Second)
 	s.expect(s.positions(region)[region].Strays == 1, "no strays were claimed: %+v", s.positions(region))
