@@ -10,3 +10,4 @@ a quarter of the copy's age. That alone was not enough: a copy that stalls while
 **Tests.** `TestACopyOutlastsAStallOfItsDisk`, `TestACopyOutlastsAStallAtEitherEndButNotAHang`.
 
 **Cost.** Requests and pages have one more flag. A source keeps its frozen view for longer when a receiver stalls or dies.
+A receiver whose source dies waits a quarter of the copy's age longer before it turns to another.
