@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,8 +59,18 @@ func TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced(t *testing.T) {
 // An operator lets the group go on without one of its two voters, whose log goes on saying that it is in every quorum.
 func TestAVoterThatWasLeftOutDoesNotOverruleALaterLog(t *testing.T) {
 	for name, goOnWithout := range map[string]func(scene, *world.Machine){
-		"struck":  func(s scene, voter *world.Machine) { s.strikePoweredOff(voter) },
-		"trusted": func(s scene, voter *world.Machine) { s.strikePoweredOff(voter); s.trust(us) },
+		"struck": func(s scene, voter *world.Machine) { s.strikePoweredOff(voter) },
+		// In a cut the voter must be struck too. But here the other two reboot, so it is the word for their disks that ends the wait.
+		"trusted": func(s scene, voter *world.Machine) {
+			others := slices.DeleteFunc(s.in(us), func(m *world.Machine) bool { return m == voter })
+			s.cutPower(others...)
+			restart(others...)
+			s.Sleep(time.Second)
+			s.strikePoweredOff(voter)
+			s.Sleep(3 * time.Second)
+			s.visitAt(others[0]).gets(causal, "SET k refused", "NOQUORUM")
+			s.trust(us)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {
