@@ -117,3 +117,20 @@ func TestARegionThatWasAwayPassesAShardThatTheOtherHasPassed(t *testing.T) {
 		restart(dead...)
 	})
 }
+
+// eu passes the shard that holds us back, since it has stopped there too. That lets the checkout through the barrier, and ap cannot show its past.
+func TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird(t *testing.T) {
+	known.Bug(t, "A1a", `stock gave "BEHIND"`)
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		const stopped, healthy = 0, 2
+		dead := slices.Concat(s.roster(stopped, us)[:2], s.roster(stopped, eu)[:2])
+		s.cutPower(dead...)
+		s.Sleep(8 * time.Second)
+		shopper, stock := s.visitAt(s.roster(healthy, us)[0]), s.keyIn(healthy, "stock")
+		shopper.gets(causal, "SET "+s.keyIn(healthy, "cart")+" hat", "OK")
+		shopper.ask(strong, "INCR "+stock)
+		s.visit(ap).gets(strong, "GET "+stock, "1", "nil")
+		restart(dead...)
+	})
+}
