@@ -33,4 +33,5 @@ One run on a busy machine, with ten nodes a region and two of 20 shards stopped 
 | `shop`'s strong writes in `us`: after the client's own write; with an older token | **none** of 15; **16%** of 31 |
 | `shop`'s strong reads in `us` | 89% of 166 |
 
-A shard that has stopped in two regions is passed in both, and that lifts the barrier. Strong writes can then depend on what the third region cannot show, and it refuses strong requests on those keys.
+A shard that has stopped in two regions is passed in both, and that lifts the barrier. Strong writes can then depend on what the third region cannot show, and it refuses strong requests on those keys
+(`TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird`, marked as known to fail).

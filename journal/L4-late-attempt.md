@@ -13,7 +13,7 @@ and ran the write again: an `INCR` counted twice, and a strong `SET` undid a lat
 - A node reckons each peer's clock from its last frame, and ignores a frame that is behind that by more than the bound. Its echo then shows the sender that its clock has stopped, and the sender lapses.
 - A frame also says how many its sender has had from the receiver. A process that has sent fewer was resumed from a snapshot, and lapses.
 - A lapse wipes the memento, since a snapshot of memory would bring back a matching one.
-- Ids are kept for 18 minutes, not 16, so that a repeat at the fifteenth can still use its minute and meet one such delay.
+- Ids are kept for 18 minutes, not 16, so that a repeat at the fifteenth can still use its minute and meet one such delay. That has [since become 20](L4b-several-delays.md).
 
 Refusing writes for a few seconds after a jump was tried first. It missed all that was already submitted. Wall clocks were left out because one that is set right would restart its node, and a fault in the time service all of them.
 

@@ -47,7 +47,7 @@ checkouts and messages, on every key, in a whole region. **Neither meets both ai
 - The barrier took a passed frontier for the stopped shard's own, and let in an operation whose past no second region had.
 - On real processes, `TestPromisesHoldUnderFaults` once had three strong requests refused in a healthy region as another came back. We first took it that its shards had resumed over 1.5 s apart, but the logs
   put the refusals within 0.3 s of its return. We now infer that, just after an earlier heal, some shards counted as awaiting a handover and the rest as stopped. Either way none now counts as stopped
-  in the first 4 s after a lapse, which outlasts that wait. No script reproduces it.
+  in the first 4 s after a lapse, which outlasts that wait. No script reproduced it, and `TestARegionThatReturnsAfterAnothersHealFailsNoCheckoutInTheThird` plays the same steps.
 
 ## An ordinary failover
 
