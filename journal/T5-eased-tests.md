@@ -1,0 +1,56 @@
+# T5: tests that the fixes eased, read again
+
+Every change since 0b1e928 that took a line out of a test, the simulator's oracle or the checker was read by someone who had not made it, up to 376e02e.
+So were the changes to the tests that first showed the bugs. The old form of each changed script was also run on the new code, but for the storms, the seeds and the very large ones.
+
+## The old demand is unsafe
+
+| test | it used to demand | why it must not |
+| --- | --- | --- |
+| `TestStruckMachinesDoNotFormARivalGroup`, `…WithARestoredOne`, `TestAPairThatWasStruckWhileCutOffLosesNoWrite` | service after two plain strikes | [L11](L11-struck-pair.md): the pair may be running. The first two now give the word that it is off, and demand the rest as before |
+| `TestAVoterThatWasLeftOut…` (three), `TestAVoterThatWasCutOff…`, `TestAVoterThatWasStruckWhileCutOff…`, `TestAVoterThatWasTrustedAround…`, and the rows of `decide_test.go` that now say "if off" | that a plain strike or `trust-disks` goes round a voter in a cut | [L12](L12-lone-voucher.md). `TestInACutOnlyAVoterThatIsPoweredOffIsLeftOut` demands the refusal |
+| `TestAStruckMachineThatStillRunsAnswersNoLaterToken` | a write straight after the strike | [L11a](L11a-struck-reader.md), as the mutant `early-strike` shows. Its bound is now the 15 s that is promised, counted from the strike |
+| `TestEventualWriteWaitsForItsTokenOnlyIfItReplaces`, the two tests of fast clocks in `credible_test.go`, and the checker's rule for `BEHIND` | an eventual `SET` or `DEL` with a token from across a cut | [L19](L19-eventual-set.md). Increments and appends must still not wait, and the checker now demands more of the other writes |
+| `TestAFalseWordForOneRegionSellsNothingTwiceInAnother` | nothing that is gone: it gives the word without the new flag | With `--risk-strong-writes` a false word still sells twice, [as that flag says](L13-word-in-strong-logs.md) |
+| `TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed`; `removal_test.go` on six machines | a second effect; regions with unequal copies | Those were [L18](L18-ids-lost-with-a-shard.md) and [L14](L14-too-few-copies.md) themselves |
+| the oracle, while the best log is on a hung disk | service | [A4d](A4d-hung-best-log.md) |
+
+## The old demand stays, as a test that is expected to fail
+
+| test | it used to demand | now in |
+| --- | --- | --- |
+| `TestEitherMachineMayRebootBesideOneThatHasLongBeenDead`, `TestAMemberWithoutAVoteCannotStandInForOneThatHasIt`, and the oracle's `hasQuorum` | service in a cut. They still demand it in reach of the strong log, also on an empty disk | A11a: `TestARebootBesideALongDeadMachineInACut` |
+| `TestAStoppedShardHoldsUpNoOther`, `TestAStoppedShardRefusesTokens…`, `TestARegionThatDiedPiecemealCanBeLeftOut`, `TestBlastRadius`, and the oracle's `exports` | checkouts and crossing tokens in a region that has a stopped shard | A1a: `heldback_test.go`, which also has the test that was deleted, and `TestBlastRadiusOfWhatIsHeldBack` |
+| the oracle, while shards are stopped in two regions | strong requests in the third | A1a. **No test kept this, and the README did not say it.** It is now `TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird` |
+
+## The old demand is met
+
+| change | reading |
+| --- | --- |
+| Seeds strike a stopped machine as powered off, or plainly and then wait six seconds (`strikeStopped`) | The wait only lets the strike take effect before the machine returns. With plain strikes and no wait, as before, 200 seeds of `strike,strike-last,fast-strike,crash` passed |
+| The "trusted" case of `TestAVoterThatWasLeftOutDoesNotOverruleALaterLog` struck the voter too | **So it only repeated "struck".** The other two machines now reboot first, and it demands a refusal until they are trusted |
+| `TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced` heals in another order; three scripts `Sever` what they used to cut; `TestASnapshotOfAnAbandonedHistory…` has higher terms | Each keeps a script on the case that it is for. The old forms pass, of the two that `Sever` in their own bodies too |
+| `TestALaterBootstrapOutranksOneThatWasNeverHeardOf` sticks its disk 290 ms later | Only its set-up moved, by the 0.3 s that [L3](L3-replaced-machine.md) costs |
+| `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` looks for a window of 20 minutes, and shortens a second constant | Both follow the code. It makes the longest delay as long as the window, where in production it is a tenth. With that constant left alone, the test fails with a double increment |
+| `TestOnceLastsFifteenMinutes` expects an id to be gone after 45 minutes, not 37 | The 15 minutes that are promised are demanded as before, and ids now last 20 to 40 |
+| A row of `TestAFamilyEndsWithItsKey` has one more byte | A table's keys now have a space of their own, beside its ids. The row is what is stored |
+| An emptied store may keep 3 KiB in each log's header and 256 bytes more for a replica, not 1 KiB in all | Headers grow with recoveries. Rows, where a deleted key would stay, get less room than before |
+| A second process of one name leaves the memento alone | It also refuses to run, so the memento stays true |
+| A storm excuses a missed element that its own client has repeated | Only with the new option `repeats`, where a lost write may rightly come back |
+| The two slow tests of [T3](T3-slow-tests.md), and the carts of [C1](C1-too-large-for-the-stream.md) | The same bytes and calls. The full-size deletion runs on three machines and now may not be refused, and a smaller one on nine |
+| The checker's examples are judged with `FaultsUnknown`; the allowances of [T4](T4-allowances.md) | They are examples of replies. Availability has its own, which are stricter |
+
+`TestStrangersCannotHoldPlacesOrMemory` is as it was at 0b1e928.
+
+## Two mutants were dropped
+
+Each takes out the second of two guards, and no test fails without it alone.
+
+- `unrevealed-horizon` became `outdated-table`, which takes out both.
+- `rivals` had a region say that it always vouches. By reading, one that does not also refuses to be copied, and takes nothing in, which `uncompared` covers.
+  With the mutant put back, the 19 scripts of lost histories passed, and no failure showed in five minutes of storms.
+
+## The six from before 0b1e928
+
+A reboot in a cut, a power cut short of a machine, and the oracle's three waits are among [the waits that stay](../README.md#waits-that-stay). Tokens on a shard that is passed or unswept
+are known issues A1a and A7a. The rest wait for a healthy start, or follow from [writes that are destroyed](destroyed-writes.md).
