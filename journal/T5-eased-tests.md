@@ -29,7 +29,7 @@ So were the changes to the tests that first showed the bugs. The old form of eac
 | --- | --- |
 | Seeds strike a stopped machine as powered off, or plainly and then wait six seconds (`strikeStopped`) | The wait only lets the strike take effect before the machine returns. With plain strikes and no wait, as before, 200 seeds of `strike,strike-last,fast-strike,crash` passed |
 | The "trusted" case of `TestAVoterThatWasLeftOutDoesNotOverruleALaterLog` struck the voter too | **So it only repeated "struck".** The other two machines now reboot first, and it demands a refusal until they are trusted |
-| `TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced` heals in another order; three scripts `Sever` what they used to cut; `TestASnapshotOfAnAbandonedHistory…` has higher terms | Each keeps a script on the case that it is for. The old forms pass, of the two that `Sever` in their own bodies too |
+| `TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced` heals in another order; three scripts `Sever` what they used to cut; `TestASnapshotOfAnAbandonedHistory…` has higher terms | Each keeps a script on the case that it is for. The old forms pass too, where they could be run apart from a shared helper |
 | `TestALaterBootstrapOutranksOneThatWasNeverHeardOf` sticks its disk 290 ms later | Only its set-up moved, by the 0.3 s that [L3](L3-replaced-machine.md) costs |
 | `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` looks for a window of 20 minutes, and shortens a second constant | Both follow the code. It makes the longest delay as long as the window, where in production it is a tenth. With that constant left alone, the test fails with a double increment |
 | `TestOnceLastsFifteenMinutes` expects an id to be gone after 45 minutes, not 37 | The 15 minutes that are promised are demanded as before, and ids now last 20 to 40 |
@@ -47,7 +47,7 @@ So were the changes to the tests that first showed the bugs. The old form of eac
 Each takes out the second of two guards, and no test fails without it alone.
 
 - `unrevealed-horizon` became `outdated-table`, which takes out both.
-- `rivals` had a region say that it always vouches. By reading, one that does not also refuses to be copied, and takes nothing in, which `uncompared` covers.
+- `rivals` had a region say that it always vouches. By reading, one that does not also refuses to be copied, and ships nothing, which `uncompared` covers.
   With the mutant put back, the 19 scripts of lost histories passed, and no failure showed in five minutes of storms.
 
 ## The six from before 0b1e928
