@@ -1,7 +1,6 @@
 # What was on record before these bugs were mended
 
 The documents used to admit many faults in passing, or to take a promise back. This page says what became of each. W numbers are those of [the promises](../docs/promises.md).
-"Not looked at again" means just that: nobody has reproduced it or shown it to be gone.
 
 ## Mended
 
@@ -35,11 +34,21 @@ What is left of these is in the README's [known issues](../README.md#known-issue
 | Tokens and ids end with a restore or a retired key (W24) | A restore makes a new cluster, and retiring a key is meant to void its tokens |
 | A false `trust-disks`, or a stolen key, breaks promises (W17, W25) | The operator's word and the keys are what the cluster has to go on |
 
-## Not looked at again
+## Looked at again
 
-- Writes reported lost at e83e039, whose likely cause was mended; seeds 203220 and 203939, whose mode no longer exists; three strong requests refused at a region's return.
-- Failures under overload, on the bad day, with data beyond memory, and in drains on 90 and 180 machines (W27, W28).
-- A region that reboots in a long cut answers tokens only once it has drained its backlog.
-- Wrong clocks can delay an honest token while its region is out of touch (W26).
-- A malformed command from a member stops every replica of its log. One client's scans can keep out others'. One wide request stalls a node for most of a second.
-- The digest key cannot be changed, and a new format needs a backup and a restore.
+These were left over when the rest had been settled.
+
+| what | verdict |
+| --- | --- |
+| Writes reported lost at e83e039, with one region cut off and a second emptied | Not reproduced, and its record is gone, so it stays unproved that they had never left the emptied region. The simulator now knows which writes had, and allows no other loss. 200 seeds of `destroy,lose-region,cut,lag,pause,slow-disk` destroyed 134 regions and passed |
+| Seeds 203220 and 203939: `BEHIND` for a client that stayed, after an unnoticed rollback | Mended, since a region [no longer serves](refuse-until-proven.md) from such disks. That answer fails any seed, and 300 of the same faults and `rollback` passed |
+| Three strong requests refused as another region came back | Not reproduced. `TestARegionThatReturnsAfterAnothersHealFailsNoCheckoutInTheThird` plays it, and 48 runs with other timings passed. The rule that was blamed [is gone](A1-stopped-shard.md), and `verify` forgives no miss |
+| A region that reboots in a long cut answers tokens only once it has drained | [A7](A7-refusals-after-a-recovery.md) mended that for most keys. One with a strong write from the cut still waits, which is known issue A7a. `TestARegionThatRebootedInALongCutServesWhileItDrains` has both |
+| One client's scans keep out others' | Mended between users: [C10b](C10b-scans-of-one-user.md) |
+| Failures in drains on 90 and 180 machines | Known issue A14. They have not been run again |
+| The bad day (W27) | Asked for. Outside the failovers, the weak requests that failed were those sent to the node that lagged by 2 s, which may not answer stale. The oracle demands service from all others |
+| Twice the load; data beyond memory (W28) | Limits of capacity, which the README states. No answer was wrong. With data beyond memory nothing failed at 2,200 requests a second for each node, which is the share of one of 180 at the peak |
+| One wide request holds up a node | A limit, which the README states. [Entries](C3-effort-of-an-entry.md) and [lookups](C7a-wide-writes-read-field-by-field.md) are bounded, but one command is still one event |
+| Wrong clocks delay an honest token (W26) | Needed. It takes clocks over a day fast in a region that is out of touch, and such a token looks just like a forged one. A causal request would get `BEHIND` anyway, so only eventual increments and appends pay (`TestATokenFromARegionWithFastClocksWaitsForNewsOfThem`) |
+| A malformed command from a member stops its log | Outside what was asked for, which is copies that lag, reorder and crash. A member that lies could as well change the data. Stopping is safer than skipping an entry |
+| The digest key cannot be changed; a new format needs a backup and a restore | Missing features, which the README states. The first harms nobody unless a disk or a node is stolen (W25) |

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/call"
@@ -14,13 +15,13 @@ import (
 	"github.com/quayside/tidemark/internal/table"
 )
 
-// mostScans bounds the steps of scans that wait for one replica's disk. More are OVERLOADED.
+// mostScans bounds the steps of one user's scans that wait for one replica's disk. More are OVERLOADED.
 const mostScans = 64
 
 const (
 	// maxScanReaders is how many steps read a node's disk at once. A store runs 16 reads at a time.
 	maxScanReaders = 2
-	// maxQueuedSteps bounds those that wait for their turn. More are OVERLOADED. A full queue of
+	// maxQueuedSteps bounds those of one user that wait for their turn. More are OVERLOADED. A full queue of
 	// costly steps drains in about the second after which a node that forwarded one would send it again.
 	maxQueuedSteps = 128
 )
@@ -35,30 +36,72 @@ var (
 // ScanReaders is the share of a node's background reads that all its scans have between them.
 // The rest are left for requests, whose keys may not be cached.
 type ScanReaders struct {
-	busy  int
-	queue call.Waitlist
+	busy   int
+	queues []*scanQueue // that of the user who last got a reader is last
 }
 
-// await runs next once a reader is free, in order of arrival, unless the call runs out of time first.
+type scanQueue struct {
+	user  string
+	steps call.Waitlist
+}
+
+// hasRoom lets one user take most places. The next may have half as many, and all together twice.
+func hasRoom(own, total, most int) bool { return own+total < 2*most }
+
+// await runs next once a reader is free, unless the call runs out of time first.
+// Users take turns, and each one's steps go in order of arrival.
 func (s *ScanReaders) await(c *call.Call, next func()) {
-	if s.queue.Len() >= maxQueuedSteps {
+	own, total := s.queueOf(c.User), 0
+	for _, queue := range s.queues {
+		total += queue.steps.Len()
+	}
+	if !hasRoom(own.steps.Len(), total, maxQueuedSteps) {
 		c.Fail(errTooManyScans)
 		return
 	}
-	s.queue.Await(c, func() *command.Error {
+	own.steps.Await(c, func() *command.Error {
 		if s.busy >= maxScanReaders {
 			return errTooManyScans
 		}
 		return nil
-	}, next)
+	}, func() {
+		s.queues = append(slices.DeleteFunc(s.queues, func(other *scanQueue) bool { return other == own }), own)
+		next()
+	})
+}
+
+func (s *ScanReaders) queueOf(user string) *scanQueue {
+	for _, queue := range s.queues {
+		if queue.user == user {
+			return queue
+		}
+	}
+	opened := &scanQueue{user: user}
+	s.queues = append(s.queues, opened)
+	return opened
 }
 
 // Poll starts the steps that have a reader, and fails those that are out of time.
-func (s *ScanReaders) Poll(now time.Duration) { s.queue.Poll(now) }
+func (s *ScanReaders) Poll(now time.Duration) {
+	for _, queue := range slices.Clone(s.queues) {
+		queue.steps.Poll(now)
+	}
+	s.queues = slices.DeleteFunc(s.queues, func(queue *scanQueue) bool { return queue.steps.Empty() })
+}
 
 type scans struct {
 	bookmarks scan.Bookmarks
-	waiting   int
+	waiting   []string // the user of each step that waits for the disk
+}
+
+func (s *scans) hasRoomFor(user string) bool {
+	own := 0
+	for _, other := range s.waiting {
+		if other == user {
+			own++
+		}
+	}
+	return hasRoom(own, len(s.waiting), mostScans)
 }
 
 // serveScan takes one step of a SCAN. The leader serves them all, so that each finds the last one's bookmark.
@@ -77,7 +120,7 @@ func (r *Replica) serveScan(c *Call) bool {
 		c.Fail(errForeignCursor)
 	case !r.regionalLog.Leads():
 		return false
-	case r.scans.waiting >= mostScans:
+	case !r.scans.hasRoomFor(c.User):
 		c.Fail(errTooManyScans)
 	default:
 		if bookmark, found := r.scans.bookmarks.Find(number); found && bytes.Equal(bookmark.Table, r.regional.StoredAt()) {
@@ -144,12 +187,13 @@ func (r *Replica) takeStep(c *Call, bookmark scan.Bookmark) {
 
 // awaitDisk runs next once finished has been called, unless the call runs out of time first.
 func (r *Replica) awaitDisk(c *Call, next func()) (finished func()) {
-	obstacle := errSlowDisk
-	r.scans.waiting++
+	obstacle, user := errSlowDisk, c.User
+	r.scans.waiting = append(r.scans.waiting, user)
 	r.waitlist.Park(&c.Call, func() *command.Error { return obstacle }, next)
 	return func() {
 		obstacle = nil
-		r.scans.waiting--
+		index := slices.Index(r.scans.waiting, user)
+		r.scans.waiting = slices.Delete(r.scans.waiting, index, index+1)
 		r.fetches++
 	}
 }

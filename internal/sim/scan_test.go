@@ -68,6 +68,38 @@ func TestScansLeaveMostOfTheDiskToOthers(t *testing.T) {
 	})
 }
 
+// One user asks for more steps than the node will queue, first of a new scan and then of one that is under way.
+func TestOneUsersScansKeepOutNoOthers(t *testing.T) {
+	stageAtFullSize(t, nil, func(s scene) {
+		leader, _, _ := s.cast(us)
+		for number := range 10 {
+			s.must(leader, causal, nil, "SET", fmt.Sprint("key", number), "v")
+		}
+		underWay, _ := s.scanStep([]*world.Machine{leader}, command.Past{}, "0")
+		leader.DiskDelay = 20 * time.Millisecond
+		for _, cursor := range []string{"0", underWay} {
+			flood := &scanFlood{scene: s, leader: leader}
+			for range 300 {
+				leader.Visit(func(n *node.Node) {
+					request := parse(causal, "SCAN", cursor)
+					request.User, request.Timeout = "mallory", 5*time.Second
+					flood.pending++
+					n.Serve(&request, flood.count)
+				})
+				s.Sleep(100 * time.Microsecond)
+			}
+			s.expect(s.Until(time.Second, func() bool { return flood.refused > 0 }), "the flood has not reached a bound")
+			request, ahead := parse(causal, "SCAN", cursor), flood.pending
+			request.User, request.Timeout = "ann", 5*time.Second
+			failure := leader.Call(&request).Error
+			s.expect(failure == nil, "another user's scan got %v", failure)
+			s.expect(cursor == "0" || ahead-flood.pending < 10, "it waited for %d of the flood's steps", ahead-flood.pending)
+			s.Until(recoveryBound, func() bool { return flood.pending == 0 })
+		}
+		leader.DiskDelay = 0
+	})
+}
+
 func TestAScanWhoseCallerHasGoneReadsNothing(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		flood := startScanFlood(s, 5*time.Second)
