@@ -92,6 +92,35 @@ func TestARegionThatResumesClaimsRowsAheadOfItsOwnStream(t *testing.T) {
 	}
 }
 
+// The first source is lost in the middle of a merge. The second could have been copied afresh, but the merged rows
+// may be nowhere else. To merge that one too would keep the values whose tombstones it has collected, or what it has given up.
+func TestAMergeThatIsGivenUpLeadsToNoMergeThatIsForbidden(t *testing.T) {
+	for name, test := range map[string]struct {
+		horizon hlc.Timestamp
+		rewinds Rewinds
+	}{
+		"tombstones are gone": {horizon: 250},
+		"a stream is rewound": {rewinds: Rewinds{us: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := servingMachine(t, ap)
+			m.streams, m.clock = checkpointAt(100, 0).streams, 100
+			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+			m.streams[eu].Strays = 1
+			m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
+			if !m.merging() {
+				t.Fatal("the first copy is no merge")
+			}
+			second := checkpointAt(300, test.horizon)
+			second.streams[eu].Strays = 1
+			m.Apply(BeginCopy(3, second.encoded(), test.rewinds))
+			if m.Copying() || m.Position(ap).Strays != 1 {
+				t.Errorf("Copying is %v, CopiesAfresh %v, and the position %+v", m.Copying(), m.CopiesAfresh(), m.Position(ap))
+			}
+		})
+	}
+}
+
 // The last page was submitted by an earlier leader, and enters the log after the region has said what it holds.
 func TestAFenceInterruptsACopy(t *testing.T) {
 	m := servingMachine(t, ap)

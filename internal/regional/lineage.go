@@ -140,6 +140,12 @@ func (h History) GaveUp(other History) bool {
 	return slices.ContainsFunc(since, func(e ending) bool { return e.final })
 }
 
+// RecoveredSince reports whether this history has a recovery that the other never heard of, whatever that kept.
+func (h History) RecoveredSince(other History) bool {
+	other.closed = hlc.Max
+	return h.GaveUp(other)
+}
+
 // Contradicts reports whether a copy of an origin's stream, which is at a position and whose last write is last, is
 // known to be no prefix of the one here. A deposed leader's last entries can make it so within one epoch, if its disk is the
 // best that is left. As in Raft, two streams are the same up to a time if they have the same last write by then.

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
@@ -151,6 +152,84 @@ func TestRowsAheadOfTheirStreamReachEveryRegion(t *testing.T) {
 		})
 		s.settlesOn("GET "+key, "v")
 	})
+}
+
+// giveUpRowsAhead has only ap's rows get a write of us's, and starts both regions on other disks. It returns ap's
+// own, none of whose streams goes beyond what is kept, and the client who made the write.
+func (s scene) giveUpRowsAhead(key string, claimed bool) (rowsAhead diskSupply, shopper *visitor) {
+	s.Sleep(4 * time.Second)
+	healAP := s.isolate(s.in(ap)...)
+	s.fillShard(us, 0, "a", 600)
+	s.Sleep(4 * time.Second)
+	backups := backUp(s.in(us))
+	healAP()
+	s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
+	s.Sleep(300 * time.Millisecond)
+	healEU, shopper := s.isolate(s.in(eu)...), s.visit(us)
+	shopper.gets(causal, "SET "+key+" v", "OK")
+	leader, _, _ := s.cast(ap)
+	restart(leader)
+	s.atOnceWhen("ap continues", func() bool { return s.counter(ap, "table copies continued") > 0 })
+	s.atOnceWhen("ap has the last row", func() bool { return s.leaderIs(ap, 0, isNotCopying) })
+	s.cutPower(s.in(us)...)
+	healEU()
+	if claimed {
+		s.restartOn(us, backups)
+		s.atOnceWhen("ap claims strays", func() bool { return s.positions(ap)[ap].Strays > 0 })
+		s.cutPower(s.in(us)...)
+	}
+	s.awaitDurable(s.in(ap)...)
+	rowsAhead = backUp(s.in(ap))
+	// A write to the other shard closes ap's stream, and leaves nothing in it for which the snapshot would have to copy a table.
+	closed := s.positions(ap)[ap].Closed
+	s.visit(ap).gets(eventual, "SET "+s.keyIn(1, "later")+" v", "OK")
+	s.atOnceWhen("eu has ap's stream", func() bool { return s.positions(eu)[ap].Closed > closed })
+	s.restartOn(ap, emptyDisks)
+	s.restartOn(us, backups)
+	return rowsAhead, shopper
+}
+
+var claimedOrNot = map[string]bool{"before they were claimed": false, "after they were claimed": true}
+
+func TestASnapshotBringsBackNoRowsAheadThatWereGivenUp(t *testing.T) {
+	for name, claimed := range claimedOrNot {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, smallBacklog(2), func(s scene) {
+				key := s.keyIn(0, "the-last-row")
+				rowsAhead, shopper := s.giveUpRowsAhead(key, claimed)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.comesToGet(func() *visitor { return shopper.handTo(eu) }, "GET "+key, "nil")
+				s.restartOn(ap, rowsAhead)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.Sleep(10 * time.Second)
+				s.settlesOn("GET "+key, "nil")
+			})
+		})
+	}
+}
+
+// Here ap gets its own disks back before it has recovered on the empty ones. Nothing has then given up its strays,
+// which might be more than these rows, so with those it waits, as in A6a in the README's known issues.
+func TestDisksThatAreFoundAgainBringBackNoRowsAheadThatWereGivenUp(t *testing.T) {
+	for name, claimed := range claimedOrNot {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, smallBacklog(2), func(s scene) {
+				key := s.keyIn(0, "the-last-row")
+				rowsAhead, shopper := s.giveUpRowsAhead(key, claimed)
+				s.atOnceWhen("us resumes", func() bool { return s.leaderIs(us, 0, hasResumed) })
+				s.expect(s.leaderIs(ap, 0, (*regional.Machine).Reconciling), "ap has recovered too")
+				s.cutPower(s.in(ap)...)
+				s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET "+key, "nil")
+				s.restartOn(ap, rowsAhead)
+				if s.Sleep(15 * time.Second); claimed {
+					s.expectStatus(ap, "names a rival", func(r status.Replica) bool { return r.Rival != "" })
+					s.restartOn(ap, emptyDisks)
+				}
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET "+key, "nil")
+			})
+		})
+	}
 }
 
 // ap has never written, so it has nothing to take back. It has both answers, and is cut off before its copy has come.

@@ -38,7 +38,11 @@ func (e *Exchange) givenUp(r *remote) (origins regional.Rewinds) {
 		return origins
 	}
 	for origin := range hlc.Region(hlc.Regions) {
-		origins[origin] = r.history(origin).GaveUp(e.Machine.History(origin))
+		origins[origin] = r.history(origin).GaveUp(e.Machine.History(origin)) || e.Machine.RowsGivenUp(origin, r.history(origin), r.positions())
+	}
+	// A region that has recovered on other disks went on without the strays that these have claimed.
+	if origins.Any() && e.Machine.HasStraysBeyond(r.positions()) && r.history(e.region).RecoveredSince(e.Machine.History(e.region)) {
+		origins[e.region] = true
 	}
 	// Only the region whose stream is the longer can see that the two differ.
 	theirs, closed := r.streams[e.region], e.Machine.Position(e.region).Closed
