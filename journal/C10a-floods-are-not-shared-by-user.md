@@ -5,11 +5,12 @@ large keys waited for up to a second, and some got `OVERLOADED`. With 200 connec
 
 **Cause.** A node shared its rounds by connection, its rations by the size of a request, and its fetches by arrival. A key that is not cached has no known size, so it waited with the largest.
 
-**Fix.** A request names its user, also when it is forwarded, and all three are shared by user.
+**Fix.** A request names its user, also when it is forwarded, and all of these are shared by user.
 
 - Each user has an account in each ration. Those who owe are repaid equally, and one who owes nothing starts at once. All together may owe little more than one.
 - Each user has a queue of fetches, and cannot take all the room. One whose keys turn out large has few at the disk at once.
 - While another user is connected, a connection that has worked for half a millisecond sits out rounds, so that about eight of one user's have a turn in each.
+  That is counted beneath TLS, which can work on any amount of input without yielding a byte.
 
 | another user's reads: median, worst (one run each, with a load of 65 to 85 on 32 cores) | before | after |
 | --- | --- | --- |
@@ -18,6 +19,7 @@ large keys waited for up to a second, and some got `OVERLOADED`. With 200 connec
 
 **Tests.** `TestAFloodOfColdLargeKeysRefusesNoSmallOne`, which now names its two users, `TestOneUsersFloodHoldsUpNoLikeRequestOfAnother`, `TestOneUsersFetchesHoldUpNoOthers` and
 `TestOneUsersBusyConnectionsDoNotLengthenEveryRound` each failed without their part. `TestManyUsersGetNoMoreOfARationThanOne` checks the total.
+`TestInputThatNeverBecomesACommandSitsOutRoundsToo` failed while the work was counted above TLS.
 
 **Cost.** A forwarded request carries its user's name. With several users, twice as many calls may wait for a ration and twice as much may be fetched at once.
 One user has about eight fetches of 1 MB under way, and not 64. Users still share one cache and one core, and a cluster without passwords has only one user.

@@ -10,6 +10,16 @@ const (
 	mostCarriedBytes = 128 << 20
 )
 
+// cannotCarry reports whether the node has no room for so much more, and has refused the call.
+func (r *Replica) cannotCarry(c *Call, bytes int) bool {
+	full := bytes > lightBytes && r.carried > mostCarriedBytes
+	if full {
+		r.Counters["requests shed"]++
+		c.Fail(errCarryingTooMuch)
+	}
+	return full
+}
+
 // carry counts memory against the node until the call is answered.
 func (r *Replica) carry(c *Call, bytes int) {
 	if bytes > lightBytes {

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/evaluate"
+	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/transfer"
 )
 
@@ -19,6 +23,23 @@ type sweptKeys struct {
 	keys map[string]bool
 }
 
+// gapCheck is what the latest comparison of a large key's elements found. Whether a gap holds a request up is asked
+// before the request is priced, and at every poll while it waits, so each asking must not walk through the key.
+//
+// If the region had all the agreed elements it still has, until those change. To say that it lacks some is always safe.
+type gapCheck struct {
+	gaps         uint64 // as in sweptKeys
+	ours, theirs keyed.Digest
+	lacking      bool
+	// The comparison is not made again before againAt, to see whether what was lacking has come.
+	againAt time.Duration
+	// sweptUntil is the deadline of the key's latest publication, while that is under way.
+	sweptUntil time.Duration
+}
+
+// restPerCheck is how many times as long as a comparison takes must pass before the next.
+const restPerCheck = 8
+
 // gapMayHide reports whether the request's token may name a strong write to its key that the region lacks.
 func (r *Replica) gapMayHide(request *command.Request) bool {
 	if !r.regional.SpansGap(request.Past.Vector) {
@@ -27,14 +48,39 @@ func (r *Replica) gapMayHide(request *command.Request) bool {
 	if !r.agreedHasAllIn(request) {
 		return true
 	}
-	if opened, _ := r.regional.Gaps(); r.swept.gaps == opened && r.swept.keys[string(request.Key)] {
+	opened, _ := r.regional.Gaps()
+	if r.swept.gaps == opened && r.swept.keys[string(request.Key)] {
 		return false
 	}
 	ours, theirs := r.regional.Record(request.Key), r.agreed.Record(request.Key)
-	if theirs.Elements() == 0 { // not even deleted ones, which spares reading a large cart
-		return !ours.Cell("").Includes(theirs.Cell(""))
+	switch {
+	case !ours.Cell("").Includes(theirs.Cell("")):
+		return true
+	case theirs.Elements() == 0: // not even deleted ones, which spares reading a large cart
+		return false
+	case !costlyToCompare(theirs, ours):
+		return len(theirs.Beyond(ours)) > 0
 	}
-	return len(theirs.Beyond(ours)) > 0
+	check, checked := r.gapChecks[string(request.Key)]
+	now, outdated := r.Clock.Elapsed(), check.theirs != theirs.Digest()
+	if check.lacking {
+		outdated = (outdated || check.ours != ours.Digest()) && now >= check.againAt
+	}
+	if !checked || outdated || check.gaps != opened {
+		check.gaps = opened
+		check.ours, check.theirs, check.lacking = ours.Digest(), theirs.Digest(), len(theirs.Beyond(ours)) > 0
+		check.againAt = now + restPerCheck*(evaluate.ScanCost(ours)+evaluate.ScanCost(theirs))
+		r.noteGapCheck(string(request.Key), check)
+	}
+	return check.lacking
+}
+
+// noteGapCheck has the same bound as sweptKeys.
+func (r *Replica) noteGapCheck(key string, check gapCheck) {
+	if r.gapChecks == nil || len(r.gapChecks) == mostSweptKeys {
+		r.gapChecks = map[string]gapCheck{}
+	}
+	r.gapChecks[key] = check
 }
 
 // agreedHasAllIn reports whether the agreed state here has every strong write that a gap can hide from the request.
@@ -59,7 +105,20 @@ func (r *Replica) sweepKey(c *Call) {
 	}
 	opened, _ := r.regional.Gaps()
 	key, forAnyToken := string(c.Key), r.regional.Fenced().Within(r.agreed.Fenced())
+	deadline := c.Deadline
+	// A publication compares the key too, so that of a large one is given time enough for the next requests as well.
+	if check, large := r.gapChecks[key]; large {
+		if check.sweptUntil >= deadline {
+			return
+		}
+		deadline += deadline - r.Clock.Elapsed()
+		check.sweptUntil = deadline
+		r.gapChecks[key] = check
+	}
 	done := func(response command.Response) {
+		if r.Clock.Elapsed() < deadline { // it has changed the answer, or left others to try again
+			delete(r.gapChecks, key)
+		}
 		if now, _ := r.regional.Gaps(); response.Error != nil || now != opened || !forAnyToken {
 			return
 		}
@@ -70,7 +129,7 @@ func (r *Replica) sweepKey(c *Call) {
 		r.fetches++ // so that the calls which wait are looked at again
 	}
 	request := &command.Request{Level: command.Strong, Command: command.Command{Operation: command.Exists, Key: []byte(key)}}
-	r.publish(&Call{Call: call.Call{Request: request, Deadline: c.Deadline, Done: done}}, []byte("+"))
+	r.publish(&Call{Call: call.Call{Request: request, Deadline: deadline, Done: done}}, []byte("+"))
 }
 
 // saveFences has the strong log checkpoint a new fence while a gap is open. A process that restarts

@@ -169,7 +169,7 @@ func (r *Replica) takeStep(c *Call, bookmark scan.Bookmark) {
 	read := r.awaitDisk(c, func() {
 		_, last := r.Cluster.Slots(r.shard)
 		next := command.NewCursor((last+1)%slot.Count, 0)
-		if bookmark.Place = step.Next; bookmark.Place != "" {
+		if bookmark.Place, bookmark.User = step.Next, c.User; bookmark.Place != "" {
 			next = command.NewCursor(c.Cursor.Slot(), r.scans.bookmarks.Advance(bookmark, r.region, r.Random))
 		}
 		c.Done(r.answer(c.Request, step.Reply(next), r.regional.Visible()))

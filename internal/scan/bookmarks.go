@@ -8,13 +8,14 @@ import (
 	"github.com/quayside/tidemark/internal/hlc"
 )
 
-// mostBookmarks bounds one replica's. Past it, the oldest is forgotten.
+// mostBookmarks bounds one replica's. Past it, whichever user has the most loses their oldest.
 const mostBookmarks = 1024
 
 // Bookmark is how far one scan has come in a shard.
 type Bookmark struct {
 	Table []byte // the prefix of the rows that it is reading
 	Place string
+	User  string
 
 	number, previous uint64
 }
@@ -36,12 +37,23 @@ func (b *Bookmarks) Find(number uint64) (Bookmark, bool) {
 func (b *Bookmarks) Advance(moved Bookmark, region hlc.Region, random *rand.Rand) uint64 {
 	b.byAge = slices.DeleteFunc(b.byAge, func(kept Bookmark) bool { return kept.number == moved.previous })
 	if len(b.byAge) == mostBookmarks {
-		b.byAge = slices.Delete(b.byAge, 0, 1)
+		b.forgetOne()
 	}
 	moved.previous = moved.number
 	moved.number = b.unusedNumber(region, random)
 	b.byAge = append(b.byAge, moved)
 	return moved.number
+}
+
+// forgetOne goes by user, or one who abandoned scans could send everyone else's back to the start of the shard for ever.
+func (b *Bookmarks) forgetOne() {
+	held, most := map[string]int{}, 0
+	for _, kept := range b.byAge {
+		held[kept.User]++
+		most = max(most, held[kept.User])
+	}
+	oldest := slices.IndexFunc(b.byAge, func(kept Bookmark) bool { return held[kept.User] == most })
+	b.byAge = slices.Delete(b.byAge, oldest, oldest+1)
 }
 
 // unusedNumber never gives two scans the same number, or one would go on from the other's place and miss keys.

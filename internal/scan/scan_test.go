@@ -59,6 +59,18 @@ func TestAQuickScanLeavesASlowOneItsBookmark(t *testing.T) {
 	}
 }
 
+func TestOneUsersAbandonedScansLeaveAnotherItsBookmark(t *testing.T) {
+	var bookmarks Bookmarks
+	random := rand.New(rand.NewPCG(1, 1))
+	other := bookmarks.Advance(Bookmark{User: "other"}, 0, random)
+	for range 2 * mostBookmarks {
+		bookmarks.Advance(Bookmark{User: "flooder"}, 0, random)
+	}
+	if _, found := bookmarks.Find(other); !found {
+		t.Error("the other user's bookmark is gone")
+	}
+}
+
 func TestTwoScansNeverShareABookmark(t *testing.T) {
 	var bookmarks Bookmarks
 	first := bookmarks.Advance(Bookmark{Place: "first"}, 0, rand.New(rand.NewPCG(1, 1)))

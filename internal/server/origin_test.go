@@ -84,6 +84,27 @@ func TestASessionThatIdledThroughARetirementTakesAnHonestToken(t *testing.T) {
 	}
 }
 
+// The token of the new key is from a region whose clocks are fast. That of the old one says nothing that is in doubt.
+func TestAnOldHonestTokenTakesNoNewerOneWithItsKey(t *testing.T) {
+	h, rotate, retire := startWithOwnKeys(t)
+	at := func(when time.Time) string {
+		return string(h.config.Tokens.Append(nil, command.Past{Vector: hlc.Vector{hlc.At(when)}}))
+	}
+	old := at(time.Now())
+	rotate()
+	fast, p := at(time.Now().Add(time.Hour)), h.dial()
+	p.script("SESSION "+fast, "OK", "SESSION "+old, "OK")
+	p.send("SESSION", "MERGETOKENS "+old+" "+fast, "MERGETOKENS "+fast+","+old)
+	merged := []string{p.read(), p.read(), p.read()}
+	retire()
+	for way, text := range merged {
+		if _, err := h.config.Tokens.Parse([]byte(text)); err != nil {
+			t.Errorf("merged token %d gets %v", way, err)
+		}
+	}
+	p.script("GET k", "CAUSAL k…")
+}
+
 func startWithOwnKeys(t *testing.T) (h *harness, rotate, retire func()) {
 	keys := topology.FirstTokenKeys(topology.TokenSecret{1})
 	tokens := token.NewSigner("ours", keys)

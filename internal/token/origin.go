@@ -25,8 +25,8 @@ type Origin struct {
 
 func (o Origin) number() uint64 { return o.keys.numbers[o.index] }
 
-// Older returns the origin of a past that has been merged from two.
-func (o Origin) Older(other Origin) Origin {
+// older returns the origin of a past that has been merged from two.
+func (o Origin) older(other Origin) Origin {
 	if o.keys == nil || other.keys != nil && other.number() < o.number() {
 		return other
 	}
@@ -47,6 +47,15 @@ func (s *Signer) vet(keys *keySet, past command.Past, origin Origin) (_ command.
 		return past, origin, true
 	}
 	return command.Past{Vector: past.Vector}, Origin{}, false
+}
+
+// Merge merges two pasts that clients have sent. Each is vetted by itself, or an
+// old key would be blamed for the timestamps of a newer one's token, and take that with it when it is retired.
+func (s *Signer) Merge(past command.Past, origin Origin, other command.Past, otherOrigin Origin) (command.Past, Origin) {
+	keys := s.keys.Load()
+	past, origin, _ = s.vet(keys, past, origin)
+	other, otherOrigin, _ = s.vet(keys, other, otherOrigin)
+	return past.Merge(other), origin.older(otherOrigin)
 }
 
 // Reissue is Append for a past that includes what a client sent. While the node
