@@ -95,6 +95,24 @@ func TestOnePairThatCannotTalkStopsNothingWhileARegionIsAway(t *testing.T) {
 	})
 }
 
+// The strong log has five members left, and its leader hears them all. The rest of ap hears only four, and so refuses.
+func TestAMemberThatHearsOnlyAMinoritySaysSoThoughItHasALeader(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
+		fullSize(shape)
+		shape.Home = us
+	}, func(s scene) {
+		s.Sleep(3 * time.Second)
+		oracle, dead, apart := s.newOracle(), s.in(us)[2], s.in(ap)[2]
+		dead.Crash()
+		heal, mend := s.isolate(s.in(eu)...), s.Network.Separate([]*world.Machine{apart}, s.neighboursOf(apart))
+		oracle.observe()
+		oracle.freeze(5 * time.Second)
+		mend()
+		heal()
+		dead.Start()
+	})
+}
+
 // A leader whose disk has hung sends nothing. If it still appended, it would have the best log, and a
 // bootstrap would have to wait for it.
 func TestAHungLeaderDoesNotOutrunItsFollowers(t *testing.T) {
