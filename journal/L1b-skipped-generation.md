@@ -7,9 +7,11 @@ and the founding that followed took the same generation, with a lower term. The 
 
 **Fix.** Its log must also list that founding. The old machines then prove nothing, and recover from the other regions.
 
-Such a log also outranked the present one by its terms, so a group that met it with no leader waited for an operator. Now a log gives way to one whose history was founded in the knowledge of it, and has had a leader since.
-That is the order which the terms were meant to give. Reserving each generation in the register would also do, but takes a second commit of the strong log, and attempts that fail would use generations up.
+Such a log also outranked the present one by its terms, so a group that met it with no leader waited for an operator, and a struck machine that had it never rejoined.
+Now the register gives out each generation before any prepare carries it, and takes no founding of an earlier one. Attempts that keep failing are spaced out, up to a minute, so that they cannot use generations up.
 
-**Tests.** `TestOldMachinesWithHighTermsProveNothing` and `TestASnapshotThatSkippedAGenerationLoses`.
+Ranking logs by their lists of foundings was tried first. It lost a write, by taking two bootstraps in a row for a history that had had a leader. A history now records the latest founding under which it has had one.
 
-**Cost.** None in the usual case. A group that went on from a founding which was entered late, and whose founders have all rebooted since, needs every member for its next bootstrap.
+**Tests.** `TestOldMachinesWithHighTermsProveNothing`, `TestASnapshotThatSkippedAGenerationLoses`, `TestAStruckMachineWithHighTermsRejoins` and `TestAFoundingThatNeverHadALeaderSupersedesNothing`.
+
+**Cost.** A founding takes one more commit of the strong log. The register has one more field, and a history two. A group that went on from a founding which was entered late, and whose founders have all rebooted since, needs every member for its next bootstrap.

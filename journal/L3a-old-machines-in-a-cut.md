@@ -17,6 +17,9 @@ A token does not tell them either, for its time may be that of a write to any ot
 | A lease: proof lapses after a time T away, and empty machines wait T before they recover | Exact. But a restart in a cut that takes longer than T is refused, and a region that has lost its disks waits T. No T keeps both promises |
 | The lapse without the wait | It narrows the second run and does not end it, at the cost of refusing the first |
 
+The same holds of one machine that was struck and one that was replaced, and of such machines after a reboot if an operator then trusts them. So `trust-disks` now says that its word covers this too.
+
 **What is done.** Outside a cut the old machines are refuted before they serve, and in one they are stopped at the heal, with their disks kept. See [L3](L3-replaced-machine.md).
 
-**Test.** `TestARegionThatGoesBackToAllItsOldMachinesRecovers`, whose case in a cut is expected to fail.
+**Test.** `TestARegionThatGoesBackToAllItsOldMachinesRecovers`, whose case in a cut is expected to fail, as are `TestAStruckMachineAndAReplacedOneDoNotGoOnTogether`,
+`TestAPairThatWasStruckDoesNotGoOnByTrust` and `TestATrustedWitnessWhoseDiskHadHungVouchesForNobody`.

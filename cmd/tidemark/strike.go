@@ -46,6 +46,6 @@ For a running machine whose data is damaged, it gives up only that data.`,
 	}
 	cluster.addTo(command)
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go ahead, although acknowledged writes may be lost")
-	command.Flags().BoolVar(&poweredOff, admin.PoweredOffFlag, false, "vouch that the machine is not running; status says when a group needs this")
+	command.Flags().BoolVar(&poweredOff, admin.PoweredOffFlag, false, "vouch that the machine itself is off, and not just its process; status says when a group needs this")
 	return command
 }

@@ -20,7 +20,8 @@ func newTrustDisksCommand() *cobra.Command {
 		Long: `After a reboot a machine cannot prove that its disk has not gone back in time.
 A shard with too many such copies waits for its absent machines, or for both other
 regions. This gives your word that the running machines of the named regions were
-not restored. Any shard that has a majority of such machines then serves again.
+not restored, and that none was replaced or struck since it last served. Any shard
+that has a majority of such machines then serves again.
 
 The strong logs are shared by all regions, so a false word there can lose strong
 writes everywhere. It counts in them only with --risk-strong-writes.

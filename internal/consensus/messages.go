@@ -228,6 +228,7 @@ type prepare struct {
 	term, id, appends uint64
 	fills             bool     // it would leave no slot vacant
 	behind            bool     // it takes the receiver's disk to be behind, whatever the memento says
+	hung              bool     // it has a majority that can write without the receiver
 	lives             []uint64 // of all who take part
 }
 
@@ -237,11 +238,12 @@ func (p prepare) encode(w *wire.Writer) {
 	w.Uint(p.appends)
 	w.Bool(p.fills)
 	w.Bool(p.behind)
+	w.Bool(p.hung)
 	recovery.EncodeIDs(w, p.lives)
 }
 
 func decodePrepare(r *wire.Reader) prepare {
-	return prepare{r.Fixed(), r.Fixed(), r.Uint(), r.Bool(), r.Bool(), recovery.DecodeIDs(r)}
+	return prepare{r.Fixed(), r.Fixed(), r.Uint(), r.Bool(), r.Bool(), r.Bool(), recovery.DecodeIDs(r)}
 }
 
 // registration asks a member to enter a founding in the register. Its answers to probes show the outcome.
@@ -262,7 +264,7 @@ func decodeRegistration(r *wire.Reader) registration {
 // promise answers a prepare with the member's new ID, or with zero to refuse.
 type promise struct {
 	term, id uint64
-	// quiet is how long it is since the member can have given another its standing.
+	// quiet is how long it is since the member heard any that the bootstrap leaves out.
 	quiet time.Duration
 }
 

@@ -20,12 +20,7 @@ const LongestDelay = 2 * time.Minute
 const LongestStep, MostSteps = 15 * time.Second, 7
 
 // Late reports whether the message that is being delivered may have been sent more than LongestStep ago.
-func (p *Peers) Late(from topology.NodeID) bool {
-	return p.clock.Since(p.SentAfter(from)) > LongestStep
-}
-
-// SentAfter returns a time on this node's clock before which the message that is being delivered cannot have been sent.
-func (p *Peers) SentAfter(from topology.NodeID) time.Duration { return p.all[from].sentAfter }
+func (p *Peers) Late(from topology.NodeID) bool { return p.all[from].late }
 
 // Lapse says why this process must do nothing more, or is nil. Its peers have then shown that it stood still
 // while its clock did too, or that it has gone back, as when a snapshot of a machine's memory is resumed.

@@ -1,0 +1,12 @@
+# L12b: A newcomer that a lone voucher had let in was taken never to have voted
+
+**How it showed.** In a move beside a vacant slot, one voter went on alone with the newcomer. Both then lost their disks in a cut. The two old machines served at once, without a write that the other regions had.
+
+**Cause.** An empty newcomer counts as having lost nothing if the best log shows that it never had a vote. That rests on every bootstrap needing a majority of that log's voters, which vouching alone does not.
+An operator's word for the machine whose slot is vacant was also counted towards that majority.
+
+**Fix.** Beside a vacant slot the log says so only if both of its voters are proven, or both are trusted.
+
+**Tests.** `TestANewcomerThatALoneVoucherLetInMayHaveLostWrites` and `TestAWordForAVacantSlotHidesNoNewcomersVote`.
+
+**Cost.** Such a group checks with the other regions before it serves.
