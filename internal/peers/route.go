@@ -34,8 +34,12 @@ func (p *Peers) noteLinks() {
 func (o *peer) linkTimeout() time.Duration { return max(280*time.Millisecond, 2*o.pingEvery) }
 
 func (p *Peers) linked(id topology.NodeID) bool {
-	return p.clock.Since(p.all[id].linkAt) < p.all[id].linkTimeout()
+	return p.clock.Since(p.all[id].linkAt) < p.all[id].linkTimeout() || p.linkDozes(id)
 }
+
+// linkDozes reports whether a link's silence is excused. Ticks move its times on, but those of a node
+// that rests are further apart than a link may be silent, and a request may come between two.
+func (p *Peers) linkDozes(id topology.NodeID) bool { return p.all[id].spokeDirectly && p.Dozing(id) }
 
 // Reaches reports whether a node's link with this one works both ways, or there is a way round it.
 func (p *Peers) Reaches(id topology.NodeID) bool { return p.linked(id) || p.route(id) != id }
@@ -53,7 +57,7 @@ func (p *Peers) route(to topology.NodeID) topology.NodeID {
 		// Most often it is the two regions that are cut apart, and their other nodes have yet to say so.
 		regions = append(regions, here.Third(there), here, there)
 	}
-	if p.clock.Since(p.all[to].linkAt) < patience {
+	if p.clock.Since(p.all[to].linkAt) < patience || p.linkDozes(to) {
 		return to
 	}
 	// A neighbour that is unwell may be slow, but it may be the only one left.
