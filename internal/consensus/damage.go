@@ -119,8 +119,9 @@ func (g *Group) mendFrom(source topology.NodeID, a recovery.Answer) {
 	switch {
 	case len(g.writes.waiting) > 0: // entries that were put before the base can be read only once they are durable
 	case g.mendedBy(a.Applied):
-		g.startDownload(source, 0)
-		g.download.mending = true
+		if g.startDownload(source, 0) {
+			g.download.mending = true
+		}
 	case a.Applied.Index < g.log.Base().Index:
 		g.send(source, earlierRequestMessage, g.log.Base().Encode)
 	}

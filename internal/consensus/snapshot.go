@@ -27,6 +27,7 @@ type download struct {
 	term      uint64 // the source's
 	startedAt time.Duration
 	pull      *transfer.Pull
+	bytes     uint64 // so far
 	// early means that it is for a move, and comes before this machine has a vote.
 	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
 	early     bool
@@ -80,12 +81,13 @@ func (g *Group) onSnapshotOffer(from topology.NodeID, offer *raftpb.Message) {
 	})
 }
 
-func (g *Group) startDownload(from topology.NodeID, term uint64) {
-	if g.download == nil {
+func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) {
+	if started = g.download == nil && g.mayStartDownload(); started {
 		g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
 		ask := func(request transfer.Request) { g.send(from, pageRequestMessage, request.Encode) }
 		g.download = &download{from: from, term: term, startedAt: g.Clock.Elapsed(), pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
 	}
+	return started
 }
 
 func (g *Group) tickDownload() {
@@ -125,6 +127,7 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		g.abandonDownload()
 		return
 	}
+	d.bytes += uint64(len(page.Rows))
 	if d.stagedPages++; d.staged == nil {
 		d.staged = new(disk.Batch)
 	}

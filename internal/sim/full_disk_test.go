@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/sim/world"
 )
 
 // None of it can be trimmed, since no other region has it.
@@ -62,9 +64,8 @@ func TestOtherRegionsWritesWaitWhileADiskIsExhausted(t *testing.T) {
 	})
 }
 
-// Only a leader looks at its room. A real follower goes on to its last byte, and can then free nothing.
+// A follower that went on to its last byte could then free nothing.
 func TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom(t *testing.T) {
-	known.Bug(t, "C5a", "a follower with no room took")
 	const values, valueBytes = 40, 50 << 10
 	stageWith(t, 1, briefCheckpoints, func(s scene) {
 		leader, follower, _ := s.cast(ap)
@@ -77,5 +78,169 @@ func TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom(t *testing.T) {
 		s.Sleep(5 * time.Second)
 		grown := follower.LogBytes() + follower.StateBytes() - before
 		s.expect(grown < values*valueBytes/4, "a follower with no room took %d KiB more", grown>>10)
+		shopper.gets(causal, "SET last arrived", "OK")
+		s.settlesOn("GET last", "arrived") // at the follower too, which must not answer from its own copy
+		giveRoom(peers.Ample, follower)
+	})
+}
+
+// giveRoom lasts until the machines' processes end.
+func giveRoom(room peers.Room, machines ...*world.Machine) {
+	for _, machine := range machines {
+		machine.SetDiskFull(room >= peers.Full)
+		machine.Visit(func(n *node.Node) {
+			n.SetDiskExhausted(room >= peers.Exhausted)
+			n.SetDiskSpent(room >= peers.Spent)
+		})
+	}
+}
+
+const photoBytes = 50 << 10
+
+func (v *visitor) setsPhotos(level command.Level, key func(int) string, count int) {
+	for number := range count {
+		v.gets(level, fmt.Sprint("SET ", key(number), " ", strings.Repeat("x", photoBytes)), "OK")
+	}
+}
+
+func onePhoto(int) string          { return "photo" }
+func manyPhotos(number int) string { return fmt.Sprint("photo", number) }
+
+func storedBy(machine *world.Machine) int { return machine.LogBytes() + machine.StateBytes() }
+
+func TestAFollowerThatABacklogFilledFreesItAfterTheHeal(t *testing.T) {
+	for name, example := range map[string]struct {
+		room     peers.Room
+		restarts bool
+	}{"running": {peers.Exhausted, false}, "restarted": {peers.Exhausted, true}, "spent": {peers.Spent, false}} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, briefCheckpoints, func(s scene) {
+				rejoin := s.isolate(s.in(ap)...)
+				s.Sleep(3 * time.Second)
+				leader, follower, _ := s.cast(ap)
+				shopper := s.visitAt(leader)
+				shopper.setsPhotos(causal, onePhoto, 40)
+				s.Sleep(3 * time.Second)
+				if example.restarts {
+					restart(follower)
+				}
+				giveRoom(example.room, follower)
+				s.Sleep(time.Second)
+				filled := storedBy(follower)
+				shopper.setsPhotos(causal, onePhoto, 40)
+				s.Sleep(15 * time.Second)
+				s.expect(storedBy(follower) < filled+4*photoBytes, "in the cut it went from %d to %d KiB", filled>>10, storedBy(follower)>>10)
+				rejoin()
+				s.expect(s.Until(30*time.Second, func() bool { return storedBy(follower) < filled/2 }), "it still has %d of %d KiB", storedBy(follower)>>10, filled>>10)
+				giveRoom(peers.Ample, follower)
+			})
+		})
+	}
+}
+
+// The group then stops its writes instead, and still logs what lets its backlog go.
+func TestAFollowerWithNoRoomGoesOnIfItIsNeeded(t *testing.T) {
+	for name, takeAway := range map[string]func(third *world.Machine){
+		"beside another":        func(third *world.Machine) { giveRoom(peers.Exhausted, third) },
+		"beside a dead machine": (*world.Machine).Crash,
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, briefCheckpoints, func(s scene) {
+				rejoin := s.isolate(s.in(ap)...)
+				s.Sleep(3 * time.Second)
+				leader, follower, third := s.cast(ap)
+				shopper := s.visitAt(leader)
+				shopper.setsPhotos(causal, onePhoto, 40)
+				giveRoom(peers.Exhausted, follower)
+				takeAway(third)
+				s.Sleep(3 * time.Second)
+				shopper.gets(causal, "SET more refused", "OVERLOADED")
+				filled := storedBy(follower)
+				s.visit(us).setsPhotos(causal, manyPhotos, 40)
+				rejoin()
+				s.expect(s.Until(30*time.Second, func() bool { return storedBy(follower) < filled/4 }), "it still has %d of %d KiB", storedBy(follower)>>10, filled>>10)
+				if giveRoom(peers.Ample, follower); third.Up() {
+					giveRoom(peers.Ample, third)
+				} else {
+					third.Start()
+				}
+				s.servesSoon(leader, "SET more taken")
+			})
+		})
+	}
+}
+
+// The machine that has restarted is alive and has room, but gets a vote only if the follower helps.
+func TestAFollowerThatSitsOutHelpsAnotherToRejoin(t *testing.T) {
+	stageWith(t, 3, briefCheckpoints, func(s scene) {
+		leader, follower, third := s.cast(ap)
+		giveRoom(peers.Exhausted, follower)
+		s.visitAt(leader).setsPhotos(causal, manyPhotos, 10)
+		third.Crash()
+		third.Start()
+		s.servesSoon(leader, "SET k v")
+		giveRoom(peers.Ample, follower)
+	})
+}
+
+// It has far more to catch up on than it has room for.
+func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
+	for name, trouble := range map[string]func(follower, third *world.Machine){
+		"for a moment's silence":            func(_, third *world.Machine) { third.Pause(time.Second) },
+		"for another that is ahead of it":   func(_, third *world.Machine) { giveRoom(peers.Exhausted, third) },
+		"with its disk spent, for any need": func(follower, third *world.Machine) { giveRoom(peers.Spent, follower); third.Pause(5 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, briefCheckpoints, func(s scene) {
+				leader, follower, third := s.cast(ap)
+				giveRoom(peers.Exhausted, follower)
+				s.Sleep(time.Second)
+				before := storedBy(follower)
+				s.visitAt(leader).setsPhotos(causal, manyPhotos, 20)
+				trouble(follower, third)
+				s.Sleep(8 * time.Second)
+				s.expect(storedBy(follower) < before+photoBytes, "it took %d KiB more", (storedBy(follower)-before)>>10)
+				giveRoom(peers.Ample, follower, third)
+			})
+		})
+	}
+}
+
+func TestAStrongLogDoesNotFillAnExhaustedDisk(t *testing.T) {
+	for name, example := range map[string]struct {
+		room     peers.Room
+		machines int
+	}{"one machine": {peers.Exhausted, 1}, "a whole region": {peers.Spent, 3}} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, briefCheckpoints, func(s scene) {
+				short := s.in(ap)[:example.machines]
+				giveRoom(example.room, short...)
+				s.Sleep(2 * time.Second)
+				before := storedBy(short[0])
+				s.visit(us).setsPhotos(strong, manyPhotos, 20)
+				s.Sleep(3 * time.Second)
+				s.expect(storedBy(short[0]) < before+4*photoBytes, "a disk with no room took %d KiB more", (storedBy(short[0])-before)>>10)
+				giveRoom(peers.Ample, short...)
+			})
+		})
+	}
+}
+
+func TestAShardDoesNotMoveOntoAnExhaustedDisk(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		withASpare(shape)
+		shape.Limits.CheckpointInterval = time.Second
+	}, func(s scene) {
+		leaver, newcomer := s.in(us)[2], s.in(us)[3]
+		s.visitAt(leaver).setsPhotos(causal, manyPhotos, 80) // several pages
+		s.Sleep(3 * time.Second)
+		s.drain(leaver)
+		s.atOnceWhen("the copy begins", func() bool { return newcomer.StateBytes() > photoBytes })
+		giveRoom(peers.Exhausted, newcomer)
+		s.Sleep(15 * time.Second)
+		s.expect(storedBy(newcomer) < photoBytes, "a newcomer with no room has %d KiB", storedBy(newcomer)>>10)
+		s.expect(len(s.Map.Shards[0].Leaving) > 0, "the leaver has gone")
+		giveRoom(peers.Ample, newcomer)
+		s.awaitMove()
 	})
 }
