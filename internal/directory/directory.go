@@ -41,6 +41,8 @@ type Node interface {
 	// Placed lists the moving shards whose logs here have no more need of those leaving,
 	// and those of their leavers that were struck.
 	Placed() (shards []topology.ShardID, struck []topology.NodeID)
+	// SetAsideBefore reports whether a copy of the stores has all that a map would have the node erase, and if not has one made.
+	SetAsideBefore(next *topology.Map) bool
 	// Follow acts on the map, which has just changed, and then calls done.
 	Follow(done func())
 }
@@ -168,7 +170,7 @@ func (d *Directory) adopt(encoded []byte) {
 		return
 	}
 	// This map may have the node erase a copy that was struck, and that it has had no other word of.
-	if self := d.Peers.Self(); next.Nodes[self].Struck > d.layout.Nodes[self].Struck && !d.SetAside() {
+	if self := d.Peers.Self(); next.Nodes[self].Struck > d.layout.Nodes[self].Struck && !d.node.SetAsideBefore(next) {
 		return
 	}
 	d.changing = true
