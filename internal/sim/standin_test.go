@@ -10,6 +10,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -163,7 +164,12 @@ func TestARegionServesItsOwnClientsWhileItMerges(t *testing.T) {
 }
 
 // Only us can give ap the table, and that has a write which a stopped shard holds back. So the leap gets no nearer.
-func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) {
+func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) { holdUpALeap(t, false) }
+
+// The shard that holds the write back has a leader, but has lost its disks and takes long to get its table again.
+func TestAnOldTableServesWhileItsLeapWaitsForAnotherRegionsCopy(t *testing.T) { holdUpALeap(t, true) }
+
+func holdUpALeap(t *testing.T, refills bool) {
 	stageWith(t, 1, func(shape *Shape) {
 		smallBacklog(6)(shape)
 		shape.NodesPerRegion = 6
@@ -177,6 +183,10 @@ func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) {
 			}
 		}
 		copied, streamed := healthy[1], healthy[0] // so that no shard stops in both us and eu
+		if refills {
+			s.fillShard(us, stopped, "a", 16000)
+			s.Sleep(90 * time.Second) // for any copies that this causes
+		}
 		heal := s.isolate(s.in(ap)...)
 		s.fillShard(us, copied, "a", 100)
 		s.visit(us).gets(causal, "SET "+s.keyIn(streamed, "news")+" new", "OK")
@@ -188,7 +198,17 @@ func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) {
 		s.visitAt(s.except(slices.Concat(dead, s.in(eu), s.in(ap)))[0]).gets(causal, "SET "+s.keyIn(copied, "held-back")+" v", "OK")
 		heal()
 		s.atOnceWhen("the copy ends", func() bool { return s.leaderIs(ap, topology.ShardID(copied), (*regional.Machine).StandsIn) })
+		if refills {
+			s.cutPower(s.roster(stopped, us)[2])
+			for _, machine := range s.roster(stopped, us) {
+				machine.ReplaceDisk(world.EmptyImage())
+				s.switchOn(machine)
+			}
+			dead = dead[2:]
+			s.atOnceWhen("us copies", func() bool { return s.leaderIs(us, stopped, isCopying) })
+		}
 		s.Sleep(30 * time.Second)
+		s.expect(!refills || s.leaderIs(us, stopped, isCopying), "us's copy has ended already")
 		shopper := s.visit(ap)
 		shopper.ask(causal, "GET "+s.keyIn(streamed, "news"))
 		answer := shopper.ask(causal, "SET "+s.keyIn(copied, "cart")+" v")
