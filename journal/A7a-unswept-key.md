@@ -20,3 +20,5 @@ The client then writes its cart, so its token is the same in both. So is the tab
 The table's answer is stale in the first history. The agreed one shows a write without its past, and its token would be `BEHIND` on every key. That leaves refusing this one key.
 The argument holds for what is stored: a strong log that kept every version could answer with the earlier write.
 `TestAKeyWhoseStrongWriteDependsOnWritesBeyondACutIsServedAfterARecovery` shows the refusal, and is expected to fail.
+
+**Run again with the fix,** on real processes: `cut-after-recovery` passed once.

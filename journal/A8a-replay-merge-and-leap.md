@@ -23,4 +23,5 @@ Before, that ended after 25 s for all shards but the copied one. The header, the
 **What is left.** After the leap each shard reveals its backlog, and a token that is ahead of it waits. And a leap is still given up if nothing is away, since two regions' repairs might wait for each other.
 That is reasoned only: no script reaches it.
 
-**Run.** Random runs seldom merge beside a table that serves, so a trial build did that wherever it could: 400 seeds, and 120 storms with `repeats` and tiny backlogs, passed with 188 such merges.
+**Run.** Random runs seldom merge beside a table that serves, so a trial build did that wherever it could: 400 seeds, and 120 storms with `repeats` and tiny backlogs, passed with about 80 such merges.
+On real processes, `backlog` and `uneven-copy` passed once each.
