@@ -9,12 +9,15 @@ it looks only at later blocks, and the count of synced bytes that it goes by lea
 **Fix.** A store begins a record only when the one before is synced. So a record that begins soundly after a bad chunk is damage, whatever the receipt says (`pebblestore/records.go`).
 A torn write has none after it, and neither has a copy that missed the end. `Copy` no longer asks Pebble for a sync, which was the one way to have two records unsynced.
 
+That was not enough. On real processes, with two bits flipped in the last records of the only disk that had them, `status` said `Healthy` and acknowledged writes read as nil.
+One bit in the last 16 bytes did as much. So an end that differs from its receipt by three bits or fewer is now damage: the old bytes of a reused file seldom come so close.
+
 Beyond its receipt, a reused log holds clients' old values, and a search of every byte would let a client forge damage. So there only the starts of blocks, and the lengths in headers, are followed.
 
-**What is left.** Harm to the last record alone can still pass for a missing end. So can harm to a chunk's length, kind or log number, if it is in the last 32 KiB and beyond the receipt,
-which takes a power cut or a harmed receipt as well. The store has then gone back, with no hole.
+**What is left.** A log whose last records are cut off or wiped is just what a copy leaves, and passes for one. So does harm to the last record if it is beyond the receipt, and harm to a chunk's length, kind or log number, if it is in the last 32 KiB and beyond the receipt.
+Those two take a power cut or a harmed receipt as well. The store has then gone back, with no hole.
 
-**Tests.** `TestHarmToTheEndOfTheNewestLogHidesNoOther`, `TestASoundRecordAfterABadOneIsDamageWhateverTheReceiptSays`, and `TestAnOldValueThatLooksLikeRecordsIsNotDamage` for the fix's own danger.
-The mutants are `stranded-record` and `stranded-without-receipt`.
+**Tests.** `TestHarmToTheEndOfTheNewestLogHidesNoOther`, `TestASoundRecordAfterABadOneIsDamageWhateverTheReceiptSays`, `TestAFlippedBitAtTheVeryEndOfTheNewestLogIsNotAMissingEnd`, and `TestAnOldValueThatLooksLikeRecordsIsNotDamage` for the fix's own danger.
+The mutants are `flipped-end`, `stranded-record` and `stranded-without-receipt`.
 
 **Cost.** A start after a kill reads the newest logs once more. A copy of a running folder counts as damaged if the node's writes overtook the copier within a reused log.

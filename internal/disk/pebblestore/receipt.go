@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -50,6 +51,17 @@ func (r *receipt) Write(content []byte) (int, error) {
 	last := content[max(len(content)-endBytes, 0):]
 	copy(r.end[copy(r.end[:], r.end[len(last):]):], last)
 	return len(content), nil
+}
+
+// lacksEndOf reports whether a file is shorter than it was written, or ends in other bytes, as a reused one does until they are written.
+// An end that differs by only a few bits was written, and has been harmed since.
+func (r receipt) lacksEndOf(written receipt) bool {
+	const mostFlips = 3
+	differing := 0
+	for index := range r.end {
+		differing += bits.OnesCount8(r.end[index] ^ written.end[index])
+	}
+	return r.length < written.length || differing > mostFlips
 }
 
 func (r receipt) save(file vfs.File, mayLackEnd bool) error {
@@ -163,7 +175,7 @@ func (r receiptFS) check(name string) error {
 	mayLackEnd, found := saved[12+endBytes] == 1, receipt{}
 	if err := r.read(name, wanted.length, &found); err != nil {
 		return err
-	} else if lacksEnd := found.length < wanted.length || found.end != wanted.end; found != wanted && !(mayLackEnd && lacksEnd) {
+	} else if found != wanted && !(mayLackEnd && found.lacksEndOf(wanted)) {
 		return fmt.Errorf("%s is not as it was written", r.PathBase(name))
 	}
 	if mayLackEnd {
