@@ -9,7 +9,7 @@ large keys waited for up to a second, and some got `OVERLOADED`. With 200 connec
 
 - Each user has an account in each ration. Those who owe are repaid equally, and one who owes nothing starts at once. All together may owe little more than one.
 - Each user has a queue of fetches, and cannot take all the room. One whose keys turn out large has few at the disk at once.
-- While another user is connected, a connection that has worked for half a millisecond sits out rounds, so that about eight of one user's have a turn in each.
+- If the node has several users, a connection that has worked for half a millisecond sits out rounds, so that about eight of one user's have a turn in each.
   That is counted beneath TLS, which can work on any amount of input without yielding a byte.
 
 | another user's reads: median, worst (one run each, with a load of 65 to 85 on 32 cores) | before | after |
