@@ -13,5 +13,6 @@ cost about a lookup each. What it has read is dropped with that use, and effort 
 
 **Tests.** `TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes` and `TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes` failed without the fix.
 `TestLookingAheadChangesNoAnswer` compares it with a map. At seed 366365 `hostile` failed just before the fix, and with it answered every one of 53,612 requests.
+After C10a's fix it was run again at that seed and at 893558, on a machine that was short of cores for two thirds of the time, and again no request failed.
 
 **Cost.** A write's cells are streamed in the order of their names, which changes no encoding. A wide write is still one event.

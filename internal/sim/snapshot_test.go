@@ -52,7 +52,14 @@ func TestASnapshotOutlastsAShortSilence(t *testing.T) {
 
 // A deletion is one record of its stream, and so one row, which a cut keeps in every snapshot. The
 // links take as long over this one as those of a gigabit would over the deletion of a cart that four logs filled.
-func TestASnapshotWithALargeRecordGetsThrough(t *testing.T) {
+func TestASnapshotWithALargeRecordGetsThrough(t *testing.T) { snapshotOfALargeRecord(t, 125_000_000) }
+
+// Even one piece of the record must not silence such a link for as long as the follower waits for its source.
+func TestASnapshotWithALargeRecordGetsThroughLinksOfAHundredMegabits(t *testing.T) {
+	snapshotOfALargeRecord(t, 12_500_000)
+}
+
+func snapshotOfALargeRecord(t *testing.T, bytesPerSecond int) {
 	const fields, fieldBytes = 2000, 1000
 	stageWith(t, 1, func(shape *Shape) {
 		sized(3, 1)(shape)
@@ -72,7 +79,7 @@ func TestASnapshotWithALargeRecordGetsThrough(t *testing.T) {
 			s.raw(leader, command.Causal, "SET", "other", strings.Repeat("v", 1000))
 			s.Sleep(100 * time.Millisecond)
 		}
-		s.Network.BytesPerSecond = fields * fieldBytes * 125_000_000 / command.MaxDeltaBytes
+		s.Network.BytesPerSecond = fields * fieldBytes * bytesPerSecond / command.MaxDeltaBytes
 		heal()
 		installed := s.Until(time.Minute, func() bool { return laggard.Status().Counters["snapshots installed"] > 0 })
 		s.expect(installed, "no snapshot has been installed")
