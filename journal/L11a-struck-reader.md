@@ -19,7 +19,7 @@ Every later founding takes up that clock. So a member whose neighbours have died
 
 It rests on no clock's reading, but on no monotonic clock running a sixth slower than another, or [stopping](L4a-suspended-with-no-witness.md).
 
-**Tests.** `TestAStruckMachineThatStillRunsAnswersNoLaterToken`, in five cases, `TestAStruckMachineThatTheStrongLogGaveUpTooAnswersNoLaterToken`, `TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding`,
+**Tests.** `TestAStruckMachineThatStillRunsAnswersNoLaterToken`, in six cases, `TestAStruckMachineThatTheStrongLogGaveUpTooAnswersNoLaterToken`, `TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding`,
 `TestAnEarlierSuspensionDoesNotLengthenStanding`, `TestAMachineThatReturnsDuringItsStrikeLosesNothing` and `TestAMemberThatIsLeftAloneStillAnswersTokens`.
 
 **Cost.** A member that for five seconds has had a majority in neither log refuses causal reads that carry a token. It already refused writes. Eventual reads work.
