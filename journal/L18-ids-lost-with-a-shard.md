@@ -30,4 +30,4 @@ once the write's own region had lost it, and now do so only if no region has it.
 - The formats of the stream and of the state changed.
 - A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 40 minutes.
 
-**What remained** was [L18a](L18a-merged-without-ids.md). What still does is in [L18b](L18b-rows-without-ids.md) and [L18c](L18c-agreed-without-ids.md).
+**What remained** was [L18a](L18a-merged-without-ids.md), [L18b](L18b-rows-without-ids.md) and [L18c](L18c-agreed-without-ids.md).

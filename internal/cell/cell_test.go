@@ -87,6 +87,23 @@ func TestANarrowedCellMergesAsTheWholeWould(t *testing.T) {
 	}
 }
 
+// The copy that gets it has what was held, or has collected that if it was a tombstone.
+func TestACellLessTheWeakerWritesThatAreHeldMergesAsTheWholeWould(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		cells := history(random)
+		for range 200 {
+			held, part := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
+			whole := held.Merge(part)
+			less := whole.LessWeakerWritesOf(held)
+			readsAlike := less.Live() == whole.Live() && bytes.Equal(less.Value(), whole.Value())
+			if !equal(held.Merge(less), whole) || held.Tombstone() && !readsAlike || whole.Unseen(held, 0) != part.Unseen(held, 0) {
+				t.Fatalf("seed %d: %+v and %+v give %+v", seed, held, part, less)
+			}
+		}
+	}
+}
+
 func TestConcurrentWrites(t *testing.T) {
 	us := func(stamp hlc.Timestamp) cell.Author { return cell.Author{Origin: 0, Stamp: stamp} }
 	eu := func(stamp hlc.Timestamp) cell.Author { return cell.Author{Origin: 1, Stamp: stamp} }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
@@ -188,6 +189,45 @@ func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
 		if !strings.HasPrefix(reply, test.reply) || count != test.count {
 			t.Errorf("after %d pages the repeat gives %q, and leaves the count at %q", test.pages, reply, count)
 		}
+	}
+}
+
+// publish has the machine publish a cell as a key's agreed value.
+func (m *Machine) publish(key string, agreed cell.Cell) {
+	m.Apply(Publication{Delta: cell.Delta{Key: []byte(key), Parts: []cell.Part{{Cell: agreed}}}}.Encode())
+}
+
+func TestAnOrphansMarkReachesItsRegionInAnothersStream(t *testing.T) {
+	lost, publisher, recovered := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, us)
+	lost.incrementOnce("n", "a")
+	publisher.publish("n", lost.Record([]byte("n")).Cell(""))
+	recovered.Apply(Receive(publisher.batchFor(recovered)))
+	recovered.Apply(Cover(0, recovered.Closed()))
+	if err := recovered.Restore(recovered.space, recovered.save()); err != nil {
+		t.Fatal(err)
+	}
+	if reply := recovered.incrementOnce("n", "a"); !strings.HasPrefix(reply, "-UNKNOWN") {
+		t.Errorf("the repeat gave %q", reply)
+	}
+	if reply := publisher.incrementOnce("n", "a"); reply != "2" {
+		t.Errorf("another region's write gave %q", reply)
+	}
+}
+
+// ap has us's increment, and publishes a strong one on top of it. Then every copy of us's stream is destroyed, and ap's is not.
+func TestAPublicationCarriesNoWeakerWriteWithoutItsID(t *testing.T) {
+	lost, publisher, recovered := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, eu)
+	lost.incrementOnce("n", "a")
+	publisher.Apply(Receive(lost.batchFor(publisher)))
+	publisher.Apply(Cover(0, publisher.Closed()))
+	held := publisher.Record([]byte("n")).Cell("").Clone()
+	publisher.publish("n", held.Merge(held.Add(cell.Author{Origin: cell.Strong, Stamp: lost.clock + 1}, 10)))
+
+	recovered.Apply(Receive(Batch{Origin: us, Closed: publisher.clock, Epoch: lost.streams[us].Epoch, Lineage: new(Lineage).then(ending{})}))
+	recovered.Apply(Receive(publisher.batchFor(recovered)))
+	recovered.Apply(Cover(0, recovered.Closed()))
+	if count := string(recovered.Record([]byte("n")).Cell("").Value()); count != "10" {
+		t.Errorf("the count is %q, of which only the strong increment has come with what a repeat needs", count)
 	}
 }
 

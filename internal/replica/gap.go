@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/evaluate"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/keyed"
 	"github.com/quayside/tidemark/internal/transfer"
 )
@@ -40,9 +41,23 @@ type gapCheck struct {
 // restPerCheck is how many times as long as a comparison takes must pass before the next.
 const restPerCheck = 8
 
-// gapMayHide reports whether the request's token may name a strong write to its key that the region lacks.
+// mayRepeatAnOrphan reports whether a request is a weaker write whose first attempt may survive only in the agreed state.
+func (r *Replica) mayRepeatAnOrphan(request *command.Request) bool {
+	return len(request.Once) > 0 && request.Level != command.Strong && request.Operation.Writes() && r.regional.HasGap(r.region)
+}
+
+// pastAtStake returns the past that a request must be sure of. Any region's lost history may have offered an orphan.
+func (r *Replica) pastAtStake(request *command.Request) hlc.Vector {
+	if r.mayRepeatAnOrphan(request) {
+		return hlc.Vector{hlc.Never, hlc.Never, hlc.Never}
+	}
+	return request.Past.Vector
+}
+
+// gapMayHide reports whether the region may lack a strong write to the request's key that its token names, or an orphan that it repeats.
 func (r *Replica) gapMayHide(request *command.Request) bool {
-	if !r.regional.SpansGap(request.Past.Vector) {
+	spansGap := request.NeedsPast() && r.regional.SpansGap(request.Past.Vector)
+	if !spansGap && !r.mayRepeatAnOrphan(request) {
 		return false
 	}
 	if !r.agreedHasAllIn(request) {
@@ -54,6 +69,8 @@ func (r *Replica) gapMayHide(request *command.Request) bool {
 	}
 	ours, theirs := r.regional.Record(request.Key), r.agreed.Record(request.Key)
 	switch {
+	case !spansGap && !costlyToCompare(theirs, ours): // for a large key, whatever it lacks counts as an orphan
+		return r.regional.HasOrphan(request.Key, theirs)
 	case !ours.Cell("").Includes(theirs.Cell("")):
 		return true
 	case theirs.Elements() == 0: // not even deleted ones, which spares reading a large cart
@@ -86,7 +103,7 @@ func (r *Replica) noteGapCheck(key string, check gapCheck) {
 // agreedHasAllIn reports whether the agreed state here has every strong write that a gap can hide from the request.
 // Each is ahead of its history's fence in the strong log. So this holds even if the log has since been lost to a cut.
 func (r *Replica) agreedHasAllIn(request *command.Request) bool {
-	return r.regional.FencesFor(request.Past.Vector).Within(r.agreed.Fenced())
+	return r.regional.FencesFor(r.pastAtStake(request)).Within(r.agreed.Fenced())
 }
 
 // maySweepAlone reports whether gaps may be swept from the agreed state here, though the strong log has not been heard since a restart.
