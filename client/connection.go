@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -108,13 +109,26 @@ func (c *connection) run(entry login.Login) {
 		c.end(err)
 		return
 	}
-	context.AfterFunc(c.ctx, func() { socket.Close() })
+	context.AfterFunc(c.ctx, func() { discard(socket) })
 	c.mutex.Lock()
 	c.socket = socket
 	c.expectReply()
 	c.mutex.Unlock()
 	go func() { c.end(c.writeRequests()) }()
 	c.end(c.readReplies())
+}
+
+// discard closes a socket and drops what it has yet to send. The system would otherwise go on trying to deliver
+// attempts that have been given up, and no node could tell how old they were.
+func discard(socket net.Conn) {
+	beneath := socket
+	if secured, is := socket.(*tls.Conn); is {
+		beneath = secured.NetConn()
+	}
+	if plain, is := beneath.(*net.TCPConn); is {
+		_ = plain.SetLinger(0) // it fails only if the socket is already gone
+	}
+	socket.Close()
 }
 
 func (c *connection) writeRequests() error {

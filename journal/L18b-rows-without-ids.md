@@ -14,4 +14,5 @@
 The ids of later writes in older parts than those 16, or in a collection whose rows are from two checkpoints, are filed [in doubt](L18a-merged-without-ids.md)
 until the stream brings them. `TestACopyThatIsContinuedManyTimesLeavesNoWriteWithoutItsID` shows the first, with the mutant `receipt-of-old-leg`; the second has no test.
 
-**What may remain,** by reasoning only: ids that the source of a continued copy itself had ahead of its streams are left to the stream.
+So are the ids that the source itself had ahead of its streams, from a continued copy of its own. At first those were left to the stream, and a repeat counted twice in
+`TestAContinuedCopyOfAContinuedCopyLeavesNoWriteWithoutItsID` (mutant `receipt-ahead-of-source`). That costs one more vector in the header during a copy.

@@ -1,22 +1,25 @@
-# L4a: a suspension that nobody witnessed (partly open)
+# L4a: a suspension that nobody witnessed
 
-**How it shows.** A virtual machine is suspended with its clocks, with a write in its socket that the client then repeats elsewhere. Its peers are all restarted meanwhile. Resumed after the id is forgotten, it runs the write again.
+**How it showed.** A virtual machine is suspended with its clocks, with a write in its socket that the client then repeats elsewhere. Its peers are all restarted meanwhile. Resumed after the id is forgotten, it ran the write again.
 
-**Cause.** [The fix of L4](L4-late-attempt.md) needs a witness: a clock of the machine's own, or a peer's process that heard it before. Here there is none.
+**Cause.** [The fix of L4](L4-late-attempt.md) needs a witness: a clock of the machine's own, or a peer's process that heard it before. Here there was none.
 To the node this is the same as its peers' restarting just now, with wall clocks that are ahead.
 
-**Fix, in part.** Witnesses are handed on. Each frame tells what the clock of one silent neighbour must read by now, and a process that has never heard that one takes
-the reckoning for its own (`peers/lapse.go`). It is a lower bound, so it can restart no node whose clock has kept time. Peers may now restart in any number, one after another.
+**Fix.** An id ages only while most members of its log run. So one of those is made a witness, or the attempt goes no further (`node/witness.go`). No wall clock is used.
 
-**What is open.** If all of its peers are down at one moment, no process is left to tell. Nor is a peer told until the machine has been silent for a second, and a few frames have come.
-These would close the first, and were considered by reasoning only.
+- Each frame tells what the clock of one silent neighbour must read by now, and a process that has never heard that one takes the reckoning for its own (`peers/lapse.go`).
+  It is a lower bound, so it can restart no node whose clock has kept time.
+- Each node saves its reckonings every ten seconds, and when it hears a new process. Its successor starts from them. What it misses while it is down, the members that ran have counted.
+- A node that holds none of the shard is heard only in its region, which may be down while the strong log ages. It forwards a write with an id only to a process that knew it before the write began.
+- A process that no peer has yet heard has no witness, so a write with an id that it took before then is refused.
 
-- *Restart when a new peer's time is far ahead.* A region that reboots with fast clocks would then restart both others, as in a power cut. Doing so only if no older peer answers soon is narrower, but a wrong wall clock could still take the proof from the last machine that stayed up, and two machines suspended together would vouch for each other.
-- *Restart when a new peer has run for longer than its last process has been silent.* That misses peers that restarted lately, and an old machine that returns under a name now in use would restart all its neighbours.
-- *Keep the reckonings on disk.* A saved one misses the time since it was saved, so every node would have to write them every few seconds, also at rest.
-  That is sound as far as it goes, and was not built.
+Restarting when a new peer's wall clock is far ahead was rejected: one machine that rebooted with a wrong clock would restart all its neighbours.
+So was dropping every attempt whenever a new process is met, which would fail writes all over the cluster at each restart.
 
-**Tests.** `TestAMachineThatWasSuspendedWhileAllItsPeersRestartedDoesNotRepeatAWrite`, with the mutant `hearsay`.
-`TestAMachineThatWasSuspendedWhileAllItsPeersWereDownTogetherDoesNotRepeatAWrite` is expected to fail.
+**What is left,** by reasoning only. The last two rules count from when the core reads a request, so they rely on a machine that wakes reading its sockets before it has made new connections to its peers and had an answer.
+Each restart of a witness forgets up to ten seconds, so peers that all restarted every few seconds for the whole 20 minutes would not count them.
 
-**Cost.** 18 bytes more in each frame.
+**Tests.** The six with `WasSuspended` in their names, in `internal/sim/latewrite_test.go`. The mutants are `hearsay`, `saved-reckonings`, `new-process` and `never-heard`.
+
+**Cost.** 18 bytes more in each frame. One small write to the log store every ten seconds, also at rest, in a new row.
+A write with an id gets `OVERLOADED` if it reaches a process in the moment before any peer has heard that, or must be forwarded to a process that has started since it began.

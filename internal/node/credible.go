@@ -49,14 +49,15 @@ func (n *Node) serveWhenCredible(request *command.Request, done func(command.Res
 	}
 	n.Counters["tokens from the future"]++
 	n.arrivals.Park(&c.Call, func() *command.Error {
-		if !n.Credible(request.Past.Vector) {
+		// A request that went on after its deadline, as when this process has stood still, would get a new one.
+		if !n.Credible(request.Past.Vector) || n.Clock.Elapsed() >= c.Deadline {
 			return errIncredible
 		}
 		return nil
 	}, func() {
 		resumed := *request
 		resumed.Timeout = max(c.Deadline-n.Clock.Elapsed(), time.Millisecond)
-		n.Serve(&resumed, c.Done)
+		n.serveSince(c.BeganAt, &resumed, c.Done)
 	})
 }
 

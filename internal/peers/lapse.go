@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/wire"
 )
 
 // This file bounds how old a message can be, by monotonic clocks alone. An attempt at a write that has
@@ -108,5 +109,48 @@ func (p *Peers) believe(told hearsay) {
 		other.windows = append(other.windows[:min(len(other.windows), bootsRemembered-1)], heard)
 	case w.latest == 0 && told.reads > w.reckon(now)+LongestStep:
 		*w = heard
+	}
+}
+
+// BootsHeard counts the processes that this one has heard.
+func (p *Peers) BootsHeard() uint64 { return p.bootsHeard }
+
+// Reckonings returns what this process knows of the others' clocks, for its successor to Recall.
+func (p *Peers) Reckonings() []byte {
+	var w wire.Writer
+	for id := range p.all {
+		other := &p.all[id]
+		for index := range other.windows {
+			// Of a node that is heard, the earlier boots are surely over.
+			if known := &other.windows[index]; known.timed && (known.boot == other.boot || p.clock.Since(other.spokeAt) > silentAfter || other.boot == 0) {
+				w.Uint(uint64(id))
+				w.Fixed(known.boot)
+				w.Int(int64(known.reckon(p.clock.Elapsed())))
+			}
+		}
+	}
+	return w.Bytes
+}
+
+// Recall takes an earlier process's Reckonings as hearsay. However old they are, no clock should read less.
+func (p *Peers) Recall(reckonings []byte) error {
+	r := wire.NewReader(reckonings)
+	for r.More() {
+		p.believe(hearsay{topology.NodeID(r.Uint()), r.Fixed(), time.Duration(r.Int())})
+	}
+	return r.Err()
+}
+
+// KnownSince returns when a node's present process first showed that it had heard this one, or zero if it has not.
+func (p *Peers) KnownSince(id topology.NodeID) time.Duration { return p.all[id].knownSince }
+
+// FirstKnownAt returns when any first did, or zero if none has.
+func (p *Peers) FirstKnownAt() time.Duration { return p.firstKnownAt }
+
+// noteKnown takes a frame that is addressed to this boot.
+func (p *Peers) noteKnown(h *header) {
+	if other := &p.all[h.from]; other.knownTo != h.fromBoot {
+		other.knownTo, other.knownSince = h.fromBoot, p.clock.Elapsed()
+		p.firstKnownAt = cmp.Or(p.firstKnownAt, other.knownSince)
 	}
 }

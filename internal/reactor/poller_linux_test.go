@@ -31,6 +31,29 @@ func TestAReaderTakesItsShareOfARoundAndNoMore(t *testing.T) {
 	}
 }
 
+// Other connections make each round long. The reader asks for more at once, so all of its wait is within Read.
+func TestInputThatWaitsForRoundsCountsAsOld(t *testing.T) {
+	const shares, round = 8, 10 * time.Millisecond
+	r := drive(t, New())
+	c, far := connect(t)
+	far.Write(make([]byte, shares*testRoundBytes))
+	far.CloseWrite()
+	time.Sleep(20 * time.Millisecond) // for all of it to arrive
+	var oldest time.Duration
+	expectEnd(t, serve(r.Reactor, c, func() error {
+		for {
+			if _, err := c.Read(make([]byte, testRoundBytes)); err != nil {
+				return err
+			}
+			oldest = max(oldest, c.Queued())
+			r.Post(func() { time.Sleep(round) })
+		}
+	}), io.EOF)
+	if oldest < shares/2*round {
+		t.Errorf("input that waited for %d rounds of %v seems to have waited for %v", shares-1, round, oldest)
+	}
+}
+
 func TestIdleConnectionsCauseNoRounds(t *testing.T) {
 	r := drive(t, New())
 	c, far := connect(t)

@@ -64,6 +64,7 @@ type portableSocket struct {
 }
 
 func (s *portableSocket) read(buffer []byte) (int, error) {
+	s.reader.slept = true
 	s.reader.stepAside()
 	defer s.reader.stepBack()
 	return s.Read(buffer)

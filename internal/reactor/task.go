@@ -26,6 +26,8 @@ type task struct {
 	// worked is the time that it has spent in rounds, up to resumedAt.
 	worked    time.Duration
 	resumedAt time.Time
+	// slept means that its latest read may have waited for input, and not only for its turn.
+	slept bool
 }
 
 // The states of a task.
@@ -83,6 +85,7 @@ func (t *task) wake() {
 
 // sleep returns in a round after the task is woken. Wakes until then are used up, so a read must follow.
 func (t *task) sleep() {
+	t.slept = true
 	t.pause(untilWoken)
 	t.state.Store(running)
 }

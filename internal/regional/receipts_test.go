@@ -130,6 +130,30 @@ func TestACopyThatIsContinuedManyTimesLeavesNoWriteWithoutItsID(t *testing.T) {
 	}
 }
 
+// eu has a write only in the rows of a continued copy, and is the later source of ap's.
+func TestAContinuedCopyOfAContinuedCopyLeavesNoWriteWithoutItsID(t *testing.T) {
+	origin, source, m := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+	source.copyFrom(t, origin)
+	first := map[*Machine][]byte{origin: origin.save(), source: source.save()}
+	origin.incrementOnce("n", "a")
+	for _, pair := range [][2]*Machine{{source, origin}, {m, source}} {
+		into := pair[0]
+		into.Apply(BeginCopy(1, first[pair[1]], Rewinds{}))
+		into.Apply(CopyRows(1, transfer.Page{Next: []byte{keyRows}}))
+		saved, keys, ids := pair[1].pages()
+		for _, step := range [][]byte{ContinueCopy(3, saved, []byte{keyRows}), CopyRows(3, keys), CopyRows(3, ids)} {
+			if into.Apply(step); into.Outcome().Refused {
+				t.Fatal("the copy was refused")
+			}
+		}
+	}
+	emptied := servingMachine(t, us)
+	emptied.copyFrom(t, m)
+	if emptied.incrementOnce("n", "a"); string(emptied.Record([]byte("n")).Cell("").Value()) != "1" {
+		t.Error("the write came without its id, and was applied again")
+	}
+}
+
 func TestIDsThatACopyHasStagedShareTheFateOfItsTable(t *testing.T) {
 	for _, finishes := range []bool{true, false} {
 		source, m := servingMachine(t, us), servingMachine(t, ap)

@@ -2,16 +2,19 @@ package server
 
 import (
 	"io"
+	"net"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/resp"
 )
 
@@ -220,4 +223,36 @@ func TestAWriteThatHasWaitedLongBehindOthersIsNotStarted(t *testing.T) {
 				"CAUSAL - INCR k", "[CAUSAL…")...)
 		})
 	}
+}
+
+// exhaustedListener fails so many times, as when the process has no file descriptor left.
+type exhaustedListener struct {
+	net.Listener
+	failures int
+}
+
+func (l *exhaustedListener) Accept() (net.Conn, error) {
+	if l.failures--; l.failures >= 0 {
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func TestAWriteThatWaitedLongToBeAcceptedIsNotStarted(t *testing.T) {
+	t.Parallel()
+	h := start(t, Limits{Attempt: time.Second}, func(call Call) {
+		if !call.Postponed() {
+			describe(call)
+		}
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.address = listener.Addr().String()
+	client := h.dial()
+	go h.Serve(&exhaustedListener{reactor.Listener{Listener: listener}, 20})
+	client.script(
+		"CAUSAL - ONCE a INCR k", "(error) OVERLOADED…",
+		"CAUSAL - INCR k", "[CAUSAL…")
 }

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/replica"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// A machine that is suspended with its clocks cannot tell, and may wake with an attempt whose ONCE id is forgotten.
+// An id ages only while most members of its log run. So either one of those can tell the machine how long it was away,
+// or the attempt must go no further:
+//
+//   - A member of the log is heard by all the others, which keep their reckonings of its clock on disk. A restart
+//     loses them only the time since the last save, and the time for which they were down, in which others reckon.
+//   - Any other node is heard only in its region, which may be down while the strong log goes on. So it passes
+//     an attempt only to a process that knew it before that began.
+//   - A process that nobody has yet heard has no witness at all, so what it took before then is refused.
+
+var errUnwitnessed = command.Errorf(command.Overloaded, "this node has met a new process of a peer since the write began, and cannot tell how long that took; retry it")
+
+// reckoningsRow is in the log's store, beyond every shard's prefix.
+var reckoningsRow = []byte("\xffreckonings")
+
+const saveReckoningsEvery = 10 * time.Second
+
+// witness is the state of saving the reckonings.
+type witness struct {
+	saving  bool
+	savedAt time.Duration
+	boots   uint64 // that had been heard by then
+}
+
+func (n *Node) saveReckonings() {
+	w := &n.witness
+	if w.saving || w.boots == n.Peers.BootsHeard() && n.Clock.Since(w.savedAt) < saveReckoningsEvery {
+		return
+	}
+	*w = witness{saving: true, savedAt: n.Clock.Elapsed(), boots: n.Peers.BootsHeard()}
+	batch := new(disk.Batch)
+	batch.Put(reckoningsRow, n.Peers.Reckonings())
+	n.Log.Write(batch, func() { w.saving = false })
+}
+
+// unwitnessed reports whether a call is a write with an id that may be too old to give to a node, which may be this one.
+func (n *Node) unwitnessed(c *replica.Call, shard topology.ShardID, to topology.NodeID) bool {
+	if len(c.Once) == 0 || !c.Operation.Writes() {
+		return false
+	}
+	if n.Replica(shard) == nil {
+		return c.BeganAt < n.Peers.KnownSince(to)
+	}
+	return c.BeganAt < n.Peers.FirstKnownAt()
+}
