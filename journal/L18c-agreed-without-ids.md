@@ -16,7 +16,7 @@ Receipts in offers were rejected. A hot key has millions in a window, and to sen
 A client's word that an attempt is its first does not help either, since the first can arrive after the second.
 
 **Tests.** `TestAWriteThatSurvivesOnlyInTheAgreedStateKeepsItsID`, which used to want the first reply and now wants `UNKNOWN` and a count of one, `TestARepeatDoesNotOvertakeAWriteThatSurvivesOnlyInTheAgreedState`,
-`TestAnOrphansMarkReachesItsRegionInAnothersStream` and `TestAPublicationCarriesNoWeakerWriteWithoutItsID`. The five mutants start with `orphan-`. Storms with `repeats` now send strong requests to counts, and repeat strong increments too.
+`TestAnOrphansMarkReachesItsRegionInAnothersStream` and `TestAPublicationCarriesNoWeakerWriteWithoutItsID`. The mutants start with `orphan-`. Storms with `repeats` now send strong requests to counts, and repeat strong increments too.
 
 **Cost.** Without faults, a comparison for each write with an id, and publications are smaller. After two regions have lost their disks, an orphan's key takes no weaker write with a new id in the orphan's region for 20 minutes.
 The Go client gives every write an id, so there it can write that key only at `STRONG`. Just after any recovery by rule 3, that region's writes with ids read their keys' agreed state, and wait for its fences.

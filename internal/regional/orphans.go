@@ -42,6 +42,18 @@ func (m *Machine) HasOrphan(key []byte, agreed *table.Record) bool {
 	return false
 }
 
+// isMark reports whether a name in a ledger is only a region's, with no id.
+func isMark(scopedID []byte) bool { return len(scopedID) == 1 }
+
+// markAll files the marks of a publication that has just entered a table.
+func (m *Machine) markAll(in *once.Ledger, key []byte, orphans cell.Origins) {
+	for region := range hlc.Region(hlc.Regions) {
+		if orphans.Has(cell.Origin(region)) {
+			m.mark(in, key, region, m.aged+m.onceWindow)
+		}
+	}
+}
+
 // mark notes that a key has an orphan of an origin's, whose id may be in use until the log has aged so far.
 func (m *Machine) mark(in *once.Ledger, key []byte, origin hlc.Region, until time.Duration) {
 	if until > m.markOn(in, key, origin) {

@@ -238,6 +238,20 @@ func TestAnOrphansMarkReachesItsRegionInAnothersStream(t *testing.T) {
 	}
 }
 
+func TestARegionKeepsItsOwnMarksThroughACopy(t *testing.T) {
+	for _, afresh := range []bool{true, false} {
+		lost, m, source := servingMachine(t, us), servingMachine(t, us), servingMachine(t, ap)
+		lost.incrementOnce("n", "a")
+		if m.publish("n", lost.Record([]byte("n")).Cell("")); !afresh {
+			m.claimStrays()
+		}
+		m.copyFrom(t, source)
+		if reply := m.incrementOnce("n", "a"); !strings.HasPrefix(reply, "-UNKNOWN") {
+			t.Errorf("afresh: %v; the repeat gave %q", afresh, reply)
+		}
+	}
+}
+
 // ap has us's increment, and publishes a strong one on top of it. Then every copy of us's stream is destroyed, and ap's is not.
 func TestAPublicationCarriesNoWeakerWriteWithoutItsID(t *testing.T) {
 	lost, publisher, recovered := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, eu)

@@ -93,13 +93,16 @@ func (m *Machine) stageWrite(origin hlc.Region, stamp hlc.Timestamp, streamedRec
 		m.digGrave(m.lastTable, record, m.delta)
 	}
 	m.effort.Add(record)
+	m.markAll(m.stagedLedger, m.delta.Key, answered.orphans)
 	if len(answered.id) > 0 {
 		m.stageReceipt(m.delta.Key, m.scoped(origin, answered.id), filed{stamp, m.aged + m.onceWindow, answered.reply})
 	}
 }
 
 func (m *Machine) stageReceipt(key, scopedID []byte, f filed) {
-	if addsTo(m.stagedLedger, key, scopedID, f) {
+	if isMark(scopedID) {
+		m.mark(m.stagedLedger, key, hlc.Region(scopedID[0]), f.until)
+	} else if addsTo(m.stagedLedger, key, scopedID, f) {
 		m.file(m.stagedLedger, key, scopedID, f)
 	}
 }
