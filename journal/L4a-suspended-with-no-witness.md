@@ -21,5 +21,6 @@ Each restart of a witness forgets up to ten seconds, so peers that all restarted
 
 **Tests.** The six with `WasSuspended` in their names, in `internal/sim/latewrite_test.go`. The mutants are `hearsay`, `saved-reckonings`, `new-process` and `never-heard`.
 
-**Cost.** 18 bytes more in each frame. One small write to the log store every ten seconds, also at rest, in a new row.
+**Cost.** 18 bytes more in each frame. A new row in the log store, which goes with another write every ten seconds, or by itself at rest.
+At first it always went by itself, which made a write late in `TestASlowDiskCostsAWriteWithAnIDNoAttempt`.
 A write with an id gets `OVERLOADED` if it reaches a process in the moment before any peer has heard that, or must be forwarded to a process that has started since it began.

@@ -26,22 +26,30 @@ var reckoningsRow = []byte("\xffreckonings")
 
 const saveReckoningsEvery = 10 * time.Second
 
-// witness is the state of saving the reckonings.
+// witness says when the reckonings were last saved.
 type witness struct {
-	saving  bool
 	savedAt time.Duration
 	boots   uint64 // that had been heard by then
 }
 
-func (n *Node) saveReckonings() {
-	w := &n.witness
-	if w.saving || w.boots == n.Peers.BootsHeard() && n.Clock.Since(w.savedAt) < saveReckoningsEvery {
-		return
+func (n *Node) reckoningsDue() bool {
+	return n.witness.boots != n.Peers.BootsHeard() || n.Clock.Since(n.witness.savedAt) >= saveReckoningsEvery
+}
+
+// saveReckonings adds them to a write that the log is making anyway. One of their own would hold up commits on a slow disk.
+func (n *Node) saveReckonings(batch *disk.Batch) {
+	if n.reckoningsDue() {
+		n.witness = witness{n.Clock.Elapsed(), n.Peers.BootsHeard()}
+		batch.Put(reckoningsRow, n.Peers.Reckonings())
 	}
-	*w = witness{saving: true, savedAt: n.Clock.Elapsed(), boots: n.Peers.BootsHeard()}
-	batch := new(disk.Batch)
-	batch.Put(reckoningsRow, n.Peers.Reckonings())
-	n.Log.Write(batch, func() { w.saving = false })
+}
+
+// tickReckonings makes a write for them if the log is quiet.
+func (n *Node) tickReckonings() {
+	const quietAfter = 2 * time.Second
+	if log := n.disks[0]; n.reckoningsDue() && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
+		log.Write(new(disk.Batch), nil)
+	}
 }
 
 // unwitnessed reports whether a call is a write with an id that may be too old to give to a node, which may be this one.
