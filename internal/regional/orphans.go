@@ -1,12 +1,14 @@
 package regional
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/once"
 	"github.com/quayside/tidemark/internal/table"
+	"github.com/quayside/tidemark/internal/wire"
 )
 
 // An orphan is a weaker write that a strong request put in the agreed state, and whose receipt was then destroyed with every
@@ -74,4 +76,35 @@ func (m *Machine) markOn(in *once.Ledger, key []byte, origin hlc.Region) (until 
 // marked reports whether an id that this region does not know may have been used on a key all the same.
 func (m *Machine) marked(key []byte) bool {
 	return m.aged < m.markedUntil && m.aged < m.markOn(m.ledger, key, m.region)
+}
+
+// ShowsAllBefore reports whether the table that answers has all that is left of an origin's epochs up to a fence.
+func (m *Machine) ShowsAllBefore(origin hlc.Region, fence hlc.Timestamp) bool {
+	next, shown := m.streams[origin].Epoch, m.streams[origin].Revealed
+	for _, ended := range m.lineages[origin].value().endings {
+		if ended.epoch > fence {
+			next = min(next, ended.epoch)
+		}
+	}
+	if m.standIn.active {
+		shown = min(shown, m.standIn.frontier[origin])
+	}
+	return next > fence && shown >= next
+}
+
+// MayHide reports whether the region has a write to a key, from up to a time, that the table which answers does not show.
+func (m *Machine) MayHide(key []byte, through hlc.Timestamp) (hides bool) {
+	const mostExamined = 1024
+	examined := 0
+	for _, origin := range m.region.Others() {
+		hides = hides || m.standIn.active && m.standIn.frontier[origin] < min(through, m.awaited[origin])
+		m.queues[origin].Read(m.streams[origin].Revealed, func(stamp hlc.Timestamp, record []byte) bool {
+			r := wire.NewReader(record)
+			decodeStreamed(r)
+			examined++
+			hides = hides || stamp <= through && (examined > mostExamined || bytes.Equal(cell.KeyOf(r), key))
+			return stamp <= through && !hides
+		})
+	}
+	return hides
 }
