@@ -17,12 +17,15 @@ and ran the write again: an `INCR` counted twice, and a strong `SET` undid a lat
 
 Refusing writes for a few seconds after a jump was tried first. It missed all that was already submitted. Wall clocks were left out because one that is set right would restart its node, and a fault in the time service all of them.
 
-**What is left.** Several delays in a row were [L4b](L4b-several-delays.md), and a wait behind others on a connection [L4c](L4c-behind-others.md).
+**What is left.** Several delays in a row were [L4b](L4b-several-delays.md), and a wait behind others on a connection [L4c](L4c-behind-others.md). Four more were [L4d](L4d-waits-that-were-not-counted.md).
 A suspension that no clock of the machine counts, or a resumed snapshot, [needs a witness](L4a-suspended-with-no-witness.md). A snapshot under two minutes old goes unnoticed if it has sent as many frames as its original before it hears a peer.
 A wait on the client's side of the socket cannot be seen.
 
 **Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/sim/latewrite_test.go`, three in `internal/peers`, and `TestAProcessThatWasAwayLeavesNoProofOfItsDisk`.
 The mutants are `paused-process`, `lapsed-memento`, `stopped-clock`, `overdue-frame` and `resumed-snapshot`.
+
+**The first case, again.** At 376e02e a real node was stopped for 32.5 minutes with 16 `DECR`s in its socket, which were repeated elsewhere. All 16 counts were 9 after it woke, where they had all been 8.
+That shows less than it did, since ids now last 20 to 40 minutes and these may not have been forgotten. The first test above has a pause that outlasts them.
 
 **Cost.** Eight bytes more in each frame, and an eighth more `ONCE` records. A pause or stall of over two minutes counts as a reboot, so a region whose machines all have one waits for the other two.
 A link that lags by over two minutes is a cut.
