@@ -78,7 +78,13 @@ func (s scene) settlesOn(line, want string) {
 			return answer == want
 		})
 	}), "%s still gives %.60q at %v; want %q", line, answer, odd, want)
-	s.visit(s.anyRegion()).gets(strong, line, want)
+	// The copies can agree within one trip of a heal, before a node has heard enough of the others to stop refusing.
+	reader := s.visit(s.anyRegion())
+	s.Until(time.Second, func() bool {
+		answer = reader.ask(strong, line)
+		return answer != "NOQUORUM"
+	})
+	s.expect(answer == want, "at %v, STRONG %.60s gave %.60q; want %q", reader.machine, line, answer, want)
 }
 
 // cutOff parts a region from the others, and gives them the time promised for
