@@ -55,13 +55,13 @@ func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 func (g *Group) Placed() bool { return g.placedBy >= g.config.Version && g.CaughtUp() }
 
 // seatFor returns the voter whose place this machine should take, or zero. A
-// leader's is the last to go, so that it has someone to hand over to.
+// vacant one is the first to go. A leader's is the last, so that it has someone to hand over to.
 func (g *Group) seatFor(leader recovery.Answer) (seat uint64) {
 	if own := recovery.VoterOn(leader.Running.Incoming, g.self); own != 0 || g.Leaving() {
 		return own
 	}
 	for _, id := range leader.Running.Incoming {
-		if machine := machineOf(id); !g.config.seated(machine) && g.Peers.Near(machine) && (seat == 0 || seat == leader.ID) {
+		if machine := machineOf(id); !g.config.seated(machine) && g.Peers.Near(machine) && (seat == 0 || seat == leader.ID || recovery.IsVacant(id)) {
 			seat = id
 		}
 	}
@@ -90,6 +90,11 @@ func (g *Group) allows(j join) bool {
 	}
 	if old == newcomer {
 		return true // a restart
+	}
+	// Each voter beside a vacant slot believes that it is in every quorum. If one's vote could move, the group
+	// could go on with either the leaver or the newcomer, and the other would still believe it. So the slot is filled first.
+	if !recovery.IsVacant(j.old) && slices.ContainsFunc(g.voters.Voters, recovery.IsVacant) {
+		return false
 	}
 	// A leaver takes on nothing new, and is given time to finish what it has.
 	const grace = time.Second
