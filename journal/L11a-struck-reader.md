@@ -23,4 +23,5 @@ It rests on no clock's reading, but on no monotonic clock running a sixth slower
 `TestAnEarlierSuspensionDoesNotLengthenStanding`, `TestAMachineThatReturnsDuringItsStrikeLosesNothing` and `TestAMemberThatIsLeftAloneStillAnswersTokens`.
 
 **Cost.** A member that for five seconds has had a majority in neither log refuses causal reads that carry a token. It already refused writes. Eventual reads work.
+All of a region's members refuse them too if their disks stall together for that long with an entry on its way, since the read that renews the lease waits for that entry.
 A strike takes up to six seconds. Each member asks a neighbour one small question a second. A promise has one more field, and a read outside the core looks at the clock.

@@ -7,6 +7,8 @@ The one that was left out later vouched alone, and its founding overwrote that w
 
 **Fix.** Beside a vacant slot the only change of voters is to fill it. And a later log that lacks one of a pair ends that pair, even if the same slot is vacant in it.
 
-**Tests.** `TestAVoterThatIsLeftOutAsItsPairChangesLearnsOfIt` and `TestALogThatKnowsOfAnotherPairEndsTheOldOne`.
+That alone had two drains wait for each other until `dead_after`, if the second was of the absent machine. So a machine that is being drained counts as dead after 15 s of silence.
+
+**Tests.** `TestAVoterThatIsLeftOutAsItsPairChangesLearnsOfIt`, `TestALogThatKnowsOfAnotherPairEndsTheOldOne` and `TestADrainBesideAVacantSlotEndsOnceTheSlotHasAnHeir`.
 
 **Cost.** A running machine's copy does not finish moving while another of its shard is away and has no heir.

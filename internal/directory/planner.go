@@ -47,7 +47,7 @@ func (d *Directory) report() {
 	own := report{version: d.layout.Version}
 	own.placed, own.struck = d.node.Placed()
 	for _, id := range d.layout.NodesIn(d.layout.Nodes[self].Region) {
-		silent := min(d.Peers.Silence(id), d.Clock.Since(d.Peers.MetAt(id))) > d.deadAfter
+		silent := min(d.Peers.Silence(id), d.Clock.Since(d.Peers.MetAt(id))) > d.patienceWith(id)
 		if dead := d.layout.Nodes[id].Dead; dead && d.Peers.Alive(id) || !dead && silent {
 			own.misjudged = append(own.misjudged, id)
 		}
@@ -67,6 +67,16 @@ func (d *Directory) report() {
 			d.send(holder, reportMessage, w.Bytes)
 		}
 	}
+}
+
+// patienceWith returns the silence after which a node is dead. One that is being drained is to go anyway, and only a dead node's
+// replicas move without waiting for the moves under way. Those may be waiting for it, since no vote moves beside its vacant slot.
+func (d *Directory) patienceWith(id topology.NodeID) time.Duration {
+	const whileDraining = 15 * time.Second
+	if d.layout.Nodes[id].State == topology.Draining && len(d.layout.Held(id)) > 0 {
+		return min(d.deadAfter, whileDraining)
+	}
+	return d.deadAfter
 }
 
 func decodeReport(r *wire.Reader) report {
