@@ -9,4 +9,4 @@ The other two went on without it, and a write that it had acknowledged was gone 
 
 **Test.** `TestAPrepareThatOnlyTheWitnessGetsGivesNoProofBack`.
 
-**Cost.** A machine that reboots between two bootstraps may have to catch up before its proof counts again, which is [L3h](L3h-rival-of-itself.md).
+**Cost.** A machine that reboots between two bootstraps may have to catch up before its proof counts again. See also [L3h](L3h-rival-of-itself.md).
