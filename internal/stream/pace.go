@@ -1,0 +1,60 @@
+package stream
+
+import "time"
+
+const (
+	// A write is slow after slowInCrowd on a node that would soon refuse requests for it, and otherwise after slowAlone.
+	// Neither counts unless it is also twice as long as the node's writes took before the drain.
+	slowInCrowd, slowAlone = 80 * time.Millisecond, 400 * time.Millisecond
+	// The pause grows after an interval in which more than one write in slowShare was slow.
+	paceInterval, slowShare = 100 * time.Millisecond, 8
+	// The pauses are between two chunks of one stream. A drain begins gently, since what it takes in must also be revealed.
+	leastPause, firstPause, longestPause = 20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond
+	// However slow the writes, a stream goes in this many times as fast as it was written, so a drain ends.
+	leastSpeed = 3
+	// A batch belongs to a backlog if it is this old. A drain is over, and so are writes, after as long without any.
+	paceMemory = time.Second
+)
+
+// Pace is how fast a node's leaders take backlogs into their logs. It gives way to the node's own causal and eventual
+// writes. Those pass through leaders and followers all over the region, so they show whichever core or disk a drain is
+// straining. The frontier waits for every shard, so one node that slows down slows the revealing on all of them.
+type Pace struct {
+	pause          time.Duration
+	usual          time.Duration // how long a write takes outside a drain
+	answered, slow int           // in this interval
+	adjustedAt     time.Duration
+
+	drainingUntil, writingUntil time.Duration
+}
+
+// Note takes the time that a causal or eventual write needed, and whether the node has a crowd of requests.
+func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
+	if p.writingUntil = now + paceMemory; now >= p.drainingUntil {
+		const smoothing = 256
+		p.usual += (min(took, slowAlone) - p.usual) / smoothing
+		p.pause, p.answered, p.slow, p.adjustedAt = firstPause, 0, 0, now
+		return
+	}
+	if p.answered++; took > 2*p.usual && (took > slowAlone || crowded && took > slowInCrowd) {
+		p.slow++
+	}
+	passed := now - p.adjustedAt
+	if passed < paceInterval {
+		return
+	}
+	if p.slow*slowShare > p.answered {
+		p.pause = min(max(p.pause*3/2, leastPause), longestPause)
+	} else {
+		p.pause -= p.pause * min(passed, paceMemory) / paceMemory
+	}
+	p.answered, p.slow, p.adjustedAt = 0, 0, now
+}
+
+// after returns how long a stream must wait after a chunk of a backlog, which took span to write.
+func (p *Pace) after(span, now time.Duration) time.Duration {
+	if p.drainingUntil = now + paceMemory; now >= p.writingUntil {
+		return 0
+	}
+	return min(p.pause, span/leastSpeed)
+}
