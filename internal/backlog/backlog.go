@@ -26,7 +26,8 @@ type Queue struct {
 
 	trimmed hlc.Timestamp // the latest record that has been removed
 	last    hlc.Timestamp // the latest record, or trimmed if there is none
-	size    uint64
+	// appendedBytes is the size of every record that there has been, and trimmedBytes that of those which are gone.
+	appendedBytes, trimmedBytes uint64
 
 	// recent holds the newest chunks with none missing. Those from index unsaved
 	// on are not yet on disk.
@@ -40,13 +41,15 @@ type Queue struct {
 	storedTo   hlc.Timestamp // or after this
 }
 
-// chunk is a run of records, stored in a row named for the last one.
+// chunk is a run of records, stored in a row named for the last one. The row begins
+// with after and bytesBefore, so that a queue can be trimmed without reading what it drops.
 type chunk struct {
-	after   hlc.Timestamp // in the cache: the chunk is the first to end after this
-	last    hlc.Timestamp
-	packed  []byte
-	records []record
-	read    bool // in the cache: some reader has reached it
+	after       hlc.Timestamp // the queue's last and appendedBytes, when the chunk was begun
+	bytesBefore uint64
+	last        hlc.Timestamp
+	packed      []byte
+	records     []record
+	read        bool // in the cache: some reader has reached it
 }
 
 type record struct {
@@ -64,7 +67,7 @@ func (q *Queue) Trimmed() hlc.Timestamp { return q.trimmed }
 func (q *Queue) Last() hlc.Timestamp { return q.last }
 
 // Size returns the bytes in the records that remain.
-func (q *Queue) Size() uint64 { return q.size }
+func (q *Queue) Size() uint64 { return q.appendedBytes - q.trimmedBytes }
 
 // Append adds a copy of a record, which must be later than all before it.
 func (q *Queue) Append(stamp hlc.Timestamp, content []byte) {
@@ -81,16 +84,21 @@ func (q *Queue) Append(stamp hlc.Timestamp, content []byte) {
 	open.packed = w.Bytes
 	open.records = append(open.records, record{stamp, uint32(len(w.Bytes) - len(content)), uint32(len(w.Bytes))})
 	q.last, open.last = stamp, stamp
-	q.size += uint64(len(content))
+	q.appendedBytes += uint64(len(content))
 }
 
 // newChunk makes room for about as much as the last one took.
 func (q *Queue) newChunk() *chunk {
-	if len(q.recent) == 0 {
-		return &chunk{}
+	next := &chunk{after: q.last, bytesBefore: q.appendedBytes}
+	var w wire.Writer
+	if len(q.recent) > 0 {
+		last := q.recent[len(q.recent)-1]
+		w.Bytes, next.records = make([]byte, 0, min(4*len(last.packed), chunkBytes)), make([]record, 0, len(last.records)*5/4)
 	}
-	last := q.recent[len(q.recent)-1]
-	return &chunk{packed: make([]byte, 0, min(4*len(last.packed), chunkBytes)), records: make([]record, 0, len(last.records)*5/4)}
+	w.Stamp(next.after)
+	w.Uint(next.bytesBefore)
+	next.packed = w.Bytes
+	return next
 }
 
 // Read visits the records later than after, in order, until visit returns false.
@@ -122,18 +130,26 @@ func (q *Queue) rowKey(last hlc.Timestamp) []byte {
 	return w.Bytes
 }
 
-// Trim removes the records up to and including through.
+// InMemory reports whether the records after a time are all recent ones, which need no read of the disk.
+func (q *Queue) InMemory(after hlc.Timestamp) bool { return after >= q.older }
+
+// Trim removes the records up to and including through. It reads one chunk at most.
 func (q *Queue) Trim(through hlc.Timestamp) {
 	if through <= q.trimmed {
 		return
 	}
-	q.Read(q.trimmed, func(stamp hlc.Timestamp, content []byte) bool {
-		if stamp <= through {
-			q.trimmed = stamp
-			q.size -= uint64(len(content))
+	if through >= q.last {
+		q.trimmed, q.trimmedBytes = q.last, q.appendedBytes
+	} else {
+		kept := q.chunkAfter(through)
+		q.trimmed, q.trimmedBytes = kept.after, kept.bytesBefore
+		for _, r := range kept.records {
+			if r.stamp > through {
+				break
+			}
+			q.trimmed, q.trimmedBytes = r.stamp, q.trimmedBytes+uint64(r.end-r.start)
 		}
-		return stamp < through
-	})
+	}
 	gone := 0
 	for gone < len(q.recent) && q.recent[gone].last <= q.trimmed {
 		gone++
@@ -155,7 +171,7 @@ func (q *Queue) release(count int) {
 func (q *Queue) SkipTo(stamp hlc.Timestamp) {
 	q.release(len(q.recent))
 	q.last = max(q.last, stamp)
-	q.trimmed, q.size = q.last, 0
+	q.trimmed, q.trimmedBytes = q.last, q.appendedBytes
 	q.cache.forget(q.trimmed)
 }
 
@@ -179,11 +195,13 @@ func (q *Queue) Checkpoint(batch *disk.Batch, header *wire.Writer) {
 func (q *Queue) Summarize(header *wire.Writer) {
 	header.Stamp(q.trimmed)
 	header.Stamp(q.last)
-	header.Uint(q.size)
+	header.Uint(q.trimmedBytes)
+	header.Uint(q.Size())
 }
 
 // Restore resumes from a checkpoint's header.
 func (q *Queue) Restore(header *wire.Reader) {
-	q.trimmed, q.last, q.size = header.Stamp(), header.Stamp(), header.Uint()
+	q.trimmed, q.last, q.trimmedBytes = header.Stamp(), header.Stamp(), header.Uint()
+	q.appendedBytes = q.trimmedBytes + header.Uint()
 	q.older, q.storedTo = q.last, q.last
 }

@@ -76,18 +76,32 @@ func (q *Queue) storedAfter(after hlc.Timestamp) *chunk {
 func (q *Queue) load(after hlc.Timestamp, count int) (loaded []*chunk) {
 	size := 0
 	q.space.Scan(disk.Span{Start: q.rowKey(after + 1), End: q.space.Span().End}, disk.Ascending, func(_, row []byte) bool {
-		next := &chunk{after: after, packed: bytes.Clone(row)}
+		next := &chunk{packed: bytes.Clone(row)}
 		r := wire.NewReader(next.packed)
-		for r.More() {
+		for next.after, next.bytesBefore = r.Stamp(), r.Uint(); r.More(); {
 			stamp, content := r.Stamp(), r.Blob()
 			end := len(next.packed) - r.Remaining()
 			next.last, next.records = stamp, append(next.records, record{stamp, uint32(end - len(content)), uint32(end)})
 		}
 		r.Must()
-		after, loaded, size = next.last, append(loaded, next), size+len(row)
+		loaded, size = append(loaded, next), size+len(row)
 		return len(loaded) < count && size < aheadBytes
 	})
 	return loaded
+}
+
+// Fetching reports whether reading about size bytes after a time would wait for the disk, while a read ahead is under way.
+// A reader that then tries again later cannot be kept out for good, so long as it does so before each ReadAhead.
+func (q *Queue) Fetching(after hlc.Timestamp, size int) bool {
+	c := &q.cache
+	for after = max(after, q.trimmed); c.loading && size > 0 && after < q.older; {
+		index := c.find(after)
+		if index < 0 {
+			return true
+		}
+		after, size = c.chunks[index].last, size-len(c.chunks[index].packed)
+	}
+	return false
 }
 
 // ReadAhead starts to fetch what the queue's readers will want next, so that they
