@@ -140,6 +140,24 @@ func TestTwoReadersOfALongQueueWaitForTheDiskOnlyAtFirst(t *testing.T) {
 	}
 }
 
+func TestTrimmingALongQueueReadsOneChunk(t *testing.T) {
+	const records, size = 2000, 10 << 10
+	store := memory.New()
+	reader := &counted{Reader: store}
+	queue := backlog.New(disk.Space{Reader: reader, Prefix: []byte("q")})
+	for stamp := range hlc.Timestamp(records) {
+		queue.Append(stamp+1, make([]byte, size))
+	}
+	for range 2 { // the second drops the chunks from memory
+		batch := new(disk.Batch)
+		queue.Checkpoint(batch, new(wire.Writer))
+		store.Write(batch, nil)
+	}
+	if queue.Trim(records - 10); reader.scans > 1 || queue.Size() != 10*size {
+		t.Errorf("the disk was searched %d times, and %d bytes are left", reader.scans, queue.Size())
+	}
+}
+
 // A long cut can leave any number of large writes on disk, and a drain reads them all.
 func TestReadingLargeRecordsKeepsFewInMemory(t *testing.T) {
 	const records, size = 100, 2 << 20

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,114 @@ func TestADrainDoesNotWaitForAFollowerThatIsOutOfUse(t *testing.T) {
 			})
 		})
 	}
+}
+
+// What a drain has taken in must be revealed, so a node cannot wait to see its clients suffer before it slows down.
+func TestADrainBeginsGentlyOnlyWhereClientsWrite(t *testing.T) {
+	for _, writing := range []bool{true, false} {
+		t.Run(fmt.Sprint("writing ", writing), func(t *testing.T) {
+			stageWith(t, 2, func(shape *Shape) {
+				usualLimits(shape)
+				shape.Limits.ChunkBytes, shape.FlushDelay, shape.SyncTime = backlogChunkBytes, 0, time.Millisecond
+			}, func(s scene) {
+				const chunks = 60
+				writer := s.visit(ap)
+				heal := s.cutOff(ap)
+				for chunk := range chunks {
+					writer.gets(causal, fmt.Sprint("HSET chunks ", chunk, " ", strings.Repeat("x", backlogChunkBytes)), "1")
+					s.Sleep(500 * time.Millisecond)
+				}
+				leader, _, _ := s.cast(us)
+				client := s.visitAt(leader)
+				shown := func() int {
+					if writing {
+						client.gets(causal, "SET cart filled", "OK")
+					}
+					count, _ := strconv.Atoi(client.ask(eventual, "HLEN chunks"))
+					return count
+				}
+				s.Go(heal)
+				s.expect(s.Until(recoveryBound, func() bool { return shown() > 0 }), "the drain does not begin")
+				s.Until(400*time.Millisecond, func() bool { return shown() == chunks })
+				early := shown()
+				s.expect(early < 10 == writing, "%d chunks went in at the start", early)
+				s.expect(s.Until(4*time.Second, func() bool { return shown() == chunks }), "the drain stays slow though writes are quick")
+			})
+		})
+	}
+}
+
+// The flushes are as far apart as a busy node's, so that more than a budget gathers for each.
+func TestStrongLogsThatAreFarBehindShareOneBudget(t *testing.T) {
+	const shards, writes, chunkBytes, valueBytes = 4, 250, 8 << 10, 2 << 10
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Shards, shape.Limits.ChunkBytes = shards, chunkBytes
+	}, func(s scene) {
+		heal := s.cutOff(ap)
+		s.Together(shards, func(shard int) {
+			writer := s.visit(eu)
+			for range writes {
+				writer.gets(strong, "SET "+s.keyIn(shard, "k")+" "+strings.Repeat("x", valueBytes), "OK")
+			}
+		})
+		usual := s.FlushDelay
+		s.FlushDelay = 50 * time.Millisecond
+		s.Go(heal)
+		returning := s.in(ap)[0]
+		look := func() (applied uint64, behind int) {
+			for _, replica := range returning.Status().Replicas {
+				if applied += replica.Strong.Applied; replica.Strong.Role == "catching up" {
+					behind++
+				}
+			}
+			return applied, behind
+		}
+		var flushes, entries uint64
+		for end := s.Now() + 3*time.Second; s.Now() < end; {
+			before, behind := look()
+			s.Sleep(200 * time.Microsecond)
+			if after, _ := look(); behind == shards && after > before {
+				flushes, entries = flushes+1, entries+after-before
+			}
+		}
+		s.FlushDelay = usual
+		s.expect(flushes >= 10, "the logs were far behind together for only %d flushes", flushes)
+		s.expect(entries < flushes*2*chunkBytes/valueBytes, "%d entries were applied in %d flushes", entries, flushes)
+		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
+
+// The region that returns lacks both a stream and a strong log, and the others have them only on disk.
+func TestADrainDoesNotReadTheDiskInsideTheCore(t *testing.T) {
+	const writes, valueBytes = 400, 32 << 10
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Limits.CheckpointInterval, shape.SyncTime = time.Second, 20*time.Millisecond
+	}, func(s scene) {
+		heal := s.cutOff(ap)
+		writer := s.visit(eu)
+		for range writes {
+			writer.gets(strong, "SET k "+strings.Repeat("x", valueBytes), "OK")
+		}
+		writer.gets(causal, "SET k last", "OK")
+		s.Sleep(3 * time.Second)
+		scanned := func() (log, state int) {
+			for _, machine := range s.in(eu) {
+				ofLog, ofState := machine.ScannedInCore()
+				log, state = log+ofLog, state+ofState
+			}
+			return log, state
+		}
+		logBefore, stateBefore := scanned()
+		heal()
+		s.settlesOn("GET k", "last")
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.expect(s.Until(recoveryBound, func() bool { return s.in(eu)[0].Status().Replicas[0].BacklogBytes == 0 }), "the backlog is kept")
+		log, state := scanned()
+		s.expect(log-logBefore < writes*valueBytes/10, "the core read %d KiB of the log", (log-logBefore)>>10)
+		s.expect(state-stateBefore < writes*valueBytes/10, "the core read %d KiB of the stream", (state-stateBefore)>>10)
+	})
 }
 
 // These entries are too small to fill a share, but each waits for the disk.

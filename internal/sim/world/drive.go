@@ -32,6 +32,7 @@ type drive struct {
 	syncing         bool
 	reading         int // in the background
 	scanned         int // bytes of rows
+	scannedLater    int // of those, in the background
 }
 
 // Contains reports whether some row of either store has the text in it.
@@ -75,7 +76,9 @@ func (d *drive) ReadLater(read, done func()) {
 	usual := w.SyncTime + d.boot.machine.DiskDelay
 	d.reading++
 	w.After(w.Between(0, 2*usual), func() {
+		before := d.scanned
 		read()
+		d.scannedLater += d.scanned - before
 		w.After(w.Between(0, 2*usual), func() {
 			d.reading--
 			d.boot.run(done)
@@ -193,6 +196,11 @@ func (m *Machine) BackgroundReads() int { return m.boot.state.reading }
 
 // ScannedBytes returns how much the running node has scanned of its state store.
 func (m *Machine) ScannedBytes() int { return m.boot.state.scanned }
+
+// ScannedInCore returns how much of each store the running node has scanned inside its events, while its requests waited.
+func (m *Machine) ScannedInCore() (log, state int) {
+	return m.boot.log.scanned - m.boot.log.scannedLater, m.boot.state.scanned - m.boot.state.scannedLater
+}
 
 // LogBytes returns the size of the running node's log store.
 func (m *Machine) LogBytes() int { return m.boot.log.Size() }

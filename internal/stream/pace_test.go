@@ -1,0 +1,81 @@
+package stream
+
+import (
+	"testing"
+	"time"
+)
+
+// paced plays a drain of chunks that each took a minute to write, beside a write every millisecond.
+type paced struct {
+	Pace
+	now time.Duration
+}
+
+// run returns the mean pause. Took gives a write's latency from the present pause, or is nil if nobody writes.
+func (p *paced) run(length time.Duration, draining, crowded bool, took func(pause time.Duration) time.Duration) time.Duration {
+	var pause, total time.Duration
+	for range length / time.Millisecond {
+		if p.now += time.Millisecond; draining {
+			pause = p.after(time.Minute, p.now)
+		}
+		if total += pause; took != nil {
+			p.Note(took(pause), crowded, p.now)
+		}
+	}
+	return total / (length / time.Millisecond)
+}
+
+func always(latency time.Duration) func(time.Duration) time.Duration {
+	return func(time.Duration) time.Duration { return latency }
+}
+
+// calm returns a pace whose node's writes usually take so long.
+func calm(latency time.Duration) *paced {
+	p := new(paced)
+	p.run(5*time.Second, false, false, always(latency))
+	return p
+}
+
+func TestThePaceSettlesNearThePauseThatKeepsWritesQuick(t *testing.T) {
+	for _, needed := range []time.Duration{30 * time.Millisecond, 300 * time.Millisecond} {
+		p, took := calm(3*time.Millisecond), func(pause time.Duration) time.Duration {
+			if pause < needed {
+				return 200 * time.Millisecond
+			}
+			return 10 * time.Millisecond
+		}
+		p.run(3*time.Second, true, true, took)
+		if pause := p.run(5*time.Second, true, true, took); pause < needed || pause > needed*3/2 {
+			t.Errorf("writes need a pause of %v, and get %v", needed, pause)
+		}
+	}
+}
+
+func TestWritesThatAreInNoDangerDoNotHoldADrainBack(t *testing.T) {
+	for name, each := range map[string]struct {
+		usual   time.Duration
+		crowded bool
+	}{"they were always slow": {150 * time.Millisecond, true}, "they are few": {3 * time.Millisecond, false}} {
+		p := calm(each.usual)
+		p.run(5*time.Second, true, each.crowded, always(200*time.Millisecond))
+		if pause := p.after(time.Minute, p.now); pause > time.Millisecond {
+			t.Errorf("%s: the pause is %v", name, pause)
+		}
+	}
+}
+
+func TestTheSlowestPaceGainsOnAnyStreamAndEndsWithTheWrites(t *testing.T) {
+	p := calm(3 * time.Millisecond)
+	p.run(5*time.Second, true, false, always(time.Second))
+	if pause := p.after(time.Minute, p.now); pause != longestPause {
+		t.Errorf("beside writes that take a second, the pause is %v", pause)
+	}
+	const span = 30 * time.Millisecond
+	if pause := p.after(span, p.now); pause > span/leastSpeed {
+		t.Errorf("a chunk that took %v to write waits for %v", span, pause)
+	}
+	p.run(paceMemory, true, false, nil)
+	if pause := p.after(time.Minute, p.now); pause != 0 {
+		t.Errorf("with no writes, the pause is %v", pause)
+	}
+}
