@@ -1,6 +1,6 @@
 # A14: copies agree too late after a long cut at full load
 
-**Open.** This page measures it and says where to begin. Nothing has been changed for it yet.
+**Open.** This page measures it and says where to begin. A drain has since been made to give way to the clients who stayed (`stream/pace.go`).
 
 **How it shows.** Copies must agree within 30 s of a heal, once writes stop. Each row is one run of `scripts/benchmarks --peak RATE --cut-seconds N --stop-writes catch-up`,
 on nine nodes that share 32 cores, with a flash sale of 5,000 strong writes a second.
