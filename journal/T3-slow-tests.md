@@ -9,3 +9,5 @@
 The last still makes all of its 500,000 calls. With its bug put back, it failed 20 times of 20, as it did before the change.
 
 **Cost.** The second no longer stores a single value of megabytes; `TestPowerLossKeepsAPrefixOfTablesAndLoggedWrites` has values of 130 KiB.
+
+On two shared cores `internal/sim` later took 26 of its 30 minutes, and over 45 minutes of CPU. So `scripts/test` now gives each package longer where there are fewer than eight cores.
