@@ -7,6 +7,10 @@
 //
 // That log's leader also plans the moves (planner.go). Nothing that it decides,
 // or fails to, can lose a write: the logs guard their own membership.
+//
+// But a node erases what a later map takes from it. If the whole cluster has gone back to snapshots, the maps that it had
+// made since are given up, and one disk that returns with one of those must not count as later. So when the log may have
+// lost entries, its leader has the present map agreed again, and numbers it by the clock.
 package directory
 
 import (
@@ -15,6 +19,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
@@ -50,8 +55,10 @@ type Node interface {
 // Register is the agreed map.
 type Register interface {
 	AgreedMap() (version uint64, encoded []byte)
-	// OfferMap has a map agreed if no other of its version or later has been.
-	OfferMap(version uint64, encoded []byte, deadline time.Duration, done func(agreed bool))
+	// OfferMap has a map agreed if none has been that is later than the one it was made from.
+	OfferMap(from, version uint64, encoded []byte, deadline time.Duration, done func(agreed bool))
+	// DoubtedAt returns the log's clock as of its last bootstrap that may have lost entries, or zero.
+	DoubtedAt() hlc.Timestamp
 	LeadsStrongLog() bool
 }
 
@@ -130,7 +137,7 @@ func (d *Directory) Tick() {
 	if beat := d.Peers.Beat(reportEvery); beat != d.reportedAt {
 		d.reportedAt = beat
 		if d.report(); register != nil && register.LeadsStrongLog() {
-			d.plan()
+			d.plan(register)
 		}
 	}
 }

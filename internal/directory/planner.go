@@ -96,12 +96,12 @@ func (d *Directory) Change(change placement.Change, done func(error)) {
 		done(ErrElsewhere)
 		return
 	}
-	next.Version++
+	next.Version, next.Renumbered = next.Version+1, false
 	if err := change(next); err != nil {
 		done(err)
 		return
 	}
-	register.OfferMap(next.Version, next.Encode(), d.Clock.Elapsed()+offerPatience, func(agreed bool) {
+	register.OfferMap(d.layout.Version, next.Version, next.Encode(), d.Clock.Elapsed()+offerPatience, func(agreed bool) {
 		if agreed {
 			done(nil)
 		} else {
@@ -110,16 +110,31 @@ func (d *Directory) Change(change placement.Change, done func(error)) {
 	})
 }
 
+// renumber makes the present map later than any that the log may have lost. A node that is
+// heard with a later one is believed: its disk has not gone back, and that map's moves may have been made.
+func (d *Directory) renumber(register Register) (needed bool) {
+	doubtedAt := uint64(register.DoubtedAt())
+	if d.layout.Version >= doubtedAt || len(d.Peers.Ahead()) > 0 {
+		return false
+	}
+	d.planner.offering = true
+	d.Change(func(next *topology.Map) error {
+		next.Version, next.Renumbered = max(uint64(d.Clock.Now()), doubtedAt), d.layout.AsFounded()
+		return nil
+	}, func(error) { d.planner.offering = false })
+	return true
+}
+
 var errNothingToDo = errors.New("the map needs no change")
 
-func (d *Directory) plan() {
+func (d *Directory) plan(register Register) {
 	p := &d.planner
 	for id, kept := range p.reports {
 		if d.Clock.Since(kept.heardAt) > reportLife {
 			delete(p.reports, id)
 		}
 	}
-	if p.offering || d.changing || len(p.reports) == 0 && p.settled == d.layout.Version {
+	if p.offering || d.changing || d.renumber(register) || len(p.reports) == 0 && (p.settled == d.layout.Version || d.layout.AsFounded()) {
 		return
 	}
 	p.offering = true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -56,12 +57,15 @@ func (r *Replica) AgreedMap() (version uint64, encoded []byte) {
 	return r.agreed.Map()
 }
 
+// DoubtedAt implements directory.Register.
+func (r *Replica) DoubtedAt() hlc.Timestamp { return r.agreed.DoubtedAt() }
+
 // LeadsStrongLog implements directory.Register.
 func (r *Replica) LeadsStrongLog() bool { return r.strongLog.Leads() }
 
 // OfferMap implements directory.Register.
-func (r *Replica) OfferMap(version uint64, encoded []byte, deadline time.Duration, done func(agreed bool)) {
-	r.strongLog.Submit(agreed.OfferMap(version, encoded), deadline, func(fate consensus.Fate) {
+func (r *Replica) OfferMap(from, version uint64, encoded []byte, deadline time.Duration, done func(agreed bool)) {
+	r.strongLog.Submit(agreed.OfferMap(from, version, encoded), deadline, func(fate consensus.Fate) {
 		done(fate == consensus.Applied && !r.agreed.Outcome().Refused)
 	})
 }

@@ -87,6 +87,6 @@ func (r *run) changeMap(change placement.Change) (made bool) {
 func (r *run) placed() bool {
 	return !slices.ContainsFunc(r.Map.Shards, func(shard topology.Shard) bool { return len(shard.Leaving) > 0 }) &&
 		!slices.ContainsFunc(r.Map.Nodes, func(node topology.Node) bool { return node.Dead }) &&
-		(r.Map.Version == 0 || !placement.Improve(r.Map.Clone())) &&
+		(r.Map.AsFounded() || !placement.Improve(r.Map.Clone())) &&
 		all(r.Machines, func(m *world.Machine) bool { return m.Status().MapVersion == r.Map.Version })
 }

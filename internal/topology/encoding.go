@@ -6,6 +6,7 @@ import "github.com/quayside/tidemark/internal/wire"
 func (m *Map) Encode() []byte {
 	var w wire.Writer
 	w.Uint(m.Version)
+	w.Bool(m.Renumbered)
 	for _, region := range m.Regions {
 		w.String(region)
 	}
@@ -35,7 +36,7 @@ func Decode(encoded []byte) *Map {
 	r := wire.NewReader(encoded)
 	text := func() string { return string(r.Blob()) }
 	ids := func() []NodeID { return DecodeIDs[NodeID](r) }
-	m := &Map{Version: r.Uint(), Regions: [...]string{text(), text(), text()}, Home: r.Region()}
+	m := &Map{Version: r.Uint(), Renumbered: r.Bool(), Regions: [...]string{text(), text(), text()}, Home: r.Region()}
 	m.TokenKeys = decodeTokenKeys(r)
 	for count := r.Count(); count > 0 && r.More(); count-- {
 		m.Nodes = append(m.Nodes, Node{
