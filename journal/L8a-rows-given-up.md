@@ -13,4 +13,4 @@ the rows were given up, unless they were claimed and the region that answers has
 **Cost.** A vector more in a checkpoint's header, and one in a copy under way. Disks that have claimed such rows, and return before their own region has recovered without them,
 now wait for an operator as in [A6a](A6a-half-given-up.md): a count of strays does not say which writes they are.
 
-**Not covered.** Rows that a merge had brought from a later epoch than its region's stream was in.
+Rows that a merge had brought from a later epoch than its region's stream was in are [L8b](L8b-rows-of-a-later-epoch.md).

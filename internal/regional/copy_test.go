@@ -121,6 +121,22 @@ func TestAMergeThatIsGivenUpLeadsToNoMergeThatIsForbidden(t *testing.T) {
 	}
 }
 
+// eu has claimed a write of us's that it has only in its rows, and ap is merging those. us then ends that epoch short of the write.
+func TestAMergeUnderWayHasTheStraysOfItsSource(t *testing.T) {
+	source := checkpointAt(200, 0)
+	source.streams[eu].Strays, source.reach[us].last = 1, 250
+	m := servingMachine(t, ap)
+	m.claimStrays()                           // so that it merges
+	m.Bootstrap(1, recovery.Doubt{Needed: 1}) // and into the table itself
+	m.Apply(BeginCopy(1, source.encoded(), Rewinds{}))
+	recovered := Position{Epoch: 300, Closed: 300}.History(m.Lineage(us).then(ending{closed: 200, final: true}))
+	for strays, givenUp := range []bool{true, false} {
+		if m.RowsGivenUp(us, recovered, [...]Position{eu: {Strays: int64(strays)}, ap: {Strays: 1}}) != givenUp {
+			t.Errorf("if us has %d of eu's strays, the rows should count as given up: %v", strays, givenUp)
+		}
+	}
+}
+
 // The last page was submitted by an earlier leader, and enters the log after the region has said what it holds.
 func TestAFenceInterruptsACopy(t *testing.T) {
 	m := servingMachine(t, ap)

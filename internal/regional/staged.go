@@ -29,6 +29,8 @@ type staging struct {
 	// needsOwnRows means that the first table's rows have yet to come, from the one named ownNext on.
 	needsOwnRows bool
 	ownNext      []byte
+	// collected is the second table's, as of the last checkpoint. Between a cart's first row and its next, nothing else has its past.
+	collected hlc.Vector
 }
 
 func (s *staging) encode(w *wire.Writer) {
@@ -36,6 +38,7 @@ func (s *staging) encode(w *wire.Writer) {
 		w.Vector(s.replayed)
 		w.Bool(s.needsOwnRows)
 		w.Blob(s.ownNext)
+		w.Vector(s.collected)
 	}
 }
 
@@ -43,7 +46,7 @@ func decodeStaging(r *wire.Reader) staging {
 	if !r.Bool() {
 		return staging{}
 	}
-	return staging{true, r.Vector(), r.Bool(), bytes.Clone(r.Blob())}
+	return staging{true, r.Vector(), r.Bool(), bytes.Clone(r.Blob()), r.Vector()}
 }
 
 // Stages reports whether a copy is under way that leaves the table alone until it ends.

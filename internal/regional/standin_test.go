@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/transfer"
+	"github.com/quayside/tidemark/internal/wire"
 )
 
 // The region has written more since the source's checkpoint than one entry may replay.
@@ -85,5 +86,40 @@ func TestAStagedMergeThatIsGivenUpLeavesNothing(t *testing.T) {
 	m.Apply(AbandonCopy())
 	if !m.Serving() || m.Record([]byte("n")).Cell("").Live() || m.Position(us).Strays != 0 {
 		t.Error("the shard refuses, shows a row of the copy, or has the other regions copy it")
+	}
+}
+
+// A cart's first row has its past and no cell, so the staged table holds nothing of the key until the next row comes.
+func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
+	for name, between := range map[string]func(m *Machine, saved []byte) *Machine{
+		"a restart": func(m *Machine, _ []byte) *Machine { return m.restarted(t) },
+		"a new transfer": func(m *Machine, saved []byte) *Machine {
+			if m.Apply(ContinueCopy(1, saved, FirstID())); m.Outcome().Refused {
+				t.Fatal("the copy does not continue")
+			}
+			return m
+		},
+	} {
+		m, source := servingMachine(t, us), servingMachine(t, eu)
+		saved, keys, ids := source.pages()
+		written := m.do(t, "HSET", "cart", "hat", "1").Vector
+		m.queues[us].Trim(m.clock) // so that it merges
+		m.Apply(BeginCopy(1, saved, Rewinds{}))
+		m.Apply(CopyRows(1, transfer.Page{Rows: keys.Rows, Next: FirstID()}))
+		var rows [][]byte
+		_, own := m.image()
+		transfer.EachRow(own, func(name, row []byte) {
+			var w wire.Writer
+			w.Blob(name)
+			w.Blob(row)
+			rows = append(rows, w.Bytes)
+		})
+		m.Apply(CopyOwnRows(1, transfer.Page{Rows: rows[0], Next: wire.NewReader(rows[1]).Blob()}))
+		m = between(m, saved)
+		m.Apply(CopyOwnRows(1, transfer.Page{Rows: rows[1]}))
+		m.Apply(CopyRows(1, ids))
+		if cart := m.Record([]byte("cart")); m.Copying() || m.StandsIn() || cart.LiveFields() != 1 || !written.Within(cart.Vector()) {
+			t.Errorf("after %s, the cart has %d fields and the past %v, though it was written at %v", name, cart.LiveFields(), cart.Vector(), written)
+		}
 	}
 }

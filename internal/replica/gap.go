@@ -102,8 +102,10 @@ func (r *Replica) noteGapCheck(key string, check gapCheck) {
 
 // agreedHasAllIn reports whether the agreed state here has every strong write that a gap can hide from the request.
 // Each is ahead of its history's fence in the strong log. So this holds even if the log has since been lost to a cut.
+// But fences are times, and a disk from a history that was given up may have later ones without any of those writes.
 func (r *Replica) agreedHasAllIn(request *command.Request) bool {
-	return r.regional.FencesFor(r.pastAtStake(request)).Within(r.agreed.Fenced())
+	ofThisHistory := r.strongLog.Proven() || r.wasTrusted
+	return ofThisHistory && r.regional.FencesFor(r.pastAtStake(request)).Within(r.agreed.Fenced())
 }
 
 // maySweepAlone reports whether gaps may be swept from the agreed state here, though the strong log has not been heard since a restart.

@@ -232,6 +232,52 @@ func TestDisksThatAreFoundAgainBringBackNoRowsAheadThatWereGivenUp(t *testing.T)
 	}
 }
 
+// ap is in the middle of a merge, whose first row has a write from an epoch of us's that ap's stream has yet to enter.
+// us recovers without that write, on the answer of empty disks in ap, which then gets its own back.
+func TestDisksBringBackNoRowsOfALaterEpochThatWereGivenUp(t *testing.T) {
+	stageWith(t, 2, smallBacklog(1), func(s scene) {
+		s.Sleep(4 * time.Second)
+		s.fillShard(us, 0, "a", 10)
+		s.fillShard(eu, 0, "b", 10)
+		s.Sleep(4 * time.Second)
+		healAP, key := s.isolate(s.in(ap)...), s.keyIn(0, "0")
+		s.abandonAMerge(ap)                      // so that it cannot copy afresh
+		s.restartOn(ap, (*world.Machine).Backup) // nor serve, and so merges into the table itself
+		s.fillShard(us, 0, "a", 600)
+		leader, _, _ := s.cast(us)
+		leader.Visit(func(n *node.Node) {
+			n.Replica(0).Logs()[0].Submit(regional.Renew(n.Clock.Now()), n.Clock.Elapsed()+time.Second, func(consensus.Fate) {})
+		})
+		s.Sleep(4 * time.Second)
+		backups := backUp(s.in(us))
+		healAP()
+		s.atOnceWhen("ap reconciles", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).Reconciling) })
+		healEU, shopper := s.isolate(s.in(eu)...), s.visit(us)
+		shopper.gets(causal, "SET "+key+" v", "OK")
+		s.atOnceWhen("ap merges the row", func() bool {
+			return s.leaderIs(ap, 0, func(m *regional.Machine) bool { return m.Copying() && m.Record([]byte(key)).Cell("").Live() })
+		})
+		s.cutPower(s.in(us)...)
+		s.awaitDurable(s.in(ap)...)
+		s.expect(s.leaderIs(ap, 0, isCopying) && s.positions(ap)[us].Epoch < s.positions(eu)[us].Epoch, "ap's stream is in the later epoch")
+		merging := backUp(s.in(ap))
+		s.restartOn(ap, emptyDisks)
+		s.restartOn(us, backups)
+		healEU()
+		s.atOnceWhen("us resumes", func() bool { return s.leaderIs(us, 0, hasResumed) })
+		s.expect(s.leaderIs(ap, 0, (*regional.Machine).Reconciling), "ap has recovered too")
+		s.cutPower(s.in(ap)...)
+		s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET "+key, "nil")
+		s.restartOn(ap, merging)
+		s.Sleep(30 * time.Second)
+		shopper.handTo(us).gets(eventual, "GET "+key, "nil")
+		s.expectStatus(ap, "names a rival", func(r status.Replica) bool { return r.Rival != "" })
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET "+key, "nil")
+	})
+}
+
 // ap has never written, so it has nothing to take back. It has both answers, and is cut off before its copy has come.
 func TestAWipedRegionDoesNotAnswerFromItsEmptyTable(t *testing.T) {
 	stageWith(t, 3, smallChunks, func(s scene) {
