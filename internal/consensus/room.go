@@ -27,6 +27,8 @@ const (
 	downloadPause = 10 * time.Second
 	// A spent disk still takes a snapshot that is this many times smaller than the backlog which it frees.
 	worthTheLastRoom = 8
+	// A node that is full keeps only this fraction of the usual log for a member that lags.
+	shortLogShare = 16
 )
 
 // Room returns how much room the group has, as of the latest tick. It is Exhausted if nothing can be committed without
@@ -87,13 +89,19 @@ func (g *Group) excused() bool {
 		a := answers[machine]
 		return machine != g.self && a.Votes() && !a.Copying && g.mayAcknowledge(a.ID)
 	}
-	hasRoom := func(machine topology.NodeID) bool { return works(machine) && g.Peers.Room(machine) < peers.Exhausted }
+	// Members with equal disks keep together for as long as they can: the others are about to run out too, and the group
+	// then stops growing. Catching up would take more room, on every disk, than going on does.
+	spent, enough := g.Peers.Room(g.self) == peers.Spent, peers.Ample
+	if spent || lags(latest) {
+		enough = peers.Full
+	}
+	hasRoom := func(machine topology.NodeID) bool { return works(machine) && g.Peers.Room(machine) <= enough }
 	// Of two that have no room, the one that is ahead goes on, since it has less to take.
 	goesOn := func(voter uint64) bool {
 		machine := machineOf(voter)
 		return answers[machine].ID == voter && (hasRoom(machine) || works(machine) && lags(answers[machine]))
 	}
-	switch spent := g.Peers.Room(g.self) == peers.Spent; {
+	switch {
 	case !latest.Votes():
 		return false
 	case spent && lags(latest): // it could not catch up, however much it is needed

@@ -206,6 +206,38 @@ func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
 	}
 }
 
+// To catch up later it would need a second copy of the shard, and the others a longer log.
+func TestMembersWithEqualDisksKeepTogether(t *testing.T) {
+	stageWith(t, 2, briefCheckpoints, func(s scene) {
+		leader, follower, _ := s.cast(ap)
+		giveRoom(peers.Full, s.in(ap)...)
+		giveRoom(peers.Exhausted, follower)
+		s.Sleep(time.Second)
+		s.visit(us).setsPhotos(causal, manyPhotos, 20)
+		s.Sleep(3 * time.Second)
+		s.expect(follower.StateBytes() > 20*photoBytes, "the follower has %d KiB, and the leader %d", follower.StateBytes()>>10, leader.StateBytes()>>10)
+		giveRoom(peers.Ample, s.in(ap)...)
+	})
+}
+
+func TestAFullNodeKeepsLittleLogForALaggard(t *testing.T) {
+	const photos = 40
+	stageWith(t, 1, func(shape *Shape) {
+		briefCheckpoints(shape)
+		shape.Limits.LogBytes = 2 * photos * photoBytes
+	}, func(s scene) {
+		leader, follower, laggard := s.cast(ap)
+		laggard.Kill()
+		giveRoom(peers.Full, follower)
+		s.visitAt(leader).setsPhotos(causal, onePhoto, photos)
+		s.Sleep(5 * time.Second)
+		s.expect(leader.LogBytes() > photos*photoBytes && follower.LogBytes() < photos*photoBytes/4,
+			"the full node has %d KiB of log, and the other %d", follower.LogBytes()>>10, leader.LogBytes()>>10)
+		giveRoom(peers.Ample, follower)
+		laggard.Start()
+	})
+}
+
 func TestAStrongLogDoesNotFillAnExhaustedDisk(t *testing.T) {
 	for name, example := range map[string]struct {
 		room     peers.Room
