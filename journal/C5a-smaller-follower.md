@@ -33,4 +33,4 @@ With the first try, an `add` of such a node to a region with 1 GiB of data left 
 **Cost.** While a member sits out, new writes are on two disks, and if one of those machines fails the shard waits 2 s and then for the catching up, or for that machine. A shard with two full members refuses writes at its third node too.
 A frame's header has one more byte, and an answer to a probe one more number.
 
-**What is left.** A disk that is too small for the data itself stays behind until it is grown. Nothing holds Pebble's compactions to the reserve.
+**What is left.** A disk that is too small for the data itself stays behind until it is grown. Equal disks that all fill are [C5c](C5c-equal-disks.md).

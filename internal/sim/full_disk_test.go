@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/sim/world"
@@ -235,6 +238,27 @@ func TestAFullNodeKeepsLittleLogForALaggard(t *testing.T) {
 			"the full node has %d KiB of log, and the other %d", follower.LogBytes()>>10, leader.LogBytes()>>10)
 		giveRoom(peers.Ample, follower)
 		laggard.Start()
+	})
+}
+
+// A backlog may go only when both other regions have it, and none of them has room to take any.
+func TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem(t *testing.T) {
+	known.Bug(t, "C5d", "no region has freed anything")
+	stageWith(t, 1, briefCheckpoints, func(s scene) {
+		rejoinUS, rejoinAP := s.isolate(s.in(us)...), s.isolate(s.in(ap)...)
+		s.Sleep(3 * time.Second)
+		for region := range hlc.Region(hlc.Regions) {
+			s.visit(region).setsPhotos(causal, onePhoto, 20)
+		}
+		s.Sleep(3 * time.Second)
+		giveRoom(peers.Exhausted, s.Machines...)
+		rejoinUS()
+		rejoinAP()
+		freed := s.Until(30*time.Second, func() bool {
+			return slices.ContainsFunc(s.Machines, func(machine *world.Machine) bool { return storedBy(machine) < 10*photoBytes })
+		})
+		giveRoom(peers.Ample, s.Machines...)
+		s.expect(freed, "no region has freed anything")
 	})
 }
 

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -66,7 +67,14 @@ func (s *Store) pebbleOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				go s.fail(fmt.Errorf("%s: %w", info.Path, info.Details))
 			},
-			BackgroundError: func(err error) { go s.fail(err) },
+			BackgroundError: func(err error) {
+				if errors.Is(err, errNoRoomToCompact) {
+					s.options.Logger.Warn("gave up a compaction for lack of room on the disk; it will be tried again")
+					s.compactions.rest()
+				} else {
+					go s.fail(err)
+				}
+			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.pace.stalled.Store(true)
 				s.options.Logger.Warn("writes are waiting for the disk to catch up", "reason", info.Reason)

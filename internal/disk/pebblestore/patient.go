@@ -13,10 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const spaceRetryInterval = 100 * time.Millisecond
+const (
+	spaceRetryInterval = 100 * time.Millisecond
+	// compactionCategory is what Pebble calls the tables that its compactions write.
+	compactionCategory = "pebble-compaction"
+)
+
+// errNoRoomToCompact ends a compaction, whose output Pebble then deletes. If it waited instead it would
+// keep the room that it had taken, and the logs could not record what lets the store shrink.
+var errNoRoomToCompact = errors.New("a compaction has run out of room on the disk")
 
 // patientFS waits for space where the disk would have said that it is full,
-// which Pebble cannot survive.
+// which Pebble cannot survive but in a compaction.
 type patientFS struct {
 	vfs.FS
 	logger  *slog.Logger
@@ -55,15 +63,31 @@ func (p *patientFS) persist(attempt func() error) error {
 	return err
 }
 
+// giveUp is persist for a compaction.
+func (p *patientFS) giveUp(attempt func() error) error {
+	err := attempt()
+	if p.answers.Add(1); outOfSpace(err) {
+		return errNoRoomToCompact
+	}
+	return err
+}
+
 func (p *patientFS) open(attempt func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	if err := p.persist(func() (err error) { file, err = attempt(); return err }); err != nil {
 		return nil, err
 	}
-	return patientFile{file, p}, nil
+	return patientFile{file, p, p.persist}, nil
 }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		file, err := p.FS.Create(name, category)
+		if err != nil {
+			return nil, p.giveUp(func() error { return err })
+		}
+		return patientFile{file, p, p.giveUp}, nil
+	}
 	return p.open(func() (vfs.File, error) { return p.FS.Create(name, category) })
 }
 
@@ -96,11 +120,12 @@ func (p *patientFS) Unwrap() vfs.FS { return p.FS }
 type patientFile struct {
 	vfs.File
 	files *patientFS
+	try   func(attempt func() error) error
 }
 
 // Write goes on from where a partial write stopped.
 func (f patientFile) Write(content []byte) (written int, err error) {
-	err = f.files.persist(func() error {
+	err = f.try(func() error {
 		count, err := f.File.Write(content[written:])
 		written += count
 		return err
@@ -109,7 +134,7 @@ func (f patientFile) Write(content []byte) (written int, err error) {
 }
 
 func (f patientFile) WriteAt(content []byte, offset int64) (written int, err error) {
-	err = f.files.persist(func() error {
+	err = f.try(func() error {
 		count, err := f.File.WriteAt(content[written:], offset+int64(written))
 		written += count
 		return err

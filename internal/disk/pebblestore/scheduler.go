@@ -14,6 +14,7 @@ type scheduler struct {
 	db               pebble.DBForCompaction
 	allowing         atomic.Bool
 	running          atomic.Int32
+	resting          atomic.Bool
 	changed, closing chan struct{}
 	granting         sync.WaitGroup
 }
@@ -46,9 +47,17 @@ func (s *scheduler) allow() {
 	})
 }
 
+// rest follows a compaction that ran out of room, so that the store's other writes get what it has given back.
+func (s *scheduler) rest() {
+	const length = 3 * time.Second
+	if !s.resting.Swap(true) {
+		time.AfterFunc(length, func() { s.resting.Store(false) })
+	}
+}
+
 func (s *scheduler) takePlace() bool {
 	running := s.running.Load()
-	return s.allowing.Load() && int(running) < s.db.GetAllowedWithoutPermission() && s.running.CompareAndSwap(running, running+1)
+	return s.allowing.Load() && !s.resting.Load() && int(running) < s.db.GetAllowedWithoutPermission() && s.running.CompareAndSwap(running, running+1)
 }
 
 // The rest implements pebble.CompactionScheduler and pebble.CompactionGrantHandle.
