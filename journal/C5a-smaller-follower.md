@@ -9,6 +9,7 @@ The other two refused nothing. A node that was copying a shard could do the same
 
 - An exhausted member sits out if the others are a majority without it. It keeps its copy and its vote, takes no entries, and serves nothing.
 - It then never hears that its backlog may go. So once the leader's is under a quarter of its own, it fetches the leader's snapshot, for one group at a time, and drops the old copy when it has the new one.
+  It gives up one that is larger than its own backlog, which might free nothing.
 - If it has been needed for 2 s it goes on, and the shard refuses writes and other regions' streams instead. A shard also refuses clients' writes if most of its members are full.
 - A spent member does not catch up even when it is needed. It takes only a snapshot that is an eighth of the backlog that it frees.
 - No shard is copied onto a full node, and a copy that exhausts the disk is dropped.
@@ -33,4 +34,4 @@ With the first try, an `add` of such a node to a region with 1 GiB of data left 
 **Cost.** While a member sits out, new writes are on two disks, and if one of those machines fails the shard waits 2 s and then for the catching up, or for that machine. A shard with two full members refuses writes at its third node too.
 A frame's header has one more byte, and an answer to a probe one more number.
 
-**What is left.** A disk that is too small for the data itself stays behind until it is grown. Equal disks that all fill are [C5c](C5c-equal-disks.md).
+**What is left.** A disk that is too small for the data itself stays behind until it is grown, and so does one whose shards have more data than backlog. Equal disks that all fill are [C5c](C5c-equal-disks.md).

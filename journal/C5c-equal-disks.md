@@ -14,6 +14,6 @@ C5a's fix added to that: the first of three equal disks to be exhausted sat out,
 
 **Tests.** `TestACompactionThatRunsOutOfRoomGivesItBack`, `TestMembersWithEqualDisksKeepTogether` and `TestAFullNodeKeepsLittleLogForALaggard`.
 In two runs of the first case, on a saturated machine, no disk stayed at 0 bytes, and eleven compactions were given up. In one, every region took writes 64 s after the heal and every node had all the data,
-though `status` did not say `Healthy` within 92 s, which was not traced. The other met [C5d](C5d-no-room-for-each-other.md).
+but one node still counted as full at 92 s, with 200 MiB in a state store that had no backlog left. The other met [C5d](C5d-no-room-for-each-other.md).
 
 **Cost.** The work of a compaction that is given up is lost, and may be lost again every few seconds. A laggard of a full node needs a snapshot sooner.

@@ -7,4 +7,6 @@
 **Open.** Only C5c's changes were tried. A reserve that is sure to do would be twice the backlog and a compaction, so that a cut-off region would refuse writes at about a fifth of its disk.
 Another way is for a region to drop what it keeps only to relay.
 
+A node can also go on counting as full after its backlog has gone, as one did in C5c's run. The likely cause is that only deleted spans of 16 MiB or more are compacted away.
+
 **Test.** `TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem`, marked as known to fail. It starts from the point at which they stand still.

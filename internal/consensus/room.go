@@ -48,11 +48,7 @@ func (g *Group) tickRoom() {
 	default:
 		g.room = peers.Ample
 	}
-	if g.download != nil && !g.roomForDownload() {
-		g.logger.Warn("giving up a snapshot for lack of room on the disk; it will be tried again")
-		g.abandonDownload()
-		g.downloadAt = g.Clock.Elapsed() + downloadPause
-	}
+	g.checkRoomForDownload()
 	if g.exhausted() && g.excused() {
 		g.sitsOutUntil = g.Clock.Elapsed() + returnAfter
 	}
@@ -66,6 +62,17 @@ func (g *Group) tickRoom() {
 	if leader, found := g.lighterLeader(); found && !g.member.rejoin.starting {
 		g.startDownload(leader, g.member.rejoin.answers[leader].Last.Term)
 	}
+}
+
+// checkRoomForDownload gives up one for which there is no room, and reports whether there still is one.
+func (g *Group) checkRoomForDownload() bool {
+	// The shard's data may have grown by more than its backlog has shrunk. Only a snapshot that is smaller than the backlog is sure to free room.
+	if d := g.download; d != nil && (!g.roomForDownload() || d.trading && g.exhausted() && d.bytes >= g.backlog()) {
+		g.logger.Warn("giving up a snapshot for lack of room on the disk; it will be tried again")
+		g.abandonDownload()
+		g.downloadAt = g.Clock.Elapsed() + downloadPause
+	}
+	return g.download != nil
 }
 
 func (g *Group) exhausted() bool { return g.Peers.Room(g.self) >= peers.Exhausted }

@@ -34,6 +34,8 @@ type download struct {
 	restUntil time.Duration
 	// mending means that it is to go under a log that has lost its state.
 	mending bool
+	// trading means that it was begun while the member sat out, in order to free room.
+	trading bool
 
 	// Pages that come during one write go together in the next, since a busy
 	// store takes much the same time over a small write as over a large one.
@@ -86,6 +88,7 @@ func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) 
 		g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
 		ask := func(request transfer.Request) { g.send(from, pageRequestMessage, request.Encode) }
 		g.download = &download{from: from, term: term, startedAt: g.Clock.Elapsed(), pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
+		g.download.trading = g.sitsOut()
 	}
 	return started
 }
@@ -127,7 +130,9 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		g.abandonDownload()
 		return
 	}
-	d.bytes += uint64(len(page.Rows))
+	if d.bytes += uint64(len(page.Rows)); !g.checkRoomForDownload() {
+		return
+	}
 	if d.stagedPages++; d.staged == nil {
 		d.staged = new(disk.Batch)
 	}
