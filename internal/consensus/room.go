@@ -77,8 +77,10 @@ func (g *Group) checkRoomForDownload() bool {
 
 func (g *Group) exhausted() bool { return g.Peers.Room(g.self) >= peers.Exhausted }
 
+// sitsOut also holds for the moment before the first answer to a probe, in which a busy leader can send much.
 func (g *Group) sitsOut() bool {
-	return g.exhausted() && g.member.leader != g.self && (g.Clock.Elapsed() < g.sitsOutUntil || g.excused())
+	m := g.member
+	return g.exhausted() && m.leader != g.self && (len(m.rejoin.answers) == 0 || g.Clock.Elapsed() < g.sitsOutUntil || g.excused())
 }
 
 // excused goes by the others' answers, for which an exhausted member keeps probing.
