@@ -12,7 +12,8 @@ The log went on without the entry. An offer then brought the write back, and so 
   and shows all that is left of the stream of each region that has been recovering (`replica/orphans.go`). A node is not ready until the second holds.
 - An operation that was submitted before its node knew of the bootstrap is refused, and made again.
 
-**Test.** `TestAStrongWriteThatSurvivesOnlyInAStreamIsNotAppliedAgain`, with three mutants that start with `strong-orphan-`.
+**Test.** `TestAStrongWriteThatSurvivesOnlyInAStreamIsNotAppliedAgain`, with three mutants that start with `strong-orphan-`. With both fixes, storms 201 to 400 with `old,two,repeats` passed at b1a1cf9.
+The two seeds that had failed are among them, but other changes have altered their schedules.
 
 **Cost.** Eight bytes in each strong write with an id, and three fields in the agreed header. A marked key takes no strong write with a new id for up to 20 minutes, in any region.
 After a strong log has been bootstrapped with no proof, as when all regions lose power, its writes with ids wait for each region that has begun to recover. If one gets stuck there, that lasts up to 20 minutes.
