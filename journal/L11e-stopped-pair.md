@@ -1,4 +1,4 @@
-# L11c: A struck pair that had only been stopped went on when it was started
+# L11e: A struck pair that had only been stopped went on when it was started
 
 **How it showed.** Two of a shard's processes were stopped and struck with `--powered-off`. They were started again in a cut, together with one node of each other region, and served and acknowledged beside the new group.
 
