@@ -12,4 +12,4 @@ the other logs' quorums, so it holds a command for 10 s. A member that defers to
 **Tests.** `TestARegionRecoversWhileAnothersQuorumIsSlow`, `TestARegionRecoversWhileAnothersDisksAreSlow`, `TestARegionWithASlowQuorumCanCopyATable`,
 `TestTheBarrierWaitsForASlowQuorum`, `TestTwoSlowPreVotesDoNotSplitTheVote`. On real processes at a lag of 2.1 s, `us` served 5 s after its reboot (one run).
 
-**Cost.** A strong write that ended `UNKNOWN` at the barrier can take effect up to 10 s later, not 2, and the leader [keeps it](A4e-barrier-filled-the-inbox.md) meanwhile.
+**Cost.** A strong write that ended `UNKNOWN` at the barrier can take effect up to 10 s later, not 2, and the leader [keeps it](A4f-barrier-filled-the-inbox.md) meanwhile.

@@ -1,4 +1,4 @@
-# A13a: a write that woke a region went down a cut link
+# A13b: a write that woke a region went down a cut link
 
 **How it showed.** In the simulator, with links cut for good and a way round each, 4 of 1,600 causal writes that came after a quiet spell ended `UNKNOWN`. Each was at a follower that was cut from its leader.
 
