@@ -5,8 +5,8 @@
 **Cause.** An empty newcomer counts as having lost nothing if the best log shows that it never had a vote. That rests on every bootstrap needing a majority of that log's voters, which vouching alone does not.
 An operator's word for the machine whose slot is vacant was also counted towards that majority.
 
-**Fix.** Beside a vacant slot the log says so only if both of its voters are proven, or both are trusted.
+**Fix.** A voucher can no longer go on with a newcomer alone: see [L12e](L12e-moved-alone.md).
 
 **Tests.** `TestANewcomerThatALoneVoucherLetInMayHaveLostWrites` and `TestAWordForAVacantSlotHidesNoNewcomersVote`.
 
-**Cost.** Such a group checks with the other regions before it serves.
+**Cost.** As there.

@@ -52,7 +52,14 @@ func (g *Group) Place(placement Placement) {
 func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 
 // Placed reports whether the group has no more need of those leaving, and this member has seen so.
-func (g *Group) Placed() bool { return g.placedBy >= g.config.Version && g.CaughtUp() }
+// A bootstrap can give a leaver a vote after the move was confirmed.
+func (g *Group) Placed() bool {
+	return g.placedBy >= g.config.Version && g.CaughtUp() && !g.leaverVotes()
+}
+
+func (g *Group) leaverVotes() bool {
+	return slices.ContainsFunc(g.voters.Voters, func(id uint64) bool { return !g.config.seated(machineOf(id)) })
+}
 
 // seatFor returns the voter whose place this machine should take, or zero. A
 // vacant one is the first to go. A leader's is the last, so that it has someone to hand over to.
@@ -107,8 +114,7 @@ func (g *Group) allows(j join) bool {
 // confirmPlacement is the last step of a move.
 func (g *Group) confirmPlacement() {
 	l := &g.member.leading
-	if !g.config.moving() || max(g.placedBy, l.confirmed) >= g.config.Version || !g.mayReconfigure() ||
-		slices.ContainsFunc(g.voters.Voters, func(id uint64) bool { return !g.config.seated(machineOf(id)) }) {
+	if !g.config.moving() || max(g.placedBy, l.confirmed) >= g.config.Version || !g.mayReconfigure() || g.leaverVotes() {
 		return
 	}
 	w := wire.Writer{Bytes: []byte{placedEntry}}
