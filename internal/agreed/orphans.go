@@ -59,15 +59,21 @@ func (m *Machine) AwaitsOrphans() (since hlc.Timestamp, fences hlc.Vector, await
 	return max(m.epoch, m.doubtedAt), m.firstFences, m.watchFor > 0 && m.doubtedAt > 0
 }
 
-// markOrphans must come before an offer is merged. Up to the floor, a write that the record lacks has been buried.
+// markOrphans must come before an offer is merged.
 func (m *Machine) markOrphans(record *table.Record, offer cell.Delta) {
 	if m.watchFor > 0 && slices.ContainsFunc(offer.Parts, func(part cell.Part) bool {
 		// The first test spares most elements a read.
-		return part.Cell.Unseen(cell.Cell{}, m.floor).Has(cell.Strong) && part.Cell.Unseen(record.Cell(part.Name), m.floor).Has(cell.Strong)
+		return m.lacksStrongWrite(cell.Cell{}, part.Cell) && m.lacksStrongWrite(record.Cell(part.Name), part.Cell)
 	}) {
 		m.anyMarked = true
 		m.ledger.Remember(offer.Key, markID, replyOrphaned)
 	}
+}
+
+// lacksStrongWrite reports whether a cell that is offered has a strong write which the one held has lost. A deletion from up to
+// the floor may have been buried instead. But the floor also passes writes that nobody has deleted, and that nobody has offered yet.
+func (m *Machine) lacksStrongWrite(held, offered cell.Cell) bool {
+	return offered.Unseen(held, m.floor).Has(cell.Strong) || offered.Undeleted().Unseen(held, 0).Has(cell.Strong)
 }
 
 // recall returns the reply that an id first got on a key, or may have.

@@ -315,3 +315,33 @@ func stageGivenUpMap(t *testing.T, recovers bool, skew time.Duration) {
 		s.settlesOn("GET n", "11")
 	})
 }
+
+// eu has gone back too, and has caught up only in the strong log when the others do. No stream then says that us's first attempt was given up.
+func TestAWriteThatWasGivenUpDoesNotCountBesideItsRepeat(t *testing.T) {
+	known.Bug(t, "L18m", `still gives "201"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(causal, "INCRBY n 1", "1")
+		s.Sleep(4 * time.Second)
+		older, heal := backUp(s.Machines), s.isolate(s.in(us)...)
+		s.visit(us).gets(causal, "ONCE id INCRBY n 100", "101")
+		s.awaitDurable(s.in(us)...)
+		givenUp := backUp(s.in(us))
+		s.cutPower(s.in(us)...)
+		s.Sleep(time.Second)
+		heal()
+		s.restartOn(us, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).gets(causal, "ONCE id INCRBY n 100", "101")
+		s.settlesOn("GET n", "101")
+		s.restartOn(eu, older)
+		s.atOnceWhen("eu has the strong log", func() bool {
+			return all(s.in(eu), func(machine *world.Machine) bool { return machine.Status().Replicas[0].Strong.Role == "follower" })
+		})
+		s.cutPower(slices.Concat(s.in(us), s.in(ap))...)
+		s.restartOn(us, givenUp)
+		s.restartOn(ap, older)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).ask(strong, "GET n")
+		s.settlesOn("GET n", "101")
+	})
+}
