@@ -205,18 +205,32 @@ func (m *Machine) image() (header, rows []byte) {
 	return header, w.Bytes
 }
 
+// eachMerge runs a test for a merge beside a table that serves, and for one straight into a table that does not.
+func eachMerge(t *testing.T, test func(t *testing.T, prepare func(*Machine))) {
+	cannotStartAfresh := func(m *Machine) { m.queues[us].Trim(m.clock) }
+	t.Run("staged", func(t *testing.T) { test(t, cannotStartAfresh) })
+	t.Run("into the table", func(t *testing.T) {
+		test(t, func(m *Machine) {
+			cannotStartAfresh(m)
+			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+		})
+	})
+}
+
 func TestAPageOfSmallRowsThatMeetLargeValuesIsCopiedOverSeveralEntries(t *testing.T) {
-	const keys = 50
-	m, small := smallAgainstLarge(t, keys)
-	m.queues[us].Trim(m.clock) // so that it must merge the rows, and cannot start afresh
-	header, rows := small.image()
-	copyInto(t, m, header, rows)
-	m.finishEntry(t)
-	for key := range keys {
-		if record := m.table.Record(fmt.Append(nil, key)); record.Vector()[eu] == 0 || record.Size() != len(largestValue) {
-			t.Errorf("key %d lacks one of its writes", key)
+	eachMerge(t, func(t *testing.T, prepare func(*Machine)) {
+		const keys = 50
+		m, small := smallAgainstLarge(t, keys)
+		prepare(m)
+		header, rows := small.image()
+		copyInto(t, m, header, rows)
+		m.finishEntry(t)
+		for key := range keys {
+			if record := m.table.Record(fmt.Append(nil, key)); record.Vector()[eu] == 0 || record.Size() != len(largestValue) {
+				t.Errorf("key %d lacks one of its writes", key)
+			}
 		}
-	}
+	})
 }
 
 // The rows of a copy afresh stand further back than the streams. Those are replayed before it ends, or afterwards if it rewinds one.
@@ -256,19 +270,25 @@ func replayOverACopy(t *testing.T, rewinds Rewinds) {
 
 // Each row takes the place of a large value, which has to be read first.
 func TestAPageOfSmallRowsThatReplaceLargeValuesIsCopiedOverSeveralEntries(t *testing.T) {
-	const keys = 50
-	m, source := servingMachine(t, us), servingMachine(t, eu)
-	m.each(t, keys, func(key string) []string { return []string{"SET", key, largestValue} })
-	source.Apply(Cover(m.clock, hlc.Vector{}))
-	source.each(t, keys, func(key string) []string { return []string{"SET", key, "small"} })
-	m = m.restarted(t)
-	m.queues[us].Trim(m.clock) // so that it must merge the rows, and cannot start afresh
-	header, rows := source.image()
-	m.beginEntry()
-	m.Apply(BeginCopy(1, header, Rewinds{}))
-	if m.Apply(CopyRows(1, transfer.Page{Rows: rows})); m.cache.Loaded() > table.EntryEffort+command.MaxValueBytes {
-		t.Errorf("one entry read %d MiB", m.cache.Loaded()>>20)
-	}
+	eachMerge(t, func(t *testing.T, prepare func(*Machine)) {
+		const keys = 50
+		m, source := servingMachine(t, us), servingMachine(t, eu)
+		m.each(t, keys, func(key string) []string { return []string{"SET", key, largestValue} })
+		source.Apply(Cover(m.clock, hlc.Vector{}))
+		source.each(t, keys, func(key string) []string { return []string{"SET", key, "small"} })
+		m.saveNow()
+		prepare(m)
+		header, rows := source.image()
+		m.beginEntry()
+		m.Apply(BeginCopy(1, header, Rewinds{}))
+		m.copyOwnRows(t)
+		m = m.restarted(t)
+		m.beginEntry()
+		m.Apply(CopyRows(1, transfer.Page{Rows: rows}))
+		if loaded := m.cache.Loaded(); loaded == 0 || loaded > table.EntryEffort+command.MaxValueBytes {
+			t.Errorf("one entry read %d MiB", loaded>>20)
+		}
+	})
 }
 
 // The copy's past is far ahead, so its stand-in may have to answer for as long as a cut lasts.

@@ -178,15 +178,19 @@ func TestIDsThatACopyHasStagedShareTheFateOfItsTable(t *testing.T) {
 }
 
 func TestARegionKeepsItsOwnIDsThroughACopy(t *testing.T) {
-	for _, afresh := range []bool{true, false} {
+	for _, copied := range []string{"afresh", "in a staged merge", "into the table"} {
 		source, m := servingMachine(t, us), servingMachine(t, ap)
 		m.incrementOnce("n", "a")
-		if !afresh {
+		if copied != "afresh" {
 			m.claimStrays()
 		}
+		if copied == "into the table" {
+			m.Bootstrap(1, recovery.Doubt{Needed: 1})
+		}
 		m.copyFrom(t, source)
+		m.doubt = recovery.Doubt{}
 		if reply := m.incrementOnce("n", "a"); reply != "1" {
-			t.Errorf("afresh: %v; the repeat gave %q", afresh, reply)
+			t.Errorf("copied %s, the repeat gave %q", copied, reply)
 		}
 	}
 }
@@ -289,7 +293,9 @@ func TestRegionsThatKeepCopyingEachOtherStillForget(t *testing.T) {
 	}
 }
 
-func TestTheLaterUseOfAnIDIsTheOneKept(t *testing.T) {
+func TestTheLaterUseOfAnIDIsTheOneKept(t *testing.T) { eachMerge(t, keepTheLaterUseOfAnID) }
+
+func keepTheLaterUseOfAnID(t *testing.T, prepare func(*Machine)) {
 	origin, late := servingMachine(t, us), servingMachine(t, ap)
 	origin.incrementOnce("n", "a")
 	late.Apply(Receive(origin.batchFor(late)))
@@ -298,9 +304,10 @@ func TestTheLaterUseOfAnIDIsTheOneKept(t *testing.T) {
 	origin.age(time.Hour)
 	origin.incrementOnce("n", "a")
 
-	origin.claimStrays() // so that it merges
+	batch := Receive(origin.batchFor(late))
+	prepare(origin)
 	origin.copyFrom(t, late)
-	late.Apply(Receive(origin.batchFor(late)))
+	late.Apply(batch)
 	late.Apply(Cover(0, late.Closed()))
 	for _, m := range []*Machine{origin, late} {
 		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, []byte("a"))); !bytes.HasSuffix(row, []byte(":2\r\n")) {

@@ -77,15 +77,15 @@ func TestAStagedCopyEndsWithEveryWriteAndID(t *testing.T) {
 
 func TestAStagedMergeThatIsGivenUpLeavesNothing(t *testing.T) {
 	m, source := servingMachine(t, us), servingMachine(t, eu)
-	source.increment(t, "n", hlc.Vector{})
+	source.incrementOnce("n", "a")
 	header, rows := source.image()
 	m.increment(t, "own", hlc.Vector{})
 	m.queues[us].Trim(m.clock) // so that it merges
 	m.Apply(BeginCopy(1, header, Rewinds{}))
 	m.Apply(CopyRows(1, transfer.Page{Rows: rows, Next: FirstID()}))
 	m.Apply(AbandonCopy())
-	if !m.Serving() || m.Record([]byte("n")).Cell("").Live() || m.Position(us).Strays != 0 {
-		t.Error("the shard refuses, shows a row of the copy, or has the other regions copy it")
+	if !m.Serving() || m.Record([]byte("n")).Cell("").Live() || m.Remembers() || m.Position(us).Strays != 0 {
+		t.Error("the shard refuses, shows a row or an id of the copy, or has the other regions copy it")
 	}
 }
 
@@ -93,11 +93,11 @@ func TestAStagedMergeThatIsGivenUpLeavesNothing(t *testing.T) {
 func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
 	for name, between := range map[string]func(m *Machine, saved []byte) *Machine{
 		"a restart": func(m *Machine, _ []byte) *Machine { return m.restarted(t) },
-		"a new transfer": func(m *Machine, saved []byte) *Machine {
+		"a new transfer and a restart": func(m *Machine, saved []byte) *Machine {
 			if m.Apply(ContinueCopy(1, saved, FirstID())); m.Outcome().Refused {
 				t.Fatal("the copy does not continue")
 			}
-			return m
+			return m.restarted(t)
 		},
 	} {
 		m, source := servingMachine(t, us), servingMachine(t, eu)
