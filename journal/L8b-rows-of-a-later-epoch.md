@@ -11,5 +11,3 @@ Reading found a second way: a merge counts its source's strays only with its las
 **Tests.** `TestDisksBringBackNoRowsOfALaterEpochThatWereGivenUp`, and on the state machine alone `TestAMergeUnderWayHasTheStraysOfItsSource`.
 
 **Cost.** A checkpoint's header has up to a lineage more for each origin, and so has a copy under way. Such disks wait for an operator, as in L8a, if their own region has not recovered without them.
-
-**What is left.** Strays are compared by their count. By reading, disks whose region has since claimed as many other strays, on other disks, pass for having none of their own. No script reaches that.

@@ -10,4 +10,4 @@ One of its machines then started on a disk from before a total loss, when clocks
 **Test.** `TestTheFencesOnAnUnprovenDiskCoverNoToken`.
 
 **Cost.** While a cut keeps a sweep from ending, as in A7a, a machine that reboots answers no token that spans the gap. If it comes to lead, the shard refuses such
-requests there, on any key, until the heal or `trust-disks`. No script measures that.
+requests there, on any key, and weaker writes with ids if the gap is its region's own, until the heal or `trust-disks`. No script measures that.

@@ -42,6 +42,21 @@ So were the changes to the tests that first showed the bugs. The old form of eac
 
 `TestStrangersCannotHoldPlacesOrMemory` is as it was at 0b1e928.
 
+## After staged merges, and the storm's new oracle
+
+A merge beside a table that serves is now [staged](A8a-replay-merge-and-leap.md), which changed the path of every test that merged. These too were read by someone who had not changed them.
+
+| change | reading |
+| --- | --- |
+| `copyInto` brings the machine's own rows first, and `TestAPageOfSmallRowsThatMeetLargeValues…` looks in the new table | **Weaker.** The small rows then changed nothing, and in `…ThatReplaceLargeValues…` the page was refused. With a page's limit on effort taken out, every test of the package passed. Both now run for both kinds of merge, and both fail without that limit |
+| `copyFrom` brings the machine's own rows | **Weaker** for the merge that goes straight into the table, which its users no longer reached. `TestARegionKeepsItsOwnIDsThroughACopy` and `TestTheLaterUseOfAnIDIsTheOneKept` now run for both |
+| `TestATableDoesNotServeUntilTheStreams…` has two cases | As strict. "afterwards" is the old path, and catches `unfinished-replay`. "before" fails if the replay has no limit on effort |
+| `TestARepeatFindsAWriteThatCameInAMergeThatWasGivenUp` and `TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID` stop the shard first | As strict: only their set-up moved, and each still catches its mutant. Their old set-up now leaves nothing, which `TestAStagedMergeThatIsGivenUpLeavesNothing` demands of rows, and now of ids too |
+| `abandonAMerge` makes the shard lack a write for a moment | As strict. It demands the same strays, and `TestARegionThatIsBehindTwoNewEpochsWithStraysCatchesUp` still fails without its rule |
+| A storm excuses a missed write if no disks have served since the read | The rule is right: disks that have not served since need not know what was given up. **But it was weaker in two ways.** A later miss replaced an earlier one, and so could get it excused. And a region that still served counted as not having served since the last look. Both are mended, and `TestAFewStorms` and 120 storms with `old,two,small,aimed` passed |
+| The harness's map goes back with the disks | As strict. The end of a storm now also demands that every node has that map |
+| Storms follow causes and deletions, and have the options `mixed`, `small` and `aimed` | Stricter. Without those options they draw no more random numbers than before |
+
 ## Two mutants were dropped
 
 Each takes out the second of two guards, and no test fails without it alone.

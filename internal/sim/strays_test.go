@@ -208,6 +208,24 @@ func TestASnapshotBringsBackNoRowsAheadThatWereGivenUp(t *testing.T) {
 	}
 }
 
+// ap has claimed as many strays on its new disks as the snapshot has, and every region has copied those.
+func TestASnapshotsStraysAreNotTakenForThoseClaimedSince(t *testing.T) {
+	stageWith(t, 1, smallBacklog(2), func(s scene) {
+		key := s.keyIn(0, "the-last-row")
+		rowsAhead, shopper := s.giveUpRowsAhead(key, true)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.comesToGet(func() *visitor { return shopper.handTo(eu) }, "GET "+key, "nil")
+		heal := s.isolate(s.in(ap)...)
+		s.abandonAMerge(ap)
+		heal()
+		s.atOnceWhen("the others copy ap", func() bool { return s.positions(us)[ap].Strays == 1 && s.positions(eu)[ap].Strays == 1 })
+		s.restartOn(ap, rowsAhead)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(10 * time.Second)
+		s.settlesOn("GET "+key, "nil")
+	})
+}
+
 // Here ap gets its own disks back before it has recovered on the empty ones. Nothing has then given up its strays,
 // which might be more than these rows, so with those it waits, as in A6a in the README's known issues.
 func TestDisksThatAreFoundAgainBringBackNoRowsAheadThatWereGivenUp(t *testing.T) {

@@ -37,11 +37,16 @@ func (e *Exchange) givenUp(r *remote) (origins regional.Rewinds) {
 	if !e.Machine.Reconciling() || !e.hasAnswered(r) {
 		return origins
 	}
+	// A region that has recovered on other disks went on without the strays that these have claimed. It may have
+	// counted others in their place, so the two counts can be compared only if they end with the same claim.
+	outdated := r.history(e.region).RecoveredSince(e.Machine.History(e.region))
 	for origin := range hlc.Region(hlc.Regions) {
-		origins[origin] = r.history(origin).GaveUp(e.Machine.History(origin)) || e.Machine.RowsGivenUp(origin, r.history(origin), r.positions())
+		ours, theirs := e.Machine.Position(origin), r.streams[origin]
+		otherStrays := outdated && ours.Strays > 0 && theirs.Strays > 0 && ours.StrayedAt != theirs.StrayedAt
+		origins[origin] = otherStrays || r.history(origin).GaveUp(e.Machine.History(origin)) ||
+			e.Machine.RowsGivenUp(origin, r.history(origin), r.positions())
 	}
-	// A region that has recovered on other disks went on without the strays that these have claimed.
-	if origins.Any() && e.Machine.HasStraysBeyond(r.positions()) && r.history(e.region).RecoveredSince(e.Machine.History(e.region)) {
+	if origins.Any() && e.Machine.HasStraysBeyond(r.positions()) && outdated {
 		origins[e.region] = true
 	}
 	// Only the region whose stream is the longer can see that the two differ.
