@@ -8,7 +8,7 @@ The log went on without the entry. An offer then brought the write back, and so 
 **Fix.** For one window after a bootstrap that may have lost entries, the agreed state watches for such writes (`agreed/orphans.go`).
 
 - An offer that brings a strong write which the state lacks marks its key. A write with an unknown id then does nothing there, and gets `UNKNOWN`, until that window ends.
-- The repeat could overtake the offer. So a strong write with an id waits until its region hides no write to the key from before the bootstrap,
+- The repeat could overtake the offer. So a strong write with an id waits until its region hides no [lost](L18e-hidden-but-not-lost.md) write to the key from before the bootstrap,
   and shows all that is left of the stream of each region that has been recovering (`replica/orphans.go`). A node is not ready until the second holds.
 - An operation that was submitted before its node knew of the bootstrap is refused, and made again.
 

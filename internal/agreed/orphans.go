@@ -59,12 +59,17 @@ func (m *Machine) AwaitsOrphans() (since hlc.Timestamp, fences hlc.Vector, await
 	return max(m.epoch, m.doubtedAt), m.firstFences, m.watchFor > 0 && m.doubtedAt > 0
 }
 
-// markOrphans must come before an offer is merged.
-func (m *Machine) markOrphans(record *table.Record, offer cell.Delta) {
-	if m.watchFor > 0 && slices.ContainsFunc(offer.Parts, func(part cell.Part) bool {
+// HasLost reports whether some cells have a strong write that their key's record lacks.
+func (m *Machine) HasLost(record *table.Record, cells cell.Delta) bool {
+	return slices.ContainsFunc(cells.Parts, func(part cell.Part) bool {
 		// The first test spares most elements a read.
 		return m.lacksStrongWrite(cell.Cell{}, part.Cell) && m.lacksStrongWrite(record.Cell(part.Name), part.Cell)
-	}) {
+	})
+}
+
+// markOrphans must come before an offer is merged.
+func (m *Machine) markOrphans(record *table.Record, offer cell.Delta) {
+	if m.watchFor > 0 && m.HasLost(record, offer) {
 		m.anyMarked = true
 		m.ledger.Remember(offer.Key, markID, replyOrphaned)
 	}

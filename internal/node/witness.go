@@ -58,7 +58,8 @@ func (n *Node) unwitnessed(c *replica.Call, shard topology.ShardID, to topology.
 		return false
 	}
 	if n.Replica(shard) == nil {
-		return c.BeganAt < n.Peers.KnownSince(to)
+		return !n.Peers.KnownBy(to, c.BeganAt)
 	}
-	return c.BeganAt < n.Peers.FirstKnownAt()
+	// Until it is known this process has no leader, so its own replica can do nothing with the call. Another's could.
+	return c.BeganAt < n.Peers.FirstKnownAt() || n.Peers.FirstKnownAt() == 0 && to != n.self
 }

@@ -141,10 +141,14 @@ func (p *Peers) Recall(reckonings []byte) error {
 	return r.Err()
 }
 
-// KnownSince returns when a node's present process first showed that it had heard this one, or zero if it has not.
-func (p *Peers) KnownSince(id topology.NodeID) time.Duration { return p.all[id].knownSince }
+// KnownBy reports whether a node's present process had shown, by a time, that it had heard this one.
+// A new one is heard, and takes what is sent to it, before it has shown that at all.
+func (p *Peers) KnownBy(id topology.NodeID, by time.Duration) bool {
+	other := &p.all[id]
+	return other.knownTo != 0 && other.knownTo == other.boot && other.knownSince <= by
+}
 
-// FirstKnownAt returns when any first did, or zero if none has.
+// FirstKnownAt returns when any process first showed that, or zero if none has.
 func (p *Peers) FirstKnownAt() time.Duration { return p.firstKnownAt }
 
 // noteKnown takes a frame that is addressed to this boot.

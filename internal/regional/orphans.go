@@ -92,17 +92,30 @@ func (m *Machine) ShowsAllBefore(origin hlc.Region, fence hlc.Timestamp) bool {
 	return next > fence && shown >= next
 }
 
-// MayHide reports whether the region has a write to a key, from up to a time, that the table which answers does not show.
-func (m *Machine) MayHide(key []byte, through hlc.Timestamp) (hides bool) {
-	const mostExamined = 1024
-	examined := 0
+// MayHide reports whether the region has a write to a key, from up to a time, that matters and that the table which answers
+// does not show. It is asked for each request, so past a bound on its work it says yes.
+func (m *Machine) MayHide(key []byte, through hlc.Timestamp, matters func(cell.Delta) bool) (hides bool) {
+	const mostExamined, mostDecodedBytes = 1024, 16 << 10
+	examined, decodedBytes := 0, 0
+	mayMatter := func(record []byte) bool {
+		r := wire.NewReader(record)
+		decodeStreamed(r)
+		encoded := r.Rest()
+		if !bytes.Equal(cell.KeyOf(wire.NewReader(encoded)), key) {
+			return false
+		}
+		if decodedBytes += len(encoded); decodedBytes > mostDecodedBytes {
+			return true
+		}
+		var written cell.Delta
+		written.Decode(wire.NewReader(encoded))
+		return matters(written)
+	}
 	for _, origin := range m.region.Others() {
 		hides = hides || m.standIn.active && m.standIn.frontier[origin] < min(through, m.awaited[origin])
 		m.queues[origin].Read(m.streams[origin].Revealed, func(stamp hlc.Timestamp, record []byte) bool {
-			r := wire.NewReader(record)
-			decodeStreamed(r)
 			examined++
-			hides = hides || stamp <= through && (examined > mostExamined || bytes.Equal(cell.KeyOf(r), key))
+			hides = hides || stamp <= through && (examined > mostExamined || mayMatter(record))
 			return stamp <= through && !hides
 		})
 	}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/table"
 )
 
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
@@ -9,12 +11,12 @@ var errOrphansAwaited = command.Errorf(command.NoQuorum,
 
 // mayLackStrongOrphan reports whether a strong write could repeat one that the strong log has lost, and that survives in
 // a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
-func (r *Replica) mayLackStrongOrphan(request *command.Request) bool {
+func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Record) bool {
 	since, _, awaits := r.agreed.AwaitsOrphans()
 	if !awaits || len(request.Once) == 0 || !request.Operation.Writes() {
 		return false
 	}
-	return r.awaitsLostStreams() || r.regional.MayHide(request.Key, since)
+	return r.awaitsLostStreams() || r.regional.MayHide(request.Key, since, func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) })
 }
 
 // awaitsLostStreams reports whether a region that may have lost its disks along with the strong log's has yet to

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/agreed"
+	"github.com/quayside/tidemark/internal/cell"
+	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/disk/memory"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/table"
+)
+
+// The region has just resumed, so every token spans a gap. The cart is wide enough for its comparisons to be remembered.
+func TestARememberedComparisonHidesNoStrongWrite(t *testing.T) {
+	cache, key := table.NewCache(64<<20, table.Secrets{}, nil), []byte("cart")
+	r := &Replica{Host: &Host{Host: &consensus.Host{Clock: new(hlc.Clock)}}}
+	r.regional, r.agreed = regional.New(r.region, cache, time.Minute), agreed.New(cache, time.Minute)
+	for _, machine := range []consensus.Machine{r.regional, r.agreed} {
+		if err := machine.Restore(disk.Space{Reader: memory.New()}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.regional.Apply(regional.Resume(0, 0))
+
+	set := func(level command.Level, field any) *command.Request {
+		parsed, err := command.Parse([][]byte{[]byte("HSET"), key, fmt.Append(nil, field), []byte("v")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return &command.Request{Command: parsed, Level: level}
+	}
+	agree := func(field any) {
+		r.agreed.Apply(agreed.Execute(set(command.Strong, field), agreed.Offer{Delta: cell.Delta{Key: key}}, 0, agreed.Barrier{Epoch: 1}))
+	}
+	publish := func() {
+		lacking := r.agreed.Record(key).Beyond(r.regional.Record(key))
+		r.regional.Apply(regional.Publication{Delta: cell.Delta{Key: key, Parts: lacking}}.Encode())
+	}
+	expect := func(when string, want bool) {
+		t.Helper()
+		read := &command.Request{Command: command.Command{Operation: command.Exists, Key: key}, Level: command.Causal}
+		read.Past.Vector[r.region] = 1
+		r.Clock.Advance(r.Clock.Elapsed() + time.Second)
+		for _, asked := range []string{"first", "again"} {
+			if hides := r.gapMayHide(read); hides != want {
+				t.Errorf("%s, asked %s: whether the gap may hide a write is %v", when, asked, hides)
+			}
+		}
+	}
+
+	for field := range 2 * fewElements {
+		agree(field)
+	}
+	r.regional.Apply(regional.Write(set(command.Causal, "mine"))) // so that the two copies always differ
+	expect("before any publication", true)
+	publish()
+	expect("once the region has it all", false)
+	agree("late")
+	expect("once the strong log has brought another write", true)
+	r.regional.Apply(regional.Write(set(command.Causal, "more")))
+	expect("once the region has changed something else", true)
+	publish()
+	expect("once the region has that too", false)
+	if len(r.gapChecks) == 0 {
+		t.Error("no comparison was remembered")
+	}
+}
