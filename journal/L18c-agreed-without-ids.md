@@ -23,3 +23,5 @@ The Go client gives every write an id, so there it can write that key only at `S
 A record of the stream and the regional header each have a new field.
 
 A write that was overwritten, and of which no cell has a trace, counts as destroyed: its repeat makes it anew.
+
+That the repeat does not get its first reply is known issue L18f.

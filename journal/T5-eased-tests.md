@@ -57,6 +57,19 @@ A merge beside a table that serves is now [staged](A8a-replay-merge-and-leap.md)
 | The harness's map goes back with the disks | As strict. The end of a storm now also demands that every node has that map |
 | Storms follow causes and deletions, and have the options `mixed`, `small` and `aimed` | Stricter. Without those options they draw no more random numbers than before |
 
+## The tests that the later fixes of ids and floods changed
+
+These too were read by someone who had not made the change.
+
+| change | reading |
+| --- | --- |
+| `settlesOn` let its last strong read be refused for a second | **That eased every script, and not only the three that read just after a heal.** A refusal is now excused only within a second of a heal, when the copies may agree before a node has heard the others. Otherwise the read has one attempt, as before |
+| `TestAFloodOfColdLargeKeysRefusesNoSmallOne` names two users | It demands more of that case, an answer at once. **But its old case, two clients of one user, still fails,** and nothing kept it. It is now known issue C10b: `…OfTheSameUser` |
+| `TestAWriteThatSurvivesOnlyInTheAgreedStateKeepsItsID` wants `UNKNOWN` | One effect is still demanded, now also after a second loss. **The first reply is not,** and is now known issue L18f: `TestARepeatOfAWriteThatSurvivesOnlyInTheAgreedStateGetsTheFirstReply`. Nothing showed that the mark lasts as long as an id must, and now this test does |
+| Storms with `repeats` send strong requests to counts, and repeat a write at its own level | Stricter |
+| `stageLateAttempt` takes a machine and levels; the test of L4a has lost its mark | Its old callers get the same machine, levels and demands |
+| `stageStruckAndRunning` waited for health before its last read | The wait was taken out again |
+
 ## Two mutants were dropped
 
 Each takes out the second of two guards, and no test fails without it alone.

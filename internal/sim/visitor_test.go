@@ -79,8 +79,9 @@ func (s scene) settlesOn(line, want string) {
 		})
 	}), "%s still gives %.60q at %v; want %q", line, answer, odd, want)
 	// The copies can agree within one trip of a heal, before a node has heard enough of the others to stop refusing.
+	// Once the latest heal is a second old, the read has one attempt.
 	reader := s.visit(s.anyRegion())
-	s.Until(time.Second, func() bool {
+	s.Until(s.Network.HealedAt+time.Second-s.Now(), func() bool {
 		answer = reader.ask(strong, line)
 		return answer != "NOQUORUM"
 	})
