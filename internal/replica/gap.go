@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/keyed"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/transfer"
 )
 
@@ -78,7 +79,13 @@ func (r *Replica) gapMayHide(request *command.Request) bool {
 	case !costlyToCompare(theirs, ours):
 		return len(theirs.Beyond(ours)) > 0
 	}
-	check, checked := r.gapChecks[string(request.Key)]
+	return r.lacksByLatestCheck(request.Key, ours, theirs)
+}
+
+// lacksByLatestCheck compares a large key's two copies only if what was found before may no longer do.
+func (r *Replica) lacksByLatestCheck(key []byte, ours, theirs *table.Record) bool {
+	opened, _ := r.regional.Gaps()
+	check, checked := r.gapChecks[string(key)]
 	now, outdated := r.Clock.Elapsed(), check.theirs != theirs.Digest()
 	if check.lacking {
 		outdated = (outdated || check.ours != ours.Digest()) && now >= check.againAt
@@ -87,7 +94,7 @@ func (r *Replica) gapMayHide(request *command.Request) bool {
 		check.gaps = opened
 		check.ours, check.theirs, check.lacking = ours.Digest(), theirs.Digest(), len(theirs.Beyond(ours)) > 0
 		check.againAt = now + restPerCheck*(evaluate.ScanCost(ours)+evaluate.ScanCost(theirs))
-		r.noteGapCheck(string(request.Key), check)
+		r.noteGapCheck(string(key), check)
 	}
 	return check.lacking
 }
