@@ -1,4 +1,4 @@
-# A4f: a node with no replica never tried a leader that was unwell
+# A4h: a node with no replica never tried a leader that was unwell
 
 **How it showed.** Seed 100010440 of f384c64 with `--lasting`. In a move, beside a dead machine, [a laggard led](A4a-leaver-leads-on.md). A node with no replica of the shard refused every write to it.
 
