@@ -20,3 +20,6 @@ A map is now agreed only in place of the one that it was made from, since versio
 
 **What is left.** Fast clocks, as above, which the first test shows as expected to fail. A disk that returns before the renumbering, while other shards already serve. And a log whose disks were all empty, which is taken for a new one.
 Mending these needs each log to name its own members against the map, and a way for the operator to withdraw a map that every other node has stored.
+
+Three leads, none built. Each map could list the doubted bootstraps that it comes after, so that a node refuses one of an unrelated history with no clock. A dropped copy could be kept until a leader of its log releases it,
+with a founding waiting for any such copy that is later than its own best log; that alone covers a disk that returns early. Simply refusing the map until then would deadlock a region that loses power while a leaver is away.
