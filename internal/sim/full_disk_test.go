@@ -87,14 +87,9 @@ func TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom(t *testing.T) {
 	})
 }
 
-// giveRoom lasts until the machines' processes end.
 func giveRoom(room peers.Room, machines ...*world.Machine) {
 	for _, machine := range machines {
-		machine.SetDiskFull(room >= peers.Full)
-		machine.Visit(func(n *node.Node) {
-			n.SetDiskExhausted(room >= peers.Exhausted)
-			n.SetDiskSpent(room >= peers.Spent)
-		})
+		machine.SetRoom(room)
 	}
 }
 
@@ -207,6 +202,80 @@ func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The follower can help to commit no swap, so the two that have room must bootstrap the group.
+func TestAMachineRejoinsBesideAFollowerThatHasNoRoomToCatchUp(t *testing.T) {
+	known.Bug(t, "C5e", "still refuses")
+	for name, restarts := range map[string]bool{"which runs Raft": false, "which has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, briefCheckpoints, func(s scene) {
+				leader, follower, third := s.cast(ap)
+				giveRoom(peers.Spent, follower)
+				s.Sleep(time.Second)
+				before := storedBy(follower)
+				s.visitAt(leader).setsPhotos(causal, manyPhotos, 20)
+				if restarts {
+					follower.Kill()
+					follower.Start()
+				}
+				s.Sleep(3 * time.Second)
+				third.Kill()
+				third.Start()
+				s.servesSoon(leader, "SET k v")
+				s.expect(storedBy(follower) < before+photoBytes, "the follower took %d KiB more", (storedBy(follower)-before)>>10)
+				giveRoom(peers.Ample, follower)
+			})
+		})
+	}
+}
+
+// freesItsBacklog has a cut-off region spend its disks on one, and meet some trouble before the heal.
+func (s scene) freesItsBacklog(trouble func(machines []*world.Machine)) {
+	rejoin := s.isolate(s.in(ap)...)
+	s.Sleep(3 * time.Second)
+	leader, _, _ := s.cast(ap)
+	s.visitAt(leader).setsPhotos(causal, onePhoto, 40)
+	s.Sleep(3 * time.Second)
+	giveRoom(peers.Spent, s.in(ap)...)
+	filled := storedBy(leader)
+	trouble(s.in(ap))
+	s.Sleep(3 * time.Second)
+	rejoin()
+	freed := s.Until(30*time.Second, func() bool { return storedBy(leader) < filled/2 })
+	giveRoom(peers.Ample, s.in(ap)...)
+	s.expect(freed, "the region has not freed its backlog")
+}
+
+// Each lacks only the entries that let it back in.
+func TestARegionWhoseDisksAreSpentFreesThemAfterRestarts(t *testing.T) {
+	known.Bug(t, "C5f", "the region has not freed its backlog")
+	for name, pause := range map[string]time.Duration{"together": 0, "in turn": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, briefCheckpoints, func(s scene) {
+				s.freesItsBacklog(func(machines []*world.Machine) {
+					for _, machine := range machines {
+						machine.Kill()
+						machine.Start()
+						s.Sleep(pause)
+					}
+				})
+			})
+		})
+	}
+}
+
+// Its log must be founded again, which takes the strong log, and the region sits out of that.
+func TestARegionWhoseDisksAreSpentFreesThemAfterAPowerCut(t *testing.T) {
+	known.Bug(t, "C5g", "the region has not freed its backlog")
+	stageWith(t, 1, briefCheckpoints, func(s scene) {
+		s.freesItsBacklog(func(machines []*world.Machine) {
+			for _, machine := range machines {
+				machine.Crash()
+				machine.Start()
+			}
+		})
+	})
 }
 
 // To catch up later it would need a second copy of the shard, and the others a longer log.
