@@ -169,7 +169,7 @@ func (r receiptFS) check(name string) error {
 		if r.isManifest(name) {
 			return r.checkEveryRecordIsSound(name)
 		}
-		return r.checkNoRecordIsStranded(name, 0)
+		return errors.Join(r.checkNoRecordIsStranded(name, 0), r.checkIsNewestOrClosed(name))
 	}
 	wanted := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
 	mayLackEnd, found := saved[12+endBytes] == 1, receipt{}

@@ -1,12 +1,15 @@
 package pebblestore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -50,13 +53,17 @@ func examineChunk(rest []byte, logNumber uint32) (size int, sound, beginsRecord 
 	return size, binary.LittleEndian.Uint32(rest) == bits.RotateLeft32(checksum, -rotation)+addend, kind.beginsRecord
 }
 
+func (r receiptFS) numberOfLog(name string) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSuffix(r.PathBase(name), logSuffix), 10, 64)
+}
+
 // checkNoRecordIsStranded fails if a record begins soundly after a chunk that is bad, since Pebble would drop it.
 // A store begins a record only when the one before is synced, so no crash leaves a log like that.
 //
 // Within the bytes that are known to have been synced it looks everywhere. Beyond them, a reused file has
 // clients' old values, which may be made to look like chunks. So there it looks only where a block or a header leads.
 func (r receiptFS) checkNoRecordIsStranded(name string, syncedBytes uint64) error {
-	logNumber, err := strconv.ParseUint(strings.TrimSuffix(r.PathBase(name), logSuffix), 10, 64)
+	logNumber, err := r.numberOfLog(name)
 	if err != nil {
 		return err
 	}
@@ -89,6 +96,40 @@ func (r receiptFS) checkNoRecordIsStranded(name string, syncedBytes uint64) erro
 			return err
 		}
 	}
+}
+
+// checkIsNewestOrClosed is for a log that has no receipt. Before Pebble begins a log, it ends the one before with a header
+// that has the next number, or else has no more need of it. It refuses a bad chunk in such a log, but does not miss that header.
+func (r receiptFS) checkIsNewestOrClosed(name string) error {
+	logNumber, err := r.numberOfLog(name)
+	if err != nil {
+		return err
+	}
+	names, err := r.List(r.PathDir(name))
+	isLater := func(other string) bool {
+		number, err := r.numberOfLog(other)
+		return err == nil && strings.HasSuffix(other, logSuffix) && number > logNumber
+	}
+	if err != nil || !slices.ContainsFunc(names, isLater) {
+		return err
+	}
+	var content bytes.Buffer
+	if err := r.read(name, math.MaxInt64, &content); err != nil {
+		return err
+	}
+	for rest := range slices.Chunk(content.Bytes(), logBlockBytes) {
+		for len(rest) >= shortHeaderBytes {
+			if binary.LittleEndian.Uint32(rest[chunkLogNumberAt:]) == uint32(logNumber)+1 {
+				return nil
+			}
+			size, sound, _ := examineChunk(rest, uint32(logNumber))
+			if !sound {
+				break // at the block's padding
+			}
+			rest = rest[size:]
+		}
+	}
+	return fmt.Errorf("%s has no sound receipt, and has lost its end", r.PathBase(name))
 }
 
 // checkEveryRecordIsSound is for a manifest that has no receipt. A crash leaves one so only before anything
