@@ -70,6 +70,16 @@ These too were read by someone who had not made the change.
 | `stageLateAttempt` takes a machine and levels; the test of L4a has lost its mark | Its old callers get the same machine, levels and demands |
 | `stageStruckAndRunning` waited for health before its last read | The wait was taken out again |
 
+## The tests of full disks and of the drain
+
+These too were read by someone who had not made the change.
+
+| change | reading |
+| --- | --- |
+| `TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom` has lost its mark, and gives the room back before its scene ends | Its load, its wait and its limit are as they were, and it now also demands a fresh answer at the follower, which catches `sits-out-serving`. It no longer demands that a node with no room is ready at the end, which one that serves nothing must not say |
+| The drain's changes to backlogs, catching up, waitlists and pace | They only added tests. `TestQueueBehavesAsASliceDoes` is unchanged, and holds the new `Trim` to a model with no chunks, through checkpoints, skips and restores |
+| `TestACompactionThatRunsOutOfRoomGivesItBack` is new | It fails if a compaction waits for room as before |
+
 ## Two mutants were dropped
 
 Each takes out the second of two guards, and no test fails without it alone.
