@@ -59,6 +59,9 @@ func (m *Machine) AwaitsOrphans() (since hlc.Timestamp, fences hlc.Vector, await
 	return max(m.epoch, m.doubtedAt), m.firstFences, m.watchFor > 0 && m.doubtedAt > 0
 }
 
+// WatchesForOrphans is like AwaitsOrphans, but also holds for a log that had nothing before its bootstrap, which may have lost it all.
+func (m *Machine) WatchesForOrphans() bool { return m.watchFor > 0 }
+
 // HasLost reports whether some cells have a strong write that their key's record lacks.
 func (m *Machine) HasLost(record *table.Record, cells cell.Delta) bool {
 	return slices.ContainsFunc(cells.Parts, func(part cell.Part) bool {

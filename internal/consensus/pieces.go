@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
 // A command of many chunks goes through the log in pieces. As one entry it would keep the
 // leader busy, and its links full, for so long that the followers would replace it.
 //
-// It is applied with its last piece, and dies with its term if that never comes.
+// It is applied with its last piece, and dies with its term if that never comes. An empty piece gives it up.
 const (
 	mostWholeChunks  = 8
 	chunksInProgress = 16 // proposed and not yet applied
@@ -28,11 +29,17 @@ func (g *Group) proposePiece() {
 		return
 	}
 	rest, w := l.inbox[0].packed[l.proposedBytes:], wire.Writer{Bytes: g.entry[:0]}
-	if len(rest) > g.ChunkBytes {
+	switch {
+	case g.Clock.Since(l.inbox[0].since) > peers.LongestStep: // as in dropLate
+		w.Byte(pieceEntry)
+		l.take(1)
+		l.proposedBytes = 0
+	case len(rest) > g.ChunkBytes:
 		w.Byte(pieceEntry)
 		w.Raw(rest[:g.ChunkBytes])
-		l.proposedBytes += g.ChunkBytes
-	} else {
+		// Only a wait between two pieces counts, or the largest commands could never get through a slow log.
+		l.proposedBytes, l.inbox[0].since = l.proposedBytes+g.ChunkBytes, g.Clock.Elapsed()
+	default:
 		g.beginEntry(&w, lastPieceEntry)
 		w.Raw(rest)
 		l.take(1)
@@ -40,6 +47,12 @@ func (g *Group) proposePiece() {
 		g.Counters["commands sent in pieces"]++
 	}
 	g.propose(w.Bytes)
+}
+
+func (g *Group) applyPiece(piece []byte) {
+	if g.pieces = append(g.pieces, piece); len(piece) == 0 {
+		g.dropPieces()
+	}
 }
 
 func (g *Group) applyLastPiece(r *wire.Reader) {
