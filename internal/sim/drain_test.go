@@ -183,6 +183,39 @@ func TestADrainDoesNotReadTheDiskInsideTheCore(t *testing.T) {
 	})
 }
 
+// One page has all of these rows.
+func TestACopyIsAppliedAFewRowsAtATime(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Limits.BacklogBytes, shape.FlushDelay = 200, 0
+	}, func(s scene) {
+		const carts, fields = 100, 100
+		heal := s.cutOff(ap)
+		writer := s.visit(us)
+		for cart := range carts {
+			line := fmt.Sprint("HSET cart", cart)
+			for field := range fields {
+				line += fmt.Sprint(" f", field, " 1")
+			}
+			writer.gets(causal, line, fmt.Sprint(fields))
+		}
+		s.Sleep(5 * time.Second)
+		watched, _, _ := s.cast(ap)
+		changes, most := map[time.Duration]int{}, 0
+		s.OnChange = func(machine *world.Machine, _ string) {
+			if machine == watched {
+				changes[s.Now()]++
+				most = max(most, changes[s.Now()])
+			}
+		}
+		heal()
+		for _, cart := range []int{0, carts / 2, carts - 1} {
+			s.settlesOn(fmt.Sprint("HLEN cart", cart), fmt.Sprint(fields))
+		}
+		s.expect(most > carts && most < carts*fields/4, "%d rows were applied at once", most)
+	})
+}
+
 // These entries are too small to fill a share, but each waits for the disk.
 func TestARestartedNodeAppliesUncachedKeysAFewAtATime(t *testing.T) {
 	stageWith(t, 1, func(shape *Shape) {
