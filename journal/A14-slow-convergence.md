@@ -1,61 +1,72 @@
 # A14: copies agree too late after a long cut at full load
 
-**Open.** This page measures it and says where to begin. A drain has since been made to give way to the clients who stayed (`stream/pace.go`).
+**Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. The 30 s are still missed by a factor of three.
 
-**How it shows.** Copies must agree within 30 s of a heal, once writes stop. Each row is one run of `scripts/benchmarks --peak RATE --cut-seconds N --stop-writes catch-up`,
-on nine nodes that share 32 cores, with a flash sale of 5,000 strong writes a second.
+## How it shows
 
-| commit | ops/s | cut | local writes: `ap`, the others | backlog, in all regions | `us` and `eu` caught up | copies agreed | most memory on a node |
+Each row is one run of `scripts/benchmarks --peak RATE --cut-seconds N --stop-writes catch-up`, on nine nodes that share 32 cores and one disk, with a flash sale of 5,000 strong writes a second.
+
+| code | ops/s | cut | local writes: `ap`, the others | backlog, in all regions | `us` and `eu` caught up | copies agreed | most memory on a node |
 | --- | ---: | ---: | --- | ---: | ---: | ---: | ---: |
 | `0b1e928` | 400,000 | 600 s | 8.2 and 13.5 million | | | **118 s** | 3.6 GiB |
 | `7720c3d` | 400,000 | 600 s | 8.2 and 13.5 million | 5,476 MiB | 80 s | **118 s** | 3.0 GiB |
 | `0b1e928`, three runs | 400,000 | 300 s | | | | **33, 35, 40 s** | |
 | `7720c3d` | 400,000 | 180 s | 2.5 and 4.0 million | 1,646 MiB | 13 s | 23 s | 2.3 GiB |
 | `7720c3d` | 100,000 | 600 s | 2.1 and 3.4 million | 1,476 MiB | 14 s | 22 s | 2.2 GiB |
+| with the changes below | 400,000 | 600 s | 8.3 and 13.5 million | 5,485 MiB | 61 s | **98 s** | 2.8 GiB |
+| with the changes below | 135,000 | 600 s | 2.8 and 4.6 million | 1,950 MiB | 17 s | **30.7 s** | 2.2 GiB |
 
-So it held for ten minutes at 11,000 ops/s a node, and for a backlog of 6.5 million writes, and missed at about 11 million. By interpolation the limit is near 8 million in all.
-Here every node holds every shard, and so takes in its region's whole backlog. More machines share that out, but [ninety small ones](draining.md) once took 33 s.
+So the limit for ten minutes is still just under 15,000 ops/s a node, or 7 million writes in all. Here every node holds every shard. More machines share that out, but [ninety small ones](draining.md) once took 33 s.
 
-**With the load left on,** clients that never left the returning region are refused too. At `7720c3d`, after a cut of only 90 s at 400,000 ops/s, `ap` caught up in 21 s.
-Meanwhile 67,184 of its causal and eventual requests failed (54,638 `OVERLOADED`, 12,253 timed out, 293 `UNKNOWN`), and the worst second's causal p99 was 2 s. In `us` and `eu` only tokens that crossed failed.
-[An earlier run](draining.md#at-full-load), with about ten million writes on separate machines, took 56 s and failed about a million.
+The same backlog can be had in 200 s, with `--peak 159000 --flash 15000 --cut-seconds 200 --flags "--mix listing=0,views=0,price=0,cart=2.3,thread=1.2,stock=0"`. That took 135 s before the changes,
+97 s with the first four and a quicker sort that was not kept, and 124 s with all five. The disk's speed halved now and then for ten or twenty seconds, so **the gain is no larger than the noise between runs.**
 
-**Where the time goes.** Two profiles of a node in `ap` at `7720c3d`, from a second after the heal, as shares of one core:
+With the load left on, at 400,000 ops/s:
 
-| | writes stopped (the last row above, 5 s) | load left on (the 90 s cut, 10 s) |
-| --- | ---: | ---: |
-| the core's loop | 85% | 84% |
-| of which revealing | 56% | 45% |
-| of which applying commands | 9% | 16% |
-| beside it, committing to the store, nearly all of it ingesting checkpoints | 44% | 37% |
+| code | cut | all levels work after | worst second's causal p99 | weaker requests that stayed in their region and failed |
+| --- | ---: | ---: | ---: | --- |
+| `7720c3d` | 90 s | 21 s | 2.0 s | 67,184, in `ap` |
+| the first four changes, two runs | 90 s | 34 and 41 s | 1.5 and 2.1 s | 11,848 and 111,570, nearly all in `eu` |
+| all five | 90 s | 29 s | 0.3 s | **0** |
+| all five | 600 s | 212 s; the load stopped at 170 s | 2.4 s | **249,817:** 183,824 in `ap`, and 33,000 in each of the others |
 
-One goroutine reveals every shard's writes, while the whole node uses two cores. Within revealing the largest parts are merging into a record, which unpacks and saves it, and finding it in the cache.
+In the last the machine was short of processors, and most failures came in bursts that match the times at which the disk's speed halved. The rest came in the first seconds, when `us` and `eu` had turns of up to 570 ms.
+Their cores then read cold elements from the disk as they reveal. We infer that this lasts until `Table.Strained` starts the fetching ahead. Strong requests failed there too, as when `eu` fell behind `us`.
 
-That explains the short drains, which take 5.7 to 6.4 µs for each write that `ap` lacks. **It does not explain the longest,** which takes 8.7 µs; `us` and `eu` go from 5.3 to 9.7.
-We have no profile of that one. Suspects are a backlog that no longer fits in memory, cold keys, and compactions on the disk that all nine share. The promise needs 2.2 µs.
+## What was changed
 
-**An earlier attempt,** which was never reviewed or merged, reached 90 to 92 s. That is not a gain from 118 s: it ran on nine separate machines with the load left on,
-and was not run at full size in the way of the table above. Its own alternating runs on 32 shared cores, with an 80 s cut and the load on, gave:
-
-| | caught up after | failed, of those that must not |
+| change | test, which fails without it | cost |
 | --- | --- | --- |
-| before | 19.7, 19.2, 31.2 s | 69,000, 19, 175,000 |
-| after | 16.0, 33.2, 28.1 s | 0, 0, 0 |
+| A leader pauses between a backlog's chunks, for longer while its node's own writes are slow (`stream/pace.go`) | `TestADrainBeginsGentlyOnlyWhereClientsWrite`; the rule has tests of its own | under load a drain may go only three times as fast as it was written |
+| A node's strong logs that are far behind share one budget in each turn | `TestStrongLogsThatAreFarBehindShareOneBudget` | strong requests return later: 29 s against 21 |
+| In a crowd, a waiting call is looked at again only after an eighth of the time that it has waited | `TestACrowdThatWaitsInVainIsSeldomLookedAtAndFailsOnTime` | it may resume up to 50 ms late |
+| Trimming reads one chunk, so it need not be slow, and shipping does not wait for a chunk that is being fetched | `TestTrimmingALongQueueReadsOneChunk`, `TestADrainDoesNotReadTheDiskInsideTheCore` | **format:** a queue's chunks and header say how many bytes came before |
+| A leader reads a laggard's entries in the background | `TestADrainDoesNotReadTheDiskInsideTheCore` | up to eight runs of 1 MiB, or one entry more, for each log that it leads |
 
-So it ended the failures, and did not shorten the drain there. With writes stopped, on the separate machines, it drained 1.8 million writes into `ap` in 6.4 s and 81 million smaller ones in under 168 s.
-These figures are its own, and we have not repeated them.
+## Where the time goes
 
-**What to take from it, in order.** This is reasoned from its notes. It changed several things at once, so their shares are not known.
+These are from the 98 s run, whose build also noted its stores' counters and its slow reads. **The long drain is limited by the disk as well as by the core.** The disk read and wrote up to 1.3 GB/s, of which at most 0.9 was writing. MiB for one node, from the heal on:
 
-1. *A lagging strong log gets a small share of each turn, and strong requests that wait are not polled whenever anything moves.* Replay made turns of 40 ms, and polling took 15% of the core.
-   The share alone took one run from 19.6 to 13.4 s.
-2. *The pace of intake follows the latency of the node's own writes.* Alone it changed nothing, but with the share no request failed, on one core. These two are small, and keep the promise to clients that stay.
-3. *Trimming a backlog without reading it, and shipping without reading the disk inside the core.* The receiver wrote most of a backlog to its disk a second time.
-   That grows with the backlog, so profile the ten-minute drain first, and take these if they are its extra cost. Chunks must then say where they begin.
-4. *Applying a node's logs on several cores.* It gave a quarter more (15.4 to 12.2 s). It makes the cache shared between threads, and touches code that the fixes to cost have since changed. Take it last.
+| | log: written ahead | log: flushed | log: compacted, read and written | state: checkpoints | state: compacted, read and written |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| in `ap` | 2,683 | 2,479 | 1,629 and 725 | 2,238 | 1,767 and 994 |
+| in `us` | 1,157 | 936 | 1,493 and 943 | 952 | 1,506 and 1,186 |
 
-None of that is the factor of four that is missing. That needs work to be avoided: `shop` writes each cell about three times in such a cut.
-But a token may name a write that a later one covers, so dropping or merging writes changes [the order of revealing](reveal-order.md), and needs a design and a review of its own.
+That is 86 GB for nine nodes, before the reads of backlogs and cold keys. Writing ahead and checkpoints alone are 27 GB, which is 30 s at the disk's best.
 
-**Test.** `TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad` is the second row, and is marked as a known bug. It takes 13 minutes and the whole machine, so it is behind the build tag `fullcut`.
-The simulator charges no time for revealing, so a quick test there would prove nothing. The failures with the load left on have no test; `scripts/benchmarks --peak 400000 --cut-seconds 90 --after-seconds 60 catch-up` prints them.
+In the first 40 s the core of a node in `ap` was 82% busy: 49% revealing and 9% applying commands. Beside it, checkpoints took 45% of another core, nearly half of that in sorting.
+Within revealing, half is merging and a fifth is finding and unpacking the record.
+
+## What is left
+
+Only a smaller backlog can reach 30 s on this machine.
+
+- *Revealing on several cores* was not built. An earlier attempt got a quarter more from it. It shares the cache between threads, and the disk would be the limit.
+- *Grouping a step's writes by key* was not built either. It saves the disk nothing, since a checkpoint already writes each row once.
+- *A store made for logs,* with no flush and no compaction, would save two fifths of the disk's work.
+- *Merging the backlog at its sender* would save most, as `shop` writes each cell about three times in such a cut. But a token may name a write that a later one covers, so the merged span must show at once,
+  with the old table answering until then. That changes [the order of revealing](reveal-order.md), and needs a design and a review of its own.
+- For the clients who stay: fetch a backlog's keys ahead from its first chunk, and let the pace fall below its floor while the disk is slow.
+
+**Test.** `TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad` is the full run, and is marked as a known bug. It takes 13 minutes and the whole machine, so it is behind the build tag `fullcut`.
+The simulator charges no time for revealing, so a quick test there would prove nothing. The failures with the load left on have no test; `scripts/benchmarks --peak 400000 catch-up` prints them.
