@@ -7,6 +7,6 @@
 
 **Fix.** It waits only for one that holds a strong write which the agreed state lacks, by the same test that marks a key.
 
-**Tests.** `TestAHealthyRegionKeepsServingWhenAnotherIsTrustedInACut` now ends with such a write. The mutant `strong-orphan-hidden` shows that the wait is still made when it must be.
+**Tests.** `TestAHealthyRegionKeepsServingWhenAnotherIsTrustedInACut` now ends with such a write. `TestARepeatDoesNotOvertakeAStrongWriteThatIsHidden`, with the mutant `strong-orphan-hidden`, shows that the wait is still made when it must be.
 
 **Cost.** In those 20 minutes a strong write with an id may decode 16 KiB of hidden writes. Past that, or past 1,024 hidden writes from before the bootstrap, it waits as before.
