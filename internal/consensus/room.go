@@ -49,6 +49,7 @@ func (g *Group) tickRoom() {
 		g.room = peers.Ample
 	}
 	g.checkRoomForDownload()
+	g.stranded = g.Peers.Room(g.self) == peers.Spent && g.member.leader != g.self && g.lags(g.latestAnswer())
 	if g.exhausted() && g.excused() {
 		g.sitsOutUntil = g.Clock.Elapsed() + returnAfter
 	}
@@ -83,17 +84,26 @@ func (g *Group) sitsOut() bool {
 	return g.exhausted() && m.leader != g.self && (len(m.rejoin.answers) == 0 || g.Clock.Elapsed() < g.sitsOutUntil || g.excused())
 }
 
-// excused goes by the others' answers, for which an exhausted member keeps probing.
-// Their being alive is not enough: one that has restarted has no vote until the group has committed that.
-func (g *Group) excused() bool {
-	answers := g.member.rejoin.answers
-	var latest recovery.Answer
+// latestAnswer returns that of the running voter which has applied most, if there is one.
+func (g *Group) latestAnswer() (latest recovery.Answer) {
 	for _, machine := range g.config.Roster {
-		if a := answers[machine]; a.Votes() && g.Peers.Alive(machine) && latest.Applied.Before(a.Applied) {
+		if a := g.member.rejoin.answers[machine]; a.Votes() && g.Peers.Alive(machine) && latest.Applied.Before(a.Applied) {
 			latest = a
 		}
 	}
-	lags := func(a recovery.Answer) bool { return g.log.Last().Before(a.Applied) && !g.Current() }
+	return latest
+}
+
+// lags reports whether this member would need room to catch up with another. Every restart and bootstrap leaves it a few entries short, which take none.
+func (g *Group) lags(a recovery.Answer) bool {
+	last := g.log.Last()
+	return last.Before(a.Applied) && last.Index < a.Near && !g.Current()
+}
+
+// excused goes by the others' answers, for which an exhausted member keeps probing.
+// Their being alive is not enough: one that has restarted has no vote until the group has committed that.
+func (g *Group) excused() bool {
+	answers, latest := g.member.rejoin.answers, g.latestAnswer()
 	works := func(machine topology.NodeID) bool {
 		a := answers[machine]
 		return machine != g.self && a.Votes() && !a.Copying && g.mayAcknowledge(a.ID)
@@ -101,19 +111,19 @@ func (g *Group) excused() bool {
 	// Members with equal disks keep together for as long as they can: the others are about to run out too, and the group
 	// then stops growing. Catching up would take more room, on every disk, than going on does.
 	spent, enough := g.Peers.Room(g.self) == peers.Spent, peers.Ample
-	if spent || lags(latest) {
+	if spent || g.lags(latest) {
 		enough = peers.Full
 	}
 	hasRoom := func(machine topology.NodeID) bool { return works(machine) && g.Peers.Room(machine) <= enough }
 	// Of two that have no room, the one that is ahead goes on, since it has less to take.
 	goesOn := func(voter uint64) bool {
 		machine := machineOf(voter)
-		return answers[machine].ID == voter && (hasRoom(machine) || works(machine) && lags(answers[machine]))
+		return answers[machine].ID == voter && (hasRoom(machine) || works(machine) && g.lags(answers[machine]))
 	}
 	switch {
 	case !latest.Votes():
 		return false
-	case spent && lags(latest): // it could not catch up, however much it is needed
+	case spent && g.lags(latest): // it could not catch up, however much it is needed
 		return true
 	case !spent && !g.regional() && !slices.ContainsFunc(g.neighbours, hasRoom):
 		return false // a region that has restarted may need the strong log before its backlog can leave

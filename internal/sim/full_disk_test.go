@@ -206,7 +206,6 @@ func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
 
 // The follower can help to commit no swap, so the two that have room must bootstrap the group.
 func TestAMachineRejoinsBesideAFollowerThatHasNoRoomToCatchUp(t *testing.T) {
-	known.Bug(t, "C5e", "still refuses")
 	for name, restarts := range map[string]bool{"which runs Raft": false, "which has restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, briefCheckpoints, func(s scene) {
@@ -249,7 +248,6 @@ func (s scene) freesItsBacklog(trouble func(machines []*world.Machine)) {
 
 // Each lacks only the entries that let it back in.
 func TestARegionWhoseDisksAreSpentFreesThemAfterRestarts(t *testing.T) {
-	known.Bug(t, "C5f", "the region has not freed its backlog")
 	for name, pause := range map[string]time.Duration{"together": 0, "in turn": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, briefCheckpoints, func(s scene) {
