@@ -24,6 +24,17 @@ No request failed, no answer was wrong, and there was no election.
 - **Memory.** About 15 MiB more at 400,000.
 - **Catching up** after a ten-minute cut took 118 s both before and after, in one run each: see [A14](A14-slow-convergence.md).
 
+**With the later fixes,** `0b1e928` against `ec4aadc`, run in the same way:
+
+| ops/s | held | weak read | weak write | strong | ops per CPU-second | most MiB on a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, before | 3 of 3 | 3.2, 2.7, 2.5 | 8.6, 7.7, 7.5 | 102, 101, 100 | 16,386, 15,841, 16,251 | 1,116, 1,119, 1,121 |
+| 200,000 | 3 of 3 | 2.9, 3.3, 2.4 | 8.0, 8.6, 7.0 | 102, 102, 100 | 15,335, 16,337, 15,459 | 1,120, 1,121, 1,120 |
+| 400,000, before | 1 of 3 | 4.8, 3.8, 3.5 | 12.8, 10.8, 9.6 | 109, 107, 104 | 25,867, 24,721, 25,378 | 1,292, 1,283, 1,281 |
+| 400,000 | 0 of 3 | 4.7, 5.2, 3.7 | 12.5, 13.5, 10.4 | 109, 110, 106 | 23,297, 25,591, 23,821 | 1,294, 1,293, 1,280 |
+
+The medians are 4.9% and 6.1% fewer operations a CPU-second, though both pairs of ranges overlap. No request failed, and there was no election.
+
 **What this does not measure.**
 
 - *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.
