@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,9 +46,72 @@ func (r *run) spoil(name, pattern string) {
 	r.say("at %s, %d files %s have %s", name, spoilt, pattern, how)
 }
 
+// flip changes one bit of a file.
+func (r *run) flip(file string, at int) {
+	data, err := os.ReadFile(file)
+	if r.must(err); err == nil {
+		data[min(at, len(data)-1)] ^= 0x10
+		r.must(os.WriteFile(file, data, 0o600))
+		r.count("files damaged", 1)
+		r.say("a bit of %s is flipped", strings.TrimPrefix(file, r.dir))
+	}
+}
+
+// manifestHole damages a manifest's second record, after a quiet spell whose few writes are in no table. A store
+// that takes the record for a torn end then seems up to date, and lacks every table. A later record would not do:
+// those before it would name tables that have been compacted away, and their absence would show the damage.
+func (r *run) manifestHole() {
+	reg := one(r.rng, regions)
+	victim := one(r.rng, r.in(reg))
+	r.round("the manifest of "+victim+" is damaged before its end", func() {
+		writes := r.plant(reg, causal, 48)
+		r.fill(reg, 10)
+		resume := r.silence()
+		for range 12 {
+			r.plant(reg, strong, 24)
+			r.sleep(3 * second)
+		}
+		r.fault("stop", victim)
+		for _, manifest := range must(filepath.Glob(filepath.Join(r.nodes()[victim].Data, "stores", "state", "MANIFEST-*"))) {
+			const header = 7 // a checksum of four bytes, a length of two, and a type
+			if data := must(os.ReadFile(manifest)); len(data) > header {
+				r.flip(manifest, header+int(binary.LittleEndian.Uint16(data[4:]))+header)
+			}
+		}
+		// The older logs are kept only to be used again, and they name tables too.
+		logs := must(filepath.Glob(filepath.Join(r.nodes()[victim].Data, "stores", "state", "[0-9]*.log")))
+		for _, file := range logs[:max(0, len(logs)-1)] {
+			r.must(os.Remove(file))
+		}
+		r.fault("start", victim)
+		resume()
+		r.regain(remedy, causal, strong, "P44")
+		r.pester(2*second, reg, writes)
+	})
+	r.settle()
+}
+
+// lastCopyDamaged damages only the identity file of the one machine that still has some writes.
+func (r *run) lastCopyDamaged() {
+	reg := one(r.rng, regions)
+	h := r.shard(reg)
+	r.round("the last copy has a damaged identity, beside an empty disk", func() {
+		r.fault("cut", reg)
+		r.fault("kill", h[2])
+		writes := r.plant(reg, causal, 24)
+		r.all("kill", h[:2]...)
+		r.empty(h[1])
+		r.flip(filepath.Join(r.nodes()[h[0]].Data, "identity.json"), 100)
+		r.all("start", h...)
+		r.fault("heal")
+		r.reread(writes, causal, "P44", regions...)
+	})
+}
+
 // damagedFiles spoils each kind of file of each store, on a different machine each time. Then it does so to one of
 // the two copies of some writes, while the other is down.
 func (r *run) damagedFiles() {
+	r.manifestHole() // first, while a manifest's first record names no table
 	var patterns []string
 	for _, store := range []string{"log/", "state/"} {
 		patterns = append(patterns, store+"MANIFEST-*", store+"[0-9]*.sst", store+"[0-9]*.log")
@@ -80,4 +144,5 @@ func (r *run) damagedFiles() {
 		})
 		r.settle()
 	}
+	r.lastCopyDamaged()
 }

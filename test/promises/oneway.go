@@ -107,6 +107,11 @@ func (r *run) oneWayCuts() {
 	cut(home, but(home...), nil, rest...)
 	cut(but(home...), home, nil, rest...)
 	cut(r.in(g[0]), r.in(g[1]), nil, causal, strong, "P20")
+	// A leader that is heard on one side keeps its quorum, so no election replaces it.
+	n := []string{r.leader(key, g[2], "regional_leader")}
+	cut(n, but(r.in(g[2])...), n, causal, strong, "visitors")
+	n = []string{r.leader(key, g[2], "strong_leader")}
+	cut(n, slices.DeleteFunc(r.in(region(n[0])), func(m string) bool { return m == n[0] }), n, causal, strong)
 	if r.mu.Lock(); r.h.Audited["connections relayed"] < len(r.names)*(len(r.names)-1)/2 {
 		r.abort(fmt.Errorf("the nodes did not use the relays"))
 	}

@@ -17,6 +17,7 @@ func init() {
 		"replaced-returns":   {play: (*run).replacedReturns, dur: 90 * second},
 		"old-region-returns": {play: (*run).oldRegionReturns},
 		"swap-storm":         {play: (*run).swapStorm, dur: 120 * second},
+		"strike-pair":        {play: (*run).strikePair, nodes: 5},
 		"strike-running":     {play: (*run).strikeRunning, dur: 90 * second},
 	})
 }
@@ -132,19 +133,19 @@ func (r *run) goBack(reg string, putBack []func()) {
 	})
 }
 
-// strikeRunning strikes, or trusts around, machines that are only cut off, and which clients still reach. It never
-// says that they are powered off. All earlier writes have spread, and none that is acknowledged afterwards may be lost.
-func (r *run) strikeRunning() {
-	strike := func(nodes ...string) { // they are frozen meanwhile, as a machine that answers the operator cannot be struck
-		r.frozen(nodes[0], func(node) {
-			r.frozen(nodes[len(nodes)-1], func(node) {
-				for _, n := range nodes {
-					r.operate("strike", n, "--accept-loss")
-				}
-			})
+// strikeUnseen strikes one or two machines that run. They are frozen meanwhile, as one that answers the operator cannot be struck.
+func (r *run) strikeUnseen(nodes ...string) {
+	r.frozen(nodes[0], func(node) {
+		r.frozen(nodes[len(nodes)-1], func(node) {
+			for _, n := range nodes {
+				r.operate("strike", n, "--accept-loss")
+			}
 		})
-	}
-	g := shuffled(r, regions)
+	})
+}
+
+// cutOffPair strikes two of a shard's machines that have heard only each other for a while.
+func (r *run) cutOffPair(g []string, while time.Duration) {
 	r.round("two of a shard are cut off together, and struck", func() {
 		h := r.shard(g[0])
 		r.quietly(func() {
@@ -154,13 +155,27 @@ func (r *run) strikeRunning() {
 					r.fault("sever", h[1], n)
 				}
 			})
-			strike(h[:2]...)
+			r.sleep(while)
+			r.strikeUnseen(h[:2]...)
 		})
 		r.owe(12*second, both(g[1], g[2])...)
 	})
+}
+
+// strikePair does so once spare machines have been given the pair's places, so that both sides could be a majority.
+func (r *run) strikePair() {
+	r.configure(`dead_after = "8s"`)
+	r.cutOffPair(shuffled(r, regions), 25*second)
+}
+
+// strikeRunning strikes, or trusts around, machines that are only cut off, and which clients still reach. It never
+// says that they are powered off. All earlier writes have spread, and none that is acknowledged afterwards may be lost.
+func (r *run) strikeRunning() {
+	g := shuffled(r, regions)
+	r.cutOffPair(g, 0)
 	r.settle()
-	for i, how := range []string{"struck", "trusted around", "struck as one of two voters"} {
-		reg := g[i]
+	for i, how := range []string{"struck", "trusted around", "struck as one of two voters", "struck before the third has its vote back"} {
+		reg := g[i%3]
 		h := r.shard(reg)
 		r.round(fmt.Sprintf("%s is cut off and %s, and returns beside an empty disk", h[0], how), func() {
 			if i == 2 {
@@ -168,6 +183,11 @@ func (r *run) strikeRunning() {
 				r.sleep(18 * second)
 				r.fault("start", h[2])
 				r.fault("isolate", h[0])
+			} else if i == 3 { // so that it still believes itself to be in every quorum
+				r.fault("kill", h[2])
+				r.sleep(20 * second)
+				r.fault("isolate", h[0])
+				r.fault("start", h[2])
 			} else {
 				r.quietly(func() { r.fault("isolate", h[0]) })
 				r.reboot(h[1:]...)
@@ -175,7 +195,7 @@ func (r *run) strikeRunning() {
 			if r.sleep(3 * second); how == "trusted around" {
 				r.trust(reg)
 			} else {
-				strike(h[0])
+				r.strikeUnseen(h[0])
 			}
 			r.regain(remedy, causal, strong, map[bool]string{true: "P37", false: "P38"}[i == 1])
 			r.fault("cut", reg)
