@@ -92,3 +92,11 @@ Each takes out the second of two guards, and no test fails without it alone.
 
 A reboot in a cut, a power cut short of a machine, and the oracle's three waits are among [the waits that stay](../README.md#waits-that-stay). Tokens on a shard that is passed or unswept
 are known issues A1a and A7a. The rest wait for a healthy start, or follow from [writes that are destroyed](destroyed-writes.md).
+
+## Scripts that later fixes had disarmed
+
+Seven mutants got through after [L11a](L11a-struck-reader.md) and [L1b](L1b-skipped-generation.md) were mended, since a second guard now caught what their scripts arranged. No limit was changed.
+
+- `TestDeposedRegionalLeaderIsNotStale` also pauses for 2 s, within the leader's standing.
+- `TestASnapshotOfAnAbandonedHistoryIsNotTakenForTheBestLog` gets its high terms from generations that were given out, and also runs with the register lost.
+- `TestASnapshotThatSkippedAGenerationLoses` also runs with such generations, and `TestALaterBootstrapOutranksOneThatWasNeverHeardOf` runs eight seeds and not three.

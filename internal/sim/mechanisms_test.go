@@ -46,12 +46,17 @@ func TestEffectIsHiddenUntilItsCauseArrives(t *testing.T) {
 }
 
 func TestDeposedRegionalLeaderIsNotStale(t *testing.T) {
+	t.Run("after its standing has run out", func(t *testing.T) { stageDeposedRegionalLeader(t, 5*time.Second) })
+	t.Run("while it has standing", func(t *testing.T) { stageDeposedRegionalLeader(t, 2*time.Second) })
+}
+
+func stageDeposedRegionalLeader(t *testing.T, pause time.Duration) {
 	stage(t, func(s scene) {
 		leader, follower, _ := s.cast(us)
 		old := s.must(leader, command.Causal, nil, "SET", "k", "old")
 		heal := s.isolate(leader)
-		leader.Pause(5 * time.Second)
-		leader.Skew = -5 * time.Second // so that the pause seems not to have happened
+		leader.Pause(pause)
+		leader.Skew = -pause // so that the pause seems not to have happened
 		s.awaitSuccessor(leader, follower, false)
 		write := s.must(follower, command.Causal, old, "SET", "k", "new")
 
