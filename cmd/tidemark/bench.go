@@ -82,12 +82,21 @@ func (f *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "how long to run before measuring")
 	flags.DurationVar(&o.Settle, "settle", o.Settle, "how long the regions get to agree on all counts afterwards")
 	flags.DurationVar(&o.Interval, "interval", o.Interval, "length of a point in the JSON timeline")
+	// --search finds the cluster's capacity without trying rates by hand; that gain was not measured. It is off because it
+	// takes many runs, and overloads the cluster. Turn it on to size a cluster that serves nobody. It has no journal entry
+	// of its own; journal/load-generator.md is about the generator, as it is for the next two.
 	flags.BoolVar(&o.Search, "search", false, "find the highest rate that holds, to 5%, starting at --rate")
+	// --load-only and --skip-load let many runs or generators share one loading of the data; the time saved was not
+	// measured. They are off so that one command is a whole run. Turn on the first once, and the second, with the same
+	// --seed, for each run after it.
 	flags.BoolVar(&o.LoadOnly, "load-only", false, "load the data and stop")
 	flags.BoolVar(&o.SkipLoad, "skip-load", false, "use the data that was loaded with this --seed")
 	flags.IntVar(&o.Shop.Generators, "generators", 1, "how many generators share this run")
 	flags.IntVar(&o.Shop.Generator, "generator", 0, "which of them this is, from 0")
 	flags.Int64Var(&f.startAt, "start-at", 0, "begin the warm-up at this Unix time, in `seconds`")
+	// --route-by-shard saves the hop from a node that lacks the shard to one that has it; that gain was not measured. It
+	// is off because most Redis clients do not route, and with three nodes a region each has every shard. Turn it on for a
+	// larger cluster, as docs/scale.md does. It has no journal entry of its own; see journal/load-generator.md.
 	flags.BoolVar(&o.RouteByShard, "route-by-shard", false, "send each request to the node that CLUSTER SLOTS names, not to any")
 	flags.IntVar(&o.Connections, "connections", o.Connections, "connections from a thread to a node for reads, and as many for writes")
 	flags.DurationVar(&o.Tick, "tick", o.Tick, "how often a thread reads and writes its connections")
@@ -109,6 +118,9 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.HotSpotPeriod, "move-hot-spot", 0, "make other items the popular ones this often")
 	flags.Var(o.Mix, "mix", "change shares of requests; start with all=0 to drop the rest")
 	flags.Float64Var(&o.StrongPercent, "strong", 0, "make weaker requests strong until this `percent` of all are")
+	// --causal-as-eventual shows what causality costs: 4, 0 and 5% of the operations per CPU-second, at 400,000 a second
+	// (docs/performance.md). It is off because no order is then checked. Turn it on only for that comparison. It has no
+	// journal entry of its own; see journal/load-generator.md.
 	flags.BoolVar(&o.CausalAsEventual, "causal-as-eventual", false, "send causal requests as eventual ones, and check no order")
 	flags.StringSliceVar(&f.regions, "regions", nil, "regions that send, each as `NAME[=WEIGHT]` (default all, weighing 45, 35 and 20)")
 	flags.Float64Var(&o.FlashRate, "flash", 0, "add this many strong purchases a second of one item")
@@ -119,6 +131,9 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 
 func (f *benchFlags) addTargetFlags(command *cobra.Command) {
 	flags := command.Flags()
+	// --json adds a timeline and histograms, which bench merge needs; there is no gain to measure. It is off because
+	// people read the tables. Turn it on for scripts and for several generators. It has no journal entry of its own; see
+	// journal/load-generator.md.
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with a timeline and histograms")
 	flags.StringVar(&f.dir, "dir", "", "use the cluster that tidemark dev is running in this folder")
 	flags.StringVar(&f.anyNode, "cluster", "", "use every node of the cluster that has a node at this `address`")

@@ -57,10 +57,18 @@ Running nodes take new files at "tidemark reload", or on SIGHUP.`,
 		},
 	}
 	requireConfig(command, &configPath)
+	// --renew gives every node and the operator two more years; there is no other gain to measure. It is off so that a run
+	// for a new node leaves the other certificates alone. Turn it on before they expire, and after --new-authority. See
+	// journal/security.md.
 	command.Flags().BoolVar(&order.Renew, "renew", false, "replace the certificates of the nodes and the operator, which last two years")
+	// --new-authority is the first step in giving up an authority's key; there is no gain to measure. It is off because
+	// every node and client must then be given the new ca.pem. Turn it on if that key has leaked, or is about to expire.
+	// It has no journal entry of its own; see journal/security.md, and docs/security.md for the steps.
 	command.Flags().BoolVar(&order.NewAuthority, "new-authority", false, "sign with a new authority from now on, and add it to the end of ca.pem")
 	command.Flags().StringSliceVar(&revokedNodes, "revoke", nil,
 		"revoke every certificate that this `node` has had; it gets a new one if it is still in the configuration")
+	// --revoke-operator shuts out whoever has a copy of operator.pem; there is no gain to measure. It is off because
+	// honest copies stop working too. Turn it on if one has leaked. See journal/token-keys.md.
 	command.Flags().BoolVar(&revokeOperator, "revoke-operator", false,
 		"revoke every certificate that the operator has had, and make a new one")
 	return command

@@ -37,6 +37,10 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 	flags.StringVar(&options.Dir, "dir", defaultDevDir, "folder for the cluster's data and logs")
 	flags.IntVar(&options.NodesPerRegion, "nodes", 3, "nodes in each region, from 1 to 60")
 	flags.IntVar(&options.Port, "port", 7000, "client port of us-1; all other ports are within the next 999")
+	// --secure gives TLS and a password, as a real cluster must have; that gain has no figure. It is off because the nodes
+	// are on loopback, and a bare redis-cli should work. It also costs: 21,653 operations per CPU-second against 23,627,
+	// at 320,000 a second (docs/performance.md). Turn it on to try a client's login, or on a machine that others use. See
+	// journal/security.md.
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and a password, which are in DIR/certs/ca.pem and DIR/password")
 	flags.IntVar(&options.BacklogKiB, "backlog-kib", 0, "writes that a shard keeps for an absent region (default 4 GiB)")
 	roundTrips.addTo(command, "round trips us-eu, eu-ap and us-ap")

@@ -41,6 +41,8 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	requireConfig(command, &configPath)
+	// --trial founds a cluster on three machines and not nine; no other gain was measured. It is off because one lost disk
+	// then loses acknowledged writes. Turn it on only for data that you can throw away. See journal/L14-too-few-copies.md.
 	command.Flags().BoolVar(&trial, "trial", false, "allow one node in each region, which acknowledges writes from one disk; only for trying things out")
 	return command
 }

@@ -33,6 +33,9 @@ func addLoginFlags(command *cobra.Command, usual func() (login.Login, error)) {
 	flags.StringVar(&f.trustPath, "ca", "", "use TLS, and trust the authorities in this `file`")
 	flags.StringVar(&f.user, "user", "", `log in as this user (default "default")`)
 	flags.StringVar(&f.passwordPath, "password-file", "", "read the password from this `file` (default $"+passwordVariable+")")
+	// --insecure lets a tool log in to nodes that have users but no certificates; no gain in speed was measured. It is off
+	// because anyone on the path can then read the password. Turn it on only on loopback or a closed network. See
+	// journal/security.md.
 	flags.BoolVar(&f.insecure, "insecure", false, "send the password even without TLS")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		entry, err := usual()

@@ -52,6 +52,9 @@ only on loopback. SIGHUP reloads those two and strong_only.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "this node's name in that file")
 	flags.StringVar(&options.Folder, "data", "", "this node's data folder")
+	// --insecure lets a node on a network do without certificates and users. That gave 23,627 operations per CPU-second
+	// against 21,653, at 320,000 a second (docs/performance.md). It is off because whoever reaches the node can then read,
+	// write and administer. Turn it on only for a test on a closed network. See journal/security.md.
 	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback even without certificates or users")
 	for _, name := range []string{"name", "data"} {
 		command.MarkFlagRequired(name)

@@ -64,6 +64,9 @@ A local cluster's nodes need no command.`,
 	flags.StringVar(&script, "command", "", "the shell command that restarts the machine $NODE")
 	flags.StringVar(&from, "from", "", "resume at this `node`, leaving out those before it")
 	flags.DurationVar(&rolling.Timeout, "timeout", 10*time.Minute, "the limit on each wait, and on the command")
+	// --reboot tries the harder case, in which each node comes back without proof of its disk; there is no gain to
+	// measure. It is off because a plain restart disturbs less. Turn it on to rehearse a wave of reboots in a local
+	// cluster. See journal/rolling-restart.md.
 	flags.BoolVar(&reboot, "reboot", false, "in a local cluster, make each node lose what a reboot would")
 	command.MarkFlagsMutuallyExclusive("command", "reboot")
 	return command

@@ -48,6 +48,8 @@ is 0 only if the cluster is healthy. A warning does not count against that.`,
 		},
 	}
 	cluster.addTo(command)
+	// --json gives programs each node's full report; there is no gain to measure. It is off because people read the table.
+	// Turn it on in scripts. It has no journal entry of its own; journal/seeing.md is about the reports.
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON, with each node's full report")
 	return command
 }

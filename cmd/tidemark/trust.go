@@ -50,7 +50,13 @@ status is 0 if every running machine took the word, whether or not all shards se
 		},
 	}
 	cluster.addTo(command)
+	// --yes ends the wait of a region that cannot prove its disks: it served 0.4 to 0.6 s later, in single runs. It is off
+	// so that the command first says what is at stake, since a false word loses acknowledged writes. Turn it on when you
+	// know that no disk went back, and no machine was replaced or struck. See journal/refuse-until-proven.md.
 	command.Flags().BoolVar(&yes, "yes", false, "give the word")
+	// --risk-strong-writes also brings back strong logs that have five members absent or unproven; how soon was not
+	// measured. It is off because a false word then harms every region, and can sell a hold twice. Turn it on only when
+	// status asks for it, and you are sure of the disks. See journal/L13-word-in-strong-logs.md.
 	command.Flags().BoolVar(&inStrongLogs, admin.StrongLogsFlag, false, "let the word count in the strong logs too, where a false one can sell a hold twice in any region")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to watch for the shards to serve")
 	return command

@@ -50,6 +50,8 @@ func newUserAddCommand() *cobra.Command {
 	requireConfig(command, &configPath)
 	command.Flags().StringArrayVar((*[]string)(&rights.Read), "read", nil, "may read keys with this `prefix`, or * for all; can be repeated")
 	command.Flags().StringArrayVar((*[]string)(&rights.Write), "write", nil, "may write keys with this `prefix`, or * for all; can be repeated")
+	// --admin lets the user run the operator's commands; there is no gain to measure. It is off so that a service's
+	// password cannot strike machines or take a backup. Turn it on for operators only. See journal/security.md.
 	command.Flags().BoolVar(&rights.Admin, "admin", false, "may administer the cluster")
 	return command
 }

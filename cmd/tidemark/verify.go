@@ -89,7 +89,11 @@ Scenarios:
 	flags.StringVar(&options.cluster.Dir, "dir", "", "folder for the record, data and logs, which is kept (default a temporary one)")
 	flags.StringSliceVar(&options.addresses, "addresses", nil, "client addresses of all the nodes of a running cluster")
 	flags.StringVar(&options.recheck, "recheck", "", "check the record in this `file` again, and run nothing")
+	// --json gives programs the verdict; there is no gain to measure. It is off because people read the report. Turn it on
+	// in scripts. It has no journal entry of its own; journal/verify-checks.md is about the checks.
 	flags.BoolVar(&options.json, "json", false, "print the result as JSON")
+	// --secure puts TLS and logins under the faults too; what that finds was not measured. It is off because the promises
+	// are the same without them, and they cost CPU. Turn it on after a change to either. See journal/security.md.
 	flags.BoolVar(&options.cluster.Secure, "secure", false, "run the cluster with TLS and a password")
 	addLoginFlags(command, noLogin)
 	command.MarkFlagsMutuallyExclusive("scenario", "addresses", "recheck")

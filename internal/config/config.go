@@ -54,10 +54,16 @@ type Config struct {
 	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
 	DeadAfter time.Duration `toml:"dead_after,omitzero"`
 	// Certificates and Users are paths for Locate, and empty when not in use.
-	Certificates string          `toml:"certificates,omitempty"`
-	Users        string          `toml:"users,omitempty"`
-	StrongOnly   access.Prefixes `toml:"strong_only"`
-	Nodes        []Node          `toml:"nodes"`
+	// They keep strangers out, which has no figure, and are off so that a cluster on loopback needs no setting up. They
+	// cost 21,653 operations per CPU-second against 23,627, at 320,000 a second (docs/performance.md). Turn both on for
+	// any other cluster; a node refuses to start there without them. See journal/security.md.
+	Certificates string `toml:"certificates,omitempty"`
+	Users        string `toml:"users,omitempty"`
+	// StrongOnly keeps a weaker write from going round a strong check, such as a bound on stock; that gain was not
+	// measured. It is empty by default because only the application knows its prefixes, and such keys take no writes on
+	// the minority side of a cut. Turn it on for stock and holds. See journal/strong-only.md.
+	StrongOnly access.Prefixes `toml:"strong_only"`
+	Nodes      []Node          `toml:"nodes"`
 
 	// Path is the file that this came from.
 	Path string `toml:"-"`
@@ -72,6 +78,8 @@ type Node struct {
 	Client string `toml:"client"`
 	Peer   string `toml:"peer"`
 	// Admin is for HTTP: metrics, health, the console and profiles. It is optional.
+	// Its gain was not measured, and it is off because it opens another port, whose address the operator must choose. Turn
+	// it on wherever the cluster is monitored. See journal/seeing.md.
 	Admin string `toml:"admin,omitempty"`
 }
 

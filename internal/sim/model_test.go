@@ -340,6 +340,8 @@ func (s scene) drawCommand(key string, state modelState, mayBeStrong bool) (word
 		ms, _, _ := strings.Cut(id, "-")
 		return pick(s.Random, "", "", "(") + pick(s.Random, id, id, ms)
 	}
+	// COUNTS=1 aims every request at these races; how much sooner it finds them was not measured. It is off because it
+	// leaves out the other commands. Turn it on after a change to deletion. See journal/tombstones.md.
 	if os.Getenv("COUNTS") != "" { // races with the collection of tombstones
 		if len(key) > 0 && key[len(key)-1]%2 == 0 {
 			return pick(s.Random, []string{"DEL", key}, []string{"HDEL", key, "a"}, []string{"HDEL", key, "a"}, []string{"HINCRBY", key, "a", number()},

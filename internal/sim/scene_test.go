@@ -50,6 +50,8 @@ func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(sce
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			var options Options
+			// TRACE=1 shows how a run failed, a gain with no figure. It is off because it prints a great deal: turn it on for
+			// one run at a time. See journal/simulator.md.
 			if os.Getenv("TRACE") != "" {
 				options.Trace = t.Output()
 			}

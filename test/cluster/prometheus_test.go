@@ -1,5 +1,8 @@
 //go:build prometheus
 
+// The tag prometheus has a real Prometheus read the metrics; there is no gain to measure. It is off because it needs
+// that program. scripts/test-monitoring turns it on, as you should after a change to a metric. See journal/seeing.md.
+
 package cluster
 
 import (

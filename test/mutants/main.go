@@ -21,7 +21,9 @@ import (
 )
 
 var (
-	seeds  = flag.Int("seeds", 50, "how many of the simulator's random seeds to try as well, stopping at the first that fails")
+	seeds = flag.Int("seeds", 50, "how many of the simulator's random seeds to try as well, stopping at the first that fails")
+	// --verify shows what runs on real processes can catch: one short run caught 12 mutants of 22. It is off because it
+	// takes a cluster for each. Turn it on after a change to tidemark verify. See journal/mutants.md.
 	verify = flag.Bool("verify", false, "run tidemark verify on real processes instead, one mutant at a time")
 	port   = flag.Int("port", 9000, "the first port of tidemark verify's cluster")
 )

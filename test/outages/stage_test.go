@@ -1,5 +1,9 @@
 //go:build outages
 
+// The tag outages, on every test of this package, measures on real processes how many requests an outage fails, and for
+// how long; its own gain was not measured. It is off because the tests are long, and need a quiet machine. Turn it on
+// after a change to failover or recovery. See journal/stopped-shards.md and journal/bootstrap.md.
+
 package outages
 
 import (

@@ -28,9 +28,16 @@ var (
 	parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	nodes    = flag.Int("nodes", 0, "nodes in each region; by default each seed picks")
 	faults   = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
-	moves    = flag.Bool("moves", false, "move shards between machines all through each run")
-	lasting  = flag.Bool("lasting", false, "go on to faults that stay in every run, and check what is served meanwhile")
-	partial  = flag.Bool("partial", true, "with --lasting, also leave machines and links half working, and move shards")
+	// --moves puts every fault beside a move; how much more that finds was not measured. It is off so that most seeds try
+	// a cluster as it usually is. Turn it on after a change to moves or recovery. See journal/moves.md.
+	moves = flag.Bool("moves", false, "move shards between machines all through each run")
+	// --lasting checks availability too, which faults that pass cannot; how much more that finds was not measured. It is
+	// off because such a run takes longer. Turn it on after a change to elections, recovery or timeouts. See
+	// journal/liveness.md.
+	lasting = flag.Bool("lasting", false, "go on to faults that stay in every run, and check what is served meanwhile")
+	partial = flag.Bool("partial", true, "with --lasting, also leave machines and links half working, and move shards")
+	// --verbose shows how a seed failed; there is no gain to measure. It is off because it prints a great deal, and runs
+	// one seed at a time. Turn it on to trace one seed. See journal/simulator.md.
 	verbose  = flag.Bool("verbose", false, "print the nodes' logs, every request and the nodes' last status, one seed at a time")
 	examples = flag.Int("examples", 1, "how many failures of each kind to print in full")
 	hang     = flag.Duration("hang", 5*time.Minute, "the real time after which a seed is taken to be in an endless loop")
