@@ -1,5 +1,7 @@
 # A1: a shard that stopped in one region refused clients of the other two
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A region went down machine by machine. A minute later 14 of 20 shards refused clients who had never left `eu` or `ap`,
 and would have until `us` was rebuilt. `backup --without us` failed too.
 

@@ -1,5 +1,7 @@
 # A10: One unrelated dead machine blocked recovery while a region was away
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With `ap` away and a machine of `us` dead that held nothing, a restart beside a dead member waited for that machine.
 
 **Cause.** Any silent machine of the region might have known that the shard had moved.

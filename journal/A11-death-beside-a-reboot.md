@@ -1,5 +1,7 @@
 # A11: A death beside a rebooting machine needed an operator
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** One machine was away for over 15 s and lost its vote. A second died, and the first returned. The survivor had every write, and the shard waited for a strike.
 
 **Cause.** The one that died might only have been cut off, and would go on believing that it was in every quorum.

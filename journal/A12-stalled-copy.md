@@ -1,5 +1,7 @@
 # A12: a stall of five seconds sent a copy back to its first page
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A disk that stalled for six seconds in every forty never finished a copy that takes a minute.
 
 **Cause.** Each end of a transfer gave up after five seconds without a request or a page, and could not tell a stalled disk from a dead peer.

@@ -1,5 +1,7 @@
 # A13: two machines of a region that could not talk kept it from recovering
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With `us-1` and `us-2` unable to talk, `us` refused everything after a power cut. With that link cut one way, a follower refused writes.
 With `us` and `eu` cut apart and one `ap` machine cut from `eu`, some requests between them failed.
 

@@ -1,5 +1,7 @@
 # A13a: a node refused strong requests, and its status gave no reason
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it showed.** Seed 92000158 of ac657ee with `--lasting`. One region was cut off, a machine of the second was dead, and one of the third could not talk to its own region.
 
 **Cause.** The strong log's leader heard all five members that were left, so the log worked. The third region's other two heard only four, since [frames within a region stay in it](A13-cut-within-a-region.md),

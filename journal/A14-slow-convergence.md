@@ -1,5 +1,7 @@
 # A14: copies agree too late after a long cut at full load
 
+**Found by** the review of 0b1e928.
+
 **Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. The 30 s are still missed by a factor of three.
 
 ## How it shows

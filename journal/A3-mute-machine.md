@@ -1,5 +1,7 @@
 # A3: a leader that heard but could not send stopped its shards
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With one leader's frames to other regions dropped, its region's writes to that shard reached no other, for as long as
 the fault lasted. A strong leader that could not send within its region kept leading, and its neighbours refused every strong request.
 

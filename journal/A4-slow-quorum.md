@@ -1,5 +1,7 @@
 # A4: a quorum that took over 2 s stopped other regions
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With one machine of `eu` dead and another 2.05 s behind, `us` never served again after a reboot, `eu` never finished a copy,
 and with `ap` away every checkout ended `UNKNOWN`. An election in `eu` could also take four round trips and not two.
 

@@ -1,5 +1,7 @@
 # A4a: a leader that was leaving led on, and strong requests stopped
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it showed.** In the simulator's first runs with moves among the lasting faults: a machine was drained while the other two of its log were slow, or one slow and one dead.
 The move never ended, and the region refused the shard's strong requests.
 

@@ -1,5 +1,7 @@
 # A4b: service came back late when a quorum needed a laggard
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Seeds 1027531 and 1031327 of 3487341, each with one machine dead and another lagging by nearly 2 s, served later than the 15 s allowed.
 
 **Cause.** In the first, a bootstrap's laggard needed a round trip to hear of it and another to fetch the log. The first campaign came before that and was wasted, which cost two more.

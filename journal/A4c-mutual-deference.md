@@ -1,5 +1,7 @@
 # A4c: two slow candidates deferred to each other for ever
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it showed.** In a simulated move beside a dead machine and a laggard, the log lost its leader and never elected another.
 
 **Cause.** A candidate deferred to whoever asked for its vote, if any member had a better claim to lead. The best claim was the newcomer's, whose log was too short to win.

@@ -1,5 +1,7 @@
 # A4d: the oracle owed service while the best log was on a hung disk
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Seed 3003399 of e5ec1db. Two machines rebooted, and the third's disk had hung with three entries on it that they lacked. The shard waited, rightly, and the run failed.
 
 **Cause.** The model took a hung member's answer for enough to bootstrap with every member present. It is not if that member has the best log, since it cannot propose.

@@ -1,5 +1,7 @@
 # A4f: what waited at the barrier kept out every region's strong writes
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In the simulator, with one shard stopped in `us`, three clients there each read a cart of 11 MiB strongly, on another shard.
 For the next nine seconds `eu`'s strong writes to that shard ended `UNKNOWN` or `NOQUORUM`.
 

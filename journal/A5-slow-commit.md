@@ -1,5 +1,7 @@
 # A5: once a commit took 400 ms, every write with a `ONCE` id failed
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With two of a shard's disks taking 0.8 s to sync, ten writes of ten with no id succeeded, and ten of ten with an id ended `UNKNOWN`.
 
 **Cause.** A write that may be repeated was given up after 400 ms, or 250 ms if forwarded, and an attempt that was given up answers nobody when it commits.

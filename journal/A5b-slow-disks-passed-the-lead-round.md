@@ -1,5 +1,7 @@
 # A5b: slow disks passed the lead round, and kept another region from recovering
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In the simulator, with every disk of `us` and `ap` taking 0.7 s to sync, `eu` needed 34 and 45 s to serve after a reboot. In a mix of slow disks, laggards and cut links it had not after 150 s.
 
 **Cause.** A leader whose disk is slow hands over to a follower that is not unwell, and a slow disk with little to write is not. So the lead moved every two or three seconds.

@@ -1,5 +1,7 @@
 # A6: A second restore stopped a shard
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A region recovered without one unshipped write, and was then given the disks that had it. Either its shard stayed in repair for ever,
 or both other regions merged its whole table and refused even eventual reads meanwhile. No clock was wrong.
 

@@ -1,5 +1,7 @@
 # A6a: Disks that are partly given up wait for an operator (open)
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it shows.** In 2 storms of 60 with `old,two,repeats`, a region named a rival and waited, although another region served the shard. A third that was recovering waited with it.
 
 **Cause.** The disks hold one origin's writes that a recovery gave up, so they must be [replaced by a copy](L1a-streams-given-up.md). They also hold another origin's that the source lacks.

@@ -1,5 +1,7 @@
 # A7: a recovery left healthy regions refusing
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** After `us` recovered, `eu` refused its own clients until `ap` came back. A region that was cut off just after a recovery refused
 tokens until the heal. And the writes of a region that had been trusted did not leave it while the strong log waited.
 

@@ -1,5 +1,7 @@
 # A7a: An unswept key was refused through a cut (partly open)
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A region was cut off just after [a recovery](A7-refusals-after-a-recovery.md), and its processes then restarted. Every key that lacked a strong write refused tokens until the heal, and so did scans.
 
 **Cause.** A replica published only once it had caught up with the strong log, since a bootstrap's proposer applies, and may checkpoint, entries that can yet be dropped. In a cut it could never catch up.

@@ -1,5 +1,7 @@
 # A8: a region that copied tables refused its own clients
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** After a cut that outlasted the backlog, a shard that was copying refused clients who had read another shard. One that had finished
 refused even eventual reads until the slowest copy had ended, or until the heal if the cut returned.
 

@@ -1,5 +1,7 @@
 # A8a: A shard refused during a replay, a merge, and after its leap was given up
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** [A8](A8-refusals-after-a-copy.md) left three cases in which a shard that copied a table refused clients who had never left its region.
 
 | case | cause | fix |

@@ -1,5 +1,7 @@
 # A8b: a page of a copy was applied in one turn
 
+**Found by** the independent tester who ran the standing check.
+
 **How it showed.** In the scenario `backlog` on a saturated machine, a node stalled for up to 2.6 s as its region began to copy tables (seed 169220), and five strong writes ended `UNKNOWN` (seed 116968).
 
 **Cause, as far as it was traced.** Six more runs of those seeds on a busy machine all passed. They used a build that recorded the stack of any turn over 300 ms, and there were three.

@@ -1,5 +1,7 @@
 # A9: A bootstrap in a move counted the empty newcomer
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** During a move, a restart beside a dead machine blocked the shard, and `trust-disks` could not help. That included every shard of a machine that had been dead for `dead_after`.
 Two machines that returned after their burial gave their votes to their empty heirs.
 

@@ -1,5 +1,7 @@
 # C1: one `DEL` stopped a region's stream for good
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** After the `DEL` of a cart of 60,000 long field names, no later write left the region, and `status` said
 "It catches up by itself".
 

@@ -1,5 +1,7 @@
 # C10: reads of cold, large keys were all held in memory at once
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** One pipelined `EXISTS` for each of 4,500 values of 1 MB took a node to 6 GiB.
 
 **Cause.** Each table could have 1,024 fetches waiting for the core, whatever their size. Past that the core read the keys itself,

@@ -1,5 +1,7 @@
 # C10a: one user's flood slowed other users
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** On a real secure cluster, on a busy machine. While three connections asked for 1,500 cold values of 1 MB again and again, another user's reads of its own
 large keys waited for up to a second, and some got `OVERLOADED`. With 200 connections that sent empty lines, another user's median cached read took 85 ms.
 

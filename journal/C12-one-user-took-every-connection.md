@@ -1,5 +1,7 @@
 # C12: one login could take every connection
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A user with no rights held 8,192 idle connections. Admins got `OVERLOADED`, also after the user was removed.
 
 **Cause.** There was one limit for everyone, and a connection noticed a new policy only at its next command.

@@ -1,5 +1,7 @@
 # C12a: three lesser faults of security
 
+**Found by** the review of 0b1e928.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `SCAN … COUNT 1` told a user how many keys others have | every key counted as examined, and so took a step | a step seeks past the keys that lack its pattern's literal prefix, which is what the right covers | `TestAScanMissesNoKeyWithItsPrefixAndCountsNoOther` |

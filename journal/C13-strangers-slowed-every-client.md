@@ -1,5 +1,7 @@
 # C13: callers with no password slowed every client
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A thousand callers that sent empty lines took a user's median read from 0.3 to 817 ms. TLS 1.3 `KeyUpdate` messages did the same.
 
 **Cause.** Neither is a command, so neither counted against a stranger, and both were worked on in the rounds that all clients share.

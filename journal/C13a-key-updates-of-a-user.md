@@ -1,5 +1,7 @@
 # C13a: a user's TLS key updates held up every client
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** On a real secure cluster, one user's 200 connections sent an empty line after each 15 `KeyUpdate` messages. Another user's median read went from 0.3 ms to 1.4 s.
 
 **Cause.** A connection's half millisecond began again at each read, and TLS yields one record for each. So only the limit of 16 KiB ended the turn, after some 600 new keys.

@@ -1,5 +1,7 @@
 # C14: a forged token outlived its key
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Between `token-key rotate` and `retire`, `MERGETOKENS` exchanged a token that was forged 23 hours ahead for one of the new key. After `retire` it moved a region's timestamps by as much.
 
 **Cause.** A node signed whatever an accepted key had signed. `SESSION` and eventual reads did so too, and a connection's session kept a forged past for as long as it stayed open.

@@ -1,5 +1,7 @@
 # C14a: an honest session was refused after a key was retired
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a test. No release had it: it came of [C14](C14-forged-token-signed-again.md)'s fix.
 
 **Cause.** A connection that idled through `token-key rotate` and `retire` still had the old key as its origin. `SESSION` then merged in a token of the new key.

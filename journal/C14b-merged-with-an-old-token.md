@@ -1,5 +1,7 @@
 # C14b: an old honest token took a newer one with its key
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a test. Between `token-key rotate` and `retire`, a token of the old key was merged with one of the new key
 that was over a second ahead of the node, as from a region with fast clocks. After `retire` the result got `BADTOKEN`, though both were honest.
 

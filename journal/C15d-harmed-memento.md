@@ -1,5 +1,7 @@
 # C15d: a truncated memento killed its node, and a deleted one went unnoticed
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Truncating a node's file in `/dev/shm` killed it with `SIGBUS` at its next write. After the file was deleted, the next restart counted as a loss of power, with no warning.
 A second process of the same name deleted the first one's file.
 

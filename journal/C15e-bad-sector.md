@@ -1,5 +1,7 @@
 # C15e: a sector that always failed restarted its node for ever
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** By reading the code, and then in a test: a read that always gives `EIO` made the node restart, or fail to start, each time that it met that block. It never refilled.
 
 **Cause.** No error from the system counted as damage, since a disk that fails as a whole may come back with its data.

@@ -1,5 +1,7 @@
 # C1a: other regions showed part of a large publication
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a test: another region showed 83 of the 93 fields that one publication had. No release had it. It came of
 [C1](C1-too-large-for-the-stream.md)'s fix, and takes a key of over 84 MiB, which is more than four logs can make by themselves.
 

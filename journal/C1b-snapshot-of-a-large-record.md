@@ -1,5 +1,7 @@
 # C1b: a snapshot with a large record never got through
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In the simulator, once links had a speed. A follower needed a snapshot while a cut kept a wide deletion in the stream. A minute later it had none.
 The script is scaled to a record at the bound on links of a gigabit.
 

@@ -1,5 +1,7 @@
 # C2: small writes that met large values exhausted memory
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** After a cut, 20,000 small `SET`s lost to one of 1 MB. The node passed 4 GiB, and again at every start.
 
 **Cause.** Each moved the key's vector, and so added its whole row to the next checkpoint. One entry could reveal any number of writes.

@@ -1,5 +1,7 @@
 # C2a: a large field was saved with its neighbour's row
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading. No release had it: it came of the first fixes for C2 and C7 together.
 
 **Cause.** The checkpoint looked for a row of over 1 KiB only among a cart's sorted elements. A new field that came

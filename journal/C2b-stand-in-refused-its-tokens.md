@@ -1,5 +1,7 @@
 # C2b: a stand-in refused tokens that its own table had given out
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a test. No release had it: it came of [C2](C2-small-writes-large-values.md)'s fix.
 
 **Cause.** A table that has revealed only part of what it admitted gives out tokens beyond its frontier. If a copy ended just then, the table stood in with that frontier,

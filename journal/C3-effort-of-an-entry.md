@@ -1,5 +1,7 @@
 # C3: one entry could need any amount of memory
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** One `DEL` of 48 wide carts that were not cached killed a shard's replicas, and again at every start.
 
 **Cause.** A key that was not cached was priced as empty, so all 48 shared an entry. An entry is one event, with no checkpoint

@@ -1,5 +1,7 @@
 # C3a: two kinds of work that nothing bounded
 
+**Found by** a developer who was making or attacking a related fix.
+
 Both were found by reading, and each test failed without its fix.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # C3b: while a gap was open, each small request compared a whole cart
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in the simulator. In a region that was cut off just after a recovery, 300 causal `HGET`s of a cart of 5,000 fields
 allocated 83 GB and took 153 s of the core. Where the region lacked nothing, they allocated 335 MB.
 

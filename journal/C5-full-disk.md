@@ -1,5 +1,7 @@
 # C5: a disk that a backlog had filled stayed full
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A region was cut off until its backlog filled its disks. After the heal it still refused writes, with 0 bytes free, and acknowledged writes could not leave it.
 
 **Cause.** The reserve was 256 MiB, but a compaction keeps its input until it ends and may need a gigabyte. It took the last bytes, and the log waited behind it.

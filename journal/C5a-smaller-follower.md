@@ -1,5 +1,7 @@
 # C5a: a follower with a smaller disk filled it, and stayed full
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** One of a cut-off region's three machines had a file system of 700 MiB, and the region took 900 MiB of writes. That machine ran down to 0 bytes free, and still had none 40 s after the heal.
 The other two refused nothing. A node that was copying a shard could do the same.
 

@@ -1,5 +1,7 @@
 # C5b: regions that were all full of backlog stayed full after the heal
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Three regions of one machine, on file systems of 1,500 MiB, were cut off from each other and written to until they refused.
 Ten seconds after the heal two had 0 bytes free. They still had after 150 s, and no region took a write.
 

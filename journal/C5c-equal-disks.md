@@ -1,5 +1,7 @@
 # C5c: regions of three machines that were all full ran down to their last byte
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** [C5b](C5b-all-regions-full.md) again, with three machines to a region, on ext4 of 1,000 MiB each. A minute after the heal four of the nine had 0 bytes free, and they stayed so.
 With the first fix of [C5a](C5a-smaller-follower.md), three had.
 

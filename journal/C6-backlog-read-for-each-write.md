@@ -1,5 +1,7 @@
 # C6: a cut-off region stalled once its backlog passed the limit
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With 600 MiB of backlog and a limit of 1 MiB, small writes in the cut-off region took up to 2.2 s, and a quarter of them failed.
 
 **Cause.** For each entry the leader read the whole excess from disk, to find how far to trim. It then trimmed nothing, since no other region had those writes.

@@ -1,5 +1,7 @@
 # C7: fields in descending order hung every replica
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Four `HDEL`s of 65,000 missing fields, and some small ones, stalled all three regions for up to 51 s.
 
 **Cause.** Each new element moved all the later ones in one sorted slice. Tombstones did not count as elements, so that could hold a million.

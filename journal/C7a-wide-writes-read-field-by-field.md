@@ -1,5 +1,7 @@
 # C7a: a wide write read its fields from the disk one by one
 
+**Found by** the independent tester who ran the standing check.
+
 **How it showed.** The check's scenario `hostile` failed on a saturated machine: [C7](C7-order-of-fields.md)'s `HDEL`s stalled nodes of all three regions.
 In one run strong requests also failed during the next attack, on wide carts.
 

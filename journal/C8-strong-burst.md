@@ -1,5 +1,7 @@
 # C8: a burst of strong writes to one thread hung its node
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** 16,000 pipelined strong `XADD`s to a new thread stalled their node for a minute.
 
 **Cause.** Each was priced while the thread was empty. After each, the node compared the whole thread with the region's copy.

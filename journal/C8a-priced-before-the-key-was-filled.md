@@ -1,5 +1,7 @@
 # C8a: strong requests that raced a large write killed or hung their node
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then on a real secure cluster with 3.5 GiB a node. One user sent a strong `SET` of 1 MB, and 25 ms later 4,000 strong `GET`s of that key.
 The node died. So it did for `HGETALL` behind a wide `HSET`. With 4,000 strong `HINCRBY`s and then a wide causal `HSET`, it took no other user's write in the 20 s that we watched.
 

@@ -1,5 +1,7 @@
 # C9: requests that failed were not charged for their work
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A flood of `HMGET`s whose replies were too large, or of `HINCRBY`s of a field of 1 MiB, kept a node from other users' writes for seconds.
 
 **Cause.** The read was charged for its short error. A write was priced by its own size, and not by what it had to read.

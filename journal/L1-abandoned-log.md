@@ -1,5 +1,7 @@
 # L1: A log that had been left behind outranked the present one
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Two machines bootstrapped in a cut with clocks an hour fast. One lost its disk and the other was struck. The region recovered, took writes and lost power,
 and all three started. The struck machine's log won, and writes that were on two sound disks were erased. An old snapshot did the same.
 

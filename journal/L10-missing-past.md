@@ -1,5 +1,7 @@
 # L10: A read of a deleted key went backward
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A causal `GET` gave nil at the leader. With that reply's token, the next gave the deleted value at a follower that was out of touch.
 The tombstone had been collected and the key evicted, and then something loaded the key without changing it, such as a `ONCE` repeat.
 

@@ -1,5 +1,7 @@
 # L10a: A staged merge could drop a cart's past
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Found by reading the fix of [A8a](A8a-replay-merge-and-leap.md), and shown on the state machine alone. A member that restarted during a staged merge ended with a cart whose vector lacked its own writes.
 A read of that cart gave a token that did not name them, so a later read could miss them. The members also differed, in that vector and in the one that missing keys get.
 

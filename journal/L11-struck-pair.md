@@ -1,5 +1,7 @@
 # L11: Striking two machines that were only cut off made two groups
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Two of a shard's machines lost their uplink, their places went to empty machines, and an operator struck both. Both halves acknowledged writes, and at the heal the pair erased its copy.
 
 **Cause.** A strike was taken to mean that a machine had stopped, which an operator cannot tell from its silence. Empty newcomers then made a majority.

@@ -1,5 +1,7 @@
 # L11a: A struck machine that still ran gave stale answers to tokens
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Two machines ran in a cut with clocks an hour fast. One lost its disk, and the other was cut off from every node and struck. A client wrote to the new group, and read the old value at the struck machine with its token.
 
 **Cause.** The struck copy had closed the region's time an hour ahead. Nothing that was left had heard of that, so the new group stamped its writes within it.

@@ -1,5 +1,7 @@
 # L11b: a struck machine erased its copy as it started
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a script. A machine was struck, and its shard moved elsewhere. Started again, it erased the only copy of a write, and made no `struck-N`.
 
 **Cause.** A node set its stores aside when it [took a map](L11-struck-pair.md) that said that it was struck. But a real node asks its peers for the latest map before its core starts,

@@ -1,5 +1,7 @@
 # L11c: a struck machine that was removed and added again erased its copy
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a script. A machine with the only copy of a write was struck, and its shard moved. While it was still off it was drained, removed and added again.
 It then [started with its peers' map](L11b-struck-copy-erased-at-start.md), erased the shard, and made no `struck-N`.
 

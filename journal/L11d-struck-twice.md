@@ -1,5 +1,7 @@
 # L11d: a process that was struck twice erased the second copy
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a script. A machine was struck, came back, set its stores aside and rejoined. Later it acknowledged a write that no other disk kept, was cut off, and was struck again.
 Its shard moved. After the heal it erased the shard, and its one `struck-N` lacked the second write.
 

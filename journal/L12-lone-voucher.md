@@ -1,5 +1,7 @@
 # L12: A voter that had been left out vouched alone
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** C was away and lost its vote. B was cut off, C returned, and an operator struck B or trusted the other two, which took a write. Then A came back on an empty disk or a snapshot while C was away.
 B's log still said that it was in every quorum, so B and A went on without the write.
 

@@ -1,5 +1,7 @@
 # L12a: A voter that was left out as the slot was filled vouched alone
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** C returned to its vacant slot. B acknowledged the start of that change, and was cut off before its end. A and C went on and took a write. Then A lost its disk while C was away, and B and A went on without the write.
 
 **Cause.** B [vouches while the slot is being filled](A11-death-beside-a-reboot.md). A's log had the end of the change, and so showed no vacancy. Leaving B out was then no founding, and the register could not tell B.

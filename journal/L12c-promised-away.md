@@ -1,5 +1,7 @@
 # L12c: A leaver that had only promised seconded a vacancy
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Beside a vacant slot, one voter was being drained and the other stopped. The third machine returned, and it and the newcomer went on with the leaver's promise.
 They acknowledged a write and stopped. The old pair then met, went on from its old log with a higher term, and overwrote theirs. No disk was lost, and no operator said anything.
 

@@ -1,5 +1,7 @@
 # L12d: A move beside a vacant slot left two pairs
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Beside a vacant slot, a leaver's vote was on its way to the newcomer when one of the two was cut off. The third voter went on with the other, with no founding, and acknowledged a write.
 The one that was left out later vouched alone, and its founding overwrote that write. No disk was lost, and no operator said anything.
 

@@ -1,5 +1,7 @@
 # L12e: A voucher that was powered off had moved its group
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Beside a vacant slot, one voter went on alone with a newcomer, and acknowledged a write that reached the other regions. It then lost power, and was struck with that word.
 The two old machines, in a cut and on the old map, went on at once and gave a stale answer to the write's token. The newcomer was running, and nobody had struck it.
 

@@ -1,5 +1,7 @@
 # L13: A false word for one region sold a hold twice in another
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** `us` and `ap` acknowledged a compare-and-set. `ap` was cut off, `us` was restored, and an operator trusted `us` to get its carts back. The same compare-and-set then succeeded in `eu`.
 
 **Cause.** The word covered every log on a machine, and the command did not say so.

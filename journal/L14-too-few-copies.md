@@ -1,5 +1,7 @@
 # L14: a cluster could be founded with too few copies
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With three machines in `us` and one each in `eu` and `ap`, `status` said `Healthy`, and `us` acknowledged strong writes with both others dead.
 The regions of one machine acknowledged weaker writes from one disk.
 

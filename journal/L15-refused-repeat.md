@@ -1,5 +1,7 @@
 # L15: the Go client said that a write in doubt never took effect
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** After `ErrUnknown` a caller repeated the write with `Session.Once`, as told. The repeat was refused with `ErrNoQuorum`, which promises that the write never took effect.
 
 **Cause.** Doubt lived in one call.

@@ -1,5 +1,7 @@
 # L16: A relayed batch from a lost history passed the fence
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** One region relayed another's write, and both lost their disks. The batch came late, after the third had said that it lacked the write. It then showed there, and the origin gave nil to its token.
 The first page of a table's copy could do the same.
 

@@ -1,5 +1,7 @@
 # L17: a node set aside the last copy of a write, and its region went on without it
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** In a cut, two machines acknowledged a write. One then lost its disk, and a bit flipped in the other's `identity.json`.
 After the heal `status` said `Healthy` and the write read as nil. It was intact in `damaged-1`, which the log and the guide said to delete.
 

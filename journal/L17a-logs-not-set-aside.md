@@ -1,5 +1,7 @@
 # L17a: Two ways in which a log was given up without being set aside
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A strike of a node with a damaged state erased its log, which was sound and had the only copy of a write. And a struck machine on a slow link, whose copy was not yet made, lost its log in a bootstrap.
 
 **Cause.** Only the damaged store had been set aside. A proposer sends a slow participant its log unasked, and the wait for the copy came before the asking.

@@ -1,5 +1,7 @@
 # L18: A region that lost a shard forgot its `ONCE` ids
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A region came back on empty or restored disks and took its writes back from the others. A client then repeated
 a causal or eventual write, and it took effect again: counts doubled, and threads held a message twice.
 

@@ -1,5 +1,7 @@
 # L18a: A merge that is given up leaves writes without their ids
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A region that cannot copy a table afresh merges its rows, and keeps those that it has if the source is lost. The ids were to come after them.
 When both other regions lost their disks just then, those rows were the only copy, and a repeat took effect again.
 

@@ -1,5 +1,7 @@
 # L18b: A continued copy brought writes without their ids
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A region's copy was continued from a later checkpoint, and its source then lost its disks. A write that had come only in the copy's rows
 [reached every region](L8-rows-ahead.md). Its repeat, with the same `ONCE` id, counted again.
 

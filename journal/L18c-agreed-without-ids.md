@@ -1,5 +1,7 @@
 # L18c: The agreed state gives a write back without its id
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A causal increment with a `ONCE` id is seen by a strong request, and so is merged into the agreed state. Two regions then lose their disks, while the third has the
 strong log but not yet the write's stream. The sweep published the key again, and the repeat counted a second time. Storms with repeats found it, in 5 of 40 with `old,two`.
 

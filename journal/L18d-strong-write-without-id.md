@@ -1,5 +1,7 @@
 # L18d: A strong write came back from a stream without its id
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it showed.** Once storms repeated strong increments, 2 of 300 with `old,two,repeats` counted one twice. A region had the write's publication, and was still behind in the strong log, when the other two lost their disks.
 The log went on without the entry. An offer then brought the write back, and so did its repeat.
 

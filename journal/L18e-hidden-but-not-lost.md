@@ -1,5 +1,7 @@
 # L18e: A hidden write that nobody had lost stopped its key's checkouts
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** The Go client gives every write an id, and most scripts give none. So 46 scripts of recoveries were run with an id on every write, and one failed.
 `ap` was cut off, and `us` lost power and was trusted. `eu`, which had no fault, then refused strong writes to a key that `ap` had written just before the cut.
 

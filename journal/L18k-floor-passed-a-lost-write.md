@@ -1,5 +1,7 @@
 # L18k: The floor hid a strong write that the log had lost, and its repeat took effect
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it showed.** Storm 42098 of a844c18 with `old,two,small,aimed,repeats,skew` counted a strong increment twice. The strong log had lost it, and a region's snapshot had its publication.
 
 **Cause.** An offer of such a write [marks its key](L18d-strong-write-without-id.md), unless the write is from before the floor, where it was taken to have been buried. But the floor rises with any deletion in the shard,

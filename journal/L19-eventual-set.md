@@ -1,5 +1,7 @@
 # L19: An eventual `SET` did not replace what its token named
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** One client and no fault: `INCRBY k 10` in `us`, then an eventual `SET k 0` in `ap` with that token, and a causal `GET` gave 10.
 After a cart or thread the `GET` gave `WRONGTYPE`. `DEL`, and `HSET` or `HDEL` of a field that had been incremented, did likewise.
 

@@ -1,5 +1,7 @@
 # L1a: A region resumed on writes that had been given up
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A region was restored from a snapshot of a history that had fast clocks, and that a later recovery had gone on without. Reads then missed
 writes that both other regions held, in spite of their tokens. There were two relatives. A deposed leader's disk, if it was the best left, hid its successor's writes for good.
 And a snapshot of *another* region could make a healthy one believe that it had forked, and stop.

@@ -1,5 +1,7 @@
 # L1b: A history had a generation that the register never gave out
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A founding was promised, and a cut kept it from the register. The region went on by `trust-disks`, with a term above those promises. Later all its machines were replaced,
 and the founding that followed took the same generation, with a lower term. The old machines were put back, and served their old data.
 

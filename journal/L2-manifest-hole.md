@@ -1,5 +1,7 @@
 # L2: one flipped bit in a manifest left a hole in the store
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** After one bit was flipped in `stores/state/MANIFEST-*`, the node rejoined and `status` said `Healthy`. Most acknowledged keys
 read as absent there, and `STRONG SET … NX` overwrote holds.
 

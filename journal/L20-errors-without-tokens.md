@@ -1,5 +1,7 @@
 # L20: A read that got `WRONGTYPE` could be followed by an older one
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A value was replaced by a cart. A causal `GET` in `us` got `WRONGTYPE`, and the same client's next one, in `ap`, got the deleted value.
 
 **Cause.** An error carried no token, although it can tell as much of a key as a reply does. The same held for a value that is no integer,

@@ -1,5 +1,7 @@
 # L21: A deleted count came back after many losses of disks
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** In one storm of 200, every region gave nil for a deleted count, until a strong read found the old value and published it.
 
 **Cause.** A tombstone is collected once its value has been buried in the agreed state. In that storm the strong log had gone back to before the burial, with a majority of its disks,

@@ -1,5 +1,7 @@
 # L2a: a missing or emptied write-ahead log left a hole in the store
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Found while looking for relatives of [L2](L2-manifest-hole.md). A store that is killed during a flush has several write-ahead logs.
 With an earlier one removed or emptied, it opened with its last write and without some before it.
 

@@ -1,5 +1,7 @@
 # L2b: one flipped bit in the newest write-ahead log erased the sound writes after it
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In a cut, two machines acknowledged two writes, and were killed. One lost its disk. On the other, a bit flipped in the first write's record.
 After the heal `status` said `Healthy` and the second write read as nil with its token. Its record had been sound, and was now on no disk.
 

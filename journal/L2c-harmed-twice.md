@@ -1,5 +1,7 @@
 # L2c: harm to the end of the newest log hid harm before it
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A bit was flipped in the first of a log's six records, and one in the last. The store opened with none of them, though four were sound.
 
 **Cause.** [A log that lacks its very end](L2b-newest-log.md) counts as having gone back. That was judged by its length and its last 16 bytes, and what came before was then not checked.

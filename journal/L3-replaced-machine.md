@@ -1,5 +1,7 @@
 # L3: A machine that was replaced counted as proof
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A machine was stopped and replaced under its name, and later put back with its memory intact. It and a lagging neighbour passed for a proven majority, and a write was erased.
 
 **Cause.** A memento proves what a machine acknowledged. The rules took that for what its *name* had.

@@ -1,5 +1,7 @@
 # L3a: Old machines that are all put back in a cut serve their old data (open)
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it shows.** Most of a shard's machines in a region are replaced at once, and the new ones take writes. Then the old ones, which were never rebooted, are put back while the region is cut off,
 and none that met their successors is present. They serve their old data until the heal, when the strong log stops them.
 

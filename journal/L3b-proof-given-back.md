@@ -1,5 +1,7 @@
 # L3b: A machine that was put back got its proof again without catching up
 
+**Found by** a developer, with the simulator's seeds or storms.
+
 **How it showed.** `simulate --faults replace --nodes 3` lost acknowledged writes in about one seed of 25, with one disk gone and the write on a sound one. Scripts then found two more ways.
 
 **Cause.** Only the others' records [refuted its memento](L3-replaced-machine.md), and three things name its life again before it has caught up. Each may be all that happens:

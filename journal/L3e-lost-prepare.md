@@ -1,5 +1,7 @@
 # L3e: A prepare that only the witness got gave the proof back
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A witness knew of a machine's successor only by a promise. The old machine was put back, and the third proposed a bootstrap with both. The prepare to the old machine was lost, and the proposer stopped.
 The other two went on without it, and a write that it had acknowledged was gone for good.
 

@@ -1,5 +1,7 @@
 # L3f: A bootstrap counted on a promise that was on no disk
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In two ways, each of which ended in a lost write after a true `trust-disks`. A member's disk hung just as it promised, and the proposer's entry then outranked what the other two went on to write.
 And in a move, a hung voter and a newcomer made up a majority, after which the old voters' disks showed nothing of the newcomer's vote.
 

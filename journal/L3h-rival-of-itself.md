@@ -1,5 +1,7 @@
 # L3h: a machine that only rebooted could lose a true proof
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it shows.** A witness promises two bootstraps, and stops each time before it runs Raft. A second machine reboots between them, and then votes. The third goes away, and the second stops just as it
 bootstraps with the witness. Both disks are proven, but the shard waits for the third machine. Nothing is lost.
 

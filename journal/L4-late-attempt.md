@@ -1,5 +1,7 @@
 # L4: an old attempt ran after its id was forgotten
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A client sent a write to a paused node, repeated it at another, and got its answer. The node woke half an hour later, read its socket
 and ran the write again: an `INCR` counted twice, and a strong `SET` undid a later one.
 

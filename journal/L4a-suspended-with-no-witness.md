@@ -1,5 +1,7 @@
 # L4a: a suspension that nobody witnessed
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A virtual machine is suspended with its clocks, with a write in its socket that the client then repeats elsewhere. Its peers are all restarted meanwhile. Resumed after the id is forgotten, it ran the write again.
 
 **Cause.** [The fix of L4](L4-late-attempt.md) needs a witness: a clock of the machine's own, or a peer's process that heard it before. Here there was none.

@@ -1,5 +1,7 @@
 # L4b: a last repeat met several delays in a row
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In a script, a repeat waited 115 s in a frozen node's socket and then 115 s in a frame. An id outlasted its fifteen minutes by three, so a `DECR` counted twice.
 
 **Cause.** [L4](L4-late-attempt.md) bounded each place at two minutes, and kept ids long enough for one of them.

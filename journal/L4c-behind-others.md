@@ -1,5 +1,7 @@
 # L4c: a write waited behind others on its connection
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In a test of the server, a write with an id was started however long the commands before it had taken. In a cut each bare command can take two seconds,
 so a thousand of them would hold it for longer than its id lasts, while the client repeats it elsewhere.
 

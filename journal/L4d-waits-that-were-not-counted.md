@@ -1,5 +1,7 @@
 # L4d: four waits of an attempt were not counted
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** An attack on [L4b](L4b-several-delays.md) and [L4c](L4c-behind-others.md), by reading. Each has a test that fails without its fix; only the first goes as far as a count that is wrong.
 
 | an attempt waited | cause | fix | test, and mutant |

@@ -1,5 +1,7 @@
 # L4e: a process that had yet to hear a node passed for its witness
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** An attack on [L4a](L4a-suspended-with-no-witness.md), in the simulator. A suspended machine woke with an old attempt, beside peers that had just restarted, and heard them a second before they heard it.
 It forwarded the attempt in between, and the stock went down twice.
 

@@ -1,5 +1,7 @@
 # L4f: a repeat waited between two of its pieces
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** [L4b](L4b-several-delays.md) had left it by reasoning, and a script then showed it. Every machine stood still while the leader was proposing a large repeat in pieces. Its id was forgotten with the last piece, and it overwrote a later write.
 
 **Cause.** A command that had begun to go in pieces could not be dropped, however long it waited.

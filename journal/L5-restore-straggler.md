@@ -1,5 +1,7 @@
 # L5: a restore succeeded while a node lacked the data
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A node was cut off during a restore, which reported success. That node then denied every restored key, and just after the heal a strong `SET NX` there overwrote restored holds.
 
 **Cause.** The restore waited for one replica of each shard in each region. But clients come with no tokens and the agreed state has no restored key, so nothing else keeps a replica that lags from answering.

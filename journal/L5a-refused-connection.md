@@ -1,5 +1,7 @@
 # L5a: a restore took a firewall for a stopped node
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** By reading, and then in a test: a restore succeeded without waiting for a node whose address refused connections.
 A firewall that cuts off a running node can do just that, and the node would then deny restored keys as in [L5](L5-restore-straggler.md).
 

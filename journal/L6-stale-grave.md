@@ -1,5 +1,7 @@
 # L6: A stale grave dropped a live value
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Half a minute after a recovery, one region gave nil for a key that the others had, and went on doing so.
 
 **Cause.** The queue of graves outlived the table that they were dug for: one that a copy replaced, or the second table of a copy that was given up. The deletion was lost

@@ -1,5 +1,7 @@
 # L7: A restored region brought deleted data back
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A count of 100 was deleted. A region was restored from before that, and cut off before its copy began. After the heal a strong `INCR` had made the count 101 everywhere.
 Likewise a wiped region that was cut off during its copy resumed, and answered eventual reads from an empty table.
 

@@ -1,5 +1,7 @@
 # L7a: A merge that was given up could lead to one that keeps deleted data
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Found by reading, and shown on the state machine alone. No run of a cluster has met it.
 
 **Cause.** A table that lacks tombstones which the source has collected, or that holds what was given up, may only be replaced, and never merged into. A copy that began in the middle of a merge

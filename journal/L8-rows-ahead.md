@@ -1,5 +1,7 @@
 # L8: A write that came in a copy stayed in one region
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** A copy was continued from a later checkpoint, and its source then lost its disks. For good, the copying region showed a write for which the other two gave nil.
 
 **Cause.** A continued copy has rows from beyond the point that its streams have reached. The region answered the source's question by its streams alone.

@@ -1,5 +1,7 @@
 # L8a: A snapshot brought back a write that had come in a copy, and had been given up
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Found by reading, and then shown by scripts. `ap` had a write of `us`'s [only in the rows of a copy](L8-rows-ahead.md). Both lost their disks, `us` recovered, and the write's token got nil.
 `ap` then got its disks back. If they had not yet claimed the rows as strays, `ap` alone showed the write, for good. If they had, every region copied it.
 

@@ -1,5 +1,7 @@
 # L8b: Disks from the middle of a merge brought back a write that had been given up
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** [L8a](L8a-rows-given-up.md) left one case, and a script showed it. `ap` was merging the table of `us` straight into its own, and had a write from an epoch that its stream had yet to enter.
 Both lost their disks, `us` recovered, and the write's token got nil. `ap` got its disks back and claimed the rows as strays, and `us` then showed the write again.
 

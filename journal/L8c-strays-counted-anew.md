@@ -1,5 +1,7 @@
 # L8c: A snapshot's strays passed for others that had been claimed since
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Found by reading the fix of [L8a](L8a-rows-given-up.md), and shown by a script. `ap`'s snapshot had claimed a write that was then given up. On its new disks `ap` gave up a merge, and so claimed a stray again.
 When the snapshot came back, `ap` alone showed the write, for good.
 

@@ -1,5 +1,7 @@
 # L9: After two regions lost their disks, causal reads missed strong writes
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** Two regions were wiped while the third's copy of a shard was stopped. Reads then missed strong writes, even with their own tokens, until a strong request touched the key.
 
 **Cause.** The strong log's journal drops an outcome when two regions say that they have it. The sweep after a recovery trusted those words, though both regions had lost their disks.

@@ -1,5 +1,7 @@
 # L9a: A region vouched for a strong write that it lacked, which was then deleted
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** A shard was stopped in `ap` while the journal dropped a strong write. It came back, and while it was still copying a table it swept a later write and said so.
 Then `us` and `eu` lost their disks. The strong log still had the first write, but no region showed it. Once a tombstone had been collected, a strong read
 [took it for a deleted value](L21-strong-log-went-back.md) and removed it for good.

@@ -1,5 +1,7 @@
 # L9b: The fences on an old disk let a token miss a strong write
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** Found by reading the fix of [A7a](A7a-unswept-key.md), and shown by a script. A region had recovered without the publication of a strong write, and was cut off before it had swept that key.
 One of its machines then started on a disk from before a total loss, when clocks had been fast. It caught up with the regional log, and answered the write's token with nil.
 

@@ -1,5 +1,7 @@
 # T1: `fault hang` missed reused log files
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** With two of a region's three disks "hung", writes were still acknowledged and `status` named nothing.
 It happened only once a node had taken a few megabytes, so a test that hung a disk under load might hang nothing.
 

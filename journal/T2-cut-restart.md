@@ -1,5 +1,7 @@
 # T2: `verify --scenario all` failed, and no document said so
 
+**Found by** the review of 0b1e928.
+
 **How it showed.** `tidemark verify --scenario cut-restart` ended with "ap failed 7 of 7 CAUSAL requests after restart ap". CI did not run that scenario.
 
 **Cause.** The scenario rebooted a cut-off region and demanded service. Since 4dd9969 such a region refuses, on purpose: its disks cannot show

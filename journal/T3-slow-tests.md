@@ -1,5 +1,7 @@
 # T3: tests that could time out on a busy machine
 
+**Found by** the review of 0b1e928.
+
 | how it showed | cause | fix |
 | --- | --- | --- |
 | `internal/sim` took 8 to 17 minutes, on little more than one core | Few scripts called `t.Parallel` | `stageWith` does it for all of them. The package took 223 s on five busy cores. A script that measures the process's memory uses `stageAlone` |

@@ -1,5 +1,7 @@
 # T4: allowances that could hide a violation
 
+**Found by** the review of 0b1e928.
+
 Each was found by reading the tests. None was seen to hide a bug.
 
 | allowance | now |

@@ -1,5 +1,7 @@
 # T5: tests that the fixes eased, read again
 
+**Found by** the review of 0b1e928.
+
 Every change since 0b1e928 that took a line out of a test, the simulator's oracle or the checker was read by someone who had not made it, up to 376e02e.
 So were the changes to the tests that first showed the bugs. The old form of each changed script was also run on the new code, but for the storms, the seeds and the very large ones.
 
