@@ -38,6 +38,15 @@ func main() {
 	// -strict-eventual also demands that an eventual write passes its token on to its readers; what that finds was not
 	// measured. It is off because the brief promises only that an eventual read returns what was written. Turn it on after
 	// a change to how eventual writes are stamped. It has no journal entry.
+	flag.BoolVar(&strictEventual, "strict-eventual", false, "a reader of an EVENTUAL write inherits the token that it was sent with")
+	flag.IntVar(&r.load, "load", 1000, "requests a second from tidemark bench, beside the recorded ones")
+	nodes := flag.Int("nodes", 0, "in each region (default 3, or what the scenario needs)")
+	flag.IntVar(&all.port, "port", 23000, "the first of the cluster's 1000 ports")
+	rtt := flag.String("rtt", "", "round trips between the regions, in ms (default 40,60,80)")
+	backlog := flag.String("backlog-kib", "", "passed to tidemark dev; a small one makes every cut end in a copy of the shards")
+	flag.StringVar(&all.out, "out", os.TempDir(), "where each run makes its folder")
+	// -keep leaves the evidence of a run that passed; there is no gain to measure. It is off because the nodes' data fills
+	// the disk. Turn it on when working on a scenario. It has no journal entry.
 	keep := flag.Bool("keep", false, "keep the run's folder after a PASS too, and the nodes' data")
 	recheck := flag.String("recheck", "", "check this history file and run nothing")
 	flag.IntVar(&all.together, "j", 8, "with all: clusters at a time")
