@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quayside/tidemark/client"
@@ -90,6 +91,31 @@ func TestASessionThatCannotHoldItsTokensRefusesEveryCall(t *testing.T) {
 	}
 	if requests := r.take(); len(requests) > 0 {
 		t.Errorf("%d requests were served", len(requests))
+	}
+}
+
+// A queue's consumer merges each message's token, and in a cut each of its strong calls then fails.
+func TestTokensDoNotPileUpOverCallsThatFail(t *testing.T) {
+	const messages = 1100
+	var healed atomic.Bool
+	r := startRegion(t, func(_ int, call server.Call) {
+		if healed.Load() {
+			call.Done(command.Response{Reply: []byte("+OK\r\n"), Past: call.Request.Past})
+		} else {
+			call.Done(command.Response{Error: command.Errorf(command.Invalid, "refused")})
+		}
+	})
+	session := r.dial(t).Session()
+	for index := range hlc.Timestamp(messages) {
+		session.Merge(tokenOf(hlc.Vector{index + 1}))
+		if err := session.Set(t.Context(), client.Strong, "key", "v"); !errors.Is(err, client.ErrInvalid) {
+			t.Fatalf("call %d gave %v", index, err)
+		}
+	}
+	healed.Store(true)
+	err := session.Set(t.Context(), client.Strong, "key", "v")
+	if past, _ := signer.Parse([]byte(session.Token())); err != nil || past.Vector != (hlc.Vector{messages}) {
+		t.Errorf("afterwards a write gave %v and %.200s", err, session.Token())
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,7 @@ func TestTheExamples(t *testing.T) {
 	t.Run("nothing is oversold", s.testNothingIsOversold)
 	t.Run("a repeated order takes stock once", s.testARepeatedOrder)
 	t.Run("a cut", s.testACut)
+	t.Run("what is added during a checkout stays", s.testWhatIsAddedDuringACheckoutStays)
 }
 
 // Each request comes sooner than the write before it can cross between regions.
@@ -120,6 +122,27 @@ func (s shop) testACut(t *testing.T) {
 	check(t, s.cluster.Fault(t.Context(), "heal"))
 	ada.insist(s.us + "/orders/1")
 	s.expectStock(t, "vase", "4")
+}
+
+// A lagging region draws out the checkout, and the test waits until it has read the cart.
+func (s shop) testWhatIsAddedDuringACheckoutStays(t *testing.T) {
+	s.setStock(t, "bowl", "5")
+	ada := newBrowser(t)
+	ada.expect("POST", s.us+"/cart/bowl", `200 {"bowl":1}`)
+	address, _ := url.Parse(s.us)
+	cookies := ada.Jar.Cookies(address)
+	name := cookies[slices.IndexFunc(cookies, func(c *http.Cookie) bool { return c.Name == "shopper" })].Value
+	check(t, s.cluster.Fault(t.Context(), "lag", "us-1", "300ms"))
+	var checkout sync.WaitGroup
+	checkout.Go(func() { ada.insist(s.us + "/orders/1") })
+	for begun, deadline := false, time.Now().Add(time.Minute); !begun && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		_, begun, _ = s.store.Get(t.Context(), client.Eventual, "hold:"+name+":1")
+	}
+	ada.expect("POST", s.us+"/cart/bowl", "200 ")
+	checkout.Wait()
+	check(t, s.cluster.Fault(t.Context(), "heal"))
+	ada.expect("GET", s.us+"/cart", `200 {"bowl":1}`)
+	s.expectStock(t, "bowl", "4")
 }
 
 func (s shop) setStock(t *testing.T, item, count string) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/quayside/tidemark/client"
@@ -29,30 +29,33 @@ type order struct {
 	State string           `json:"state"` // "pending", then "placed" or "sold out"
 	Items map[string]int64 `json:"items"`
 	Begun time.Time        `json:"begun"`
+	Lines []string         `json:"lines"` // of the cart
 }
 
 // Carts are causal, so they work in a region that is cut off.
-func (s shopper) showCart(r *http.Request) (any, error) { return s.cart(r.Context()) }
-
-func (s shopper) addToCart(r *http.Request) (any, error) {
-	if _, err := s.session.HIncrBy(r.Context(), client.Causal, "cart:"+s.name, r.PathValue("item"), 1); err != nil {
-		return nil, err
-	}
-	return s.cart(r.Context())
+func (s shopper) showCart(r *http.Request) (any, error) {
+	items, _, err := s.cart(r.Context())
+	return items, err
 }
 
-func (s shopper) cart(ctx context.Context) (map[string]int64, error) {
-	lines, err := s.session.HGetAll(ctx, client.Causal, "cart:"+s.name)
-	if err != nil {
+// Each addition is a line of its own, with the item for its value. An order can then remove just
+// the lines that it bought, however often it is repeated, and spare any that were added meanwhile.
+func (s shopper) addToCart(r *http.Request) (any, error) {
+	if _, err := s.session.HSet(r.Context(), client.Causal, "cart:"+s.name, map[string]string{rand.Text(): r.PathValue("item")}); err != nil {
 		return nil, err
 	}
-	items := make(map[string]int64)
-	for item, quantity := range lines {
-		if items[item], err = strconv.ParseInt(quantity, 10, 64); err != nil {
-			return nil, err
-		}
+	return s.showCart(r)
+}
+
+// cart returns how many of each item the cart has, and the names of its lines.
+func (s shopper) cart(ctx context.Context) (items map[string]int64, lines []string, err error) {
+	all, err := s.session.HGetAll(ctx, client.Causal, "cart:"+s.name)
+	items = make(map[string]int64)
+	for line, item := range all {
+		items[item]++
+		lines = append(lines, line)
 	}
-	return items, nil
+	return items, lines, err
 }
 
 // checkOut is strong. No transaction spans its keys, so each step is safe to
@@ -70,8 +73,7 @@ func (s shopper) checkOut(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if o.State == "placed" {
-		bought := slices.Collect(maps.Keys(o.Items))
-		if _, err := s.once("empty", key).HDel(ctx, client.Causal, "cart:"+s.name, bought...); err != nil {
+		if _, err := s.session.HDel(ctx, client.Causal, "cart:"+s.name, o.Lines...); err != nil {
 			return nil, err
 		}
 	}
@@ -80,12 +82,12 @@ func (s shopper) checkOut(r *http.Request) (any, error) {
 
 // begin records the cart as a pending order, unless there is an order already, and returns the one that stands.
 func (s shopper) begin(ctx context.Context, key string) (o order, err error) {
-	items, err := s.cart(ctx)
+	items, lines, err := s.cart(ctx)
 	if err != nil {
 		return o, err
 	}
 	if len(items) > 0 {
-		fresh := order{State: "pending", Items: items, Begun: time.Now()}
+		fresh := order{State: "pending", Items: items, Begun: time.Now(), Lines: lines}
 		if first, err := s.session.SetIfAbsent(ctx, key, fresh.encode()); first || err != nil {
 			return fresh, err
 		}

@@ -23,10 +23,11 @@ const server = createServer(async (request, response) => {
   try {
     const item = request.method === "POST" && request.url.match("^/cart/(.+)")?.[1];
     // ioredis sends a command again after it reconnects, which ONCE makes safe.
-    if (item) await causal("ONCE", randomUUID(), "HINCRBY", `cart:${shopper}`, decodeURIComponent(item), 1);
+    // Each addition is a line of its own, so that a checkout removes only those that it bought.
+    if (item) await causal("ONCE", randomUUID(), "HSET", `cart:${shopper}`, randomUUID(), decodeURIComponent(item));
     const lines = await causal("HGETALL", `cart:${shopper}`);
-    body = {};
-    for (let index = 0; index < lines.length; index += 2) body[lines[index]] = Number(lines[index + 1]);
+    body = Object.create(null);
+    for (let index = 1; index < lines.length; index += 2) body[lines[index]] = (body[lines[index]] ?? 0) + 1;
   } catch (error) {
     token = error.message.match(/; token=([\w-]+)$/)?.[1] ?? token; // an error that tells of a key has one too
     const badToken = error.message.startsWith("BADTOKEN");

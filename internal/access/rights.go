@@ -59,7 +59,7 @@ func (r *Rights) Check(operation command.Operation, key []byte) *command.Error {
 	switch {
 	case operation.Writes() && !r.Write.Cover(key):
 		return command.Errorf(command.NoPermission, "this user may not write the key %.64q", key)
-	case reveals(operation) && !r.Read.Cover(key):
+	case operation.Reveals() && !r.Read.Cover(key):
 		return command.Errorf(command.NoPermission, "this user may not read the key %.64q", key)
 	}
 	return nil
@@ -83,13 +83,4 @@ func (r *Rights) CheckAdmin() *command.Error {
 		return command.Errorf(command.NoPermission, "this user lacks the admin right")
 	}
 	return nil
-}
-
-// reveals reports whether an operation's reply can tell more than whether something existed.
-func reveals(operation command.Operation) bool {
-	switch operation {
-	case command.Set, command.SetIfAbsent, command.SetIfPresent, command.Delete, command.HashSet, command.HashDelete, command.ThreadAdd:
-		return false
-	}
-	return true
 }

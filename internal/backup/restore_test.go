@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/backup/service"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -62,5 +63,27 @@ func TestARestoreWaitsForANodeThatRefusesConnections(t *testing.T) {
 	}
 	if err := cluster.awaitEveryCopy(t.Context(), hlc.Vector{}); err != nil || !settled {
 		t.Errorf("the restore ended before the node had it all: %v", err)
+	}
+}
+
+// The region has closed its time over what it lost, so only its epoch shows that anything happened.
+func TestARestoreImportsAgainIfTheHomeRegionHasRecovered(t *testing.T) {
+	nodes := []topology.Node{{Name: "us", ClientAddress: "us"}, {Name: "eu", Region: 1, ClientAddress: "eu"}, {Name: "ap", Region: 2, ClientAddress: "ap"}}
+	layout := topology.New([...]string{"us", "eu", "ap"}, 1, nodes, 1)
+	for recoveries := range hlc.Timestamp(mostAttempts + 1) {
+		var marks hlc.Timestamp
+		cluster := Cluster{layout: *layout, Progress: func(string, ...any) {}}
+		cluster.Call = func(_ context.Context, _ string, words ...string) (resp.Value, error) {
+			var reply service.Message
+			if service.Verb(words[2]) == service.Mark {
+				marks++
+				reply.Data, _ = json.Marshal([hlc.Regions]status.Lineage{1: {Epoch: 1 + min(marks, recoveries)}})
+			}
+			return resp.Value{Bytes: []byte(reply.Encode())}, nil
+		}
+		_, err := cluster.writeEverywhere(t.Context(), "", nil, hlc.Vector{}, []lineages{{1: {1: {Epoch: 1}}}})
+		if gaveUp := err != nil; marks != min(recoveries+1, mostAttempts) || gaveUp != (recoveries == mostAttempts) {
+			t.Errorf("with %d recoveries it made %d attempts, and gave %v", recoveries, marks, err)
+		}
 	}
 }

@@ -59,6 +59,11 @@ func (o Operation) Writes() bool { return o >= Set && o != Scan }
 // Replaces reports whether an unconditional write is meant to do away with what was there, and not to add to it.
 func (o Operation) Replaces() bool { return o == Set || o == Delete || o == HashSet || o == HashDelete }
 
+// Reveals reports whether the operation's reply can tell more than whether something existed.
+func (o Operation) Reveals() bool {
+	return !o.Replaces() && o != SetIfAbsent && o != SetIfPresent && o != ThreadAdd
+}
+
 // Conditional reports whether the operation is judged on the agreed state, and
 // so exists only at the strong level.
 func (o Operation) Conditional() bool { return SetIfAbsent <= o && o <= IncrementBounded }

@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/disk"
 	"github.com/quayside/tidemark/internal/disk/memory"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/once"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/transfer"
 	"github.com/quayside/tidemark/internal/wire"
@@ -310,7 +311,7 @@ func keepTheLaterUseOfAnID(t *testing.T, prepare func(*Machine)) {
 	late.Apply(batch)
 	late.Apply(Cover(0, late.Closed()))
 	for _, m := range []*Machine{origin, late} {
-		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, []byte("a"))); !bytes.HasSuffix(row, []byte(":2\r\n")) {
+		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, []byte("a"))); !bytes.HasSuffix(row, once.Keep([]byte("a"), []byte(":2\r\n"), true)) {
 			t.Errorf("region %d holds %q", m.region, row)
 		}
 	}

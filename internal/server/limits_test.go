@@ -126,6 +126,24 @@ func TestStrongReadsStillRunTogetherAfterADroppedReply(t *testing.T) {
 		slices.Repeat([]string{"STRONG - GET k", "[STRONG k…"}, strong)...)...)
 }
 
+func TestReadsThatWaitTheirTurnShareOneTimeout(t *testing.T) {
+	const stuck, timeout = 20, 300 * time.Millisecond
+	var granted atomic.Int64
+	client := start(t, Limits{ConnectionBytes: 3 << 20}, func(call Call) {
+		if string(call.Request.Key) != "stuck" {
+			serveLarge(call)
+			return
+		}
+		granted.Add(int64(call.Request.Timeout))
+		time.AfterFunc(call.Request.Timeout, func() { call.Done(command.Response{Error: command.Errorf(command.Behind, "in a cut")}) })
+	}).dial()
+	client.script(append(slices.Repeat([]string{"CAUSAL - GET large", "[" + largeValue + " …"}, 4),
+		slices.Repeat([]string{"CAUSAL - TIMEOUT 300 GET stuck", "(error) …"}, stuck)...)...)
+	if waited := time.Duration(granted.Load()); waited > timeout {
+		t.Errorf("%d reads with a timeout of %v were let wait for %v, one after another", stuck, timeout, waited)
+	}
+}
+
 func TestAClientThatNeverReadsIsDisconnected(t *testing.T) {
 	h := start(t, Limits{Stall: 200 * time.Millisecond}, serveLarge)
 	client := h.dial()

@@ -10,7 +10,34 @@ var (
 	errStalledRead  = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
 	errStalledWrite = command.Errorf(command.Unknown, "this node stalled during the write, perhaps on its disk; retry at another with the same ONCE id")
 	errOutwaited    = command.Errorf(command.Overloaded, "the write waited too long behind others on its connection; retry it")
+	errReadOverdue  = command.Errorf(command.Overloaded, "the read's time ran out behind large replies on its connection; retry it, or pipeline fewer of those")
 )
+
+// repeatGrace is the least time that a dropped read gets at its turn. That comes only as the client takes
+// the replies before it, and a client that is slow to do so should not get errors for it.
+const repeatGrace = time.Second
+
+// timeRepeat cuts a dropped read's timeout to what is left of it, and reports whether there is any. Such reads run one
+// at a time, so once a call has failed, those that it held up get no grace, or their waits would add up. The mutex is held.
+func (c *call) timeRepeat() (inTime bool) {
+	p := c.pipeline
+	left := c.request.Timeout - (time.Since(p.server.started) - c.readAt)
+	if p.failedAt <= c.readAt {
+		left = max(left, min(c.request.Timeout, repeatGrace))
+	}
+	c.request.Timeout = max(left, 0)
+	return left > 0
+}
+
+// answerAtOnce returns the response to a read that has no time to wait for anything.
+func (c *call) answerAtOnce() command.Response {
+	if !c.request.Several {
+		if response, answered := c.pipeline.server.config.Backend.Glance(&c.request, nil); answered {
+			return response
+		}
+	}
+	return command.Response{Error: errReadOverdue}
+}
 
 // outwaited reports whether a write with an id has no time left, and otherwise cuts its timeout to what there is.
 // It may have been repeated and answered elsewhere meanwhile, and must not start once that id could be forgotten.

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/reactor"
@@ -45,6 +46,8 @@ type pipeline struct {
 	writing    bool
 	aborted    bool
 	orphans    int // calls that the backend still has after close
+	// failedAt is when the backend last failed a call, on the server's clock.
+	failedAt time.Duration
 	// session belongs to the bare command that is running, if there is one,
 	// and otherwise to the reading goroutine.
 	session     command.Past
@@ -276,6 +279,9 @@ func (c *call) mayWaitItsTurn() bool {
 // conclude gives a running call its response. The mutex is held.
 func (p *pipeline) conclude(c *call, response command.Response) {
 	c.response, c.progress = response, finished
+	if !response.HasPast() {
+		p.failedAt = time.Since(p.server.started)
+	}
 	if !c.prefixed {
 		if response.HasPast() {
 			p.session = response.Past
@@ -314,9 +320,14 @@ func (p *pipeline) repeatHead() {
 	c := p.head
 	c.progress = running
 	p.crowded.Store(false)
+	inTime := c.timeRepeat()
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
-	p.server.config.Backend.Serve(c.appendTo(nil))
+	if inTime {
+		p.server.config.Backend.Serve(c.appendTo(nil))
+	} else {
+		c.done(c.answerAtOnce())
+	}
 }
 
 // sendFinished sends the finished calls that head the queue. If they are large, or the client

@@ -43,19 +43,26 @@ type refusals struct {
 	askedForData  bool
 }
 
-// noteFailure records that a local command was refused.
-func (c *connection) noteFailure(name string) {
-	switch name {
+// noteFailure records that a command was refused. The reason makes no difference, since the client has yet to read it.
+func (c *connection) noteFailure(words [][]byte) {
+	words = withoutPrefix(words)
+	switch keyword(words[0]) {
 	case "CONSISTENCY", "SESSION":
 		c.refusals.settingRefused = true
-	case "SELECT":
-		c.refusals.identityRefused = true
-		c.refusals.otherDatabase = c.refusals.otherDatabase || !c.refusals.askedForData
+	case "RESET":
+		c.refusals.settingRefused = true
+		fallthrough
 	case "AUTH", "HELLO":
 		// Only a user who stays logged in could be mistaken for the one that was asked for.
 		if c.user != nil && c.policy.Users != nil {
 			c.refusals.identityRefused = true
 		}
+	case "SELECT":
+		if len(words) == 2 && string(words[1]) == "0" {
+			return // the connection has that database anyway
+		}
+		c.refusals.identityRefused = true
+		c.refusals.otherDatabase = c.refusals.otherDatabase || !c.refusals.askedForData
 	}
 }
 

@@ -41,13 +41,18 @@ func TestNothingInATransactionIsApplied(t *testing.T) {
 			"SET n " + strings.Repeat("v", 5<<20), "(error) ERR command is too large…",
 			"DEL n", refused,
 			ending, reply,
+		}
+		after := []string{
 			"INCR free", "CAUSAL free…",
 			"EXEC", "(error) ERR EXEC without MULTI",
 			"DISCARD", "(error) ERR DISCARD without MULTI",
 			"INCR free", "CAUSAL free…",
 		}
-		h.dial().script(steps...)
-		h.dial().converse(steps...)
+		// The refused CONSISTENCY holds back bare commands for the rest of its pipeline, so those go in the next.
+		pipelining := h.dial()
+		pipelining.script(append(steps, "CAUSAL - INCR free", "[CAUSAL free…")...)
+		pipelining.script(after...)
+		h.dial().converse(append(steps, after...)...)
 	}
 }
 
@@ -90,6 +95,19 @@ func TestCommandsPipelinedBehindARefusedSettingAreRefused(t *testing.T) {
 		shop.script(login, "(error) WRONGPASS…", "GET cart:1", refused, "CAUSAL - DEL cart:1", refused)
 		shop.converse("GET cart:1", "CAUSAL cart:1…")
 	}
+}
+
+func TestASettingCountsAsRefusedWhateverTheReason(t *testing.T) {
+	const refused = "(error) ERR not run…"
+	g := startGuarded(t, Limits{})
+	login := "AUTH shop " + g.passwords["shop"]
+	for _, setting := range []string{"CONSISTENCY STRONG", "SESSION -", "SELECT 1", "RESET"} {
+		g.dial().script(setting, "(error) NOAUTH…", login, "OK", "GET cart:1", refused)
+		g.dialAs("shop").script("MULTI", "OK", setting, "(error) ERR…", "DISCARD", "OK", "GET cart:1", refused)
+		g.dialAs("shop").script("CAUSAL - "+setting, "(error) ERR…", "GET cart:1", refused)
+	}
+	g.dialAs("shop").script("MULTI", "OK", "AUTH default "+g.passwords["default"], "(error) ERR…", "DISCARD", "OK", "DEL cart:1", refused)
+	g.dial().script("SELECT 0", "(error) NOAUTH…", login, "OK", "GET cart:1", "CAUSAL cart:1…")
 }
 
 // ioredis, given another database, only logs the refusal and goes on to use database 0.

@@ -17,6 +17,7 @@ func (c *connection) execute(words [][]byte) {
 	c.followPolicy()
 	if c.refusals.transaction != noTransaction {
 		if err := c.executeInTransaction(words); err != nil {
+			c.noteFailure(words)
 			c.fail(err)
 		}
 		return
@@ -30,13 +31,11 @@ func (c *connection) execute(words [][]byte) {
 		err = c.startPrefixed(level, words)
 	} else if local := localByName[string(name)]; local != nil {
 		err = c.runLocal(local, words)
-		if err != nil {
-			c.noteFailure(local.name)
-		}
 	} else {
 		err = c.startBare(words)
 	}
 	if err != nil {
+		c.noteFailure(words)
 		c.noteRefusedMulti(words)
 		c.fail(err)
 	}

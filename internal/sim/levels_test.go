@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/sim/world"
 )
 
@@ -119,6 +120,17 @@ func TestEventualWriteWaitsForItsTokenOnlyIfItReplaces(t *testing.T) {
 		s.settlesOn("GET n", "6")
 		s.settlesOn("XLEN thread", "1")
 		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+	})
+}
+
+// This is the last sentence of promise P29, which gave way to P8.
+func TestAnEventualSetWithATokenFromAcrossACutIsServed(t *testing.T) {
+	known.Bug(t, "A17", `gave "BEHIND"`)
+	stage(t, func(s scene) {
+		s.cutOff(ap)
+		writer := s.visit(us)
+		writer.gets(causal, "SET other a", "OK")
+		writer.handTo(ap).gets(eventual, "SET mine a", "OK")
 	})
 }
 

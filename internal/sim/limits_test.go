@@ -89,6 +89,34 @@ func TestScopeOfOnce(t *testing.T) {
 	})
 }
 
+func TestARepeatTellsNoValueToOneWhoMayNotRead(t *testing.T) {
+	stage(t, func(s scene) {
+		for _, level := range []command.Level{causal, strong} {
+			send := func(machine *world.Machine, id string, blind bool, words ...string) string {
+				request := parse(level, words...)
+				request.Once, request.Blind, request.Timeout = []byte(id), blind, 5*time.Second
+				response := machine.Call(&request)
+				if response.Error != nil {
+					return string(response.Error.Class)
+				}
+				return string(response.Reply)
+			}
+			count, note := fmt.Sprint("count-", level), fmt.Sprint("note-", level)
+			send(s.in(us)[0], "a", false, "INCRBY", count, "42")
+			send(s.in(us)[0], "b", false, "SET", note, "first")
+			send(s.in(us)[0], "c", false, "SET", note, "later")
+			for _, machine := range s.in(us) {
+				withheld := send(machine, "a", true, "DEL", count)
+				s.expect(strings.Contains(withheld, "NOPERM") && !strings.Contains(withheld, "42"), "one who may not read got %q", withheld)
+				s.expect(send(machine, "a", false, "DEL", count) == ":42\r\n", "a reader did not get the first reply")
+				s.expect(send(machine, "b", true, "SET", note, "first") == "+OK\r\n", "a harmless reply was withheld")
+			}
+			s.expect(send(s.in(us)[0], "d", false, "INCRBY", count, "0") == ":42\r\n", "a repeat took effect")
+			s.expect(send(s.in(us)[0], "", false, "GET", note) == "$5\r\nlater\r\n", "a repeat took effect")
+		}
+	})
+}
+
 func TestOnceLastsFifteenMinutes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates over half an hour")

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -79,5 +81,48 @@ func TestRestoreDoesNotSucceedWhileARunningNodeLacksIt(t *testing.T) {
 	must(t, target.Fault(t.Context(), "heal"))
 	if rivals.Wait(); taken.Load() > 0 {
 		t.Errorf("STRONG SET NX at %s took %d holds that were ann's", straggler.Name, taken.Load())
+	}
+}
+
+func TestARestoreOutlivesTheDisksThatItWroteTo(t *testing.T) {
+	source, folder := devtest.Start(t, dev.Options{NodesPerRegion: 1}), t.TempDir()
+	const holds = 50
+	for number := range holds {
+		patiently(t, members(t, source)[1].Address, "CAUSAL", "SET", fmt.Sprint("hold:", number), "ann")
+	}
+	tidemark(t, true, "Backed up", "backup", "--dir", source.Dir(), folder)
+	source.Stop()
+
+	target := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	nodes, err := target.Nodes()
+	must(t, err)
+	home := nodes[1]
+	cluster, err := backup.Open(t.Context(), members(t, target))
+	must(t, err)
+	var cut, loss sync.Once
+	var importing atomic.Bool
+	call := cluster.Call
+	cluster.Call = func(ctx context.Context, address string, words ...string) (resp.Value, error) {
+		switch verb := service.Verb(words[min(2, len(words)-1)]); {
+		case verb == service.Import:
+			cut.Do(func() { target.Fault(ctx, "cut", home.Region) })
+			importing.Store(true)
+		case verb == service.Settle && importing.Load():
+			loss.Do(func() {
+				if err := errors.Join(target.Fault(ctx, "crash", home.Name), os.RemoveAll(home.Data), target.Fault(ctx, "heal"), target.Fault(ctx, "start", home.Name)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		return call(ctx, address, words...)
+	}
+	_, err = cluster.Restore(t.Context(), folder)
+	must(t, err)
+	for _, node := range nodes {
+		for number := range holds {
+			if got := patiently(t, node.Addr, "CAUSAL", "GET", fmt.Sprint("hold:", number)); !strings.Contains(got, "ann") {
+				t.Fatalf("restore succeeded, but hold:%d is %q at %s", number, got, node.Name)
+			}
+		}
 	}
 }

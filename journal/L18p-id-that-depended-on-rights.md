@@ -1,0 +1,16 @@
+# L18p: A repeat took effect again after its user's rights had changed
+
+**Found by** two testers, of the clients and of the operator's tools, each on real processes.
+
+**How it showed.** A user who could only write sent a strong `XADD` and a `SET` with ids. The operator gave it the right to read, and reloaded. The repeats added a second entry, and undid a later `SET`.
+With no reload, `DEL a b` and then `DEL a` under one id deleted `a` twice, if the user could not read `b`.
+
+**Cause.** A repeat gets the first reply, whatever its command. So that a user who may not read could not learn a count that way, the server gave such a user's ids another name. The name thus depended on the rights at each attempt.
+
+**Fix.** An id has one name, whoever sends it. The ledger marks a reply that tells of a value, and a request says whether its user may read. Where both apply, the repeat does nothing and gets `NOPERM`.
+
+**Tests.** `TestAnIDIsTheSameWhateverItsUserMayRead` and `TestARepeatTellsNoValueToOneWhoMayNotRead`, with the mutants `one-id` and `blind-repeat`.
+They replace `TestOneWhoMayNotReadCannotRepeatAnothersID` and `TestNobodyCanSendAnothersPrivateID`, which demanded the second name.
+
+**Cost.** A byte in each request with an id, in frames and logs, and a bit of each kept reply. Two users who may only write, and who pick the same id for the same key, now make one write, as two who may read always did.
+So one who may write a key, and can guess another's id, can take that id first.
