@@ -10,4 +10,4 @@
 
 **Tests.** `TestALogThatIsEmptiedWithItsReceiptLeavesNoHole`; the mutant is `emptied-without-receipt`. `TestAPowerCutWhileAStoreRecoversFromAnotherIsNotDamage` is for the fix's own danger.
 
-**Cost.** None. What is left is [L2f](L2f-log-and-receipt-removed.md).
+**Cost.** None. What was left is [L2f](L2f-log-and-receipt-removed.md).

@@ -31,6 +31,22 @@ func TestStatusSaysThatAShardWaitsForDamagedData(t *testing.T) {
 	await(t, m.clients["us-1"], "STRONG - GET stock", "5")
 }
 
+// The write is in no table yet, and so only in the logs that are removed.
+func TestANodeMissesLogsThatWereRemovedWithTheirReceipts(t *testing.T) {
+	m := foundMachines(t)
+	expect(t, m.clients["us-1"], "CAUSAL - SET cart teapot", "OK")
+	must(t, m.running["us-1"].Process.Kill())
+	m.running["us-1"].Wait()
+	store := filepath.Join(m.folder("us-1"), "stores", "log")
+	logs, _ := filepath.Glob(filepath.Join(store, "*.log"))
+	for _, log := range logs {
+		must(t, os.Remove(log))
+		must(t, os.Remove(filepath.Join(store, "receipt."+strings.TrimSuffix(filepath.Base(log), ".log"))))
+	}
+	m.start("us-1")
+	awaitStatus(t, "--config", m.config, hasProblem("us-1 is running, but counts as absent because its data is damaged"))
+}
+
 func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
 	m := foundMachines(t)
 	m.stop("us-1")

@@ -40,5 +40,9 @@ func (s *Store) ingest(batch *disk.Batch) error {
 	if err = errors.Join(err, table.Close()); err != nil {
 		return err
 	}
-	return s.db.Ingest(context.Background(), []string{path})
+	if err := s.db.Ingest(context.Background(), []string{path}); err != nil {
+		return err
+	}
+	s.justIngested = true
+	return s.receipts.saveInventoryBeside(path)
 }

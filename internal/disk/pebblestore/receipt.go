@@ -1,12 +1,14 @@
 package pebblestore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -23,20 +25,22 @@ import (
 //
 // So each of these files has a receipt beside it, which is renewed at each sync, for as much of it as is known to be on the disk.
 // A receipt never comes before its file or outlasts it, whenever the power fails. If one is itself missing or torn,
-// the file's own records are all that there is to go by (records.go).
+// the file's own records are left to go by (records.go), and what other receipts say of it (inventory.go).
 //
 // A log's receipt is synced only when the log is closed, or every commit would take two syncs. So after a loss of power
 // it may not cover the last seconds. Harm to those is found if a sound record is found after it.
 // Otherwise it makes the store go back, with no hole, as a restored disk does.
 //
 // Nor is it damage if a log that is still open lacks its very end, which is how a folder comes out that is copied file by file
-// while it is in use. Provided that no sound record follows the first bad one, that store too has only gone back.
+// while it is in use. Provided that no sound record follows the first bad one, and the manifest is not from after that end, that store too has only gone back.
 const (
 	manifestPrefix = "MANIFEST-"
 	logSuffix      = ".log"
 	receiptPrefix  = "receipt."
 	endBytes       = 16
-	receiptBytes   = 8 + 4 + endBytes + 1 + 4 // the fields of a receipt, whether the file may lack its end, and a checksum of those
+	wholeFile      = math.MaxInt64
+	// A saved receipt has its fields, whether the file may lack its end, and a count of extents. Those follow, and then a checksum of all.
+	headBytes = 8 + 4 + endBytes + 1 + 4
 )
 
 type receipt struct {
@@ -64,16 +68,46 @@ func (r receipt) lacksEndOf(written receipt) bool {
 	return r.length < written.length || differing > mostFlips
 }
 
-func (r receipt) save(file vfs.File, mayLackEnd bool) error {
+func (r receipt) save(file vfs.File, mayLackEnd bool, others inventory) error {
 	encoded := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, r.length), r.checksum)
 	if encoded = append(append(encoded, r.end[:]...), 0); mayLackEnd {
 		encoded[len(encoded)-1] = 1
 	}
+	encoded = others.appendTo(binary.LittleEndian.AppendUint32(encoded, uint32(1+len(others.logs))))
 	_, err := file.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0)
 	return err
 }
 
-type receiptFS struct{ vfs.FS }
+type savedReceipt struct {
+	receipt
+	mayLackEnd bool
+	others     inventory
+}
+
+// load returns the zero receipt, which asks for nothing, if the file is missing or torn. It ignores what a longer receipt has left at the end.
+func (r receiptFS) load(path string) (_ savedReceipt, sound bool, _ error) {
+	var content bytes.Buffer
+	if err := r.read(path, wholeFile, &content); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return savedReceipt{}, false, err
+	}
+	saved := content.Bytes()
+	if len(saved) < headBytes {
+		return savedReceipt{}, false, nil
+	}
+	end := headBytes + extentBytes*int(binary.LittleEndian.Uint32(saved[headBytes-4:]))
+	if end == headBytes || len(saved) < end+4 || crc32.ChecksumIEEE(saved[:end]) != binary.LittleEndian.Uint32(saved[end:]) {
+		return savedReceipt{}, false, nil
+	}
+	own := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
+	return savedReceipt{own, saved[12+endBytes] == 1, decodeInventory(saved[headBytes:end])}, true, nil
+}
+
+// receiptFS keeps the receipts of the store in one folder.
+type receiptFS struct {
+	vfs.FS
+	folder string
+	stock  *stock
+}
 
 func (r receiptFS) isManifest(path string) bool {
 	return strings.HasPrefix(r.PathBase(path), manifestPrefix)
@@ -89,7 +123,9 @@ func (r receiptFS) receiptOf(path string) string {
 }
 
 func (r receiptFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !r.hasReceipt(name) {
+	if strings.HasPrefix(r.PathBase(name), manifestMarkerPrefix) {
+		return r.createMarker(name, category)
+	} else if !r.hasReceipt(name) {
 		return r.FS.Create(name, category)
 	}
 	return r.replace(name, name, category, func() (vfs.File, error) { return r.FS.Create(name, category) })
@@ -110,14 +146,18 @@ func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, ope
 	}
 	// This also keeps the marker of a new manifest from reaching the disk before the manifest's own name.
 	err = r.syncFolder(name)
-	opened := &receiptedFile{File: file, syncsReceipt: r.isManifest(name)}
+	opened := &receiptedFile{File: file, number: r.numberOf(name), isManifest: r.isManifest(name), stock: r.stockOf(name)}
+	if err == nil && !opened.isManifest {
+		opened.stock.noteSynced(extent{number: opened.number}, false)
+		err = r.saveInventoryBeside(name) // Pebble syncs the folder once more before it uses the log
+	}
 	if err == nil {
 		opened.receipt, err = r.FS.Create(r.receiptOf(name), category)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if err := opened.written.save(opened.receipt, !opened.syncsReceipt); err != nil {
+	if err := opened.written.save(opened.receipt, !opened.isManifest, opened.stock.take(opened.number)); err != nil {
 		return nil, errors.Join(err, file.Close(), opened.receipt.Close())
 	}
 	return opened, nil
@@ -133,6 +173,7 @@ func (r receiptFS) Remove(name string) error {
 }
 
 func (r receiptFS) removeReceipt(name string) error {
+	r.stockOf(name).forgetLog(r.numberOf(name))
 	if err := r.FS.Remove(r.receiptOf(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -160,19 +201,16 @@ func (r receiptFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 }
 
 func (r receiptFS) check(name string) error {
-	var encoded strings.Builder
-	if err := r.read(r.receiptOf(name), receiptBytes, &encoded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	saved, sound, err := r.load(r.receiptOf(name))
+	if err != nil {
 		return err
-	}
-	saved := []byte(encoded.String())
-	if len(saved) != receiptBytes || crc32.ChecksumIEEE(saved[:receiptBytes-4]) != binary.LittleEndian.Uint32(saved[receiptBytes-4:]) {
+	} else if !sound {
 		if r.isManifest(name) {
 			return r.checkEveryRecordIsSound(name)
 		}
 		return errors.Join(r.checkNoRecordIsStranded(name, 0), r.checkIsNewestOrClosed(name))
 	}
-	wanted := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
-	mayLackEnd, found := saved[12+endBytes] == 1, receipt{}
+	wanted, mayLackEnd, found := saved.receipt, saved.mayLackEnd, receipt{}
 	if err := r.read(name, wanted.length, &found); err != nil {
 		return err
 	} else if found != wanted && !(mayLackEnd && found.lacksEndOf(wanted)) {
@@ -194,15 +232,15 @@ func (r receiptFS) read(name string, mostBytes uint64, into io.Writer) error {
 	return err
 }
 
-// checkNothingIsMissing looks for the files whose absence Pebble would not notice.
-func (r receiptFS) checkNothingIsMissing(folder string) error {
-	names, err := r.List(folder)
+// checkNothingIsMissing looks for the files, and parts of files, whose absence Pebble would not notice.
+func (r receiptFS) checkNothingIsMissing() error {
+	names, err := r.List(r.folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	manifest, err := atomicfs.ReadMarker(r, folder, "manifest")
+	manifest, err := atomicfs.ReadMarker(r, r.folder, "manifest")
 	if err != nil {
 		return err
 	}
@@ -214,7 +252,7 @@ func (r receiptFS) checkNothingIsMissing(folder string) error {
 			return fmt.Errorf("%s is missing", of+logSuffix)
 		}
 	}
-	return nil
+	return r.checkInventories(names, manifest)
 }
 
 func (r receiptFS) Unwrap() vfs.FS { return r.FS }
@@ -222,9 +260,11 @@ func (r receiptFS) Unwrap() vfs.FS { return r.FS }
 // receiptedFile is written from its start, in order.
 type receiptedFile struct {
 	vfs.File
-	receipt      vfs.File
-	written      receipt
-	syncsReceipt bool // at each sync of the file, and not only when it is closed
+	number     uint64
+	isManifest bool
+	receipt    vfs.File
+	written    receipt
+	stock      *stock
 }
 
 func (f *receiptedFile) Write(content []byte) (int, error) {
@@ -232,14 +272,15 @@ func (f *receiptedFile) Write(content []byte) (int, error) {
 	return f.File.Write(content)
 }
 
-func (f *receiptedFile) Sync() error     { return f.renewAfter(f.File.Sync, f.syncsReceipt) }
-func (f *receiptedFile) SyncData() error { return f.renewAfter(f.File.SyncData, f.syncsReceipt) }
+func (f *receiptedFile) Sync() error     { return f.renewAfter(f.File.Sync, f.isManifest) }
+func (f *receiptedFile) SyncData() error { return f.renewAfter(f.File.SyncData, f.isManifest) }
 
 func (f *receiptedFile) renewAfter(syncFile func() error, durably bool) error {
 	if err := syncFile(); err != nil {
 		return err
 	}
-	if err := f.written.save(f.receipt, !durably); err != nil || !durably {
+	f.stock.noteSynced(extent{f.number, f.written.length, f.written.checksum}, f.isManifest)
+	if err := f.written.save(f.receipt, !durably, f.stock.take(f.number)); err != nil || !durably {
 		return err
 	}
 	return f.receipt.Sync()

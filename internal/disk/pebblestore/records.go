@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"math/bits"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
@@ -53,20 +51,13 @@ func examineChunk(rest []byte, logNumber uint32) (size int, sound, beginsRecord 
 	return size, binary.LittleEndian.Uint32(rest) == bits.RotateLeft32(checksum, -rotation)+addend, kind.beginsRecord
 }
 
-func (r receiptFS) numberOfLog(name string) (uint64, error) {
-	return strconv.ParseUint(strings.TrimSuffix(r.PathBase(name), logSuffix), 10, 64)
-}
-
 // checkNoRecordIsStranded fails if a record begins soundly after a chunk that is bad, since Pebble would drop it.
 // A store begins a record only when the one before is synced, so no crash leaves a log like that.
 //
 // Within the bytes that are known to have been synced it looks everywhere. Beyond them, a reused file has
 // clients' old values, which may be made to look like chunks. So there it looks only where a block or a header leads.
 func (r receiptFS) checkNoRecordIsStranded(name string, syncedBytes uint64) error {
-	logNumber, err := r.numberOfLog(name)
-	if err != nil {
-		return err
-	}
+	logNumber := r.numberOf(name)
 	file, err := r.FS.Open(name)
 	if err != nil {
 		return err
@@ -101,20 +92,14 @@ func (r receiptFS) checkNoRecordIsStranded(name string, syncedBytes uint64) erro
 // checkIsNewestOrClosed is for a log that has no receipt. Before Pebble begins a log, it ends the one before with a header
 // that has the next number, or else has no more need of it. It refuses a bad chunk in such a log, but does not miss that header.
 func (r receiptFS) checkIsNewestOrClosed(name string) error {
-	logNumber, err := r.numberOfLog(name)
-	if err != nil {
-		return err
-	}
+	logNumber := r.numberOf(name)
 	names, err := r.List(r.PathDir(name))
-	isLater := func(other string) bool {
-		number, err := r.numberOfLog(other)
-		return err == nil && strings.HasSuffix(other, logSuffix) && number > logNumber
-	}
+	isLater := func(other string) bool { return strings.HasSuffix(other, logSuffix) && r.numberOf(other) > logNumber }
 	if err != nil || !slices.ContainsFunc(names, isLater) {
 		return err
 	}
 	var content bytes.Buffer
-	if err := r.read(name, math.MaxInt64, &content); err != nil {
+	if err := r.read(name, wholeFile, &content); err != nil {
 		return err
 	}
 	for rest := range slices.Chunk(content.Bytes(), logBlockBytes) {
