@@ -25,4 +25,4 @@ large keys waited for up to a second, and some got `OVERLOADED`. With 200 connec
 
 **Cost.** A forwarded request carries its user's name. With several users, twice as many calls may wait for a ration and twice as much may be fetched at once.
 One user has about eight fetches of 1 MB under way, and not 64. Users still share one cache and one core, and a cluster without passwords has only one user.
-That one user's small keys still wait behind their own flood is known issue C10b.
+That one user's small keys still waited behind their own flood is [C10c](C10c-small-keys-behind-large.md).

@@ -171,11 +171,11 @@ func (r *Replica) putOff(c *Call, share share) bool {
 	return true
 }
 
-// mayLoad runs use, which asks for a key. Unless that is cached, the core must read it from the disk before
+// mayLoad runs use, which asks for a key. Unless that is cached or known to be light, the core must read it from the disk before
 // anyone knows its size. So the call waits as if it had the largest value, and pays for what it did have.
-func (r *Replica) mayLoad(c *Call, cached bool, use func()) {
+func (r *Replica) mayLoad(c *Call, loadsLittle bool, use func()) {
 	share := r.Rations.of(c.Request, evaluate.LoadCost(command.MaxValueBytes))
-	if !cached && r.putOff(c, share) {
+	if !loadsLittle && r.putOff(c, share) {
 		return
 	}
 	before := r.Cache.Loaded()
