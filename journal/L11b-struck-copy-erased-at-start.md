@@ -10,6 +10,8 @@ and the core then erased whatever that map did not give it. The simulator starte
 **Fix.** If the map that a node starts with says that it was struck, and the one in its store does not, the erasure waits until the stores have been copied.
 A simulated disk now keeps a map beside its stores, as a data folder does.
 
-**Test.** A third case of `TestAStruckCopyIsSetAsideBeforeItIsGivenUp`; the mutant is `struck-at-start`.
+**Test.** A third case of `TestAStruckCopyIsSetAsideBeforeItIsGivenUp`.
+
+The map no longer says who was struck: [no copy is erased](L1m-map-given-up.md) until its own log lets it go.
 
 **Cost.** None.

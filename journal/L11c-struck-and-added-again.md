@@ -9,6 +9,8 @@ It then [started with its peers' map](L11b-struck-copy-erased-at-start.md), eras
 
 **Fix.** `add` keeps that note.
 
-**Test.** `TestAStruckMachineThatIsRemovedAndAddedAgainSetsItsCopyAside`; the mutant is `struck-added-again`.
+**Test.** `TestAStruckMachineThatIsRemovedAndAddedAgainSetsItsCopyAside`.
+
+The map no longer has that note: [no copy is erased](L1m-map-given-up.md) until its own log lets it go.
 
 **Cost.** None.

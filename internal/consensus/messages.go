@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quayside/tidemark/internal/consensus/recovery"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
@@ -32,10 +33,18 @@ const (
 	registrationMessage
 	earlierRequestMessage
 	earlierMessage
+	censusMessage
+	copyMessage
+	leftoverFetchMessage
+	leftoverEntriesMessage
 )
 
 func (g *Group) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
-	g.Peers.Send(to, g.config.Address, func(w *wire.Writer) {
+	g.sendAt(g.config.Address, to, kind, encode)
+}
+
+func (h *Host) sendAt(address peers.Address, to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
+	h.Peers.Send(to, address, func(w *wire.Writer) {
 		if w.Byte(byte(kind)); encode != nil {
 			encode(w)
 		}

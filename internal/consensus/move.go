@@ -21,6 +21,8 @@ import (
 //     need a majority of disks to have gone back.
 //  4. The leader commits that the group is placed. No leader with an older map
 //     moves a vote after that, so the next map can forget the leaver.
+//
+// The leaver's copy is then a Leftover, until the leader releases it.
 type Placement struct {
 	// Roster lists the machines that may hold the group's voters. The first Seats
 	// of them should, the preferred leader first. The rest are leaving.
@@ -28,6 +30,8 @@ type Placement struct {
 	Seats  int
 	// Version is of the map that last changed who these are.
 	Version uint64
+	// Outsiders lists the other machines to which a map could have given the group.
+	Outsiders []Outsider
 }
 
 func (p *Placement) seated(machine topology.NodeID) bool {
@@ -42,6 +46,7 @@ func (g *Group) Place(placement Placement) {
 		g.movingSince = g.Clock.Elapsed()
 		g.member.appends++ // spoils any bootstrap that was begun on the old roster
 		clear(g.member.rejoin.answers)
+		g.member.census = census{}
 		g.noteMap(placement.Version)
 	}
 	g.config.Placement = placement
@@ -55,6 +60,15 @@ func (g *Group) Leaving() bool { return !g.config.seated(g.self) }
 // A bootstrap can give a leaver a vote after the move was confirmed.
 func (g *Group) Placed() bool {
 	return g.placedBy >= g.config.Version && g.CaughtUp() && !g.leaverVotes()
+}
+
+// PlacedBy returns the latest version of a placement that this member has acted on, if that is later than its map's.
+// Either the machine lacks a later map, or its map is of another history.
+func (g *Group) PlacedBy() uint64 {
+	if latest := max(g.placedBy, g.memento.mapVersion); latest > g.config.Version {
+		return latest
+	}
+	return 0
 }
 
 func (g *Group) leaverVotes() bool {
@@ -145,6 +159,11 @@ func (h *Host) Erase(shard topology.ShardID, done func()) {
 		store.Write(batch, done)
 	}
 	erase(h.State, func() { erase(h.Log, done) })
+}
+
+// AfterWrites calls done once all that has been given to the stores is durable.
+func (h *Host) AfterWrites(done func()) {
+	h.State.Write(new(disk.Batch), func() { h.Log.Write(new(disk.Batch), done) })
 }
 
 // Stores reports whether there is anything of a shard to Erase.

@@ -32,6 +32,8 @@ type download struct {
 	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
 	early     bool
 	restUntil time.Duration
+	// ofLeftover means that it is early, and of a better log than any member's (census.go).
+	ofLeftover bool
 	// mending means that it is to go under a log that has lost its state.
 	mending bool
 	// trading means that it was begun while the member sat out, in order to free room.
@@ -185,7 +187,7 @@ func (g *Group) needs(snapshot mark) bool {
 		return g.mendedBy(snapshot.applied)
 	}
 	if g.download.early { // any history will do, as an old disk would
-		return m.raft == nil && !m.rejoin.starting && g.log.Last() == raftlog.Genesis
+		return m.raft == nil && !m.rejoin.starting && (g.download.ofLeftover || g.log.Last() == raftlog.Genesis)
 	}
 	listed := votersOf(snapshot.voters).Lists(m.id)
 	if !listed || m.rejoin.starting || g.reaches(snapshot.applied) {

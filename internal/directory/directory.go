@@ -8,18 +8,18 @@
 // That log's leader also plans the moves (planner.go). Nothing that it decides,
 // or fails to, can lose a write: the logs guard their own membership.
 //
-// But a node erases what a later map takes from it. If the whole cluster has gone back to snapshots, the maps that it had
-// made since are given up, and one disk that returns with one of those must not count as later. So when the log may have
-// lost entries, its leader has the present map agreed again, and numbers it by the clock.
+// Nor can a map that is wrong. If disks have gone back to snapshots, the maps made since are given up, and yet one may return on a
+// disk and have the higher number. A map only says where shards should be: the logs say when a copy may go (consensus.Leftover).
+// Such a map would still stop shards while they move, so it is held back for a while, in which the leader numbers its own past it.
 package directory
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/disk"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
@@ -43,11 +43,10 @@ const (
 type Node interface {
 	// Register returns this node's part in the log that agrees on the map, or nil.
 	Register() Register
-	// Placed lists the moving shards whose logs here have no more need of those leaving,
-	// and those of their leavers that were struck.
-	Placed() (shards []topology.ShardID, struck []topology.NodeID)
-	// SetAsideBefore reports whether a copy of the stores has all that a map would have the node erase, and if not has one made.
-	SetAsideBefore(next *topology.Map) bool
+	// Placed lists the moving shards whose logs here have no more need of those leaving.
+	Placed() []topology.ShardID
+	// PlacedBy returns the latest version by which a log here has been placed, if that is later than the map says, or zero.
+	PlacedBy() uint64
 	// Follow acts on the map, which has just changed, and then calls done.
 	Follow(done func())
 }
@@ -57,8 +56,8 @@ type Register interface {
 	AgreedMap() (version uint64, encoded []byte)
 	// OfferMap has a map agreed if none has been that is later than the one it was made from.
 	OfferMap(from, version uint64, encoded []byte, deadline time.Duration, done func(agreed bool))
-	// DoubtedAt returns the log's clock as of its last bootstrap that may have lost entries, or zero.
-	DoubtedAt() hlc.Timestamp
+	// Doubted returns the term of the log's last bootstrap that may have lost entries, and whether it had none then.
+	Doubted() (term uint64, wasEmpty bool)
 	LeadsStrongLog() bool
 }
 
@@ -72,7 +71,20 @@ type Directory struct {
 	changing            bool
 	askedAt, reportedAt time.Duration
 	planner             planner
+	rival               rival
 }
+
+// rival is a map with a higher number, which does not know of this node's latest recovery or of all its machines.
+type rival struct {
+	version             uint64
+	firstSeenAt, seenAt time.Duration
+	// holder is who last sent one, and alien means that it lists other machines, so that this node can never take it.
+	holder topology.NodeID
+	alien  bool
+}
+
+// rivalPatience is how long a rival is held back. The first shard's leader needs a fraction of it, if there is one.
+const rivalPatience = 3 * time.Second
 
 // Load returns the later of the map in a store and the one given.
 func Load(store disk.Reader, given *topology.Map) (*topology.Map, error) {
@@ -87,18 +99,6 @@ func Load(store disk.Reader, given *topology.Map) (*topology.Map, error) {
 		return given.Clone(), nil
 	}
 	return stored, nil
-}
-
-// StruckMeanwhile reports whether a map that Load returned takes from a node a copy that was struck, and the map in its
-// store does not. The node then had that map from its peers as it started, and has yet to set the copy aside.
-func StruckMeanwhile(store disk.Reader, loaded *topology.Map, self topology.NodeID) bool {
-	var known uint64
-	if row, found := store.Get(rowKey); found {
-		if stored := decode(row, loaded); stored != nil && int(self) < len(stored.Nodes) {
-			known = stored.Nodes[self].Struck
-		}
-	}
-	return loaded.Nodes[self].Struck > known
 }
 
 // decode returns nil unless encoded is a map of the same cluster as known.
@@ -127,7 +127,7 @@ func (d *Directory) Tick() {
 	register := d.node.Register()
 	if register != nil {
 		if version, encoded := register.AgreedMap(); version > d.layout.Version {
-			d.adopt(encoded)
+			d.adopt(decode(encoded, d.layout))
 		}
 	}
 	if ahead := d.Peers.Ahead(); len(ahead) > 0 && !d.changing && d.Clock.Since(d.askedAt) > askEvery {
@@ -156,7 +156,9 @@ func (d *Directory) Receive(from topology.NodeID, body []byte) error {
 	case askMessage:
 		d.send(from, mapMessage, d.layout.Encode())
 	case mapMessage:
-		d.adopt(r.Rest())
+		if !d.holdsBack(from, topology.Decode(r.Rest())) {
+			d.adopt(decode(body[1:], d.layout))
+		}
 	case reportMessage:
 		if theirs := decodeReport(r); r.Err() == nil {
 			d.hear(from, theirs)
@@ -167,22 +169,52 @@ func (d *Directory) Receive(from topology.NodeID, body []byte) error {
 	return r.Err()
 }
 
+// holdsBack reports whether a peer's map is a rival that must wait. The wait does not start again with each new number,
+// so two histories that both have a leader cannot outbid each other for ever.
+func (d *Directory) holdsBack(from topology.NodeID, theirs *topology.Map) bool {
+	if theirs == nil || theirs.Version <= d.layout.Version || theirs.Knows(d.layout) && sameMachines(theirs, d.layout) {
+		return false
+	}
+	r, now := &d.rival, d.Clock.Elapsed()
+	if r.version == 0 || now-r.seenAt > rivalPatience {
+		d.Logger.Warn("a peer has a shard map of another history; its disk, or this one, may be a snapshot", "version", theirs.Version)
+		*r = rival{firstSeenAt: now}
+	}
+	r.version, r.seenAt = max(r.version, theirs.Version), now
+	r.holder, r.alien = from, !sameMachines(theirs, d.layout)
+	return now-r.firstSeenAt < rivalPatience || r.alien
+}
+
+// Estranged returns a peer whose map has the higher number but can never be taken here, or Nobody.
+func (d *Directory) Estranged() topology.NodeID {
+	if r := &d.rival; r.alien && r.version > d.layout.Version && d.Clock.Since(r.seenAt) < rivalPatience {
+		return r.holder
+	}
+	return topology.Nobody
+}
+
+// sameMachines reports whether a map gives every number that an earlier one uses to the same machine. A node can take no other.
+func sameMachines(later, earlier *topology.Map) bool {
+	same := func(a, b topology.Node) bool { return a.Name == b.Name && a.Region == b.Region }
+	return len(later.Nodes) >= len(earlier.Nodes) && slices.EqualFunc(later.Nodes[:len(earlier.Nodes)], earlier.Nodes, same)
+}
+
+// BetweenMaps runs work unless a map is being taken, and takes none until that is done.
+func (d *Directory) BetweenMaps(work func(done func())) {
+	if !d.changing {
+		d.changing = true
+		work(func() { d.changing = false })
+	}
+}
+
 // adopt takes one map at a time. Any that it passes over is found again.
-func (d *Directory) adopt(encoded []byte) {
-	if d.changing {
-		return
-	}
-	next := decode(encoded, d.layout)
-	if next == nil || next.Version <= d.layout.Version {
-		return
-	}
-	// This map may have the node erase a copy that was struck, and that it has had no other word of.
-	if self := d.Peers.Self(); next.Nodes[self].Struck > d.layout.Nodes[self].Struck && !d.node.SetAsideBefore(next) {
+func (d *Directory) adopt(next *topology.Map) {
+	if d.changing || next == nil || next.Version <= d.layout.Version {
 		return
 	}
 	d.changing = true
 	batch := new(disk.Batch)
-	batch.Put(rowKey, encoded)
+	batch.Put(rowKey, next.Encode())
 	d.Log.Write(batch, func() {
 		*d.layout = *next
 		d.Logger.Info("took a new shard map", "version", next.Version)

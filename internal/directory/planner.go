@@ -16,6 +16,8 @@ const (
 	// A report counts for this long.
 	reportLife    = 2 * time.Second
 	offerPatience = 2 * time.Second
+	// mostRecoveries bounds those that a map lists. A node that has missed more holds the map back for a moment.
+	mostRecoveries = 16
 )
 
 // ErrElsewhere and ErrContended are the reasons for which a change may be tried again.
@@ -28,11 +30,11 @@ var (
 type report struct {
 	version uint64
 	placed  []topology.ShardID
-	// struck lists the machines that leave those shards with a copy that was given up.
-	struck []topology.NodeID
 	// misjudged lists the nodes of its region that the map wrongly calls dead, or alive.
 	misjudged []topology.NodeID
-	heardAt   time.Duration
+	// rival, unless zero, is a version of another history, which the map must be numbered past.
+	rival   uint64
+	heardAt time.Duration
 }
 
 type planner struct {
@@ -45,21 +47,26 @@ type planner struct {
 func (d *Directory) report() {
 	self := d.Peers.Self()
 	own := report{version: d.layout.Version}
-	own.placed, own.struck = d.node.Placed()
+	if d.rival.version > d.layout.Version {
+		own.rival = d.rival.version
+	} else if len(d.Peers.Ahead()) == 0 {
+		own.rival = d.node.PlacedBy()
+	}
+	own.placed = d.node.Placed()
 	for _, id := range d.layout.NodesIn(d.layout.Nodes[self].Region) {
 		silent := min(d.Peers.Silence(id), d.Clock.Since(d.Peers.MetAt(id))) > d.patienceWith(id)
 		if dead := d.layout.Nodes[id].Dead; dead && d.Peers.Alive(id) || !dead && silent {
 			own.misjudged = append(own.misjudged, id)
 		}
 	}
-	if len(own.placed) == 0 && len(own.misjudged) == 0 || d.layout.Nodes[self].State == topology.Removed {
+	if len(own.placed) == 0 && len(own.misjudged) == 0 && own.rival == 0 || d.layout.Nodes[self].State == topology.Removed {
 		return
 	}
 	var w wire.Writer
 	w.Uint(own.version)
 	topology.EncodeIDs(&w, own.placed)
-	topology.EncodeIDs(&w, own.struck)
 	topology.EncodeIDs(&w, own.misjudged)
+	w.Uint(own.rival)
 	for _, holder := range d.layout.Holders(Shard) {
 		if holder == self {
 			d.hear(self, own)
@@ -80,8 +87,7 @@ func (d *Directory) patienceWith(id topology.NodeID) time.Duration {
 }
 
 func decodeReport(r *wire.Reader) report {
-	nodes := func() []topology.NodeID { return topology.DecodeIDs[topology.NodeID](r) }
-	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), struck: nodes(), misjudged: nodes()}
+	return report{version: r.Uint(), placed: topology.DecodeIDs[topology.ShardID](r), misjudged: topology.DecodeIDs[topology.NodeID](r), rival: r.Uint()}
 }
 
 func (d *Directory) hear(from topology.NodeID, theirs report) {
@@ -97,6 +103,11 @@ func (d *Directory) Change(change placement.Change, done func(error)) {
 		return
 	}
 	next.Version, next.Renumbered = next.Version+1, false
+	if term, _ := register.Doubted(); term != 0 && !slices.Contains(next.Recoveries, term) {
+		// A term ranks this map above those of most lost histories, which saves holding them back. Nothing relies on that.
+		next.Version = max(d.numberPast(next.Version), term)
+		next.Recoveries = slices.Insert(next.Recoveries[:min(len(next.Recoveries), mostRecoveries-1)], 0, term)
+	}
 	if err := change(next); err != nil {
 		done(err)
 		return
@@ -110,16 +121,33 @@ func (d *Directory) Change(change placement.Change, done func(error)) {
 	})
 }
 
-// renumber makes the present map later than any that the log may have lost. A node that is
-// heard with a later one is believed: its disk has not gone back, and that map's moves may have been made.
+// numberPast skips at random, so that this history and one that it cannot see do not give one number to two maps.
+func (d *Directory) numberPast(version uint64) uint64 { return version + 1 + d.Random.Uint64N(1<<32) }
+
+// renumber has the present map agreed again after a bootstrap that may have lost later ones, and when a rival is heard of.
+// In the first case a node that is heard with a later map is believed: its disk has not gone back, and that map's moves may have been made.
+// A new cluster cannot be told from one whose log had only empty disks, and its founding map is left as it is.
 func (d *Directory) renumber(register Register) (needed bool) {
-	doubtedAt := uint64(register.DoubtedAt())
-	if d.layout.Version >= doubtedAt || len(d.Peers.Ahead()) > 0 {
+	var rival uint64
+	for _, heard := range d.planner.reports {
+		if heard.version == d.layout.Version {
+			rival = max(rival, heard.rival)
+		}
+	}
+	term, wasEmpty := register.Doubted()
+	unlisted := !slices.Contains(d.layout.Recoveries, term) && (!wasEmpty || d.layout.Version > 0)
+	if rival == 0 && (!unlisted || len(d.Peers.Ahead()) > 0) {
 		return false
 	}
 	d.planner.offering = true
 	d.Change(func(next *topology.Map) error {
-		next.Version, next.Renumbered = max(uint64(d.Clock.Now()), doubtedAt), d.layout.AsFounded()
+		if next.Renumbered = d.layout.AsFounded(); rival > 0 {
+			// A log that the rival has placed would move no vote for a map with an older placement.
+			next.Version = d.numberPast(max(next.Version, rival))
+			for index := range next.Shards {
+				next.Shards[index].Since = next.Version
+			}
+		}
 		return nil
 	}, func(error) { d.planner.offering = false })
 	return true
@@ -171,17 +199,6 @@ func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
 	return changed
 }
 
-// markStruck tells those of a shard's leavers that were struck to set their copies aside before they erase them.
-func (d *Directory) markStruck(next *topology.Map, leavers []topology.NodeID) {
-	for _, heard := range d.planner.reports {
-		for _, id := range heard.struck {
-			if slices.Contains(leavers, id) {
-				next.Nodes[id].Struck = next.Version
-			}
-		}
-	}
-}
-
 // finishMoves lets go of a shard's leavers once those who stay have seen them replaced. It does
 // not wait for a node that is itself to go, which may be down, and would be waiting for this move.
 func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
@@ -197,7 +214,6 @@ func (d *Directory) finishMoves(next *topology.Map) (changed bool) {
 			}
 		}
 		if awaited == 0 && confirmed > len(shard.Leaving) {
-			d.markStruck(next, shard.Leaving)
 			shard.Leaving, shard.Since, changed = nil, next.Version, true
 		}
 	}

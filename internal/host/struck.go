@@ -24,12 +24,12 @@ func (h *host) copyStores(done func()) {
 		for {
 			folder, err := h.copyStoresOnce()
 			if err == nil {
-				h.Logger.Warn("this node was struck, so its data has been set aside before it takes the others'; "+
+				h.Logger.Warn("this node was struck, or a shard that has left it was founded again without it, so its data has been set aside; "+
 					"that may hold the only copy of a write", "copied_to", folder)
 				h.complete([]func(){done})
 				return
 			}
-			h.Logger.Error("this node was struck, and cannot rejoin until its data has been set aside", "error", err)
+			h.Logger.Error("this node must set its data aside before it gives any up, and cannot", "error", err)
 			time.Sleep(copyRetry)
 		}
 	}()

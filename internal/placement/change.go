@@ -30,10 +30,7 @@ func Add(added topology.Node) Change {
 		case layout.Nodes[id].Region != added.Region:
 			return fmt.Errorf("the name %s belongs to region %s; choose another", added.Name, layout.Regions[layout.Nodes[id].Region])
 		default:
-			// The machine may have been off since it was struck, and this is all that tells it to set its copy aside.
-			struck := layout.Nodes[id].Struck
 			layout.Nodes[id] = added
-			layout.Nodes[id].Struck = struck
 		}
 		return nil
 	}

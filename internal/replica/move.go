@@ -2,11 +2,11 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/consensus"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -15,7 +15,19 @@ func (r *Replica) placements() (regional, strong consensus.Placement) {
 	shard := &r.Cluster.Shards[r.shard]
 	r.holders = r.Cluster.Holders(r.shard)
 	regional = consensus.Placement{Roster: r.Cluster.HoldersIn(r.shard, r.region), Seats: len(shard.Rosters[r.region]), Version: shard.Since}
-	return regional, consensus.Placement{Roster: r.holders, Seats: len(r.holders) - len(shard.Leaving), Version: shard.Since}
+	strong = consensus.Placement{Roster: r.holders, Seats: len(r.holders) - len(shard.Leaving), Version: shard.Since}
+	for index, node := range r.Cluster.Nodes {
+		// No shard moves in a region that keeps fewer copies.
+		id := topology.NodeID(index)
+		if node.State == topology.Removed || r.Cluster.Copies(id) < topology.CopiesPerRegion || slices.Contains(r.holders, id) {
+			continue
+		}
+		outsider := consensus.Outsider{Machine: id, Dead: node.Dead}
+		if strong.Outsiders = append(strong.Outsiders, outsider); node.Region == r.region {
+			regional.Outsiders = append(regional.Outsiders, outsider)
+		}
+	}
+	return regional, strong
 }
 
 // FollowMap is called when the map has changed.
@@ -57,8 +69,10 @@ func (r *Replica) AgreedMap() (version uint64, encoded []byte) {
 	return r.agreed.Map()
 }
 
-// DoubtedAt implements directory.Register.
-func (r *Replica) DoubtedAt() hlc.Timestamp { return r.agreed.DoubtedAt() }
+// Doubted implements directory.Register.
+func (r *Replica) Doubted() (term uint64, wasEmpty bool) {
+	return r.agreed.DoubtedIn(), r.agreed.DoubtedAt() == 0
+}
 
 // LeadsStrongLog implements directory.Register.
 func (r *Replica) LeadsStrongLog() bool { return r.strongLog.Leads() }

@@ -62,8 +62,3 @@ func (r *Replica) keepStanding() {
 		r.strongLog.Submit(agreed.Fence(hlc.Vector{}), now+retryAfter, func(consensus.Fate) {})
 	}
 }
-
-// StruckLeavers lists the machines that are leaving the shard with a copy which one of its logs has given up.
-func (r *Replica) StruckLeavers() []topology.NodeID {
-	return append(r.regionalLog.StruckLeavers(), r.strongLog.StruckLeavers()...)
-}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/known"
-	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
@@ -263,56 +262,6 @@ func TestARetryAfterARestoreIsNotAnsweredFromADiscardedAttempt(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.visit(us).gets(causal, "ONCE id INCRBY n 4", "4")
 		s.settlesOn("GET n", "4")
-	})
-}
-
-// Every replica moves, and the whole cluster then goes back to before that. The one disk that returns has the later map.
-func TestAMapThatWasGivenUpErasesNothing(t *testing.T) {
-	t.Run("from a history with no recovery", func(t *testing.T) { stageGivenUpMap(t, false, 0) })
-	t.Run("from one with a recovery", func(t *testing.T) { stageGivenUpMap(t, true, 0) })
-	t.Run("from one with a recovery and fast clocks", func(t *testing.T) {
-		known.Bug(t, "L1m", `GET n gave "1"`)
-		stageGivenUpMap(t, true, time.Hour)
-	})
-}
-
-func stageGivenUpMap(t *testing.T, recovers bool, skew time.Duration) {
-	stageWith(t, 2, sized(6, 1), func(s scene) {
-		startAllOn := func(disks diskSupply, skew time.Duration) {
-			s.cutPower(s.Machines...)
-			s.Sleep(time.Second)
-			for _, machine := range s.Machines {
-				machine.Skew = skew
-			}
-			for region := range hlc.Region(hlc.Regions) {
-				s.restartOn(region, disks)
-			}
-			s.RecallMap()
-			s.awaitHealthy("stuck: a node does not become ready")
-		}
-		s.visit(us).gets(causal, "INCRBY n 1", "1")
-		s.Sleep(4 * time.Second)
-		older := backUp(s.Machines)
-		if recovers {
-			startAllOn((*world.Machine).Backup, skew)
-		}
-		for _, machine := range s.machines(s.Map.Holders(0)) {
-			s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(placement.Drain(machine.Name)) }), "%v cannot be drained", machine)
-		}
-		s.Sleep(time.Second)
-		s.awaitMove()
-		s.awaitDurable(s.Machines...)
-		newcomer := s.roster(0, ap)[0]
-		givenUp := newcomer.Backup()
-		startAllOn(older, 0)
-		shopper := s.visit(us)
-		shopper.gets(strong, "INCRBY n 10", "11")
-		newcomer.ReplaceDisk(givenUp)
-		newcomer.Start()
-		s.Sleep(10 * time.Second)
-		shopper.gets(causal, "GET n", "11")
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.settlesOn("GET n", "11")
 	})
 }
 

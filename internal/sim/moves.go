@@ -84,7 +84,9 @@ func (r *run) changeMap(change placement.Change) (made bool) {
 }
 
 // placed reports whether every node has the latest map, and that has nothing left to move.
+// A map of which every copy has been destroyed does not count, whatever its number.
 func (r *run) placed() bool {
+	r.RecallMap()
 	return !slices.ContainsFunc(r.Map.Shards, func(shard topology.Shard) bool { return len(shard.Leaving) > 0 }) &&
 		!slices.ContainsFunc(r.Map.Nodes, func(node topology.Node) bool { return node.Dead }) &&
 		(r.Map.AsFounded() || !placement.Improve(r.Map.Clone())) &&

@@ -12,6 +12,10 @@ func (m *Map) Encode() []byte {
 	}
 	w.Byte(byte(m.Home))
 	m.TokenKeys.encode(&w)
+	w.Count(len(m.Recoveries))
+	for _, term := range m.Recoveries {
+		w.Uint(term)
+	}
 	w.Count(len(m.Nodes))
 	for _, node := range m.Nodes {
 		for _, text := range [...]string{node.Name, node.Rack, node.ClientAddress, node.PeerAddress, string(node.State)} {
@@ -19,7 +23,6 @@ func (m *Map) Encode() []byte {
 		}
 		w.Byte(byte(node.Region))
 		w.Bool(node.Dead)
-		w.Uint(node.Struck)
 	}
 	for _, shard := range m.Shards {
 		for _, roster := range shard.Rosters {
@@ -39,8 +42,11 @@ func Decode(encoded []byte) *Map {
 	m := &Map{Version: r.Uint(), Renumbered: r.Bool(), Regions: [...]string{text(), text(), text()}, Home: r.Region()}
 	m.TokenKeys = decodeTokenKeys(r)
 	for count := r.Count(); count > 0 && r.More(); count-- {
+		m.Recoveries = append(m.Recoveries, r.Uint())
+	}
+	for count := r.Count(); count > 0 && r.More(); count-- {
 		m.Nodes = append(m.Nodes, Node{
-			Name: text(), Rack: text(), ClientAddress: text(), PeerAddress: text(), State: State(text()), Region: r.Region(), Dead: r.Bool(), Struck: r.Uint(),
+			Name: text(), Rack: text(), ClientAddress: text(), PeerAddress: text(), State: State(text()), Region: r.Region(), Dead: r.Bool(),
 		})
 	}
 	for r.More() {

@@ -1,0 +1,285 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/placement"
+	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// lostHistory is a cluster in which every replica of the first shard has moved, and which is about to go back to before that.
+type lostHistory struct {
+	scene
+	// older has the disks from before the moves, and givenUp those from after.
+	older, givenUp     diskSupply
+	leavers, newcomers []*world.Machine
+}
+
+// moveEverything counts n up to 1 first. Before the moves it runs meanwhile, unless that is nil.
+func (s scene) moveEverything(meanwhile func()) *lostHistory {
+	s.visit(us).gets(causal, "INCRBY n 1", "1")
+	s.Sleep(4 * time.Second)
+	h := &lostHistory{scene: s, older: backUp(s.Machines), leavers: s.machines(s.Map.Holders(0))}
+	if meanwhile != nil {
+		meanwhile()
+	}
+	h.changeEach(h.leavers, placement.Drain)
+	s.awaitMove()
+	h.newcomers = s.machines(s.Map.Holders(0))
+	h.keepDisks()
+	return h
+}
+
+func (h *lostHistory) changeEach(machines []*world.Machine, change func(string) placement.Change) {
+	for _, machine := range machines {
+		h.expect(h.Until(recoveryBound, func() bool { return h.changeMap(change(machine.Name)) }), "the map cannot be changed for %v", machine)
+	}
+	h.Sleep(time.Second)
+}
+
+func (h *lostHistory) keepDisks() {
+	h.awaitDurable(h.Machines...)
+	h.givenUp = backUp(h.Machines)
+}
+
+// restoreAll cuts the power, and starts all but the absent on other disks.
+func (s scene) restoreAll(disks diskSupply, skew time.Duration, absent ...*world.Machine) {
+	s.cutPower(s.Machines...)
+	s.Sleep(time.Second)
+	for _, machine := range s.Machines {
+		machine.Skew = skew
+		machine.ReplaceDisk(disks(machine))
+	}
+	s.RecallMap()
+	for _, machine := range s.except(absent) {
+		machine.Start()
+	}
+	if len(absent) == 0 {
+		s.awaitHealthy("stuck: a node does not become ready")
+	}
+}
+
+func (h *lostHistory) bringBack(machine *world.Machine) {
+	machine.ReplaceDisk(h.givenUp(machine))
+	machine.Start()
+	h.Sleep(10 * time.Second)
+}
+
+// endsWith also requires that no leftover is kept for good.
+func (s scene) endsWith(line, want string) {
+	s.awaitHealthy("stuck: a node does not become ready")
+	s.settlesOn(line, want)
+	s.expect(s.Until(recoveryBound, func() bool {
+		return all(s.Machines, func(m *world.Machine) bool { return len(m.Status().Leftovers) == 0 })
+	}), "a leftover is never let go")
+}
+
+// reports says whether any member of any log has such a status.
+func (s scene) reports(wanted func(status.Group) bool) bool {
+	return slices.ContainsFunc(s.Machines, func(m *world.Machine) bool {
+		return slices.ContainsFunc(m.Status().Replicas, func(r status.Replica) bool { return wanted(r.Regional) || wanted(r.Strong) })
+	})
+}
+
+// The cluster has recovered and serves when one disk returns with the later map. Nothing moves, whichever map has the higher number.
+func TestAMapThatWasGivenUpErasesNothing(t *testing.T) {
+	play := func(recoveries int, skew time.Duration) func(*testing.T) {
+		return func(t *testing.T) {
+			stageWith(t, 2, sized(6, 1), func(s scene) {
+				h := s.moveEverything(func() {
+					for range recoveries {
+						s.restoreAll((*world.Machine).Backup, skew)
+					}
+				})
+				newcomer := s.roster(0, ap)[0]
+				s.restoreAll(h.older, 0)
+				shopper := s.visit(us)
+				shopper.gets(strong, "INCRBY n 10", "11")
+				h.bringBack(newcomer)
+				shopper.gets(causal, "GET n", "11")
+				s.endsWith("GET n", "11")
+				s.expect(!s.Map.Holds(newcomer.ID, 0), "the map that was given up has been taken")
+				s.expect(len(newcomer.SetAside()) == 1, "the copy of the other history was set aside %d times", len(newcomer.SetAside()))
+			})
+		}
+	}
+	t.Run("from a history with no recovery", play(0, 0))
+	t.Run("from one with a recovery", play(1, 0))
+	t.Run("from one with a recovery and fast clocks", play(1, time.Hour))
+	t.Run("from one with more recoveries and fast clocks", play(2, time.Hour))
+}
+
+// The map is believed, since nothing yet says that it was given up. Its newcomers are empty, and the only copies are on machines that it has dropped.
+func TestAMapThatReturnsAtOnceTakesTheDataAlong(t *testing.T) {
+	stageWith(t, 3, sized(6, 1), func(s scene) {
+		h := s.moveEverything(nil)
+		drained := h.leavers[0]
+		s.restoreAll(func(machine *world.Machine) world.Image {
+			if machine == drained {
+				return h.givenUp(machine)
+			}
+			return h.older(machine)
+		}, 0)
+		s.endsWith("GET n", "1")
+	})
+}
+
+// The first shard's strong log waits for a machine, so no map can be agreed, while the second shard has recovered and takes writes.
+func TestAMapThatReturnsBeforeTheFirstShardHasRecoveredLosesNothing(t *testing.T) {
+	for name, fromNewcomer := range map[string]bool{"on a disk with no copy": false, "on a disk with an older copy": true} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, sized(7, 2), func(s scene) {
+				key, former := s.probeKeys[1], s.machines(s.Map.Holders(1))
+				late := s.roster(0, ap)[0]
+				s.expect(!slices.Contains(former, late), "%v holds both shards", late)
+				h := s.moveEverything(nil)
+				h.changeEach(former, placement.Drain)
+				s.awaitMove()
+				h.keepDisks()
+				returning := h.leavers[0]
+				if fromNewcomer {
+					returning = s.roster(1, us)[0]
+				}
+				s.restoreAll(h.older, 0, late)
+				s.Sleep(15 * time.Second)
+				s.visitAt(s.roster(1, us)[0]).gets(strong, "SET "+key+" kept", "OK")
+				s.expect(s.Map.Version == 0, "the map has been agreed again")
+				h.bringBack(returning)
+				late.Start()
+				s.endsWith("GET "+key, "kept")
+				s.settlesOn("GET n", "1")
+			})
+		})
+	}
+}
+
+// A cluster whose disks were all empty takes itself for a new one, and so believes any later map.
+func TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing(t *testing.T) {
+	play := func(script func(*lostHistory)) func(*testing.T) {
+		return func(t *testing.T) {
+			stageWith(t, 2, sized(6, 1), func(s scene) {
+				h := s.moveEverything(nil)
+				s.restoreAll(emptyDisks, 0)
+				s.visit(us).gets(strong, "INCRBY n 10", "10")
+				script(h)
+				s.endsWith("GET n", "10")
+			})
+		}
+	}
+	t.Run("on a disk with no copy", play(func(h *lostHistory) { h.bringBack(h.leavers[0]) }))
+	t.Run("on a disk with a copy, which has the shard wait", play(func(h *lostHistory) {
+		newcomer := h.newcomers[0]
+		h.bringBack(newcomer)
+		h.expect(h.reports(func(g status.Group) bool { return slices.Contains(g.Unrelated, newcomer.Name) }), "status does not name the disk")
+		h.visit(us).gets(strong, "GET n", "NOQUORUM")
+		newcomer.ReplaceDisk(world.EmptyImage())
+		newcomer.Start()
+	}))
+	t.Run("while the holders are silent", play(func(h *lostHistory) {
+		h.cutPower(h.leavers...)
+		h.newcomers[0].ReplaceDisk(world.EmptyImage())
+		h.newcomers[0].StartWithMapOf(h.givenUp(h.leavers[0]))
+		h.Sleep(10 * time.Second)
+		h.expect(h.reports(func(g status.Group) bool { return slices.Contains(g.WaitingFor, h.leavers[0].Name) }), "status does not name the silent")
+		h.visitAt(h.newcomers[1]).gets(strong, "GET n", "NOQUORUM")
+		for _, machine := range h.leavers {
+			machine.Start()
+		}
+	}))
+	// Their disks hold the map back, but the logs go on committing by the old one.
+	t.Run("while the holders are slow to take it", play(func(h *lostHistory) {
+		heal := h.Network.Separate(h.leavers, h.newcomers)
+		h.newcomers[0].ReplaceDisk(world.EmptyImage())
+		h.newcomers[0].StartWithMapOf(h.givenUp(h.leavers[0]))
+		h.Sleep(2 * time.Second)
+		for _, machine := range h.leavers {
+			machine.DiskDelay = 2 * time.Second
+		}
+		heal()
+		h.Sleep(15 * time.Second)
+		for _, machine := range h.leavers {
+			machine.DiskDelay = 0
+		}
+	}))
+}
+
+// No machine can talk to one that its map has removed, so the newcomers cannot tell this from the loss of their own disks.
+func TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing(t *testing.T) {
+	known.Bug(t, "L1n", `GET n gave "1"`)
+	stageWith(t, 1, sized(6, 1), func(s scene) {
+		h := s.moveEverything(nil)
+		h.changeEach(h.leavers, placement.Remove)
+		h.keepDisks()
+		s.restoreAll(emptyDisks, 0)
+		s.visit(us).gets(strong, "INCRBY n 10", "10")
+		defer s.Network.Separate(h.leavers, h.newcomers)() // as the transport does
+		h.bringBack(h.newcomers[0])
+		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "10", "NOQUORUM")
+	})
+}
+
+// The leaver's copy is older than its log's, and it hears of the move only when no leader can let that go.
+func TestARegionThatLosesPowerWhileALeaverIsAwayRecovers(t *testing.T) {
+	stageWith(t, 3, sized(4, 1), func(s scene) {
+		s.visit(us).gets(causal, "INCRBY n 1", "1")
+		leaver := s.roster(0, us)[2]
+		s.cutPower(leaver)
+		s.drain(leaver)
+		s.expect(s.Until(time.Minute, func() bool { return !s.Map.Holds(leaver.ID, 0) }), "the move does not finish")
+		s.visitAt(s.roster(0, us)[0]).gets(causal, "INCRBY n 10", "11")
+		s.restartOn(us, (*world.Machine).Backup)
+		s.endsWith("GET n", "11")
+	})
+}
+
+func TestAnOrdinaryMoveErasesItsCopyAndSetsNothingAside(t *testing.T) {
+	stageWith(t, 2, sized(6, 1), func(s scene) {
+		h := s.moveEverything(nil)
+		s.endsWith("GET n", "1")
+		for _, leaver := range h.leavers {
+			s.expect(leaver.Status().Counters["replicas erased"] == 1 && len(leaver.SetAside()) == 0, "%v has kept its copy", leaver)
+		}
+	})
+}
+
+// Each history has added a machine of its own, and so the two maps cannot take each other's place.
+func TestAMapThatListsOtherMachinesIsReportedAndNotTaken(t *testing.T) {
+	stageWith(t, 2, sized(4, 1), func(s scene) {
+		s.visit(us).gets(causal, "INCRBY n 1", "1")
+		s.Sleep(4 * time.Second)
+		older, returning := backUp(s.Machines), s.in(us)[3]
+		add := func(region hlc.Region, name string) {
+			added := placement.Add(topology.Node{Name: name, Region: region, ClientAddress: name, PeerAddress: name})
+			s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(added) }), "%s cannot be added", name)
+			s.Sleep(2 * time.Second)
+		}
+		founders := slices.Clone(s.Machines)
+		add(us, "first")
+		givenUp := returning.Backup()
+		s.cutPower(founders...)
+		for _, machine := range founders {
+			machine.ReplaceDisk(older(machine))
+		}
+		s.RecallMap()
+		for _, machine := range founders {
+			machine.Start()
+		}
+		s.Sleep(10 * time.Second)
+		add(us, "second")
+		returning.ReplaceDisk(givenUp)
+		returning.Start()
+		s.Sleep(10 * time.Second)
+		s.expect(returning.Status().EstrangedFrom != "", "status does not say why %v keeps its map", returning)
+		s.visit(eu).gets(strong, "INCRBY n 10", "11")
+		returning.ReplaceDisk(world.EmptyImage())
+		returning.StartWithPeersMap()
+		s.Machines[len(founders)].Start()
+		s.endsWith("GET n", "11")
+	})
+}
