@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -236,7 +238,7 @@ func TestStruckMachinesDoNotFormARivalGroupWithARestoredOne(t *testing.T) {
 	})
 }
 
-// The struck machines hear that there is a later map, but cannot take it until they have set their copies aside.
+// The struck machines hear that there is a later map, but every frame that would bring it is lost.
 func TestStruckMachinesThatHearOfALaterMapFormNoRivalGroup(t *testing.T) {
 	stageWith(t, 2, quickToBury(5, 1), func(s scene) {
 		roster := s.roster(0, us)
@@ -252,12 +254,16 @@ func TestStruckMachinesThatHearOfALaterMapFormNoRivalGroup(t *testing.T) {
 		shopper.gets(causal, "SET k new", "OK")
 
 		roster[0].Kill() // whose answers would show them the register
+		s.Network.Drops = func(to *world.Machine, frame []byte) bool {
+			return slices.Contains(gone, to) && bytes.Contains(frame, []byte(roster[0].Name)) // only a map has names
+		}
 		for _, machine := range gone {
 			machine.CopyLag = 10 * time.Second
 			machine.Start()
 		}
 		s.Sleep(5 * time.Second)
 		s.visitAt(gone[0]).gets(causal, "GET k", "new", "NOQUORUM")
+		s.Network.Drops = nil
 		roster[0].Start()
 		s.Sleep(10 * time.Second)
 		s.settlesOn("GET k", "new")
