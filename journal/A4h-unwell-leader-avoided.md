@@ -8,6 +8,6 @@
 
 **Fix.** After one has declined, it goes to the leader, well or not.
 
-**Test.** `TestANodeWithNoReplicaTriesAnUnwellLeaderWhenOthersDecline`. With this change the seed still fails at f384c64, but later, and since [the move itself stalls the log](A4g-slow-move.md).
+**Test.** `TestANodeWithNoReplicaTriesAnUnwellLeaderWhenOthersDecline`. With this change the seed still fails at f384c64, but later, and since [the move itself stalled the log](A4g-slow-move.md).
 
 **Cost.** A request that was declined may be sent to a slow machine that has just handed over.

@@ -66,6 +66,21 @@ func TestProblemsAreExplained(t *testing.T) {
 	}
 }
 
+func TestAMoveThatWaitsIsExplained(t *testing.T) {
+	answers := healthy()
+	answers[1].Report, answers[1].Error = nil, "connection refused"
+	for shard := range 2 {
+		answers[0].Report.Replicas[shard].Regional.MoveWaitsFor = []string{"us-2"}
+	}
+	var text strings.Builder
+	Summarize(answers).Print(&text)
+	for _, want := range []string{"The move of shards 0-1 waits for us-2", "Bring us-2 back", "`tidemark drain us-2`"} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("%q is missing from:\n%s", want, &text)
+		}
+	}
+}
+
 func TestOnlyASilentMemberCanBeStruck(t *testing.T) {
 	for _, name := range []string{"us-2", "mars-1"} {
 		if _, err := PlanStrike(blocked(), name); err == nil {

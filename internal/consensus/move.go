@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/raftlog"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
@@ -117,12 +118,60 @@ func (g *Group) allows(j join) bool {
 	if !recovery.IsVacant(j.old) && slices.ContainsFunc(g.voters.Voters, recovery.IsVacant) {
 		return false
 	}
+	if g.wouldStall(j) {
+		return false
+	}
 	// A leaver takes on nothing new, and is given time to finish what it has.
 	const grace = time.Second
 	mayLeave := old != g.self && !g.config.seated(old) && g.Clock.Since(g.movingSince) >= grace
 	mayEnter := g.config.seated(newcomer) && g.voterOn(newcomer) == 0
 	informed := func(id uint64) bool { return g.Peers.MapVersion(machineOf(id)) >= g.config.Version }
 	return mayLeave && mayEnter && g.config.Version >= g.placedBy && g.majorityOfVoters(informed)
+}
+
+// longestMovingTrip is the round trip to a laggard with which a move still goes on beside an absent member.
+// All of its steps, and an election before them, then take under 15 s.
+const longestMovingTrip = time.Second
+
+// wouldStall reports whether moving a vote now would stop the group for seconds. If the voters that stay are no majority
+// without the newcomer, nothing commits until that has heard of the swap, fetched the log and been probed, which is four round trips.
+// A leader that lags would then hand over to it, for three more. The move could not end without the absent member, so it loses nothing by waiting.
+func (g *Group) wouldStall(j join) bool {
+	stays := func(id uint64) bool { return id != j.old && g.mayAcknowledge(id) }
+	return !g.majorityOfVoters(stays) && g.Peers.RoundTrip(machineOf(j.new)) > longestMovingTrip
+}
+
+// moveWaitsFor returns the absent machines that hold up a move in this region. One that has a seat must see the leaver
+// replaced before the map forgets that, and no other's vote moves while its own is vacant.
+func (g *Group) moveWaitsFor() (absent []topology.NodeID) {
+	if !g.regional() || !g.config.moving() {
+		return nil
+	}
+	for _, machine := range g.config.Roster[:g.config.Seats] {
+		if !g.Peers.Alive(machine) || g.Peers.Hung(machine) {
+			absent = append(absent, machine)
+		}
+	}
+	return absent
+}
+
+// MoveWaits reports whether the shard is moving in this region, and cannot finish for want of an absent machine.
+func (g *Group) MoveWaits() bool { return len(g.moveWaitsFor()) > 0 }
+
+// leadsInPlaceOf reports whether a leaver should lead in place of another member, one of the two being this one. While the move
+// waits, a laggard that led would do nothing for it, and every request would wait for that laggard at each of its steps.
+// The leaver must be able to serve strong requests too, since the laggard takes none as a follower.
+func (g *Group) leadsInPlaceOf(leaver, other topology.NodeID) bool {
+	lags := max(g.Peers.RoundTrip(leaver), g.Peers.RoundTrip(other)) > longestMovingTrip
+	return lags && g.MoveWaits() && g.Peers.Health(leaver) != peers.Unwell && g.config.VotesInStrongLog(leaver)
+}
+
+// HasVoter reports whether a machine has a voter, as of the latest entry applied.
+func (g *Group) HasVoter(machine topology.NodeID) bool { return g.voterOn(machine) != 0 }
+
+// Outside reports whether this member has left the group, or has yet to be given a vote in it. It then hears from no leader.
+func (g *Group) Outside() bool {
+	return g.config.moving() && (g.Leaving() || !g.HasVoter(g.self)) && !g.CaughtUp() && g.Leader() == topology.Nobody
 }
 
 // confirmPlacement is the last step of a move.

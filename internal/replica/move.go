@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -42,9 +43,15 @@ func (r *Replica) Placed() bool {
 	return len(r.Cluster.Shards[r.shard].Leaving) > 0 && r.regionalLog.Placed() && r.strongLog.Placed()
 }
 
-// Left reports whether the replica is moving away, and has no part in the regional log any more.
-func (r *Replica) Left() bool {
-	return r.regionalLog.Leaving() && !r.regionalLog.CaughtUp() && r.regionalLog.Leader() == topology.Nobody
+// Outside reports whether the replica is moving, to this node or from it, and at present has no part in the regional log.
+func (r *Replica) Outside() bool { return r.regionalLog.Outside() }
+
+// sparesLeaver reports whether this newcomer should leave a leaver its vote in the strong log until it has the regional one.
+// A strong request needs a machine with both, and beside a member that is absent or unwell the leaver may be the only one that is fit.
+// A leaver that is itself unwell is not spared, so the strong log never waits for a member that it needs.
+func (r *Replica) sparesLeaver(leaver topology.NodeID) bool {
+	unwell := func(machine topology.NodeID) bool { return r.Peers.Health(machine) == peers.Unwell }
+	return !r.regionalLog.CaughtUp() && !unwell(leaver) && slices.ContainsFunc(r.Cluster.Shards[r.shard].Rosters[r.region], unwell)
 }
 
 // Close ends the replica, and answers or gives back every call that it has. Those that wait for a ration go at the next tick.
