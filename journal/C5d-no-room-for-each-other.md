@@ -1,12 +1,33 @@
-# C5d: regions that are all full may have no room for each other's backlogs (open)
+# C5d: regions that were all full had no room for each other's backlogs
 
-**How it shows.** In [C5c](C5c-equal-disks.md)'s case, every region used its half of the reserve on the others' writes before enough of its own could go. All then stood still with 150 to 450 MiB free, and refused writes. Nothing was lost.
+**How it showed.** In [C5c](C5c-equal-disks.md)'s case, every region used its half of the reserve on the others' writes before enough of its own could go. All then stood still with 150 to 450 MiB free, and refused writes. Nothing was lost.
 
-**Cause.** A region takes in two backlogs while it gives up one, and frees a write only when both others have it. [The reserve](C5b-all-regions-full.md) is an estimate, and the regions need not drain in step.
+**Found by** the developer of C5c's fix, on real processes.
 
-**Open.** Only C5c's changes were tried. A reserve that is sure to do would be twice the backlog and a compaction, so that a cut-off region would refuse writes at about a fifth of its disk.
-Another way is for a region to drop what it keeps only to relay.
+**Cause.** A region takes in two backlogs while it gives up one, and keeps what it takes until the third region has it too. The regions need not drain in step, and an exhausted one took nothing, not even what the others were waiting for.
+Also, only a deleted span of 16 MiB or more was compacted away, and a backlog is three spans for each shard.
 
-A node can also go on counting as full after its backlog has gone, as one did in C5c's run. The likely cause is that only deleted spans of 16 MiB or more are compacted away.
+**Fix** (`stream/intake.go`, `pebblestore/reclaim.go`).
 
-**Test.** `TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem`, marked as known to fail. It starts from the point at which they stand still.
+- While a region is full and so is a machine abroad, it takes more of a stream only while it keeps less than a window of it, which is 4 MiB. So it no longer fills its reserve with what it keeps for the third.
+- Regions that are exhausted together go on in the same way, until a disk is spent or has too little room for a compaction.
+- Deleted spans are compacted away once they take 16 MiB together.
+
+The first try had only the second rule, and stopped only at a spent disk. It passed in the simulator, which frees at once what is trimmed. On real processes, with 1,000 MiB each, it made things worse:
+all three regions went down to spent, where the compaction that would have freed the trimmed rows did not fit. A small store is compacted whole, so a disk of under about 12 GiB that is exhausted still takes nothing.
+
+On real processes, three regions of one machine were filled in a cut on tmpfs, with 40 keys written again and again. Two were joined 15 s before the third. Each figure is one run, on a saturated machine.
+
+| until every region took writes | before | after |
+| --- | --- | --- |
+| 1,000 MiB each | 35 s | 15 s |
+| 650 MiB each | 50 s | 30 s |
+
+The old code did not stand still in those runs. The first case, with nine disks, was not run again, and no disk large enough for the second rule was tried.
+
+**Tests.** `TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem`, `TestExhaustedRegionsThatAreOutOfStepFreeTheirBacklogs`, `TestFullRegionsTakeEachOthersBacklogsInStep` and `TestManySmallDeletedSpansAreFreedToo`.
+For the fix's own dangers, `TestExhaustedRegionsTakeEachOthersBacklogsInStep`, `TestExhaustedRegionsWithNoRoomToCompactTakeNothing` and `TestOnlyALargeDiskThatIsExhaustedHasRoomToGoOnInStep`.
+
+**Cost.** While the third region is away, a full region sees only a window of the writes of one that has a full machine, where it could see half of its reserve's worth. Large disks that are exhausted together may go on to be spent. A full node may compact more often.
+
+**What is left** is [C5h](C5h-too-full-to-free.md).

@@ -15,6 +15,7 @@ import (
 //   - If the others are a majority without it, a member whose disk is exhausted sits out. It keeps its copy and its vote, but
 //     takes no entries and serves nothing. Once the leader has shed most of the backlog, it trades its copy for the leader's.
 //   - If they are not, it goes on, and the group takes no more writes: see Room.
+//   - A spent member does not catch up, but with a strong log that its region awaits: see spent.
 //   - No download goes on into the last of the room, unless it is about to free much more.
 //
 // To Raft and to recovery a member that sits out is only slow, so none of this bears on safety.
@@ -35,6 +36,18 @@ const (
 // a member that is, and Full if most members are. Only housekeeping should be submitted to an exhausted group.
 func (g *Group) Room() peers.Room { return g.room }
 
+// AnyMemberIsSpent reports whether one that is running has no room for what the group might add.
+func (g *Group) AnyMemberIsSpent() bool {
+	return slices.ContainsFunc(g.config.Roster, func(machine topology.NodeID) bool { return g.Peers.Room(machine) >= peers.Spent })
+}
+
+// GoesOnElsewhere reports whether another member says that it leads. One that sits out after a restart knows of no leader by itself.
+func (g *Group) GoesOnElsewhere() bool {
+	return slices.ContainsFunc(g.config.Roster, func(machine topology.NodeID) bool {
+		return g.member.rejoin.answers[machine].Leads && g.Peers.Alive(machine)
+	})
+}
+
 func (g *Group) tickRoom() {
 	below := func(room peers.Room) func(uint64) bool {
 		return func(voter uint64) bool { return g.Peers.Room(machineOf(voter)) < room }
@@ -49,7 +62,7 @@ func (g *Group) tickRoom() {
 		g.room = peers.Ample
 	}
 	g.checkRoomForDownload()
-	g.stranded = g.Peers.Room(g.self) == peers.Spent && g.member.leader != g.self && g.lags(g.latestAnswer())
+	g.stranded = g.spent() && g.member.leader != g.self && g.lags(g.latestAnswer())
 	if g.exhausted() && g.excused() {
 		g.sitsOutUntil = g.Clock.Elapsed() + returnAfter
 	}
@@ -77,6 +90,12 @@ func (g *Group) checkRoomForDownload() bool {
 }
 
 func (g *Group) exhausted() bool { return g.Peers.Room(g.self) >= peers.Exhausted }
+
+// spent is false for a log without which the node's backlog cannot leave, until the disk is bare: to keep the room would free nothing.
+func (g *Group) spent() bool {
+	room := g.Peers.Room(g.self)
+	return room == peers.Bare || room == peers.Spent && (g.config.Awaited == nil || !g.config.Awaited())
+}
 
 // sitsOut also holds for the moment before the first answer to a probe, in which a busy leader can send much.
 func (g *Group) sitsOut() bool {
@@ -110,7 +129,7 @@ func (g *Group) excused() bool {
 	}
 	// Members with equal disks keep together for as long as they can: the others are about to run out too, and the group
 	// then stops growing. Catching up would take more room, on every disk, than going on does.
-	spent, enough := g.Peers.Room(g.self) == peers.Spent, peers.Ample
+	spent, enough := g.spent(), peers.Ample
 	if spent || g.lags(latest) {
 		enough = peers.Full
 	}
@@ -169,7 +188,7 @@ func (g *Group) roomForDownload() bool {
 	if taken || g.log.Last() == raftlog.Genesis && g.sitsOut() {
 		return false
 	}
-	if g.Peers.Room(g.self) == peers.Spent {
+	if g.spent() {
 		if _, frees := g.lighterLeader(); g.download == nil && !frees || g.download != nil && g.download.bytes >= g.backlog()/worthTheLastRoom {
 			return false
 		}

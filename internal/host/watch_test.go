@@ -49,3 +49,13 @@ func TestOtherRegionsWritesLeaveRoomForACompaction(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeDiskThatIsExhaustedHasRoomToGoOnInStep(t *testing.T) {
+	const mib = 1 << 20
+	for state, want := range map[int64]bool{300 * mib: true, 2000 * mib: true, 20_000 * mib: false} {
+		usage := diskUsage{totalBytes: 3 * state, storedBytes: state, stateBytes: state}
+		if usage.freeBytes = usage.reserve()/2 - 1; !usage.exhausted() || usage.cramped() != want {
+			t.Errorf("%+v: exhausted %v, cramped %v", usage, usage.exhausted(), usage.cramped())
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/topology"
 )
 
 // None of it can be trimmed, since no other region has it.
@@ -265,13 +266,69 @@ func TestARegionWhoseDisksAreSpentFreesThemAfterRestarts(t *testing.T) {
 
 // Its log must be founded again, which takes the strong log, and the region sits out of that.
 func TestARegionWhoseDisksAreSpentFreesThemAfterAPowerCut(t *testing.T) {
-	known.Bug(t, "C5g", "the region has not freed its backlog")
 	stageWith(t, 1, briefCheckpoints, func(s scene) {
 		s.freesItsBacklog(func(machines []*world.Machine) {
 			for _, machine := range machines {
 				machine.Crash()
 				machine.Start()
 			}
+		})
+	})
+}
+
+func powerCut(machines []*world.Machine) {
+	for _, machine := range machines {
+		machine.Crash()
+		machine.Start()
+	}
+}
+
+func TestASpentRegionCatchesUpWithTheStrongLogOnlyUntilItHasRecovered(t *testing.T) {
+	for name, logBytes := range map[string]int{"by entries": 64 << 20, "by a snapshot": 128 << 10} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 3, func(shape *Shape) {
+				briefCheckpoints(shape)
+				shape.Shards, shape.Limits.LogBytes = 2, logBytes
+			}, func(s scene) {
+				s.freesItsBacklog(func(machines []*world.Machine) {
+					shopper := s.visit(us)
+					shopper.setsPhotos(strong, func(int) string { return "abroad" }, 8)
+					shopper.gets(causal, "SET gone soon", "OK")
+					shopper.gets(causal, "DEL gone", "1")
+					powerCut(machines)
+				})
+				giveRoom(peers.Spent, s.in(ap)...)
+				s.Sleep(3 * time.Second)
+				before := storedBy(s.in(ap)[0])
+				s.visit(us).setsPhotos(strong, manyPhotos, 20)
+				s.Sleep(3 * time.Second)
+				s.expect(storedBy(s.in(ap)[0]) < before+4*photoBytes, "a disk with no room took %d KiB more", (storedBy(s.in(ap)[0])-before)>>10)
+				giveRoom(peers.Ample, s.in(ap)...)
+			})
+		})
+	}
+}
+
+// With no room at all, not even an operator's word could be logged.
+func TestARegionThatAwaitsTheStrongLogKeepsTheLastOfItsRoom(t *testing.T) {
+	stageWith(t, 1, briefCheckpoints, func(s scene) {
+		giveRoom(peers.Bare, s.in(ap)...)
+		s.Sleep(2 * time.Second)
+		before := storedBy(s.in(ap)[0])
+		s.visit(us).setsPhotos(strong, manyPhotos, 20)
+		powerCut(s.in(ap))
+		s.Sleep(10 * time.Second)
+		s.expect(storedBy(s.in(ap)[0]) < before+4*photoBytes, "a disk with no room took %d KiB more", (storedBy(s.in(ap)[0])-before)>>10)
+		giveRoom(peers.Ample, s.in(ap)...)
+	})
+}
+
+func TestARegionWhoseDisksAreBareFreesThemAfterAPowerCut(t *testing.T) {
+	known.Bug(t, "C5h", "the region has not freed its backlog")
+	stageWith(t, 1, briefCheckpoints, func(s scene) {
+		s.freesItsBacklog(func(machines []*world.Machine) {
+			giveRoom(peers.Bare, machines...)
+			powerCut(machines)
 		})
 	})
 }
@@ -310,7 +367,6 @@ func TestAFullNodeKeepsLittleLogForALaggard(t *testing.T) {
 
 // A backlog may go only when both other regions have it, and none of them has room to take any.
 func TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem(t *testing.T) {
-	known.Bug(t, "C5d", "no region has freed anything")
 	stageWith(t, 1, briefCheckpoints, func(s scene) {
 		rejoinUS, rejoinAP := s.isolate(s.in(us)...), s.isolate(s.in(ap)...)
 		s.Sleep(3 * time.Second)
@@ -326,6 +382,110 @@ func TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem(t *testing.T) {
 		})
 		giveRoom(peers.Ample, s.Machines...)
 		s.expect(freed, "no region has freed anything")
+	})
+}
+
+// backlogsEverywhere cuts every region off from the others, and leaves each with a backlog of many windows on a few keys.
+func backlogsEverywhere(t *testing.T, script func(s scene, heal func())) {
+	stageWith(t, 2, func(shape *Shape) {
+		briefCheckpoints(shape)
+		shape.Shards, shape.Limits.ChunkBytes = 2, 4<<10
+	}, func(s scene) {
+		rejoinUS, rejoinAP := s.isolate(s.in(us)...), s.isolate(s.in(ap)...)
+		s.Sleep(3 * time.Second)
+		for region := range hlc.Region(hlc.Regions) {
+			s.visit(region).setsPhotos(causal, func(number int) string { return manyPhotos(number % 4) }, 60)
+		}
+		s.Sleep(3 * time.Second)
+		script(s, func() { rejoinUS(); rejoinAP() })
+		giveRoom(peers.Ample, s.Machines...)
+	})
+}
+
+// backlogOf is what a machine keeps of all streams.
+func (s scene) backlogOf(machine *world.Machine) (total int) {
+	machine.Visit(func(n *node.Node) {
+		for shard := range s.Map.Shards {
+			for origin := range hlc.Region(hlc.Regions) {
+				_, _, size := n.Replica(topology.ShardID(shard)).Regional().Retained(origin)
+				total += int(size)
+			}
+		}
+	})
+	return total
+}
+
+func (s scene) allBacklogsGo() bool {
+	return s.Until(time.Minute, func() bool {
+		return !slices.ContainsFunc(s.Machines, func(machine *world.Machine) bool { return s.backlogOf(machine) > photoBytes })
+	})
+}
+
+// While one region takes nothing, the other two can free nothing, and so must not take much.
+func TestExhaustedRegionsTakeEachOthersBacklogsInStep(t *testing.T) {
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		giveRoom(peers.Exhausted, s.Machines...)
+		giveRoom(peers.Spent, s.in(ap)[0])
+		before, beforeInAP := s.backlogOf(s.in(us)[0]), s.backlogOf(s.in(ap)[1])
+		heal()
+		s.Sleep(15 * time.Second)
+		s.expect(s.backlogOf(s.in(us)[0]) < before+12*photoBytes, "us went from %d KiB to %d", before>>10, s.backlogOf(s.in(us)[0])>>10)
+		s.expect(s.backlogOf(s.in(ap)[1]) <= beforeInAP, "a region with a spent disk went from %d KiB to %d", beforeInAP>>10, s.backlogOf(s.in(ap)[1])>>10)
+		giveRoom(peers.Exhausted, s.Machines...)
+		s.expect(s.allBacklogsGo(), "some backlog has not gone")
+	})
+}
+
+// All that they took from each other would be kept for the third region, and would use up their reserves.
+func TestFullRegionsTakeEachOthersBacklogsInStep(t *testing.T) {
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		giveRoom(peers.Full, s.Machines...)
+		rejoin, before := s.isolate(s.in(eu)...), s.backlogOf(s.in(us)[0])
+		heal()
+		s.Sleep(15 * time.Second)
+		s.expect(s.backlogOf(s.in(us)[0]) < before+12*photoBytes, "us went from %d KiB to %d", before>>10, s.backlogOf(s.in(us)[0])>>10)
+		rejoin()
+		s.expect(s.allBacklogsGo(), "some backlog has not gone")
+	})
+}
+
+// What is trimmed is freed only by a compaction, which would then never fit.
+func TestExhaustedRegionsWithNoRoomToCompactTakeNothing(t *testing.T) {
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		s.cramp()
+		before := s.backlogOf(s.in(us)[0])
+		heal()
+		s.Sleep(10 * time.Second)
+		s.expect(s.backlogOf(s.in(us)[0]) == before, "us went from %d KiB to %d", before>>10, s.backlogOf(s.in(us)[0])>>10)
+	})
+}
+
+func (s scene) cramp() {
+	giveRoom(peers.Exhausted, s.Machines...)
+	for _, machine := range s.Machines {
+		machine.Visit(func(n *node.Node) { n.SetDiskCramped(true) })
+	}
+}
+
+// That is how they come to be exhausted: two have taken in all of each other's backlogs, and keep those for the third.
+func TestExhaustedRegionsThatAreOutOfStepFreeTheirBacklogs(t *testing.T) {
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		giveRoom(peers.Spent, s.in(ap)...)
+		heal()
+		s.Sleep(15 * time.Second)
+		giveRoom(peers.Exhausted, s.Machines...)
+		s.expect(s.allBacklogsGo(), "some backlog has not gone")
+	})
+}
+
+func TestExhaustedRegionsWithNoRoomToCompactFreeTheirBacklogs(t *testing.T) {
+	known.Bug(t, "C5h", "some backlog has not gone")
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		s.cramp()
+		heal()
+		gone := s.allBacklogsGo()
+		giveRoom(peers.Ample, s.Machines...)
+		s.expect(gone, "some backlog has not gone")
 	})
 }
 
