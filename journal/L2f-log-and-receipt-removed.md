@@ -23,7 +23,7 @@ A folder of a node that is stopped, killed or frozen opens.
 To hide a log's removal takes removing the file `inventory` and all the receipts that name that log too.
 
 **Tests.** `TestALogThatIsRemovedWithItsReceiptLeavesNoHole`, `TestAnyLogsThatAreRemovedWithTheirReceiptsAreMissed`, `TestAManifestThatIsPutBackAfterAPowerCutIsMissed`, `TestAFolderThatIsCopiedWhileInUseHasNoHole`,
-and `TestNoTwoFilesThatAreRemovedOrPutBackLeaveAHole`, which tries about 5,000 folders. On real processes, `TestANodeMissesLogsThatWereRemovedWithTheirReceipts`.
+and `TestNoTwoFilesThatAreRemovedOrPutBackLeaveAHole`, which tries about 5,000 folders. On real processes, `TestANodeMissesLogsThatWereRemovedWithTheirReceipts` removes all of a log store's logs. Before the fix the store opened, and only the core noticed, since the state was ahead. A hole was not brought about there.
 For the fix's own danger, `TestNoCrashLeavesAnInventoryThatIsNotMet` and `TestAPowerCutAfterAKillDuringAFlushIsNotDamageAndLosesNothing`.
 The mutants are `log-inventory`, `newest-log-inventory`, `ingest-inventory` and `inventory-in-log`.
 

@@ -45,6 +45,10 @@ func TestANodeMissesLogsThatWereRemovedWithTheirReceipts(t *testing.T) {
 	}
 	m.start("us-1")
 	awaitStatus(t, "--config", m.config, hasProblem("us-1 is running, but counts as absent because its data is damaged"))
+	// The core notices too, but only if the state store happens to be ahead of what is left.
+	if log := m.folder("us-1") + ".log"; !strings.Contains(contents(t, log)[log], ".log is missing") {
+		t.Error("the store did not miss its logs")
+	}
 }
 
 func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
