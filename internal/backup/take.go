@@ -31,9 +31,11 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 	if err != nil {
 		return archive.Manifest{}, err
 	}
-	if err := archive.Create(folder); err != nil {
+	release, err := archive.Create(folder)
+	if err != nil {
 		return archive.Manifest{}, err
 	}
+	defer release()
 	manifest := archive.Manifest{Began: time.Now().UTC(), Region: c.layout.Regions[source], Absent: options.Without}
 	acknowledged, err := c.markFor(ctx, source, asked)
 	if err != nil {

@@ -189,9 +189,13 @@ func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
 	for region := range hlc.Region(hlc.Regions) {
 		members := next.NodesIn(region)
 		living := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool { return next.Nodes[id].Dead })
+		// Machines that are being replaced, and are silent here too, have no say. Their successors could never outvote them.
+		voters := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool {
+			return next.Nodes[id].State == topology.Draining && d.Peers.Silence(id) > d.patienceWith(id)
+		})
 		for _, id := range members {
 			// One that has returned is a witness for itself.
-			if node := &next.Nodes[id]; witnesses[id] > len(members)/2 || node.Dead && witnesses[id] > (len(living)+1)/2 {
+			if node := &next.Nodes[id]; !node.Dead && witnesses[id] > len(voters)/2 || node.Dead && witnesses[id] > (len(living)+1)/2 {
 				node.Dead, changed = !node.Dead, true
 			}
 		}

@@ -126,21 +126,28 @@ func TestStrongReadsStillRunTogetherAfterADroppedReply(t *testing.T) {
 		slices.Repeat([]string{"STRONG - GET k", "[STRONG k…"}, strong)...)...)
 }
 
+// The first read holds up the queue, so that the large replies find no room, and the reads behind them are put off.
 func TestReadsThatWaitTheirTurnShareOneTimeout(t *testing.T) {
-	const stuck, timeout = 20, 300 * time.Millisecond
-	var granted atomic.Int64
+	var failed atomic.Bool
+	var startedLate atomic.Int64
 	client := start(t, Limits{ConnectionBytes: 3 << 20}, func(call Call) {
 		if string(call.Request.Key) != "stuck" {
 			serveLarge(call)
 			return
 		}
-		granted.Add(int64(call.Request.Timeout))
-		time.AfterFunc(call.Request.Timeout, func() { call.Done(command.Response{Error: command.Errorf(command.Behind, "in a cut")}) })
+		if failed.Load() {
+			startedLate.Add(1)
+		}
+		time.AfterFunc(call.Request.Timeout, func() {
+			failed.Store(true)
+			call.Done(command.Response{Error: command.Errorf(command.Behind, "in a cut")})
+		})
 	}).dial()
-	client.script(append(slices.Repeat([]string{"CAUSAL - GET large", "[" + largeValue + " …"}, 4),
-		slices.Repeat([]string{"CAUSAL - TIMEOUT 300 GET stuck", "(error) …"}, stuck)...)...)
-	if waited := time.Duration(granted.Load()); waited > timeout {
-		t.Errorf("%d reads with a timeout of %v were let wait for %v, one after another", stuck, timeout, waited)
+	stuck := []string{"CAUSAL - TIMEOUT 500 GET stuck", "(error) …"}
+	large := []string{"CAUSAL - TIMEOUT 60000 GET large", "[" + largeValue + " …"}
+	client.script(slices.Concat(stuck, slices.Repeat(large, 4), slices.Repeat(stuck, 10))...)
+	if late := startedLate.Load(); late > 0 {
+		t.Errorf("%d reads began to wait after their time had run out", late)
 	}
 }
 
@@ -193,6 +200,29 @@ func TestARefusedCommandMustStillArriveInTime(t *testing.T) {
 		client.expect(refusal, "(closed) EOF")
 	}
 	finished.script("PING", "PONG") // its clock stopped, two stalls ago
+}
+
+// The node stops reading in the middle of the last command, since the first holds up the room that it needs.
+func TestAClientIsNotBlamedForTheTimeThatTheNodeDidNotRead(t *testing.T) {
+	const stall, fillers = 2 * time.Second, 15
+	client := start(t, Limits{ConnectionBytes: 2 << 20, Stall: stall}, func(call Call) {
+		answer := func() { call.Done(command.Response{Reply: []byte("+OK\r\n")}) }
+		if string(call.Request.Key) == "slow" {
+			time.AfterFunc(stall+stall/4, answer)
+		} else {
+			answer()
+		}
+	}).dial()
+	go func() {
+		client.send(append([]string{"CAUSAL - GET slow"}, slices.Repeat([]string{"CAUSAL - SET a " + largeValue[:100<<10]}, fillers)...)...)
+		io.WriteString(client, "*3\r\n$3\r\nSET\r\n$1\r\nc\r\n$1048576\r\n"+largeValue)
+	}()
+	for range 1 + fillers {
+		client.expect("[OK…")
+	}
+	time.Sleep(stall / 20) // so that the node has to wait for the end
+	io.WriteString(client, "\r\n")
+	client.expect("OK")
 }
 
 func TestPendingRequestsAreBounded(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +103,90 @@ func TestAnOutdatedTombstoneLeavesACountAlone(t *testing.T) {
 		s.Sleep(10 * time.Second)
 		got := do("GET", "k")
 		s.expect(got == "$3\r\n101\r\n", "SET 100, INCR gave %q, then GET gives %q", reply, got)
+	})
+}
+
+// Each strong request used to offer the agreed state its key's tombstones again, as soon as they had been buried there.
+func TestStrongRequestsOnDeletedKeysDoNotStopCollection(t *testing.T) {
+	busily := func(s scene, request func(turn int) command.Request) (stop func()) {
+		stopped, turn := false, 0
+		for _, machine := range slices.Repeat(s.Machines, 20) {
+			s.Go(func() {
+				for ; !stopped; s.Sleep(time.Millisecond) {
+					turn++
+					next := request(turn)
+					next.Timeout = 2 * time.Second
+					machine.Call(&next)
+				}
+			})
+		}
+		return func() { stopped = true; s.Sleep(3 * time.Second) }
+	}
+	eachRegion := func(s scene, least uint64) {
+		for _, region := range []hlc.Region{us, eu, ap} {
+			collected := s.counter(region, "tombstones collected")
+			s.expect(collected >= least, "region %d has collected %d tombstones of %d", region, collected, least)
+		}
+	}
+	shape := func(shape *Shape) { fullSize(shape); shape.Limits.TombstoneGrace = time.Second }
+
+	t.Run("writes to a cart", func(t *testing.T) {
+		stageWith(t, 2, shape, func(s scene) {
+			s.raw(s.Machines[0], strong, "HSET", "cart", "hat", "1", "scarf", "1")
+			stop := busily(s, func(int) command.Request { return parse(strong, "HINCRBY", "cart", "scarf", "1") })
+			s.raw(s.Machines[0], causal, "HDEL", "cart", "hat")
+			s.Sleep(2 * collection)
+			eachRegion(s, 1)
+			before := s.counter(us, "tombstones collected")
+			s.Sleep(collection)
+			s.expect(s.counter(us, "tombstones collected") == before, "the tombstone keeps coming back")
+			stop()
+		})
+	})
+	// A restart puts each region's collector on a phase of its own.
+	t.Run("a few reads of a wide cart", func(t *testing.T) {
+		stageWith(t, 2, shape, func(s scene) {
+			const fields = 1500
+			set, remove := []string{"HSET", "cart", "kept", "1"}, []string{"HDEL", "cart"}
+			for number := range fields {
+				set, remove = append(set, fmt.Sprint(number), "1"), append(remove, fmt.Sprint(number))
+			}
+			for _, region := range []hlc.Region{us, eu, ap} {
+				leader, _, _ := s.cast(region)
+				leader.Kill()
+				s.Sleep(300 * time.Millisecond)
+				leader.Start()
+				s.awaitHealthy("stuck: a node does not become ready")
+			}
+			s.raw(s.Machines[0], strong, set...)
+			s.raw(s.Machines[0], causal, remove...)
+			read := func() {
+				for turn := range 90 {
+					s.raw(s.Machines[turn%3*3], strong, "HLEN", "cart")
+				}
+			}
+			read()
+			eachRegion(s, fields)
+			before := s.counter(us, "tombstones collected")
+			read()
+			s.expect(s.counter(us, "tombstones collected") == before, "the tombstones keep coming back")
+		})
+	})
+	t.Run("reads behind a backlog", func(t *testing.T) {
+		stageWith(t, 2, shape, func(s scene) {
+			const holds = 1000
+			stop := busily(s, func(turn int) command.Request { return parse(strong, "GET", fmt.Sprint("hold:", turn%250*4)) })
+			for number := range holds {
+				s.Go(func() {
+					s.raw(s.Machines[number%len(s.Machines)], causal, "SET", fmt.Sprint("hold:", number), "ann")
+					s.raw(s.Machines[number%len(s.Machines)], causal, "DEL", fmt.Sprint("hold:", number))
+				})
+				s.Sleep(100 * time.Microsecond)
+			}
+			s.Sleep(4 * collection)
+			eachRegion(s, holds)
+			stop()
+		})
 	})
 }
 

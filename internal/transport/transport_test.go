@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/reactor"
 	"github.com/quayside/tidemark/internal/topology"
 )
@@ -204,6 +205,12 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	err := readGreeting(bufio.NewReader(strings.NewReader(magic+string(rune(version+1))+" and a new format")), new(hello))
 	if !errors.Is(err, ErrRefused) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReleaseWithOtherFramesIsRefusedBeforeItCanAnswerAQuestion(t *testing.T) {
+	if Format != peers.Format {
+		t.Errorf("connections have version %d and frames %d; raise both together", Format, peers.Format)
 	}
 }
 

@@ -35,6 +35,18 @@ func write(t *testing.T) (folder string) {
 	return folder
 }
 
+func TestTwoBackupsCannotTakeOneFolder(t *testing.T) {
+	folder := t.TempDir()
+	release, err := Create(folder)
+	must(t, err)
+	if _, err := Create(folder); err == nil {
+		t.Error("a second backup took the folder before the first had written to it")
+	}
+	release()
+	_, err = Create(folder) // as after a backup that could not begin
+	must(t, err)
+}
+
 func TestEveryKindOfDamageIsFound(t *testing.T) {
 	folder := write(t)
 	manifest, err := Verify(folder)
@@ -65,7 +77,7 @@ func TestEveryKindOfDamageIsFound(t *testing.T) {
 		}
 		must(t, os.WriteFile(path, original, 0o600))
 	}
-	if len(paths) != 3 || Create(folder) == nil {
+	if _, err := Create(folder); len(paths) != 3 || err == nil {
 		t.Errorf("a folder with %v should not take another backup", paths)
 	}
 }

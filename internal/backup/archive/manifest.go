@@ -7,6 +7,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -59,16 +60,29 @@ func (m Manifest) encode() ([]byte, error) {
 	return append(encoded, '\n'), err
 }
 
-// Create makes the folder for a new backup, or accepts an empty one.
-func Create(folder string) error {
+// claimFile is in a folder while a backup is being written to it.
+const claimFile = "in-progress"
+
+// Create makes the folder for a new backup, or accepts an empty one. It keeps any other backup out until release is called.
+// A lock would not do, since the two may be on machines that share a volume.
+func Create(folder string) (release func(), _ error) {
 	if err := durable.MakeFolder(folder); err != nil {
-		return err
+		return nil, err
 	}
-	entries, err := os.ReadDir(folder)
-	if len(entries) > 0 {
-		return fmt.Errorf("%s is not empty; give each backup a folder of its own", folder)
+	taken := fmt.Errorf("%s is not empty; give each backup a folder of its own", folder)
+	claim, err := os.OpenFile(filepath.Join(folder, claimFile), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return nil, taken
+	} else if err != nil {
+		return nil, err
 	}
-	return err
+	claim.Close()
+	release = func() { os.Remove(claim.Name()) } // one that stays does the backup no harm
+	if entries, err := os.ReadDir(folder); err != nil || len(entries) > 1 {
+		release()
+		return nil, cmp.Or(err, taken)
+	}
+	return release, nil
 }
 
 // Complete writes the manifest, which makes the folder a backup.
