@@ -20,5 +20,4 @@ The two seeds that had failed are among them, but other changes have altered the
 **Cost.** Eight bytes in each strong write with an id, and three fields in the agreed header. A marked key takes no strong write with a new id for up to 20 minutes, in any region.
 After a strong log has been bootstrapped with no proof, as when all regions lose power, its writes with ids wait for each region that has begun to recover. If one gets stuck there, that lasts up to 20 minutes.
 
-**What is left,** by reasoning. A strong log that restarts with nothing at all is taken to be new, and marks keys but does not wait: otherwise a cut just after founding would stop checkouts. [L18g](L18g-overtaken-in-a-stream.md) mends most of that.
-"Before the bootstrap" is judged by timestamps, which could be wrong if a region's clocks were far ahead and no machine that heard them has stayed up.
+**What was left.** A strong log that restarted with nothing at all did not wait, and "before the bootstrap" was judged by timestamps. [L18g](L18g-overtaken-in-a-stream.md) has since replaced the wait with one that has neither fault.

@@ -18,9 +18,15 @@ type orphanWatch struct {
 	watchFor time.Duration
 	// anyMarked spares looking for a mark.
 	anyMarked bool
-	// firstFences is, for each region, the first fence since that bootstrap, or zero.
-	firstFences hlc.Vector
+	// founding is the term of the last such bootstrap that had no operator's word, or zero. Terms are compared only for equality.
+	founding uint64
+	// accounts has what each region has said since that founding.
+	accounts [hlc.Regions]Account
 }
+
+// Account is a region's word that every strong write which it published before a founding, and which it still
+// has, is in its stream up to Through. That is a time of the stream's own, in Epoch. The zero Account is no word.
+type Account struct{ Epoch, Through hlc.Timestamp }
 
 // markID is longer than any client's.
 var markID = make([]byte, 65)
@@ -31,12 +37,22 @@ var replyOrphaned = []byte("-UNKNOWN two regions lost their disks, and a strong 
 func (o *orphanWatch) encode(w *wire.Writer) {
 	w.Int(int64(o.watchFor))
 	w.Bool(o.anyMarked)
-	w.Vector(o.firstFences)
+	w.Uint(o.founding)
+	for _, account := range o.accounts {
+		account.encode(w)
+	}
 }
 
 func decodeOrphanWatch(r *wire.Reader) orphanWatch {
-	return orphanWatch{time.Duration(r.Int()), r.Bool(), r.Vector()}
+	return orphanWatch{time.Duration(r.Int()), r.Bool(), r.Uint(), [...]Account{decodeAccount(r), decodeAccount(r), decodeAccount(r)}}
 }
+
+func (a Account) encode(w *wire.Writer) {
+	w.Stamp(a.Epoch)
+	w.Stamp(a.Through)
+}
+
+func decodeAccount(r *wire.Reader) Account { return Account{r.Stamp(), r.Stamp()} }
 
 func (o *orphanWatch) age(elapsed time.Duration) {
 	if o.watchFor -= elapsed; o.watchFor <= 0 {
@@ -44,23 +60,28 @@ func (o *orphanWatch) age(elapsed time.Duration) {
 	}
 }
 
-func (m *Machine) applyFence(epochs hlc.Vector) {
-	for region, epoch := range epochs {
-		if epoch > m.fenced[region] && m.watchFor > 0 && m.firstFences[region] == 0 {
-			m.firstFences[region] = epoch
-		}
+// Found implements consensus.Machine. A log that has nothing cannot tell whether it is new or was lost whole, so it asks for accounts too.
+func (m *Machine) Found(term uint64) { m.founding, m.accounts = term, [hlc.Regions]Account{} }
+
+// Accounts returns the founding that may have lost strong writes whose ids are still in use, or zero, and what the regions have said since.
+func (m *Machine) Accounts() (founding uint64, accounts [hlc.Regions]Account) {
+	return m.founding, m.accounts
+}
+
+// GiveAccount encodes the command that records a region's account. It must have been taken after the founding.
+func GiveAccount(founding uint64, region hlc.Region, account Account) []byte {
+	w := wire.Writer{Bytes: []byte{accountCommand}}
+	w.Uint(founding)
+	w.Byte(byte(region))
+	account.encode(&w)
+	return w.Bytes
+}
+
+func (m *Machine) applyAccount(founding uint64, region hlc.Region, account Account) {
+	if founding == m.founding {
+		m.accounts[region] = account
 	}
-	m.fenced = m.fenced.Join(epochs)
 }
-
-// AwaitsOrphans reports whether a region may hold a strong write that this log has lost, and whose id is still in use. If so, such a write
-// is from before since, or is in a history that ended at one of the fences. A log that had nothing before its bootstrap is taken to be new.
-func (m *Machine) AwaitsOrphans() (since hlc.Timestamp, fences hlc.Vector, awaits bool) {
-	return max(m.epoch, m.doubtedAt), m.firstFences, m.watchFor > 0 && m.doubtedAt > 0
-}
-
-// WatchesForOrphans is like AwaitsOrphans, but also holds for a log that had nothing before its bootstrap, which may have lost it all.
-func (m *Machine) WatchesForOrphans() bool { return m.watchFor > 0 }
 
 // HasLost reports whether some cells have a strong write that their key's record lacks.
 func (m *Machine) HasLost(record *table.Record, cells cell.Delta) bool {

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/cell"
@@ -78,23 +79,20 @@ func (m *Machine) marked(key []byte) bool {
 	return m.aged < m.markedUntil && m.aged < m.markOn(m.ledger, key, m.region)
 }
 
-// ShowsAllBefore reports whether the table that answers has all that is left of an origin's epochs up to a fence.
-func (m *Machine) ShowsAllBefore(origin hlc.Region, fence hlc.Timestamp) bool {
-	next, shown := m.streams[origin].Epoch, m.streams[origin].Revealed
-	for _, ended := range m.lineages[origin].value().endings {
-		if ended.epoch > fence {
-			next = min(next, ended.epoch)
-		}
+// HasPassed reports whether the table that answers has, or hides, all that is left of an origin's stream up to a time in one of its epochs.
+// A stream that has never been in that epoch has not passed it, however late its times: they may be of another history.
+func (m *Machine) HasPassed(origin hlc.Region, epoch, through hlc.Timestamp) bool {
+	position := m.streams[origin]
+	if origin != m.region {
+		position.Closed = min(position.Closed, m.Showable()[origin])
 	}
-	if m.standIn.active {
-		shown = min(shown, m.standIn.frontier[origin])
-	}
-	return next > fence && shown >= next
+	h := position.History(m.lineages[origin])
+	return h.epoch == epoch && h.closed >= through || slices.ContainsFunc(h.endings, func(e ending) bool { return e.epoch == epoch })
 }
 
-// MayHide reports whether the region has a write to a key, from up to a time, that matters and that the table which answers
-// does not show. It is asked for each request, so past a bound on its work it says yes.
-func (m *Machine) MayHide(key []byte, through hlc.Timestamp, matters func(cell.Delta) bool) (hides bool) {
+// MayHide reports whether the region has a write to a key, from up to a time in its stream, that matters and that the table which
+// answers does not show. It is asked for each request, so past a bound on its work it says yes.
+func (m *Machine) MayHide(key []byte, through hlc.Vector, matters func(cell.Delta) bool) (hides bool) {
 	const mostExamined, mostDecodedBytes = 1024, 16 << 10
 	examined, decodedBytes := 0, 0
 	mayMatter := func(record []byte) bool {
@@ -112,11 +110,11 @@ func (m *Machine) MayHide(key []byte, through hlc.Timestamp, matters func(cell.D
 		return matters(written)
 	}
 	for _, origin := range m.region.Others() {
-		hides = hides || m.standIn.active && m.standIn.frontier[origin] < min(through, m.awaited[origin])
+		hides = hides || m.standIn.active && m.standIn.frontier[origin] < min(through[origin], m.awaited[origin])
 		m.queues[origin].Read(m.streams[origin].Revealed, func(stamp hlc.Timestamp, record []byte) bool {
 			examined++
-			hides = hides || stamp <= through && (examined > mostExamined || mayMatter(record))
-			return stamp <= through && !hides
+			hides = hides || stamp <= through[origin] && (examined > mostExamined || mayMatter(record))
+			return stamp <= through[origin] && !hides
 		})
 	}
 	return hides

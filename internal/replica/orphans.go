@@ -1,50 +1,75 @@
 package replica
 
 import (
+	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/table"
 )
 
+// A strong log that is founded again may have lost a write whose publication survives, in any region. A repeat's
+// offer must bring that write, so that the key is marked (see agreed/orphans.go). For one window, then:
+//
+//  1. Each region that serves gives the strong log an account, which says where its stream ended after the founding.
+//  2. A strong write with an id waits until its region has every stream that far, and hides no lost write to its key.
+//
+// A region need not have recovered to hold such a write, since one machine there may have had the entry. So every region is
+// waited for, also one that is cut off. No clock says which writes are from before the founding.
+
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
-	"the strong log may have lost entries, and a write with an id must wait until every region that is recovering has said what it holds; retry, or run tidemark status")
+	"the strong log may have lost entries, and a write with an id must wait until every region has sent what it holds; retry, or run tidemark status")
 
 // mayLackStrongOrphan reports whether a strong write could repeat one that the strong log has lost, and that survives in
 // a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
 func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Record) bool {
-	since, _, _ := r.agreed.AwaitsOrphans()
-	if !r.agreed.WatchesForOrphans() || len(request.Once) == 0 || !request.Operation.Writes() {
+	if founding, _ := r.agreed.Accounts(); founding == 0 || len(request.Once) == 0 || !request.Operation.Writes() {
 		return false
 	}
-	return r.awaitsLostStreams() || r.lagsBehind(since) ||
-		r.regional.MayHide(request.Key, since, func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) })
+	return len(r.unaccounted()) > 0 ||
+		r.regional.MayHide(request.Key, r.accounted(), func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) })
 }
 
-// lagsBehind reports whether another region that is in touch has yet to send all that it wrote up to a time. A region
-// need not recover for the strong log to lose what it has published: one machine there may have had the entry.
+// accounted returns how far each region's account goes.
+func (r *Replica) accounted() hlc.Vector {
+	_, accounts := r.agreed.Accounts()
+	return hlc.Vector{accounts[0].Through, accounts[1].Through, accounts[2].Through}
+}
+
+// unaccounted returns the regions whose streams may yet bring this replica a write that the strong log has lost.
+func (r *Replica) unaccounted() (origins []hlc.Region) {
+	for origin := range hlc.Region(hlc.Regions) {
+		if r.awaitsAccount(origin) {
+			origins = append(origins, origin)
+		}
+	}
+	return origins
+}
+
+func (r *Replica) awaitsAccount(origin hlc.Region) bool {
+	founding, accounts := r.agreed.Accounts()
+	account := accounts[origin]
+	return founding != 0 && (account == agreed.Account{} || !r.regional.HasPassed(origin, account.Epoch, account.Through))
+}
+
+// giveAccount is for the leader of a region that serves. It gives another if the region has since lost the epoch that the last one named.
 //
-// One that is out of touch is not waited for, or an operator's word in a cut would let no checkout through.
-func (r *Replica) lagsBehind(since hlc.Timestamp) (lags bool) {
-	received := r.regional.Showable()
-	for _, holder := range r.holders {
-		if origin := r.Cluster.Nodes[holder].Region; origin != r.region && received[origin] < since && r.Peers.Silence(holder) < refuseAfter {
-			r.Frontier.Want(origin, since) // a stream that has nothing to carry is closed no further
-			lags = true
-		}
+// It first commits an entry, since a leader that has been deposed would not know of the latest publications.
+func (r *Replica) giveAccount() {
+	if r.accounting || !r.awaitsAccount(r.region) {
+		return
 	}
-	return lags
-}
-
-// awaitsLostStreams reports whether a region that may have lost its disks along with the strong log's has yet to
-// resume, and so to pass on all that is left of its stream.
-func (r *Replica) awaitsLostStreams() bool {
-	_, fences, awaits := r.agreed.AwaitsOrphans()
-	for _, origin := range r.region.Others() {
-		fenceIsOnItsWay := fences[origin] == 0 && r.regional.Fenced()[origin] > r.agreed.Fenced()[origin]
-		if awaits && (fenceIsOnItsWay || fences[origin] != 0 && !r.regional.ShowsAllBefore(origin, fences[origin])) {
-			return true
+	r.accounting = true
+	founding, _ := r.agreed.Accounts()
+	r.regionalLog.Submit(regional.Cover(0, hlc.Vector{}), r.housekeepingDeadline(), func(fate consensus.Fate) {
+		if r.accounting = fate == consensus.Applied && r.Serving(); !r.accounting {
+			return
 		}
-	}
-	return false
+		// Every region's copy of the stream reaches both of these times, even if nothing more is written.
+		epoch := r.regional.Position(r.region).Epoch
+		account := agreed.Account{Epoch: epoch, Through: max(epoch, r.regional.LastWrite(r.region))}
+		r.strongLog.Submit(agreed.GiveAccount(founding, r.region, account), r.housekeepingDeadline(), func(consensus.Fate) { r.accounting = false })
+	})
 }
