@@ -100,6 +100,26 @@ func (m *Machine) History(origin hlc.Region) History {
 	return m.streams[origin].History(m.lineages[origin])
 }
 
+// HistoryAt returns that of an origin's stream here, as far as a time in it.
+func (m *Machine) HistoryAt(origin hlc.Region, through hlc.Timestamp) History {
+	return Position{Epoch: m.streams[origin].Epoch, Closed: through}.History(m.lineages[origin])
+}
+
+// Epoch returns the one that the history has come to.
+func (h History) Epoch() hlc.Timestamp { return h.epoch }
+
+// Encode writes the history.
+func (h History) Encode(w *wire.Writer) {
+	h.Lineage.Encode(w)
+	w.Stamp(h.epoch)
+	w.Stamp(h.closed)
+}
+
+// DecodeHistory reads what Encode wrote.
+func DecodeHistory(r *wire.Reader) History {
+	return History{DecodeLineage(r).value(), r.Stamp(), r.Stamp()}
+}
+
 // depth counts the epochs before the present one.
 func (h History) depth() int { return h.forgotten + len(h.endings) }
 

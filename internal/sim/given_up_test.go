@@ -265,32 +265,83 @@ func TestARetryAfterARestoreIsNotAnsweredFromADiscardedAttempt(t *testing.T) {
 	})
 }
 
-// eu has gone back too, and has caught up only in the strong log when the others do. No stream then says that us's first attempt was given up.
-func TestAWriteThatWasGivenUpDoesNotCountBesideItsRepeat(t *testing.T) {
-	known.Bug(t, "L18m", `still gives "201"`)
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.visit(us).gets(causal, "INCRBY n 1", "1")
-		s.Sleep(4 * time.Second)
-		older, heal := backUp(s.Machines), s.isolate(s.in(us)...)
-		s.visit(us).gets(causal, "ONCE id INCRBY n 100", "101")
-		s.awaitDurable(s.in(us)...)
-		givenUp := backUp(s.in(us))
-		s.cutPower(s.in(us)...)
+// giveUpAndRepeat has us recover without a write, and a strong request see its repeat. It returns the disks of every region
+// from before, and those of us with the first attempt. Kept, unless it is empty, is a write that us made in between, and that left it.
+func (s scene) giveUpAndRepeat(kept string) (older, givenUp diskSupply) {
+	s.visit(us).gets(causal, "INCRBY n 1", "1")
+	s.Sleep(4 * time.Second)
+	older = backUp(s.Machines)
+	if kept != "" {
+		s.visit(us).gets(causal, kept, "OK")
 		s.Sleep(time.Second)
-		heal()
-		s.restartOn(us, emptyDisks)
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.visit(us).gets(causal, "ONCE id INCRBY n 100", "101")
-		s.settlesOn("GET n", "101")
-		s.restartOn(eu, older)
-		s.atOnceWhen("eu has the strong log", func() bool {
-			return all(s.in(eu), func(machine *world.Machine) bool { return machine.Status().Replicas[0].Strong.Role == "follower" })
-		})
-		s.cutPower(slices.Concat(s.in(us), s.in(ap))...)
-		s.restartOn(us, givenUp)
-		s.restartOn(ap, older)
+	}
+	heal := s.isolate(s.in(us)...)
+	s.visit(us).gets(causal, "ONCE id INCRBY n 100", "101")
+	s.awaitDurable(s.in(us)...)
+	givenUp = backUp(s.in(us))
+	s.cutPower(s.in(us)...)
+	s.Sleep(time.Second)
+	heal()
+	s.restartOn(us, emptyDisks)
+	s.awaitHealthy("stuck: a node does not become ready")
+	s.visit(us).gets(causal, "ONCE id INCRBY n 100", "101")
+	s.settlesOn("GET n", "101")
+	return older, givenUp
+}
+
+// goBackInTurn leaves the strong log as it is: eu has caught up in that, and in nothing else, when the others go back.
+func (s scene) goBackInTurn(ofUS, ofOthers diskSupply) {
+	s.restartOn(eu, ofOthers)
+	s.atOnceWhen("eu has the strong log", func() bool {
+		return all(s.in(eu), func(machine *world.Machine) bool { return machine.Status().Replicas[0].Strong.Role == "follower" })
+	})
+	s.cutPower(slices.Concat(s.in(us), s.in(ap))...)
+	s.restartOn(us, ofUS)
+	s.restartOn(ap, ofOthers)
+}
+
+// No stream says that us's first attempt was given up. Only the strong log does.
+func TestAWriteThatWasGivenUpDoesNotCountBesideItsRepeat(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		older, givenUp := s.giveUpAndRepeat("")
+		s.goBackInTurn(givenUp, older)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.visit(us).ask(strong, "GET n")
+		s.settlesOn("GET n", "101")
+	})
+}
+
+// The disks with the first attempt also have the only copy of a write that the recovery kept.
+func TestDisksThatTheStrongLogShowsToBeOutdatedWaitIfACopyWouldLoseAWrite(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		older, givenUp := s.giveUpAndRepeat("SET kept v")
+		s.goBackInTurn(givenUp, older)
+		s.Sleep(15 * time.Second)
+		s.expectStatus(us, "says that it is outdated", func(r status.Replica) bool { return r.Outdated })
+		s.expect(s.leaderIs(us, 0, func(m *regional.Machine) bool { return m.Record([]byte("kept")).Cell("").Live() }), "us has dropped the write that was kept")
+		for region := range hlc.Region(hlc.Regions) {
+			s.visit(region).gets(strong, "GET n", "NOQUORUM")
+		}
+		s.restartOn(us, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "101")
+	})
+}
+
+// us resumes from before a recovery that only the strong log remembers. That must not be taken to have given up what us writes afterwards.
+func TestARecoveryThatOnlyTheStrongLogRemembersGivesUpNoLaterWrite(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		older, _ := s.giveUpAndRepeat("")
+		s.goBackInTurn(older, older)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).gets(causal, "SET later v", "OK")
+		s.Sleep(time.Second)
+		s.cutPower(s.Machines...)
+		for region := range hlc.Region(hlc.Regions) {
+			s.restartOn(region, (*world.Machine).Backup)
+		}
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET later", "v")
 		s.settlesOn("GET n", "101")
 	})
 }

@@ -17,6 +17,10 @@ import (
 //
 // A region that is not reconciling is of the present history, since every recovery had its answer. Of two that
 // are, each may have given up the other. Unless the third settles that, both wait, and keep all that they have.
+//
+// All three may have gone back to before a recovery, while the strong log keeps writes from after it. So a region that
+// reconciles also compares with the histories there. The strong log has no table to give, so the region can drop what
+// was given up only if another has all that was kept. Otherwise it waits.
 
 func (r *remote) history(origin hlc.Region) regional.History {
 	return r.streams[origin].History(r.streams[origin].lineage)
@@ -58,10 +62,41 @@ func (e *Exchange) givenUp(r *remote) (origins regional.Rewinds) {
 	return origins
 }
 
+// outdated returns the streams of which this region holds what the strong log shows to have been given up.
+// If a region serves with such a stream, it is the strong log's history that was left behind.
+func (e *Exchange) outdated() (origins regional.Rewinds) {
+	if !e.Machine.Reconciling() || !e.StrongLogCaughtUp() {
+		return origins
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		later := e.HistoryInStrongLog(origin)
+		origins[origin] = e.Machine.GivenUpBy(origin, later)
+		for _, region := range e.region.Others() {
+			if r := &e.remotes[region]; e.hasAnswered(r) && !r.reconciling() && later.GaveUp(r.history(origin)) {
+				origins[origin] = false
+			}
+		}
+	}
+	return origins
+}
+
+// rewindsFrom returns the streams that a copy of a region's table must replace, and whether that would drop only what was given up.
+func (e *Exchange) rewindsFrom(r *remote) (origins regional.Rewinds, safe bool) {
+	origins, safe = e.givenUp(r), true
+	outdated := e.outdated()
+	for origin := range hlc.Region(hlc.Regions) {
+		if later := e.HistoryInStrongLog(origin); outdated[origin] && !origins[origin] {
+			origins[origin] = true
+			safe = safe && e.hasAnswered(r) && !later.GaveUp(r.history(origin)) && e.Machine.KeepsAllFor(origin, later, r.positions())
+		}
+	}
+	return origins, safe
+}
+
 // yields reports whether this region is known to hold something that has been given up.
 func (e *Exchange) yields() bool {
 	others := e.region.Others()
-	return slices.ContainsFunc(others[:], func(region hlc.Region) bool { return e.givenUp(&e.remotes[region]).Any() })
+	return e.outdated().Any() || slices.ContainsFunc(others[:], func(region hlc.Region) bool { return e.givenUp(&e.remotes[region]).Any() })
 }
 
 // trusts reports whether this region may add to its streams from another's.
@@ -72,7 +107,8 @@ func (e *Exchange) trusts(r *remote) bool {
 // vouches reports whether the other regions may take what this one holds.
 func (e *Exchange) vouches() bool {
 	others := e.region.Others()
-	return e.trusts(&e.remotes[others[0]]) && e.trusts(&e.remotes[others[1]])
+	comparedWithStrongLog := !e.Machine.Reconciling() || e.StrongLogCaughtUp()
+	return comparedWithStrongLog && e.trusts(&e.remotes[others[0]]) && e.trusts(&e.remotes[others[1]])
 }
 
 // disowns reports whether a region is back on disks that hold what this one has given up. Its positions then mean nothing.
@@ -84,6 +120,16 @@ func (e *Exchange) disowns(r *remote) (disowned bool) {
 		disowned = disowned || e.Machine.History(origin).GaveUp(r.history(origin))
 	}
 	return disowned
+}
+
+// Outdated reports whether the strong log shows that this region's history was given up, if this
+// replica leads, has both other regions' answers, and can copy no table to mend that.
+func (e *Exchange) Outdated() bool {
+	others := e.region.Others()
+	if !e.active() || e.repair.wanted || e.Machine.Copying() {
+		return false
+	}
+	return e.hasAnswered(&e.remotes[others[0]]) && e.hasAnswered(&e.remotes[others[1]]) && e.outdated().Any()
 }
 
 // Rival returns a region whose history has given up this one's, if this replica leads and can copy no table to mend that.
