@@ -58,7 +58,7 @@ func (r *Replica) awaitsAccount(origin hlc.Region) bool {
 //
 // It first commits an entry, since a leader that has been deposed would not know of the latest publications.
 func (r *Replica) giveAccount() {
-	if r.accounting || !r.awaitsAccount(r.region) {
+	if r.accounting || r.mustWitness() || !r.awaitsAccount(r.region) {
 		return
 	}
 	r.accounting = true

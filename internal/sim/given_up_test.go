@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/regional"
@@ -344,4 +345,58 @@ func TestARecoveryThatOnlyTheStrongLogRemembersGivesUpNoLaterWrite(t *testing.T)
 		s.settlesOn("GET later", "v")
 		s.settlesOn("GET n", "101")
 	})
+}
+
+// The mirror: the strong log that has the first attempt is the one that was given up, and the repeat survives in ap's table.
+// No disk has the later strong log, since two machines of ap were emptied while they could not hear it.
+func TestAStrongLogThatWasGivenUpDoesNotCountAWriteBesideItsRepeat(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		level    command.Level
+		powerCut bool
+	}{"causal": {causal, false}, "strong": {strong, false}, "ap loses power too": {causal, true}} {
+		t.Run(name, func(t *testing.T) {
+			level, powerCut := test.level, test.powerCut
+			stageWith(t, 1, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second)
+				heal := s.isolate(s.in(ap)...)
+				s.Sleep(2 * time.Second)
+				shopper := s.visit(us)
+				shopper.gets(level, "ONCE id INCR n", "1")
+				shopper.gets(strong, "GET n", "1")
+				s.awaitDurable(s.except(s.in(ap))...)
+				givenUp := backUp(s.except(s.in(ap)))
+				s.restartOn(us, emptyDisks)
+				s.restartOn(eu, emptyDisks)
+				heal()
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.visit(us).gets(level, "ONCE id INCR n", "1")
+				s.Sleep(time.Second)
+
+				first, third, second := s.cast(ap)
+				heal = s.Network.Sever([]*world.Machine{first, second}, s.except(s.in(ap)))
+				for _, machine := range []*world.Machine{first, second} {
+					machine.ReplaceDisk(world.EmptyImage())
+					machine.Start()
+					s.Sleep(4 * time.Second)
+				}
+				third.ReplaceDisk(world.EmptyImage())
+				s.restartOn(us, givenUp)
+				s.restartOn(eu, givenUp)
+				third.Start()
+				heal()
+				if powerCut {
+					s.restartOn(ap, (*world.Machine).Backup)
+				}
+				s.Sleep(15 * time.Second)
+				s.visit(ap).gets(strong, "GET n", "1", "NOQUORUM")
+				s.visit(ap).gets(eventual, "GET n", "1", "NOQUORUM")
+				s.expectStatus(us, "names ap's disks", func(r status.Replica) bool { return slices.Contains(r.Strong.Unrelated, first.Name) })
+				s.restartOn(us, emptyDisks)
+				s.restartOn(eu, emptyDisks)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET n", "1")
+			})
+		})
+	}
 }
