@@ -158,10 +158,17 @@ func TestRegionsOfRivalHistoriesWaitAndKeepBoth(t *testing.T) {
 
 // Here the strong log has one history, so that only the streams show the rivals: nobody heard of us's first recovery,
 // and that never heard of its second. Both are kept, since whichever the operator spares goes on.
-// The 10 is in either outcome, since a strong read has seen it.
+// But if a strong read has seen the 10, which may be the repeat of the 100, the strong log does not let us go on.
 func TestRivalStreamsWaitUntilEitherIsEmptied(t *testing.T) {
-	for emptied, want := range map[hlc.Region]string{us: "11", eu: "111"} {
-		t.Run("to "+want, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		emptied    hlc.Region
+		strongRead bool
+		want       string
+	}{
+		"us": {us, false, "11"}, "eu": {eu, false, "101"},
+		"us after a strong read": {us, true, "11"}, "eu after a strong read": {eu, true, "11"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {
 				s.visit(us).gets(causal, "INCRBY n 1", "1")
 				s.Sleep(4 * time.Second)
@@ -178,8 +185,12 @@ func TestRivalStreamsWaitUntilEitherIsEmptied(t *testing.T) {
 				heal()
 				s.restartOn(us, emptyDisks)
 				s.awaitHealthy("stuck: a node does not become ready")
-				s.visit(us).gets(causal, "INCRBY n 10", "11")
-				s.settlesOn("GET n", "11")
+				shopper := s.visit(us)
+				shopper.gets(causal, "INCRBY n 10", "11")
+				s.comesToGet(func() *visitor { return shopper.handTo(eu) }, "GET n", "11")
+				if test.strongRead {
+					s.settlesOn("GET n", "11")
+				}
 				s.awaitDurable(s.Machines...)
 
 				s.cutPower(s.Machines...)
@@ -193,9 +204,16 @@ func TestRivalStreamsWaitUntilEitherIsEmptied(t *testing.T) {
 				}
 				s.expectStatus(us, "names eu as its rival", func(r status.Replica) bool { return r.Rival == "eu" && len(r.Strong.Unrelated) == 0 })
 				s.expectStatus(eu, "names us as its rival", func(r status.Replica) bool { return r.Rival == "us" })
-				s.restartOn(emptied, emptyDisks)
+				s.expectStatus(us, "says whether the strong log outdates it", func(r status.Replica) bool { return r.Rival != "" && r.Outdated == test.strongRead })
+				s.restartOn(test.emptied, emptyDisks)
+				if test.emptied == eu && test.strongRead {
+					s.Sleep(8 * time.Second)
+					s.refusesEverything(us, "n")
+					s.expectStatus(us, "says that it is outdated", func(r status.Replica) bool { return r.Outdated })
+					s.restartOn(us, emptyDisks)
+				}
 				s.awaitHealthy("stuck: a node does not become ready")
-				s.settlesOn("GET n", want)
+				s.settlesOn("GET n", test.want)
 			})
 		})
 	}

@@ -234,9 +234,18 @@ func TestDisksThatAreFoundAgainBringBackNoRowsAheadThatWereGivenUp(t *testing.T)
 			stageWith(t, 2, smallBacklog(2), func(s scene) {
 				key := s.keyIn(0, "the-last-row")
 				rowsAhead, shopper := s.giveUpRowsAhead(key, claimed)
+				s.atOnceWhen("ap reconciles", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).Reconciling) })
+				// Both copy eu's table, and us must be the first to finish.
+				s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+					if from.Region == eu && to.Region == ap {
+						return 200 * time.Millisecond
+					}
+					return 0
+				}
 				s.atOnceWhen("us resumes", func() bool { return s.leaderIs(us, 0, hasResumed) })
 				s.expect(s.leaderIs(ap, 0, (*regional.Machine).Reconciling), "ap has recovered too")
 				s.cutPower(s.in(ap)...)
+				s.Network.LinkLag = nil
 				s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET "+key, "nil")
 				s.restartOn(ap, rowsAhead)
 				if s.Sleep(15 * time.Second); claimed {
