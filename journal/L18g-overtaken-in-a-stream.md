@@ -20,7 +20,9 @@ A region that was cut off was not waited for. And the time was too early if the 
 
 A first start and a power cut everywhere cannot be told from a loss, so they are treated as one. Their accounts come within a second, and a later cut finds no wait.
 
-**Tests.** `TestARepeatDoesNotOvertakeAStrongWriteThatSurvivesOnlyBeyondACut` and `TestARepeatDoesNotOvertakeAStrongWriteThatWasStampedByFastClocks` both counted twice with the first fix.
+**Tests.** `TestARepeatDoesNotOvertakeAStrongWriteThatSurvivesOnlyBeyondACut` counted twice with the first fix.
+`TestARepeatDoesNotOvertakeAStrongWriteThatWasStampedByFastClocks` does with the mutant `strong-orphan-clock`, which puts the time of the bootstrap back. An earlier form of that script counted twice
+with the first fix itself. The present form does not, as its schedule differs there.
 `TestARepeatDoesNotOvertakeAStrongWriteInTheStreamOfARegionThatDidNotRecover` and `TestARepeatDoesNotOvertakeAStrongWriteOfALogThatWasLostWhole` are the first cases. The mutants start with `strong-orphan-`.
 `TestAPowerCutEverywhereStopsNoCheckoutWithAnID` shows that an ordinary power cut leaves no wait behind, and `TestTheWaitForARegionsAccountEndsWithTheWindow` that any wait ends.
 
