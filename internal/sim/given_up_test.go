@@ -10,7 +10,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
@@ -372,10 +371,11 @@ func TestAStrongLogThatWasGivenUpDoesNotCountAWriteBesideItsRepeat(t *testing.T)
 	for name, test := range map[string]struct {
 		level    command.Level
 		powerCut bool
-	}{"causal": {causal, false}, "strong": {strong, false}, "ap loses power too": {causal, true}} {
+		nodes    int
+	}{"causal": {causal, false, 3}, "strong": {strong, false, 3}, "ap loses power too": {causal, true, 3}, "with machines to spare": {causal, false, 4}} {
 		t.Run(name, func(t *testing.T) {
 			level, powerCut := test.level, test.powerCut
-			stageWith(t, 1, fullSize, func(s scene) {
+			stageWith(t, 1, sized(test.nodes, 1), func(s scene) {
 				s.Sleep(4 * time.Second)
 				heal := s.isolate(s.in(ap)...)
 				s.Sleep(2 * time.Second)

@@ -76,7 +76,7 @@ func (d Decision) Among(outsiders []Outsider, slots int) Decision {
 		}
 	}
 	all.Proposer = leading.Machine
-	unrelated := all.unrelated(false)
+	unrelated := all.unrelated(false, true)
 	away = slices.DeleteFunc(away, func(id topology.NodeID) bool { return id != all.Proposer && !slices.Contains(unrelated, id) })
 	switch {
 	case len(away) > 0:
