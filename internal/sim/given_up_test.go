@@ -391,7 +391,8 @@ func TestAStrongLogThatWasGivenUpDoesNotCountAWriteBesideItsRepeat(t *testing.T)
 				s.visit(us).gets(level, "ONCE id INCR n", "1")
 				s.Sleep(time.Second)
 
-				first, third, second := s.cast(ap)
+				roster := s.roster(0, ap)
+				first, second, third := roster[0], roster[1], roster[2]
 				heal = s.Network.Sever([]*world.Machine{first, second}, s.except(s.in(ap)))
 				for _, machine := range []*world.Machine{first, second} {
 					machine.ReplaceDisk(world.EmptyImage())
