@@ -1,49 +1,55 @@
 package client
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 	"sync"
-	"time"
 )
 
 // ownOnceMark starts the ids that a client makes up. A caller can have one only from an ErrUnknown.
 const ownOnceMark = "~once~"
 
-const (
-	// doubtLife is as long as a repeat can settle a write.
-	doubtLife = 15 * time.Minute
-	// mostDoubts bounds a generation of ids. Past it, every id counts as in doubt until that generation is forgotten.
-	mostDoubts = 64 << 10
-)
+const doubtBits = 8 << 20
 
-// doubts remembers, for at least doubtLife, the ids of callers' own making with which a write has ended in ErrUnknown.
+// doubts remembers the ids of callers' own making with which a write has ended in ErrUnknown. Time settles no write,
+// so it forgets none. It is a Bloom filter of one MiB, and errs only by taking another id for one of them, which makes
+// a refusal an ErrUnknown. That is one id in 20,000 after 100,000 doubts, and one in 40 after a million.
 type doubts struct {
-	mutex             sync.Mutex
-	current, previous map[string]bool
-	since             time.Time // when current began
+	mutex sync.Mutex
+	bits  []byte // nil until the first
 }
 
-func (d *doubts) add(id string, now time.Time) {
+func bitsOf(id string) [3]uint32 {
+	sum := sha256.Sum256([]byte(id))
+	bit := func(at int) uint32 { return binary.LittleEndian.Uint32(sum[at:]) % doubtBits }
+	return [...]uint32{bit(0), bit(4), bit(8)}
+}
+
+func (d *doubts) add(id string) {
+	if strings.HasPrefix(id, ownOnceMark) {
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.age(now); len(d.current) < mostDoubts {
-		d.current[id] = true
+	if d.bits == nil {
+		d.bits = make([]byte, doubtBits/8)
+	}
+	for _, bit := range bitsOf(id) {
+		d.bits[bit/8] |= 1 << (bit % 8)
 	}
 }
 
-func (d *doubts) include(id string, now time.Time) bool {
+func (d *doubts) include(id string) bool {
+	if strings.HasPrefix(id, ownOnceMark) {
+		return true
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.age(now)
-	return strings.HasPrefix(id, ownOnceMark) || d.current[id] || d.previous[id] || max(len(d.current), len(d.previous)) == mostDoubts
-}
-
-// age needs the mutex to be held.
-func (d *doubts) age(now time.Time) {
-	if now.Sub(d.since) >= 2*doubtLife {
-		d.current = nil
+	for _, bit := range bitsOf(id) {
+		if d.bits == nil || d.bits[bit/8]&(1<<(bit%8)) == 0 {
+			return false
+		}
 	}
-	if now.Sub(d.since) >= doubtLife {
-		d.current, d.previous, d.since = map[string]bool{}, d.current, now
-	}
+	return true
 }

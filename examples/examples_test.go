@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
@@ -21,6 +22,7 @@ import (
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/dev"
 	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/resp"
 )
 
 // shop is the Go service in us and in ap, and the Node one in eu.
@@ -53,6 +55,33 @@ func TestTheExamples(t *testing.T) {
 	t.Run("a repeated order takes stock once", s.testARepeatedOrder)
 	t.Run("a cut", s.testACut)
 	t.Run("what is added during a checkout stays", s.testWhatIsAddedDuringACheckoutStays)
+}
+
+// The node takes the first write, and its connection breaks. That could as well be an hour later.
+func TestTheNodeExampleSendsNoWriteAgain(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	var writes atomic.Int64
+	answer := func(socket net.Conn) {
+		defer socket.Close()
+		for commands := resp.NewReader(socket); ; {
+			command, err := commands.Read()
+			if err != nil || strings.Contains(command.String(), "HSET") && writes.Add(1) == 1 {
+				return
+			}
+			io.WriteString(socket, "$0\r\n\r\n")
+		}
+	}
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go answer(socket)
+		}
+	}()
+	newBrowser(t).expect("POST", serve(t, "node", "node/cart.js", listener.Addr().String(), "0")+"/cart/lamp", "503 ")
+	if writes.Load() != 1 {
+		t.Errorf("the write was sent %d times", writes.Load())
+	}
 }
 
 // Each request comes sooner than the write before it can cross between regions.

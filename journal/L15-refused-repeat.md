@@ -6,9 +6,9 @@
 
 **Cause.** Doubt lived in one call.
 
-**Fix.** The ids that a client makes up carry a mark, and a caller can have one only from an `ErrUnknown`. Those of the caller's own making are remembered for 15 minutes once they end in doubt.
+**Fix.** The ids that a client makes up carry a mark, and a caller can have one only from an `ErrUnknown`. Those of the caller's own making are remembered once they end in doubt, [at first for only 15 minutes](L15a-doubt-forgotten.md).
 A refused repeat of either is `ErrUnknown`, and still matches its refusal. No client can know what became of a caller's id in another process, and `Session.Once` says so.
 
 **Tests.** `TestARefusedRepeatLeavesTheWriteInDoubt` and `TestARefusedRepeatOfTheCallersOwnIDLeavesTheWriteInDoubt`, with the mutant `refused-repeat`.
 
-**Cost.** Six bytes in each id, and up to twice 65,536 ids in a client's memory. Past that, every refusal of a caller's id is `ErrUnknown` for up to half an hour.
+**Cost.** Six bytes in each id, and some of a client's memory.

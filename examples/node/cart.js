@@ -5,7 +5,8 @@ import { createServer } from "node:http";
 import { Redis } from "ioredis";
 
 const [node = "127.0.0.1:7000", port = 8081] = process.argv.slice(2);
-const redis = new Redis(`redis://${node}`, { protocol: 2 });
+// By default ioredis sends a command again when it reconnects, however late, and ONCE makes that safe for only 15 minutes.
+const redis = new Redis(`redis://${node}`, { protocol: 2, autoResendUnfulfilledCommands: false, commandTimeout: 10_000 });
 
 const server = createServer(async (request, response) => {
   const cookie = (name) => request.headers.cookie?.match(`(?:^|; )${name}=([\\w-]+)`)?.[1];
@@ -22,9 +23,8 @@ const server = createServer(async (request, response) => {
   let body;
   try {
     const item = request.method === "POST" && request.url.match("^/cart/(.+)")?.[1];
-    // ioredis sends a command again after it reconnects, which ONCE makes safe.
     // Each addition is a line of its own, so that a checkout removes only those that it bought.
-    if (item) await causal("ONCE", randomUUID(), "HSET", `cart:${shopper}`, randomUUID(), decodeURIComponent(item));
+    if (item) await causal("HSET", `cart:${shopper}`, randomUUID(), decodeURIComponent(item));
     const lines = await causal("HGETALL", `cart:${shopper}`);
     body = Object.create(null);
     for (let index = 1; index < lines.length; index += 2) body[lines[index]] = (body[lines[index]] ?? 0) + 1;
