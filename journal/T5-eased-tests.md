@@ -102,3 +102,16 @@ Seven mutants got through after [L11a](L11a-struck-reader.md) and [L1b](L1b-skip
 - `TestDeposedRegionalLeaderIsNotStale` also pauses for 2 s, within the leader's standing.
 - `TestASnapshotOfAnAbandonedHistoryIsNotTakenForTheBestLog` gets its high terms from generations that were given out, and also runs with the register lost.
 - `TestASnapshotThatSkippedAGenerationLoses` also runs with such generations, and `TestALaterBootstrapOutranksOneThatWasNeverHeardOf` runs eight seeds and not three.
+
+## The re-armed scripts, the lone voucher's, and the stronger standing check
+
+These too were read by someone who had not made the change.
+
+| change | reading |
+| --- | --- |
+| The scripts of the section above | As strict. Three keep their old case and gain more. `TestASnapshotOfAnAbandonedHistory…` changed how it gets its high terms, and kept every demand; its old set-up still passes |
+| `promised-term` and `reserved-generation` name another test | The mutants themselves are unchanged, and that test catches both. The new `promise-on-disk` and `lower-terms` are caught too |
+| `TestAWordForAVacantSlotHidesNoNewcomersVote`, `TestANewcomerThatALoneVoucherLetIn…` and `TestAVoucherThatIsPoweredOff…` return early if the voucher waits | As strict about losses: with the mutant `moved-alone` all three go on, and fail with a lost write or a stale answer. **The first two no longer demand that the voucher serves beside a newcomer alone,** which [was unsafe](L12e-moved-alone.md). On sound code they demand only that the move ends once the machines return. The wait itself is demanded by a row of `decide_test.go` |
+| `settlesOn`, in its present form | The value is demanded as before. Only `NOQUORUM` is retried, and only until a second after the latest heal of any link. That second is all that was lost |
+| `giveRoom` now outlasts a restart | Stricter: a machine used to restart with part of its shortage forgotten |
+| `damaged`, `one-way` and `strike-running` in the standing check, and the new `strike-pair` | Stricter. Each old round keeps its faults, waits and demands. `damaged` has a new round before them, so an old seed no longer picks the same victims |
