@@ -9,7 +9,7 @@ Also, only a deleted span of 16 MiB or more was compacted away, and a backlog is
 
 **Fix** (`stream/intake.go`, `pebblestore/reclaim.go`).
 
-- While a region is full and so is a machine abroad, it takes more of a stream only while it keeps less than a window of it, which is 4 MiB. So it no longer fills its reserve with what it keeps for the third.
+- While a region is full, it takes more of the stream of [another that is full](C5i-full-region-held-back-a-healthy-one.md) only while it keeps less than a window of it, which is 4 MiB. So it no longer fills its reserve with what it keeps for the third.
 - Regions that are exhausted together go on in the same way, until a disk is spent or has too little room for a compaction.
 - Deleted spans are compacted away once they take 16 MiB together.
 
@@ -28,6 +28,6 @@ The old code did not stand still in those runs. The first case, with nine disks,
 **Tests.** `TestRegionsThatAreAllExhaustedByTheirBacklogsFreeThem`, `TestExhaustedRegionsThatAreOutOfStepFreeTheirBacklogs`, `TestFullRegionsTakeEachOthersBacklogsInStep` and `TestManySmallDeletedSpansAreFreedToo`.
 For the fix's own dangers, `TestExhaustedRegionsTakeEachOthersBacklogsInStep`, `TestExhaustedRegionsWithNoRoomToCompactTakeNothing` and `TestOnlyALargeDiskThatIsExhaustedHasRoomToGoOnInStep`.
 
-**Cost.** While the third region is away, a full region sees only a window of the writes of one that has a full machine, where it could see half of its reserve's worth. Large disks that are exhausted together may go on to be spent. A full node may compact more often.
+**Cost.** While the third region is away, a full region sees only a window of the writes of another full one, where it could see half of its reserve's worth. Large disks that are exhausted together may go on to be spent. A full node may compact more often.
 
 **What is left** is [C5h](C5h-too-full-to-free.md).

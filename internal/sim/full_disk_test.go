@@ -449,6 +449,20 @@ func TestFullRegionsTakeEachOthersBacklogsInStep(t *testing.T) {
 	})
 }
 
+// Its checkouts wait until another region has its writes, and one full machine does not stop it from taking more.
+func TestAFullRegionHoldsBackNoRegionThatHasRoom(t *testing.T) {
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		giveRoom(peers.Full, append(slices.Clone(s.in(us)), s.in(eu)[2])...)
+		rejoin := s.isolate(s.in(ap)...)
+		heal()
+		s.Sleep(15 * time.Second)
+		shopper := s.visitAt(s.in(eu)[0])
+		shopper.gets(causal, "HSET cart hat 1", "1")
+		shopper.handTo(us).gets(causal, "HGET cart hat", "1")
+		rejoin()
+	})
+}
+
 // What is trimmed is freed only by a compaction, which would then never fit.
 func TestExhaustedRegionsWithNoRoomToCompactTakeNothing(t *testing.T) {
 	backlogsEverywhere(t, func(s scene, heal func()) {
