@@ -12,6 +12,6 @@ It stops when its disk is **bare**, with under an eighth of its reserve, so that
 **Tests.** `TestARegionWhoseDisksAreSpentFreesThemAfterAPowerCut`, `TestASpentRegionCatchesUpWithTheStrongLogOnlyUntilItHasRecovered`, and `TestARegionThatAwaitsTheStrongLogKeepsTheLastOfItsRoom` for the fix's own danger.
 On real processes, one to a region on tmpfs of 1,000 MiB, the region had sent nothing 60 s after the heal. With the fix it took writes again after 20 s (one run each).
 
-**Cost.** A spent region whose log waits, for whatever reason, may use another eighth of its reserve on strong writes. A frame's byte for room has one more value, within the same unreleased format.
+**Cost.** A spent region whose log waits, for whatever reason, may use another eighth of its reserve on strong writes. A frame's byte for room has one more value, so [the formats were raised](C16-formats-not-raised.md).
 
 **What is left** is [C5h](C5h-too-full-to-free.md).

@@ -29,4 +29,4 @@ with the first fix itself. The present form does not, as its schedule differs th
 **Cost.** After a founding, nodes are ready one commit of each log later. If a region is cut off or does not serve in that moment, or its machines were struck, the others refuse strong writes with ids
 until it is back, or for 20 minutes. They are not ready meanwhile, and `status` names the region. A region that is draining another's backlog from before the founding refuses them too.
 A false word with `--risk-strong-writes` now leaves no wait at all, where it left one for the regions in touch; keys are still marked.
-The strong log has a new command, and its header and its writes with ids have changed, within checkpoint format 10 and log format 4.
+The strong log has a new command, and its header and its writes with ids have changed, so [the formats were raised](C16-formats-not-raised.md).

@@ -25,4 +25,4 @@ Then every region went back to before the recovery, one of them to disks with th
 
 **Cost.** One byte in each strong operation, and a lineage in the first after each recovery. One that races with another lineage is refused once, and made again. A region that reconciles gives nothing until its leader has caught up with the strong log.
 Of two rivals the operator can no longer spare the one that the strong log gave up: `TestRivalStreamsWaitUntilEitherIsEmptied` used to expect the writes of both then, which is this bug.
-There is a new wait for an operator, which takes all three regions going back while the strong log does not. The agreed header and two commands changed, within checkpoint format 10 and log format 4.
+There is a new wait for an operator, which takes all three regions going back while the strong log does not. The agreed header and two commands changed, so [the formats were raised](C16-formats-not-raised.md).

@@ -16,4 +16,4 @@ To refuse only the sweep was rejected. The old log would by then be on all nine 
 **Test.** `TestAStrongLogThatWasGivenUpDoesNotCountAWriteBesideItsRepeat`, with the mutant `history-witnessed`.
 
 **Cost.** One entry and one checkpoint of each regional log after a founding of the strong log. The wait is also made if the older log is harmless, since nothing shows that; it takes the loss of every later copy.
-The regional header and a member's answer each have a new field, within checkpoint format 10 and frame format 8.
+The regional header and a member's answer each have a new field, so [the formats were raised](C16-formats-not-raised.md).

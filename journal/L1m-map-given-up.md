@@ -38,6 +38,6 @@ The mutants are `given-up-map`, `map-erases`, `leftover-unheard`, `leftover-sile
   It waits if two machines of the region that are not the shard's are silent, or five of the cluster for a strong log, unless they are struck or the map calls them dead.
 - A copy that has moved away keeps its room until both leaders are in reach. A machine that was away while its shard both moved and recovered makes a `struck-N`.
 - A map's version has thirteen digits after its first change.
-- The encodings of the map, of the strong log's checkpoint and of messages have changed, within formats that were not yet released.
+- The encodings of the map, of the strong log's checkpoint and of messages have changed, so [the formats were raised](C16-formats-not-raised.md).
 
 **What is left** is [L1n](L1n-holders-removed.md).

@@ -7,7 +7,7 @@ A strong read with an old token then missed that token's own write.
 
 **Cause.** The version of frames had been raised twice, and that of connections not at all. An empty node asks for its identity as it connects.
 
-**Fix.** Connections have version 8, and a test holds the two together.
+**Fix.** Connections now have the version of frames, and a test holds the two together.
 
 **Test.** `TestAReleaseWithOtherFramesIsRefusedBeforeItCanAnswerAQuestion`, with the mutant `old-connection`. It checks only the numbers; `TestAnotherVersionIsRefused` checks what they do.
 

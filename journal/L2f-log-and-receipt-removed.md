@@ -28,4 +28,4 @@ For the fix's own danger, `TestNoCrashLeavesAnInventoryThatIsNotMet` and `TestAP
 The mutants are `log-inventory`, `newest-log-inventory`, `ingest-inventory` and `inventory-in-log`.
 
 **Cost.** One more fsync for each new log, ingested table and manifest. A start reads the logs that it replays up to twice more. Neither was measured.
-A receipt has a new encoding, of about 100 bytes and not 33, within the same unreleased format of the folder. One in the old encoding counts as torn, which is harmless.
+A receipt has a new encoding, of about 100 bytes and not 33, so [the formats were raised](C16-formats-not-raised.md). One in the old encoding counts as torn, which is harmless.

@@ -77,6 +77,10 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 	for _, outsider := range g.config.Outsiders {
 		heard, answered := g.member.census.copies[outsider.Machine]
 		running := g.Peers.Alive(outsider.Machine) || answered && g.Clock.Since(heard.at) < g.censusPatience()
+		// One that had the log in use, and can no longer take the map and say more, is as good as silent.
+		if heard.InUse && (!running || g.Peers.Hung(outsider.Machine)) {
+			heard, answered, running = heardCopy{}, false, false
+		}
 		outsiders = append(outsiders, recovery.Outsider{
 			Machine: outsider.Machine, Answered: answered, Running: running, Copy: heard.Copy,
 			Struck: g.Struck[outsider.Machine] && !running, Dead: outsider.Dead,

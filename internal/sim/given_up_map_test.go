@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -235,6 +236,45 @@ func TestARegionThatLosesPowerWhileALeaverIsAwayRecovers(t *testing.T) {
 		s.visitAt(s.roster(0, us)[0]).gets(causal, "INCRBY n 10", "11")
 		s.restartOn(us, (*world.Machine).Backup)
 		s.endsWith("GET n", "11")
+	})
+}
+
+// It still has the old map, by which it is a member, when it is asked. It then stops before it has heard of the new one.
+func TestAMachineThatDiesWithAnOldMapBlocksNoRecovery(t *testing.T) {
+	stageWith(t, 3, sized(4, 1), func(s scene) {
+		s.must(s.in(us)[0], causal, nil, "INCRBY", "n", "1")
+		leaver := s.roster(0, us)[2]
+		rejoin := s.isolate(leaver)
+		s.drain(leaver)
+		s.expect(s.Until(time.Minute, func() bool { return !s.Map.Holds(leaver.ID, 0) }), "the move does not finish")
+		members := s.roster(0, us)
+		s.cutPower(members...)
+		s.Network.Drops = func(to *world.Machine, frame []byte) bool {
+			return to == leaver && bytes.Contains(frame, []byte(leaver.Name)) // only a map has names
+		}
+		rejoin()
+		s.switchOnLater(members...)
+		s.expect(s.Until(recoveryBound, func() bool {
+			return s.reports(func(g status.Group) bool { return slices.Equal(g.WaitingFor, []string{leaver.Name}) })
+		}), "the recovery does not wait for the machine that has the log in use")
+		s.cutPower(leaver)
+		s.Network.Drops = nil
+		s.expectValue(s.must(members[0], causal, nil, "GET", "n"), "1")
+		leaver.Start()
+	})
+}
+
+// Only the proposer knows that it waits, but the word must be given for most of the members.
+func TestEveryRegionSaysThatAWordWouldEndAWaitForOutsiders(t *testing.T) {
+	stageWith(t, 2, sized(5, 1), func(s scene) {
+		outsiders := s.except(s.machines(s.Map.Holders(0)))
+		s.restoreAll((*world.Machine).Backup, 0, outsiders...)
+		s.Sleep(10 * time.Second)
+		s.expect(s.reports(func(g status.Group) bool { return len(g.WaitingFor) == len(outsiders) }), "the strong log does not wait for the outsiders")
+		for _, member := range s.except(outsiders) {
+			s.expect(member.Status().Replicas[0].Strong.Trustable, "status would leave the region of %v out of the command", member)
+		}
+		s.switchOnLater(outsiders...)
 	})
 }
 

@@ -59,11 +59,13 @@ func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
 	current, err := os.ReadFile(path)
 	must(t, err)
 	_, record, _ := strings.Cut(strings.TrimSuffix(string(current), "}\n"), `"record":`)
-	record = strings.Replace(record, fmt.Sprintf(`"version":%d`, identity.Format), `"version":4`, 1)
-	earlier := fmt.Sprintf(`{"crc32":%d,"record":%s}`, crc32.ChecksumIEEE([]byte(record)), record)
+	earlier := func(format int) string {
+		record := strings.Replace(record, fmt.Sprintf(`"version":%d`, identity.Format), fmt.Sprintf(`"version":%d`, format), 1)
+		return fmt.Sprintf(`{"crc32":%d,"record":%s}`, crc32.ChecksumIEEE([]byte(record)), record)
+	}
 	must(t, os.Remove(filepath.Join(folder, "stores", identity.FileName))) // format 4 had no second copy
 
-	for content, want := range map[string]string{earlier: "has format 4", "garbled": "no sound identity.json"} {
+	for content, want := range map[string]string{earlier(4): "has format 4", earlier(6): "has format 6", "garbled": "no sound identity.json"} {
 		must(t, os.WriteFile(path, []byte(content), 0o600))
 		before := contents(t, folder)
 		fails(t, want, m.nodeCommand("us-1", folder)...)

@@ -1,0 +1,13 @@
+# C16: encodings had changed under the same format numbers
+
+**Found by** a tester who attacked the fixes of L18p and L24, on real processes.
+
+**How it showed.** Nodes of 9c6668e were started on folders of f36b9a3. They took them for their own. Six of nine panicked on an entry with an id, and all set the first shard's store aside as damaged.
+
+**Cause.** Several fixes changed encodings, and left the numbers alone because f36b9a3 had not been released. Anyone who had built it could not know that.
+
+**Fix.** The folder, log, checkpoint, frame and connection all have new numbers, so such a folder is refused and left as it is. Folders of the commits between f36b9a3 and this fix are refused too.
+
+**Test.** `TestAnEarlierReleasesFolderIsLeftAsItIs` now tries format 6 as well. No test notices an encoding that changes under the same number.
+
+**Cost.** A cluster of f36b9a3 needs [a backup and a restore](../docs/operations.md#a-change-of-format).
