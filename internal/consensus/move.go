@@ -169,10 +169,13 @@ func (g *Group) leadsInPlaceOf(leaver, other topology.NodeID) bool {
 // HasVoter reports whether a machine has a voter, as of the latest entry applied.
 func (g *Group) HasVoter(machine topology.NodeID) bool { return g.voterOn(machine) != 0 }
 
-// Outside reports whether this member has left the group, or has yet to be given a vote in it. It then hears from no leader.
-func (g *Group) Outside() bool {
-	return g.config.moving() && (g.Leaving() || !g.HasVoter(g.self)) && !g.CaughtUp() && g.Leader() == topology.Nobody
+// Voteless reports whether this member has left the group, or has yet to be given a vote in it.
+func (g *Group) Voteless() bool {
+	return g.config.moving() && (g.Leaving() || !g.HasVoter(g.self)) && !g.CaughtUp()
 }
+
+// Outside reports whether it is Voteless, and hears from no leader.
+func (g *Group) Outside() bool { return g.Voteless() && g.Leader() == topology.Nobody }
 
 // confirmPlacement is the last step of a move.
 func (g *Group) confirmPlacement() {

@@ -36,17 +36,20 @@ type plan struct {
 	usable   []topology.NodeID
 	replicas map[topology.NodeID]int
 	busy     map[topology.NodeID]bool // sending or receiving a shard
+	// busyHere leaves out the shards that are moving in another region too. Those may be done here, and waiting there.
+	busyHere map[topology.NodeID]bool
 	changed  bool
 }
 
 func newPlan(layout *topology.Map, region hlc.Region) *plan {
-	p := &plan{Map: layout, region: region, replicas: map[topology.NodeID]int{}, busy: map[topology.NodeID]bool{}}
+	p := &plan{Map: layout, region: region, replicas: map[topology.NodeID]int{}, busy: map[topology.NodeID]bool{}, busyHere: map[topology.NodeID]bool{}}
 	p.usable = slices.DeleteFunc(layout.NodesIn(region), func(id topology.NodeID) bool { return !layout.Nodes[id].Usable() })
 	for index, shard := range layout.Shards {
 		moving := len(layout.HoldersIn(topology.ShardID(index), region)) > len(shard.Rosters[region])
+		abroad := slices.ContainsFunc(shard.Leaving, func(id topology.NodeID) bool { return layout.Nodes[id].Region != region })
 		for _, id := range shard.Rosters[region] {
 			p.replicas[id]++
-			p.busy[id] = p.busy[id] || moving
+			p.busy[id], p.busyHere[id] = p.busy[id] || moving, p.busyHere[id] || moving && !abroad
 		}
 	}
 	return p
@@ -72,7 +75,7 @@ func (p *plan) eachSeat(visit func(seat)) {
 // vacateUnusable does not wait for a move under way if the holder is dead, since that move may be waiting for it.
 func (p *plan) vacateUnusable(s seat) {
 	holder := p.Nodes[s.holder]
-	if heir := p.heir(s); !holder.Usable() && heir != topology.Nobody && (holder.Dead && len(s.shard.Leaving) > 0 || p.free(s, heir)) {
+	if heir := p.heir(s); !holder.Usable() && heir != topology.Nobody && (holder.Dead && (len(s.shard.Leaving) > 0 || !p.busyHere[heir]) || p.free(s, heir)) {
 		p.move(s, heir)
 	}
 }
@@ -135,7 +138,7 @@ func (p *plan) move(s seat, heir topology.NodeID) {
 	s.shard.Since = p.Version
 	p.replicas[s.holder]--
 	p.replicas[heir]++
-	p.busy[heir], p.changed = true, true
+	p.busy[heir], p.busyHere[heir], p.changed = true, true, true
 }
 
 // evenLeaders waits until nothing is moving, or leaders would change at every step.

@@ -59,6 +59,30 @@ func survey(t *testing.T, layout *topology.Map) (replicas, leads []int, pairs in
 	return slices.Collect(maps.Values(held)), slices.Collect(maps.Values(led)), len(paired)
 }
 
+// A shard's move ends only when it has in every region, so one that waits abroad can keep an heir busy for good.
+func TestAMoveThatWaitsAbroadHoldsUpNoRebuilding(t *testing.T) {
+	layout := found(4, 8)
+	if err := placement.Drain("1-0")(layout); err != nil {
+		t.Fatal(err)
+	}
+	placement.Improve(layout)
+	dead := layout.Find("0-0")
+	layout.Nodes[dead].Dead = true
+	for range 20 {
+		placement.Improve(layout)
+		for index := range layout.Shards {
+			if shard := &layout.Shards[index]; !slices.Contains(shard.Leaving, layout.Find("1-0")) {
+				shard.Leaving = nil
+			}
+		}
+	}
+	for index, shard := range layout.Shards {
+		if slices.Contains(shard.Rosters[0], dead) {
+			t.Errorf("shard %d still has a place on the dead machine", index)
+		}
+	}
+}
+
 func TestGrowthEvensOutWithFewMoves(t *testing.T) {
 	for _, size := range []struct{ before, after, shards int }{{3, 6, 6}, {3, 6, 24}, {9, 12, 36}, {30, 60, 120}} {
 		layout := found(size.before, size.shards)

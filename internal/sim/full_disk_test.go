@@ -463,6 +463,26 @@ func TestAFullRegionHoldsBackNoRegionThatHasRoom(t *testing.T) {
 	})
 }
 
+// It may trim none of its own stream until it has all that the others hold of it.
+func TestAFullRegionGetsItsOwnStreamBack(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { briefCheckpoints(shape); shape.Limits.ChunkBytes = 4 << 10 }, func(s scene) {
+		rejoin := s.isolate(s.in(ap)...)
+		writer := s.visit(us)
+		writer.setsPhotos(causal, func(int) string { return manyPhotos(0) }, 30)
+		s.Sleep(time.Second)
+		older := backUp(s.in(us))
+		writer.gets(causal, "SET last kept", "OK")
+		s.Sleep(time.Second)
+		s.restartOn(us, older)
+		giveRoom(peers.Full, append(slices.Clone(s.in(us)), s.in(eu)[2])...)
+		s.Sleep(time.Second)
+		rejoin()
+		s.Sleep(20 * time.Second)
+		writer.gets(causal, "GET last", "kept")
+		giveRoom(peers.Ample, s.Machines...)
+	})
+}
+
 // What is trimmed is freed only by a compaction, which would then never fit.
 func TestExhaustedRegionsWithNoRoomToCompactTakeNothing(t *testing.T) {
 	backlogsEverywhere(t, func(s scene, heal func()) {
