@@ -6,9 +6,10 @@
 
 **Cause.** Once a reply finds no room, later reads are put off, and run one at a time as the client takes the replies. Each then got its whole timeout.
 
-**Fix.** Each gets what is left of it, and at least a second of it, since the delay may be the client's own. After any call of the connection has failed, those that are overdue get an answer only if that takes no waiting, and otherwise `OVERLOADED`.
-So a read whose turn came late, behind calls that succeeded, can still wait a second more.
+**Fix.** Each gets what is left of it, and at least a second, since the delay may be the client's own. Behind a call that has failed, it gets at least a quarter of a second.
+Once such a read has failed too, those that are overdue are answered only if they are of one small, cached key, and otherwise get `OVERLOADED`.
+The first form had no quarter of a second. A second tester showed that one stale token then had two dozen sound reads refused.
 
 **Test.** `TestReadsThatWaitTheirTurnShareOneTimeout`.
 
-**Cost.** An overdue read that needs the disk or another node is refused behind a call that failed, where it might have been answered late.
+**Cost.** A read that was put off can still wait that much past its timeout. Behind two failures, overdue reads are refused that would have been answered late.

@@ -6,8 +6,8 @@
 
 **Cause.** The clock on a large command went on while the parser waited for room.
 
-**Fix.** Its deadline moves by as long as the node waited.
+**Fix.** Its deadline moves by as long as the node waited. For a command that is refused, the clock starts only once the refusal has found room.
 
-**Test.** `TestAClientIsNotBlamedForTheTimeThatTheNodeDidNotRead`.
+**Tests.** `TestAClientIsNotBlamedForTheTimeThatTheNodeDidNotRead` and `TestNorIsItBlamedWhileARefusalWaitsForRoom`.
 
 **Cost.** None: the connection's memory has the same bound, and its earlier requests held it for as long already.

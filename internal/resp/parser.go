@@ -48,6 +48,7 @@ type Parser struct {
 	// What is unread of the current command. A refusal is reported at once,
 	// and the rest of the command is skipped on the next call.
 	unreadBytes, unreadWords int
+	refusedName              []byte
 }
 
 // NewParser returns a Parser for commands of at most maxWords words and maxBytes in all.
@@ -63,6 +64,10 @@ func (p *Parser) Next() ([][]byte, error) {
 	}
 	for len(p.ends) == 0 {
 		if err := p.readCommand(); err != nil {
+			const longestName = 32
+			if p.refusedName = p.refusedName[:0]; len(p.ends) > 0 && p.ends[0] <= longestName {
+				p.refusedName = append(p.refusedName, p.text[:p.ends[0]]...)
+			}
 			p.reset()
 			return nil, err
 		}
@@ -74,6 +79,9 @@ func (p *Parser) Next() ([][]byte, error) {
 	}
 	return p.words, nil
 }
+
+// RefusedName returns the first word of the command that Next has just refused. It is empty if that was not read, or is long.
+func (p *Parser) RefusedName() []byte { return p.refusedName }
 
 // Drained reports whether all that has been read from the source is parsed.
 func (p *Parser) Drained() bool { return p.source.Buffered() == 0 }

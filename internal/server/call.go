@@ -35,6 +35,8 @@ type call struct {
 	prefixed bool
 	// abandoned means that the client has its answer, and the backend still has the request.
 	abandoned bool
+	// repeated means that the call was dropped, and has had its turn.
+	repeated bool
 	// orphaned means that the connection has closed, and the backend still has the request.
 	orphaned bool
 	sent     command.Past // what the client's token said

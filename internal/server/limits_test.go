@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -127,6 +128,7 @@ func TestStrongReadsStillRunTogetherAfterADroppedReply(t *testing.T) {
 }
 
 // The first read holds up the queue, so that the large replies find no room, and the reads behind them are put off.
+// The large ones are overdue too by their turn, but have nothing to wait for.
 func TestReadsThatWaitTheirTurnShareOneTimeout(t *testing.T) {
 	var failed atomic.Bool
 	var startedLate atomic.Int64
@@ -136,7 +138,7 @@ func TestReadsThatWaitTheirTurnShareOneTimeout(t *testing.T) {
 			return
 		}
 		if failed.Load() {
-			startedLate.Add(1)
+			startedLate.Add(int64(call.Request.Timeout))
 		}
 		time.AfterFunc(call.Request.Timeout, func() {
 			failed.Store(true)
@@ -144,10 +146,10 @@ func TestReadsThatWaitTheirTurnShareOneTimeout(t *testing.T) {
 		})
 	}).dial()
 	stuck := []string{"CAUSAL - TIMEOUT 500 GET stuck", "(error) …"}
-	large := []string{"CAUSAL - TIMEOUT 60000 GET large", "[" + largeValue + " …"}
+	large := []string{"CAUSAL - TIMEOUT 500 GET large", "[" + largeValue + " …"}
 	client.script(slices.Concat(stuck, slices.Repeat(large, 4), slices.Repeat(stuck, 10))...)
-	if late := startedLate.Load(); late > 0 {
-		t.Errorf("%d reads began to wait after their time had run out", late)
+	if late := time.Duration(startedLate.Load()); late > shortGrace {
+		t.Errorf("reads whose time had run out were let wait for %v more", late)
 	}
 }
 
@@ -223,6 +225,20 @@ func TestAClientIsNotBlamedForTheTimeThatTheNodeDidNotRead(t *testing.T) {
 	time.Sleep(stall / 20) // so that the node has to wait for the end
 	io.WriteString(client, "\r\n")
 	client.expect("OK")
+}
+
+func TestNorIsItBlamedWhileARefusalWaitsForRoom(t *testing.T) {
+	const stall, size = 2 * time.Second, 5 << 20
+	client := start(t, Limits{Pending: 1, Stall: stall}, func(call Call) {
+		time.AfterFunc(stall+stall/4, func() { call.Done(command.Response{Reply: []byte("+OK\r\n")}) })
+	}).dial()
+	client.send("CAUSAL - GET slow")
+	fmt.Fprintf(client, "*2\r\n$4\r\nECHO\r\n$%d\r\n", size)
+	client.expect("[OK…")
+	client.expect("(error) ERR command is too large…")
+	time.Sleep(stall / 20)
+	io.WriteString(client, strings.Repeat("v", size)+"\r\n")
+	client.script("PING", "PONG")
 }
 
 func TestPendingRequestsAreBounded(t *testing.T) {

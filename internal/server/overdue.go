@@ -13,20 +13,23 @@ var (
 	errReadOverdue  = command.Errorf(command.Overloaded, "the read's time ran out behind large replies on its connection; retry it, or pipeline fewer of those")
 )
 
-// repeatGrace is the least time that a dropped read gets at its turn. That comes only as the client takes
-// the replies before it, and a client that is slow to do so should not get errors for it.
-const repeatGrace = time.Second
+// A dropped read's turn comes only as the client takes the replies before it, and a client that is slow to do so
+// should not get errors for it. So it gets at least repeatGrace. If a call before it has failed, that may be what used up
+// its time, and it gets only shortGrace, which is enough for a read that has nothing to wait for.
+const repeatGrace, shortGrace = time.Second, 250 * time.Millisecond
 
 // timeRepeat cuts a dropped read's timeout to what is left of it, and reports whether there is any. Such reads run one
-// at a time, so once a call has failed, those that it held up get no grace, or their waits would add up. The mutex is held.
+// at a time, so once one has failed, those that it held up get no grace, or their waits would add up. The mutex is held.
 func (c *call) timeRepeat() (inTime bool) {
-	p := c.pipeline
-	left := c.request.Timeout - (time.Since(p.server.started) - c.readAt)
-	if p.failedAt <= c.readAt {
-		left = max(left, min(c.request.Timeout, repeatGrace))
+	p, grace := c.pipeline, repeatGrace
+	if p.repeatFailedAt > c.readAt {
+		grace = 0
+	} else if p.failedAt > c.readAt {
+		grace = shortGrace
 	}
-	c.request.Timeout = max(left, 0)
-	return left > 0
+	left := c.request.Timeout - (time.Since(p.server.started) - c.readAt)
+	c.repeated, c.request.Timeout = true, max(left, min(c.request.Timeout, grace))
+	return c.request.Timeout > 0
 }
 
 // answerAtOnce returns the response to a read that has no time to wait for anything.

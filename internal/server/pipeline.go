@@ -46,8 +46,8 @@ type pipeline struct {
 	writing    bool
 	aborted    bool
 	orphans    int // calls that the backend still has after close
-	// failedAt is when the backend last failed a call, on the server's clock.
-	failedAt time.Duration
+	// failedAt is when the backend last failed a call, on the server's clock, and repeatFailedAt one that had been dropped.
+	failedAt, repeatFailedAt time.Duration
 	// session belongs to the bare command that is running, if there is one,
 	// and otherwise to the reading goroutine.
 	session     command.Past
@@ -280,7 +280,9 @@ func (c *call) mayWaitItsTurn() bool {
 func (p *pipeline) conclude(c *call, response command.Response) {
 	c.response, c.progress = response, finished
 	if !response.HasPast() {
-		p.failedAt = time.Since(p.server.started)
+		if p.failedAt = time.Since(p.server.started); c.repeated {
+			p.repeatFailedAt = p.failedAt
+		}
 	}
 	if !c.prefixed {
 		if response.HasPast() {

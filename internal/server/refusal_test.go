@@ -107,6 +107,7 @@ func TestASettingCountsAsRefusedWhateverTheReason(t *testing.T) {
 		g.dialAs("shop").script("CAUSAL - "+setting, "(error) ERR…", "GET cart:1", refused)
 	}
 	g.dialAs("shop").script("MULTI", "OK", "AUTH default "+g.passwords["default"], "(error) ERR…", "DISCARD", "OK", "DEL cart:1", refused)
+	g.dial().script("SESSION "+strings.Repeat("x", 5000), "(error) OVERLOADED…", login, "OK", "GET cart:1", refused)
 	g.dial().script("SELECT 0", "(error) NOAUTH…", login, "OK", "GET cart:1", "CAUSAL cart:1…")
 }
 
