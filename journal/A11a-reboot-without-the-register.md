@@ -1,5 +1,7 @@
 # A11a: A reboot beside a long-dead machine waits while the strong log is out of reach (open)
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it shows.** C has been dead for over 15 s, and B reboots. A has stayed up and has every write, but the shard waits for `trust-disks` if the region is cut off, or if another region is away. It served before [L12](L12-lone-voucher.md) was mended.
 
 **In a cut the wait is needed.** To A it looks just like this: A alone was cut off, C returned, B and C went on and took a write, and B's disk was then restored.

@@ -1,5 +1,7 @@
 # C10b: one user's scans kept out all others'
 
+**Found by** a developer who was making or attacking a related fix.
+
 **How it showed.** In the simulator, one user asked for 300 steps of `SCAN` at once, and another user's one step got `OVERLOADED`.
 
 **Cause.** The steps that wait for a node's two readers, and those that wait for a replica's checkpoint, each had one bound for all users.

@@ -115,3 +115,16 @@ These too were read by someone who had not made the change.
 | `settlesOn`, in its present form | The value is demanded as before. Only `NOQUORUM` is retried, and only until a second after the latest heal of any link. That second is all that was lost |
 | `giveRoom` now outlasts a restart | Stricter: a machine used to restart with part of its shortage forgotten |
 | `damaged`, `one-way` and `strike-running` in the standing check, and the new `strike-pair` | Stricter. Each old round keeps its faults, waits and demands. `damaged` has a new round before them, so an old seed no longer picks the same victims |
+
+## The tests that the fixes after f36b9a3 changed
+
+Each was read by the tester who attacked its fix. All that are not named here are as strict as they were, or stricter.
+
+| test | what was lost |
+| --- | --- |
+| The two tests of private ids | By design: [another user can take a write-only user's id first](L18p-id-that-depended-on-rights.md). Secrecy is tested as strictly |
+| `TestRivalStreamsWaitUntilEitherIsEmptied` | That either rival may be spared after a strong read. That demand was [L18m](L18m-given-up-beside-its-repeat.md) |
+| The storm's `emptyRivals` | With `old` it also empties a region that says that it is outdated, and does not check that it should say so. So a needless wait of that kind fails no storm |
+| The mutant `strong-orphan-early` | Only a unit test catches it now, and no script |
+| The simulator's `placed` | It does not notice a map that survives only in the strong log, and is never taken again |
+| `TestAFolderThatIsCopiedWhileInUseHasNoHole` | It passes with the mutant `inventory-in-log`, which another test catches |

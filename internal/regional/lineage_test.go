@@ -45,3 +45,24 @@ func TestWhichHistoryGaveUpWhich(t *testing.T) {
 		}
 	}
 }
+
+// The origin's last write is from an epoch that both histories have forgotten, and its stream here is one recovery behind.
+func TestAnOldLastWriteIsNotTakenForOneThatWasGivenUp(t *testing.T) {
+	var lineage *Lineage
+	const epochs = maxEndings + 2
+	for epoch := range hlc.Timestamp(epochs) {
+		lineage = lineage.then(ending{epoch: 100*epoch + 1, closed: 100*epoch + 50, final: true})
+	}
+	var m Machine
+	m.lineages[us], m.lastRevealed[us] = lineage, 10
+	m.streams[us].Epoch, m.streams[us].Closed = 100*epochs+1, 100*epochs+50
+	after := func(kept hlc.Timestamp) History {
+		return Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.History(lineage.then(ending{100*epochs + 1, kept, true}))
+	}
+	if m.GivenUpBy(us, after(100*epochs+50)) {
+		t.Error("a recovery that kept all of the stream makes the disks outdated")
+	}
+	if !m.GivenUpBy(us, after(100*epochs+20)) {
+		t.Error("a recovery that kept less does not")
+	}
+}

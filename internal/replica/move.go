@@ -48,10 +48,13 @@ func (r *Replica) Outside() bool { return r.regionalLog.Outside() }
 
 // sparesLeaver reports whether this newcomer should leave a leaver its vote in the strong log until it has the regional one.
 // A strong request needs a machine with both, and beside a member that is absent or unwell the leaver may be the only one that is fit.
-// A leaver that is itself unwell is not spared, so the strong log never waits for a member that it needs.
+// A leaver that stays unwell is not spared, so the strong log never waits for a member that it needs.
 func (r *Replica) sparesLeaver(leaver topology.NodeID) bool {
 	unwell := func(machine topology.NodeID) bool { return r.Peers.Health(machine) == peers.Unwell }
-	return !r.regionalLog.CaughtUp() && !unwell(leaver) && slices.ContainsFunc(r.Cluster.Shards[r.shard].Rosters[r.region], unwell)
+	if !unwell(leaver) {
+		r.leaverSparedUntil = r.Clock.Elapsed() + consensus.Hiccup
+	}
+	return !r.regionalLog.CaughtUp() && r.Clock.Elapsed() < r.leaverSparedUntil && slices.ContainsFunc(r.Cluster.Shards[r.shard].Rosters[r.region], unwell)
 }
 
 // Close ends the replica, and answers or gives back every call that it has. Those that wait for a ration go at the next tick.

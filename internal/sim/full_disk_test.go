@@ -483,6 +483,42 @@ func TestAFullRegionGetsItsOwnStreamBack(t *testing.T) {
 	})
 }
 
+// Once one shard has been copied, nothing shows until every other has come as far, and so nothing can be trimmed.
+func TestAFullRegionTakesAllThatItsFrontierNeedsToLeap(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		briefCheckpoints(shape)
+		shape.Shards, shape.Limits.ChunkBytes, shape.Limits.BacklogBytes = 2, 4<<10, 40*photoBytes
+	}, func(s scene) {
+		rejoin := s.isolate(s.in(ap)...)
+		writer := s.visit(us)
+		writer.setsPhotos(causal, func(int) string { return s.probeKeys[1] }, 25)
+		writer.setsPhotos(causal, func(int) string { return s.probeKeys[0] }, 60)
+		writer.gets(causal, "SET last kept", "OK")
+		s.Sleep(3 * time.Second)
+		giveRoom(peers.Full, slices.Concat(s.in(us), s.in(ap))...)
+		rejoin()
+		s.Sleep(12 * time.Second)
+		writer.handTo(ap).gets(causal, "GET last", "kept")
+		giveRoom(peers.Ample, s.Machines...)
+	})
+}
+
+// That machine sits out, and its region goes on taking writes.
+func TestOneExhaustedMachineAbroadCostsAnExhaustedRegionNoRoom(t *testing.T) {
+	backlogsEverywhere(t, func(s scene, heal func()) {
+		giveRoom(peers.Exhausted, append(slices.Clone(s.in(us)), s.in(eu)[2])...)
+		s.Sleep(time.Second)
+		received := func() (total hlc.Timestamp) {
+			s.in(us)[0].Visit(func(n *node.Node) { total = n.Replica(0).Regional().Position(ap).Closed })
+			return total
+		}
+		before := received()
+		heal()
+		s.Sleep(15 * time.Second)
+		s.expect(received()-before < hlc.Timestamp(5*time.Second/time.Microsecond), "us has taken the backlog of ap")
+	})
+}
+
 // What is trimmed is freed only by a compaction, which would then never fit.
 func TestExhaustedRegionsWithNoRoomToCompactTakeNothing(t *testing.T) {
 	backlogsEverywhere(t, func(s scene, heal func()) {
