@@ -1,4 +1,4 @@
-# A26: Many hidden writes stopped every checkout of a healthy shard (open)
+# A26: Many hidden writes stopped every checkout of a healthy shard
 
 **How it showed.** Some shards were stopped in `eu`, so 1,500 writes to a healthy one [stayed hidden](A1-stopped-shard.md). Two regions lost power, and that shard's strong log was founded.
 Every strong write with an id there then got `NOQUORUM`, on untouched keys too, until `eu`'s machines returned. `status` did not mention it.
@@ -7,4 +7,12 @@ Every strong write with an id there then got `NOQUORUM`, on untouched keys too, 
 
 **Cause.** Each such request searched the hidden writes for a [lost one](L18e-hidden-but-not-lost.md) to its key. Past 1,024 it gave up, and took the key to have one.
 
-**Test.** `TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAFounding`.
+**Fix.** Each replica reads the hidden writes within the accounts once, up to 1,024 of a stream in each tick, and lists by key those that hold a strong write (`regional/orphans.go`).
+A request reads only those listed for its key, and any that have yet to be looked at. The list is in memory alone, and is begun again when its stream is replaced.
+
+**What stays.** The list holds 65,536 writes of each stream. With over 1,024 more beyond it every key waits as before, and `status` now says so, and what ends it.
+A key with over 16 KiB of hidden strong writes still waits by itself, which `status` does not show.
+
+**Cost.** A few MiB for each replica at worst, for 20 minutes after a founding.
+
+**Tests.** `TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAFounding`. With the mutant `strong-orphan-index`, which lists nothing, a repeat overtakes a hidden write.

@@ -9,6 +9,6 @@ The scenario `blocked-neighbour` failed on it, with seed 542136 at f36b9a3.
 
 **Fix.** That of L18g. A bootstrap that an operator's word covers has lost nothing, and leaves no wait.
 
-**Test.** `TestATrustedStrongLogStopsNoCheckoutWithAnIDBesideAStoppedShard`, with the mutant `strong-orphan-word`. The same steps on real processes now refuse nothing.
+**Test.** `TestATrustedStrongLogStopsNoCheckoutWithAnIDBesideAStoppedShard`. Since [A25](A25-word-after-the-founding.md) two mechanisms each pass it, so it has no mutant. The same steps on real processes now refuse nothing.
 
 **Cost.** None beyond L18g's.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/cell"
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/wire"
@@ -18,9 +19,20 @@ type orphanWatch struct {
 	watchFor time.Duration
 	// anyMarked spares looking for a mark.
 	anyMarked bool
-	// founding is the term of the last such bootstrap that had no operator's word, or zero. Terms are compared only for equality.
-	founding uint64
-	// accounts has what each region has said since that founding.
+	// founding is the last such bootstrap that has had no operator's word. Its wait covers those before it too.
+	// Replaced is the one before it, which is in force again if a word shows that the last lost nothing.
+	founding, replaced founding
+	// doubt is what such a word must still end, and lives has those of the machines that took part.
+	doubt recovery.Doubt
+	lives []uint64
+}
+
+// founding is the wait that follows one. The zero founding is none.
+type founding struct {
+	term uint64 // compared only for equality
+	// left is what remains of one window, by when the ids that it lost would have been forgotten.
+	left time.Duration
+	// accounts has what each region has said since.
 	accounts [hlc.Regions]Account
 }
 
@@ -37,14 +49,26 @@ var replyOrphaned = []byte("-UNKNOWN two regions lost their disks, and a strong 
 func (o *orphanWatch) encode(w *wire.Writer) {
 	w.Int(int64(o.watchFor))
 	w.Bool(o.anyMarked)
-	w.Uint(o.founding)
-	for _, account := range o.accounts {
+	o.founding.encode(w)
+	o.replaced.encode(w)
+	o.doubt.Encode(w)
+	recovery.EncodeIDs(w, o.lives)
+}
+
+func decodeOrphanWatch(r *wire.Reader) orphanWatch {
+	return orphanWatch{time.Duration(r.Int()), r.Bool(), decodeFounding(r), decodeFounding(r), recovery.DecodeDoubt(r), recovery.DecodeIDs(r)}
+}
+
+func (f founding) encode(w *wire.Writer) {
+	w.Uint(f.term)
+	w.Int(int64(f.left))
+	for _, account := range f.accounts {
 		account.encode(w)
 	}
 }
 
-func decodeOrphanWatch(r *wire.Reader) orphanWatch {
-	return orphanWatch{time.Duration(r.Int()), r.Bool(), r.Uint(), [...]Account{decodeAccount(r), decodeAccount(r), decodeAccount(r)}}
+func decodeFounding(r *wire.Reader) founding {
+	return founding{r.Uint(), time.Duration(r.Int()), [...]Account{decodeAccount(r), decodeAccount(r), decodeAccount(r)}}
 }
 
 func (a Account) encode(w *wire.Writer) {
@@ -55,17 +79,60 @@ func (a Account) encode(w *wire.Writer) {
 func decodeAccount(r *wire.Reader) Account { return Account{r.Stamp(), r.Stamp()} }
 
 func (o *orphanWatch) age(elapsed time.Duration) {
+	o.founding.age(elapsed)
+	o.replaced.age(elapsed)
 	if o.watchFor -= elapsed; o.watchFor <= 0 {
 		*o = orphanWatch{}
 	}
 }
 
+func (f *founding) age(elapsed time.Duration) {
+	if f.left -= elapsed; f.left <= 0 {
+		*f = founding{}
+	}
+}
+
 // Found implements consensus.Machine. A log that has nothing cannot tell whether it is new or was lost whole, so it asks for accounts too.
-func (m *Machine) Found(term uint64) { m.founding, m.accounts = term, [hlc.Regions]Account{} }
+func (m *Machine) Found(term uint64, doubt recovery.Doubt, lives []uint64) {
+	m.founding, m.replaced = founding{term: term, left: m.onceWindow}, m.founding
+	m.doubt, m.lives = doubt, lives
+}
+
+// AwaitsTrust reports whether an operator's word for the disk of the machine with this life would lessen the founding's doubt.
+//
+// The machine must not have rebooted since it took part. A word that is given after a later start may be true
+// of that start, and yet be for a disk that was restored before the founding.
+func (m *Machine) AwaitsTrust(life uint64) bool {
+	return m.founding.term != 0 && slices.Contains(m.lives, life) && m.doubt.Awaits(recovery.MachineOf(life))
+}
+
+// Trust encodes the command that passes on such a word.
+func Trust(life uint64) []byte {
+	w := wire.Writer{Bytes: []byte{trustCommand}}
+	w.Fixed(life)
+	return w.Bytes
+}
+
+// applyTrust leaves, once the doubt has ended, the wait that there would have been had the word come before the founding.
+// The word says nothing of what an earlier founding lost. An account that was taken since will do for that one too.
+func (m *Machine) applyTrust(life uint64) {
+	if !m.AwaitsTrust(life) {
+		return
+	}
+	if m.doubt = m.doubt.Trusting(recovery.MachineOf(life)); !m.doubt.None() {
+		return
+	}
+	for region, earlier := range m.replaced.accounts {
+		if m.replaced.term != 0 && earlier == (Account{}) {
+			m.replaced.accounts[region] = m.founding.accounts[region]
+		}
+	}
+	m.founding, m.replaced, m.lives = m.replaced, founding{}, nil
+}
 
 // Accounts returns the founding that may have lost strong writes whose ids are still in use, or zero, and what the regions have said since.
 func (m *Machine) Accounts() (founding uint64, accounts [hlc.Regions]Account) {
-	return m.founding, m.accounts
+	return m.founding.term, m.founding.accounts
 }
 
 // GiveAccount encodes the command that records a region's account. It must have been taken after the founding.
@@ -78,9 +145,14 @@ func GiveAccount(founding uint64, region hlc.Region, account Account) []byte {
 }
 
 func (m *Machine) applyAccount(founding uint64, region hlc.Region, account Account) {
-	if founding == m.founding {
-		m.accounts[region] = account
+	if founding == m.founding.term {
+		m.founding.accounts[region] = account
 	}
+}
+
+// HasStrongWrite reports whether HasLost could be true of some cells, whatever their key's record has.
+func HasStrongWrite(cells cell.Delta) bool {
+	return slices.ContainsFunc(cells.Parts, func(part cell.Part) bool { return part.Cell.Unseen(cell.Cell{}, 0).Has(cell.Strong) })
 }
 
 // HasLost reports whether some cells have a strong write that their key's record lacks.

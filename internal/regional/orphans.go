@@ -2,9 +2,11 @@ package regional
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/backlog"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/once"
@@ -90,15 +92,88 @@ func (m *Machine) HasPassed(origin hlc.Region, epoch, through hlc.Timestamp) boo
 	return h.epoch == epoch && h.closed >= through || slices.ContainsFunc(h.endings, func(e ending) bool { return e.epoch == epoch })
 }
 
-// MayHide reports whether the region has a write to a key, from up to a time in its stream, that matters and that the table which
-// answers does not show. It is asked for each request, so past a bound on its work it says yes.
-func (m *Machine) MayHide(key []byte, through hlc.Vector, matters func(cell.Delta) bool) (hides bool) {
-	const mostExamined, mostDecodedBytes = 1024, 16 << 10
+// hiddenIndex lists by key those of a stream's hidden writes that MayHide may be asked about. It is no part of the
+// replicated state, and only saves reading. A queue never changes a record, so what it says of one stays true.
+type hiddenIndex struct {
+	queue *backlog.Queue
+	// It has looked at every write after from, and up to through.
+	from, through hlc.Timestamp
+	// stamps is by a checksum of the key, so that long keys take no more room. Keys that share one only cost a read.
+	stamps map[uint32][]hlc.Timestamp
+	listed int
+}
+
+const (
+	// mostListed bounds an index. A full one goes no further until all that it has looked at is revealed.
+	mostListed = 1 << 16
+	// mostExamined bounds the hidden writes that one call reads of a stream.
+	mostExamined = 1024
+)
+
+// hiddenIn returns the index of an origin's stream, which is begun again if it says nothing of the first hidden write.
+func (m *Machine) hiddenIn(origin hlc.Region) *hiddenIndex {
+	index, revealed := &m.hidden[origin], m.streams[origin].Revealed
+	if index.queue != m.queues[origin] || revealed < index.from || revealed >= index.through {
+		*index = hiddenIndex{queue: m.queues[origin], from: revealed, through: revealed}
+	}
+	return index
+}
+
+// IndexHidden reads a few more of the hidden writes up to a time in each stream, and lists those that could matter to MayHide.
+// CouldMatter must always give the same answer for a write. With zero times it frees the indexes.
+func (m *Machine) IndexHidden(through hlc.Vector, couldMatter func(cell.Delta) bool) {
+	const mostReadBytes = 64 << 10
+	for _, origin := range m.region.Others() {
+		if through[origin] == 0 {
+			m.hidden[origin] = hiddenIndex{}
+			continue
+		}
+		index, examined, readBytes := m.hiddenIn(origin), 0, 0
+		if index.through >= min(through[origin], index.queue.Last()) || index.queue.Fetching(index.through, mostReadBytes) {
+			continue
+		}
+		index.queue.Read(index.through, func(stamp hlc.Timestamp, record []byte) bool {
+			if index.listed == mostListed {
+				return false
+			}
+			var written cell.Delta
+			if written.Decode(wire.NewReader(cellsIn(record))); couldMatter(written) {
+				index.list(written.Key, stamp)
+			}
+			index.through, examined, readBytes = stamp, examined+1, readBytes+len(record)
+			return stamp < through[origin] && examined < mostExamined && readBytes < mostReadBytes
+		})
+	}
+}
+
+func (h *hiddenIndex) list(key []byte, stamp hlc.Timestamp) {
+	if h.stamps == nil {
+		h.stamps = map[uint32][]hlc.Timestamp{}
+	}
+	checksum := crc32.ChecksumIEEE(key)
+	h.stamps[checksum], h.listed = append(h.stamps[checksum], stamp), h.listed+1
+}
+
+// cellsIn returns the encoded delta in a stream's record.
+func cellsIn(record []byte) []byte {
+	r := wire.NewReader(record)
+	decodeStreamed(r)
+	return r.Rest()
+}
+
+// MayHide reports whether the table that answers fails to show a write to a key, from up to a time in another region's stream, that
+// matters. Only one that IndexHidden would list may matter. It is asked for each request, so past a bound on its work it says yes.
+func (m *Machine) MayHide(origin hlc.Region, through hlc.Timestamp, key []byte, matters func(cell.Delta) bool) (hides bool) {
+	const mostDecodedBytes = 16 << 10
+	if m.standIn.active && m.standIn.frontier[origin] < min(through, m.awaited[origin]) {
+		return true
+	}
 	examined, decodedBytes := 0, 0
 	mayMatter := func(record []byte) bool {
-		r := wire.NewReader(record)
-		decodeStreamed(r)
-		encoded := r.Rest()
+		if examined++; examined > mostExamined {
+			return true
+		}
+		encoded := cellsIn(record)
 		if !bytes.Equal(cell.KeyOf(wire.NewReader(encoded)), key) {
 			return false
 		}
@@ -109,13 +184,24 @@ func (m *Machine) MayHide(key []byte, through hlc.Vector, matters func(cell.Delt
 		written.Decode(wire.NewReader(encoded))
 		return matters(written)
 	}
-	for _, origin := range m.region.Others() {
-		hides = hides || m.standIn.active && m.standIn.frontier[origin] < min(through[origin], m.awaited[origin])
-		m.queues[origin].Read(m.streams[origin].Revealed, func(stamp hlc.Timestamp, record []byte) bool {
-			examined++
-			hides = hides || stamp <= through[origin] && (examined > mostExamined || mayMatter(record))
-			return stamp <= through[origin] && !hides
+	search := func(after, last hlc.Timestamp) {
+		if after = max(after, m.streams[origin].Revealed); hides || after >= last {
+			return
+		}
+		m.queues[origin].Read(after, func(stamp hlc.Timestamp, record []byte) bool {
+			hides = stamp <= last && mayMatter(record)
+			return stamp < last && !hides
 		})
 	}
+	index := m.hiddenIn(origin)
+	for _, stamp := range index.stamps[crc32.ChecksumIEEE(key)] {
+		search(stamp-1, min(stamp, through))
+	}
+	search(index.through, through)
 	return hides
+}
+
+// MayHideAnyKey reports whether MayHide says yes whatever the key.
+func (m *Machine) MayHideAnyKey(origin hlc.Region, through hlc.Timestamp) bool {
+	return m.MayHide(origin, through, nil, func(cell.Delta) bool { return false })
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
@@ -18,6 +20,7 @@ import (
 //
 // A region need not have recovered to hold such a write, since one machine there may have had the entry. So every region is
 // waited for, also one that is cut off. No clock says which writes are from before the founding.
+// An operator's word that shows the founding to have lost nothing ends the wait.
 
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
 	"the strong log may have lost entries, and a write with an id must wait until every region has sent what it holds; retry, or run tidemark status")
@@ -28,8 +31,32 @@ func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Re
 	if founding, _ := r.agreed.Accounts(); founding == 0 || len(request.Once) == 0 || !request.Operation.Writes() {
 		return false
 	}
-	return len(r.unaccounted()) > 0 ||
-		r.regional.MayHide(request.Key, r.accounted(), func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) })
+	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }
+	others := r.region.Others()
+	return len(r.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
+		return r.regional.MayHide(origin, r.accounted()[origin], request.Key, isLost)
+	})
+}
+
+// unsearched returns the regions that have sent all that they accounted for, but of whose writes
+// too many are hidden here for a lost one to be ruled out, on any key.
+func (r *Replica) unsearched() (origins []hlc.Region) {
+	for _, origin := range r.region.Others() {
+		if !r.awaitsAccount(origin) && r.regional.MayHideAnyKey(origin, r.accounted()[origin]) {
+			origins = append(origins, origin)
+		}
+	}
+	return origins
+}
+
+// trustFounding tells the strong log of an operator's word for this machine's disk, if that came too late for the founding.
+func (r *Replica) trustFounding() {
+	life := r.strongLog.Life()
+	if r.trustingFounding || !r.strongLog.Trusted() || !r.strongLog.CaughtUp() || !r.agreed.AwaitsTrust(life) {
+		return
+	}
+	r.trustingFounding = true
+	r.strongLog.Submit(agreed.Trust(life), r.housekeepingDeadline(), func(consensus.Fate) { r.trustingFounding = false })
 }
 
 // accounted returns how far each region's account goes.
