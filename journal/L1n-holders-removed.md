@@ -1,41 +1,32 @@
-# L1n: A shard map that had been given up has removed the machines with the data (partly open)
+# L1n: A shard map that had been given up has removed the machines with the data (open)
 
 **Found by** the developer who mended [L1m](L1m-map-given-up.md), by reading.
 
-**How it showed.** All of a shard's machines are replaced and removed. The whole cluster then starts again on empty disks, which is to say on its founding map, and takes a write.
-One of the successors returns with the later map. The others took that, founded the shard, and answered without the write. It stayed on the old machines.
+**How it shows.** All of a shard's machines are replaced and removed. The whole cluster then starts again on empty disks, which is to say on its founding map, and takes a write.
+One of the successors returns with the later map. The others take that, found the shard, and answer without the write. It stays on the old machines.
 
 **Cause.** A log that starts again asks the machines outside its roster what they hold, but no node talks to one that its map has removed. Nor does it wait for those that the map calls dead.
+A running node that has recovered, and has a leader for its first shard, does not take the map. So this needs the disk to return before that, or during a later power cut, or disks that were all empty.
+Even where the map is refused, the machines that it has removed turn clients away for a while, on its holder's word.
 
-**Fix.** No disk can show that its map was not given up. But such a map has no log behind it, and cannot get one while any of the first shard's holders refuses it, since a founding needs them all.
-So a node takes a peer's map that removes a machine only when the leader of the first shard's strong log says that it is the agreed one, or an operator has struck the machine.
-The same goes for a map that has taken a shard from most of its machines in a region and calls them dead, if they are silent. The peer passes the question on, since the asker may not know the leader.
-Meanwhile the map counts as a rival, so a cluster that has a leader numbers its own past it, and the disk that returned takes that. No rule of recovery has changed.
-
-| option | verdict |
+| tried | verdict |
 | --- | --- |
 | Wait for removed machines too | They are normally gone for good, so every power cut after two replacements would need an operator |
 | Wait only if the best log has not seen the move | The disk that returns has seen it. To its new holders the history looks just like the loss of their own disks |
 | Let removed machines be heard | Removal is how a stolen machine is shut out, and it could then replace a shard's data |
-| List every founding in the map, and refuse for good one that lacks ours | No shard could recover before the first had, and a disk that returns before the founding is listed would still be believed |
-| A running voter refuses to be removed | It is the successors that take the map and shut it out, and it may be switched off |
-| Ask only about machines that hold a shard by the node's own map | One disk could bring the map that moves the shard, and a second the one that removes the machines |
-| Ask the leader about every removal (built) | One rule, in the directory alone |
 
-**Tests.** `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAMapThatWasGivenUpAndCallsTheHoldersDeadLosesNothing` and `TestAMapThatRemovesMachinesIsTakenOnlyOnALeadersWord`.
-The mutants are `unconfirmed-removal` and `unconfirmed-deaths`.
+**An attempt that was undone** (dc06a65). A node took a peer's map that removes a machine only once the leader of the first shard's strong log had confirmed it. That passed the script.
+A tester then showed three faults in it, on real processes:
 
-**Cost.**
+- A node that starts takes the latest map of its peers without asking. With one disk that had the given-up map, plain restarts made 8 strong writes of 8 read as their old values.
+- If that map leaves the first shard where it was, holders that refuse the map still promise a bootstrap to the disk that has it, since they compare only the shard's placement. Its log then confirms the map.
+- A dead machine that had missed a removal, and started first after a power cut, stopped three shards of four in every region. That needs no snapshot, and did not happen before.
 
-- A removal reaches a node that does not hold the first shard a round trip to that leader later, and at least 100 ms.
-- A node that has missed a removal keeps its old map while that leader is out of reach, and proposes no bootstrap while it hears of the later one. In a cut that can keep its region's logs from starting again.
-  After a power cut of the whole cluster it can keep the first shard's from doing so, until the removed machines are struck. `status` says so.
-- The directory has two more messages, within a format that was not yet released.
+To close the first two would make the third happen in any order of starting. So the attempt lost the writes all the same, and added an outage to ordinary use.
 
-**What is left.**
+**What no rule can mend.** If all of a shard's successors start with the given-up map, they hear only each other, and none has a trace of the later history. Every input is then as after a power cut just after the removal.
+To tell the two apart takes hearing removed machines, or an operator at every such power cut.
 
-- All of a shard's successors may get the map without taking it from a running directory: each on a disk from before the loss, or on an empty one, which starts from a peer's map.
-  They hear only each other, and none has a trace of the later history. Every input is then as after a power cut just after the removal, from which they must recover unaided.
-  So no rule can mend this unless it hears removed machines, or has every such power cut wait for an operator. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` is expected to fail.
-- A death is asked about only as above. Holders that are heard when the map arrives, or a minority of them, or ones that an earlier such map has made leftovers, are still not waited for if the map calls them dead
-  and they are silent at the founding. Asking about every death would mend that, but a region that had been cut off during one would then need an operator after a power cut. This was found by reasoning, and has no script.
+**Left to try,** for one returning disk: the same confirmation, also at a node's start, with promises that compare the whole map. A node that has only missed a removal would then have to answer the census as an outsider, and the first shard's holders agree on a map before they have a leader.
+
+**Test.** `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, which is expected to fail.

@@ -125,6 +125,7 @@ Each was read by the tester who attacked its fix. All that are not named here ar
 | The two tests of private ids | By design: [another user can take a write-only user's id first](L18p-id-that-depended-on-rights.md). Secrecy is tested as strictly |
 | `TestRivalStreamsWaitUntilEitherIsEmptied` | That either rival may be spared after a strong read. That demand was [L18m](L18m-given-up-beside-its-repeat.md) |
 | The storm's `emptyRivals` | With `old` it also empties a region that says that it is outdated, and does not check that it should say so. So a needless wait of that kind fails no storm |
+| `TestReadsThatWaitTheirTurnShareOneTimeout` | It allowed no overdue read to wait, and now allows [a quarter of a second in all](A15-reads-that-waited-in-turn.md). In return it demands that sound ones are answered |
 | The mutant `strong-orphan-early` | Only a unit test catches it now, and no script |
 | The simulator's `placed` | It does not notice a map that survives only in the strong log, and is never taken again |
 | `TestAFolderThatIsCopiedWhileInUseHasNoHole` | It passes with the mutant `inventory-in-log`, which another test catches |

@@ -35,6 +35,18 @@ No request failed, no answer was wrong, and there was no election.
 
 The medians are 4.9% and 6.1% fewer operations a CPU-second, though both pairs of ranges overlap. No request failed, and there was no election.
 
+**With the fixes of the testers' finds too,** `0b1e928` against `756df66`:
+
+| ops/s | held | weak read | weak write | strong | ops per CPU-second | most MiB on a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, before | 2 of 3 | 7.0, 2.7, 2.6 | 307, 7.6, 7.3 | 733, 102, 100 | 17,101, 16,758, 15,699 | 1,120, 1,118, 1,118 |
+| 200,000 | 3 of 3 | 3.1, 3.2, 2.9 | 8.4, 8.4, 8.0 | 101, 102, 102 | 15,921, 16,157, 15,630 | 1,123, 1,122, 1,122 |
+| 400,000, before | 0 of 3 | 4.2, 3.8, 4.0 | 11.1, 10.2, 11.5 | 108, 106, 107 | 23,770, 24,886, 24,009 | 1,284, 1,282, 1,293 |
+| 400,000 | 0 of 3 | 4.8, 5.1, 4.8 | 12.6, 13.1, 12.5 | 110, 110, 109 | 23,559, 24,627, 24,877 | 1,287, 1,282, 1,283 |
+
+The medians are 5.0% fewer and 2.6% more operations a CPU-second, and both pairs of ranges overlap. At 400,000 the p99 of weak writes went from 11.1 to 12.6 ms, and of weak reads from 4.0 to 4.8; those ranges do not overlap.
+No request failed. The first run of the old code had 28 elections, on a host that kept its processors waiting; no other had any.
+
 **What this does not measure.**
 
 - *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.

@@ -11,7 +11,6 @@
 // Nor can a map that is wrong. If disks have gone back to snapshots, the maps made since are given up, and yet one may return on a
 // disk and have the higher number. A map only says where shards should be: the logs say when a copy may go (consensus.Leftover).
 // Such a map would still stop shards while they move, so it is held back for a while, in which the leader numbers its own past it.
-// One that would keep the logs from finding a copy is not taken from a peer at all, unless a leader stands by it (writeoff.go).
 package directory
 
 import (
@@ -38,8 +37,6 @@ const (
 	askMessage byte = iota + 1
 	mapMessage
 	reportMessage
-	queryMessage
-	confirmationMessage
 )
 
 // Node is what a directory needs of the rest of its node.
@@ -75,7 +72,6 @@ type Directory struct {
 	askedAt, reportedAt time.Duration
 	planner             planner
 	rival               rival
-	writeOff            writeOff
 }
 
 // rival is a map with a higher number, which does not know of this node's latest recovery or of all its machines.
@@ -160,20 +156,12 @@ func (d *Directory) Receive(from topology.NodeID, body []byte) error {
 	case askMessage:
 		d.send(from, mapMessage, d.layout.Encode())
 	case mapMessage:
-		if theirs := topology.Decode(r.Rest()); !d.holdsBack(from, theirs) && !d.awaitsLeader(from, theirs) {
+		if !d.holdsBack(from, topology.Decode(r.Rest())) {
 			d.adopt(decode(body[1:], d.layout))
 		}
 	case reportMessage:
 		if theirs := decodeReport(r); r.Err() == nil {
 			d.hear(from, theirs)
-		}
-	case queryMessage:
-		if asker := topology.NodeID(r.Uint()); r.Err() == nil {
-			d.onQuery(from, asker)
-		}
-	case confirmationMessage:
-		if asker, version := topology.NodeID(r.Uint()), r.Uint(); r.Err() == nil {
-			d.confirm(asker, asker, version)
 		}
 	default:
 		r.Fail()

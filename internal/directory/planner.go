@@ -47,8 +47,8 @@ type planner struct {
 func (d *Directory) report() {
 	self := d.Peers.Self()
 	own := report{version: d.layout.Version}
-	if rival := max(d.rival.version, d.writeOff.version); rival > d.layout.Version {
-		own.rival = rival
+	if d.rival.version > d.layout.Version {
+		own.rival = d.rival.version
 	} else if len(d.Peers.Ahead()) == 0 {
 		own.rival = d.node.PlacedBy()
 	}

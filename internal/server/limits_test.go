@@ -148,7 +148,7 @@ func TestReadsThatWaitTheirTurnShareOneTimeout(t *testing.T) {
 	stuck := []string{"CAUSAL - TIMEOUT 500 GET stuck", "(error) …"}
 	large := []string{"CAUSAL - TIMEOUT 500 GET large", "[" + largeValue + " …"}
 	client.script(slices.Concat(stuck, slices.Repeat(large, 4), slices.Repeat(stuck, 10))...)
-	if late := time.Duration(startedLate.Load()); late > shortGrace {
+	if late := time.Duration(startedLate.Load()); late > 250*time.Millisecond {
 		t.Errorf("reads whose time had run out were let wait for %v more", late)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/known"
-	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
@@ -211,8 +210,9 @@ func TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing(t *testing.T) {
 	}))
 }
 
-// No machine can talk to one that its map has removed, so newcomers that took the map could not tell this from the loss of their own disks.
+// No machine can talk to one that its map has removed, so the newcomers cannot tell this from the loss of their own disks.
 func TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing(t *testing.T) {
+	known.Bug(t, "L1n", `GET n gave "1"`)
 	stageWith(t, 1, sized(6, 1), func(s scene) {
 		h := s.moveEverything(nil)
 		h.changeEach(h.leavers, placement.Remove)
@@ -221,160 +221,6 @@ func TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing(t *testing.T) {
 		s.visit(us).gets(strong, "INCRBY n 10", "10")
 		defer s.Network.Separate(h.leavers, h.newcomers)() // as the transport does
 		h.bringBack(h.newcomers[0])
-		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "10", "NOQUORUM")
-	})
-}
-
-// removeEverything is moveEverything, after which the leavers are removed.
-func (s scene) removeEverything() *lostHistory {
-	h := s.moveEverything(nil)
-	h.changeEach(h.leavers, placement.Remove)
-	h.keepDisks()
-	return h
-}
-
-// shutOut cuts the leavers off from each machine for as long as its map has removed them, as the transport does.
-func (h *lostHistory) shutOut() {
-	heals := map[*world.Machine]func(){}
-	var follow func()
-	follow = func() {
-		for _, machine := range h.except(h.leavers) {
-			var removed bool
-			machine.Visit(func(n *node.Node) { removed = n.Cluster.Nodes[h.leavers[0].ID].State == topology.Removed })
-			if heal := heals[machine]; removed && heal == nil {
-				heals[machine] = h.Network.Separate(h.leavers, []*world.Machine{machine})
-			} else if !removed && heal != nil {
-				heal()
-				delete(heals, machine)
-			}
-		}
-		h.After(time.Millisecond, follow)
-	}
-	follow()
-}
-
-// giveUpAgain empties the disk that was brought back, as status advises.
-func (h *lostHistory) giveUpAgain(machine *world.Machine) {
-	machine.ReplaceDisk(world.EmptyImage())
-	h.RecallMap()
-	machine.Start()
-}
-
-func (h *lostHistory) startLeavers() {
-	for _, machine := range h.leavers {
-		machine.Start()
-	}
-}
-
-// takeBack lets a script end, which it does only when every machine serves.
-func (h *lostHistory) takeBack() {
-	h.changeEach(h.leavers, func(name string) placement.Change {
-		added := h.Map.Nodes[h.Map.Find(name)]
-		added.State = topology.Active
-		return placement.Add(added)
-	})
-	h.startLeavers()
-}
-
-func (h *lostHistory) expectRefusal(machine *world.Machine) {
-	report := machine.Status()
-	h.expect(report.UnconfirmedFrom != "" && slices.Contains(report.WrittenOff, h.leavers[0].Name), "status does not say why %v keeps its map", machine)
-}
-
-func TestAMapThatRemovesMachinesIsTakenOnlyOnALeadersWord(t *testing.T) {
-	play := func(script func(*lostHistory)) func(*testing.T) {
-		return func(t *testing.T) { stageWith(t, 2, sized(6, 1), func(s scene) { script(s.removeEverything()) }) }
-	}
-	t.Run("a cluster that started empty numbers its own past it", play(func(h *lostHistory) {
-		h.restoreAll(emptyDisks, 0)
-		h.visit(us).gets(strong, "INCRBY n 10", "10")
-		h.shutOut()
-		h.bringBack(h.newcomers[0])
-		h.visitAt(h.newcomers[1]).gets(strong, "GET n", "10")
-		h.endsWith("GET n", "10")
-	}))
-	t.Run("one that has no leader waits until the disk is emptied", play(func(h *lostHistory) {
-		h.restoreAll(emptyDisks, 0)
-		h.visit(us).gets(strong, "INCRBY n 10", "10")
-		h.cutPower(h.Machines...)
-		h.shutOut()
-		for _, machine := range h.newcomers[1:] {
-			machine.Start()
-		}
-		h.bringBack(h.newcomers[0])
-		h.visitAt(h.newcomers[1]).gets(strong, "GET n", "NOQUORUM")
-		h.expectRefusal(h.newcomers[1])
-		h.giveUpAgain(h.newcomers[0])
-		h.startLeavers()
-		h.endsWith("GET n", "10")
-	}))
-	t.Run("a machine that has only missed it takes it", play(func(h *lostHistory) {
-		h.cutPower(h.leavers...)
-		late := h.newcomers[0]
-		h.cutPower(late)
-		late.ReplaceDisk(h.older(late))
-		late.Start()
-		h.expect(h.Until(2*time.Second, func() bool { return late.Status().MapVersion == h.Map.Version }), "%v does not take the map", late)
-		h.takeBack()
-	}))
-	t.Run("or after a power cut on an operator's", play(func(h *lostHistory) {
-		late := h.newcomers[0]
-		h.cutPower(h.Machines...)
-		late.ReplaceDisk(h.older(late))
-		for _, machine := range h.newcomers {
-			machine.Start()
-		}
-		h.Sleep(10 * time.Second)
-		h.expectRefusal(late)
-		for _, machine := range h.leavers {
-			h.strike(machine)
-		}
-		h.Sleep(15 * time.Second)
-		h.visitAt(late).gets(strong, "GET n", "1")
-		h.takeBack()
-	}))
-}
-
-// The holders are silent, and a log that started again by the map would not wait for them.
-func TestAMapThatWasGivenUpAndCallsTheHoldersDeadLosesNothing(t *testing.T) {
-	stageWith(t, 2, sized(6, 1), func(s scene) {
-		h := s.moveEverything(nil)
-		h.cutPower(h.leavers...)
-		h.Sleep(3 * time.Second)
-		h.changeEach(h.leavers, func(name string) placement.Change {
-			return func(layout *topology.Map) error {
-				layout.Nodes[layout.Find(name)].Dead = true
-				return nil
-			}
-		})
-		h.awaitDurable(h.newcomers...)
-		h.givenUp = backUp(h.newcomers)
-		s.restoreAll(emptyDisks, 0)
-		s.visit(us).gets(strong, "INCRBY n 10", "10")
-		h.cutPower(h.leavers...)
-		h.bringBack(h.newcomers[0])
-		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "NOQUORUM")
-		h.expectRefusal(h.newcomers[1])
-		h.giveUpAgain(h.newcomers[0])
-		h.startLeavers()
-		s.endsWith("GET n", "10")
-	})
-}
-
-// Nothing that the newcomers have or hear differs from a power cut just after the removal, from which they must recover.
-func TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing(t *testing.T) {
-	known.Bug(t, "L1n", `GET n gave "1"`)
-	stageWith(t, 1, sized(6, 1), func(s scene) {
-		h := s.removeEverything()
-		s.restoreAll(emptyDisks, 0)
-		s.visit(us).gets(strong, "INCRBY n 10", "10")
-		defer s.Network.Separate(h.leavers, h.newcomers)() // as the transport does
-		s.cutPower(h.newcomers...)
-		for _, machine := range h.newcomers {
-			machine.ReplaceDisk(h.givenUp(machine))
-			machine.Start()
-		}
-		s.Sleep(10 * time.Second)
 		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "10", "NOQUORUM")
 	})
 }
