@@ -7,7 +7,8 @@
 **Cause.** Several fixes changed encodings, and left the numbers alone because f36b9a3 had not been released. Anyone who had built it could not know that.
 
 **Fix.** The folder, log, checkpoint, frame and connection all have new numbers, so such a folder is refused and left as it is. Folders of the commits between f36b9a3 and this fix are refused too.
+[A25](A25-word-after-the-founding.md)'s fix then did the same to the formats of 756df66, as another tester found, so they were all raised again.
 
-**Test.** `TestAnEarlierReleasesFolderIsLeftAsItIs` now tries format 6 as well. No test notices an encoding that changes under the same number.
+**Test.** `TestAnEarlierReleasesFolderIsLeftAsItIs` now tries formats 6 and 7 as well. No test notices an encoding that changes under the same number.
 
-**Cost.** A cluster of f36b9a3 needs [a backup and a restore](../docs/operations.md#a-change-of-format).
+**Cost.** A cluster of f36b9a3 or 756df66 needs [a backup and a restore](../docs/operations.md#a-change-of-format).
