@@ -105,13 +105,18 @@ func TestARepeatTellsNoValueToOneWhoMayNotRead(t *testing.T) {
 			send(s.in(us)[0], "a", false, "INCRBY", count, "42")
 			send(s.in(us)[0], "b", false, "SET", note, "first")
 			send(s.in(us)[0], "c", false, "SET", note, "later")
+			s.expect(send(s.in(us)[1], "a", false, "DEL", count) == ":42\r\n", "a reader did not get the first reply")
+			told := send(s.in(us)[1], "a", true, "SET", count, "7")
+			s.expect(told == "+OK\r\n", "one who may not read got %q", told)
+			s.expect(send(s.in(us)[1], "d", false, "INCRBY", count, "1") == ":8\r\n", "that write did not take effect")
 			for _, machine := range s.in(us) {
-				withheld := send(machine, "a", true, "DEL", count)
-				s.expect(strings.Contains(withheld, "NOPERM") && !strings.Contains(withheld, "42"), "one who may not read got %q", withheld)
-				s.expect(send(machine, "a", false, "DEL", count) == ":42\r\n", "a reader did not get the first reply")
-				s.expect(send(machine, "b", true, "SET", note, "first") == "+OK\r\n", "a harmless reply was withheld")
+				for _, blind := range []bool{true, false} {
+					s.expect(send(machine, "a", blind, "SET", count, "7") == "+OK\r\n", "its repeat did not get its own reply")
+					s.expect(send(machine, "b", blind, "SET", note, "first") == "+OK\r\n", "a harmless reply was withheld")
+				}
+				s.expect(send(machine, "a", false, "INCRBY", count, "42") == ":42\r\n", "the increment's repeat did not get its reply")
 			}
-			s.expect(send(s.in(us)[0], "d", false, "INCRBY", count, "0") == ":42\r\n", "a repeat took effect")
+			s.expect(send(s.in(us)[0], "e", false, "INCRBY", count, "0") == ":8\r\n", "a repeat took effect")
 			s.expect(send(s.in(us)[0], "", false, "GET", note) == "$5\r\nlater\r\n", "a repeat took effect")
 		}
 	})
