@@ -129,3 +129,9 @@ Each was read by the tester who attacked its fix. All that are not named here ar
 | The mutant `strong-orphan-early` | Only a unit test catches it now, and no script |
 | The simulator's `placed` | It does not notice a map that survives only in the strong log, and is never taken again |
 | `TestAFolderThatIsCopiedWhileInUseHasNoHole` | It passes with the mutant `inventory-in-log`, which another test catches |
+| The mutant `strong-orphan-word` | It now takes out another mechanism. Its old form survives the test of A7b, since a late word ends that wait anyway |
+
+These later changes have had no second reading:
+
+- Two mutants got through once timing had shifted, and their scripts now run more seeds. `page-fence` is caught by one seed of 30, which is thin, and `yet-to-hear` by three of eight.
+- `TestARepeatTellsNoValueToOneWhoMayNotRead` expected `NOPERM`, and now expects the write to take effect once and tell nothing.

@@ -91,7 +91,7 @@ func TestARegionThatIsBehindTwoNewEpochsWithStraysCatchesUp(t *testing.T) {
 
 // The table is one page, which comes just after ap has said that it lacks the last write in it.
 func TestAPageFromALostHistoryIsFencedOff(t *testing.T) {
-	stageWith(t, 6, func(shape *Shape) {
+	stageWith(t, 30, func(shape *Shape) {
 		fullSize(shape)
 		shape.Limits.BacklogBytes = 2000
 	}, func(s scene) {
