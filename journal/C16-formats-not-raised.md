@@ -11,4 +11,6 @@
 
 **Test.** `TestAnEarlierReleasesFolderIsLeftAsItIs` now tries formats 6 and 7 as well. No test notices an encoding that changes under the same number.
 
+The commits from 6112fdc to 753da51 have the present numbers, but refuse a write that [the second name of an id](L18p-id-that-depended-on-rights.md) now lets through, so their logs replay differently. None of them was released, and none should be.
+
 **Cost.** A cluster of f36b9a3 or 756df66 needs [a backup and a restore](../docs/operations.md#a-change-of-format).

@@ -131,7 +131,7 @@ Each was read by the tester who attacked its fix. All that are not named here ar
 | `TestAFolderThatIsCopiedWhileInUseHasNoHole` | It passes with the mutant `inventory-in-log`, which another test catches |
 | The mutant `strong-orphan-word` | It now takes out another mechanism. Its old form survives the test of A7b, since a late word ends that wait anyway |
 
-These later changes have had no second reading:
+Another tester read these later changes, and found them as strict but for [L18q](L18q-one-id-for-two-commands.md), which the second lets through:
 
 - Two mutants got through once timing had shifted, and their scripts now run more seeds. `page-fence` is caught by one seed of 30, which is thin, and `yet-to-hear` by three of eight.
 - `TestARepeatTellsNoValueToOneWhoMayNotRead` expected `NOPERM`, and now expects the write to take effect once and tell nothing.

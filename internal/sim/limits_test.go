@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/sim/world"
 )
 
@@ -119,6 +120,25 @@ func TestARepeatTellsNoValueToOneWhoMayNotRead(t *testing.T) {
 			s.expect(send(s.in(us)[0], "e", false, "INCRBY", count, "0") == ":8\r\n", "a repeat took effect")
 			s.expect(send(s.in(us)[0], "", false, "GET", note) == "$5\r\nlater\r\n", "a repeat took effect")
 		}
+	})
+}
+
+// One id is used for two commands. The second is answered as a repeat of the first, and is sent again once its user may not read.
+func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) {
+	known.Bug(t, "L18q", "the later write was undone")
+	stage(t, func(s scene) {
+		send := func(id string, blind bool, words ...string) string {
+			request := parse(strong, words...)
+			request.Once, request.Blind, request.Timeout = []byte(id), blind, 5*time.Second
+			response := s.in(us)[0].Call(&request)
+			s.expect(response.Error == nil || blind, "%v: %v", words, response.Error)
+			return string(response.Reply)
+		}
+		send("a", false, "INCR", "k")
+		send("a", false, "SET", "k", "old")
+		send("b", false, "SET", "k", "later")
+		send("a", true, "SET", "k", "old")
+		s.expect(send("", false, "GET", "k") == "$5\r\nlater\r\n", "the later write was undone")
 	})
 }
 
