@@ -105,6 +105,15 @@ func (m *Machine) HistoryAt(origin hlc.Region, through hlc.Timestamp) History {
 	return Position{Epoch: m.streams[origin].Epoch, Closed: through}.History(m.lineages[origin])
 }
 
+// NewsFor returns the history of an origin's stream as far as a time in it, unless one that is known already covers that.
+//
+// A time in the oldest epoch that is remembered here may be in one that a later history has forgotten. So the known
+// history is also compared with the whole stream, lest it be replaced by its own distant past.
+func (m *Machine) NewsFor(known History, origin hlc.Region, through hlc.Timestamp) (news History, isNews bool) {
+	news = m.HistoryAt(origin, through)
+	return news, through != 0 && !known.Continues(news) && !known.Continues(m.History(origin))
+}
+
 // Epoch returns the one that the history has come to.
 func (h History) Epoch() hlc.Timestamp { return h.epoch }
 

@@ -66,3 +66,22 @@ func TestAnOldLastWriteIsNotTakenForOneThatWasGivenUp(t *testing.T) {
 		t.Error("a recovery that kept less does not")
 	}
 }
+
+// The strong log has heard of one recovery more than this stream has, and so has forgotten the epoch of an old token.
+func TestAnOldTokenDoesNotReplaceALaterHistory(t *testing.T) {
+	var lineage *Lineage
+	const epochs = maxEndings + 2
+	for epoch := range hlc.Timestamp(epochs) {
+		lineage = lineage.then(ending{epoch: 100*epoch + 1, closed: 100*epoch + 50, final: true})
+	}
+	var m Machine
+	m.lineages[us] = lineage
+	m.streams[us].Epoch, m.streams[us].Closed = 100*epochs+1, 100*epochs+50
+	later := Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.History(lineage.then(ending{100*epochs + 1, 100*epochs + 50, true}))
+	if news, isNews := m.NewsFor(later, us, 10); isNews {
+		t.Errorf("the history that came to epoch %d is replaced by one that came to %d", later.Epoch(), news.Epoch())
+	}
+	if _, isNews := m.NewsFor(m.HistoryAt(us, 100*epochs-60), us, 100*epochs+10); !isNews {
+		t.Error("an earlier history is not replaced by a later one")
+	}
+}

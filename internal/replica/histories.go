@@ -21,8 +21,8 @@ func (r *Replica) agreedHistory(origin hlc.Region) regional.History {
 // amendments returns the histories that an operation with this past must bring to the agreed state.
 func (r *Replica) amendments(past hlc.Vector) (amendments []agreed.Amendment) {
 	for origin := range hlc.Region(hlc.Regions) {
-		ours, held := r.regional.HistoryAt(origin, past[origin]), r.agreedHistory(origin)
-		if past[origin] != 0 && !held.Continues(ours) {
+		held := r.agreedHistory(origin)
+		if ours, isNews := r.regional.NewsFor(held, origin, past[origin]); isNews {
 			var w wire.Writer
 			ours.Encode(&w)
 			amendments = append(amendments, agreed.Amendment{
