@@ -15,3 +15,5 @@ They replace `TestOneWhoMayNotReadCannotRepeatAnothersID` and `TestNobodyCanSend
 
 **Cost.** A byte in each request with an id, in frames and logs, and a bit of each kept reply. A second look in the ledger for each write with an id whose reply tells nothing, which was not measured. Two users who may only write, and who pick the same id for the same key, now make one write, as two who may read always did.
 So one who may write a key, and can guess another's id, can take that id first.
+
+**What was left** was [L18q](L18q-one-id-for-two-commands.md), whose fix has replaced this one's second name, its byte and its bit.

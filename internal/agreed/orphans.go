@@ -40,8 +40,8 @@ type founding struct {
 // has, is in its stream up to Through. That is a time of the stream's own, in Epoch. The zero Account is no word.
 type Account struct{ Epoch, Through hlc.Timestamp }
 
-// markID is longer than any client's.
-var markID = make([]byte, 65)
+// markID is the name of no client's id (see once.AppendName).
+var markID = []byte{0}
 
 var replyOrphaned = []byte("-UNKNOWN two regions lost their disks, and a strong write to this key came back without its ONCE id; this attempt did nothing, " +
 	"but may be a repeat of that one; read the key to find out, and for the next 20 minutes write it with no id\r\n")

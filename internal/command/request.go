@@ -26,8 +26,6 @@ type Request struct {
 	Timeout time.Duration
 	// User sent the request, and pays for it out of their own share of each node. It is empty where no password is needed.
 	User string
-	// Blind means that the user may not read the key, and so must not get another write's reply that tells of a value.
-	Blind bool
 	// CallerGone, if not nil, reports whether nobody will read the answer. It does not travel to other nodes.
 	CallerGone func() bool
 }

@@ -26,9 +26,11 @@ func (m *Machine) incrementOnce(key, id string) string {
 	return strings.Trim(string(m.Outcome().Reply), ":\r\n")
 }
 
+func incrementName(id string) []byte { return once.AppendName(nil, []byte(id), command.Increment) }
+
 // holdsID reports whether the ledger that serves has one region's id, and not in doubt.
 func (m *Machine) holdsID(origin hlc.Region, key, id string) bool {
-	row, found := m.ledger.Recall([]byte(key), m.scoped(origin, []byte(id)))
+	row, found := m.ledger.Recall([]byte(key), m.scoped(origin, incrementName(id)))
 	f, _ := decodeFiled(row)
 	return found && !f.doubtful()
 }
@@ -311,7 +313,7 @@ func keepTheLaterUseOfAnID(t *testing.T, prepare func(*Machine)) {
 	late.Apply(batch)
 	late.Apply(Cover(0, late.Closed()))
 	for _, m := range []*Machine{origin, late} {
-		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, []byte("a"))); !bytes.HasSuffix(row, once.Keep([]byte("a"), []byte(":2\r\n"), true)) {
+		if row, _ := m.ledger.Recall([]byte("n"), m.scoped(us, incrementName("a"))); !bytes.HasSuffix(row, []byte(":2\r\n")) {
 			t.Errorf("region %d holds %q", m.region, row)
 		}
 	}
@@ -352,7 +354,7 @@ func TestWhatAReceiptCosts(t *testing.T) {
 	without, _ := measure("")
 	with, stored := measure(strings.Repeat("i", idBytes))
 	t.Logf("a record of the stream has %d bytes without an id and %d with; a row of the ledger has %d", without, with, stored)
-	if with-without > idBytes+replyBytes+2 || stored > keyBytes+idBytes+replyBytes+25 {
+	if with-without > idBytes+replyBytes+3 || stored > keyBytes+idBytes+replyBytes+26 {
 		t.Error("a receipt costs more than is documented")
 	}
 }

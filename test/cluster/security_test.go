@@ -241,6 +241,33 @@ func TestUsersAndCertificatesChangeWithoutARestart(t *testing.T) {
 	m.expectNoSecretInLogs()
 }
 
+// One id is used for two commands, and the second is sent again once its user may not read.
+func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) {
+	m := newSecureMachines(t)
+	m.addUser("app", "--read", "cart:app:", "--write", "cart:")
+	m.found()
+	app, shop, levels := m.login("app"), m.login("shop"), []string{"CAUSAL", "STRONG"}
+	expectKept := func(level string) {
+		t.Helper()
+		m.await(shop, "STRONG - GET cart:app:"+level, "the-later-write")
+	}
+	for _, level := range levels {
+		key := " cart:app:" + level
+		for _, command := range []string{"a INCR" + key, "a SET" + key + " 1", "b INCR" + key, "b DEL" + key, "c SET" + key + " the-later-write"} {
+			m.await(app, level+" - ONCE "+command, "<nil>")
+		}
+		m.await(app, level+" - ONCE b DEL"+key+" cart:unreadable", "<nil>")
+		expectKept(level)
+	}
+	rewrite(t, m.folder("users.toml"), `"cart:app:"`, `"other:"`)
+	succeeds(t, m.as("ann", "reload")...)
+	m.await(app, "GET cart:app:CAUSAL", "NOPERM")
+	for _, level := range levels {
+		m.await(app, level+" - ONCE a SET cart:app:"+level+" 1", "OK")
+		expectKept(level)
+	}
+}
+
 func TestANodeStaysOnLoopbackUnlessSecuredOrTold(t *testing.T) {
 	m := newSecureMachines(t)
 	// An address kept for documentation is no machine's, so a node that is allowed it fails to listen.
