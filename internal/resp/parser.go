@@ -256,20 +256,36 @@ func (p *Parser) splitInline(line string) error {
 	}
 }
 
-// cutInlineWord takes one word off a line that ends in a newline. Backslash
-// escapes work in double quotes, and not in single ones.
+// cutInlineWord takes one word off a line that ends in a newline. Escapes are as in Redis, and every other byte stands for itself.
 func cutInlineWord(line string) (word, rest string, ok bool) {
-	switch line[0] {
-	case '\'':
-		return strings.Cut(line[1:], "'")
-	case '"':
-		quoted, err := strconv.QuotedPrefix(line)
-		if err != nil {
-			return "", "", false
-		}
-		text, err := strconv.Unquote(quoted)
-		return text, line[len(quoted):], err == nil
+	quote := line[0]
+	if quote != '"' && quote != '\'' {
+		end := strings.IndexAny(line, blanks)
+		return line[:end], line[end:], true
 	}
-	end := strings.IndexAny(line, blanks)
-	return line[:end], line[end:], true
+	var text []byte
+	for rest = line[1:]; len(rest) > 1; {
+		next, size := rest[0], 1
+		switch {
+		case next == quote:
+			return string(text), rest[1:], true
+		case next == '\\' && (quote == '"' || rest[1] == quote):
+			next, size = unescape(rest)
+		}
+		text, rest = append(text, next), rest[size:]
+	}
+	return "", "", false
+}
+
+// unescape returns the byte that a backslash and what follows it stand for, and their length.
+func unescape(escape string) (value byte, size int) {
+	if len(escape) >= 4 && escape[1] == 'x' {
+		if number, err := strconv.ParseUint(escape[2:4], 16, 8); err == nil {
+			return byte(number), 4
+		}
+	}
+	if index := strings.IndexByte("nrtba", escape[1]); index >= 0 {
+		return "\n\r\t\b\a"[index], 2
+	}
+	return escape[1], 2
 }
