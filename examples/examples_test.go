@@ -55,6 +55,7 @@ func TestTheExamples(t *testing.T) {
 	t.Run("a repeated order takes stock once", s.testARepeatedOrder)
 	t.Run("a cut", s.testACut)
 	t.Run("what is added during a checkout stays", s.testWhatIsAddedDuringACheckoutStays)
+	t.Run("a late response undoes no token", s.testALateResponseUndoesNoToken)
 }
 
 // The node takes the first write, and its connection breaks. That could as well be an hour later.
@@ -98,7 +99,7 @@ func (s shop) testABadTokenIsDropped(t *testing.T) {
 	for _, service := range []string{s.us, s.eu} {
 		ada := newBrowser(t)
 		address, _ := url.Parse(service)
-		ada.Jar.SetCookies(address, []*http.Cookie{{Name: "token", Value: "forged"}})
+		ada.Jar.SetCookies(address, []*http.Cookie{{Name: "token-forged", Value: "1"}})
 		ada.expect("GET", service+"/cart", "400 ")
 		ada.expect("GET", service+"/cart", "200 {}")
 	}
@@ -172,6 +173,32 @@ func (s shop) testWhatIsAddedDuringACheckoutStays(t *testing.T) {
 	check(t, s.cluster.Fault(t.Context(), "heal"))
 	ada.expect("GET", s.us+"/cart", `200 {"bowl":1}`)
 	s.expectStock(t, "bowl", "4")
+}
+
+// The response to a read arrives after that to a later write, which cannot leave its region.
+func (s shop) testALateResponseUndoesNoToken(t *testing.T) {
+	for region, service := range map[string]string{"ap": s.ap, "eu": s.eu} {
+		ada := newBrowser(t)
+		ada.expect("POST", service+"/cart/lamp", `200 {"lamp":1}`)
+		ada.expect("GET", s.us+"/cart", `200 {"lamp":1}`)
+		request, _ := http.NewRequest("GET", service+"/cart", nil)
+		for _, cookie := range ada.Jar.Cookies(request.URL) {
+			request.AddCookie(cookie)
+		}
+		late, err := http.DefaultClient.Do(request)
+		check(t, err)
+		late.Body.Close()
+
+		check(t, s.cluster.Fault(t.Context(), "cut", region))
+		ada.expect("POST", service+"/cart/lamp", `200 {"lamp":2}`)
+		ada.Jar.SetCookies(request.URL, late.Cookies())
+		ada.expect("GET", s.us+"/cart", "503 ")
+		check(t, s.cluster.Fault(t.Context(), "heal"))
+		ada.insist(s.us + "/orders/1") // until the regions are in touch again
+		if cookies := ada.Jar.Cookies(request.URL); len(cookies) != 2 {
+			t.Errorf("the cookies are %v; want the shopper's and one token", cookies)
+		}
+	}
 }
 
 func (s shop) setStock(t *testing.T, item, count string) {

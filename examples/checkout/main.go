@@ -1,5 +1,5 @@
 // Checkout is Quayside's cart and checkout as an HTTP service. Run one in each
-// region. It keeps no state: a cookie carries the shopper's token, so she sees
+// region. It keeps no state: cookies carry the shopper's token, so she sees
 // her own writes whichever region her next request lands in.
 package main
 
@@ -13,6 +13,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,22 +52,49 @@ type shopper struct {
 func withShopper(store *client.Client, handle func(shopper, *http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		// A real shop would take the name from its login.
-		s := shopper{name: cookie(r, "shopper", rand.Text()), session: store.Session(cookie(r, "token", ""))}
+		brought := tokensIn(r)
+		s := shopper{name: cookie(r, "shopper", rand.Text()), session: store.Session(brought...)}
 		result, err := handle(s, r)
 
 		// The token is saved after a failure too, since earlier steps may have succeeded.
-		token := s.session.Token()
+		tokens := strings.Split(s.session.Token(), ",")
 		if errors.Is(err, client.ErrBadToken) {
-			token = "-" // it would never work
+			tokens = nil // they would never work
 		}
 		setCookie(w, "shopper", s.name)
-		setCookie(w, "token", token)
+		replaceTokens(w, brought, tokens)
 		if err != nil {
 			http.Error(w, err.Error(), statusOf(err))
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(result)
+	}
+}
+
+// Each token is a cookie of its own, and a response removes only those that its request brought, which its own include.
+// With one cookie for all, the slower of two requests that overlap would undo what the quicker had seen.
+const tokenPrefix = "token-"
+
+func tokensIn(r *http.Request) (tokens []string) {
+	for _, cookie := range r.Cookies() {
+		if token, isToken := strings.CutPrefix(cookie.Name, tokenPrefix); isToken {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
+}
+
+func replaceTokens(w http.ResponseWriter, old, tokens []string) {
+	for _, token := range tokens {
+		if token != "-" && !slices.Contains(old, token) {
+			setCookie(w, tokenPrefix+token, "1")
+		}
+	}
+	for _, token := range old {
+		if !slices.Contains(tokens, token) {
+			http.SetCookie(w, &http.Cookie{Name: tokenPrefix + token, Path: "/", MaxAge: -1})
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-// The cart of ../checkout through a stock Redis client, with the token in the same cookie.
+// The cart of ../checkout through a stock Redis client, with its tokens in the same cookies.
 // Usage: node cart.js [NODE-ADDRESS [HTTP-PORT]]
 import { randomUUID } from "node:crypto";
 import { createServer } from "node:http";
@@ -9,14 +9,17 @@ const [node = "127.0.0.1:7000", port = 8081] = process.argv.slice(2);
 const redis = new Redis(`redis://${node}`, { protocol: 2, autoResendUnfulfilledCommands: false, commandTimeout: 10_000 });
 
 const server = createServer(async (request, response) => {
-  const cookie = (name) => request.headers.cookie?.match(`(?:^|; )${name}=([\\w-]+)`)?.[1];
-  const shopper = cookie("shopper") ?? randomUUID();
-  let token = cookie("token") ?? "-";
+  const cookies = request.headers.cookie ?? "";
+  const shopper = cookies.match(/(?:^|; )shopper=([\w-]+)/)?.[1] ?? randomUUID();
+  // Each token is a cookie of its own, so that the slower of two requests that overlap cannot undo what the quicker has seen.
+  const brought = Array.from(cookies.matchAll(/(?:^|; )token-([\w-]+)=/g), (match) => match[1]);
+  let tokens = brought;
 
-  // This is the whole pattern: send the token, and keep the one that comes back.
+  // This is the whole pattern: send the tokens, of which a request takes 16, and keep the one that comes back.
   async function causal(...command) {
-    const [reply, newToken] = await redis.call("CAUSAL", token, ...command);
-    token = newToken;
+    while (tokens.length > 16) tokens = [await redis.call("MERGETOKENS", ...tokens.slice(0, 64)), ...tokens.slice(64)];
+    const [reply, token] = await redis.call("CAUSAL", tokens.join() || "-", ...command);
+    tokens = [token];
     return reply;
   }
 
@@ -29,13 +32,15 @@ const server = createServer(async (request, response) => {
     body = Object.create(null);
     for (let index = 1; index < lines.length; index += 2) body[lines[index]] = (body[lines[index]] ?? 0) + 1;
   } catch (error) {
-    token = error.message.match(/; token=([\w-]+)$/)?.[1] ?? token; // an error that tells of a key has one too
+    tokens = error.message.match(/; token=([\w-]+)$/)?.slice(1) ?? tokens; // an error that tells of a key has one too
     const badToken = error.message.startsWith("BADTOKEN");
-    if (badToken) token = "-"; // it would never work
+    if (badToken) tokens = []; // they would never work
     response.statusCode = badToken ? 400 : 503;
     body = { error: error.message };
   }
-  response.setHeader("Set-Cookie", [`shopper=${shopper}`, `token=${token}`].map((pair) => `${pair}; Path=/; HttpOnly; SameSite=Lax`));
+  const added = tokens.filter((token) => !brought.includes(token)).map((token) => `token-${token}=1`);
+  const removed = brought.filter((token) => !tokens.includes(token)).map((token) => `token-${token}=; Max-Age=0`);
+  response.setHeader("Set-Cookie", [`shopper=${shopper}`, ...added, ...removed].map((pair) => `${pair}; Path=/; HttpOnly; SameSite=Lax`));
   response.setHeader("Content-Type", "application/json");
   response.end(JSON.stringify(body) + "\n");
 });

@@ -1,0 +1,13 @@
+# L23b: In the examples, a slow request put an old token back in the cookie
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** A checkout in a cut took 3 s to fail, and meanwhile an item was added to the cart. The checkout's response then set the token from before that, and another region showed the cart without the item.
+
+**Cause.** Both examples kept one cookie, so the last response won. Their README admitted it.
+
+**Fix.** Each token is a cookie of its own. A response removes only the tokens that its request brought, and sets one that includes them.
+
+**Test.** `TestTheExamples`, in its case "a late response undoes no token". Its case of a bad token has the cookie's new name.
+
+**Cost.** A browser holds a cookie for each request that overlapped, until its next one.
