@@ -131,7 +131,7 @@ func (k *call) launch() time.Duration {
 	timeout := min(lanes[k.lane].timeout<<round, maxAttemptTimeout, k.deadline.Sub(now)-k.margin)
 	a := &attempt{node: target, lane: k.lane, sent: now, done: k.done}
 	k.inFlight, k.tried = append(k.inFlight, a), append(k.tried, target)
-	target.connection(k.client, k.lane, now.Add(-hedge/4)).send(a, &k.request, timeout)
+	target.connection(k.client, queue{k.lane, k.atHomeIn()}, now.Add(-hedge/4)).send(a, &k.request, timeout)
 	return min(hedge*time.Duration(len(k.inFlight)), k.deadline.Sub(now)/3)
 }
 

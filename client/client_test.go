@@ -222,6 +222,34 @@ func TestAWaitingCallDoesNotHoldUpOthers(t *testing.T) {
 	}
 }
 
+// The travellers are never answered, and are so many that they would stall every connection that a lane may have.
+func TestTokensFromBeyondACutHoldUpNobodyElse(t *testing.T) {
+	far := hlc.Vector{2: 7}
+	c := startRegion(t, func(node int, call server.Call) {
+		if call.Request.Past.Vector != far || !call.Request.NeedsPast() {
+			succeed(node, call)
+		}
+	}).dial(t)
+	for range 40 {
+		go c.Session(tokenOf(far)).Get(t.Context(), client.Causal, "key")
+		time.Sleep(10 * time.Millisecond)
+	}
+	for name, test := range map[string]struct {
+		token string
+		level client.Level
+	}{
+		"no token":                    {"-", client.Causal},
+		"a token of this region":      {tokenOf(hlc.Vector{0: 7}), client.Causal},
+		"a token of the third region": {tokenOf(hlc.Vector{1: 7}), client.Causal},
+		"a read that need not wait":   {tokenOf(far), client.Eventual},
+	} {
+		// This is less than it takes the client to give up on a silent connection.
+		if _, _, err := c.Session(test.token).Get(within(t, 2*time.Second), test.level, "key"); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestNoTokenIsEverDropped(t *testing.T) {
 	r := startRegion(t, func(node int, call server.Call) {
 		// A key that is a number was written at that time.

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/quayside/tidemark/internal/token"
 )
 
 // lane groups requests that take about as long as each other. Replies come in
@@ -35,6 +38,21 @@ func laneOf(r *request) lane {
 		return writeLane
 	}
 	return readLane
+}
+
+// queue names the connections to a node that a request may share. In a cut, a token from the far side holds up its
+// connection until its attempt times out, so tokens that are at home in different regions never share one.
+type queue struct {
+	lane     lane
+	atHomeIn uint8
+}
+
+// atHomeIn returns the regions in which a request does not wait for its token.
+func (r *request) atHomeIn() uint8 {
+	if r.level == Eventual && !slices.Contains([]string{"SET", "DEL", "HSET", "HDEL"}, r.words[0]) {
+		return token.Everywhere
+	}
+	return token.AtHomeIn(r.token)
 }
 
 // hedgeDelay is how long an attempt may take before another node is asked. It

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/quayside/tidemark/internal/token"
 )
 
 const (
-	// maxConnections bounds the connections to one node in one lane. There is
+	// maxConnections bounds the connections to one node in one queue. There is
 	// one until it stalls; at the bound, requests queue on the least stalled.
 	maxConnections = 8
 	// A node is avoided for twice as long each time that it fails again soon after its return.
@@ -20,7 +22,7 @@ type node struct {
 	address string
 
 	mutex        sync.Mutex
-	connections  [laneCount][]*connection
+	connections  [laneCount][token.Everywhere + 1][]*connection
 	avoidance    time.Duration
 	avoidedUntil time.Time
 }
@@ -47,11 +49,11 @@ func (n *node) avoid(now time.Time) {
 }
 
 // connection returns one on which nothing has been waiting since stalledBefore, opening it if need be.
-func (n *node) connection(client *Client, l lane, stalledBefore time.Time) *connection {
+func (n *node) connection(client *Client, q queue, stalledBefore time.Time) *connection {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	open := slices.DeleteFunc(n.connections[l], (*connection).ended)
-	n.connections[l] = open
+	open := slices.DeleteFunc(n.connections[q.lane][q.atHomeIn], (*connection).ended)
+	n.connections[q.lane][q.atHomeIn] = open
 	var best *connection
 	var bestSince time.Time
 	for _, candidate := range open {
@@ -65,7 +67,7 @@ func (n *node) connection(client *Client, l lane, stalledBefore time.Time) *conn
 	}
 	if len(open) < maxConnections {
 		best = connect(client.ctx, client.login, n.address)
-		n.connections[l] = append(open, best)
+		n.connections[q.lane][q.atHomeIn] = append(open, best)
 	}
 	return best
 }
