@@ -74,13 +74,18 @@ func (r *run) addMachine() {
 // changeMap asks a holder of the first shard, a few times if need be, and reports whether the change was made.
 func (r *run) changeMap(change placement.Change) (made bool) {
 	for attempt := 0; attempt < 4 && !made; attempt++ {
-		answered := false
-		pick(r.Random, r.machines(r.Map.Holders(0))...).Visit(func(n *node.Node) {
-			n.ChangeMap(change, func(err error) { answered, made = true, err == nil })
-		})
-		r.Until(500*time.Millisecond, func() bool { return answered })
+		r.askForChange(pick(r.Random, r.machines(r.Map.Holders(0))...), change, &made)
 	}
 	return made
+}
+
+// askForChange waits a while for one machine's answer. One that comes later still sets made.
+func (r *run) askForChange(holder *world.Machine, change placement.Change, made *bool) {
+	answered := false
+	holder.Visit(func(n *node.Node) {
+		n.ChangeMap(change, func(err error) { answered, *made = true, err == nil })
+	})
+	r.Until(500*time.Millisecond, func() bool { return answered })
 }
 
 // placed reports whether every node has the latest map, and that has nothing left to move.
