@@ -112,15 +112,27 @@ func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
 	return nil
 }
 
-// Drain returns when the named machines hold nothing.
+// Drain returns when the named machines hold nothing, or fails if one of them is taken back before then.
 func (m *Mover) Drain(ctx context.Context, names []string) error {
 	for _, name := range names {
 		if _, err := m.change(ctx, "DRAIN", name); err != nil {
 			return err
 		}
 	}
-	return m.await(ctx, names, func() bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return m.holds(name) > 0 })
+	// The first maps may be from just before the change. One that has a machine active shows that it
+	// was taken back only if an earlier one had it draining, or once the change has had time to spread.
+	seenDraining, spreadBy := map[string]bool{}, time.Now().Add(changePatience)
+	return m.await(ctx, names, func() (bool, error) {
+		finished := true
+		for _, name := range names {
+			id := m.layout.Find(name)
+			if id != topology.Nobody && m.layout.Nodes[id].State != topology.Active {
+				seenDraining[name], finished = true, finished && m.holds(name) == 0
+			} else if finished = false; seenDraining[name] || time.Now().After(spreadBy) {
+				return false, fmt.Errorf("%s is no longer being drained, as after `tidemark add %[1]s`, so do not stop it; to drain it after all, run this again", name)
+			}
+		}
+		return finished, nil
 	})
 }
 
@@ -191,13 +203,13 @@ func (m *Mover) stragglers(ctx context.Context) (silent, behind []string) {
 
 // AwaitEven returns when the named machines are members and no shard has any further to go.
 func (m *Mover) AwaitEven(ctx context.Context, names []string) error {
-	return m.await(ctx, names, func() bool {
+	return m.await(ctx, names, func() (bool, error) {
 		known := !slices.ContainsFunc(names, func(name string) bool { return m.layout.Find(name) == topology.Nobody })
-		return known && m.moving() == 0 && !placement.Improve(m.layout.Clone())
+		return known && m.moving() == 0 && !placement.Improve(m.layout.Clone()), nil
 	})
 }
 
-func (m *Mover) await(ctx context.Context, names []string, finished func() bool) error {
+func (m *Mover) await(ctx context.Context, names []string, finished func() (bool, error)) error {
 	for told := ""; ; time.Sleep(mapPollInterval) {
 		if err := m.refresh(ctx); err != nil {
 			return fmt.Errorf("stopped watching, and the cluster carries on: %w", err)
@@ -210,8 +222,11 @@ func (m *Mover) await(ctx context.Context, names []string, finished func() bool)
 			told = line
 			fmt.Fprintln(m.Progress, line)
 		}
-		if m.layout.Version >= m.changedTo && finished() {
-			return nil
+		if m.layout.Version < m.changedTo {
+			continue
+		}
+		if done, err := finished(); done || err != nil {
+			return err
 		}
 	}
 }

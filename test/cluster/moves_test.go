@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -167,4 +168,26 @@ func TestADeadMachineIsRebuiltElsewhereAndCanBeReplaced(t *testing.T) {
 		return nil
 	})
 	awaitStatus(t, "--addr", m.clients["eu-1"], healthy)
+}
+
+// The only heir is not running, so the drain is still waiting when the machine is taken back, as `status` advises.
+func TestADrainEndsWhenItsMachineIsTakenBack(t *testing.T) {
+	m := foundSome(t, "", append(numbered(1, 2, 3), "us-4"), []string{"us-5"})
+	m.running["us-4"].end(syscall.SIGKILL)
+	var draining sync.WaitGroup
+	defer draining.Wait()
+	draining.Go(func() {
+		if output, err := tidemark(t, "drain", "--config", m.config, "us-1"); err == nil || !strings.Contains(output, "us-1 is no longer being drained") {
+			t.Errorf("the drain gave %v:\n%s", err, output)
+		}
+	})
+	eventually(t, func() error {
+		if layout := m.layout("eu-1"); layout.Nodes[layout.Find("us-1")].State != topology.Draining {
+			return errors.New("us-1 is not being drained")
+		}
+		return nil
+	})
+	time.Sleep(time.Second)
+	launch(t, m.folder("add.log"), "add", "--config", m.config, "us-1")
+	draining.Wait()
 }
