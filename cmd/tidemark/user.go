@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/durable"
 )
 
 func newUserCommand() *cobra.Command {
@@ -84,14 +85,16 @@ func changeUsers(configPath string, change func(access.Users) error) error {
 		return fmt.Errorf(`first add this line at the top of %s: users = "users.toml"`, configPath)
 	}
 	path := settings.Locate(settings.Users)
-	users, err := access.LoadUsers(path)
-	if errors.Is(err, os.ErrNotExist) {
-		users = access.Users{}
-	} else if err != nil {
-		return err
-	}
-	if err := change(users); err != nil {
-		return err
-	}
-	return users.Save(path)
+	return durable.Edit(path, func() error {
+		users, err := access.LoadUsers(path)
+		if errors.Is(err, os.ErrNotExist) {
+			users = access.Users{}
+		} else if err != nil {
+			return err
+		}
+		if err := change(users); err != nil {
+			return err
+		}
+		return users.Save(path)
+	})
 }

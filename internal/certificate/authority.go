@@ -100,6 +100,15 @@ func Make(folder string, order Order) (written []string, err error) {
 	if err := durable.MakeFolder(filepath.Join(folder, "nodes")); err != nil {
 		return nil, err
 	}
+	// Two at once could lose a revocation, or leave certificates of an authority that ca.pem lacks.
+	err = durable.Edit(TrustPath(folder), func() (err error) {
+		written, err = fill(folder, order)
+		return err
+	})
+	return written, err
+}
+
+func fill(folder string, order Order) (written []string, err error) {
 	if _, err := os.Stat(TrustPath(folder)); order.NewAuthority || errors.Is(err, os.ErrNotExist) {
 		if err := makeAuthority(folder); err != nil {
 			return nil, err

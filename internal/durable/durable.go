@@ -1,5 +1,5 @@
 // Package durable owns the few operations on small files and folders that
-// must survive a power loss, and the lock that gives a folder one user.
+// must survive a power loss, and the locks that give a folder one user, and a file one editor.
 package durable
 
 import (
@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // WriteFile replaces a file, which only its owner may read. After a crash the
@@ -98,4 +99,43 @@ func LockFolder(path string) (*os.File, error) {
 		return nil, fmt.Errorf("%s is in use by another tidemark process (%w); stop that one or choose another folder", path, err)
 	}
 	return folder, nil
+}
+
+// Edit runs edit, which reads and replaces what is at path, while no other process is doing the same. It waits its turn
+// for up to lockPatience. The lock is a file beside path, since a node may hold that of the folder for as long as it runs.
+func Edit(path string, edit func() error) error {
+	const lockPatience, retryEvery = 30 * time.Second, 10 * time.Millisecond
+	name := path + ".lock"
+	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(retryEvery) {
+		lock, err := tryLock(name)
+		if err != nil {
+			return fmt.Errorf("cannot lock %s, so it was not changed: %w", path, err)
+		} else if lock != nil {
+			defer lock.Close()
+			defer os.Remove(name) // while it is still held; one that a crash leaves behind locks nothing
+			return edit()
+		}
+	}
+	return fmt.Errorf("another process has held %s for %v, so nothing was changed; run this again when it has ended", name, lockPatience)
+}
+
+// tryLock returns nil if another process has the lock, or has just removed the file that this one opened.
+func tryLock(name string) (*os.File, error) {
+	lock, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		var held, named os.FileInfo
+		if held, err = lock.Stat(); err == nil {
+			if named, err = os.Lstat(name); err == nil && os.SameFile(held, named) {
+				return lock, nil
+			}
+		}
+	}
+	lock.Close()
+	if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return nil, err
 }

@@ -12,10 +12,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/access"
 	"github.com/quayside/tidemark/internal/admin"
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/dev"
@@ -366,4 +368,35 @@ func TestAReloadThatWouldLeaveNoAdminChangesNothing(t *testing.T) {
 	}
 	m.await(m.login("ann"), "TIDEMARK NODES", "us-1")
 	m.await(m.login("shop"), "GET cart:ann", "teapot")
+}
+
+func TestCommandsThatEditTheSameFilesAtOnceLoseNoChange(t *testing.T) {
+	const count = 12
+	m := newSecureMachines(t)
+	var editing sync.WaitGroup
+	start := func(words ...string) {
+		editing.Go(func() {
+			if output, err := tidemark(t, append(words, "--config", m.config)...); err != nil {
+				t.Errorf("tidemark %v: %v\n%s", words, err, output)
+			}
+		})
+	}
+	for number := range count {
+		start("user", "add", fmt.Sprint("user", number))
+		start("certs", "--revoke-operator")
+		if number == count/2 {
+			start("user", "remove", "shop")
+		}
+	}
+	editing.Wait()
+	users, err := access.LoadUsers(m.folder("users.toml"))
+	must(t, err)
+	if len(users) != count+1 || users["shop"] != nil {
+		t.Errorf("%d users of %d are left, and shop is %v", len(users), count+1, users["shop"])
+	}
+	revoked, err := os.ReadFile(m.folder("certs/revoked.toml"))
+	must(t, err)
+	if !strings.Contains(string(revoked), fmt.Sprint("operator = ", count)) {
+		t.Errorf("after %d revocations:\n%s", count, revoked)
+	}
 }
