@@ -21,7 +21,8 @@ const (
 
 // request is what a call sends, the same at every attempt but for its TIMEOUT.
 type request struct {
-	level Level // empty for a command that is about the cluster and not a key
+	level Level   // empty for a command that is about the cluster and not a key
+	among *routes // has the nodes to ask, for such a command
 	token string
 	once  string // set on every write, and only on writes
 	words []string

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -189,6 +191,41 @@ func TestDeadNodesCostNoErrorUntilNoneIsLeft(t *testing.T) {
 	c.Close()
 	if _, _, err := session.Get(t.Context(), client.Causal, "key"); !errors.Is(err, client.ErrClosed) {
 		t.Errorf("after Close: %v", err)
+	}
+}
+
+// The one address that the client was given is like a host name, which leads to whatever machines the region now has.
+func TestAClientWhoseNodesHaveAllBeenReplacedAsksItsAddressesAgain(t *testing.T) {
+	old, successors := startRegion(t, succeed), startRegion(t, succeed)
+	name, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer name.Close()
+	var current atomic.Pointer[region]
+	current.Store(old)
+	go func() {
+		for caller, err := name.Accept(); err == nil; caller, err = name.Accept() {
+			node, err := net.Dial("tcp", current.Load().layout.Nodes[0].ClientAddress)
+			if err != nil {
+				caller.Close()
+				continue
+			}
+			go func() { io.Copy(node, caller); node.Close() }()
+			go func() { io.Copy(caller, node); caller.Close() }()
+		}
+	}()
+	c, err := client.Dial(t.Context(), client.Options{Addresses: []string{name.Addr().String()}, Timeout: 30 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	current.Store(successors)
+	for _, s := range old.servers {
+		s.Close()
+	}
+	if err := c.Session().Set(t.Context(), client.Causal, "key", "value"); err != nil || len(successors.take()) == 0 {
+		t.Errorf("the write did not reach the new machines: %v", err)
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 // Routes are refreshed this often when all is well, and no faster than this when it is not.
 const refreshInterval, leastRefreshInterval = 2 * time.Second, 100 * time.Millisecond
 
+// refreshTimeout is how long some nodes are asked for routes, before others are. It allows for a node that is silent.
+const refreshTimeout = silenceLimit + dialTimeout
+
 // routes says which nodes of the region hold each slot. It is not changed once
 // built. Stale routes cost time but never correctness, since any node takes any key.
 type routes struct {
@@ -40,15 +43,16 @@ func seedRoutes(addresses []string) *routes {
 // candidates lists the nodes that could take a request, best first.
 func (r *routes) candidates(request *request) []*node {
 	if request.level == "" {
-		start := rand.N(len(r.nodes))
-		return slices.Concat(r.nodes[start:], r.nodes[:start])
+		nodes := cmp.Or(request.among, r).nodes
+		start := rand.N(len(nodes))
+		return slices.Concat(nodes[start:], nodes[:start])
 	}
 	wanted := slot.Of([]byte(request.words[1]))
 	return r.shards[sort.Search(len(r.shards)-1, func(index int) bool { return r.shards[index].lastSlot >= wanted })].holders
 }
 
 // next builds routes from a reply to CLUSTER SLOTS, keeping what is known of each node.
-func (r *routes) next(reply resp.Value) (*routes, error) {
+func (r *routes) next(reply resp.Value, seeds *routes) (*routes, error) {
 	next := new(routes)
 	for _, entry := range reply.Elements {
 		if len(entry.Elements) < 3 {
@@ -59,7 +63,7 @@ func (r *routes) next(reply resp.Value) (*routes, error) {
 			address := net.JoinHostPort(string(element(holder, 0).Bytes), decimal(element(holder, 1).Integer))
 			n := next.find(address)
 			if n == nil {
-				n = cmp.Or(r.find(address), &node{address: address})
+				n = cmp.Or(r.find(address), seeds.find(address), &node{address: address})
 				next.nodes = append(next.nodes, n)
 			}
 			s.holders = append(s.holders, n)
@@ -79,12 +83,13 @@ func (r *routes) find(address string) *node {
 	return nil
 }
 
-func (c *Client) refresh(ctx context.Context) error {
-	reply, err := c.execute(ctx, request{words: []string{"CLUSTER", "SLOTS"}})
+// refresh replaces the routes with those that one of some nodes gives.
+func (c *Client) refresh(ctx context.Context, among *routes) error {
+	reply, err := c.execute(ctx, request{among: among, words: []string{"CLUSTER", "SLOTS"}})
 	if err != nil {
 		return err
 	}
-	next, err := c.routes.Load().next(reply)
+	next, err := c.routes.Load().next(reply, c.seeds)
 	if err == nil {
 		c.routes.Store(next)
 	}
@@ -107,7 +112,15 @@ func (c *Client) keepRoutesFresh() {
 		case <-c.stale:
 		case <-time.After(refreshInterval):
 		}
-		_ = c.refresh(c.ctx) // on failure the old routes are the best that there is
+		// The seeds come second, since one may be a machine that has left, and has old routes.
+		// If both fail, the old routes are the best that there is.
+		for _, among := range []*routes{c.routes.Load(), c.seeds} {
+			ctx, cancel := context.WithTimeout(c.ctx, refreshTimeout)
+			err := c.refresh(ctx, among)
+			if cancel(); err == nil {
+				break
+			}
+		}
 		select {
 		case <-c.ctx.Done():
 		case <-time.After(leastRefreshInterval):
