@@ -51,6 +51,54 @@ func TestARestingNodeReportsOnlyTheDeadAsSilent(t *testing.T) {
 	})
 }
 
+// watchLag returns the most that any of a region's nodes says that it trails us by, at any time in a spell.
+func (s scene) watchLag(region hlc.Region, spell time.Duration) (most time.Duration) {
+	for end := s.Now() + spell; s.Now() < end; s.Sleep(time.Millisecond) {
+		for _, machine := range s.in(region) {
+			most = max(most, time.Duration(machine.Status().BehindMilliseconds["us"])*time.Millisecond)
+		}
+	}
+	return most
+}
+
+func TestTheFirstWriteAfterARestIsNotReportedAsLag(t *testing.T) {
+	stageWith(t, 3, sized(4, 3), func(s scene) {
+		s.Sleep(3 * time.Second)
+		shopper := s.visitAt(s.in(us)[0])
+		shopper.gets(causal, "SET k before", "OK")
+		s.Sleep(2 * time.Minute)
+		// So that eu is sure to hear of the write a moment before it has it.
+		for _, machine := range s.in(eu) {
+			machine.StickDisk(200 * time.Millisecond)
+		}
+		shopper.gets(causal, "SET k after", "OK")
+		lag := s.watchLag(eu, time.Second)
+		s.expect(lag < time.Second, "eu says that it is %v behind", lag)
+	})
+}
+
+func TestACutIsNotTakenForARest(t *testing.T) {
+	stageWith(t, 3, sized(4, 3), func(s scene) {
+		s.Sleep(3 * time.Second)
+		shopper := s.visitAt(s.in(us)[0])
+		shopper.gets(causal, "SET k before", "OK")
+		s.Sleep(10 * time.Second)
+		heal := s.isolate(s.in(eu)...)
+		for range 30 {
+			s.Sleep(time.Second)
+			shopper.gets(causal, "SET k during", "OK")
+		}
+		// With slow disks, eu hears of the writes well before it has them.
+		for _, machine := range s.in(eu) {
+			machine.StickDisk(1500 * time.Millisecond)
+		}
+		heal()
+		s.Sleep(time.Second)
+		lag := s.watchLag(eu, 100*time.Millisecond)
+		s.expect(lag > 28*time.Second, "eu says that it is only %v behind", lag)
+	})
+}
+
 func TestRestingLeadersAreReplaced(t *testing.T) {
 	stage(t, func(s scene) {
 		s.Sleep(15*time.Second + s.Between(0, time.Second))
