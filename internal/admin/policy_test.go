@@ -13,13 +13,15 @@ import (
 )
 
 // fenced returns a member that gives the same answer to every command.
-func fenced(t *testing.T, name string, fence status.Fence) Member {
+func fenced(t *testing.T, name string, fence status.Fence) Member { return answering(t, name, fence) }
+
+func answering(t *testing.T, name string, answer any) Member {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	encoded, _ := json.Marshal(fence)
+	encoded, _ := json.Marshal(answer)
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			resp.NewReader(connection).Read()
