@@ -81,7 +81,7 @@ func (m *Machine) setAside(serving bool) {
 }
 
 func (m *Machine) openStandIn() {
-	m.old = table.Open(m.space.Sub(tableName(m.standIn.number)...), m.cache)
+	m.old = m.openTable(m.standIn.number)
 	m.old.Collected = m.standIn.collected
 }
 
