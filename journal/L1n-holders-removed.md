@@ -1,32 +1,52 @@
-# L1n: A shard map that had been given up has removed the machines with the data (open)
+# L1n: A shard map that had been given up has removed the machines with the data (mended for a few disks, open for most)
 
-**Found by** the developer who mended [L1m](L1m-map-given-up.md), by reading.
+**Found by** the developer who mended [L1m](L1m-map-given-up.md), by reading. A tester of the first attempt found three more cases.
 
-**How it shows.** All of a shard's machines are replaced and removed. The whole cluster then starts again on empty disks, which is to say on its founding map, and takes a write.
-One of the successors returns with the later map. The others take that, found the shard, and answer without the write. It stays on the old machines.
+**How it showed.** Most of a shard's machines are replaced and removed. The whole cluster then goes back to before that, and takes a write.
+One disk returns with the later map. The others took that, founded the shard on the successors, and answered without the write. It stayed on the old machines.
+Even where the map was refused, the machines that it had removed turned clients away on its holder's word.
 
 **Cause.** A log that starts again asks the machines outside its roster what they hold, but no node talks to one that its map has removed. Nor does it wait for those that the map calls dead.
-A running node that has recovered, and has a leader for its first shard, does not take the map. So this needs the disk to return before that, or during a later power cut, or disks that were all empty.
-Even where the map is refused, the machines that it has removed turn clients away for a while, on its holder's word.
+So for such a map it does matter which one wins, and one disk's word decided that.
+
+**Fix.**
+
+1. A later map *abandons* a machine if it has taken a shard from it and removed it, or calls it dead, and has taken that shard from most of its holders in some region. The peer that offers the map counts among those.
+   Only then can a census miss a quorum. A node takes such a map, whether it is running, starting or empty, only if it is *backed*:
+   - most machines of the node's own region have it now, or most of each other region, and it does not lack a recovery that the node's own map lists; or
+   - the first shard's strong log has agreed on it since the sender started, and most of that log's members run with it; or
+   - an operator has struck the machines.
+
+   Every node of the present history finds the same machines abandoned, so the map stays on the disks that brought it. A leader numbers its own past it. With no leader, `status` names the disk.
+   A machine that has merely been away finds the present map everywhere, with no leader, so a power cut ends in any order of starting.
+2. The first shard's strong log starts again without proof only when every participant has the proposer's whole map. Otherwise the returning disk's log would have the refused map agreed.
+3. A node turns clients away as removed only when two peers say so.
 
 | tried | verdict |
 | --- | --- |
 | Wait for removed machines too | They are normally gone for good, so every power cut after two replacements would need an operator |
 | Wait only if the best log has not seen the move | The disk that returns has seen it. To its new holders the history looks just like the loss of their own disks |
 | Let removed machines be heard | Removal is how a stolen machine is shut out, and it could then replace a shard's data |
+| Take any removal only on the word of the first shard's leader (dc06a65, undone) | A node that started took the map unasked, and the returning disk could become that leader. A dead machine that had missed one removal, and started first after a power cut, stopped three shards of four: it needed the leader, and the leader needed it |
+| Have each node note the foundings that it has seen, and refuse a map that does not come after them | Misses a disk that starts together with the restored ones, before any founding. The successors hold nothing, so each founding would have to be written on their disks too |
+| Take the map, and have the shard wait | No map can be taken back, so the machines with the data stay shut out until the first shard's log, which may be waiting too, adds them again |
+| Count the disks that have the map (built) | Needs no leader, no clock and nothing new on disk |
 
-**An attempt that was undone** (dc06a65). A node took a peer's map that removes a machine only once the leader of the first shard's strong log had confirmed it. That passed the script.
-A tester then showed three faults in it, on real processes:
+**What is left, and why no rule can mend it.** If most machines of a region return with the map, or are empty and hear only from one that did, the rest of that region takes it. If most of two regions do, everyone does.
+All that such a node hears is then as if it alone had been put on an old snapshot, or had been away, before a power cut. If all of a shard's successors return, they hear only each other, and every input is as after a power cut just after the removal.
+To tell these apart takes hearing removed machines, or an operator at every such power cut.
 
-- A node that starts takes the latest map of its peers without asking. With one disk that had the given-up map, plain restarts made 8 strong writes of 8 read as their old values.
-- If that map leaves the first shard where it was, holders that refuse the map still promise a bootstrap to the disk that has it, since they compare only the shard's placement. Its log then confirms the map.
-- A dead machine that had missed a removal, and started first after a power cut, stopped three shards of four in every region. That needs no snapshot, and did not happen before.
+A map that has only drained the machines is still believed from one disk, and the census carries the data over. That fails if the machines are written off before it has heard them: by a second disk with a later map, or because they stay away for `dead_after`.
+Asking for backing for every map that moves most of a shard would close this, and is left to try. It would have an operator end each such return, which today mends itself (`TestAMapThatReturnsAtOnceTakesTheDataAlong`).
 
-To close the first two would make the third happen in any order of starting. So the attempt lost the writes all the same, and added an outage to ordinary use.
+**Tests.** Those of `internal/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
+The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` shows what is left, and is expected to fail.
 
-**What no rule can mend.** If all of a shard's successors start with the given-up map, they hear only each other, and none has a trace of the later history. Every input is then as after a power cut just after the removal.
-To tell the two apart takes hearing removed machines, or an operator at every such power cut.
+**Cost.**
 
-**Left to try,** for one returning disk: the same confirmation, also at a node's start, with promises that compare the whole map. A node that has only missed a removal would then have to answer the census as an outsider, and the first shard's holders agree on a map before they have a leader.
-
-**Test.** `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, which is expected to fail.
+- While the returning disk runs and the first shard has no leader, logs that need a bootstrap wait until it is emptied.
+- A machine that has missed such moves cannot take the map while most of its own region is away or has missed them too, another region is as well, and the first shard's strong log is out of its reach. It counts as absent meanwhile, and `status` says why.
+  So if most disks of two regions go back to before such moves, and the removed machines are gone for good, the cluster waits for a strike.
+- Such a machine asks every other at its start, which takes up to a second more.
+- A removed machine that can reach only one member goes on answering as if it were cut off.
+- The message that carries a map has one more byte.

@@ -125,3 +125,13 @@ func TestAWaitIsExplainedWithTheCommandThatEndsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedMapIsTheFirstProblem(t *testing.T) {
+	answers := blocked()
+	answers[1].Report.UnbackedFrom, answers[1].Report.Abandoned = "ap-1", []string{"us-5", "us-4"}
+	answers[2].Report.UnbackedFrom, answers[2].Report.Abandoned = "ap-1", []string{"us-4"}
+	const want = "The shard map on ap-1 is refused by eu-1, us-2: it does without us-4, us-5, which"
+	if got := Summarize(answers).Problems[0].What; !strings.HasPrefix(got, want) {
+		t.Errorf("got %q", got)
+	}
+}

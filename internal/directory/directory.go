@@ -11,6 +11,7 @@
 // Nor can a map that is wrong. If disks have gone back to snapshots, the maps made since are given up, and yet one may return on a
 // disk and have the higher number. A map only says where shards should be: the logs say when a copy may go (consensus.Leftover).
 // Such a map would still stop shards while they move, so it is held back for a while, in which the leader numbers its own past it.
+// One that would keep the logs from finding their copies is not taken at all, unless it has more behind it than a few disks (backing.go).
 package directory
 
 import (
@@ -20,6 +21,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/consensus"
 	"github.com/quayside/tidemark/internal/disk"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/wire"
@@ -72,15 +74,19 @@ type Directory struct {
 	askedAt, reportedAt time.Duration
 	planner             planner
 	rival               rival
+	// commonIn has, for each region, the version of the map that a peer there last said most of its machines have.
+	commonIn [hlc.Regions]uint64
 }
 
-// rival is a map with a higher number, which does not know of this node's latest recovery or of all its machines.
+// rival is a map with a higher number, which does not know of this node's latest recovery or of all its machines, or abandons some.
 type rival struct {
 	version             uint64
 	firstSeenAt, seenAt time.Duration
 	// holder is who last sent one, and alien means that it lists other machines, so that this node can never take it.
 	holder topology.NodeID
 	alien  bool
+	// abandoned lists the machines for whose sake it was refused.
+	abandoned []topology.NodeID
 }
 
 // rivalPatience is how long a rival is held back. The first shard's leader needs a fraction of it, if there is one.
@@ -154,10 +160,10 @@ func (d *Directory) Receive(from topology.NodeID, body []byte) error {
 	r := wire.NewReader(body)
 	switch r.Byte() {
 	case askMessage:
-		d.send(from, mapMessage, d.layout.Encode())
+		d.send(from, mapMessage, append([]byte{byte(d.ownBacking())}, d.layout.Encode()...))
 	case mapMessage:
-		if !d.holdsBack(from, topology.Decode(r.Rest())) {
-			d.adopt(decode(body[1:], d.layout))
+		if said, encoded := backing(r.Byte()), r.Rest(); !d.holdsBack(from, topology.Decode(encoded), said) {
+			d.adopt(decode(encoded, d.layout))
 		}
 	case reportMessage:
 		if theirs := decodeReport(r); r.Err() == nil {
@@ -171,18 +177,22 @@ func (d *Directory) Receive(from topology.NodeID, body []byte) error {
 
 // holdsBack reports whether a peer's map is a rival that must wait. The wait does not start again with each new number,
 // so two histories that both have a leader cannot outbid each other for ever.
-func (d *Directory) holdsBack(from topology.NodeID, theirs *topology.Map) bool {
-	if theirs == nil || theirs.Version <= d.layout.Version || theirs.Knows(d.layout) && sameMachines(theirs, d.layout) {
+func (d *Directory) holdsBack(from topology.NodeID, theirs *topology.Map, said backing) bool {
+	if theirs == nil || theirs.Version <= d.layout.Version {
+		return false
+	}
+	abandoned := d.abandonedBy(from, theirs, said)
+	if len(abandoned) == 0 && theirs.Knows(d.layout) && sameMachines(theirs, d.layout) {
 		return false
 	}
 	r, now := &d.rival, d.Clock.Elapsed()
 	if r.version == 0 || now-r.seenAt > rivalPatience {
-		d.Logger.Warn("a peer has a shard map of another history; its disk, or this one, may be a snapshot", "version", theirs.Version)
+		d.Logger.Warn("a peer has a shard map that may be of another history; its disk, or this one, may be a snapshot", "version", theirs.Version)
 		*r = rival{firstSeenAt: now}
 	}
 	r.version, r.seenAt = max(r.version, theirs.Version), now
-	r.holder, r.alien = from, !sameMachines(theirs, d.layout)
-	return now-r.firstSeenAt < rivalPatience || r.alien
+	r.holder, r.alien, r.abandoned = from, !sameMachines(theirs, d.layout), abandoned
+	return now-r.firstSeenAt < rivalPatience || r.alien || len(abandoned) > 0
 }
 
 // Estranged returns a peer whose map has the higher number but can never be taken here, or Nobody.

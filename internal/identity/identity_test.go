@@ -18,15 +18,18 @@ import (
 )
 
 // startKeepers runs three empty nodes' keepers, one to a region.
-func startKeepers(t *testing.T) (*config.Config, []*Keeper) {
+func startKeepers(t *testing.T) (*config.Config, []*Keeper) { return startNamed(t, "us", "eu", "ap") }
+
+// startNamed takes each node's region from the start of its name.
+func startNamed(t *testing.T, names ...string) (*config.Config, []*Keeper) {
 	settings := &config.Config{Regions: []string{"us", "eu", "ap"}}
 	var keepers []*Keeper
-	for _, name := range settings.Regions {
+	for _, name := range names {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		settings.Nodes = append(settings.Nodes, config.Node{Name: name, Region: name, Peer: listener.Addr().String()})
+		settings.Nodes = append(settings.Nodes, config.Node{Name: name, Region: name[:2], Peer: listener.Addr().String()})
 		keeper := NewKeeper(settings, name, t.TempDir(), nil)
 		keepers = append(keepers, keeper)
 		t.Cleanup(transport.New(listener, transport.Config{Name: name, Answer: keeper.Answer, Logger: slog.New(slog.DiscardHandler)}).Close)

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"context"
 	"encoding/json"
 	"reflect"
 	"testing"
@@ -73,6 +74,36 @@ func TestAStartingNodeTakesTheLatestKeysButNotFromARemovedOne(t *testing.T) {
 		}
 		if stored, err := Load(keepers[0].folder, "us"); !reflect.DeepEqual(stored, genuine) {
 			t.Errorf("on an %s disk the node stored %+v, %v", disk, stored, err)
+		}
+	}
+}
+
+func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		settings, keepers := startNamed(t, "us-1", "us-2", "us-3", "us-4", "us-5", "eu", "ap")
+		founded := New(settings.NewMap())
+		replaced := later(founded, func(layout *topology.Map) {
+			layout.Nodes[0].State, layout.Nodes[1].State = topology.Removed, topology.Removed
+			for index := range layout.Shards {
+				layout.Shards[index].Rosters[0] = []topology.NodeID{2, 3, 4}
+			}
+		})
+		starting, start := keepers[2], keepers[2].Await
+		if disk == "old" {
+			starting.Adopt(founded)
+			start = starting.CheckAgainstPeers
+		}
+		keepers[3].Adopt(replaced)
+		keepers[4].Adopt(founded)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
+		start(ctx, transport.DialTCP) // an empty node waits
+		if cancel(); reflect.DeepEqual(starting.Current(), replaced) {
+			t.Errorf("on an %s disk the node took the map from one other", disk)
+		}
+		keepers[5].Adopt(founded)
+		keepers[4].Follow(replaced.Map)
+		if err := start(t.Context(), transport.DialTCP); err != nil || !reflect.DeepEqual(starting.Current(), replaced) {
+			t.Errorf("on an %s disk the node did not take the map of its region: %v", disk, err)
 		}
 	}
 }

@@ -1,11 +1,14 @@
 package identity
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/transport"
 )
 
 // witnesses picks a few peers at random, so that a large cluster does not ask all to all.
@@ -18,6 +21,28 @@ func (k *Keeper) witnesses() []config.Node {
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return peers[:min(count, len(peers))]
+}
+
+// mayTake reports whether a peer's map, which lists this node, abandons no machine of the earlier ones, or is on enough disks to be taken all the same.
+// Only a node that has missed a whole move, or meets one that has, comes to ask every machine.
+func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered answer, earlier []answer) bool {
+	found, layout := offered.identity, offered.identity.Map
+	abandoned := func(other answer) bool {
+		theirs := other.identity
+		return theirs != nil && theirs.ID == found.ID && theirs.Map.WellFormed() && len(theirs.Map.Abandoned(layout, layout.Find(offered.name))) > 0
+	}
+	if !slices.ContainsFunc(earlier, abandoned) {
+		return true
+	}
+	hasIt := map[string]bool{}
+	others := slices.DeleteFunc(slices.Clone(k.config.Nodes), func(node config.Node) bool { return node.Name == k.name })
+	for _, other := range briefSurvey(ctx, dial, others) {
+		theirs := other.identity
+		hasIt[other.name] = theirs != nil && theirs.ID == found.ID && theirs.Map != nil && theirs.Map.Version == layout.Version
+	}
+	return topology.Backed(layout.Nodes[layout.Find(k.name)].Region, func(region hlc.Region) bool {
+		return layout.CommonIn(region, func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
+	})
 }
 
 // withoutRemoved drops the answers of the nodes that the others call removed at least as often as not. A
@@ -55,15 +80,15 @@ func commonest(answers []answer) (id string, holders []string) {
 	return id, holders
 }
 
-// latest returns the identity of a cluster that has the latest map, or nil if no answer has a map.
-func latest(answers []answer, id string) (found *Identity) {
+// latest returns the answer that has a cluster's latest map. Its identity is nil if no answer has a map.
+func latest(answers []answer, id string) (found answer) {
 	for _, answer := range answers {
 		theirs := answer.identity
 		if theirs == nil || theirs.ID != id || theirs.Map == nil {
 			continue
 		}
-		if found == nil || theirs.Map.Version > found.Map.Version {
-			found = theirs
+		if found.identity == nil || theirs.Map.Version > found.identity.Map.Version {
+			found = answer
 		}
 	}
 	return found

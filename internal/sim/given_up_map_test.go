@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
@@ -210,9 +209,8 @@ func TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing(t *testing.T) {
 	}))
 }
 
-// No machine can talk to one that its map has removed, so the newcomers cannot tell this from the loss of their own disks.
+// No machine can talk to one that its map has removed, so newcomers that took the map could not tell this from the loss of their own disks.
 func TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing(t *testing.T) {
-	known.Bug(t, "L1n", `GET n gave "1"`)
 	stageWith(t, 1, sized(6, 1), func(s scene) {
 		h := s.moveEverything(nil)
 		h.changeEach(h.leavers, placement.Remove)

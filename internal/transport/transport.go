@@ -34,7 +34,7 @@ type Config struct {
 	// Without a keyring, the asker is certificate.Unchecked.
 	Answer func(asker certificate.Holder, question json.RawMessage) (json.RawMessage, error)
 	// Removed, unless nil, is called when a peer refuses this node because its map, of that version, has it removed.
-	Removed func(mapVersion uint64)
+	Removed func(peer topology.NodeID, mapVersion uint64)
 	// Reactor reads the peers' connections, once they have said who they are.
 	Reactor *reactor.Reactor
 	Logger  *slog.Logger
@@ -122,7 +122,7 @@ func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, e
 	peer := joined.layout.Nodes[to]
 	connection, _, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster})
 	if removal, removed := errors.AsType[removedError](err); removed && e.config.Removed != nil {
-		e.config.Removed(removal.mapVersion)
+		e.config.Removed(to, removal.mapVersion)
 	}
 	return connection, err
 }

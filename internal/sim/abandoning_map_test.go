@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/node"
+	"github.com/quayside/tidemark/internal/placement"
+	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/topology"
+)
+
+// shutOutRemoved cuts each machine off from those that its map has removed, for as long as it has, as the transport does.
+func (s scene) shutOutRemoved() {
+	heals := map[[2]*world.Machine]func(){}
+	var follow func()
+	follow = func() {
+		for _, machine := range s.Machines {
+			machine.Visit(func(n *node.Node) {
+				for _, other := range s.Machines {
+					pair, removed := [...]*world.Machine{machine, other}, n.Cluster.Nodes[other.ID].State == topology.Removed
+					if heal := heals[pair]; removed && heal == nil {
+						heals[pair] = s.Network.Separate(pair[:1], pair[1:])
+					} else if !removed && heal != nil {
+						heal()
+						delete(heals, pair)
+					}
+				}
+			})
+		}
+		s.After(2*time.Millisecond, follow)
+	}
+	follow()
+}
+
+// removeAll counts n up to 1, and then drains and removes some machines. Before that it runs meanwhile, unless that is nil.
+func (s scene) removeAll(leavers []*world.Machine, meanwhile func()) *lostHistory {
+	s.visit(us).gets(causal, "INCRBY n 1", "1")
+	s.Sleep(4 * time.Second)
+	h := &lostHistory{scene: s, older: backUp(s.Machines), leavers: leavers, newcomers: s.except(leavers)}
+	if meanwhile != nil {
+		meanwhile()
+	}
+	drainAll := func(layout *topology.Map) (err error) { // at once, so that no shard moves to a machine that is yet to go
+		for _, machine := range leavers {
+			err = errors.Join(err, placement.Drain(machine.Name)(layout))
+		}
+		return err
+	}
+	s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(drainAll) }), "the map cannot be changed")
+	s.expect(s.Until(2*time.Minute, func() bool {
+		return all(leavers, func(m *world.Machine) bool { return len(s.Map.Held(m.ID)) == 0 })
+	}), "the machines are not drained")
+	h.changeEach(leavers, placement.Remove)
+	up := slices.DeleteFunc(slices.Clone(s.Machines), func(m *world.Machine) bool { return !m.Up() })
+	s.awaitDurable(up...)
+	h.givenUp = backUp(s.Machines)
+	s.shutOutRemoved()
+	return h
+}
+
+func (s scene) removeHolders() *lostHistory { return s.removeAll(s.machines(s.Map.Holders(0)), nil) }
+
+// emptyAgain does as status advises.
+func (h *lostHistory) emptyAgain(machine *world.Machine) {
+	machine.ReplaceDisk(world.EmptyImage())
+	h.RecallMap()
+	machine.Start()
+}
+
+func startAll(machines []*world.Machine) {
+	for _, machine := range machines {
+		machine.Start()
+	}
+}
+
+// takeLeaversBack lets a script end, which it does only when every machine serves.
+func (h *lostHistory) takeLeaversBack() {
+	h.changeEach(h.leavers, func(name string) placement.Change {
+		added := h.Map.Nodes[h.Map.Find(name)]
+		added.State = topology.Active
+		return placement.Add(added)
+	})
+	startAll(h.leavers)
+}
+
+func (s scene) expectRefusal(machine, holder *world.Machine) {
+	report := machine.Status()
+	s.expect(report.UnbackedFrom == holder.Name && len(report.Abandoned) > 0, "status does not say why %v keeps its map", machine)
+}
+
+func TestAMapThatAbandonsTheHoldersDoesNotSpreadFromOneDisk(t *testing.T) {
+	play := func(script func(*lostHistory)) func(*testing.T) {
+		return func(t *testing.T) { stageWith(t, 2, sized(6, 1), func(s scene) { script(s.removeHolders()) }) }
+	}
+	t.Run("a cluster that started empty numbers its own past it", play(func(h *lostHistory) {
+		h.restoreAll(emptyDisks, 0)
+		h.visit(us).gets(strong, "INCRBY n 10", "10")
+		h.bringBack(h.newcomers[0])
+		h.visitAt(h.newcomers[1]).gets(strong, "GET n", "10")
+		h.endsWith("GET n", "10")
+	}))
+	t.Run("one whose holders start last waits until the disk is emptied", play(func(h *lostHistory) {
+		h.restoreAll(emptyDisks, 0)
+		h.visit(us).gets(strong, "INCRBY n 10", "10")
+		h.cutPower(h.Machines...)
+		returning := h.newcomers[0]
+		startAll(h.newcomers[1:])
+		h.bringBack(returning)
+		h.visitAt(h.newcomers[1]).gets(strong, "GET n", "NOQUORUM")
+		h.expectRefusal(h.newcomers[1], returning)
+		h.emptyAgain(returning)
+		startAll(h.leavers)
+		h.endsWith("GET n", "10")
+	}))
+	t.Run("nor when that disk was left out of the restore, and starts with the rest", play(func(h *lostHistory) {
+		returning := h.newcomers[0]
+		h.restoreAll(h.older, 0, returning)
+		h.bringBack(returning)
+		h.visitAt(h.newcomers[1]).gets(strong, "GET n", "1", "NOQUORUM")
+		h.emptyAgain(returning)
+		h.endsWith("GET n", "1")
+	}))
+	t.Run("nor from most of one region's disks to the other regions", play(func(h *lostHistory) {
+		h.restoreAll(emptyDisks, 0)
+		h.visit(us).gets(strong, "INCRBY n 10", "10")
+		h.cutPower(h.Machines...)
+		returning := slices.DeleteFunc(slices.Clone(h.newcomers), func(m *world.Machine) bool { return m.Region != ap })
+		for _, machine := range returning {
+			machine.ReplaceDisk(h.givenUp(machine))
+		}
+		startAll(h.newcomers)
+		h.Sleep(10 * time.Second)
+		h.visitAt(h.newcomers[0]).gets(strong, "GET n", "NOQUORUM")
+		h.cutPower(returning...)
+		for _, machine := range returning {
+			machine.ReplaceDisk(world.EmptyImage())
+		}
+		h.RecallMap()
+		startAll(h.Machines)
+		h.endsWith("GET n", "10")
+	}))
+}
+
+// The first shard waits for the machine that was left out of the restore, which then has that log's best copy, and the map in it.
+func TestAMapThatIsRefusedGetsNoLeaderForTheFirstShard(t *testing.T) {
+	stageWith(t, 2, sized(5, 3), func(s scene) {
+		key, late, holder := s.probeKeys[2], s.roster(0, ap)[0], s.roster(2, us)[0]
+		h := s.removeAll(s.except(s.machines(s.Map.Holders(0))), nil)
+		s.expect(s.Map.Shards[0].Since == 0, "the first shard has moved: %v", s.Map.Shards[0])
+		s.restoreAll(h.older, 0, late)
+		s.Sleep(15 * time.Second)
+		s.visitAt(holder).gets(strong, "SET "+key+" kept", "OK")
+		h.bringBack(late)
+		s.visit(us).gets(strong, "GET "+key, "kept")
+		s.expectRefusal(s.roster(0, us)[0], late)
+		h.emptyAgain(late)
+		s.endsWith("GET "+key, "kept")
+		s.settlesOn("GET n", "1")
+	})
+}
+
+// The holders are silent, and a log that started again by the map would not wait for them.
+func TestAMapThatWasGivenUpAndCallsTheHoldersDeadLosesNothing(t *testing.T) {
+	stageWith(t, 2, sized(6, 1), func(s scene) {
+		h := s.moveEverything(nil)
+		h.cutPower(h.leavers...)
+		h.Sleep(3 * time.Second)
+		h.changeEach(h.leavers, func(name string) placement.Change {
+			return func(layout *topology.Map) error {
+				layout.Nodes[layout.Find(name)].Dead = true
+				return nil
+			}
+		})
+		h.awaitDurable(h.newcomers...)
+		h.givenUp = backUp(h.newcomers)
+		s.restoreAll(emptyDisks, 0)
+		s.visit(us).gets(strong, "INCRBY n 10", "10")
+		h.cutPower(h.leavers...)
+		h.bringBack(h.newcomers[0])
+		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "NOQUORUM")
+		s.expectRefusal(h.newcomers[1], h.newcomers[0])
+		h.emptyAgain(h.newcomers[0])
+		startAll(h.leavers)
+		s.endsWith("GET n", "10")
+	})
+}
+
+func TestAMachineThatMissedTheRemovalsTakesTheMap(t *testing.T) {
+	// The machine holds the first shard throughout, and is away while two of its fellow holders in another region are removed.
+	play := func(script func(h *lostHistory, late *world.Machine)) func(*testing.T) {
+		return func(t *testing.T) {
+			stageWith(t, 2, sized(5, 1), func(s scene) {
+				late, founded := s.roster(0, us)[2], s.Map
+				h := s.removeAll(s.roster(0, eu)[1:], func() { s.cutPower(late) })
+				s.expect(len(founded.Abandoned(s.Map, topology.Nobody)) > 0, "the map abandons nobody")
+				s.cutPower(h.leavers...)
+				script(h, late)
+				s.expect(s.Until(2*time.Second, func() bool { return late.Status().MapVersion == s.Map.Version }), "%v does not take the map", late)
+				startAll(h.newcomers)
+				s.Sleep(15 * time.Second)
+				s.visitAt(late).gets(strong, "GET n", "1")
+				h.takeLeaversBack()
+			})
+		}
+	}
+	t.Run("after a power cut, from its own region", play(func(h *lostHistory, late *world.Machine) {
+		h.cutPower(h.Machines...)
+		late.Start()
+		h.Sleep(2 * time.Second)
+		startAll(h.in(us))
+	}))
+	t.Run("or from both others", play(func(h *lostHistory, late *world.Machine) {
+		h.cutPower(h.Machines...)
+		late.Start()
+		startAll(h.except(slices.Concat(h.in(us), h.leavers)))
+	}))
+	t.Run("from one other region, while the first shard has a leader", play(func(h *lostHistory, late *world.Machine) {
+		heal := h.Network.Sever([]*world.Machine{late}, slices.Concat(h.in(us), h.in(ap)))
+		h.After(2*time.Second, heal)
+		late.Start()
+	}))
+	t.Run("from one machine, when the operator has struck those that were removed", play(func(h *lostHistory, late *world.Machine) {
+		holder := h.roster(0, us)[0]
+		h.cutPower(h.Machines...)
+		startAll([]*world.Machine{late, holder})
+		h.Sleep(10 * time.Second)
+		h.expectRefusal(late, holder)
+		for _, machine := range h.leavers {
+			late.Visit(func(n *node.Node) { n.Strike(machine.ID) })
+		}
+	}))
+}
+
+// Nothing that the newcomers have or hear differs from a power cut just after the removal, from which they must recover.
+func TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing(t *testing.T) {
+	known.Bug(t, "L1n", `GET n gave "1"`)
+	stageWith(t, 1, sized(6, 1), func(s scene) {
+		h := s.removeHolders()
+		s.restoreAll(emptyDisks, 0)
+		s.visit(us).gets(strong, "INCRBY n 10", "10")
+		s.cutPower(h.newcomers...)
+		for _, machine := range h.newcomers {
+			machine.ReplaceDisk(h.givenUp(machine))
+			machine.Start()
+		}
+		s.Sleep(10 * time.Second)
+		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "10", "NOQUORUM")
+	})
+}
