@@ -1,4 +1,4 @@
-# A29: hidden writes beyond the window stop strong writes with ids after a founding (open)
+# A29: hidden writes beyond the window stop strong writes with ids after a founding
 
 **Found by** a tester who attacked the fix of A26, on real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A region is sent only a window of the writes that it cannot yet show. So its stream never reaches the account, and the index is never asked.
 
-**Left to try.** To leave the writes up to an account out of the window, as those before a leap are. It was found too late to be tried. `status` now says that a stopped shard can be the cause.
+**Fix.** A region's report says how far it needs each stream though it can show none of it. That was its leap, and is now the later of its leap and the account (`stream/report.go`).
+What it has committed up to there leaves the window. What is still on its way counts as before, so no queue in memory grows: the hidden writes wait on disk, and the index lists only those that hold a strong write.
 
-**Test.** `TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID`, which is expected to fail.
+**Cost.** After a founding, a region takes onto its disk all that another wrote before its account, and no longer only 4 MiB of each stream. It is what the region would have taken once it could show them, and a disk that is short of room refuses it as before.
+A backlog from before an account no longer drains in step across shards. No format has changed.
+
+**Test.** `TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID`, with the mutant `strong-orphan-window`.
