@@ -1,16 +1,37 @@
-# A28: after a strike of a whole region, strong writes with ids wait for it (open)
+# A28: after a strike of a whole region, strong writes with ids waited for it
 
 **Found by** the independent tester who ran the standing check.
 
-**How it shows.** The scenario `strike`, with seed 721632 at 361a54c. All of `eu` died, one machine rebooted in each other region, and `eu`'s were struck. The strong logs went on, but refused 52 of 52 writes with ids until `eu` returned.
-That breaks P38 and P19. Nothing was lost or wrong.
+**How it showed.** The scenario `strike`, with seed 721632 at 361a54c. All of `eu` died, one machine rebooted in each other region, and `eu`'s were struck. The strong logs went on, but refused 52 of 52 writes with ids until `eu` returned.
+That broke P38 and P19. Nothing was lost or wrong.
 
 **Cause.** It came of [L18g](L18g-overtaken-in-a-stream.md)'s fix. After a founding, such a write waits for every region's account, and a struck region gives none.
+It cannot simply be left out. It may return, with the only copy of a strong write that the log has lost, and the repeat would then count beside that.
 
-**Why that fix stays.** A strike does not keep a region from returning with its stream. That may hold the only copy of a strong write which the log has lost, and the repeat would then count beside it.
-A refusal is the lesser fault, and [a word for the disks ends it](A25-word-after-the-founding.md).
+| option | verdict |
+| --- | --- |
+| Prove at the founding that nothing was lost | Impossible. The struck region and the two that rebooted are a quorum, and to the other four their deaths look just like a cut |
+| Publish only what two machines of another region have | Refuses strong requests that five machines serve today, and does nothing if a whole region reboots beside the struck one |
+| End the struck region's epoch where the others have it | Gives up its unsent causal writes after every such strike, though nearly always nothing was lost |
+| Settle its lost strong writes when it returns, before they can reach anyone (built) | Nothing waits, and only a write that was lost and may have been repeated is given up |
 
-**Left to try.** The founding could end the struck region's epoch where the others have it, in [the histories that the strong log keeps](L18m-given-up-beside-its-repeat.md), so that a region which returns is outdated.
-It would then have to compare even after a restart with proof, and would give up its unsent causal writes, which today come back. That has not been built.
+**Fix.** The other two regions *write off* one in which most of a shard's machines are struck, if its account is still awaited (`replica/writeoff.go`).
 
-**Test.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn`, which is expected to fail.
+- Each commits the write-off to its own log, and then lets no write pass to or from that region, in a stream or a copy. Each tells the strong log how much of that region's stream it has, and those two accounts stand in for the missing one.
+- The strong log lists the keys that take writes with ids, until the region is back.
+- The region that returns is *vetted*. It publishes nothing, and its leader compares what it may not have sent with the agreed state. A lost strong write on a key that is not listed comes back, and marks the key as before.
+  One on a listed key is *annulled*: the agreed state gets a cell that includes it, and reads as if it had not been (`cell/annul.go`). A count's tally is ended at the total that the log has, an entry is retracted, and a value is put back.
+- Writes pass again once both other regions show the annulments. The region that returned serves nothing from then until it shows them too, so no reader sees a write beside its repeat.
+- A write-off is a number that only grows, and is in all four logs and in every report. The vetting is in the region's own log, so an older snapshot of that is vetted again.
+
+No causal or eventual write is given up, and no clock is compared. A lost `SET` or `DEL` that removed something which is still there comes back whole, since a removal cannot be undone, and its repeat would have removed the same.
+
+**What stays.** A region that is not struck is waited for as before. That includes one which has lost power beside the struck one, until `trust-disks` lets it serve.
+A region that was copying the struck one's table, and has rows from beyond its stream, gives no account of that stream.
+
+**Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
+while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.
+
+**Cost.** A region that was written off exchanges no writes and serves no strong request until it has been vetted, which needs the strong log. That takes a few commits, and a read of its unsent writes.
+If a write is annulled it also takes both other regions, and the shard then refuses everything in that region until it has caught up.
+The list of keys takes a row for each, for as long as the region is away. A batch and a publication have one more byte, and a report four. Both logs have new commands and headers, and a tally has a flag.

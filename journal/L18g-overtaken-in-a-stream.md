@@ -27,6 +27,6 @@ with the first fix itself. The present form does not, as its schedule differs th
 `TestAPowerCutEverywhereStopsNoCheckoutWithAnID` shows that an ordinary power cut leaves no wait behind, and `TestTheWaitForARegionsAccountEndsWithTheWindow` that any wait ends.
 
 **Cost.** After a founding, nodes are ready one commit of each log later. If a region is cut off or does not serve in that moment, or its machines were struck, the others refuse strong writes with ids
-until it is back, or for 20 minutes. They are not ready meanwhile, and `status` names the region. A region that is draining another's backlog from before the founding refuses them too.
+until it is back, or for 20 minutes. ([A28](A28-struck-region-and-ids.md) has since ended the wait for a region that is struck.) They are not ready meanwhile, and `status` names the region. A region that is draining another's backlog from before the founding refuses them too.
 A false word with `--risk-strong-writes` now leaves no wait at all, where it left one for the regions in touch; keys are still marked.
 The strong log has a new command, and its header and its writes with ids have changed, so [the formats were raised](C16-formats-not-raised.md).

@@ -13,6 +13,10 @@ var needs = []struct {
 	what, remedy string
 }{
 	{
+		status.NeedsVetting, "its strong writes have been checked against the strong log, which went on while the region was struck",
+		"It needs the shard's strong log to work. If that had lost one of them, it also needs the shard to serve in both other regions. It then goes on by itself.",
+	},
+	{
 		status.NeedsAnswers, "both other regions have said what they hold, since its disks cannot prove that they have not gone back",
 		"It needs the shard to have a leader in both of them, and its strong log to work. It then resumes by itself.",
 	},

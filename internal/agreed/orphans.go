@@ -34,6 +34,8 @@ type founding struct {
 	left time.Duration
 	// accounts has what each region has said since.
 	accounts [hlc.Regions]Account
+	// secondhand has, for each region that has been written off since, what each of the others has said in its place.
+	secondhand [hlc.Regions][hlc.Regions]Secondhand
 }
 
 // Account is a region's word that every strong write which it published before a founding, and which it still
@@ -62,13 +64,27 @@ func decodeOrphanWatch(r *wire.Reader) orphanWatch {
 func (f founding) encode(w *wire.Writer) {
 	w.Uint(f.term)
 	w.Int(int64(f.left))
-	for _, account := range f.accounts {
+	for origin, account := range f.accounts {
 		account.encode(w)
+		for _, said := range f.secondhand[origin] {
+			if w.Bool(said.Given); said.Given {
+				said.encode(w)
+			}
+		}
 	}
 }
 
 func decodeFounding(r *wire.Reader) founding {
-	return founding{r.Uint(), time.Duration(r.Int()), [...]Account{decodeAccount(r), decodeAccount(r), decodeAccount(r)}}
+	f := founding{term: r.Uint(), left: time.Duration(r.Int())}
+	for origin := range f.accounts {
+		f.accounts[origin] = decodeAccount(r)
+		for holder := range f.secondhand[origin] {
+			if r.Bool() {
+				f.secondhand[origin][holder] = Secondhand{true, decodeAccount(r)}
+			}
+		}
+	}
+	return f
 }
 
 func (a Account) encode(w *wire.Writer) {

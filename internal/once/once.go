@@ -51,6 +51,12 @@ func (l *Ledger) Age(elapsed time.Duration) {
 	l.number, l.age, l.current, l.previous = l.number+1, 0, generation{filter: new(bloom.Filter)}, l.current
 }
 
+// Forget empties the ledger.
+func (l *Ledger) Forget() {
+	l.Age(l.window)
+	l.Age(l.window)
+}
+
 // Recall returns the reply that an id first got on a key. The empty id has none.
 func (l *Ledger) Recall(key, id []byte) (reply []byte, found bool) {
 	if len(id) == 0 {

@@ -20,7 +20,7 @@ import (
 //
 // A region need not have recovered to hold such a write, since one machine there may have had the entry. So every region is
 // waited for, also one that is cut off. No clock says which writes are from before the founding.
-// An operator's word that shows the founding to have lost nothing ends the wait.
+// An operator's word that shows the founding to have lost nothing ends the wait, and a region that is struck is written off (see writeoff.go).
 
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
 	"the strong log may have lost entries, and a write with an id must wait until every region has sent what it holds; retry, or run tidemark status")
@@ -59,10 +59,17 @@ func (r *Replica) trustFounding() {
 	r.strongLog.Submit(agreed.Trust(life), r.housekeepingDeadline(), func(consensus.Fate) { r.trustingFounding = false })
 }
 
-// accounted returns how far each region's account goes.
-func (r *Replica) accounted() hlc.Vector {
-	_, accounts := r.agreed.Accounts()
-	return hlc.Vector{accounts[0].Through, accounts[1].Through, accounts[2].Through}
+// accounted returns how far the accounts of each region's stream go.
+func (r *Replica) accounted() (through hlc.Vector) {
+	founding, accounts := r.agreed.Accounts()
+	if founding == 0 {
+		return through
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		said := r.agreed.Secondhand(origin)
+		through[origin] = max(accounts[origin].Through, said[0].Through, said[1].Through, said[2].Through)
+	}
+	return through
 }
 
 // unaccounted returns the regions whose streams may yet bring this replica a write that the strong log has lost.
@@ -76,6 +83,14 @@ func (r *Replica) unaccounted() (origins []hlc.Region) {
 }
 
 func (r *Replica) awaitsAccount(origin hlc.Region) bool {
+	others := origin.Others()
+	return r.awaitsFirsthand(origin) && slices.ContainsFunc(others[:], func(holder hlc.Region) bool {
+		said := r.agreed.Secondhand(origin)[holder]
+		return !said.Given || !r.regional.HasPassed(origin, said.Epoch, said.Through)
+	})
+}
+
+func (r *Replica) awaitsFirsthand(origin hlc.Region) bool {
 	founding, accounts := r.agreed.Accounts()
 	account := accounts[origin]
 	return founding != 0 && (account == agreed.Account{} || !r.regional.HasPassed(origin, account.Epoch, account.Through))
@@ -85,7 +100,7 @@ func (r *Replica) awaitsAccount(origin hlc.Region) bool {
 //
 // It first commits an entry, since a leader that has been deposed would not know of the latest publications.
 func (r *Replica) giveAccount() {
-	if r.accounting || r.mustWitness() || !r.awaitsAccount(r.region) {
+	if r.accounting || r.mustWitness() || !r.awaitsFirsthand(r.region) {
 		return
 	}
 	r.accounting = true

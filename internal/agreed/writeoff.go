@@ -1,0 +1,154 @@
+package agreed
+
+import (
+	"github.com/quayside/tidemark/internal/cell"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/table"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// A region that has been struck gives no account, so the other two write it off and give one in its place (see replica/writeoff.go).
+// It may yet return with a strong write that the log has lost. Before that write can reach anyone, it is settled here, in the log's order:
+//
+//   - If its key has taken no write with an id meanwhile, nothing has repeated it. The key is marked, and the write comes back.
+//   - Otherwise one of those may have been its repeat, and it is annulled. Only struck machines had it.
+type writeOffs struct {
+	// writtenOff is each region's latest write-off, and vetted the latest after which that region has said that it serves.
+	writtenOff, vetted regional.WriteOffs
+	// annulledAt is the point in the journal of the last annulment of a write that each region had.
+	annulledAt hlc.Vector
+}
+
+func (o *writeOffs) encode(w *wire.Writer) {
+	o.writtenOff.Encode(w)
+	o.vetted.Encode(w)
+	w.Vector(o.annulledAt)
+}
+
+func decodeWriteOffs(r *wire.Reader) writeOffs {
+	return writeOffs{regional.DecodeWriteOffs(r), regional.DecodeWriteOffs(r), r.Vector()}
+}
+
+// Secondhand is one region's word of how much it has of the stream of another, from which it will take no more until that one has been vetted.
+type Secondhand struct {
+	Given bool
+	Account
+}
+
+// WrittenOff returns each region's latest write-off.
+func (m *Machine) WrittenOff() regional.WriteOffs { return m.writtenOff }
+
+// AwaitsVetting reports whether a region has been written off, and has yet to say that it is back. Its operations are refused.
+func (m *Machine) AwaitsVetting(region hlc.Region) bool {
+	return m.vetted[region] < m.writtenOff[region]
+}
+
+// AnnulledAt returns the point in the journal up to which it has annulments of a region's lost writes, or zero.
+func (m *Machine) AnnulledAt(region hlc.Region) hlc.Timestamp { return m.annulledAt[region] }
+
+// Secondhand returns what each region has said of an origin's stream since the founding that Accounts gives.
+func (m *Machine) Secondhand(origin hlc.Region) [hlc.Regions]Secondhand {
+	return m.founding.secondhand[origin]
+}
+
+// WriteOff encodes the command that records write-offs, unless later ones are on record.
+func WriteOff(numbers regional.WriteOffs) []byte {
+	w := wire.Writer{Bytes: []byte{writeOffCommand}}
+	numbers.Encode(&w)
+	return w.Bytes
+}
+
+// GiveSecondhand encodes the command that records a holder's account of an origin's stream. It
+// must have been taken after the founding, and after the holder had committed these write-offs.
+func GiveSecondhand(founding uint64, numbers regional.WriteOffs, origin, holder hlc.Region, account Account) []byte {
+	w := wire.Writer{Bytes: []byte{secondhandCommand}}
+	w.Uint(founding)
+	numbers.Encode(&w)
+	w.Byte(byte(origin))
+	w.Byte(byte(holder))
+	account.encode(&w)
+	return w.Bytes
+}
+
+func (m *Machine) applySecondhand(founding uint64, numbers regional.WriteOffs, origin, holder hlc.Region, account Account) {
+	if m.writtenOff = m.writtenOff.Join(numbers); founding == m.founding.term {
+		m.founding.secondhand[origin][holder] = Secondhand{true, account}
+	}
+}
+
+// noteRepeatable must be called for each write with an id that is evaluated, even if its condition fails.
+// No key is added after the founding's window, so there are never more than a ledger holds of ids.
+func (m *Machine) noteRepeatable(key []byte) {
+	if m.founding.term != 0 && !m.writtenOff.Within(m.vetted) && !m.mayHaveRepeated(key) {
+		m.repeatable.Remember(key, markID, []byte{1})
+	}
+}
+
+func (m *Machine) mayHaveRepeated(key []byte) bool {
+	_, found := m.repeatable.Recall(key, markID)
+	return found
+}
+
+// Settle encodes the command that settles records of a region's stream, each of which has a strong write that the log has lost.
+func Settle(region hlc.Region, encodedDeltas []byte) []byte {
+	return append([]byte{settleCommand, byte(region)}, encodedDeltas...)
+}
+
+func (m *Machine) applySettle(r *wire.Reader) {
+	region := r.Region()
+	if m.outcome.Deferred = m.effort.Spent(); m.outcome.Deferred {
+		return
+	}
+	for r.More() {
+		m.delta.Decode(r)
+		record := m.table.Record(m.delta.Key)
+		if m.mayHaveRepeated(m.delta.Key) && m.annul(record, m.delta) {
+			m.clock++
+			m.journal.Append(m.clock, m.delta.Key)
+			m.annulledAt[region] = m.clock
+		}
+		m.markOrphans(record, m.delta)
+		m.effort.Add(record)
+	}
+}
+
+// annul reports whether it has changed the record.
+//
+// What a write removed cannot be put back, and half of a SET would leave a state that nobody wrote. So values are left
+// to come back if they come with a removal that the record lacks. No repeat has taken effect then, or it would have removed the same.
+func (m *Machine) annul(record *table.Record, lost cell.Delta) bool {
+	record.LookAheadTo(lost.Parts)
+	removes := false
+	for _, part := range lost.Parts {
+		removes = removes || part.Cell.Removes(record.Cell(part.Name))
+	}
+	var annulments []cell.Part
+	for _, part := range lost.Parts {
+		held := record.Cell(part.Name)
+		annulment := part.Cell.AnnulIncrements(held)
+		if !removes {
+			annulment = annulment.Merge(part.Cell.AnnulValue(held))
+		}
+		if m.lacksStrongWrite(held, part.Cell) && !annulment.IsZero() {
+			annulments = append(annulments, cell.Part{Name: part.Name, Cell: annulment})
+			m.clock = max(m.clock, annulment.Stamp()) // the lost write's clock may have been fast, and later writes must win
+		}
+	}
+	return len(annulments) > 0 && record.Merge(annulments, hlc.Vector{})
+}
+
+// Vetted encodes a region's word that it has been vetted for a write-off, and serves. Any other disks that it
+// has had are then of a history which it has given up, or hold no lost write that has not been settled.
+func Vetted(region hlc.Region, number uint64) []byte {
+	w := wire.Writer{Bytes: []byte{vettedCommand, byte(region)}}
+	w.Uint(number)
+	return w.Bytes
+}
+
+func (m *Machine) applyVetted(region hlc.Region, number uint64) {
+	m.vetted[region] = max(m.vetted[region], number)
+	if m.writtenOff.Within(m.vetted) {
+		m.repeatable.Forget()
+	}
+}

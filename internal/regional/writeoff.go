@@ -1,0 +1,90 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/cell"
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/wire"
+)
+
+// WriteOffs has the number of each region's latest write-off, or zero (see replica/writeoff.go).
+// The numbers only grow, so they may be taken from anywhere, and none is ever withdrawn.
+type WriteOffs [hlc.Regions]uint64
+
+// Join returns the later of the two for each region.
+func (o WriteOffs) Join(other WriteOffs) WriteOffs {
+	for region, number := range other {
+		o[region] = max(o[region], number)
+	}
+	return o
+}
+
+// Within reports whether none is later than the other's.
+func (o WriteOffs) Within(other WriteOffs) bool { return o.Join(other) == other }
+
+// Encode writes the numbers.
+func (o WriteOffs) Encode(w *wire.Writer) {
+	for _, number := range o {
+		w.Uint(number)
+	}
+}
+
+// DecodeWriteOffs reads what Encode wrote.
+func DecodeWriteOffs(r *wire.Reader) WriteOffs { return WriteOffs{r.Uint(), r.Uint(), r.Uint()} }
+
+// WrittenOff returns the write-offs that this log has committed.
+func (m *Machine) WrittenOff() WriteOffs { return m.writtenOff }
+
+// Vetted returns the latest of this region's own write-offs for which this copy has been vetted.
+func (m *Machine) Vetted() uint64 { return m.vetted }
+
+// WriteOff encodes the command that records write-offs. It stops the batches of such a region's stream that are on their way into
+// the log, and any copy, whose source that may be. If the region is this one, it takes no publication until it has been vetted.
+func WriteOff(numbers WriteOffs) []byte {
+	w := wire.Writer{Bytes: []byte{writeOffCommand}}
+	numbers.Encode(&w)
+	return w.Bytes
+}
+
+func (m *Machine) applyWriteOff(numbers WriteOffs) {
+	if !numbers.Within(m.writtenOff) && m.Copying() {
+		m.copy.id = interrupted
+	}
+	m.writtenOff = m.writtenOff.Join(numbers)
+}
+
+// admitsPublication is given the write-off that the publisher's agreed state had for this region.
+// A state that lacks the latest may be of the history that was lost, and its writes would never be vetted.
+func (m *Machine) admitsPublication(writtenOff uint64) bool {
+	return m.writtenOff[m.region] <= m.vetted && m.vetted <= writtenOff
+}
+
+// Vet encodes the command that ends a vetting. The machine serves nothing until it shows a past, which has the annulments.
+// They come in the streams behind the repeats, which must not be seen beside the writes that they repeat.
+func Vet(number uint64, annulments hlc.Vector) []byte {
+	w := wire.Writer{Bytes: []byte{vetCommand}}
+	w.Uint(number)
+	w.Vector(annulments)
+	return w.Bytes
+}
+
+func (m *Machine) applyVet(number uint64, annulments hlc.Vector) {
+	m.vetted, m.awaited = max(m.vetted, number), m.awaited.Join(annulments.Without(m.region))
+	if !m.Serving() {
+		m.Withdraw()
+	}
+}
+
+// HasOnlyStreamed reports whether the table has none of an origin's writes, nor is about to get any, that its stream has not brought.
+func (m *Machine) HasOnlyStreamed(origin hlc.Region) bool {
+	return !m.Copying() && m.ahead[origin] <= m.streams[origin].Closed
+}
+
+// OwnWrites visits, in order, the writes after a time that are still queued in this region's stream, until visit
+// returns false. They include all that no other region has shown. The cells are valid only during the visit.
+func (m *Machine) OwnWrites(after hlc.Timestamp, visit func(stamp hlc.Timestamp, written cell.Delta, size int) bool) {
+	var written cell.Delta
+	m.queues[m.region].Read(after, func(stamp hlc.Timestamp, record []byte) bool {
+		written.Decode(wire.NewReader(cellsIn(record)))
+		return visit(stamp, written, len(record))
+	})
+}

@@ -1,0 +1,298 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/peers"
+	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
+)
+
+// loseWithAP has ap make some writes while it is in touch with only one machine of each other region. That is a quorum of the
+// strong log, but no stream leaves ap. Those two machines then reboot, on older disks if restored, and ap is cut off and struck.
+func (s scene) loseWithAP(restored bool, write func()) (heal func()) {
+	s.Sleep(4 * time.Second)
+	_, _, inUS := s.cast(us)
+	_, _, inEU := s.cast(eu)
+	pair := []*world.Machine{inUS, inEU}
+	heal = s.isolate(slices.Concat(s.in(ap), pair)...)
+	s.Sleep(3 * time.Second)
+	disks := backUp(pair)
+	write()
+	if s.Sleep(time.Second); !restored {
+		disks = backUp(pair)
+	}
+	for _, machine := range pair {
+		machine.ReplaceDisk(disks(machine))
+	}
+	heal()
+	heal = s.isolate(s.in(ap)...)
+	for _, machine := range pair {
+		machine.Start()
+	}
+	s.Sleep(7 * time.Second)
+	for _, machine := range s.in(ap) {
+		s.strike(machine)
+	}
+	s.Sleep(10 * time.Second)
+	return heal
+}
+
+// neverShows reads at every machine all through an event, and until the cluster is healthy again.
+func (s scene) neverShows(event func(), wrong map[string]string) {
+	over := false
+	s.Together(len(s.Machines)+1, func(index int) {
+		if index == len(s.Machines) {
+			event()
+			s.Sleep(5 * time.Second)
+			s.awaitHealthy("stuck: a node does not become ready")
+			over = true
+			return
+		}
+		for reader := s.Machines[index]; !over && s.Now() < 10*time.Minute; s.Sleep(10 * time.Millisecond) {
+			for _, line := range slices.Sorted(maps.Keys(wrong)) {
+				if reader.Up() {
+					s.expect(s.visitAt(reader).ask(eventual, line) != wrong[line], "at %v, %s gave %s", reader, line, wrong[line])
+				}
+			}
+		}
+	})
+}
+
+// waysBack each bring a struck ap back from beyond a cut, with all that it had.
+var waysBack = map[string]func(s scene, heal func()){
+	"it was only cut off": func(_ scene, heal func()) { heal() },
+	"its processes restart": func(s scene, heal func()) {
+		restart(s.in(ap)...)
+		heal()
+	},
+	"it reboots": func(s scene, heal func()) {
+		s.restartOn(ap, (*world.Machine).Backup)
+		heal()
+	},
+	"every process restarts": func(s scene, heal func()) {
+		restart(s.Machines...)
+		heal()
+	},
+	"every machine reboots": func(s scene, heal func()) {
+		for region := range hlc.Region(hlc.Regions) {
+			s.restartOn(region, (*world.Machine).Backup)
+		}
+		heal()
+	},
+	"it is cut off again at once": func(s scene, heal func()) {
+		for _, inTouch := range []time.Duration{300, 700, 1200, 2000} {
+			heal()
+			s.Sleep(inTouch * time.Millisecond)
+			heal = s.isolate(s.in(ap)...)
+			s.Sleep(2 * time.Second)
+		}
+		heal()
+	},
+	"it comes back twice on the same disks": func(s scene, heal func()) {
+		disks := backUp(s.in(ap))
+		heal()
+		s.Sleep(15 * time.Second)
+		s.restartOn(ap, disks)
+	},
+	"it lacks what no stream has any more": func(s scene, heal func()) {
+		s.fillShard(us, 0, "many", 600)
+		s.Sleep(4 * time.Second)
+		heal()
+	},
+	"the ids have long been forgotten": func(s scene, heal func()) {
+		s.Sleep(3 * s.Limits.OnceWindow)
+		heal()
+	},
+}
+
+func shortMemories(shape *Shape) {
+	fullSize(shape)
+	shape.Limits.OnceWindow, shape.Limits.BacklogBytes = time.Minute, 4000
+}
+
+func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range waysBack {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, shortMemories, func(s scene) {
+				s.visit(us).gets(strong, "INCRBY old 10", "10")
+				s.visit(us).gets(strong, "INCRBY reset 10", "10")
+				s.visit(us).gets(strong, "SET hold bob", "OK")
+				lost := func(region hlc.Region) {
+					s.visit(region).gets(strong, "ONCE a INCR old", "11")
+					s.visit(region).gets(strong, "ONCE a INCR new", "1")
+					s.visit(region).gets(strong, "ONCE a INCR reset", "11")
+					s.visit(region).gets(strong, "ONCE a HINCRBY cart hats 1", "1")
+					s.visit(region).ask(strong, "ONCE a XADD thread * text hello")
+				}
+				heal := s.loseWithAP(true, func() {
+					lost(ap)
+					s.visit(ap).gets(strong, "DEL hold", "1")
+					s.visit(ap).gets(strong, "ONCE a SET hold alice NX", "OK")
+					s.visit(ap).gets(strong, "ONCE a INCR unrepeated", "1")
+					s.Sleep(100 * time.Millisecond)
+					s.visit(ap).gets(causal, "INCRBY new 100", "101")
+					s.visit(ap).gets(causal, "SET reset 50", "OK")
+					s.visit(ap).gets(causal, "HSET cart scarves 2", "1")
+				})
+				s.visit(us).gets(strong, "GET old", "10")
+				lost(eu)
+				s.visit(us).gets(strong, "ONCE a SET hold alice NX", "nil")
+				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET old": "12", "XLEN thread": "2"})
+				s.settlesOn("GET old", "11")
+				s.settlesOn("GET new", "101")
+				s.settlesOn("GET reset", "51")
+				s.settlesOn("HGET cart hats", "1")
+				s.settlesOn("HGET cart scarves", "2")
+				s.settlesOn("XLEN thread", "1")
+				s.settlesOn("GET hold", "bob")
+				s.settlesOn("GET unrepeated", "1")
+				s.visit(ap).gets(strong, "ONCE b INCR old", "12")
+			})
+		})
+	}
+}
+
+// No disk had gone back, so the founding was in doubt and yet lost nothing.
+func TestAStruckRegionBringsBackItsWeakerWrites(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range waysBack {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, shortMemories, func(s scene) {
+				heal := s.loseWithAP(false, func() {
+					s.visit(ap).gets(strong, "ONCE a INCR n", "1")
+					s.Sleep(100 * time.Millisecond)
+					s.visit(ap).gets(causal, "INCRBY n 100", "101")
+				})
+				s.visit(us).gets(strong, "ONCE a INCR n", "1")
+				s.visit(eu).gets(strong, "ONCE b INCR n", "2")
+				s.neverShows(func() { comeBack(s, heal) }, nil)
+				s.settlesOn("GET n", "102")
+				s.visit(ap).gets(strong, "ONCE c INCR n", "103")
+			})
+		})
+	}
+}
+
+// The write is on its way back, behind a backlog, when its first repeat comes.
+func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.ChunkBytes = 200
+	}, func(s scene) {
+		heal := s.loseWithAP(true, func() {
+			s.fillShard(ap, 0, "a", 1000)
+			s.visit(ap).gets(strong, "ONCE id INCR n", "1")
+		})
+		heal()
+		s.atOnceWhen("ap has been vetted", func() bool { return s.leaderIs(ap, 0, func(m *regional.Machine) bool { return m.Vetted() != 0 }) })
+		s.visit(us).gets(strong, "ONCE id INCR n", "UNKNOWN")
+		s.settlesOn("GET n", "1")
+	})
+}
+
+// Its stream and its table stay apart from the others' for as long as it cannot reach the strong log.
+func TestStatusSaysThatAStruckRegionAwaitsItsVetting(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
+		s.visit(us).gets(strong, "ONCE id INCR n", "1")
+		s.cutPower(s.in(eu)[1:]...) // so that eu cannot sweep the annulment
+		heal()
+		s.Sleep(10 * time.Second)
+		s.expectStatus(ap, "says that it awaits its vetting", func(r status.Replica) bool { return r.Awaits == status.NeedsVetting })
+		s.visit(ap).gets(causal, "GET n", "1")
+		s.visit(ap).gets(strong, "GET n", "NOQUORUM")
+		s.visit(us).gets(strong, "ONCE other INCR n", "2")
+		s.switchOnLater(s.in(eu)[1:]...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "2")
+	})
+}
+
+// eu has the lost write from ap's stream, so it was not only the struck machines that had it. us is still being relayed what came before it.
+func TestARepeatDoesNotOvertakeAWriteThatHadLeftAStruckRegion(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.ChunkBytes = 50
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		_, _, inUS := s.cast(us)
+		_, _, inEU := s.cast(eu)
+		pair := []*world.Machine{inUS, inEU}
+		heal := s.isolate(slices.Concat(s.in(ap), pair)...)
+		s.Sleep(3 * time.Second)
+		disks := backUp(pair)
+		s.fillShard(ap, 0, "a", 1500)
+		s.visit(ap).gets(strong, "ONCE id INCR n", "1")
+		for _, machine := range pair {
+			machine.ReplaceDisk(disks(machine))
+		}
+		s.in(ap)[0].Kill() // so that the strong log has no majority, and with the restart no leader to pass the entry on
+		restart(s.in(ap)[1:]...)
+		heal()
+		heal = s.isolate(s.in(us)...)
+		hasWrite := func(m *regional.Machine) bool { return m.Record([]byte("n")).Cell("").Live() }
+		s.atOnceWhen("eu has the write", func() bool { return s.leaderIs(eu, 0, hasWrite) })
+		s.cutPower(s.in(ap)...)
+		s.Sleep(7 * time.Second)
+		heal()
+		for _, machine := range pair {
+			machine.Start()
+		}
+		for _, machine := range s.in(ap) {
+			s.strikePoweredOff(machine)
+		}
+		s.atOnceWhen("us writes ap off", func() bool { return s.counter(us, "regions written off") > 0 })
+		s.expect(!s.leaderIs(us, 0, hasWrite), "us has the write already, and nothing could overtake it")
+		s.repeatThroughRecovery("n", func() { s.switchOnLater(s.in(ap)...) })
+	})
+}
+
+// ap is cut off just after a founding, and only then given up. eu's processes restart, and so never hear of the strike.
+func TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.foundWithoutAP()
+		for _, machine := range s.in(ap) {
+			s.strike(machine)
+		}
+		restart(s.in(eu)...)
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(strong, "ONCE id INCR n", "1")
+		s.visit(eu).gets(strong, "ONCE id INCR n", "1")
+		heal()
+	})
+}
+
+// Its backlog cannot leave before it has been vetted, so it must spend some of its last room on the strong log.
+func TestAStruckRegionWhoseDisksAreSpentIsVetted(t *testing.T) {
+	stageWith(t, 1, briefCheckpoints, func(s scene) {
+		heal := s.loseWithAP(false, func() { s.visit(ap).gets(causal, "SET k unsent", "OK") })
+		giveRoom(peers.Spent, s.in(ap)...)
+		s.visit(us).setsPhotos(strong, manyPhotos, 20)
+		heal()
+		s.expect(s.Until(time.Minute, func() bool { return s.visit(us).ask(eventual, "GET k") == "unsent" }), "the write has not left ap")
+		giveRoom(peers.Ample, s.in(ap)...)
+	})
+}
+
+// The repeat is at the head of the backlog that ap must take in, and the annulment at its end.
+func TestAStruckRegionShowsNoRepeatBeforeTheAnnulment(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.ChunkBytes = 200
+	}, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
+		s.visit(us).gets(strong, "ONCE id INCR n", "1")
+		s.Sleep(2 * time.Second)
+		s.fillShard(us, 0, "a", 500)
+		s.fillShard(eu, 0, "b", 500)
+		s.neverShows(heal, map[string]string{"GET n": "2"})
+		s.settlesOn("GET n", "1")
+	})
+}

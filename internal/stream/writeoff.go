@@ -1,0 +1,22 @@
+package stream
+
+import (
+	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/regional"
+)
+
+// WrittenOff returns the latest write-offs that this replica has heard of, from either log or from another region.
+func (e *Exchange) WrittenOff() regional.WriteOffs {
+	numbers := e.Machine.WrittenOff().Join(e.WrittenOffInStrongLog())
+	for _, region := range e.region.Others() {
+		numbers = numbers.Join(e.remotes[region].writtenOff)
+	}
+	return numbers
+}
+
+// awaitsVetting reports whether no write may pass between this region and another, in a stream or in a copy, since one of them
+// has been written off and not yet vetted (see replica/writeoff.go). Reports still pass, so neither holds up the other's recovery.
+func (e *Exchange) awaitsVetting(region hlc.Region) bool {
+	numbers := e.WrittenOff()
+	return e.remotes[region].vetted < numbers[region] || e.Machine.Vetted() < numbers[e.region]
+}
