@@ -29,6 +29,12 @@ No causal or eventual write is given up, and no clock is compared. A lost `SET` 
 **What stays.** A region that is not struck is waited for as before. That includes one which has lost power beside the struck one, until `trust-disks` lets it serve.
 A region that was copying the struck one's table, and has rows from beyond its stream, gives no account of that stream.
 
+Two cases follow from the design, and no script or run has shown either. Each takes a real loss at the first founding, and then more.
+
+- The list of keys is in the strong log. If that then loses the repeat too, and a table keeps it, both writes come back. Five of the six machines that are left must go back, and the sixth must have the publication without the entry.
+  To count every key as listed after a second founding would mend that, but after an ordinary power cut it would annul lost writes that had left the struck region.
+- A value that is put back bears the lost write's stamp. If that is from a fast clock, it wins over a weaker write which no strong request has seen, as the lost write would have.
+
 **Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
 while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.
 
