@@ -26,4 +26,4 @@ A record of the stream and the regional header each have a new field.
 
 A write that was overwritten, and of which no cell has a trace, counts as destroyed: its repeat makes it anew.
 
-That the repeat does not get its first reply is known issue L18f.
+That the repeat does not get its first reply is [L18f](L18f-ids-through-the-agreed-state.md), for which offers now do carry the receipts of keys that have few.

@@ -7,6 +7,7 @@ package once
 
 import (
 	"bytes"
+	"hash/crc32"
 	"time"
 
 	"github.com/quayside/tidemark/internal/bloom"
@@ -95,7 +96,7 @@ func (l *Ledger) Remember(key, id, reply []byte) {
 	if len(id) > 0 {
 		rowKey := l.keyOf(l.number, key, id)
 		hashed := l.hash(rowKey)
-		l.unsaved.add(hashed, rowKey, reply)
+		l.unsaved.add(hashed, crc32.ChecksumIEEE(key), rowKey, reply)
 		l.unsavedBytes += len(rowKey) + len(reply)
 		l.current.add(hashed)
 	}

@@ -13,16 +13,18 @@ type recent []*page
 
 type page struct {
 	hashes []uint64
+	keys   []uint32 // for each row, a checksum of the client's key
 	rows   disk.Batch
 }
 
-func (r *recent) add(hashed uint64, rowKey, reply []byte) {
+func (r *recent) add(hashed uint64, checksum uint32, rowKey, reply []byte) {
 	const pageRows = 256
 	if len(*r) == 0 || len((*r)[len(*r)-1].hashes) == pageRows {
 		*r = append(*r, new(page))
 	}
 	last := (*r)[len(*r)-1]
 	last.hashes = append(last.hashes, hashed)
+	last.keys = append(last.keys, checksum)
 	last.rows.Put(rowKey, reply)
 }
 
@@ -48,5 +50,19 @@ func (r recent) share(batch *disk.Batch) {
 	for _, page := range r {
 		rows := page.rows
 		batch.Take(&rows)
+	}
+}
+
+// each visits, oldest first, the rows that begin with prefix, until visit returns false. They must all be of the key with this checksum.
+func (r recent) each(checksum uint32, prefix []byte, visit func(rowKey, value []byte) bool) {
+	for _, page := range r {
+		if !slices.Contains(page.keys, checksum) {
+			continue
+		}
+		for row := range page.rows.Changes() {
+			if bytes.HasPrefix(row.Key, prefix) && !visit(row.Key, row.Value) {
+				return
+			}
+		}
 	}
 }

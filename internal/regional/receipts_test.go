@@ -245,6 +245,58 @@ func TestAnOrphansMarkReachesItsRegionInAnothersStream(t *testing.T) {
 	}
 }
 
+// receiptsOf returns what an offer of a key would carry.
+func (m *Machine) receiptsOf(key string, meanwhile func()) (list once.List) {
+	store := m.space.Reader.(*memory.Store)
+	m.ListReceipts(store, []byte(key), func(found once.List) { list = found })
+	meanwhile()
+	store.Sync(store.Unsynced())
+	return list
+}
+
+func TestReturnedIDsReachTheirRegionByStreamOrCopy(t *testing.T) {
+	for name, bring := range map[string]func(recovered, publisher *Machine){
+		"stream": func(recovered, publisher *Machine) {
+			recovered.Apply(Receive(publisher.batchFor(recovered)))
+			recovered.Apply(Cover(0, recovered.Closed()))
+		},
+		"copy": func(recovered, publisher *Machine) {
+			recovered.copyFrom(t, publisher)
+			if reply := recovered.incrementOnce("n", "saved"); !recovered.StandsIn() || !strings.HasPrefix(reply, "-UNKNOWN") {
+				t.Errorf("a stand-in that lacks the write gave %q", reply)
+			}
+			recovered.Apply(Cover(0, recovered.Closed()))
+		},
+	} {
+		lost, publisher, recovered := servingMachine(t, us), servingMachine(t, ap), servingMachine(t, us)
+		lost.incrementOnce("n", "saved")
+		lost.save()
+		lost.incrementOnce("n", "unsaved")
+		lost.incrementOnce("nn", "destroyed")
+		offered := cell.Delta{Key: []byte("n"), Parts: []cell.Part{{Cell: lost.Record([]byte("n")).Cell("").Clone()}}}
+		receipts := lost.receiptsOf("n", func() { lost.incrementOnce("n", "destroyed") })
+		publisher.Apply(Publication{Delta: offered, StrongClock: lost.clock, Receipts: receipts}.Encode())
+		bring(recovered, publisher)
+		for index, id := range []string{"saved", "unsaved", "destroyed"} {
+			if reply := recovered.incrementOnce("n", id); reply != fmt.Sprint(index+1) {
+				t.Errorf("by a %s, the repeat of %q gave %q", name, id, reply)
+			}
+		}
+		if count := string(recovered.Record([]byte("n")).Cell("").Value()); count != "3" {
+			t.Errorf("by a %s, the count is %s", name, count)
+		}
+	}
+}
+
+func TestAKeyThatIsMarkedDoesNotClaimToHaveAllItsIDs(t *testing.T) {
+	lost, m := servingMachine(t, us), servingMachine(t, ap)
+	lost.incrementOnce("n", "a")
+	m.publish("n", lost.Record([]byte("n")).Cell(""))
+	if list := m.receiptsOf("n", func() {}); list.Whole {
+		t.Errorf("the list is whole: %q", list.Rows)
+	}
+}
+
 func TestARegionKeepsItsOwnMarksThroughACopy(t *testing.T) {
 	for _, afresh := range []bool{true, false} {
 		lost, m, source := servingMachine(t, us), servingMachine(t, us), servingMachine(t, ap)

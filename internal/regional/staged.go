@@ -97,8 +97,9 @@ func (m *Machine) stageWrite(origin hlc.Region, stamp hlc.Timestamp, streamedRec
 	}
 	m.effort.Add(record)
 	m.markAll(m.stagedLedger, m.delta.Key, answered.orphans)
+	m.fileReturned(m.stagedLedger, origin, stamp, m.delta.Key, answered.returned)
 	if len(answered.id) > 0 {
-		m.stageReceipt(m.delta.Key, m.scoped(origin, answered.id), filed{stamp, m.aged + m.onceWindow, answered.reply})
+		m.stageReceipt(m.delta.Key, m.scoped(origin, answered.id), filed{stamp, origin, m.aged + m.onceWindow, answered.reply})
 	}
 }
 
