@@ -48,3 +48,40 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 	}
 	return collect(ctx, answers, len(writes))
 }
+
+// ClaimKey exists while a restore writes to the cluster. Two that each found the cluster empty would otherwise mix their backups.
+const ClaimKey = "tidemark:restore-in-progress"
+
+// claim returns the session if it has the claim. The session is the write's id too, so that a late attempt does not claim again.
+func (s *Service) claim(ctx context.Context, session uint64) (holder uint64, _ error) {
+	made := make(chan bool, 1)
+	write := onClaim(command.SetIfAbsent, session)
+	write.Once = write.Arguments[0]
+	if _, err := s.serve(ctx, write, func(reply []byte) { made <- bytes.HasPrefix(reply, []byte("+OK")) }); err != nil || !<-made {
+		return 0, err
+	}
+	return session, nil
+}
+
+func (s *Service) unclaim(ctx context.Context, session uint64) (hlc.Vector, error) {
+	return s.serve(ctx, onClaim(command.DeleteIfEqual, session), func([]byte) {})
+}
+
+func onClaim(operation command.Operation, session uint64) *command.Request {
+	write := command.Command{Operation: operation, Key: []byte(ClaimKey), Arguments: [][]byte{fmt.Appendf(nil, "restore-%x", session)}}
+	return &command.Request{Command: write, Level: command.Strong, Timeout: StepTimeout}
+}
+
+// serve runs one request. Its reply is valid only while it is examined, in the core.
+func (s *Service) serve(ctx context.Context, request *command.Request, examine func(reply []byte)) (hlc.Vector, error) {
+	answers := make(chan command.Response, 1)
+	if !s.inCore(func() {
+		s.core.Serve(request, func(response command.Response) {
+			examine(response.Reply)
+			answers <- response
+		})
+	}) {
+		return hlc.Vector{}, errStopping
+	}
+	return collect(ctx, answers, 1)
+}

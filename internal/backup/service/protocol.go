@@ -12,7 +12,7 @@ type Verb string
 
 // The verbs, with the fields of a Message that each uses and those that its reply fills.
 const (
-	Layout  Verb = "LAYOUT"  // → Data: the shard map, as JSON
+	Layout  Verb = "LAYOUT"  // → Data: the shard map, as JSON; Cluster
 	Mark    Verb = "MARK"    // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
 	Settle  Verb = "SETTLE"  // Shard, Vector → Vector, as in replica.Settle
 	Freeze  Verb = "FREEZE"  // Shard, Session, Vector to include → Vector: what the image shows
@@ -20,6 +20,8 @@ const (
 	Read    Verb = "READ"    // Shard, Session, Place → Data: a page; Place: of the next, or empty
 	Release Verb = "RELEASE" // Shard, Session
 	Import  Verb = "IMPORT"  // Data: a page; Vector to stamp above → Vector: of the writes
+	Claim   Verb = "CLAIM"   // Session → Session: the same if it has the claim, and otherwise zero
+	Unclaim Verb = "UNCLAIM" // Session → Vector: of the claim's end
 )
 
 // Message is a request or its reply.
@@ -29,6 +31,9 @@ type Message struct {
 	Vector  hlc.Vector
 	Place   string
 	Data    archive.Page
+	// Cluster is the id of the only cluster that may carry out the request, or empty for any.
+	// A program may stand still while another cluster is founded at the same addresses.
+	Cluster string
 }
 
 // Encode returns the message as one word of a command, or as a reply.
@@ -39,12 +44,13 @@ func (m Message) Encode() string {
 	w.Vector(m.Vector)
 	w.String(m.Place)
 	w.Blob(m.Data)
+	w.String(m.Cluster)
 	return string(w.Bytes)
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob()}
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob())}
 	return m, r.Err()
 }
