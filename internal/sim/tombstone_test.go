@@ -190,6 +190,31 @@ func TestStrongRequestsOnDeletedKeysDoNotStopCollection(t *testing.T) {
 	})
 }
 
+// Each round of tombstones has a strong deletion in it, and used to wait for a trip through the strong log of its own.
+func TestAFewStrongDeletionsDoNotSlowCollection(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { fullSize(shape); shape.Limits.TombstoneGrace = time.Second }, func(s scene) {
+		const holds, fields = 250, 100 // 5,000 tombstones a second, for five seconds
+		machine := s.in(us)[0]
+		for hold := range holds {
+			s.Go(func() {
+				s.raw(machine, strong, "SET", fmt.Sprint("hold:", hold), "ann")
+				s.raw(machine, strong, "DEL", fmt.Sprint("hold:", hold))
+				remove := []string{"HDEL", "online"}
+				for field := range fields {
+					remove = append(remove, fmt.Sprint(hold, ":", field))
+				}
+				s.raw(machine, causal, remove...)
+			})
+			s.Sleep(20 * time.Millisecond)
+		}
+		s.Sleep(4 * time.Second)
+		for _, region := range []hlc.Region{us, eu, ap} {
+			collected := s.counter(region, "tombstones collected")
+			s.expect(collected >= holds*fields, "region %d has collected %d tombstones of %d", region, collected, holds*fields)
+		}
+	})
+}
+
 // Every disk goes back to before the deletions, and the strong log starts again on those while no region can recover.
 // eu then gets its own disks back. The deletions are in its table alone, and their tombstones are gone.
 func TestAStrongLogThatWentBackBringsNoDeletedValueBack(t *testing.T) {
