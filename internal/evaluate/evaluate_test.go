@@ -194,6 +194,61 @@ func TestAFullCartRefusesToGrowUntilItShrinks(t *testing.T) {
 	}
 }
 
+// onFields returns a command that names a range of numbered fields, each followed by suffix.
+func onFields(start string, first, end int, suffix string) string {
+	text := []byte(start)
+	for field := first; field < end; field++ {
+		text = fmt.Append(text, " ", field, suffix)
+	}
+	return string(text)
+}
+
+func TestAWriteIsJudgedByWhatTheKeyWouldThenHold(t *testing.T) {
+	const most, half = evaluate.MaxCollectionElements, evaluate.MaxCollectionElements / 2
+	large := strings.Repeat("x", command.MaxValueBytes)
+	for name, steps := range map[string][][2]string{
+		"elements": {
+			{onFields("HSET k", 0, half, " 1"), "32768"},
+			{onFields("HSET k", half, most, " 1"), "32768"},
+			{onFields("HSET k", 0, 30000, " 2"), "0"},
+			{"HINCRBY k 0 1", "3"},
+			{"HSET k 0 1 new 1", "(error) ERR"},
+			{"HDEL k 0", "1"},
+			{"HSET k new 1 new 2 1 1", "1"},
+		},
+		"bytes": {
+			{onFields("HSET k", 0, 3, " "+large), "3"},
+			{onFields("HSET k", 3, 6, " "+large), "3"},
+			{onFields("HSET k", 6, 9, " "+large), "3"},
+			{onFields("HSET k", 9, 12, " "+large), "3"},
+			{onFields("HSET k", 12, 15, " "+large), "3"},
+			{onFields("HSET k", 0, 3, " "+large), "0"},
+			{"HSET k new " + large, "(error) ERR"},
+			{"HSET k 0 small new " + large, "1"},
+		},
+		"tombstones": {
+			{"HSET k live 1", "1"},
+			{onFields("HDEL k", 1, most, ""), "0"},
+			{onFields("HDEL k", most, 2*most, ""), "0"},
+			{"HSET k new 1", "(error) OVERLOADED"},
+			{"HINCRBY k new 1", "(error) OVERLOADED"},
+			{"HSET k live 2 7 1", "1"},
+			{"HINCRBY k 8 1", "1"},
+			{"DEL k", "1"},
+			{"XADD k * f v", "(error) OVERLOADED"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			record := newRecord()
+			for index, step := range steps {
+				if got := run(t, record, cell.Author{Stamp: hlc.Timestamp(index + 1)}, step[0]); !strings.HasPrefix(got, step[1]) {
+					t.Fatalf("step %d, %.40s: got %s, want %s", index+1, step[0], got, step[1])
+				}
+			}
+		})
+	}
+}
+
 func TestDeletingMissingFieldsLeavesOnlySoManyTombstones(t *testing.T) {
 	record := newRecord()
 	for round := range 4 {

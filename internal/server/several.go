@@ -22,7 +22,7 @@ type gathering struct {
 	call      *call
 	responses []command.Response // in the order of the keys
 	waiting   int
-	gathered  int  // the size of the replies so far, kept or not
+	gathered  int  // the size of the values so far, kept or not
 	starved   bool // a reply was not kept, so the call must run again at its turn, unless the client has gone
 	refused   bool // the client will get an error, whatever the other keys hold
 }
@@ -55,7 +55,7 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	p := g.call.pipeline
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	g.gathered += len(response.Reply)
+	g.gathered += valueBytes(response.Reply)
 	switch size := replyBytes(response); {
 	case p.aborted:
 		g.starved = true
@@ -74,6 +74,13 @@ func (g *gathering) keep(index int, response command.Response) (last bool) {
 	}
 	g.waiting--
 	return g.waiting == 0
+}
+
+// valueBytes returns the size of the value in one key's reply, without its framing.
+func valueBytes(reply []byte) int {
+	const lineEnd = "\r\n"
+	_, content, _ := bytes.Cut(reply, []byte(lineEnd))
+	return max(len(content)-len(lineEnd), 0)
 }
 
 // postpone skips a key whose value would only be thrown away.

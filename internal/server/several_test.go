@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/resp"
 )
 
 // asKeySays answers later, as each key asks: with the error that it names, or
@@ -57,6 +58,15 @@ func TestGatheredRepliesAreBounded(t *testing.T) {
 	client.script(slices.Repeat([]string{large(4), "[[" + largeValue + " …"}, 4)...)
 
 	start(t, Limits{TotalBytes: 3 << 20}, serveLarge).dial().script(large(4), "(error) OVERLOADED …", large(2), "[[v…")
+}
+
+func TestAnMGETMayHaveExactlyItsLimitOfValues(t *testing.T) {
+	values := map[string]string{"large": strings.Repeat("v", command.MaxValueBytes), "byte": "v", "empty": ""}
+	client := start(t, Limits{}, func(call Call) {
+		call.Done(command.Response{Reply: resp.AppendBulk(nil, []byte(values[string(call.Request.Key)]))})
+	}).dial()
+	full := "CAUSAL - MGET" + strings.Repeat(" large", maxGatheredBytes/command.MaxValueBytes)
+	client.script(full+" empty", "[[v…", full+" byte", "(error) ERR the reply would be over …")
 }
 
 func TestAClientMayLeaveWhileItsKeysAreGathered(t *testing.T) {

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/evaluate"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/sim/world"
 )
 
 // collection is ample time to collect a tombstone that has no grace.
@@ -212,6 +215,58 @@ func TestAFewStrongDeletionsDoNotSlowCollection(t *testing.T) {
 			collected := s.counter(region, "tombstones collected")
 			s.expect(collected >= holds*fields, "region %d has collected %d tombstones of %d", region, collected, holds*fields)
 		}
+	})
+}
+
+// fillWithTombstones fills a cart and empties it, with new names each time, until it has as many tombstones as a key may.
+func (s scene) fillWithTombstones(machine *world.Machine, key string) {
+	const batch = 8192
+	for first := 0; first < 2*evaluate.MaxCollectionElements; first += batch {
+		words := []string{"HSET", key}
+		for field := first; field < first+batch; field++ {
+			words = append(words, fmt.Sprint(field), "1")
+		}
+		s.raw(machine, causal, words...)
+		s.raw(machine, causal, "DEL", key)
+	}
+	s.Sleep(2 * time.Second) // for the rations
+}
+
+func TestAKeyWithManyDeletionsTakesNewFieldsWhileARegionIsAway(t *testing.T) {
+	known.Bug(t, "A42", `HSET online new 1 gave "OVERLOADED"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.cutOff(ap)
+		client := s.visit(eu)
+		s.fillWithTombstones(client.machine, "online")
+		client.gets(causal, "HSET online new 1", "1")
+	})
+}
+
+// The refusal used to be an ERR, which its id then got for as long as that was remembered.
+func TestAWriteThatTombstonesCrowdOutCanBeRetriedWithItsID(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.cutOff(ap)
+		client := s.visit(eu)
+		s.fillWithTombstones(client.machine, "online")
+		writes := map[command.Level]string{causal: "ONCE a HINCRBY online weak 1", strong: "ONCE b HINCRBY online strong 1"}
+		client.gets(causal, writes[causal], "OVERLOADED")
+		client.gets(causal, "HSET online 7 back", "1")
+		s.raw(client.machine, strong, "HLEN", "online")
+		s.Sleep(3 * time.Second) // for the rations
+		request := parse(strong, "HINCRBY", "online", "strong", "1")
+		request.Once, request.Timeout = []byte("b"), 2*time.Second
+		submitted := client.machine.Call(&request) // the rations also say OVERLOADED, so the class is not enough
+		s.expect(submitted.Error != nil && *submitted.Error == *evaluate.ErrCrowded, "the strong write got %q, %v", submitted.Reply, submitted.Error)
+		heal()
+		for _, level := range []command.Level{causal, strong} {
+			var answer string
+			s.expect(s.Until(time.Minute, func() bool {
+				s.Sleep(time.Second)
+				answer = client.ask(level, writes[level])
+				return answer == "1"
+			}), "%s still gives %s", writes[level], answer)
+		}
+		s.settlesOn("HLEN online", "3")
 	})
 }
 
