@@ -56,6 +56,7 @@ func TestTheExamples(t *testing.T) {
 	t.Run("a cut", s.testACut)
 	t.Run("what is added during a checkout stays", s.testWhatIsAddedDuringACheckoutStays)
 	t.Run("a late response undoes no token", s.testALateResponseUndoesNoToken)
+	t.Run("responses that overlap leave a token", s.testResponsesThatOverlapLeaveAToken)
 }
 
 // The node takes the first write, and its connection breaks. That could as well be an hour later.
@@ -181,22 +182,35 @@ func (s shop) testALateResponseUndoesNoToken(t *testing.T) {
 		ada := newBrowser(t)
 		ada.expect("POST", service+"/cart/lamp", `200 {"lamp":1}`)
 		ada.expect("GET", s.us+"/cart", `200 {"lamp":1}`)
-		request, _ := http.NewRequest("GET", service+"/cart", nil)
-		for _, cookie := range ada.Jar.Cookies(request.URL) {
-			request.AddCookie(cookie)
-		}
-		late, err := http.DefaultClient.Do(request)
-		check(t, err)
-		late.Body.Close()
+		late := ada.overlap(service + "/cart")
+		address, _ := url.Parse(service)
 
 		check(t, s.cluster.Fault(t.Context(), "cut", region))
 		ada.expect("POST", service+"/cart/lamp", `200 {"lamp":2}`)
-		ada.Jar.SetCookies(request.URL, late.Cookies())
+		ada.Jar.SetCookies(address, late)
 		ada.expect("GET", s.us+"/cart", "503 ")
 		check(t, s.cluster.Fault(t.Context(), "heal"))
 		ada.insist(s.us + "/orders/1") // until the regions are in touch again
-		if cookies := ada.Jar.Cookies(request.URL); len(cookies) != 2 {
+		if cookies := ada.Jar.Cookies(address); len(cookies) != 2 {
 			t.Errorf("the cookies are %v; want the shopper's and one token", cookies)
+		}
+	}
+}
+
+// Two reads in two regions leave two tokens of the same past. Each of the next two then gets one of those back, and removes the other.
+func (s shop) testResponsesThatOverlapLeaveAToken(t *testing.T) {
+	for _, services := range [][]string{{s.us, s.eu}, {s.eu, s.us}} {
+		ada := newBrowser(t)
+		ada.expect("POST", s.ap+"/cart/lamp", `200 {"lamp":1}`)
+		address, _ := url.Parse(s.us)
+		for range 4 {
+			var set []*http.Cookie
+			for _, service := range services {
+				set = append(set, ada.overlap(service+"/cart")...)
+			}
+			if ada.Jar.SetCookies(address, set); len(ada.Jar.Cookies(address)) < 2 {
+				t.Fatalf("the cookies are %v", ada.Jar.Cookies(address))
+			}
 		}
 	}
 }
@@ -254,6 +268,18 @@ func (b browser) send(method, address string) string {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
 	return fmt.Sprintf("%d %s", response.StatusCode, body)
+}
+
+// overlap gets a page, and returns the response's cookies, which the jar has yet to take.
+func (b browser) overlap(address string) []*http.Cookie {
+	request, _ := http.NewRequest("GET", address, nil)
+	for _, cookie := range b.Jar.Cookies(request.URL) {
+		request.AddCookie(cookie)
+	}
+	response, err := http.DefaultClient.Do(request)
+	check(b.t, err)
+	response.Body.Close()
+	return response.Cookies()
 }
 
 func (b browser) expect(method, address, prefix string) {

@@ -8,6 +8,8 @@
 
 **Fix.** Each token is a cookie of its own. A response removes only the tokens that its request brought, and sets one that includes them.
 
-**Test.** `TestTheExamples`, in its case "a late response undoes no token". Its case of a bad token has the cookie's new name.
+At first it did not set a token that the request had brought. A tester of that fix showed that two responses could then each remove the other's, and leave none.
+
+**Test.** `TestTheExamples`, in its cases "a late response undoes no token" and "responses that overlap leave a token". Its case of a bad token has the cookie's new name.
 
 **Cost.** A browser holds a cookie for each request that overlapped, until its next one.

@@ -85,9 +85,10 @@ func tokensIn(r *http.Request) (tokens []string) {
 	return tokens
 }
 
+// replaceTokens sets even a token that the request brought, since another response may have removed that one meanwhile.
 func replaceTokens(w http.ResponseWriter, old, tokens []string) {
 	for _, token := range tokens {
-		if token != "-" && !slices.Contains(old, token) {
+		if token != "-" {
 			setCookie(w, tokenPrefix+token, "1")
 		}
 	}

@@ -38,7 +38,7 @@ const server = createServer(async (request, response) => {
     response.statusCode = badToken ? 400 : 503;
     body = { error: error.message };
   }
-  const added = tokens.filter((token) => !brought.includes(token)).map((token) => `token-${token}=1`);
+  const added = tokens.map((token) => `token-${token}=1`); // even one that was brought, which another response may have removed
   const removed = brought.filter((token) => !tokens.includes(token)).map((token) => `token-${token}=; Max-Age=0`);
   response.setHeader("Set-Cookie", [`shopper=${shopper}`, ...added, ...removed].map((pair) => `${pair}; Path=/; HttpOnly; SameSite=Lax`));
   response.setHeader("Content-Type", "application/json");
