@@ -14,6 +14,8 @@
 | A lease in the nodes' memory | It would rest on a clock, and a restart would end it |
 | A claim in each shard's log | Two could each get some shards, and a loss of disks would end it |
 
-**Test.** `TestOfTwoRestoresOnlyOneWrites`.
+A tester of that fix found that a restore never ended if its backup had a cart by that key's name. Imports now skip the name.
+
+**Tests.** `TestOfTwoRestoresOnlyOneWrites` and `TestABackupThatHasACartByTheClaimsNameIsRestored`.
 
 **Cost.** A reserved key, two strong writes and a second look. A restore that is killed just after its claim leaves a cluster that must be founded anew, as one that is killed later does.

@@ -134,3 +134,16 @@ func TestARestoreWritesNothingToTheNextClusterAtItsAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupThatHasACartByTheClaimsNameIsRestored(t *testing.T) {
+	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	patiently(t, members(t, source)[0].Address, "CAUSAL", "HSET", service.ClaimKey, "field", "value")
+	folder := backUp(t, source, "value", "key")
+	source.Stop()
+	cluster, err := backup.Open(t.Context(), members(t, devtest.Start(t, dev.Options{NodesPerRegion: 1})))
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = cluster.Restore(ctx, folder)
+	must(t, err)
+}

@@ -31,6 +31,9 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		if len(item.Key) > command.MaxKeyBytes {
 			return hlc.Vector{}, fmt.Errorf("the page has a key of %d bytes", len(item.Key))
 		}
+		if string(item.Key) == ClaimKey {
+			continue // a cart or a thread by that name would hide the claim, which could then never be deleted
+		}
 		if len(writes) == 0 || !bytes.Equal(writes[len(writes)-1].Key, item.Key) {
 			imported := command.Command{Operation: command.Import, Key: item.Key, Number: int64(request.Vector.Latest())}
 			writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
