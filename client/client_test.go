@@ -194,14 +194,13 @@ func TestDeadNodesCostNoErrorUntilNoneIsLeft(t *testing.T) {
 	}
 }
 
-// The one address that the client was given is like a host name, which leads to whatever machines the region now has.
-func TestAClientWhoseNodesHaveAllBeenReplacedAsksItsAddressesAgain(t *testing.T) {
-	old, successors := startRegion(t, succeed), startRegion(t, succeed)
+// dialByName gives the client one address that is like a host name. That then comes to lead to the successors, and the old machines stop.
+func dialByName(t *testing.T, old, successors *region) *client.Client {
 	name, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer name.Close()
+	t.Cleanup(func() { name.Close() })
 	var current atomic.Pointer[region]
 	current.Store(old)
 	go func() {
@@ -219,13 +218,28 @@ func TestAClientWhoseNodesHaveAllBeenReplacedAsksItsAddressesAgain(t *testing.T)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer c.Close()
+	t.Cleanup(func() { c.Close() })
 	current.Store(successors)
 	for _, s := range old.servers {
 		s.Close()
 	}
+	return c
+}
+
+func TestAClientWhoseNodesHaveAllBeenReplacedAsksItsAddressesAgain(t *testing.T) {
+	successors := startRegion(t, succeed)
+	c := dialByName(t, startRegion(t, succeed), successors)
 	if err := c.Session().Set(t.Context(), client.Causal, "key", "value"); err != nil || len(successors.take()) == 0 {
 		t.Errorf("the write did not reach the new machines: %v", err)
+	}
+}
+
+func TestAClientDoesNotFollowItsAddressesToAnotherRegion(t *testing.T) {
+	abroad := startRegion(t, succeed)
+	abroad.layout.Regions = [hlc.Regions]string{"eu", "us", "ap"}
+	c := dialByName(t, startRegion(t, succeed), abroad)
+	if err := c.Session().Set(within(t, 10*time.Second), client.Causal, "key", "value"); err == nil || len(abroad.take()) > 0 {
+		t.Errorf("the write reached the other region: %v", err)
 	}
 }
 

@@ -13,3 +13,4 @@ An eventual request that waits for no token is at home everywhere.
 
 **Cost.** More connections: to each node, one for each lane and each set of regions that its tokens have, which is usually two or three sets. Each may still grow to eight while it stalls.
 Travellers from the far side still queue behind each other, so a write of theirs that was only ever refused often ends as `ErrUnknown`, which is safe.
+A traveller whose token this region already has can be in that queue too, until its first causal or strong call here succeeds. The client cannot tell the two apart without asking.
