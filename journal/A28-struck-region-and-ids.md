@@ -20,20 +20,16 @@ It cannot simply be left out. It may return, with the only copy of a strong writ
 - Each commits the write-off to its own log, and then lets no write pass to or from that region, in a stream or a copy. Each tells the strong log how much of that region's stream it has, and those two accounts stand in for the missing one.
 - The strong log lists the keys that take writes with ids, until the region is back.
 - The region that returns is *vetted*. It publishes nothing, and its leader compares what it may not have sent with the agreed state. A lost strong write on a key that is not listed comes back, and marks the key as before.
-  One on a listed key is *annulled*: the agreed state gets a cell that includes it, and reads as if it had not been (`cell/annul.go`). A count's tally is ended at the total that the log has, an entry is retracted, and a value is put back.
+  One on a listed key is *annulled*: the agreed state gets a cell that includes it, and reads as if it had not been (`cell/annul.go`). A count's tally is ended at the total that the log has, and an entry is retracted. A value was put back, until [L18t](L18t-value-put-back.md).
 - Writes pass again once both other regions show the annulments. The region that returned serves nothing from then until it shows them too, so no reader sees a write beside its repeat.
 - A write-off is a number that only grows, and is in all four logs and in every report. The vetting is in the region's own log, so an older snapshot of that is vetted again.
 
-No causal or eventual write is given up, and no clock is compared. A lost `SET` or `DEL` that removed something which is still there comes back whole, since a removal cannot be undone, and its repeat would have removed the same.
+No causal or eventual write is given up, and no clock is compared.
 
 **What stays.** A region that is not struck is waited for as before. That includes one which has lost power beside the struck one, until `trust-disks` lets it serve.
 A region that was copying the struck one's table, and has rows from beyond its stream, gives no account of that stream.
 
-Two cases follow from the design, and no script or run has shown either. Each takes a real loss at the first founding, and then more.
-
-- The list of keys is in the strong log. If that then loses the repeat too, and a table keeps it, both writes come back. Five of the six machines that are left must go back, and the sixth must have the publication without the entry.
-  To count every key as listed after a second founding would mend that, but after an ordinary power cut it would annul lost writes that had left the struck region.
-- A value that is put back bears the lost write's stamp. If that is from a fast clock, it wins over a weaker write which no strong request has seen, as the lost write would have.
+This fix brought wrong answers of its own, which have since been mended: [L18s](L18s-list-of-keys-lost.md), and [L18t, A45 and A46](L18t-value-put-back.md).
 
 **Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
 while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.

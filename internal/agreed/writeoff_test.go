@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus/recovery"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -35,7 +36,7 @@ func setTo(value string) command.Command {
 func (m *Machine) bringBack(lost cell.Cell) string {
 	var w wire.Writer
 	cell.Delta{Key: []byte("k"), Parts: []cell.Part{{Cell: lost}}}.Encode(&w)
-	m.Apply(Settle(struck, w.Bytes))
+	m.Apply(Settle(struck, 0, w.Bytes))
 	return string(lost.Merge(m.Record([]byte("k")).Cell("")).Value())
 }
 
@@ -45,12 +46,12 @@ func TestALostValueFromAFastClockDoesNotWinOverWhatFollowedItsRepeat(t *testing.
 	m, lost := withRegionWrittenOff(t), cell.Cell{}.Set(byFastClock, []byte("repeated"))
 	m.writeKey("id", setTo("repeated"))
 	m.writeKey("", setTo("later"))
-	if got := m.bringBack(lost); got != "later" {
-		t.Errorf("the key has %q", got)
+	if m.bringBack(lost); len(m.Outcome().Contests) != 1 {
+		t.Errorf("the contests are %q", m.Outcome().Contests)
 	}
 	m.writeKey("", setTo("last"))
-	if got := m.bringBack(lost); got != "last" {
-		t.Errorf("after another write, the key has %q", got)
+	if got := m.bringBack(lost); got != "last" || len(m.Outcome().Contests) != 0 {
+		t.Errorf("after another write, the key has %q, and the contests are %q", got, m.Outcome().Contests)
 	}
 }
 
@@ -58,7 +59,7 @@ func TestALostValueFromAFastClockDoesNotWinOverWhatFollowedItsRepeat(t *testing.
 func TestALostWriteIsNotAnnulledInPart(t *testing.T) {
 	m := withRegionWrittenOff(t)
 	m.writeKey("id", command.Command{Operation: command.Increment, Number: 3})
-	if got := m.bringBack(m.Record([]byte("k")).Cell("").Set(byFastClock, []byte("50"))); got != "50" {
+	if got := m.bringBack(m.Record([]byte("k")).Cell("").Set(byFastClock, []byte("50"))); got != "50" || len(m.Outcome().Contests) != 0 {
 		t.Errorf("the key has %q", got)
 	}
 }
@@ -74,5 +75,35 @@ func TestARegionThatIsWrittenOffOffersNothingUntilItHasBeenVetted(t *testing.T) 
 	m.Apply(Vetted(struck, 7))
 	if m.Apply(read); m.Outcome().Refused {
 		t.Error("it is still refused")
+	}
+}
+
+// Its repeat may have been lost with the list, and then overwritten by a weaker write, which leaves no trace to offer.
+func TestALostValueIsContestedOnceTheListMayHaveBeenLost(t *testing.T) {
+	var lost wire.Writer
+	cell.Delta{Key: []byte("k"), Parts: []cell.Part{{Cell: cell.Cell{}.Set(byFastClock, []byte("v"))}}}.Encode(&lost)
+	for name, foundAgain := range map[string]func() *Machine{
+		"the log has kept the write-off": func() *Machine {
+			m := withRegionWrittenOff(t)
+			m.Bootstrap(9, recovery.Doubt{Needed: 1})
+			return m
+		},
+		"it has lost that too": func() *Machine {
+			m := emptyMachine(t)
+			m.Bootstrap(9, recovery.Doubt{Needed: 1})
+			m.Apply(WriteOff(regional.WriteOffs{struck: 7}))
+			return m
+		},
+	} {
+		m := foundAgain()
+		if m.Apply(Settle(struck, 7, lost.Bytes)); !m.Outcome().WantsOffers || !m.WantsOffer([]byte("k")) {
+			t.Errorf("%s: offers from before the founding were enough", name)
+		}
+		if m.Apply(Swept(0, 7, 1, m.JournalEnd(), hlc.Vector{}, hlc.Vector{})); m.SweptBy(0) != 0 {
+			t.Errorf("%s: a sweep from before the founding was enough", name)
+		}
+		if m.Apply(Settle(struck, 9, lost.Bytes)); len(m.Outcome().Contests) != 1 {
+			t.Errorf("%s: the contests are %q", name, m.Outcome().Contests)
+		}
 	}
 }

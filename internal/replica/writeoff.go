@@ -2,8 +2,11 @@ package replica
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/quayside/tidemark/internal/agreed"
+	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus"
@@ -24,7 +27,7 @@ import (
 //
 //  4. It commits the write-off too, after which it publishes nothing.
 //  5. Its leader reads the writes that it may not have sent, and has the strong log settle any strong one that was lost.
-//     That is annulled if its key is listed, and otherwise comes back and marks the key (see agreed/writeoff.go).
+//     That comes back and marks the key, or is annulled, or is contested until the key is written again (see agreed/writeoff.go).
 //  6. Once both other regions show the annulments, it commits that it has been vetted. Writes then pass again.
 //
 // Its weaker writes all come back. If the log lost nothing, as when no disk was restored, step 5 finds nothing.
@@ -38,7 +41,23 @@ type vetting struct {
 	// It holds for one term, one write-off, and while the strong log cannot have lost what was settled.
 	term, number, doubtedIn uint64
 	checked, through        hlc.Timestamp
+	// asked is how far in the stream the other regions have been asked to offer their keys, which they do by sweeping the journal up to askedAt.
+	asked, askedAt hlc.Timestamp
+	// journalEnd is that of the agreed state with which the last round was compared.
+	journalEnd hlc.Timestamp
+	// contests counts those of this pass. If there are any, another pass begins from contestedFrom, though not before resumeAt.
+	contests      int
+	contestedFrom hlc.Timestamp
+	resumeAt      time.Duration
+	// passes counts those that have ended so.
+	passes int
 }
+
+const (
+	contestPause = 2 * time.Second
+	// The node's log names the first mostLoggedContests of one pass in loggedPasses.
+	mostLoggedContests, loggedPasses = 100, 30
+)
 
 // unvetted reports whether the region's copy must be kept apart from the agreed state.
 func (r *Replica) unvetted() bool {
@@ -120,8 +139,11 @@ func (r *Replica) vet() {
 		r.writeOffStep(r.strongLog, agreed.WriteOff(numbers), func() {
 			*v = vetting{term: term, number: numbers[r.region], doubtedIn: r.agreed.DoubtedIn(), through: r.regional.LastWrite(r.region)}
 		})
+	case r.Clock.Elapsed() < v.resumeAt || !r.othersHaveSwept(v.askedAt):
 	case v.checked < v.through:
 		r.settleLostWrites()
+	case v.contests > 0:
+		v.checked, v.contests, v.resumeAt, v.passes = v.contestedFrom, 0, r.Clock.Elapsed()+contestPause, v.passes+1
 	default:
 		if annulments, shown := r.annulmentsShown(); shown {
 			r.writeOffStep(r.regionalLog, regional.Vet(v.number, annulments), nil)
@@ -151,7 +173,7 @@ func (r *Replica) settleLostWrites() {
 		}
 		return stamp < v.through
 	})
-	if whole {
+	if v.journalEnd = r.agreed.JournalEnd(); whole {
 		reached = v.through
 	}
 	if len(lost.Bytes) == 0 {
@@ -159,18 +181,92 @@ func (r *Replica) settleLostWrites() {
 		return
 	}
 	r.Counters["rounds of lost writes settled"]++
-	r.writeOffStep(r.strongLog, agreed.Settle(r.region, lost.Bytes), func() {
-		if !r.agreed.Outcome().Deferred {
-			v.checked = reached
+	offeredIn := uint64(0)
+	if reached <= v.asked {
+		offeredIn = v.doubtedIn
+	}
+	r.writeOffStep(r.strongLog, agreed.Settle(r.region, offeredIn, lost.Bytes), func() {
+		switch outcome := r.agreed.Outcome(); {
+		case outcome.Deferred:
+		case outcome.WantsOffers:
+			v.asked, v.askedAt = reached, r.agreed.JournalEnd()
+		default:
+			r.noteContests(outcome.Contests)
+			v.checked, v.journalEnd = reached, r.agreed.JournalEnd()
 		}
 	})
 }
 
-// annulmentsShown reports whether both other regions have swept the annulments of this region's lost writes, and gives a past that has them.
+// noteContests names the keys in the node's log, and not in its status, which users who may not read them can ask for.
+func (r *Replica) noteContests(contests []agreed.Contest) {
+	v := &r.vetting
+	if v.contests == 0 {
+		v.contestedFrom = v.checked
+	}
+	for _, contest := range contests {
+		if v.contests++; v.contests > mostLoggedContests || v.passes%loggedPasses != 0 {
+			continue
+		}
+		where := []any{"shard", r.shard, "key", string(contest.Key)}
+		if field, isField := strings.CutPrefix(contest.Cell, table.Fields); isField {
+			where = append(where, "field", field)
+		}
+		r.Logger.Warn("this region holds a strong value that the strong log lost, and that may have been repeated; set or delete it at STRONG in another region", where...)
+	}
+}
+
+// awaitsRewrite reports whether this leader's vetting has found a contested value, and has not ended since.
+func (r *Replica) awaitsRewrite() bool {
+	v := &r.vetting
+	return r.unvetted() && r.regionalLog.Leads() && v.term == r.regionalLog.Term() && v.passes > 0
+}
+
+// annulmentsShown reports whether both other regions have swept the annulments of this region's lost writes, and
+// the writes that have replaced contested ones. It gives a past that has them.
 func (r *Replica) annulmentsShown() (past hlc.Vector, shown bool) {
-	annulledAt, others := r.agreed.AnnulledAt(r.region), r.region.Others()
+	annulledAt := r.agreed.AnnulledAt(r.region)
 	if annulledAt == 0 {
 		return hlc.Vector{}, true
 	}
-	return r.agreed.SweptPast(), annulledAt <= min(r.agreed.SweptBy(others[0]), r.agreed.SweptBy(others[1]))
+	return r.agreed.SweptPast(), r.othersHaveSwept(max(annulledAt, r.vetting.journalEnd))
+}
+
+func (r *Replica) othersHaveSwept(point hlc.Timestamp) bool {
+	others := r.region.Others()
+	return point <= min(r.agreed.SweptBy(others[0]), r.agreed.SweptBy(others[1]))
+}
+
+// offerWanted makes a strong read of each key in a round of the sweep that another region's vetting has asked for. The agreed
+// state then has every strong write to it that this region has, so it fails while the region hides one that the log has lost.
+func (r *Replica) offerWanted(keys [][]byte, finished func(ok bool)) {
+	remaining, ok := 1, true
+	done := func(offered bool) {
+		ok = ok && offered
+		if remaining--; remaining == 0 {
+			finished(ok)
+		}
+	}
+	for _, key := range keys {
+		if !r.agreed.WantsOffer(key) {
+			continue
+		}
+		remaining++
+		request := &command.Request{Level: command.Strong, Timeout: housekeepingPatience, Command: command.Command{Operation: command.Exists, Key: key}}
+		c := &Call{Call: call.Call{Request: request, Deadline: r.housekeepingDeadline()}, BeganAt: r.Clock.Elapsed(), Reroute: (*Call).Fail}
+		c.Done = func(response command.Response) { done(response.Error == nil) }
+		if r.mustWitness() || r.regional.Copying() || r.mayHideLostWrite(key, r.agreed.Record(key), r.lastWrites()) || !r.serveStrong(c) {
+			done(false)
+		}
+	}
+	done(true)
+}
+
+// lastWrites returns how far the streams here go of the regions that await their vetting. They go no further until that is over.
+func (r *Replica) lastWrites() (through hlc.Vector) {
+	for _, origin := range r.region.Others() {
+		if r.agreed.AwaitsVetting(origin) {
+			through[origin] = r.regional.LastWrite(origin)
+		}
+	}
+	return through
 }

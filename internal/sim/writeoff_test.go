@@ -123,7 +123,6 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 			stageWith(t, 1, shortMemories, func(s scene) {
 				s.visit(us).gets(strong, "INCRBY old 10", "10")
 				s.visit(us).gets(strong, "INCRBY reset 10", "10")
-				s.visit(us).gets(strong, "SET hold bob", "OK")
 				lost := func(region hlc.Region) {
 					s.visit(region).gets(strong, "ONCE a INCR old", "11")
 					s.visit(region).gets(strong, "ONCE a INCR new", "1")
@@ -133,8 +132,6 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 				}
 				heal := s.loseWithAP(true, func() {
 					lost(ap)
-					s.visit(ap).gets(strong, "DEL hold", "1")
-					s.visit(ap).gets(strong, "ONCE a SET hold alice NX", "OK")
 					s.visit(ap).gets(strong, "ONCE a INCR unrepeated", "1")
 					s.Sleep(100 * time.Millisecond)
 					s.visit(ap).gets(causal, "INCRBY new 100", "101")
@@ -143,7 +140,6 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 				})
 				s.visit(us).gets(strong, "GET old", "10")
 				lost(eu)
-				s.visit(us).gets(strong, "ONCE a SET hold alice NX", "nil")
 				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET old": "12", "XLEN thread": "2"})
 				s.settlesOn("GET old", "11")
 				s.settlesOn("GET new", "101")
@@ -151,7 +147,6 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 				s.settlesOn("HGET cart hats", "1")
 				s.settlesOn("HGET cart scarves", "2")
 				s.settlesOn("XLEN thread", "1")
-				s.settlesOn("GET hold", "bob")
 				s.settlesOn("GET unrepeated", "1")
 				s.visit(ap).gets(strong, "ONCE b INCR old", "12")
 			})
@@ -294,5 +289,177 @@ func TestAStruckRegionShowsNoRepeatBeforeTheAnnulment(t *testing.T) {
 		s.fillShard(eu, 0, "b", 500)
 		s.neverShows(heal, map[string]string{"GET n": "2"})
 		s.settlesOn("GET n", "1")
+	})
+}
+
+// loseAgain has the strong log lose some writes while ap is still away, and the list of keys with them. One machine has their publications
+// without their entries, and the other five go back.
+func (s scene) loseAgain(write func(at *world.Machine)) {
+	left, keeping := s.except(s.in(ap)), us
+	if slices.ContainsFunc(s.in(us), func(m *world.Machine) bool { return m.Status().Replicas[0].Strong.Role == "leader" }) {
+		keeping = eu
+	}
+	leader, _, keeper := s.cast(keeping)
+	heal := s.Network.Sever([]*world.Machine{keeper}, s.except(s.in(keeping)))
+	s.Sleep(2 * time.Second)
+	disks := backUp(left)
+	write(leader)
+	s.Sleep(200 * time.Millisecond)
+	for _, machine := range left {
+		if machine != keeper {
+			machine.ReplaceDisk(disks(machine))
+		}
+	}
+	heal()
+	for _, machine := range left {
+		if machine != keeper {
+			machine.Start()
+		}
+	}
+	s.Sleep(7 * time.Second)
+	for _, machine := range s.in(ap) {
+		s.strike(machine)
+	}
+	s.Sleep(10 * time.Second)
+}
+
+func TestAStruckRegionBringsBackNoWriteWhoseRepeatTheStrongLogHasLostToo(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range waysBack {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, shortMemories, func(s scene) {
+				write := func(at *world.Machine) {
+					s.visitAt(at).gets(strong, "ONCE a INCR n", "1")
+					s.visitAt(at).ask(strong, "ONCE a XADD thread * text hello")
+				}
+				heal := s.loseWithAP(true, func() {
+					write(s.in(ap)[0])
+					s.visit(ap).gets(strong, "ONCE a INCR unrepeated", "1")
+				})
+				s.loseAgain(write)
+				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET n": "2", "XLEN thread": "2"})
+				s.settlesOn("GET n", "1")
+				s.settlesOn("XLEN thread", "1")
+				s.settlesOn("GET unrepeated", "1")
+			})
+		})
+	}
+}
+
+// awaitContest returns once ap says that it has a lost value which it can neither bring back nor annul.
+func (s scene) awaitContest() {
+	says := func(m *world.Machine) bool {
+		return m.Up() && slices.ContainsFunc(m.Status().Replicas, func(r status.Replica) bool { return r.Awaits == status.NeedsRewrite })
+	}
+	s.expect(s.Until(time.Minute, func() bool { return slices.ContainsFunc(s.in(ap), says) }), "ap does not wait for a key to be written again")
+}
+
+// The lost SET is stamped an hour ahead. Its repeat is overwritten by a weaker write, which no strong request has seen.
+func TestALostValueFromAFastClockDoesNotUndoAWeakerWrite(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() {
+			cutOff := func(m *world.Machine) bool { return s.Network.IsCut(s.in(ap)[0], m) }
+			mend := s.runAhead(slices.DeleteFunc(slices.Clone(s.Machines), cutOff)...)
+			s.Sleep(5 * time.Second)
+			s.visit(ap).gets(strong, "ONCE a SET k first", "OK")
+			s.expect(s.positions(ap)[ap].Closed.Sub(s.positions(us)[us].Closed) > time.Hour/2, "ap has not believed the clocks")
+			mend()
+		})
+		shopper := s.visit(us)
+		shopper.gets(strong, "ONCE a SET k first", "OK")
+		shopper.gets(causal, "SET k second", "OK")
+		heal()
+		s.Sleep(20 * time.Second)
+		shopper.gets(causal, "GET k", "second")
+		s.awaitContest()
+		shopper.gets(strong, "SET k second IFEQ second", "OK")
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET k", "second")
+	})
+}
+
+// Each cart takes a write with an id, which is no repeat. A DEL removes only the fields that it has seen, by their stamps.
+func TestAStruckRegionBringsBackNoFieldThatWasDeleted(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		carts := []string{"a", "b", "c"}
+		for _, cart := range carts {
+			s.visit(us).gets(strong, "HSET "+cart+" hat old", "1")
+		}
+		heal := s.loseWithAP(true, func() {
+			s.visit(ap).gets(strong, "ONCE a HDEL a hat", "1")
+			s.visit(ap).gets(strong, "ONCE a HSET b hat new", "0")
+			s.visit(ap).gets(strong, "ONCE a HSET c hat new", "0")
+			s.Sleep(100 * time.Millisecond)
+			s.visit(ap).gets(causal, "DEL c", "1")
+		})
+		shopper := s.visit(us)
+		for _, cart := range carts {
+			shopper.gets(strong, "ONCE b HSET "+cart+" scarf 1", "1")
+		}
+		shopper.gets(causal, "DEL a", "1")
+		shopper.gets(causal, "DEL b", "1")
+		s.neverShows(heal, nil)
+		s.settlesOn("HGET a hat", "nil")
+		s.settlesOn("HGET b hat", "new")
+		s.settlesOn("HGET c hat", "nil")
+	})
+}
+
+// The DEL and the XADD share a publication.
+func TestALostEntryIsAnnulledThoughItComesWithARemoval(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).ask(strong, "XADD thread * text old")
+		heal := s.loseWithAP(true, func() {
+			leader, _, _ := s.cast(ap)
+			lines := []string{"ONCE d DEL thread", "ONCE a XADD thread * text hello"}
+			s.Together(len(lines), func(index int) { s.visitAt(leader).ask(strong, lines[index]) })
+			s.visitAt(leader).gets(strong, "XLEN thread", "1")
+		})
+		s.visit(us).ask(strong, "ONCE a XADD thread * text hello")
+		s.neverShows(heal, nil)
+		s.settlesOn("XLEN thread", "1")
+	})
+}
+
+// The repeat was told that it did nothing.
+func TestAStruckRegionBringsBackNoValueWhoseRepeatWasRefused(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range waysBack {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, shortMemories, func(s scene) {
+				s.visit(us).gets(strong, "SET hold bob", "OK")
+				heal := s.loseWithAP(true, func() {
+					s.visit(ap).gets(strong, "DEL hold", "1")
+					s.visit(ap).gets(strong, "ONCE a SET hold alice NX", "OK")
+				})
+				s.visit(us).gets(strong, "ONCE a SET hold alice NX", "nil")
+				comeBack(s, heal)
+				s.awaitContest()
+				s.Sleep(5 * time.Second)
+				s.visit(eu).gets(eventual, "GET hold", "bob")
+				s.visit(us).gets(strong, "SET hold bob IFEQ bob", "OK")
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET hold", "bob")
+			})
+		})
+	}
+}
+
+// The other way out of the wait is the loss that the strike accepted.
+func TestAStruckRegionWithAContestedValueCanBeEmptied(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET hold bob", "OK")
+		heal := s.loseWithAP(true, func() {
+			s.visit(ap).gets(strong, "SET hold nobody", "OK")
+			s.visit(ap).gets(strong, "ONCE a SET hold alice IFEQ nobody", "OK")
+		})
+		s.visit(us).gets(strong, "ONCE a SET hold alice IFEQ nobody", "nil")
+		heal()
+		s.awaitContest()
+		s.visit(eu).gets(strong, "ONCE b INCR n", "1")
+		s.visit(eu).gets(strong, "GET hold", "bob")
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET hold", "bob")
 	})
 }
