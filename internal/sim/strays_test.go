@@ -23,7 +23,10 @@ func (s scene) abandonAMerge(region hlc.Region) {
 	header.Raw(make([]byte, 1024)) // of a table that has revealed nothing, and so can only be merged
 	leader.Visit(func(n *node.Node) {
 		log, deadline := n.Replica(0).Logs()[0], n.Clock.Elapsed()+time.Second
-		origin := region.Others()[1]
+		origin := ap // a stream that is flowing could pass the times below before they are applied
+		if region == ap {
+			origin = eu
+		}
 		at := n.Replica(0).Regional().Position(origin)
 		count := func(closed hlc.Timestamp, number uint64) []byte {
 			return regional.Receive(regional.Batch{Origin: origin, Closed: closed, Number: number, Epoch: at.Epoch, Fenced: at.Fenced})
