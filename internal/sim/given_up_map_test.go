@@ -223,6 +223,47 @@ func TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing(t *testing.T) {
 	})
 }
 
+// The successor's process is down while all others are restored, so it returns with proof of its disk, and with the later map.
+// By that map the machine that it succeeded has no vote. That one and a second, which is now down, alone have a write.
+func TestAProvenSuccessorOfAHistoryThatWasGivenUpStandsInForNobody(t *testing.T) {
+	stageWith(t, 3, sized(4, 2), func(s scene) {
+		key := s.keyIn(1, "n")
+		s.must(s.in(us)[0], causal, nil, "INCRBY", key, "1")
+		s.Sleep(4 * time.Second)
+		older, holders := backUp(s.Machines), s.roster(1, us)
+		successor := s.except(s.machines(s.Map.Holders(1)))[0]
+		others := s.except([]*world.Machine{successor})
+		s.expect(s.mustChangeMap(placement.Drain(holders[2].Name)), "%v cannot be drained", holders[2])
+		s.expect(s.Until(time.Minute, func() bool { return !s.Map.Holds(holders[2].ID, 1) }), "the move does not finish")
+		s.Sleep(2 * time.Second)
+		successor.Kill()
+		s.cutPower(others...)
+		for _, machine := range others {
+			machine.ReplaceDisk(older(machine))
+		}
+		s.RecallMap()
+		for _, machine := range others {
+			machine.Start()
+		}
+		s.Sleep(10 * time.Second)
+		s.expectValue(s.must(holders[2], causal, nil, "GET", key), "1")
+
+		rejoin := s.isolate(s.in(us)...)
+		holders[1].Kill()
+		s.Sleep(100 * time.Millisecond)
+		shopper := s.visitAt(holders[2])
+		shopper.gets(causal, "INCRBY "+key+" 10", "11")
+		holders[0].Kill()
+		holders[1].Start()
+		successor.Start()
+		s.Sleep(10 * time.Second)
+		s.visitAt(holders[1]).gets(causal, "GET "+key, "11", "NOQUORUM")
+		rejoin()
+		holders[0].Start()
+		s.endsWith("GET "+key, "11")
+	})
+}
+
 // The leaver's copy is older than its log's, and it hears of the move only when no leader can let that go.
 func TestARegionThatLosesPowerWhileALeaverIsAwayRecovers(t *testing.T) {
 	stageWith(t, 3, sized(4, 1), func(s scene) {
