@@ -29,7 +29,7 @@ No causal or eventual write is given up, and no clock is compared.
 **What stays.** A region that is not struck is waited for as before. That includes one which has lost power beside the struck one, until `trust-disks` lets it serve.
 A region that was copying the struck one's table, and has rows from beyond its stream, gives no account of that stream.
 
-This fix brought wrong answers of its own, which have since been mended: [L18s](L18s-list-of-keys-lost.md), and [L18t, A45 and A46](L18t-value-put-back.md).
+This fix brought wrong answers of its own, which have since been mended: [L18s](L18s-list-of-keys-lost.md), and [L18t and A45 to A47](L18t-value-put-back.md).
 
 **Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
 while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.

@@ -463,3 +463,43 @@ func TestAStruckRegionWithAContestedValueCanBeEmptied(t *testing.T) {
 		s.settlesOn("GET hold", "bob")
 	})
 }
+
+// The lost SET has reset the increments that it saw, and the count has since been sold down.
+func TestALostResetOfACountDoesNotFollowItsRefusedRepeat(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "INCRBY n 10", "10")
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE a SET n 0 IFEQ 10", "OK") })
+		s.visit(us).gets(strong, "ONCE b INCRBY n 5", "15")
+		s.visit(us).gets(strong, "ONCE a SET n 0 IFEQ 10", "nil")
+		s.visit(us).gets(strong, "ONCE c INCRBY n -12", "3")
+		heal()
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(strong, "GET n", "3")
+		s.awaitContest()
+		s.visit(us).gets(strong, "SET n 3 IFEQ 3", "OK")
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "3")
+	})
+}
+
+// An annulment may be a tombstone. The write that it annuls is an hour further on in ap's stream, behind a backlog.
+func TestAnAnnulmentIsNotCollectedBeforeItsWriteHasCome(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.ChunkBytes, shape.Limits.TombstoneGrace = 50, 0
+	}, func(s scene) {
+		heal := s.loseWithAP(true, func() {
+			s.fillShard(ap, 0, "a", 10)
+			cutOff := func(m *world.Machine) bool { return s.Network.IsCut(s.in(ap)[0], m) }
+			mend := s.runAhead(slices.DeleteFunc(slices.Clone(s.Machines), cutOff)...)
+			s.Sleep(5 * time.Second)
+			s.fillShard(ap, 0, "b", 1500)
+			s.visit(ap).gets(strong, "ONCE id INCR n", "1")
+			mend()
+		})
+		s.visit(us).gets(strong, "ONCE id INCR n", "1")
+		s.visit(us).gets(strong, "DEL n", "1")
+		s.neverShows(heal, nil)
+		s.settlesOn("GET n", "nil")
+	})
+}
