@@ -68,7 +68,16 @@ Only a smaller backlog can reach 30 s on this machine.
 - *A store made for logs,* with no flush and no compaction, would save two fifths of the disk's work.
 - *Merging the backlog at its sender* would save most, as `shop` writes each cell about three times in such a cut. But a token may name a write that a later one covers, so the merged span must show at once,
   with the old table answering until then. That changes [the order of revealing](reveal-order.md), and needs a design and a review of its own.
-- For the clients who stay: fetch a backlog's keys ahead from its first chunk, and let the pace fall below its floor while the disk is slow.
+
+**Tried for the clients who stay, and not kept:** to fetch a backlog's keys ahead from its first chunk, and to let the pace fall to one and a half times the writing. These are three alternating runs of each,
+after a cut of 330 s at 400,000 ops/s, with the load left on for 100 s.
+
+| code | all levels work after | runs in which a weaker request that stayed in its region failed |
+| --- | --- | --- |
+| 63b360f | 105, 107 and 107 s | one, in which the machine was already too slow for the load before the heal |
+| with both changes | 112, 114 and 131 s | one, with a stall of some seconds in the drain |
+
+So it made the drain longer, and did not end the failures. Those seem to follow the machine's stalls more than the pace.
 
 **Test.** `TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad` is the full run, and is marked as a known bug. It takes 13 minutes and the whole machine, so it is behind the build tag `fullcut`.
 The simulator charges no time for revealing, so a quick test there would prove nothing. The failures with the load left on have no test; `scripts/benchmarks --peak 400000 catch-up` prints them.
