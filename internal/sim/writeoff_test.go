@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
@@ -501,5 +502,27 @@ func TestAnAnnulmentIsNotCollectedBeforeItsWriteHasCome(t *testing.T) {
 		s.visit(us).gets(strong, "DEL n", "1")
 		s.neverShows(heal, nil)
 		s.settlesOn("GET n", "nil")
+	})
+}
+
+// ap's annulment waits for eu's sweep, and eu's write-off for ap's word.
+func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
+	known.Bug(t, "A48", `ONCE other INCR n gave "NOQUORUM"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
+		s.visit(us).gets(strong, "ONCE id INCR n", "1")
+		s.cutPower(s.in(eu)[1:]...)
+		heal()
+		s.Sleep(10 * time.Second)
+		s.cutPower(s.in(eu)[0], s.in(us)[0], s.in(ap)[0])
+		s.switchOnLater(s.in(us)[0], s.in(ap)[0])
+		s.Sleep(10 * time.Second)
+		for _, machine := range s.in(eu) {
+			s.strike(machine)
+		}
+		s.Sleep(20 * time.Second)
+		s.visit(us).gets(strong, "GET n", "1")
+		s.visit(us).gets(strong, "ONCE other INCR n", "2")
+		s.switchOnLater(s.in(eu)...)
 	})
 }
