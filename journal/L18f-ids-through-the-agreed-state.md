@@ -26,6 +26,7 @@
 `TestAWriteThatSurvivesOnlyInTheAgreedStateKeepsItsID` now first makes its key busy, so that it still tests the mark. Its strong increment now carries the token of the causal one before it. With none it could miss that one, as is allowed, and did once the timing had shifted. Storms 1 to 60 with `old,two,repeats` passed, and returned receipts in this way.
 `TestARepeatOnABusyKeyThatSurvivesOnlyInTheAgreedStateGetsTheFirstReply` and `TestARepeatOfAStrongWriteThatSurvivesOnlyInAStreamGetsTheFirstReply` are expected to fail.
 
-**Cost.** A strong request that has weaker writes to merge, on a shard that remembers any id, first waits for two scans of the ledger outside the core, for about 20 ms at most. What that costs in throughput was not measured.
+**Cost.** This first let ordinary traffic exhaust a node. [C17](C17-receipts-filed-again.md) has the further bounds, and the costs since. Before that:
+A strong request that has weaker writes to merge, on a shard that remembers any id, first waits for two scans of the ledger outside the core, for about 20 ms at most. What that costs in throughput was not measured.
 Its entry grows by the key's receipts, which are about 35 bytes each with ids of 24, and the agreed ledger keeps them on nine disks. A publication that may bring an orphan scans that ledger inside the core.
 Every strong operation and publication has one more byte, and each id that awaits a checkpoint four more in memory. The commands of both logs, the stream's records and the regional ledger's rows changed their formats.

@@ -31,6 +31,22 @@ type Batch struct {
 // Put stores value under key.
 func (b *Batch) Put(key, value []byte) { b.add(Put, key, value) }
 
+// Place is where a change is in its batch.
+type Place struct{ piece, offset uint32 }
+
+// PutPlaced is Put for a caller who will read the change back with At.
+func (b *Batch) PutPlaced(key, value []byte) Place {
+	b.Put(key, value)
+	last := len(b.pieces) - 1
+	return Place{uint32(last), uint32(len(b.pieces[last]) - changeHeaderSize - len(key) - len(value))}
+}
+
+// At returns the change at a place.
+func (b *Batch) At(place Place) Change {
+	change, _ := changeAt(b.pieces[place.piece][place.offset:])
+	return change
+}
+
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { b.add(Delete, key, nil) }
 

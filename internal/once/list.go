@@ -15,6 +15,11 @@ const MostListed = 64
 // Row is an id's name, and what is remembered for it.
 type Row struct{ Name, Value []byte }
 
+// Equal reports whether two rows have the same name and value.
+func (r Row) Equal(other Row) bool {
+	return bytes.Equal(r.Name, other.Name) && bytes.Equal(r.Value, other.Value)
+}
+
 // List has all of a key's ids if it is whole, and otherwise tells nothing of them.
 type List struct {
 	Whole bool
@@ -53,29 +58,39 @@ func (l *List) put(name, value []byte) bool {
 	return l.Whole
 }
 
-// List lists those of a key's ids whose names have a prefix, and leaves that out. It takes the ones in memory now, and finish
-// adds the ones that the store has now, from stored. If that is a frozen view, finish may be called later and outside the core.
+// Generation numbers the ids that are being remembered now. They will all be forgotten together.
+func (l *Ledger) Generation() uint64 { return l.number }
+
+// List lists those of a key's ids whose names have a prefix, and leaves that out. It is of the ids that the ledger has now,
+// but finish does the searching. If stored is a view that was frozen now, finish may be called later and outside the core.
 func (l *Ledger) List(stored disk.Reader, key, namePrefix []byte) (finish func() List) {
-	inMemory, checksum := List{Whole: true}, crc32.ChecksumIEEE(key)
+	return l.listFrom(l.number-1, stored, key, namePrefix)
+}
+
+// ListCurrent is List for the current generation alone.
+func (l *Ledger) ListCurrent(stored disk.Reader, key, namePrefix []byte) (finish func() List) {
+	return l.listFrom(l.number, stored, key, namePrefix)
+}
+
+func (l *Ledger) listFrom(oldest uint64, stored disk.Reader, key, namePrefix []byte) (finish func() List) {
 	var prefixes [][]byte
-	for age, g := range [...]*generation{&l.previous, &l.current} {
-		if g.count > 0 {
-			prefix := bytes.Clone(l.keyOf(l.number-1+uint64(age), key, namePrefix))
-			prefixes = append(prefixes, prefix)
-			for _, rows := range [...]recent{l.saving, l.unsaved} {
-				rows.each(checksum, prefix, func(rowKey, value []byte) bool { return inMemory.put(rowKey[len(prefix):], value) })
-			}
+	for index, g := range [...]*generation{&l.previous, &l.current} {
+		if number := l.number - 1 + uint64(index); number >= oldest && g.count > 0 {
+			prefixes = append(prefixes, bytes.Clone(l.keyOf(number, key, namePrefix)))
 		}
 	}
+	checksum := crc32.ChecksumIEEE(key)
+	inMemory := [...]recent{l.saving, l.unsaved.frozenFor(checksum)}
 	return func() List {
-		all := List{Whole: inMemory.Whole}
+		all := List{Whole: true}
 		for _, prefix := range prefixes {
+			put := func(rowKey, value []byte) bool { return all.put(rowKey[len(prefix):], value) }
 			if all.Whole {
-				stored.Scan(disk.Prefixed(prefix), disk.Ascending, func(rowKey, value []byte) bool { return all.put(rowKey[len(prefix):], value) })
+				stored.Scan(disk.Prefixed(prefix), disk.Ascending, put)
 			}
-		}
-		for _, row := range inMemory.Rows {
-			all.put(row.Name, row.Value)
+			for _, rows := range inMemory {
+				rows.each(checksum, prefix, put)
+			}
 		}
 		return all
 	}

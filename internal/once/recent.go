@@ -13,7 +13,8 @@ type recent []*page
 
 type page struct {
 	hashes []uint64
-	keys   []uint32 // for each row, a checksum of the client's key
+	keys   []uint32     // for each row, a checksum of the client's key
+	places []disk.Place // for each row
 	rows   disk.Batch
 }
 
@@ -25,7 +26,7 @@ func (r *recent) add(hashed uint64, checksum uint32, rowKey, reply []byte) {
 	last := (*r)[len(*r)-1]
 	last.hashes = append(last.hashes, hashed)
 	last.keys = append(last.keys, checksum)
-	last.rows.Put(rowKey, reply)
+	last.places = append(last.places, last.rows.PutPlaced(rowKey, reply))
 }
 
 func (r recent) find(hashed uint64, rowKey []byte) (reply []byte, found bool) {
@@ -53,14 +54,31 @@ func (r recent) share(batch *disk.Batch) {
 	}
 }
 
+// frozenFor returns rows that will not change, and among them all those of the key with this checksum.
+// Only the last page is ever added to, so this searches no other.
+func (r recent) frozenFor(checksum uint32) recent {
+	if len(r) == 0 {
+		return nil
+	}
+	last := r[len(r)-1]
+	var copied recent
+	for index, key := range last.keys {
+		if key == checksum {
+			row := last.rows.At(last.places[index])
+			copied.add(last.hashes[index], checksum, row.Key, row.Value)
+		}
+	}
+	return slices.Concat(r[:len(r)-1], copied)
+}
+
 // each visits, oldest first, the rows that begin with prefix, until visit returns false. They must all be of the key with this checksum.
 func (r recent) each(checksum uint32, prefix []byte, visit func(rowKey, value []byte) bool) {
 	for _, page := range r {
-		if !slices.Contains(page.keys, checksum) {
-			continue
-		}
-		for row := range page.rows.Changes() {
-			if bytes.HasPrefix(row.Key, prefix) && !visit(row.Key, row.Value) {
+		for index, key := range page.keys {
+			if key != checksum {
+				continue
+			}
+			if row := page.rows.At(page.places[index]); bytes.HasPrefix(row.Key, prefix) && !visit(row.Key, row.Value) {
 				return
 			}
 		}

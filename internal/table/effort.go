@@ -33,6 +33,9 @@ func (e *Effort) Add(r *Record) {
 	e.bytes += size
 }
 
+// AddRow counts a row that has been written outside any table.
+func (e *Effort) AddRow(bytes int) { e.bytes += rowEffort + bytes }
+
 // Spent reports whether the entry has done its share.
 func (e *Effort) Spent() bool { return e.bytes >= EntryEffort }
 
