@@ -13,27 +13,26 @@ It cannot simply be left out. It may return, with the only copy of a strong writ
 | Prove at the founding that nothing was lost | Impossible. The struck region and the two that rebooted are a quorum, and to the other four their deaths look just like a cut |
 | Publish only what two machines of another region have | Refuses strong requests that five machines serve today, and does nothing if a whole region reboots beside the struck one |
 | End the struck region's epoch where the others have it | Gives up its unsent causal writes after every such strike, though nearly always nothing was lost |
-| Settle its lost strong writes when it returns, before they can reach anyone (built) | Nothing waits, and only a write that was lost and may have been repeated is given up |
+| When it returns, annul each lost strong write that may have been repeated | Built, and taken out again: it [gave wrong answers](L18t-value-put-back.md) |
+| When it returns, keep it apart if it has such a write (built) | Nothing waits unless a write was really lost, and then only the struck region does |
 
 **Fix.** The other two regions *write off* one in which most of a shard's machines are struck, if its account is still awaited (`replica/writeoff.go`).
 
 - Each commits the write-off to its own log, and then lets no write pass to or from that region, in a stream or a copy. Each tells the strong log how much of that region's stream it has, and those two accounts stand in for the missing one.
 - The strong log lists the keys that take writes with ids, until the region is back.
 - The region that returns is *vetted*. It publishes nothing, and its leader compares what it may not have sent with the agreed state. A lost strong write on a key that is not listed comes back, and marks the key as before.
-  One on a listed key is *annulled*: the agreed state gets a cell that includes it, and reads as if it had not been (`cell/annul.go`). A count's tally is ended at the total that the log has, and an entry is retracted. A value was put back, until [L18t](L18t-value-put-back.md).
-- Writes pass again once both other regions show the annulments. The region that returned serves nothing from then until it shows them too, so no reader sees a write beside its repeat.
+  One on a listed key is *contested*, and the region stays apart until an operator empties it, or a later strong write has replaced that one.
 - A write-off is a number that only grows, and is in all four logs and in every report. The vetting is in the region's own log, so an older snapshot of that is vetted again.
 
-No causal or eventual write is given up, and no clock is compared.
+No clock is compared. If the strong log lost nothing, as when no disk was restored, the region is vetted at once, and all of its writes come back.
 
 **What stays.** A region that is not struck is waited for as before. That includes one which has lost power beside the struck one, until `trust-disks` lets it serve.
 A region that was copying the struck one's table, and has rows from beyond its stream, gives no account of that stream.
-
-This fix brought wrong answers of its own, which have since been mended: [L18s](L18s-list-of-keys-lost.md), and [L18t and A45 to A47](L18t-value-put-back.md).
+And [a second strike](A48-two-regions-struck.md) ends no wait while the first region stays apart.
 
 **Tests.** `TestAStrikeOfAWholeRegionLetsCheckoutsWithIDsGoOn` and `TestAStrikeAfterTheFoundingEndsTheWaitForAnAccount` show the bug. `TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated` loses writes of each kind, and brings the region back in nine ways
 while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.
 
 **Cost.** A region that was written off exchanges no writes and serves no strong request until it has been vetted, which needs the strong log. That takes a few commits, and a read of its unsent writes.
-If a write is annulled it also takes both other regions, and the shard then refuses everything in that region until it has caught up.
-The list of keys takes a row for each, for as long as the region is away. A batch and a publication have one more byte, and a report four. Both logs have new commands and headers, and a tally has a flag.
+With a contested write it stays so until it is emptied. That gives up its unsent causal writes too, in every shard, and any that it has taken since its return. Before this fix they came back, after up to 20 minutes of refusals elsewhere.
+The list of keys takes a row for each, for as long as the region is away. A batch and a publication have one more byte, and a report four. Both logs have new commands and headers.

@@ -5,9 +5,9 @@
 **How it shows.** `ap` was struck with lost strong writes, which were repeated. It returned while `eu` was dying, and `eu` was then struck after another founding.
 `us` refused strong writes with ids, and `ap` stayed apart, until `eu` was started. That breaks P38. Nothing was lost or wrong.
 
-**Cause.** The annulments must be shown in both other regions before `ap`'s writes may pass. Until they pass, `us` cannot reach `ap`'s account, and `ap` gives no word in `eu`'s place.
+**Cause.** `ap` has a contested write, so its stream may not pass. `us` therefore cannot reach `ap`'s account, and `ap` gives no word in `eu`'s place.
 
-**Why it is open.** A fix has not been tried. To vet `ap` without `eu`, `eu` would have to be kept from showing `ap`'s stream until it had the annulments, and it may also hold a lost write or a repeat that neither other region has.
-A mistake there is a double count, and this is a refusal that takes the loss of two regions in turn.
+**Why it is open.** A fix has not been tried. `us` would have to write off both regions on its own word, and each may hold a repeat of a write that the other has.
+A mistake there is a double count, and this is a refusal that takes a real loss and the deaths of two regions in turn.
 
 **Test.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting`, which is expected to fail.

@@ -16,24 +16,12 @@ value, also where the agreed state has seen none of them. For A46 and A47, a rec
 | --- | --- |
 | Keep the lost stamp out of the order of values | Merging would not be associative. A table that has merged the lost value has already dropped what that replaced |
 | Gather the weaker writes first, and put back the latest | A retraction bears an old stamp, and can be made at any time afterwards. The struck region's unsent writes would show before their past |
-| Never put a value back (built) | The region waits, in the few cases where its value can neither return nor be ignored |
+| Annul only increments and entries, and wait for a value's key to be written again | Built, and passed these cases. But it took four kinds of listing, offers from both other regions, and a new state of a count, and its author could name three more ways in which it might be wrong |
+| Annul nothing (built) | One rule, and no change to how cells merge |
 
-**Fix.** Each cell of a lost record is settled by itself (`agreed/writeoff.go`). Increments and entries are annulled as before, which hides no other write. A value or a deletion:
+**Fix.** A lost write that may have been repeated is never let out of its region, which stays apart until it is emptied ([A28](A28-struck-region-and-ids.md)).
 
-- is ignored if the agreed cell already has a later one;
-- comes back, and marks its key, if nothing can have repeated it. That is so if every write with an id to the key took effect, none of them wrote that cell, and the list is not [in doubt](L18s-list-of-keys-lost.md).
-  The stamps that show this are all the strong log's, whose clock never goes back between foundings;
-- is otherwise *contested*. The log's clock passes its stamp, and the vetting waits until a strong write has replaced it and both other regions show that.
+**Tests.** `TestALostValueFromAFastClockDoesNotUndoAWeakerWrite`, `TestAStruckRegionBringsBackNoFieldThatWasDeleted`, `TestALostEntryIsContestedThoughItComesWithARemoval` and `TestALostResetOfACountDoesNotFollowItsRefusedRepeat` show the four.
+The mutant is `write-off-contest`. The scripts of A28 that expected an annulment now expect the wait, and three that tested only annulments went with them.
 
-So a lost value takes effect once, or under a later write that a client really made.
-
-An annulment may be a tombstone, and must not be collected before the write that it annuls has come. It is stamped after that write whatever the wall clocks say,
-since the request to settle brings the struck region's hybrid clock with it (`TestAnAnnulmentIsNotCollectedBeforeItsWriteHasCome`).
-
-**Tests.** `TestALostValueFromAFastClockDoesNotUndoAWeakerWrite`, `TestAStruckRegionBringsBackNoFieldThatWasDeleted` and `TestALostEntryIsAnnulledThoughItComesWithARemoval` show the first three, and `TestALostResetOfACountDoesNotFollowItsRefusedRepeat` the last.
-`TestAStruckRegionBringsBackNoValueWhoseRepeatWasRefused` ends the wait by a write, and `TestAStruckRegionWithAContestedValueCanBeEmptied` takes the other way out. The mutants are `write-off-value`, `-field`, `-refused` and `-entry`.
-
-**Cost.** While a value is contested, the region exchanges no writes and serves no strong request in that shard, with no limit of time. `status` says so, and the leader's log names the keys.
-That takes a real loss, and then a write with an id to the key whose condition failed, a fast clock, or a second start in doubt. The other regions go on as they did while it was away.
-A region with a write to annul also stays apart for as long as either other region is away, even if that is struck in turn. The third would not have the annulment, and could return to show the write beside its repeat.
-No cell has the origin of a value put back any more.
+**Cost.** An operator must empty the region, which gives up all that only it has. That takes a real loss in the strong log, and a write with an id to the same key. These bugs were never in a release.

@@ -14,12 +14,11 @@ var needs = []struct {
 }{
 	{
 		status.NeedsVetting, "its strong writes have been checked against the strong log, which went on while the region was struck",
-		"It needs the shard's strong log to work. If that had lost one of them, it also needs the shard to serve in both other regions. It then goes on by itself.",
+		"It needs the shard's strong log to work. It then goes on by itself.",
 	},
 	{
-		status.NeedsRewrite, "some keys have been written again. The region has strong values for them which the strong log lost while it was struck, and which may have been repeated",
-		"The log of the shard's leader in that region names each key, and each field of a cart. Set or delete those at STRONG in another region, to the value that they have there if that is right. " +
-			"Or empty the region's disks, which gives up every write that only it has.",
+		status.NeedsEmptying, "the region's disks are emptied. They hold a strong write which the strong log lost while the region was struck, and which may have been repeated since",
+		"To let it back could count it twice. Stop all of the region's machines, set their data folders aside, and start them empty. That gives up every write that only the region has, as the strike did.",
 	},
 	{
 		status.NeedsAnswers, "both other regions have said what they hold, since its disks cannot prove that they have not gone back",

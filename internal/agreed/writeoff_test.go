@@ -6,7 +6,6 @@ import (
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus/recovery"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/wire"
 )
@@ -32,35 +31,25 @@ func setTo(value string) command.Command {
 	return command.Command{Operation: command.Set, Arguments: [][]byte{[]byte(value)}}
 }
 
-// bringBack settles a lost write, and returns what a region then reads that has both it and the agreed state.
-func (m *Machine) bringBack(lost cell.Cell) string {
+// contests reports whether the machine contests a lost write to the key.
+func (m *Machine) contests(lost cell.Cell) bool {
 	var w wire.Writer
 	cell.Delta{Key: []byte("k"), Parts: []cell.Part{{Cell: lost}}}.Encode(&w)
-	m.Apply(Settle(struck, 0, w.Bytes))
-	return string(lost.Merge(m.Record([]byte("k")).Cell("")).Value())
+	m.Apply(Settle(w.Bytes))
+	return m.Outcome().Contested
 }
 
-var byFastClock = cell.Author{Origin: cell.Strong, Stamp: 1 << 40}
+var byFastClock = cell.Cell{}.Set(cell.Author{Origin: cell.Strong, Stamp: 1 << 40}, []byte("repeated"))
 
 func TestALostValueFromAFastClockDoesNotWinOverWhatFollowedItsRepeat(t *testing.T) {
-	m, lost := withRegionWrittenOff(t), cell.Cell{}.Set(byFastClock, []byte("repeated"))
+	m := withRegionWrittenOff(t)
 	m.writeKey("id", setTo("repeated"))
 	m.writeKey("", setTo("later"))
-	if m.bringBack(lost); len(m.Outcome().Contests) != 1 {
-		t.Errorf("the contests are %q", m.Outcome().Contests)
+	if !m.contests(byFastClock) {
+		t.Error("the value may come back")
 	}
-	m.writeKey("", setTo("last"))
-	if got := m.bringBack(lost); got != "last" || len(m.Outcome().Contests) != 0 {
-		t.Errorf("after another write, the key has %q, and the contests are %q", got, m.Outcome().Contests)
-	}
-}
-
-// The SET has reset an increment, which nothing can undo. Without its value the count would be one that nobody had made.
-func TestALostWriteIsNotAnnulledInPart(t *testing.T) {
-	m := withRegionWrittenOff(t)
-	m.writeKey("id", command.Command{Operation: command.Increment, Number: 3})
-	if got := m.bringBack(m.Record([]byte("k")).Cell("").Set(byFastClock, []byte("50"))); got != "50" || len(m.Outcome().Contests) != 0 {
-		t.Errorf("the key has %q", got)
+	if m = withRegionWrittenOff(t); m.contests(byFastClock) {
+		t.Error("it is contested though its key has taken no write with an id")
 	}
 }
 
@@ -78,10 +67,8 @@ func TestARegionThatIsWrittenOffOffersNothingUntilItHasBeenVetted(t *testing.T) 
 	}
 }
 
-// Its repeat may have been lost with the list, and then overwritten by a weaker write, which leaves no trace to offer.
+// Its repeat may have been lost with the list, and survive in a table.
 func TestALostValueIsContestedOnceTheListMayHaveBeenLost(t *testing.T) {
-	var lost wire.Writer
-	cell.Delta{Key: []byte("k"), Parts: []cell.Part{{Cell: cell.Cell{}.Set(byFastClock, []byte("v"))}}}.Encode(&lost)
 	for name, foundAgain := range map[string]func() *Machine{
 		"the log has kept the write-off": func() *Machine {
 			m := withRegionWrittenOff(t)
@@ -95,15 +82,8 @@ func TestALostValueIsContestedOnceTheListMayHaveBeenLost(t *testing.T) {
 			return m
 		},
 	} {
-		m := foundAgain()
-		if m.Apply(Settle(struck, 7, lost.Bytes)); !m.Outcome().WantsOffers || !m.WantsOffer([]byte("k")) {
-			t.Errorf("%s: offers from before the founding were enough", name)
-		}
-		if m.Apply(Swept(0, 7, 1, m.JournalEnd(), hlc.Vector{}, hlc.Vector{})); m.SweptBy(0) != 0 {
-			t.Errorf("%s: a sweep from before the founding was enough", name)
-		}
-		if m.Apply(Settle(struck, 9, lost.Bytes)); len(m.Outcome().Contests) != 1 {
-			t.Errorf("%s: the contests are %q", name, m.Outcome().Contests)
+		if !foundAgain().contests(byFastClock) {
+			t.Errorf("%s: the value may come back", name)
 		}
 	}
 }

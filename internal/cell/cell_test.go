@@ -22,9 +22,7 @@ func equal(a, b cell.Cell) bool { return bytes.Equal(encoded(a), encoded(b)) }
 
 // history returns the writes and states of four origins that sometimes hear of each other.
 // Their clocks are close, so timestamps often tie.
-func history(random *rand.Rand) []cell.Cell { return historyWith(random, false) }
-
-func historyWith(random *rand.Rand, annuls bool) []cell.Cell {
+func history(random *rand.Rand) []cell.Cell {
 	cells := []cell.Cell{{}}
 	var copies [cell.Strong + 1]cell.Cell
 	var authors [cell.Strong + 1]cell.Author
@@ -39,9 +37,6 @@ func historyWith(random *rand.Rand, annuls bool) []cell.Cell {
 			own.Set(*by, fmt.Append(nil, step)), own.Delete(*by), own.Retract(),
 			own.Add(*by, random.Int64N(20)-10), cells[random.IntN(len(cells))],
 		}
-		if annuls {
-			choices = append(choices, cells[random.IntN(len(cells))].AnnulIncrements(own))
-		}
 		write := choices[random.IntN(len(choices))]
 		copies[origin] = own.Merge(write)
 		cells = append(cells, write, copies[origin])
@@ -51,14 +46,10 @@ func historyWith(random *rand.Rand, annuls bool) []cell.Cell {
 
 func fingerprint(c cell.Cell) keyed.Digest { return c.Fingerprint(&keyed.Key{1}, "f") }
 
-func TestCellsFormALattice(t *testing.T) { checkLattice(t, false) }
-
-func TestCellsWithAnnulledIncrementsFormALattice(t *testing.T) { checkLattice(t, true) }
-
-func checkLattice(t *testing.T, annuls bool) {
+func TestCellsFormALattice(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		cells := historyWith(random, annuls)
+		cells := history(random)
 		for range 200 {
 			a, b, c := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
 			before, merged := encoded(a), a.Merge(b)

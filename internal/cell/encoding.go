@@ -9,16 +9,6 @@ import (
 	"github.com/quayside/tidemark/internal/wire"
 )
 
-// endedBit is set in the origin of a tally that has ended, as that is written.
-const endedBit Origin = 1 << 7
-
-func (t tally) flaggedOrigin() Origin {
-	if t.ended {
-		return t.origin | endedBit
-	}
-	return t.origin
-}
-
 // Encode writes the cell.
 func (c Cell) Encode(w *wire.Writer) {
 	w.Uint(uint64(c.stamp))
@@ -27,7 +17,7 @@ func (c Cell) Encode(w *wire.Writer) {
 	w.Count(len(c.tallies))
 	for _, t := range c.tallies {
 		w.Stamp(t.born)
-		w.Byte(byte(t.flaggedOrigin()))
+		w.Byte(byte(t.origin))
 		for _, s := range [...]sum{t.total, t.reset} {
 			w.Uint(uint64(s.stamp))
 			w.Int(s.amount)
@@ -47,9 +37,8 @@ func DecodeIn(room *Room, r *wire.Reader) Cell {
 		c.tallies = room.takeTallies(min(count, 16))
 	}
 	for ; count > 0 && r.More(); count-- {
-		born, flagged := r.Stamp(), Origin(r.Byte())
 		c.tallies = append(c.tallies, tally{
-			born: born, origin: flagged &^ endedBit, ended: flagged&endedBit != 0,
+			born: r.Stamp(), origin: Origin(r.Byte()),
 			total: sum{r.ShortStamp(), r.Int()}, reset: sum{r.ShortStamp(), r.Int()},
 		})
 	}
@@ -74,7 +63,7 @@ func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {
 	// The count says where the name begins, so that no name can pass for a tally.
 	input = binary.AppendUvarint(input, uint64(len(c.tallies)))
 	for _, t := range c.tallies {
-		input = appendVersion(input, t.born, t.flaggedOrigin())
+		input = appendVersion(input, t.born, t.origin)
 		input = binary.LittleEndian.AppendUint64(input, uint64(t.total.stamp))
 		input = binary.LittleEndian.AppendUint64(input, uint64(t.reset.stamp))
 	}

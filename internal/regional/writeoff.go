@@ -58,20 +58,11 @@ func (m *Machine) admitsPublication(writtenOff uint64) bool {
 	return m.writtenOff[m.region] <= m.vetted && m.vetted <= writtenOff
 }
 
-// Vet encodes the command that ends a vetting. The machine serves nothing until it shows a past, which has the annulments.
-// They come in the streams behind the repeats, which must not be seen beside the writes that they repeat.
-func Vet(number uint64, annulments hlc.Vector) []byte {
+// Vet encodes the command that ends a vetting.
+func Vet(number uint64) []byte {
 	w := wire.Writer{Bytes: []byte{vetCommand}}
 	w.Uint(number)
-	w.Vector(annulments)
 	return w.Bytes
-}
-
-func (m *Machine) applyVet(number uint64, annulments hlc.Vector) {
-	m.vetted, m.awaited = max(m.vetted, number), m.awaited.Join(annulments.Without(m.region))
-	if !m.Serving() {
-		m.Withdraw()
-	}
 }
 
 // HasOnlyStreamed reports whether the table has none of an origin's writes, nor is about to get any, that its stream has not brought.

@@ -33,7 +33,7 @@ func TestARegionThatWasWrittenOffPublishesOnlyFromAStateThatKnowsOfThat(t *testi
 	if m.Apply(WriteOff(WriteOffs{ap: 7})); publishes(0) || publishes(7) {
 		t.Error("it published before it had been vetted")
 	}
-	m.Apply(Vet(7, hlc.Vector{}))
+	m.Apply(Vet(7))
 	if m = m.restarted(t); publishes(0) || !publishes(7) {
 		t.Error("once vetted, it must publish from the present state, and from no other")
 	}

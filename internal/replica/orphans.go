@@ -31,14 +31,11 @@ func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Re
 	if founding, _ := r.agreed.Accounts(); founding == 0 || len(request.Once) == 0 || !request.Operation.Writes() {
 		return false
 	}
-	return len(r.unaccounted()) > 0 || r.mayHideLostWrite(request.Key, theirs, r.accounted())
-}
-
-// mayHideLostWrite looks at the other regions' streams, each up to a time.
-func (r *Replica) mayHideLostWrite(key []byte, theirs *table.Record, through hlc.Vector) bool {
 	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }
 	others := r.region.Others()
-	return slices.ContainsFunc(others[:], func(origin hlc.Region) bool { return r.regional.MayHide(origin, through[origin], key, isLost) })
+	return len(r.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
+		return r.regional.MayHide(origin, r.accounted()[origin], request.Key, isLost)
+	})
 }
 
 // unsearched returns the regions that have sent all that they accounted for, but of whose writes

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/agreed"
-	"github.com/quayside/tidemark/internal/call"
 	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/consensus"
@@ -27,8 +25,8 @@ import (
 //
 //  4. It commits the write-off too, after which it publishes nothing.
 //  5. Its leader reads the writes that it may not have sent, and has the strong log settle any strong one that was lost.
-//     That comes back and marks the key, or is annulled, or is contested until the key is written again (see agreed/writeoff.go).
-//  6. Once both other regions show the annulments, it commits that it has been vetted. Writes then pass again.
+//     That marks its key, unless the key is listed. It is then contested, and the region stays apart (see agreed/writeoff.go).
+//  6. If none is contested, it commits that it has been vetted. Writes then pass again.
 //
 // Its weaker writes all come back. If the log lost nothing, as when no disk was restored, step 5 finds nothing.
 // The word of step 6 is in the region's own log, so any disks from before it are vetted again.
@@ -41,23 +39,18 @@ type vetting struct {
 	// It holds for one term, one write-off, and while the strong log cannot have lost what was settled.
 	term, number, doubtedIn uint64
 	checked, through        hlc.Timestamp
-	// asked is how far in the stream the other regions have been asked to offer their keys, which they do by sweeping the journal up to askedAt.
-	asked, askedAt hlc.Timestamp
-	// journalEnd is that of the agreed state with which the last round was compared.
-	journalEnd hlc.Timestamp
-	// contests counts those of this pass. If there are any, another pass begins from contestedFrom, though not before resumeAt.
-	contests      int
-	contestedFrom hlc.Timestamp
-	resumeAt      time.Duration
-	// passes counts those that have ended so.
-	passes int
+	// contested means that the next round has a contested write. It is tried again at retryAt, since a later write may have replaced that one.
+	contested bool
+	retryAt   time.Duration
 }
 
-const (
-	contestPause = 2 * time.Second
-	// The node's log names the first mostLoggedContests of one pass in loggedPasses.
-	mostLoggedContests, loggedPasses = 100, 30
-)
+const contestPause = 2 * time.Second
+
+// holdsContested reports whether this leader's vetting has stopped at a lost write that may have been repeated.
+func (r *Replica) holdsContested() bool {
+	v := &r.vetting
+	return v.contested && r.unvetted() && r.regionalLog.Leads() && v.term == r.regionalLog.Term()
+}
 
 // unvetted reports whether the region's copy must be kept apart from the agreed state.
 func (r *Replica) unvetted() bool {
@@ -139,15 +132,11 @@ func (r *Replica) vet() {
 		r.writeOffStep(r.strongLog, agreed.WriteOff(numbers), func() {
 			*v = vetting{term: term, number: numbers[r.region], doubtedIn: r.agreed.DoubtedIn(), through: r.regional.LastWrite(r.region)}
 		})
-	case r.Clock.Elapsed() < v.resumeAt || !r.othersHaveSwept(v.askedAt):
+	case r.Clock.Elapsed() < v.retryAt:
 	case v.checked < v.through:
 		r.settleLostWrites()
-	case v.contests > 0:
-		v.checked, v.contests, v.resumeAt, v.passes = v.contestedFrom, 0, r.Clock.Elapsed()+contestPause, v.passes+1
 	default:
-		if annulments, shown := r.annulmentsShown(); shown {
-			r.writeOffStep(r.regionalLog, regional.Vet(v.number, annulments), nil)
-		}
+		r.writeOffStep(r.regionalLog, regional.Vet(v.number), nil)
 	}
 }
 
@@ -173,100 +162,21 @@ func (r *Replica) settleLostWrites() {
 		}
 		return stamp < v.through
 	})
-	if v.journalEnd = r.agreed.JournalEnd(); whole {
+	if whole {
 		reached = v.through
 	}
 	if len(lost.Bytes) == 0 {
-		v.checked = reached
+		v.checked, v.contested = reached, false
 		return
 	}
 	r.Counters["rounds of lost writes settled"]++
-	offeredIn := uint64(0)
-	if reached <= v.asked {
-		offeredIn = v.doubtedIn
-	}
-	r.writeOffStep(r.strongLog, agreed.Settle(r.region, offeredIn, lost.Bytes), func() {
+	r.writeOffStep(r.strongLog, agreed.Settle(lost.Bytes), func() {
 		switch outcome := r.agreed.Outcome(); {
 		case outcome.Deferred:
-		case outcome.WantsOffers:
-			v.asked, v.askedAt = reached, r.agreed.JournalEnd()
+		case outcome.Contested:
+			v.contested, v.retryAt = true, r.Clock.Elapsed()+contestPause
 		default:
-			r.noteContests(outcome.Contests)
-			v.checked, v.journalEnd = reached, r.agreed.JournalEnd()
+			v.checked, v.contested = reached, false
 		}
 	})
-}
-
-// noteContests names the keys in the node's log, and not in its status, which users who may not read them can ask for.
-func (r *Replica) noteContests(contests []agreed.Contest) {
-	v := &r.vetting
-	if v.contests == 0 {
-		v.contestedFrom = v.checked
-	}
-	for _, contest := range contests {
-		if v.contests++; v.contests > mostLoggedContests || v.passes%loggedPasses != 0 {
-			continue
-		}
-		where := []any{"shard", r.shard, "key", string(contest.Key)}
-		if field, isField := strings.CutPrefix(contest.Cell, table.Fields); isField {
-			where = append(where, "field", field)
-		}
-		r.Logger.Warn("this region holds a strong value that the strong log lost, and that may have been repeated; set or delete it at STRONG in another region", where...)
-	}
-}
-
-// awaitsRewrite reports whether this leader's vetting has found a contested value, and has not ended since.
-func (r *Replica) awaitsRewrite() bool {
-	v := &r.vetting
-	return r.unvetted() && r.regionalLog.Leads() && v.term == r.regionalLog.Term() && v.passes > 0
-}
-
-// annulmentsShown reports whether both other regions have swept the annulments of this region's lost writes, and
-// the writes that have replaced contested ones. It gives a past that has them.
-func (r *Replica) annulmentsShown() (past hlc.Vector, shown bool) {
-	annulledAt := r.agreed.AnnulledAt(r.region)
-	if annulledAt == 0 {
-		return hlc.Vector{}, true
-	}
-	return r.agreed.SweptPast(), r.othersHaveSwept(max(annulledAt, r.vetting.journalEnd))
-}
-
-func (r *Replica) othersHaveSwept(point hlc.Timestamp) bool {
-	others := r.region.Others()
-	return point <= min(r.agreed.SweptBy(others[0]), r.agreed.SweptBy(others[1]))
-}
-
-// offerWanted makes a strong read of each key in a round of the sweep that another region's vetting has asked for. The agreed
-// state then has every strong write to it that this region has, so it fails while the region hides one that the log has lost.
-func (r *Replica) offerWanted(keys [][]byte, finished func(ok bool)) {
-	remaining, ok := 1, true
-	done := func(offered bool) {
-		ok = ok && offered
-		if remaining--; remaining == 0 {
-			finished(ok)
-		}
-	}
-	for _, key := range keys {
-		if !r.agreed.WantsOffer(key) {
-			continue
-		}
-		remaining++
-		request := &command.Request{Level: command.Strong, Timeout: housekeepingPatience, Command: command.Command{Operation: command.Exists, Key: key}}
-		c := &Call{Call: call.Call{Request: request, Deadline: r.housekeepingDeadline()}, BeganAt: r.Clock.Elapsed(), Reroute: (*Call).Fail}
-		c.Done = func(response command.Response) { done(response.Error == nil) }
-		if r.mustWitness() || r.regional.Copying() || r.mayHideLostWrite(key, r.agreed.Record(key), r.lastWrites()) || !r.serveStrong(c) {
-			done(false)
-		}
-	}
-	done(true)
-}
-
-// lastWrites returns how far the streams here go of the regions that await their vetting. They go no further until that is over.
-func (r *Replica) lastWrites() (through hlc.Vector) {
-	for _, origin := range r.region.Others() {
-		if r.agreed.AwaitsVetting(origin) {
-			through[origin] = r.regional.LastWrite(origin)
-		}
-	}
-	return through
 }

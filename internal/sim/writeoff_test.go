@@ -65,6 +65,24 @@ func (s scene) neverShows(event func(), wrong map[string]string) {
 	})
 }
 
+// awaitContest returns once ap says that it has a lost write which may have been repeated.
+func (s scene) awaitContest() {
+	says := func(m *world.Machine) bool {
+		return m.Up() && slices.ContainsFunc(m.Status().Replicas, func(r status.Replica) bool { return r.Awaits == status.NeedsEmptying })
+	}
+	s.expect(s.Until(time.Minute, func() bool { return slices.ContainsFunc(s.in(ap), says) }), "ap does not say that it must be emptied")
+}
+
+// staysApartUntilEmptied brings ap back with such a write, and in a while does what its status asks.
+func (s scene) staysApartUntilEmptied(comeBack func(), wrong map[string]string) {
+	s.neverShows(func() {
+		comeBack()
+		s.awaitContest()
+		s.Sleep(10 * time.Second)
+		s.restartOn(ap, emptyDisks)
+	}, wrong)
+}
+
 // waysBack each bring a struck ap back from beyond a cut, with all that it had.
 var waysBack = map[string]func(s scene, heal func()){
 	"it was only cut off": func(_ scene, heal func()) { heal() },
@@ -131,28 +149,45 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 					s.visit(region).gets(strong, "ONCE a HINCRBY cart hats 1", "1")
 					s.visit(region).ask(strong, "ONCE a XADD thread * text hello")
 				}
-				heal := s.loseWithAP(true, func() {
-					lost(ap)
-					s.visit(ap).gets(strong, "ONCE a INCR unrepeated", "1")
-					s.Sleep(100 * time.Millisecond)
-					s.visit(ap).gets(causal, "INCRBY new 100", "101")
-					s.visit(ap).gets(causal, "SET reset 50", "OK")
-					s.visit(ap).gets(causal, "HSET cart scarves 2", "1")
-				})
+				heal := s.loseWithAP(true, func() { lost(ap) })
 				s.visit(us).gets(strong, "GET old", "10")
 				lost(eu)
-				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET old": "12", "XLEN thread": "2"})
+				s.staysApartUntilEmptied(func() { comeBack(s, heal) }, map[string]string{"GET old": "12", "XLEN thread": "2"})
 				s.settlesOn("GET old", "11")
-				s.settlesOn("GET new", "101")
-				s.settlesOn("GET reset", "51")
+				s.settlesOn("GET new", "1")
+				s.settlesOn("GET reset", "11")
 				s.settlesOn("HGET cart hats", "1")
-				s.settlesOn("HGET cart scarves", "2")
 				s.settlesOn("XLEN thread", "1")
-				s.settlesOn("GET unrepeated", "1")
 				s.visit(ap).gets(strong, "ONCE b INCR old", "12")
 			})
 		})
 	}
+}
+
+// Only other keys have taken writes with ids meanwhile.
+func TestAStruckRegionBringsBackALostWriteThatNothingCanHaveRepeated(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() {
+			s.visit(ap).gets(strong, "ONCE a INCR n", "1")
+			s.Sleep(100 * time.Millisecond)
+			s.visit(ap).gets(causal, "INCRBY n 100", "101")
+		})
+		s.visit(us).gets(strong, "ONCE a INCR other", "1")
+		s.neverShows(heal, nil)
+		s.settlesOn("GET n", "101")
+	})
+}
+
+// The strong log has forgotten its list of keys by the time that the disks with the write are put back.
+func TestAStruckRegionThatWasEmptiedBringsBackNothingOnItsOldDisks(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE a INCR n", "1") })
+		s.visit(us).gets(strong, "ONCE a INCR n", "1")
+		old := backUp(s.in(ap))
+		s.staysApartUntilEmptied(heal, map[string]string{"GET n": "2"})
+		s.neverShows(func() { s.restartOn(ap, old) }, map[string]string{"GET n": "2"})
+		s.settlesOn("GET n", "1")
+	})
 }
 
 // No disk had gone back, so the founding was in doubt and yet lost nothing.
@@ -193,20 +228,17 @@ func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack(t *testing.
 	})
 }
 
-// Its stream and its table stay apart from the others' for as long as it cannot reach the strong log.
+// Its stream and its table stay apart from the others', and each side serves what it can.
 func TestStatusSaysThatAStruckRegionAwaitsItsVetting(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
-		s.cutPower(s.in(eu)[1:]...) // so that eu cannot sweep the annulment
 		heal()
-		s.Sleep(10 * time.Second)
-		s.expectStatus(ap, "says that it awaits its vetting", func(r status.Replica) bool { return r.Awaits == status.NeedsVetting })
+		s.awaitContest()
 		s.visit(ap).gets(causal, "GET n", "1")
 		s.visit(ap).gets(strong, "GET n", "NOQUORUM")
 		s.visit(us).gets(strong, "ONCE other INCR n", "2")
-		s.switchOnLater(s.in(eu)[1:]...)
-		s.awaitHealthy("stuck: a node does not become ready")
+		s.staysApartUntilEmptied(func() {}, map[string]string{"GET n": "3"})
 		s.settlesOn("GET n", "2")
 	})
 }
@@ -277,22 +309,6 @@ func TestAStruckRegionWhoseDisksAreSpentIsVetted(t *testing.T) {
 	})
 }
 
-// The repeat is at the head of the backlog that ap must take in, and the annulment at its end.
-func TestAStruckRegionShowsNoRepeatBeforeTheAnnulment(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) {
-		fullSize(shape)
-		shape.Limits.ChunkBytes = 200
-	}, func(s scene) {
-		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
-		s.visit(us).gets(strong, "ONCE id INCR n", "1")
-		s.Sleep(2 * time.Second)
-		s.fillShard(us, 0, "a", 500)
-		s.fillShard(eu, 0, "b", 500)
-		s.neverShows(heal, map[string]string{"GET n": "2"})
-		s.settlesOn("GET n", "1")
-	})
-}
-
 // loseAgain has the strong log lose some writes while ap is still away, and the list of keys with them. One machine has their publications
 // without their entries, and the other five go back.
 func (s scene) loseAgain(write func(at *world.Machine)) {
@@ -333,26 +349,14 @@ func TestAStruckRegionBringsBackNoWriteWhoseRepeatTheStrongLogHasLostToo(t *test
 					s.visitAt(at).gets(strong, "ONCE a INCR n", "1")
 					s.visitAt(at).ask(strong, "ONCE a XADD thread * text hello")
 				}
-				heal := s.loseWithAP(true, func() {
-					write(s.in(ap)[0])
-					s.visit(ap).gets(strong, "ONCE a INCR unrepeated", "1")
-				})
+				heal := s.loseWithAP(true, func() { write(s.in(ap)[0]) })
 				s.loseAgain(write)
-				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET n": "2", "XLEN thread": "2"})
+				s.staysApartUntilEmptied(func() { comeBack(s, heal) }, map[string]string{"GET n": "2", "XLEN thread": "2"})
 				s.settlesOn("GET n", "1")
 				s.settlesOn("XLEN thread", "1")
-				s.settlesOn("GET unrepeated", "1")
 			})
 		})
 	}
-}
-
-// awaitContest returns once ap says that it has a lost value which it can neither bring back nor annul.
-func (s scene) awaitContest() {
-	says := func(m *world.Machine) bool {
-		return m.Up() && slices.ContainsFunc(m.Status().Replicas, func(r status.Replica) bool { return r.Awaits == status.NeedsRewrite })
-	}
-	s.expect(s.Until(time.Minute, func() bool { return slices.ContainsFunc(s.in(ap), says) }), "ap does not wait for a key to be written again")
 }
 
 // The lost SET is stamped an hour ahead. Its repeat is overwritten by a weaker write, which no strong request has seen.
@@ -372,9 +376,7 @@ func TestALostValueFromAFastClockDoesNotUndoAWeakerWrite(t *testing.T) {
 		heal()
 		s.Sleep(20 * time.Second)
 		shopper.gets(causal, "GET k", "second")
-		s.awaitContest()
-		shopper.gets(strong, "SET k second IFEQ second", "OK")
-		s.awaitHealthy("stuck: a node does not become ready")
+		s.staysApartUntilEmptied(func() {}, nil)
 		s.settlesOn("GET k", "second")
 	})
 }
@@ -399,15 +401,15 @@ func TestAStruckRegionBringsBackNoFieldThatWasDeleted(t *testing.T) {
 		}
 		shopper.gets(causal, "DEL a", "1")
 		shopper.gets(causal, "DEL b", "1")
-		s.neverShows(heal, nil)
+		s.staysApartUntilEmptied(heal, nil)
 		s.settlesOn("HGET a hat", "nil")
-		s.settlesOn("HGET b hat", "new")
-		s.settlesOn("HGET c hat", "nil")
+		s.settlesOn("HGET b hat", "nil")
+		s.settlesOn("HGET c hat", "old") // both of its writes were only in ap
 	})
 }
 
 // The DEL and the XADD share a publication.
-func TestALostEntryIsAnnulledThoughItComesWithARemoval(t *testing.T) {
+func TestALostEntryIsContestedThoughItComesWithARemoval(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).ask(strong, "XADD thread * text old")
 		heal := s.loseWithAP(true, func() {
@@ -417,8 +419,8 @@ func TestALostEntryIsAnnulledThoughItComesWithARemoval(t *testing.T) {
 			s.visitAt(leader).gets(strong, "XLEN thread", "1")
 		})
 		s.visit(us).ask(strong, "ONCE a XADD thread * text hello")
-		s.neverShows(heal, nil)
-		s.settlesOn("XLEN thread", "1")
+		s.staysApartUntilEmptied(heal, map[string]string{"XLEN thread": "3"})
+		s.settlesOn("XLEN thread", "2") // the old entry and the repeat
 	})
 }
 
@@ -483,29 +485,7 @@ func TestALostResetOfACountDoesNotFollowItsRefusedRepeat(t *testing.T) {
 	})
 }
 
-// An annulment may be a tombstone. The write that it annuls is an hour further on in ap's stream, behind a backlog.
-func TestAnAnnulmentIsNotCollectedBeforeItsWriteHasCome(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) {
-		fullSize(shape)
-		shape.Limits.ChunkBytes, shape.Limits.TombstoneGrace = 50, 0
-	}, func(s scene) {
-		heal := s.loseWithAP(true, func() {
-			s.fillShard(ap, 0, "a", 10)
-			cutOff := func(m *world.Machine) bool { return s.Network.IsCut(s.in(ap)[0], m) }
-			mend := s.runAhead(slices.DeleteFunc(slices.Clone(s.Machines), cutOff)...)
-			s.Sleep(5 * time.Second)
-			s.fillShard(ap, 0, "b", 1500)
-			s.visit(ap).gets(strong, "ONCE id INCR n", "1")
-			mend()
-		})
-		s.visit(us).gets(strong, "ONCE id INCR n", "1")
-		s.visit(us).gets(strong, "DEL n", "1")
-		s.neverShows(heal, nil)
-		s.settlesOn("GET n", "nil")
-	})
-}
-
-// ap's annulment waits for eu's sweep, and eu's write-off for ap's word.
+// ap stays apart, and so can neither send its account to us nor give one for eu.
 func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 	known.Bug(t, "A48", `ONCE other INCR n gave "NOQUORUM"`)
 	stageWith(t, 1, fullSize, func(s scene) {
@@ -524,5 +504,6 @@ func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 		s.visit(us).gets(strong, "GET n", "1")
 		s.visit(us).gets(strong, "ONCE other INCR n", "2")
 		s.switchOnLater(s.in(eu)...)
+		s.restartOn(ap, emptyDisks)
 	})
 }
