@@ -1,4 +1,4 @@
-# L1n: A shard map that had been given up has removed the machines with the data (mended for a few disks, open for most)
+# L1n: A shard map that had been given up has removed the machines with the data (mended for one disk, open for more)
 
 **Found by** the developer who mended [L1m](L1m-map-given-up.md), by reading. A tester of the first attempt found three more cases.
 
@@ -13,7 +13,7 @@ So for such a map it does matter which one wins, and one disk's word decided tha
 
 1. A later map *abandons* a machine if it has taken a shard from it and removed it, or calls it dead, and has taken that shard from most of its holders in some region. The peer that offers the map counts among those.
    Only then can a census miss a quorum. A node takes such a map, whether it is running, starting or empty, only if it is *backed*:
-   - most machines of the node's own region have it now, or most of each other region, and it does not lack a recovery that the node's own map lists; or
+   - it does not lack a recovery that the node's own map lists, and enough machines have it now. That is two, [unless it abandons machines of the node's own region](A50-region-refused-the-present-map.md), and then most of that region or most of each other; or
    - the first shard's strong log has agreed on it since the sender started, and most of that log's members run with it; or
    - an operator has struck the machines.
 
@@ -33,6 +33,7 @@ So for such a map it does matter which one wins, and one disk's word decided tha
 | Count the disks that have the map (built) | Needs no leader, no clock and nothing new on disk |
 
 **What is left, and why no rule can mend it.** If most machines of a region return with the map, or are empty and hear only from one that did, the rest of that region takes it. If most of two regions do, everyone does.
+Two disks are enough for a region whose own machines the map leaves in place.
 All that such a node hears is then as if it alone had been put on an old snapshot, or had been away, before a power cut. If all of a shard's successors return, they hear only each other, and every input is as after a power cut just after the removal.
 To tell these apart takes hearing removed machines, or an operator at every such power cut.
 
@@ -40,13 +41,13 @@ A map that has only drained the machines is still believed from one disk, and th
 Asking for backing for every map that moves most of a shard would close this, and is left to try. It would have an operator end each such return, which today mends itself (`TestAMapThatReturnsAtOnceTakesTheDataAlong`).
 
 **Tests.** Those of `internal/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
-The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` shows what is left, and is expected to fail.
+The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` and `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing` show what is left, and are expected to fail.
 
 **Cost.**
 
 - While the returning disk runs and the first shard has no leader, logs that need a bootstrap wait until it is emptied.
-- A machine that has missed such moves cannot take the map while most of its own region is away or has missed them too, another region is as well, and the first shard's strong log is out of its reach. It counts as absent meanwhile, and `status` says why.
-  So if most disks of two regions go back to before such moves, and the removed machines are gone for good, the cluster waits for a strike.
+- A machine that has missed such moves in its own region cannot take the map while most of its own region is away or has missed them too, another region is as well, and the first shard's strong log is out of its reach. It counts as absent meanwhile, and `status` says why.
+  So if most disks of two regions go back to before such moves in both, and the removed machines are gone for good, the cluster waits for a strike.
 - Such a machine asks every other at its start, which takes up to a second more.
 - A removed machine that can reach only one member goes on answering as if it were cut off.
 - The message that carries a map has one more byte.

@@ -135,3 +135,27 @@ func TestARefusedMapIsTheFirstProblem(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestEmptyingTheHolderOfARefusedMapIsAdvisedOnlyIfEveryRegionHasGoneBack(t *testing.T) {
+	// Each letter is a machine, three to a region: it has the later map, has the earlier one and refuses that, or is down.
+	for machines, want := range map[string]bool{"LLL---eee": false, "LLLeeeeee": false, "L--eeeeee": false, "Lee---eee": false, "Leeeeeee-": true} {
+		var answers []Answer
+		for index, state := range machines {
+			region := []string{"us", "eu", "ap"}[index/3]
+			answer := Answer{Member: Member{Name: region + "-" + "123"[index%3:][:1], Region: region}}
+			switch state {
+			case 'L':
+				answer.Report = &Report{Node: status.Node{Name: answer.Name, MapVersion: 9}}
+			case 'e':
+				answer.Report = &Report{Node: status.Node{Name: answer.Name, MapVersion: 2, UnbackedFrom: "us-1", Abandoned: []string{"ap-3"}}}
+			}
+			answers = append(answers, answer)
+		}
+		problems := Summarize(answers).Problems
+		advises := func(problem Problem) bool { return strings.Contains(problem.Remedy, "start it empty") }
+		refusal := slices.IndexFunc(problems, func(problem Problem) bool { return strings.Contains(problem.What, "is refused by") })
+		if advises(problems[refusal]) != want {
+			t.Errorf("for %s the advice is %q", machines, problems[refusal].Remedy)
+		}
+	}
+}

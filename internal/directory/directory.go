@@ -11,7 +11,7 @@
 // Nor can a map that is wrong. If disks have gone back to snapshots, the maps made since are given up, and yet one may return on a
 // disk and have the higher number. A map only says where shards should be: the logs say when a copy may go (consensus.Leftover).
 // Such a map would still stop shards while they move, so it is held back for a while, in which the leader numbers its own past it.
-// One that would keep the logs from finding their copies is not taken at all, unless it has more behind it than a few disks (backing.go).
+// One that would keep the logs from finding their copies is not taken at all, unless it has enough disks behind it (backing.go).
 package directory
 
 import (
@@ -74,7 +74,7 @@ type Directory struct {
 	askedAt, reportedAt time.Duration
 	planner             planner
 	rival               rival
-	// commonIn has, for each region, the version of the map that a peer there last said most of its machines have.
+	// commonIn has, for each region, the version of the map that a peer last said most of its machines have.
 	commonIn [hlc.Regions]uint64
 }
 
@@ -160,9 +160,9 @@ func (d *Directory) Receive(from topology.NodeID, body []byte) error {
 	r := wire.NewReader(body)
 	switch r.Byte() {
 	case askMessage:
-		d.send(from, mapMessage, append([]byte{byte(d.ownBacking())}, d.layout.Encode()...))
+		d.send(from, mapMessage, append([]byte{d.ownBacking().encode()}, d.layout.Encode()...))
 	case mapMessage:
-		if said, encoded := backing(r.Byte()), r.Rest(); !d.holdsBack(from, topology.Decode(encoded), said) {
+		if said, encoded := decodeBacking(r.Byte()), r.Rest(); !d.holdsBack(from, topology.Decode(encoded), said) {
 			d.adopt(decode(encoded, d.layout))
 		}
 	case reportMessage:
@@ -192,6 +192,9 @@ func (d *Directory) holdsBack(from topology.NodeID, theirs *topology.Map, said b
 	}
 	r.version, r.seenAt = max(r.version, theirs.Version), now
 	r.holder, r.alien, r.abandoned = from, !sameMachines(theirs, d.layout), abandoned
+	if len(abandoned) > 0 && !r.alien && theirs.SameHoldersIn(d.home(), d.layout) {
+		d.RefusedMap = theirs.Version
+	}
 	return now-r.firstSeenAt < rivalPatience || r.alien || len(abandoned) > 0
 }
 
@@ -226,7 +229,7 @@ func (d *Directory) adopt(next *topology.Map) {
 	batch := new(disk.Batch)
 	batch.Put(rowKey, next.Encode())
 	d.Log.Write(batch, func() {
-		*d.layout = *next
+		*d.layout, d.RefusedMap = *next, 0
 		d.Logger.Info("took a new shard map", "version", next.Version)
 		d.Counters["maps adopted"]++
 		d.node.Follow(func() { d.changing = false })

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/topology"
@@ -104,6 +106,30 @@ func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testin
 		keepers[4].Follow(replaced.Map)
 		if err := start(t.Context(), transport.DialTCP); err != nil || !reflect.DeepEqual(starting.Current(), replaced) {
 			t.Errorf("on an %s disk the node did not take the map of its region: %v", disk, err)
+		}
+	}
+}
+
+// One region has stayed up, and the other two have lost every disk but one, which has missed the replacement of two machines.
+func TestOneOldMapKeepsNoEmptyNodeFromARegionsMap(t *testing.T) {
+	for name, first := range map[string]topology.NodeID{"in the region that stayed up": 0, "in the empty node's own": 5} {
+		settings, keepers := startNamed(t, "us-1", "us-2", "us-3", "us-4", "us-5", "eu-1", "eu-2", "eu-3", "eu-4", "eu-5", "ap-1", "ap-2", "ap-3")
+		founded := New(settings.NewMap())
+		replaced := later(founded, func(layout *topology.Map) {
+			layout.Nodes[first].State, layout.Nodes[first+1].State = topology.Removed, topology.Removed
+			for index := range layout.Shards {
+				layout.Shards[index].Rosters[layout.Nodes[first].Region] = []topology.NodeID{first + 2, first + 3, first + 4}
+			}
+		})
+		settings.Nodes = slices.Concat(settings.Nodes[2:5], settings.Nodes[7:]) // so that every one is a witness
+		for _, keeper := range keepers[2:5] {
+			keeper.current = replaced
+		}
+		keepers[12].current = founded
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		err := keepers[7].Await(ctx, transport.DialTCP)
+		if cancel(); err != nil || !reflect.DeepEqual(keepers[7].Current(), replaced) {
+			t.Errorf("when they were %s, the empty node did not join: %v", name, err)
 		}
 	}
 }

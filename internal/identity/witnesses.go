@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
 )
@@ -34,15 +33,23 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 	if !slices.ContainsFunc(earlier, abandoned) {
 		return true
 	}
-	hasIt := map[string]bool{}
 	others := slices.DeleteFunc(slices.Clone(k.config.Nodes), func(node config.Node) bool { return node.Name == k.name })
-	for _, other := range briefSurvey(ctx, dial, others) {
-		theirs := other.identity
-		hasIt[other.name] = theirs != nil && theirs.ID == found.ID && theirs.Map != nil && theirs.Map.Version == layout.Version
+	answers, hasIt := briefSurvey(ctx, dial, others), map[string]bool{}
+	for _, other := range answers {
+		if theirs := other.identity; theirs != nil && theirs.ID == found.ID && theirs.Map != nil && theirs.Map.Version == layout.Version {
+			hasIt[other.name] = true
+		}
 	}
-	return topology.Backed(layout.Nodes[layout.Find(k.name)].Region, func(region hlc.Region) bool {
-		return layout.CommonIn(region, func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
-	})
+	backing := layout.Backing(func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
+	refuses := func(other answer) bool {
+		return abandoned(other) && !other.identity.Map.Yields(layout.Nodes[layout.Find(k.name)].Region, layout, layout.Find(offered.name), backing)
+	}
+	if !slices.ContainsFunc(earlier, refuses) {
+		return true
+	}
+	// An empty node has no history of its own to defend, and one machine that has long been away must not keep it from a region's map.
+	against := slices.DeleteFunc(answers, func(other answer) bool { return !abandoned(other) })
+	return k.Current() == nil && slices.Contains(backing.Common[:], true) && len(against) == 1
 }
 
 // withoutRemoved drops the answers of the nodes that the others call removed at least as often as not. A

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/placement"
@@ -20,7 +21,7 @@ func (s scene) shutOutRemoved() {
 	follow = func() {
 		for _, machine := range s.Machines {
 			machine.Visit(func(n *node.Node) {
-				for _, other := range s.Machines {
+				for _, other := range s.Machines[:len(n.Cluster.Nodes)] {
 					pair, removed := [...]*world.Machine{machine, other}, n.Cluster.Nodes[other.ID].State == topology.Removed
 					if heal := heals[pair]; removed && heal == nil {
 						heals[pair] = s.Network.Separate(pair[:1], pair[1:])
@@ -233,6 +234,102 @@ func TestAMachineThatMissedTheRemovalsTakesTheMap(t *testing.T) {
 			late.Visit(func(n *node.Node) { n.Strike(machine.ID) })
 		}
 	}))
+}
+
+// No disk goes back. The region is away while others' machines are given up, and returns when not all the rest can vouch for that.
+func TestARegionThatMissedTheRemovalsServesWhenItReturns(t *testing.T) {
+	killAll := func(machines []*world.Machine) {
+		for _, machine := range machines {
+			machine.Kill()
+		}
+	}
+	besideAnOutage := func(script func(h *lostHistory, holders []*world.Machine)) func(*testing.T) {
+		return func(t *testing.T) {
+			stageWith(t, 2, sized(4, 1), func(s scene) {
+				h := s.removeAll(s.roster(0, us)[1:2], func() { killAll(s.in(ap)) })
+				s.cutPower(h.leavers...)
+				script(h, s.roster(0, us))
+				startAll(h.newcomers)
+				s.Sleep(15 * time.Second)
+				h.takeLeaversBack()
+			})
+		}
+	}
+	returns := func(h *lostHistory, level command.Level) {
+		h.Sleep(3 * time.Second) // so that nobody still counts on the machines that have stopped
+		startAll(h.in(ap))
+		h.Sleep(10 * time.Second)
+		h.visitAt(h.roster(0, ap)[0]).gets(level, "INCRBY n 10", "11")
+	}
+	t.Run("while another region is down", besideAnOutage(func(h *lostHistory, _ []*world.Machine) {
+		killAll(h.in(eu))
+		returns(h, strong)
+	}))
+	t.Run("with any two machines that make a quorum", besideAnOutage(func(h *lostHistory, holders []*world.Machine) {
+		killAll(h.except([]*world.Machine{holders[0], h.roster(0, eu)[0]}))
+		returns(h, strong)
+	}))
+	t.Run("as if it were cut off, when it hears only one", besideAnOutage(func(h *lostHistory, holders []*world.Machine) {
+		killAll(h.except(holders[:1]))
+		returns(h, causal)
+		h.expectRefusal(h.roster(0, ap)[0], holders[0])
+	}))
+}
+
+// A running node hears no machine that was added after its own map, and so none of a region whose machines were all replaced.
+func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) {
+	play := func(cast func(s scene) (late, replaced []*world.Machine)) func(*testing.T) {
+		return func(t *testing.T) {
+			stageWith(t, 2, func(shape *Shape) { sized(3, 1)(shape); shape.Limits.DeadAfter = 20 * time.Second }, func(s scene) {
+				late, replaced := cast(s)
+				leavers := slices.DeleteFunc(slices.Clone(replaced), func(m *world.Machine) bool { return slices.Contains(late, m) })
+				h := s.removeAll(leavers, func() {
+					s.cutPower(late...)
+					for _, machine := range replaced {
+						name := "for-" + machine.Name
+						added := placement.Add(topology.Node{Name: name, Region: machine.Region, ClientAddress: name, PeerAddress: name})
+						s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(added) }), "%s cannot be added", name)
+						s.Sleep(time.Second)
+						s.Machines[s.Map.Find(name)].Start()
+					}
+				})
+				s.cutPower(s.Machines...)
+				startAll(late)
+				s.Sleep(3 * time.Second)
+				startAll(s.except(leavers))
+				s.Sleep(20 * time.Second)
+				s.visitAt(late[0]).gets(strong, "GET n", "1")
+				h.takeLeaversBack()
+			})
+		}
+	}
+	t.Run("a whole region", play(func(s scene) (late, replaced []*world.Machine) { return s.in(ap), s.in(us) }))
+	t.Run("the one machine that is left of its own", play(func(s scene) (late, replaced []*world.Machine) {
+		return s.in(ap)[:1], slices.Concat(s.in(us), s.in(ap))
+	}))
+}
+
+// The map is believed, since a census would find the copies. But their machines are silent, and are called dead in the end.
+func TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing(t *testing.T) {
+	known.Bug(t, "L1n", `gave "nil"`)
+	stageWith(t, 1, func(shape *Shape) { sized(7, 4)(shape); shape.Limits.DeadAfter = 20 * time.Second }, func(s scene) {
+		key, holders := s.probeKeys[3], s.machines(s.Map.Holders(3))
+		h := &lostHistory{scene: s, leavers: holders, newcomers: s.except(holders)}
+		h.changeEach(holders, placement.Drain)
+		s.expect(s.Until(2*time.Minute, func() bool {
+			return all(holders, func(m *world.Machine) bool { return len(s.Map.Held(m.ID)) == 0 })
+		}), "the machines are not drained")
+		h.keepDisks()
+		s.restoreAll(emptyDisks, 0)
+		s.visit(us).gets(strong, "SET "+key+" kept", "OK")
+		s.cutPower(holders...)
+		h.newcomers[0].ReplaceDisk(world.EmptyImage())
+		h.newcomers[0].StartWithMapOf(h.givenUp(h.newcomers[0]))
+		s.Sleep(time.Minute)
+		s.visitAt(h.newcomers[1]).gets(strong, "GET "+key, "kept", "NOQUORUM")
+		startAll(holders)
+		s.endsWith("GET "+key, "kept")
+	})
 }
 
 // Nothing that the newcomers have or hear differs from a power cut just after the removal, from which they must recover.

@@ -15,12 +15,17 @@ import (
 // The bearer counts among those, since its disk would then be of that history too.
 //
 // No map abandons a machine of the one that it was made from.
-func (m *Map) Abandoned(later *Map, bearer NodeID) (machines []NodeID) {
+func (m *Map) Abandoned(later *Map, bearer NodeID) []NodeID {
+	return m.abandonedAmong(later, bearer, m.Holders)
+}
+
+// abandonedAmong looks only at some of each shard's holders.
+func (m *Map) abandonedAmong(later *Map, bearer NodeID, holders func(ShardID) []NodeID) (machines []NodeID) {
 	for shard := range ShardID(min(len(m.Shards), len(later.Shards))) {
 		var gone [hlc.Regions]int
 		var unheard []NodeID
 		stay, moved := later.Holders(shard), false
-		for _, id := range m.Holders(shard) {
+		for _, id := range holders(shard) {
 			stays := slices.Contains(stay, id)
 			if region := m.Nodes[id].Region; !stays || id == bearer {
 				gone[region]++
@@ -42,18 +47,56 @@ func (m *Map) Abandoned(later *Map, bearer NodeID) (machines []NodeID) {
 	return slices.Compact(machines)
 }
 
-// CommonIn reports whether most of a region's usable machines have this map, and at least two.
-func (m *Map) CommonIn(region hlc.Region, hasIt func(NodeID) bool) bool {
-	usable := slices.DeleteFunc(m.NodesIn(region), func(id NodeID) bool { return !m.Nodes[id].Usable() })
-	needed := max(2, len(usable)/2+1)
-	return len(slices.DeleteFunc(usable, func(id NodeID) bool { return !hasIt(id) })) >= needed
+// Backing says how many disks have a map.
+type Backing struct {
+	// Seconded means that two machines have it at least.
+	Seconded bool
+	// Common is true for each region in which most of the usable machines have it, and at least two.
+	Common [hlc.Regions]bool
 }
 
-// Backed reports whether a map is on enough disks for a node of some region to take it, though it abandons machines.
+// Backing counts the machines that have this map.
+func (m *Map) Backing(hasIt func(NodeID) bool) (backing Backing) {
+	everywhere := 0
+	for region := range hlc.Region(hlc.Regions) {
+		usable, backers := 0, 0
+		for _, id := range m.NodesIn(region) {
+			has := hasIt(id)
+			if has {
+				everywhere++
+			}
+			if m.Nodes[id].Usable() {
+				if usable++; has {
+					backers++
+				}
+			}
+		}
+		backing.Common[region] = backers >= max(2, usable/2+1)
+	}
+	backing.Seconded = everywhere >= 2
+	return backing
+}
+
+// Yields reports whether a node of some region, which has this map, may take a later one though that abandons machines.
 //
-// It must be common in that region, or in both others. Every node of the present history finds the same machines abandoned by a map that was given
-// up, so that map stays on the disks that brought it back. A node that has merely been away finds the present map everywhere, and needs no leader for that.
-func Backed(home hlc.Region, commonIn func(hlc.Region) bool) bool {
-	others := home.Others()
-	return commonIn(home) || commonIn(others[0]) && commonIn(others[1])
+// One disk is never enough. Every node of the present history finds the same machines abandoned by a map that was given up, so that
+// map stays on the disk that brought it back. Two are enough if none of the machines is of the node's own region, whose copies then
+// stay in reach. That is all that a region can have missed while it was away, since its shards do not move without it, and any strong
+// quorum that it could join has two machines abroad. To give up its own region's copies, it needs the word of that region or of both others.
+func (m *Map) Yields(home hlc.Region, later *Map, bearer NodeID, backing Backing) bool {
+	if others := home.Others(); backing.Common[home] || backing.Common[others[0]] && backing.Common[others[1]] {
+		return true
+	}
+	atHome := func(shard ShardID) []NodeID { return m.HoldersIn(shard, home) }
+	return backing.Seconded && len(m.abandonedAmong(later, bearer, atHome)) == 0
+}
+
+// SameHoldersIn reports whether two maps give every shard to the same machines of a region.
+func (m *Map) SameHoldersIn(region hlc.Region, other *Map) bool {
+	for shard := range ShardID(min(len(m.Shards), len(other.Shards))) {
+		if !slices.Equal(m.HoldersIn(shard, region), other.HoldersIn(shard, region)) {
+			return false
+		}
+	}
+	return len(m.Shards) == len(other.Shards)
 }
