@@ -245,8 +245,8 @@ func TestARegionThatMissedTheRemovalsServesWhenItReturns(t *testing.T) {
 	}
 	besideAnOutage := func(script func(h *lostHistory, holders []*world.Machine)) func(*testing.T) {
 		return func(t *testing.T) {
-			stageWith(t, 2, sized(4, 1), func(s scene) {
-				h := s.removeAll(s.roster(0, us)[1:2], func() { killAll(s.in(ap)) })
+			stageWith(t, 2, sized(5, 1), func(s scene) {
+				h := s.removeAll(s.roster(0, us)[1:], func() { killAll(s.in(ap)) })
 				s.cutPower(h.leavers...)
 				script(h, s.roster(0, us))
 				startAll(h.newcomers)
