@@ -47,6 +47,18 @@ The medians are 4.9% and 6.1% fewer operations a CPU-second, though both pairs o
 The medians are 5.0% fewer and 2.6% more operations a CPU-second, and both pairs of ranges overlap. At 400,000 the p99 of weak writes went from 11.1 to 12.6 ms, and of weak reads from 4.0 to 4.8; those ranges do not overlap.
 No request failed. The first run of the old code had 28 elections, on a host that kept its processors waiting; no other had any.
 
+**With L18f, A28, L1n and the second testers' finds,** `0b1e928` against `ea037a6`:
+
+| ops/s | held | weak read | weak write | strong | ops per CPU-second | most MiB on a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, before | 2 of 3 | 3.6, 2.6, 3.1 | 10.3, 7.3, 8.4 | 106, 101, 102 | 16,335, 16,646, 17,108 | 1,119, 1,120, 1,118 |
+| 200,000 | 3 of 3 | 3.1, 2.7, 3.1 | 8.8, 7.8, 8.9 | 103, 102, 103 | 15,397, 15,267, 15,459 | 1,119, 1,121, 1,123 |
+| 400,000, before | 1 of 3 | 5.1, 3.6, 4.0 | 14.0, 9.8, 10.4 | 112, 105, 106 | 25,358, 25,306, 26,055 | 1,284, 1,278, 1,289 |
+| 400,000 | 0 of 3 | 5.9, 5.1, 4.3 | 16.1, 15.7, 12.9 | 118, 116, 110 | 24,082, 23,666, 23,260 | 1,282, 1,295, 1,293 |
+
+The medians are 7.5% and 6.7% fewer operations a CPU-second, and now neither pair of ranges overlaps. At 400,000 the median p99 of weak writes went from 10.4 to 15.7 ms, and of strong requests from 106 to 116.
+No request failed, and there was no election. Strong requests on keys that also take weaker writes with ids cost more than `shop` shows: see [C17](C17-receipts-filed-again.md).
+
 **What this does not measure.**
 
 - *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.
