@@ -234,6 +234,17 @@ func TestAClientWhoseNodesHaveAllBeenReplacedAsksItsAddressesAgain(t *testing.T)
 	}
 }
 
+// One of the addresses that the client has learnt is a machine's of another region, as when an address has been reused.
+func TestAClientSendsNothingToANodeOfAnotherRegion(t *testing.T) {
+	home, abroad := startRegion(t, succeed), startRegion(t, succeed)
+	abroad.layout.Regions = [hlc.Regions]string{"eu", "us", "ap"}
+	home.layout.Nodes[1].ClientAddress = abroad.layout.Nodes[1].ClientAddress
+	home.setLeader(1)
+	if err := home.dial(t).Session().Set(t.Context(), client.Causal, "key", "value"); err != nil || len(abroad.take()) > 0 {
+		t.Errorf("the write failed, or reached the other region: %v", err)
+	}
+}
+
 func TestAClientDoesNotFollowItsAddressesToAnotherRegion(t *testing.T) {
 	abroad := startRegion(t, succeed)
 	abroad.layout.Regions = [hlc.Regions]string{"eu", "us", "ap"}

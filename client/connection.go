@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,10 +43,50 @@ type waiter struct {
 	prefixed bool
 }
 
-func connect(ctx context.Context, entry login.Login, address string) *connection {
+// dialer returns a socket that is ready for commands.
+type dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// dial refuses a node of another region than the first that answered. An address may come to lead
+// to one, where a weaker write's id is unknown, so that its repeat would count again.
+func (c *Client) dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := c.login.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	interrupt := context.AfterFunc(ctx, func() { socket.SetDeadline(time.Now()) })
+	region, err := regionAt(socket)
+	if !interrupt() {
+		err = ctx.Err()
+	}
+	if err == nil && !c.region.CompareAndSwap(nil, &region) && region != *c.region.Load() {
+		err = fmt.Errorf("this address now leads to the region %s, and not to %s", region, *c.region.Load())
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+func regionAt(socket net.Conn) (string, error) {
+	if _, err := socket.Write(resp.AppendCommand(nil, "INFO", "server")); err != nil {
+		return "", err
+	}
+	reply, err := resp.NewReader(socket).Read()
+	if err != nil {
+		return "", err
+	} else if reply.Kind == resp.Error {
+		return "", login.Refusal(reply.Bytes)
+	}
+	_, rest, _ := strings.Cut(string(reply.Bytes), "\r\nregion:")
+	region, _, _ := strings.Cut(rest, "\r\n")
+	return region, nil
+}
+
+func connect(ctx context.Context, dial dialer, address string) *connection {
 	c := &connection{address: address, wake: make(chan struct{}, 1)}
 	c.ctx, c.end = context.WithCancelCause(ctx)
-	go c.run(entry)
+	go c.run(dial)
 	return c
 }
 
@@ -100,10 +141,10 @@ func (c *connection) failure() *Error {
 	return ErrUnavailable.saying(fmt.Sprintf("%s: %v", c.address, context.Cause(c.ctx)))
 }
 
-func (c *connection) run(entry login.Login) {
+func (c *connection) run(dial dialer) {
 	defer c.failWaiting()
 	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
-	socket, err := entry.Dial(dialing, c.address)
+	socket, err := dial(dialing, c.address)
 	cancel()
 	if err != nil {
 		c.end(err)

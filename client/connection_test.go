@@ -18,7 +18,7 @@ func TestAConnectionThatIsGivenUpSendsNothingMore(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	c := connect(t.Context(), login.Login{}, listener.Addr().String())
+	c := connect(t.Context(), login.Login{}.Dial, listener.Addr().String())
 	c.send(&attempt{done: make(chan *attempt, 1)}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}}, time.Second)
 	far, err := listener.Accept()
 	if err != nil {

@@ -66,7 +66,7 @@ func (n *node) connection(client *Client, q queue, stalledBefore time.Time) *con
 		}
 	}
 	if len(open) < maxConnections {
-		best = connect(client.ctx, client.login, n.address)
+		best = connect(client.ctx, client.dial, n.address)
 		n.connections[q.lane][q.atHomeIn] = append(open, best)
 	}
 	return best

@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/resp"
@@ -91,28 +90,10 @@ func (c *Client) refresh(ctx context.Context, among *routes) error {
 		return err
 	}
 	next, err := c.routes.Load().next(reply, c.seeds)
-	if err == nil && among == c.seeds {
-		err = c.requireOwnRegion(ctx, next)
-	}
 	if err == nil {
 		c.routes.Store(next)
 	}
 	return err
-}
-
-// requireOwnRegion checks routes that came from Options.Addresses. The first settle which region that is.
-// A name may later lead to another region, where a weaker write's id is unknown, so that its repeat would count again.
-func (c *Client) requireOwnRegion(ctx context.Context, learnt *routes) error {
-	reply, err := c.execute(ctx, request{among: learnt, words: []string{"INFO", "server"}})
-	if err != nil {
-		return err
-	}
-	_, rest, _ := strings.Cut(string(reply.Bytes), "\r\nregion:")
-	region, _, _ := strings.Cut(rest, "\r\n")
-	if c.region = cmp.Or(c.region, region); region != c.region {
-		return ErrUnavailable.saying("the addresses now lead to the region " + region + ", and not to " + c.region)
-	}
-	return nil
 }
 
 // suspectRoutes asks for an early refresh, as trouble often means that a leader is changing.

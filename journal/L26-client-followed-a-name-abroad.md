@@ -6,8 +6,9 @@
 
 **Cause.** [A33](A33-client-never-asked-its-addresses-again.md)'s fix took routes from the addresses with no check. A weaker write's id holds only in its region.
 
-**Fix.** The client notes its region when it is dialled, and ignores routes from its addresses whose nodes name another.
+**Fix.** Every new connection first asks its node's region, and is used only if that is the region of the first node that answered.
+At first only routes from the addresses were checked. A second tester then counted twice through a learnt address that had come to lead abroad, which was so before A33 too.
 
-**Test.** `TestAClientDoesNotFollowItsAddressesToAnotherRegion`.
+**Tests.** `TestAClientDoesNotFollowItsAddressesToAnotherRegion` and `TestAClientSendsNothingToANodeOfAnotherRegion`.
 
-**Cost.** One `INFO` in `Dial`, and one whenever the addresses are asked again.
+**Cost.** One more round trip for each new connection.
