@@ -181,9 +181,13 @@ func (m *Machine) HasLost(record *table.Record, cells cell.Delta) bool {
 
 // markOrphans must come before an offer is merged.
 func (m *Machine) markOrphans(record *table.Record, offer cell.Delta) {
-	if m.watchFor > 0 && m.HasLost(record, offer) {
+	m.markLost(record, offer, replyOrphaned)
+}
+
+func (m *Machine) markLost(record *table.Record, cells cell.Delta, reply []byte) {
+	if m.watchFor > 0 && m.HasLost(record, cells) {
 		m.anyMarked = true
-		m.ledger.Remember(offer.Key, markID, replyOrphaned)
+		m.ledger.Remember(cells.Key, markID, reply)
 	}
 }
 

@@ -154,7 +154,8 @@ func (r *Replica) settleLostWrites() {
 			whole = false
 			return false
 		}
-		if reached, readBytes = stamp, readBytes+size; agreed.HasStrongWrite(written) {
+		// Every region has had the stream as far as the floor. What the agreed state lacks of that may have been deleted and buried.
+		if reached, readBytes = stamp, readBytes+size; stamp > r.agreed.Floor() && agreed.HasStrongWrite(written) {
 			keys, effort = keys+1, effort+r.effortToCompare(written.Key)
 			if r.agreed.HasLost(r.agreed.Record(written.Key), written) {
 				written.Encode(&lost)

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -166,15 +167,71 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 
 // Only other keys have taken writes with ids meanwhile.
 func TestAStruckRegionBringsBackALostWriteThatNothingCanHaveRepeated(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range waysBack {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, shortMemories, func(s scene) {
+				heal := s.loseWithAP(true, func() {
+					s.visit(ap).gets(strong, "ONCE a INCR n", "1")
+					s.Sleep(100 * time.Millisecond)
+					s.visit(ap).gets(causal, "INCRBY n 100", "101")
+				})
+				s.visit(us).gets(strong, "ONCE a INCR other", "1")
+				if name == "every machine reboots" { // which puts the list of keys in doubt
+					s.staysApartUntilEmptied(func() { comeBack(s, heal) }, nil)
+					return
+				}
+				s.neverShows(func() { comeBack(s, heal) }, nil)
+				s.settlesOn("GET n", "101")
+			})
+		})
+	}
+}
+
+// UNKNOWN would tell the client to read the key and then write with no id. But the write cannot be read until the contest is over.
+func TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET hold bob", "OK")
 		heal := s.loseWithAP(true, func() {
 			s.visit(ap).gets(strong, "ONCE a INCR n", "1")
-			s.Sleep(100 * time.Millisecond)
-			s.visit(ap).gets(causal, "INCRBY n 100", "101")
+			s.visit(ap).gets(strong, "DEL hold", "1")
+			s.visit(ap).gets(strong, "ONCE a SET hold alice NX", "OK")
 		})
-		s.visit(us).gets(strong, "ONCE a INCR other", "1")
-		s.neverShows(heal, nil)
-		s.settlesOn("GET n", "101")
+		s.visit(us).gets(strong, "ONCE a SET hold alice NX", "nil")
+		heal()
+		s.awaitContest()
+		s.visit(us).gets(strong, "ONCE a INCR n", "NOQUORUM")
+		s.visit(us).gets(strong, "SET hold bob", "OK")
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(3 * time.Second)
+		s.visit(us).gets(strong, "ONCE a INCR n", "UNKNOWN")
+		s.settlesOn("GET n", "1")
+	})
+}
+
+// The strong log has lost nothing. It lacks the write in the snapshot's stream because that was deleted, and its tombstone buried.
+func TestAStruckRegionOnASnapshotTakesNoBuriedWriteForALostOne(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.TombstoneGrace = time.Second
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		rejoin := s.isolate(s.in(eu)...)
+		s.Sleep(3 * time.Second)
+		s.visit(ap).gets(strong, "HSET cart hat 1", "1")
+		s.awaitDurable(s.in(ap)...)
+		old := backUp(s.in(ap))
+		rejoin()
+		s.Sleep(5 * time.Second)
+		s.visit(us).gets(strong, "DEL cart", "1")
+		s.Sleep(30 * time.Second)
+		s.expect(s.counter(us, "tombstones collected") > 0, "no tombstone was collected")
+		heal := s.loseWithAP(false, func() {})
+		s.visit(us).gets(strong, "ONCE c HSET cart scarf 1", "1")
+		s.restartOn(ap, old)
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HLEN cart", "1")
 	})
 }
 
@@ -223,8 +280,9 @@ func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack(t *testing.
 		})
 		heal()
 		s.atOnceWhen("ap has been vetted", func() bool { return s.leaderIs(ap, 0, func(m *regional.Machine) bool { return m.Vetted() != 0 }) })
-		s.visit(us).gets(strong, "ONCE id INCR n", "UNKNOWN")
+		s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
 		s.settlesOn("GET n", "1")
+		s.visit(us).gets(strong, "ONCE id INCR n", "UNKNOWN")
 	})
 }
 
@@ -234,6 +292,9 @@ func TestStatusSaysThatAStruckRegionAwaitsItsVetting(t *testing.T) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
 		heal()
+		s.atOnceWhen("ap says that it awaits its vetting", func() bool {
+			return slices.ContainsFunc(s.in(ap), func(m *world.Machine) bool { return m.Status().Replicas[0].Awaits == status.NeedsVetting })
+		})
 		s.awaitContest()
 		s.visit(ap).gets(causal, "GET n", "1")
 		s.visit(ap).gets(strong, "GET n", "NOQUORUM")
@@ -411,7 +472,7 @@ func TestAStruckRegionBringsBackNoFieldThatWasDeleted(t *testing.T) {
 // The DEL and the XADD share a publication.
 func TestALostEntryIsContestedThoughItComesWithARemoval(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		s.visit(us).ask(strong, "XADD thread * text old")
+		old := s.visit(us).ask(strong, "XADD thread * text old")
 		heal := s.loseWithAP(true, func() {
 			leader, _, _ := s.cast(ap)
 			lines := []string{"ONCE d DEL thread", "ONCE a XADD thread * text hello"}
@@ -419,8 +480,10 @@ func TestALostEntryIsContestedThoughItComesWithARemoval(t *testing.T) {
 			s.visitAt(leader).gets(strong, "XLEN thread", "1")
 		})
 		s.visit(us).ask(strong, "ONCE a XADD thread * text hello")
-		s.staysApartUntilEmptied(heal, map[string]string{"XLEN thread": "3"})
-		s.settlesOn("XLEN thread", "2") // the old entry and the repeat
+		want := s.visit(us).ask(strong, "XRANGE thread - +")
+		s.expect(strings.Contains(want, old) && strings.Count(want, "hello") == 1, "the thread has %s", want)
+		s.staysApartUntilEmptied(heal, nil)
+		s.settlesOn("XRANGE thread - +", want)
 	})
 }
 

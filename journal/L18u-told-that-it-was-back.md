@@ -1,0 +1,15 @@
+# L18u: A repeat was told that its write was back, while a contest kept that away
+
+**Found by** a tester who attacked the second form of the fix of A28, on real processes.
+
+**How it showed.** A struck region returned with two lost writes, of which one was contested. The repeat of the other got the `UNKNOWN` that says to read the key, and then write with no id.
+The read showed nothing, so the client wrote again. Once the contest was over, the count was 2.
+
+**Cause.** The vetting made the same mark as an offer does, but the write was not yet in the agreed state.
+
+**Fix.** The vetting's mark answers `NOQUORUM`. The offer that brings the write replaces it with the usual one.
+
+**Test.** `TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway`, with the mutant `write-off-away`.
+`TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack` now expects that refusal first, and the `UNKNOWN` once the write is back.
+
+**Cost.** If the region is emptied instead, that key refuses strong writes with ids until the mark has aged out. The bug was never in a release.
