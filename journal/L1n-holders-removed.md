@@ -40,6 +40,9 @@ To tell these apart takes hearing removed machines, or an operator at every such
 A map that has only drained the machines is still believed from one disk, and the census carries the data over. That fails if the machines are written off before it has heard them: by a second disk with a later map, or because they stay away for `dead_after`.
 Asking for backing for every map that moves most of a shard would close this, and is left to try. It would have an operator end each such return, which today mends itself (`TestAMapThatReturnsAtOnceTakesTheDataAlong`).
 
+A map that has removed only one of a shard's machines is believed too. The other two then have every write between them, [and both are waited for](L1r-proven-successor.md). But if one of those returns empty, the shard starts without the writes that it shared with the removed machine.
+A tester showed that on real processes (`TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing`, which is expected to fail). Asking for backing for every removal is left to try; dc06a65 and [A53](A53-one-missed-removal.md) show the outages that it must not bring back.
+
 **Tests.** Those of `internal/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
 The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` and `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing` show what is left, and are expected to fail.
 

@@ -40,8 +40,8 @@ func decodeBacking(bits byte) (b backing) {
 
 func (d *Directory) ownBacking() backing {
 	lacksIt := func(id topology.NodeID) bool {
-		// A frame that was meant for an earlier process of this machine says nothing of now.
-		if id != d.Peers.Self() && !d.Peers.KnownBy(id, d.Clock.Elapsed()) {
+		// A frame that was meant for an earlier process of this machine says nothing of now, nor does one that waited while this was paused.
+		if id != d.Peers.Self() && (!d.Peers.KnownBy(id, d.Clock.Elapsed()) || d.Peers.Stale(id)) {
 			return true
 		}
 		return !d.Peers.Alive(id) && !d.Peers.Dozing(id) || d.Peers.MapVersion(id) != d.layout.Version
@@ -67,7 +67,7 @@ func (d *Directory) abandonedBy(from topology.NodeID, theirs *topology.Map, said
 		said.Common[region] = d.commonIn[region] == theirs.Version
 	}
 	// No number of disks outweighs a recovery that this node has been through, and that their map knows nothing of.
-	if said.agreedNow || theirs.Knows(d.layout) && d.layout.Yields(d.home(), theirs, from, said.Backing) {
+	if said.agreedNow || theirs.Knows(d.layout) && d.layout.Yields(d.home(), theirs, said.Backing) {
 		return nil
 	}
 	return slices.DeleteFunc(d.layout.Abandoned(theirs, from), func(id topology.NodeID) bool { return d.Struck[id] })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/certificate"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/topology"
 	"github.com/quayside/tidemark/internal/transport"
 )
@@ -111,7 +112,14 @@ func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testin
 }
 
 // One region has stayed up, and the other two have lost every disk but one, which has missed the replacement of two machines.
-func TestOneOldMapKeepsNoEmptyNodeFromARegionsMap(t *testing.T) {
+func TestOneOldMapKeepsNoEmptyNodeFromARegionsMap(t *testing.T) { joinBesideOldMaps(t, 1) }
+
+func TestTwoOldMapsKeepNoEmptyNodeFromARegionsMap(t *testing.T) {
+	known.Bug(t, "A54", "the empty node did not join")
+	joinBesideOldMaps(t, 2)
+}
+
+func joinBesideOldMaps(t *testing.T, old int) {
 	for name, first := range map[string]topology.NodeID{"in the region that stayed up": 0, "in the empty node's own": 5} {
 		settings, keepers := startNamed(t, "us-1", "us-2", "us-3", "us-4", "us-5", "eu-1", "eu-2", "eu-3", "eu-4", "eu-5", "ap-1", "ap-2", "ap-3")
 		founded := New(settings.NewMap())
@@ -125,7 +133,9 @@ func TestOneOldMapKeepsNoEmptyNodeFromARegionsMap(t *testing.T) {
 		for _, keeper := range keepers[2:5] {
 			keeper.current = replaced
 		}
-		keepers[12].current = founded
+		for _, keeper := range keepers[len(keepers)-old:] {
+			keeper.current = founded
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		err := keepers[7].Await(ctx, transport.DialTCP)
 		if cancel(); err != nil || !reflect.DeepEqual(keepers[7].Current(), replaced) {

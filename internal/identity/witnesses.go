@@ -42,7 +42,7 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 	}
 	backing := layout.Backing(func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
 	refuses := func(other answer) bool {
-		return abandoned(other) && !other.identity.Map.Yields(layout.Nodes[layout.Find(k.name)].Region, layout, layout.Find(offered.name), backing)
+		return abandoned(other) && !other.identity.Map.Yields(layout.Nodes[layout.Find(k.name)].Region, layout, backing)
 	}
 	if !slices.ContainsFunc(earlier, refuses) {
 		return true

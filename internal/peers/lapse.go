@@ -148,6 +148,12 @@ func (p *Peers) KnownBy(id topology.NodeID, by time.Duration) bool {
 	return other.knownTo != 0 && other.knownTo == other.boot && other.knownSince <= by
 }
 
+// Stale reports whether a node's latest frame may have been on its way for longer than any working link takes, as when it waited for this process.
+func (p *Peers) Stale(id topology.NodeID) bool {
+	const longestLag = 5 * time.Second
+	return p.all[id].roundTrip > longestLag
+}
+
 // FirstKnownAt returns when any process first showed that, or zero if none has.
 func (p *Peers) FirstKnownAt() time.Duration { return p.firstKnownAt }
 

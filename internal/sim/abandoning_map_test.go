@@ -309,6 +309,52 @@ func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) 
 	}))
 }
 
+// The frames that wait for a paused machine say that their senders have its map. Those have all been restored since, and one has yet to start.
+func TestAMachineThatWasPausedThroughARestoreDoesNotSecondItsOwnMap(t *testing.T) {
+	stageWith(t, 2, sized(6, 1), func(s scene) {
+		h := s.removeAll(s.roster(0, us), nil)
+		paused, late := s.roster(0, eu)[0], s.roster(0, ap)[0]
+		others := s.except([]*world.Machine{paused})
+		paused.Pause(20 * time.Second)
+		s.Sleep(time.Second)
+		s.cutPower(others...)
+		for _, machine := range others {
+			machine.ReplaceDisk(h.older(machine))
+		}
+		s.RecallMap()
+		startAll(s.except([]*world.Machine{paused, late}))
+		s.Sleep(30 * time.Second)
+		for _, machine := range s.except([]*world.Machine{paused, late}) {
+			machine.Visit(func(n *node.Node) {
+				s.expect(n.Cluster.Nodes[h.leavers[0].ID].State != topology.Removed, "%v has taken the map that was given up", machine)
+			})
+		}
+		h.emptyAgain(paused)
+		late.Start()
+		h.endsWith("GET n", "1")
+	})
+}
+
+// The stale machine hears only two others, and both shared the first shard with the one that was removed.
+func TestAMachineThatMissedOneRemovalServesInACut(t *testing.T) {
+	stageWith(t, 2, sized(5, 3), func(s scene) {
+		inUS := s.in(us)
+		stale, key := inUS[3], s.probeKeys[2]
+		h := s.removeAll(inUS[:1], stale.Kill)
+		s.cutPower(h.leavers...)
+		inUS[4].Kill()
+		heal := s.isolate(inUS...)
+		s.Sleep(3 * time.Second)
+		stale.Start()
+		s.Sleep(10 * time.Second)
+		s.visitAt(inUS[2]).gets(causal, "SET "+key+" v", "OK")
+		heal()
+		inUS[4].Start()
+		s.Sleep(15 * time.Second)
+		h.takeLeaversBack()
+	})
+}
+
 // The map is believed, since a census would find the copies. But their machines are silent, and are called dead in the end.
 func TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing(t *testing.T) {
 	known.Bug(t, "L1n", `gave "nil"`)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
@@ -261,6 +262,31 @@ func TestAProvenSuccessorOfAHistoryThatWasGivenUpStandsInForNobody(t *testing.T)
 		rejoin()
 		holders[0].Start()
 		s.endsWith("GET "+key, "11")
+	})
+}
+
+// As above, but the map has removed the machine, which cannot then be asked, and the second returns empty.
+func TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing(t *testing.T) {
+	known.Bug(t, "L1n", `gave "1"`)
+	stageWith(t, 1, sized(4, 2), func(s scene) {
+		key, holders := s.keyIn(1, "n"), s.roster(1, us)
+		s.must(s.in(us)[0], causal, nil, "INCRBY", key, "1")
+		successor := s.except(s.machines(s.Map.Holders(1)))[0]
+		h := s.removeAll(holders[2:], nil)
+		s.restoreAll(h.older, 0, successor)
+		s.Sleep(10 * time.Second)
+		rejoin := s.isolate(s.in(us)...)
+		holders[1].Kill()
+		s.Sleep(100 * time.Millisecond)
+		s.visitAt(holders[2]).gets(causal, "INCRBY "+key+" 10", "11")
+		holders[0].ReplaceDisk(world.EmptyImage())
+		holders[1].Start()
+		h.bringBack(successor)
+		rejoin()
+		s.Sleep(3 * time.Second)
+		holders[0].Start()
+		s.Sleep(20 * time.Second)
+		s.visitAt(holders[1]).gets(causal, "GET "+key, "11", "NOQUORUM")
 	})
 }
 

@@ -83,12 +83,13 @@ func (m *Map) Backing(hasIt func(NodeID) bool) (backing Backing) {
 // map stays on the disk that brought it back. Two are enough if none of the machines is of the node's own region, whose copies then
 // stay in reach. That is all that a region can have missed while it was away, since its shards do not move without it, and any strong
 // quorum that it could join has two machines abroad. To give up its own region's copies, it needs the word of that region or of both others.
-func (m *Map) Yields(home hlc.Region, later *Map, bearer NodeID, backing Backing) bool {
+// The bearer of a map that two have does not count as gone, or one missed removal would keep a node out in a cut.
+func (m *Map) Yields(home hlc.Region, later *Map, backing Backing) bool {
 	if others := home.Others(); backing.Common[home] || backing.Common[others[0]] && backing.Common[others[1]] {
 		return true
 	}
 	atHome := func(shard ShardID) []NodeID { return m.HoldersIn(shard, home) }
-	return backing.Seconded && len(m.abandonedAmong(later, bearer, atHome)) == 0
+	return backing.Seconded && len(m.abandonedAmong(later, Nobody, atHome)) == 0
 }
 
 // SameHoldersIn reports whether two maps give every shard to the same machines of a region.
