@@ -93,7 +93,13 @@ func TestARegionThatIsBehindTwoNewEpochsWithStraysCatchesUp(t *testing.T) {
 }
 
 // The table is one page, which comes just after ap has said that it lacks the last write in it.
+// Few schedules let the page through to the fence, so there are many.
 func TestAPageFromALostHistoryIsFencedOff(t *testing.T) {
+	holdAPageOfALostHistory(t, 300*time.Millisecond)
+	holdAPageOfALostHistory(t, 150*time.Millisecond)
+}
+
+func holdAPageOfALostHistory(t *testing.T, untilTheLoss time.Duration) {
 	stageWith(t, 30, func(shape *Shape) {
 		fullSize(shape)
 		shape.Limits.BacklogBytes = 2000
@@ -109,7 +115,7 @@ func TestAPageFromALostHistoryIsFencedOff(t *testing.T) {
 		sender, _, _ := s.cast(us)
 		receiver, _, _ := s.cast(ap)
 		deliver := s.Network.SetAside(sender, receiver, func() {
-			s.Sleep(300 * time.Millisecond)
+			s.Sleep(untilTheLoss)
 			s.cutPower(s.in(us)...)
 		})
 		healEU()
