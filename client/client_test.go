@@ -236,9 +236,8 @@ func TestAClientWhoseNodesHaveAllBeenReplacedAsksItsAddressesAgain(t *testing.T)
 
 // One of the addresses that the client has learnt is a machine's of another region, as when an address has been reused.
 func TestAClientSendsNothingToANodeOfAnotherRegion(t *testing.T) {
-	home, abroad := startRegion(t, succeed), startRegion(t, succeed)
-	abroad.layout.Regions = [hlc.Regions]string{"eu", "us", "ap"}
-	home.layout.Nodes[1].ClientAddress = abroad.layout.Nodes[1].ClientAddress
+	abroad := startRegion(t, succeed, calledEU)
+	home := startRegion(t, succeed, func(layout *topology.Map) { layout.Nodes[1].ClientAddress = abroad.layout.Nodes[1].ClientAddress })
 	home.setLeader(1)
 	if err := home.dial(t).Session().Set(t.Context(), client.Causal, "key", "value"); err != nil || len(abroad.take()) > 0 {
 		t.Errorf("the write failed, or reached the other region: %v", err)
@@ -246,8 +245,7 @@ func TestAClientSendsNothingToANodeOfAnotherRegion(t *testing.T) {
 }
 
 func TestAClientDoesNotFollowItsAddressesToAnotherRegion(t *testing.T) {
-	abroad := startRegion(t, succeed)
-	abroad.layout.Regions = [hlc.Regions]string{"eu", "us", "ap"}
+	abroad := startRegion(t, succeed, calledEU)
 	c := dialByName(t, startRegion(t, succeed), abroad)
 	if err := c.Session().Set(within(t, 10*time.Second), client.Causal, "key", "value"); err == nil || len(abroad.take()) > 0 {
 		t.Errorf("the write reached the other region: %v", err)

@@ -44,7 +44,8 @@ type seen struct {
 	past hlc.Vector
 }
 
-func startRegion(t *testing.T, script func(node int, call server.Call)) *region {
+// startRegion adjusts the map before any server can read it.
+func startRegion(t *testing.T, script func(node int, call server.Call), adjustments ...func(*topology.Map)) *region {
 	r := &region{script: script}
 	var listeners []net.Listener
 	nodes := []topology.Node{3: {Name: "eu", Region: 1}, 4: {Name: "ap", Region: 2}}
@@ -57,6 +58,9 @@ func startRegion(t *testing.T, script func(node int, call server.Call)) *region 
 		nodes[index] = topology.Node{Name: fmt.Sprint(index), ClientAddress: listener.Addr().String()}
 	}
 	r.layout = topology.New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 6)
+	for _, adjust := range adjustments {
+		adjust(r.layout)
+	}
 	for index, listener := range listeners {
 		s := server.New(server.Config{
 			Backend: backend{r, index}, Tokens: signer, Guard: &r.guard,
@@ -68,6 +72,8 @@ func startRegion(t *testing.T, script func(node int, call server.Call)) *region 
 	}
 	return r
 }
+
+func calledEU(layout *topology.Map) { layout.Regions = [hlc.Regions]string{"eu", "us", "ap"} }
 
 func (r *region) dial(t *testing.T) *client.Client {
 	c, err := client.Dial(t.Context(), client.Options{Addresses: []string{r.layout.Nodes[0].ClientAddress}, Timeout: 30 * time.Second})

@@ -8,8 +8,9 @@ The read showed nothing, so the client wrote again. Once the contest was over, t
 **Cause.** The vetting made the same mark as an offer does, but the write was not yet in the agreed state.
 
 **Fix.** The vetting's mark answers `NOQUORUM`. The offer that brings the write replaces it with the usual one.
+A second tester then counted twice by the mark of another lost write to the same key, which had left the struck region. So every mark answers in that way while a region is written off.
 
-**Test.** `TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway`, with the mutant `write-off-away`.
+**Test.** `TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway`, and `TestAMarkTellsNobodyToReadTheKeyWhileARegionIsWrittenOff`, with the mutants `write-off-away` and `write-off-second`.
 `TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack` now expects that refusal first, and the `UNKNOWN` once the write is back.
 
-**Cost.** If the region is emptied instead, that key refuses strong writes with ids until the mark has aged out. The bug was never in a release.
+**Cost.** If the region is emptied instead, or had overwritten the write, that key refuses strong writes with ids until the mark has aged out. The error says what to do once the cluster is healthy. The bug was never in a release.

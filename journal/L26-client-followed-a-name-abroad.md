@@ -11,4 +11,4 @@ At first only routes from the addresses were checked. A second tester then count
 
 **Tests.** `TestAClientDoesNotFollowItsAddressesToAnotherRegion` and `TestAClientSendsNothingToANodeOfAnotherRegion`.
 
-**Cost.** One more round trip for each new connection.
+**Cost.** One more round trip for each new connection, within the same second. With TLS and a login, a client must now be within about 250 ms of its region, where it was 333.

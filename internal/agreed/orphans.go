@@ -200,7 +200,10 @@ func (m *Machine) lacksStrongWrite(held, offered cell.Cell) bool {
 // recall returns the reply that an id first got on a key, or may have.
 func (m *Machine) recall(key, id []byte) (reply []byte, found bool) {
 	if reply, found = m.ledger.Recall(key, id); !found && m.anyMarked && len(id) > 0 {
-		return m.ledger.Recall(key, markID)
+		// A region that is written off may have a second lost write to the key, which no read can show yet.
+		if reply, found = m.ledger.Recall(key, markID); found && !m.writtenOff.Within(m.vetted) {
+			return replyStillAway, true
+		}
 	}
 	return reply, found
 }

@@ -98,7 +98,8 @@ func (m *Machine) mayHaveRepeated(key []byte) bool {
 
 // replyStillAway is the mark of a write that has been settled and not yet offered. A contest over another may keep it away for long,
 // so a client must not be told to read the key and find out. The offer that brings the write replaces this mark with the usual one.
-var replyStillAway = []byte("-NOQUORUM a region that was struck has yet to bring back a strong write to this key, which this one may repeat; retry, or run tidemark status\r\n")
+var replyStillAway = []byte("-NOQUORUM a region that was struck may yet bring back a strong write to this key, which this one may repeat; " +
+	"retry, or once tidemark status is healthy, read the key to find out, and write it with no id\r\n")
 
 // Settle encodes the command that settles records of a region's stream, each of which has a strong write that the log has lost.
 func Settle(encodedDeltas []byte) []byte { return append([]byte{settleCommand}, encodedDeltas...) }

@@ -1,6 +1,7 @@
 package agreed
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/cell"
@@ -85,5 +86,19 @@ func TestALostValueIsContestedOnceTheListMayHaveBeenLost(t *testing.T) {
 		if !foundAgain().contests(byFastClock) {
 			t.Errorf("%s: the value may come back", name)
 		}
+	}
+}
+
+// An offer has brought back one lost write. The region that is written off may have another, of which this id's write is the repeat.
+func TestAMarkTellsNobodyToReadTheKeyWhileARegionIsWrittenOff(t *testing.T) {
+	m := withRegionWrittenOff(t)
+	offer := Offer{Delta: cell.Delta{Key: []byte("k"), Parts: []cell.Part{{Cell: byFastClock}}}}
+	m.Apply(Execute(&command.Request{Command: command.Command{Operation: command.Exists, Key: offer.Delta.Key}}, offer, 0, Barrier{Epoch: 1}))
+	if m.writeKey("id", setTo("v")); !bytes.Equal(m.Outcome().Reply, replyStillAway) {
+		t.Errorf("the write got %q", m.Outcome().Reply)
+	}
+	m.Apply(Vetted(struck, 7))
+	if m.writeKey("id", setTo("v")); !bytes.Equal(m.Outcome().Reply, replyOrphaned) {
+		t.Errorf("after the vetting, it got %q", m.Outcome().Reply)
 	}
 }

@@ -482,7 +482,7 @@ func TestALostEntryIsContestedThoughItComesWithARemoval(t *testing.T) {
 		s.visit(us).ask(strong, "ONCE a XADD thread * text hello")
 		want := s.visit(us).ask(strong, "XRANGE thread - +")
 		s.expect(strings.Contains(want, old) && strings.Count(want, "hello") == 1, "the thread has %s", want)
-		s.staysApartUntilEmptied(heal, nil)
+		s.staysApartUntilEmptied(heal, map[string]string{"XLEN thread": "3"})
 		s.settlesOn("XRANGE thread - +", want)
 	})
 }
