@@ -37,14 +37,10 @@ Two disks are enough for a region whose own machines the map leaves in place.
 All that such a node hears is then as if it alone had been put on an old snapshot, or had been away, before a power cut. If all of a shard's successors return, they hear only each other, and every input is as after a power cut just after the removal.
 To tell these apart takes hearing removed machines, or an operator at every such power cut.
 
-A map that has only drained the machines is still believed from one disk, and the census carries the data over. That fails if the machines are written off before it has heard them: by a second disk with a later map, or because they stay away for `dead_after`.
-Asking for backing for every map that moves most of a shard would close this, and is left to try. It would have an operator end each such return, which today mends itself (`TestAMapThatReturnsAtOnceTakesTheDataAlong`).
-
-A map that has removed only one of a shard's machines is believed too. The other two then have every write between them, [and both are waited for](L1r-proven-successor.md). But if one of those returns empty, the shard starts without the writes that it shared with the removed machine.
-A tester showed that on real processes (`TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing`, which is expected to fail). Asking for backing for every removal is left to try; dc06a65 and [A53](A53-one-missed-removal.md) show the outages that it must not bring back.
+One disk was still enough if its map had [only drained the machines](L1t-drained-and-silent.md), or had [removed only one](L1u-one-holder-removed.md). Both are now mended, and the second has widened what it means to abandon a machine.
 
 **Tests.** Those of `internal/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
-The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` and `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing` show what is left, and are expected to fail.
+The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` shows what is left, and is expected to fail.
 
 **Cost.**
 

@@ -13,6 +13,6 @@ The shard then waits for the second machine. In one history this hardly applies:
 **Tests.** `TestAProvenSuccessorOfAHistoryThatWasGivenUpStandsInForNobody` and `TestAVoterThatTheMapDoesNotListCountsAsAbsent`, with the mutants `unlisted-voter` and `unlisted-founder`.
 One case of the rules' table, whose logs name a machine that has left, now expects a doubt of three and not two. No word could end either.
 
-A tester of that fix saw that two histories can have foundings of one generation, which its first form missed. That tester also showed that the write is still lost if the second machine returns empty, and the first has been removed: see [L1n](L1n-holders-removed.md).
+A tester of that fix saw that two histories can have foundings of one generation, which its first form missed. That tester also showed that the write is still lost if the second machine returns empty, and the first has been removed: see [L1u](L1u-one-holder-removed.md).
 
 **Cost.** That wait, which takes a map of a history that was given up, or a member that promised a founding which failed, and then missed both the next one and a move. And if the only disk with proof is from before a move, a founding's doubt is one greater, so a word that comes after it may not end [the wait for accounts](L18g-overtaken-in-a-stream.md).

@@ -86,7 +86,7 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 			Struck: g.Struck[outsider.Machine] && !running, Dead: outsider.Dead,
 		})
 	}
-	return decision.Among(outsiders, g.config.Seats)
+	return decision.Among(outsiders, g.config.Seats, g.config.Version != 0)
 }
 
 func (g *Group) onCopy(from topology.NodeID, theirs recovery.Copy) {

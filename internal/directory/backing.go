@@ -59,7 +59,7 @@ func (d *Directory) ownBacking() backing {
 func (d *Directory) home() hlc.Region { return d.layout.Nodes[d.Peers.Self()].Region }
 
 // abandonedBy returns the machines for whose sake a peer's map must be refused, if any. An operator may strike them.
-func (d *Directory) abandonedBy(from topology.NodeID, theirs *topology.Map, said backing) []topology.NodeID {
+func (d *Directory) abandonedBy(theirs *topology.Map, said backing) []topology.NodeID {
 	for region, common := range said.Common {
 		if common {
 			d.commonIn[region] = theirs.Version
@@ -70,7 +70,7 @@ func (d *Directory) abandonedBy(from topology.NodeID, theirs *topology.Map, said
 	if said.agreedNow || theirs.Knows(d.layout) && d.layout.Yields(d.home(), theirs, said.Backing) {
 		return nil
 	}
-	return slices.DeleteFunc(d.layout.Abandoned(theirs, from), func(id topology.NodeID) bool { return d.Struck[id] })
+	return slices.DeleteFunc(d.layout.Abandoned(theirs), func(id topology.NodeID) bool { return d.Struck[id] })
 }
 
 // Unbacked returns a peer whose map this node has been refusing for some time, and the machines which that abandons, or Nobody.

@@ -181,7 +181,7 @@ func (d *Directory) holdsBack(from topology.NodeID, theirs *topology.Map, said b
 	if theirs == nil || theirs.Version <= d.layout.Version {
 		return false
 	}
-	abandoned := d.abandonedBy(from, theirs, said)
+	abandoned := d.abandonedBy(theirs, said)
 	if len(abandoned) == 0 && theirs.Knows(d.layout) && sameMachines(theirs, d.layout) {
 		return false
 	}

@@ -28,7 +28,7 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 	found, layout := offered.identity, offered.identity.Map
 	abandoned := func(other answer) bool {
 		theirs := other.identity
-		return theirs != nil && theirs.ID == found.ID && theirs.Map.WellFormed() && len(theirs.Map.Abandoned(layout, layout.Find(offered.name))) > 0
+		return theirs != nil && theirs.ID == found.ID && theirs.Map.WellFormed() && len(theirs.Map.Abandoned(layout)) > 0
 	}
 	if !slices.ContainsFunc(earlier, abandoned) {
 		return true
@@ -48,7 +48,7 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 		return true
 	}
 	// An empty node has no history of its own to defend, and one machine that has long been away must not keep it from a region's map.
-	against := slices.DeleteFunc(answers, func(other answer) bool { return !abandoned(other) })
+	against := slices.DeleteFunc(answers, func(other answer) bool { return !refuses(other) })
 	return k.Current() == nil && slices.Contains(backing.Common[:], true) && len(against) == 1
 }
 

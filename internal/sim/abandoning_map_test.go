@@ -197,7 +197,7 @@ func TestAMachineThatMissedTheRemovalsTakesTheMap(t *testing.T) {
 			stageWith(t, 2, sized(5, 1), func(s scene) {
 				late, founded := s.roster(0, us)[2], s.Map
 				h := s.removeAll(s.roster(0, eu)[1:], func() { s.cutPower(late) })
-				s.expect(len(founded.Abandoned(s.Map, topology.Nobody)) > 0, "the map abandons nobody")
+				s.expect(len(founded.Abandoned(s.Map)) > 0, "the map abandons nobody")
 				s.cutPower(h.leavers...)
 				script(h, late)
 				s.expect(s.Until(2*time.Second, func() bool { return late.Status().MapVersion == s.Map.Version }), "%v does not take the map", late)
@@ -355,9 +355,8 @@ func TestAMachineThatMissedOneRemovalServesInACut(t *testing.T) {
 	})
 }
 
-// The map is believed, since a census would find the copies. But their machines are silent, and are called dead in the end.
+// The map is believed, since a census would find the copies. Their machines are silent, and are called dead in the end, but are still waited for.
 func TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing(t *testing.T) {
-	known.Bug(t, "L1n", `gave "nil"`)
 	stageWith(t, 1, func(shape *Shape) { sized(7, 4)(shape); shape.Limits.DeadAfter = 20 * time.Second }, func(s scene) {
 		key, holders := s.probeKeys[3], s.machines(s.Map.Holders(3))
 		h := &lostHistory{scene: s, leavers: holders, newcomers: s.except(holders)}

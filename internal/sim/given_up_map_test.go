@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/sim/world"
 	"github.com/quayside/tidemark/internal/status"
@@ -265,9 +265,8 @@ func TestAProvenSuccessorOfAHistoryThatWasGivenUpStandsInForNobody(t *testing.T)
 	})
 }
 
-// As above, but the map has removed the machine, which cannot then be asked, and the second returns empty.
+// As above, but the map has removed the machine, which could not be asked if that were taken, and the second returns empty.
 func TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing(t *testing.T) {
-	known.Bug(t, "L1n", `gave "1"`)
 	stageWith(t, 1, sized(4, 2), func(s scene) {
 		key, holders := s.keyIn(1, "n"), s.roster(1, us)
 		s.must(s.in(us)[0], causal, nil, "INCRBY", key, "1")
@@ -287,6 +286,78 @@ func TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing(t *testing.T) {
 		holders[0].Start()
 		s.Sleep(20 * time.Second)
 		s.visitAt(holders[1]).gets(causal, "GET "+key, "11", "NOQUORUM")
+		s.expectRefusal(holders[1], successor)
+		h.emptyAgain(successor)
+		s.endsWith("GET "+key, "11")
+	})
+}
+
+// The map has only drained the machine, and is believed. That machine is down, and has the last copy of a write.
+func TestAMapThatWasGivenUpAndHasDrainedOneHolderLosesNothing(t *testing.T) {
+	play := func(emptied int) func(*testing.T) {
+		return func(t *testing.T) {
+			stageWith(t, 2, sized(4, 2), func(s scene) {
+				key, holders := s.keyIn(1, "n"), s.roster(1, us)
+				s.must(s.in(us)[0], causal, nil, "INCRBY", key, "1")
+				s.Sleep(4 * time.Second)
+				successor := s.except(s.machines(s.Map.Holders(1)))[0]
+				h := &lostHistory{scene: s, older: backUp(s.Machines)}
+				h.changeEach(holders[2:], placement.Drain)
+				s.expect(s.Until(time.Minute, func() bool { return len(s.Map.Held(holders[2].ID)) == 0 }), "the machine is not drained")
+				h.keepDisks()
+				s.restoreAll(h.older, 0, successor)
+				s.Sleep(10 * time.Second)
+				rejoin := s.isolate(s.in(us)...)
+				holders[1].Kill()
+				s.Sleep(100 * time.Millisecond)
+				s.visitAt(holders[2]).gets(causal, "INCRBY "+key+" 10", "11")
+				holders[2].Kill()
+				for _, machine := range holders[:emptied] {
+					machine.ReplaceDisk(world.EmptyImage())
+				}
+				if emptied > 1 {
+					holders[1].StartWithMapOf(h.older(holders[1]))
+					successor.ReplaceDisk(world.EmptyImage())
+					successor.StartWithMapOf(h.givenUp(successor))
+					s.Sleep(10 * time.Second)
+				} else {
+					holders[1].Start()
+					h.bringBack(successor)
+				}
+				rejoin()
+				s.Sleep(3 * time.Second)
+				holders[0].Start()
+				s.Sleep(20 * time.Second)
+				s.visitAt(holders[1]).gets(causal, "GET "+key, "11", "NOQUORUM")
+				holders[2].Start()
+				s.endsWith("GET "+key, "11")
+			})
+		}
+	}
+	t.Run("when a log still gives it a vote", play(1))
+	t.Run("when no log is left to ask", play(2))
+}
+
+// No map was given up, but the empty disks cannot show that.
+func TestAShardThatHasMovedAndLostItsLogsWaitsForADeadMachineUntilThatIsStruck(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) { sized(4, 1)(shape); shape.Limits.DeadAfter = 20 * time.Second }, func(s scene) {
+		s.visit(us).gets(causal, "INCRBY n 1", "1")
+		dead := s.roster(0, us)[2]
+		s.cutPower(dead)
+		s.expect(s.Until(time.Minute, func() bool { return !s.Map.Holds(dead.ID, 0) }), "the shard is not rebuilt")
+		holders := s.roster(0, us)
+		for _, machine := range holders {
+			machine.ReplaceDisk(world.EmptyImage())
+			machine.StartWithPeersMap()
+		}
+		s.Sleep(10 * time.Second)
+		s.expect(s.reports(func(g status.Group) bool { return slices.Contains(g.WaitingFor, dead.Name) }), "status does not name %v", dead)
+		for _, machine := range holders {
+			machine.Visit(func(n *node.Node) { n.Strike(dead.ID) })
+		}
+		s.Sleep(15 * time.Second)
+		s.visitAt(holders[0]).gets(causal, "GET n", "1")
+		dead.Start()
 	})
 }
 

@@ -7,22 +7,20 @@ import (
 	"github.com/quayside/tidemark/internal/topology"
 )
 
-func TestAMapAbandonsMachinesOnlyIfMostOfAShardIsOutOfReach(t *testing.T) {
+func TestAMapAbandonsTheHoldersThatItPutsOutOfReach(t *testing.T) {
 	type ids = []topology.NodeID
-	const nobody = topology.Nobody
 	// The first region has the machines 0, 3, 6, 9 and 12, and the first three hold the shard.
 	for name, example := range map[string]struct {
 		moving                      bool // the earlier map is already moving the shard off 0 and 3
 		roster, removed, dead, want ids
-		bearer                      topology.NodeID
+		twoWillDo                   bool // to convince a node of that region
 	}{
-		"one is removed":                       {roster: ids{3, 6, 9}, removed: ids{0}, bearer: 9},
-		"one is removed, and another bears it": {roster: ids{3, 6, 9}, removed: ids{0}, bearer: 3, want: ids{0}},
-		"two are only drained":                 {roster: ids{6, 9, 12}, bearer: nobody},
-		"one of those is removed":              {roster: ids{6, 9, 12}, removed: ids{3}, bearer: nobody, want: ids{3}},
-		"both are dead":                        {roster: ids{6, 9, 12}, dead: ids{0, 3}, bearer: nobody, want: ids{0, 3}},
-		"the move off the dead ends":           {moving: true, roster: ids{6, 9, 12}, dead: ids{0, 3}, bearer: 6},
-		"the leavers are removed":              {moving: true, roster: ids{6, 9, 12}, removed: ids{0, 3}, bearer: nobody, want: ids{0, 3}},
+		"one is removed":             {roster: ids{3, 6, 9}, removed: ids{0}, want: ids{0}, twoWillDo: true},
+		"two are only drained":       {roster: ids{6, 9, 12}, twoWillDo: true},
+		"one of those is removed":    {roster: ids{6, 9, 12}, removed: ids{3}, want: ids{3}},
+		"both are dead":              {roster: ids{6, 9, 12}, dead: ids{0, 3}, want: ids{0, 3}},
+		"the move off the dead ends": {moving: true, roster: ids{6, 9, 12}, dead: ids{0, 3}, twoWillDo: true},
+		"the leavers are removed":    {moving: true, roster: ids{6, 9, 12}, removed: ids{0, 3}, want: ids{0, 3}},
 	} {
 		earlier, later := layout(5, 1), layout(5, 1)
 		if later.Shards[0].Rosters[0] = example.roster; example.moving {
@@ -34,8 +32,11 @@ func TestAMapAbandonsMachinesOnlyIfMostOfAShardIsOutOfReach(t *testing.T) {
 		for _, id := range example.dead {
 			later.Nodes[id].Dead = true
 		}
-		if got := earlier.Abandoned(later, example.bearer); !slices.Equal(got, example.want) {
+		if got := earlier.Abandoned(later); !slices.Equal(got, example.want) {
 			t.Errorf("when %s, the map abandons %v", name, got)
+		}
+		if earlier.Yields(0, later, topology.Backing{}) || earlier.Yields(0, later, topology.Backing{Seconded: true}) != example.twoWillDo {
+			t.Errorf("when %s, the map takes the wrong number of disks", name)
 		}
 	}
 }

@@ -43,8 +43,17 @@ func (d Decision) MayLose() bool {
 	return d.Action == Bootstrap && !left(d.Doubt, d.Participants).None()
 }
 
+// mayHaveVoted reports whether the participants' own logs leave it open that an outsider was a voter when the log last ran.
+// Only the map says that it was not, and a map that was given up comes back with one disk, which may have a log to match.
+// So if the map has moved the group, it takes two logs to bear it out, and the best must give the outsider no vote.
+func (d Decision) mayHaveVoted(outsider topology.NodeID, moved bool) bool {
+	hasLog := func(m Member) bool { return raftlog.Genesis.Before(m.Last) }
+	return d.proposer().Logged.Names(outsider) || moved && count(d.Participants, hasLog) < 2
+}
+
 // Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.
-func (d Decision) Among(outsiders []Outsider, slots int) Decision {
+// Moved means that the map does not have the group where the cluster was founded with it.
+func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
 	var awaited, silent, away []topology.NodeID
 	all := Decision{Participants: slices.Clone(d.Participants)}
 	for _, o := range outsiders {
@@ -57,6 +66,9 @@ func (d Decision) Among(outsiders []Outsider, slots int) Decision {
 			if !o.Running {
 				away = append(away, o.Machine)
 			}
+		case !o.Answered && d.mayHaveVoted(o.Machine, moved):
+			// It is waited for as an absent member is, whether or not the map calls it dead.
+			awaited = append(awaited, o.Machine)
 		case !o.Answered && !o.Dead:
 			silent = append(silent, o.Machine)
 		}

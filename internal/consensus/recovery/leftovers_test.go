@@ -39,13 +39,39 @@ func TestALeftoverIsRankedWithTheMembers(t *testing.T) {
 		for index := range example.outsiders {
 			example.outsiders[index].Machine = topology.NodeID(index + 1)
 		}
-		got := decision.Among(example.outsiders, 3)
+		got := decision.Among(example.outsiders, 3, false)
 		named := slices.Concat(got.Absent, got.Unrelated)
 		if got.Action == TakeLeftover {
 			named = append(named, got.Proposer)
 		}
 		if got.Action != example.want || !slices.Equal(named, example.named) {
 			t.Errorf("%s: got action %d for %v; want %d for %v", name, got.Action, named, example.want, example.named)
+		}
+	}
+}
+
+func TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut(t *testing.T) {
+	const outsider = 3
+	logged := func(machine topology.NodeID, voters Voters) Member {
+		return Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: voters}}
+	}
+	empty := func(machine topology.NodeID) Member {
+		return Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Genesis}}
+	}
+	for name, example := range map[string]struct {
+		participants  []Member
+		moved, struck bool
+		want          Action
+	}{
+		"two logs do without it":      {[]Member{logged(0, full), logged(1, full), empty(2)}, true, false, Bootstrap},
+		"the best gives it a vote":    {[]Member{logged(0, moving), logged(1, full), empty(2)}, false, false, AwaitMachines},
+		"only one does without it":    {[]Member{logged(0, full), empty(1), empty(2)}, true, false, AwaitMachines},
+		"the group has never moved":   {[]Member{empty(0), empty(1), empty(2)}, false, false, Bootstrap},
+		"an operator has given it up": {[]Member{logged(0, moving), empty(1), empty(2)}, true, true, Bootstrap},
+	} {
+		decision := Decision{Action: Bootstrap, Doubt: Doubt{Needed: 2}, Participants: example.participants}
+		if got := decision.Among([]Outsider{{Machine: outsider, Dead: true, Struck: example.struck}}, 3, example.moved); got.Action != example.want {
+			t.Errorf("%s: got action %d; want %d", name, got.Action, example.want)
 		}
 	}
 }

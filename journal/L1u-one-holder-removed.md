@@ -1,0 +1,17 @@
+# L1u: One disk's map had removed one of a shard's machines, which had the last copy of a write
+
+**Found by** a tester who attacked the fix of [L1r](L1r-proven-successor.md), on real processes.
+
+**How it showed.** A machine was replaced and removed, and all but its successor then went back to before that. It acknowledged a write together with a second machine, which lost its disk.
+The successor returned, all took its map, and the shard started without the write.
+
+**Cause.** A map was held to [abandon](L1n-holders-removed.md) machines only if it took a shard from most of them, since the others meet every quorum. They do not if one has been emptied.
+
+**Fix.** A map abandons every holder that it drops and has removed, or calls dead. So no such map is taken on one disk's word. Two are still enough, unless it takes a shard from most of its machines in the node's own region.
+That also ends the special case by which the map's bearer counted as gone.
+
+**Tests.** `TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing` used to be expected to fail, and now also requires that `status` names the disk and that the write is served once that is emptied. The mutant is `abandoning-one`.
+The tests of [A50](A50-region-refused-the-present-map.md) to [A53](A53-one-missed-removal.md) pass unchanged.
+
+**Cost.** A machine that has missed a whole move and the removal after it waits until two machines are heard to have that map. It already did if the one that it heard had shared that shard.
+If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. No format changed.
