@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +95,47 @@ func TestOneOfManyFoundersWins(t *testing.T) {
 		stored, err := Load(keeper.folder, keeper.name)
 		if !reflect.DeepEqual(stored, keepers[0].Current()) || stored.ID != winners[0].ID {
 			t.Errorf("%s stored %+v, %v", keeper.name, stored, err)
+		}
+	}
+}
+
+// One founder has seen that all are empty, and stands still while another asks a node to found the cluster.
+func TestFoundersWithDifferentListsMakeOneCluster(t *testing.T) {
+	all := []string{"ap-1", "eu-1", "us-1", "ap-2", "eu-2", "us-2"}
+	for name, lists := range map[string][2][]int{
+		"another order":         {{0, 1, 2, 3, 4, 5}, {5, 4, 3, 2, 1, 0}},
+		"some in common":        {{0, 1, 2}, {3, 1, 2}},
+		"none in common":        {{0, 1, 2}, {3, 4, 5}},
+		"the nodes' own differ": {{0, 1, 2}, {3, 1, 2}},
+	} {
+		settings, keepers := startNamed(t, all...)
+		var files [2]config.Config
+		for index, list := range lists {
+			files[index].Regions = settings.Regions
+			for _, node := range list {
+				files[index].Nodes = append(files[index].Nodes, settings.Nodes[node])
+			}
+		}
+		if name == "the nodes' own differ" {
+			keepers[3].config = &files[1]
+		}
+		// Each is interrupted at its first call after the one that founds.
+		found := func(file *config.Config, meanwhile func()) {
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			var calls atomic.Int64
+			Found(ctx, func(ctx context.Context, name, address string) (net.Conn, error) {
+				if call := int(calls.Add(1)); call == len(file.Nodes)+1 {
+					meanwhile()
+				} else if call > len(file.Nodes)+1 {
+					interrupt()
+				}
+				return transport.DialTCP(ctx, name, address)
+			}, file, true)
+		}
+		found(&files[0], func() { found(&files[1], func() {}) })
+		if founded := slices.DeleteFunc(keepers, func(keeper *Keeper) bool { return keeper.Current() == nil }); len(founded) != 1 {
+			t.Errorf("%s: %d clusters were founded", name, len(founded))
 		}
 	}
 }
