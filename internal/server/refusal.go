@@ -66,7 +66,7 @@ func (c *connection) noteFailure(words [][]byte) {
 	}
 }
 
-// endBatch is called when no input is in hand after a command.
+// endBatch is called when no input was left after a command, either in hand or in the socket.
 func (r *refusals) endBatch() { r.settingRefused, r.identityRefused = false, false }
 
 // admit returns the reason not to run a data command, if there is one.

@@ -1,8 +1,17 @@
 package server
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quayside/tidemark/internal/resp"
 )
 
 // describeOnly fails the test if the backend is asked about any key but "free".
@@ -127,4 +136,57 @@ func TestAClientThatExpectsNoRepliesIsDisconnected(t *testing.T) {
 	h := start(t, Limits{}, describeOnly(t))
 	h.dial().script("CLIENT REPLY ON", "OK", "CLIENT REPLY OFF", "(error) ERR …", "INCR n", "(closed) EOF")
 	h.dial().script("client reply skip", "(error) ERR …", "INCR n", "(closed) EOF")
+}
+
+// gatheringSocket keeps what is written, once it is told to, so that several TLS records can go in one write.
+type gatheringSocket struct {
+	net.Conn
+	gathered *bytes.Buffer
+}
+
+func (s *gatheringSocket) Write(content []byte) (int, error) {
+	if s.gathered != nil {
+		return s.gathered.Write(content)
+	}
+	return s.Conn.Write(content)
+}
+
+func TestTheEndOfATLSRecordIsNotTheEndOfAPipeline(t *testing.T) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	signed, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{signed}, PrivateKey: private}}}
+	client := start(t, Limits{}, describeOnly(t)).dialWrapped(func(socket net.Conn) net.Conn { return tls.Server(socket, settings) })
+	socket := &gatheringSocket{Conn: client.TCPConn}
+	secure := tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
+	if err := secure.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	client.replies, socket.gathered = resp.NewReader(secure), new(bytes.Buffer)
+	send := func(records ...string) {
+		for _, record := range records {
+			secure.Write([]byte(record + "\r\n"))
+		}
+		socket.gathered.WriteTo(client)
+	}
+	// The longer pipeline is more than TLS takes from the socket at once.
+	for _, count := range []int{1, 300} {
+		send(append([]string{"CONSISTENCY STRNOG"}, slices.Repeat([]string{"DECR stock"}, count)...)...)
+		client.expect("(error) ERR…")
+		client.expect(slices.Repeat([]string{"(error) ERR not run…"}, count)...)
+		send("GET free")
+		client.expect("CAUSAL free…")
+	}
+}
+
+// The parser's buffer is empty after the second command, which is as long as makes that so.
+func TestTheEndOfAFullBufferIsNotTheEndOfAPipeline(t *testing.T) {
+	const bufferBytes, setting, write = 16 << 10, "CONSISTENCY STRNOG\r\n", "SET n \r\n"
+	client := start(t, Limits{}, describeOnly(t)).dial()
+	value := strings.Repeat("v", bufferBytes-len(setting)-len(write))
+	client.Write([]byte(setting + "SET n " + value + "\r\nDECR stock\r\n"))
+	client.expect("(error) ERR…", "(error) ERR not run…", "(error) ERR not run…")
+	client.converse("GET free", "CAUSAL free…")
 }
