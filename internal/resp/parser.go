@@ -257,14 +257,15 @@ func (p *Parser) splitInline(line string) error {
 }
 
 // cutInlineWord takes one word off a line that ends in a newline. Escapes are as in Redis, and every other byte stands for itself.
+// As there, a quote may open anywhere in a word, and the word ends where it closes.
 func cutInlineWord(line string) (word, rest string, ok bool) {
-	quote := line[0]
+	bare := strings.IndexAny(line, blanks+`"'`)
+	quote := line[bare]
 	if quote != '"' && quote != '\'' {
-		end := strings.IndexAny(line, blanks)
-		return line[:end], line[end:], true
+		return line[:bare], line[bare:], true
 	}
-	var text []byte
-	for rest = line[1:]; len(rest) > 1; {
+	text := []byte(line[:bare])
+	for rest = line[bare+1:]; len(rest) > 1; {
 		next, size := rest[0], 1
 		switch {
 		case next == quote:
