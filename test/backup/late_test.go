@@ -147,3 +147,11 @@ func TestABackupThatHasACartByTheClaimsNameIsRestored(t *testing.T) {
 	_, err = cluster.Restore(ctx, folder)
 	must(t, err)
 }
+
+func TestARestoreDoesNotCountTheKeyThatItLeavesOut(t *testing.T) {
+	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	folder := backUp(t, source, "value", "a", "b", service.ClaimKey)
+	source.Stop()
+	target := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	tidemark(t, true, `"`+service.ClaimKey+`" was left out, since that name is reserved.`+"\nRestored 2 keys", "restore", "--dir", target.Dir(), folder)
+}
