@@ -134,3 +134,28 @@ func TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird(t *testing.
 		restart(dead...)
 	})
 }
+
+// A visitor has us pass its stopped shard. The client that stays reads only another shard, and its token then names writes that the first can get only after the heal.
+func TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut(t *testing.T) {
+	known.Bug(t, "A64", `cart gave "NOQUORUM"`)
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		s.Sleep(6 * time.Second)
+		const stopped, healthy = 0, 2
+		dead, cart, price := s.roster(stopped, us)[:2], s.keyIn(stopped, "cart"), s.keyIn(healthy, "price")
+		shopper := s.visitAt(s.roster(healthy, us)[0])
+		s.kill(dead...)
+		s.Sleep(3 * time.Second)
+		seller := s.visit(eu)
+		seller.gets(causal, "SET "+price+" 5", "OK")
+		seller.machine = shopper.machine
+		seller.ask(causal, "GET "+price)
+		shopper.gets(causal, "GET "+price, "5", "nil")
+		heal := s.isolate(s.in(us)...)
+		restart(dead...)
+		s.Sleep(15 * time.Second)
+		s.visit(us).gets(causal, "SET "+cart+" hat", "OK")
+		shopper.gets(causal, "GET "+cart, "hat")
+		heal()
+		s.comesToGet(func() *visitor { return shopper }, "GET "+cart, "hat")
+	})
+}
