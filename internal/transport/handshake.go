@@ -36,12 +36,15 @@ type hello struct {
 	Question json.RawMessage `json:"question,omitempty"`
 	From     string          `json:"from,omitempty"`
 	Cluster  string          `json:"cluster,omitempty"`
+	// Process differs at every start, here and in a welcome.
+	Process string `json:"process,omitempty"`
 }
 
 // welcome answers a hello.
 type welcome struct {
 	Refusal string          `json:"refusal,omitempty"`
 	Answer  json.RawMessage `json:"answer,omitempty"`
+	Process string          `json:"process,omitempty"`
 	// RemovedIn, unless zero, is the version of a map that has the caller removed.
 	RemovedIn uint64 `json:"removed_in,omitempty"`
 }
@@ -71,18 +74,18 @@ func Dialer(keyring *certificate.Keyring) DialFunc {
 
 // Ask puts one question to the named node, which need not have joined a cluster.
 func Ask(ctx context.Context, dial DialFunc, name, address string, question json.RawMessage) (json.RawMessage, error) {
-	connection, answer, err := greet(ctx, dial, address, hello{To: name, Question: question})
+	connection, reply, err := greet(ctx, dial, address, hello{To: name, Question: question})
 	if err != nil {
 		return nil, err
 	}
 	connection.Close()
-	return answer, nil
+	return reply.Answer, nil
 }
 
-func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (net.Conn, json.RawMessage, error) {
+func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (net.Conn, welcome, error) {
 	connection, err := dial(ctx, greeting.To, address)
 	if err != nil {
-		return nil, nil, err
+		return nil, welcome{}, err
 	}
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	connection.SetDeadline(time.Now().Add(handshakeTimeout))
@@ -99,10 +102,10 @@ func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (
 	}
 	if err != nil {
 		connection.Close()
-		return nil, nil, err
+		return nil, welcome{}, err
 	}
 	connection.SetDeadline(time.Time{})
-	return connection, reply.Answer, nil
+	return connection, reply, nil
 }
 
 func writeGreeting(connection net.Conn, greeting any) error {

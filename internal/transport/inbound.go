@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,6 +37,9 @@ const (
 type accepted struct {
 	net.Conn
 	number uint64
+	// process is the caller's, and heldUntil how long after the endpoint's start it may keep namesakes out.
+	process   string
+	heldUntil atomic.Int64
 }
 
 func (e *Endpoint) accept() {
@@ -46,25 +50,26 @@ func (e *Endpoint) accept() {
 			continue
 		}
 		e.strangers.AwaitRoom()
-		go e.serve(accepted{connection, number}, e.strangers.Enter(connection))
+		go e.serve(&accepted{Conn: connection, number: number}, e.strangers.Enter(connection))
 	}
 }
 
-func (e *Endpoint) serve(connection accepted, place *stranger.Place) {
+func (e *Endpoint) serve(connection *accepted, place *stranger.Place) {
 	defer connection.Close()
+	defer connection.heldUntil.Store(0)
 	defer context.AfterFunc(e.ctx, func() { connection.Close() })()
 	opening := bufio.NewReaderSize(connection.Conn, smallGreetingBytes)
-	from := e.handshake(connection.Conn, opening)
+	from := e.handshake(connection, opening)
 	place.Leave()
 	if e.admit(connection, from) {
 		// Only a peer gets the large buffer. Reads that are larger than the small one pass it by.
 		reader := bufio.NewReaderSize(opening, readBufferBytes)
 		beneath := reactor.Beneath(connection.Conn)
-		e.config.Reactor.Serve(beneath, roundBytes, func() { e.readFrames(from, reader, beneath) })
+		e.config.Reactor.Serve(beneath, roundBytes, func() { e.readFrames(from, connection, reader, beneath) })
 	}
 }
 
-func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader, beneath *reactor.Connection) {
+func (e *Endpoint) readFrames(from topology.NodeID, connection *accepted, reader *bufio.Reader, beneath *reactor.Connection) {
 	receive := e.membership.Load().receive
 	// Clearing and copying tens of megabytes would hold up the round.
 	grow := func(frame []byte, more int) []byte {
@@ -85,6 +90,7 @@ func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader, beneat
 			return // closing its connection left this frame in the buffer
 		}
 		if frames = append(frames, frame); !frameIsBuffered(reader) {
+			e.holdName(connection)
 			receive(from, frames)
 			clear(frames)
 			frames = frames[:0]
@@ -93,11 +99,12 @@ func (e *Endpoint) readFrames(from topology.NodeID, reader *bufio.Reader, beneat
 }
 
 // handshake returns the peer whose frames will follow, or Nobody.
-func (e *Endpoint) handshake(connection net.Conn, reader *bufio.Reader) topology.NodeID {
+func (e *Endpoint) handshake(caller *accepted, reader *bufio.Reader) topology.NodeID {
+	connection := caller.Conn
 	connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer connection.SetDeadline(time.Time{})
 	var greeting hello
-	var reply welcome
+	reply := welcome{Process: e.process}
 	from := topology.Nobody
 	if greetingIsLarge(reader) {
 		defer e.largeGreetings.Enter(connection).Leave()
@@ -111,6 +118,7 @@ func (e *Endpoint) handshake(connection net.Conn, reader *bufio.Reader) topology
 		reply.Answer, err = e.answer(connection, greeting.Question)
 	default:
 		from, err = e.recognize(connection, greeting)
+		caller.process = greeting.Process
 	}
 	if err != nil {
 		removal, _ := errors.AsType[removedError](err)
@@ -158,19 +166,22 @@ func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.Node
 	if err := e.checkNotRemoved(greeting.From); err != nil {
 		return topology.Nobody, err
 	}
+	if err := e.checkNoNamesake(from, greeting.Process); err != nil {
+		return topology.Nobody, err
+	}
 	return from, nil
 }
 
 // admit keeps only the newest connection from each peer. A peer that dials
 // again has given up on its last, though a cut may have hidden that from us.
-func (e *Endpoint) admit(connection accepted, from topology.NodeID) bool {
+func (e *Endpoint) admit(connection *accepted, from topology.NodeID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	previous := e.inbound[from]
-	if from == topology.Nobody || previous.number > connection.number || e.membership.Load().removed(from) {
+	if from == topology.Nobody || previous != nil && previous.number > connection.number || e.membership.Load().removed(from) {
 		return false
 	}
-	if previous.Conn != nil {
+	if previous != nil {
 		previous.Close()
 	}
 	e.inbound[from] = connection

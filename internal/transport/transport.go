@@ -11,12 +11,14 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quayside/tidemark/internal/certificate"
 	"github.com/quayside/tidemark/internal/reactor"
@@ -52,12 +54,17 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	membership atomic.Pointer[membership]
 	dropped    atomic.Uint64
+	// process tells this endpoint from any other of its name.
+	process   string
+	startedAt time.Time
 
 	// These hold the connections that are still in their handshakes.
 	strangers, largeGreetings *stranger.Lobby
 
 	mutex   sync.Mutex
-	inbound map[topology.NodeID]accepted
+	inbound map[topology.NodeID]*accepted
+	// answerers has the process that last answered at each peer's address.
+	answerers map[topology.NodeID]string
 }
 
 type membership struct {
@@ -72,7 +79,8 @@ func New(listener net.Listener, config Config) *Endpoint {
 	if listener = (reactor.Listener{Listener: listener}); config.Keyring != nil {
 		listener = config.Keyring.AcceptPeers(listener)
 	}
-	e := &Endpoint{config: config, listener: listener, inbound: map[topology.NodeID]accepted{}}
+	e := &Endpoint{config: config, listener: listener, process: rand.Text(), startedAt: time.Now()}
+	e.inbound, e.answerers = map[topology.NodeID]*accepted{}, map[topology.NodeID]string{}
 	e.strangers, e.largeGreetings = stranger.NewLobby(maxStrangers), stranger.NewLobby(maxLargeGreetings)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	go e.accept()
@@ -120,7 +128,10 @@ func (e *Endpoint) startOutbox(to topology.NodeID, name string) *outbox {
 func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, error) {
 	joined := e.membership.Load()
 	peer := joined.layout.Nodes[to]
-	connection, _, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster})
+	connection, reply, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process})
+	if err == nil {
+		e.noteAnswerer(to, reply.Process)
+	}
 	if removal, removed := errors.AsType[removedError](err); removed && e.config.Removed != nil {
 		e.config.Removed(to, removal.mapVersion)
 	}
