@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/replica"
@@ -86,6 +87,27 @@ func (s scene) mark(machine *world.Machine) hlc.Vector {
 
 func (s scene) settled(machine *world.Machine, past hlc.Vector) bool {
 	return s.survey(machine, func(held *replica.Replica, done func(command.Response)) { held.Settle(past, 3*time.Second, done) }).Error == nil
+}
+
+// A restore asks this of every running node that believes it holds the shard, and ends only when all have answered.
+func TestANewcomerWhoseMoveWaitsConfirmsARestore(t *testing.T) {
+	known.Bug(t, "A66", "cannot confirm")
+	stageWith(t, 1, sized(4, 1), func(s scene) {
+		s.Sleep(4 * time.Second)
+		holders := s.roster(0, us)
+		away, leaver, stayer := holders[0], holders[1], holders[2]
+		newcomer := s.except(holders)[0]
+		s.kill(away)
+		s.Sleep(20 * time.Second)
+		s.drain(leaver)
+		s.Sleep(10 * time.Second)
+		s.must(s.in(eu)[0], command.Eventual, nil, "SET", "k", "v")
+		written := s.mark(s.in(eu)[0])
+		s.expect(s.settled(stayer, written), "the write never arrived")
+		s.expect(s.settled(newcomer, written), "%v cannot confirm a restore while %v is away", newcomer, away)
+		restart(away)
+		s.awaitMove()
+	})
 }
 
 // The region is cut off before its stream can carry the write that it has just acknowledged.
