@@ -1,6 +1,6 @@
 # L29: The end of a TLS record passed for the end of a pipeline
 
-**Found by** a review of [L22](L22-behind-a-refused-setting.md)'s fix, and then shown against the server.
+**Found by** a review of [L22](L22-behind-a-refused-setting.md)'s fix, and then shown against the server. A tester of the clients found it too, on real processes.
 
 **How it showed.** A mistyped `CONSISTENCY` and a `DECR` came in one packet, each in a TLS record of its own. The first was refused, and the second ran as a causal write.
 Without TLS the same happened if a command ended just where the parser's buffer did.
@@ -10,6 +10,10 @@ Without TLS the same happened if a command ended just where the parser's buffer 
 **Fix.** It ends only if the next input also had to come from a socket that had been found empty. That ends no pipeline sooner than before.
 One whose rest has yet to arrive still cannot be told from one that has ended, as [the documents say](../docs/commands.md#after-a-refusal).
 Off Linux every read of the socket counts as one that found it empty, so there only the records that TLS has in hand are covered.
+
+**What is left.** Go's TLS sends a new connection's first kilobytes as small records, each in a write of its own, so a node can run one before the next has come.
+The tester's program sends 8 KB from go-redis in one call, behind a refused `SESSION`. Commands ran in 10 of its 400 pipelines before the fix, and in 16 of 2,000 after it. That the rest came late in those is inferred.
+Only a refusal that lasts until the next setting would end that, and it would refuse every client that reads the error and goes on, as the protocol lets it.
 
 **Tests.** `TestTheEndOfATLSRecordIsNotTheEndOfAPipeline` and `TestTheEndOfAFullBufferIsNotTheEndOfAPipeline`, with the mutant `pipeline-lull`.
 
