@@ -16,5 +16,6 @@ The tester's program sends 8 KB from go-redis in one call, behind a refused `SES
 Only a refusal that lasts until the next setting would end that, and it would refuse every client that reads the error and goes on, as the protocol lets it.
 
 **Tests.** `TestTheEndOfATLSRecordIsNotTheEndOfAPipeline` and `TestTheEndOfAFullBufferIsNotTheEndOfAPipeline`, with the mutant `pipeline-lull`.
+`TestAPipelineThatArrivesInPartsRunsNothingBehindARefusedSetting` shows what is left, and is expected to fail.
 
 **Cost.** If a pipeline with a refused setting ends just as a read is full, as it does after a large value, and the next comes before the node looks again, that one's commands are refused too. They are not applied.

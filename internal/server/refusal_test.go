@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/resp"
 )
 
@@ -189,4 +190,14 @@ func TestTheEndOfAFullBufferIsNotTheEndOfAPipeline(t *testing.T) {
 	client.Write([]byte(setting + "SET n " + value + "\r\nDECR stock\r\n"))
 	client.expect("(error) ERR…", "(error) ERR not run…", "(error) ERR not run…")
 	client.converse("GET free", "CAUSAL free…")
+}
+
+// The client has not waited for the setting's reply, but the node cannot tell that from one which has read it and goes on.
+func TestAPipelineThatArrivesInPartsRunsNothingBehindARefusedSetting(t *testing.T) {
+	known.Bug(t, "L29", "served stock")
+	client := start(t, Limits{}, describeOnly(t)).dial()
+	client.Write([]byte("CONSISTENCY STRNOG\r\n"))
+	client.expect("(error) ERR…") // only so that the second part is certain to come late
+	client.Write([]byte("DECR stock\r\n"))
+	client.expect("(error) ERR not run…")
 }
