@@ -17,7 +17,15 @@ const (
 	// maxAttemptTimeout is the longest TIMEOUT that an attempt carries.
 	maxAttemptTimeout = 2 * time.Second
 	maxPause          = 200 * time.Millisecond
+	// lateLimit is how long after its call's deadline an attempt may still be sent.
+	lateLimit = 10 * time.Second
 )
+
+// tooLate reports whether a deadline is so long past that this process must have stood still. A write's id may have been forgotten
+// meanwhile, and no node can tell how long an attempt has waited here. The wall clock counts too, since a suspension stops the other.
+func tooLate(deadline time.Time) bool {
+	return time.Since(deadline) > lateLimit || time.Since(deadline.Round(0)) > lateLimit
+}
 
 // request is what a call sends, the same at every attempt but for its TIMEOUT.
 type request struct {
@@ -45,7 +53,9 @@ type attempt struct {
 	node *node
 	lane lane
 	sent time.Time
-	done chan<- *attempt
+	// deadline is the call's.
+	deadline time.Time
+	done     chan<- *attempt
 
 	reply resp.Value
 	err   *Error
@@ -115,7 +125,7 @@ func (k *call) run(ctx context.Context) (resp.Value, error) {
 }
 
 func (k *call) mayRetry() bool {
-	return (k.failure == nil || k.failure.passing()) && time.Until(k.deadline) > 2*k.margin
+	return (k.failure == nil || k.failure.passing()) && time.Until(k.deadline) > 2*k.margin && !tooLate(k.deadline)
 }
 
 // launch sends an attempt if a node is free for one, and returns how long to
@@ -130,7 +140,7 @@ func (k *call) launch() time.Duration {
 	// The first round is brief, since a waiting request holds up its connection.
 	round := min(len(k.tried)/maxInFlight, 4)
 	timeout := min(lanes[k.lane].timeout<<round, maxAttemptTimeout, k.deadline.Sub(now)-k.margin)
-	a := &attempt{node: target, lane: k.lane, sent: now, done: k.done}
+	a := &attempt{node: target, lane: k.lane, sent: now, deadline: k.deadline, done: k.done}
 	k.inFlight, k.tried = append(k.inFlight, a), append(k.tried, target)
 	target.connection(k.client, queue{k.lane, k.atHomeIn()}, now.Add(-hedge/4)).send(a, &k.request, timeout)
 	return min(hedge*time.Duration(len(k.inFlight)), k.deadline.Sub(now)/3)

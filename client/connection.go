@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,10 +33,12 @@ type connection struct {
 	end     context.CancelCauseFunc
 	wake    chan struct{}
 
-	mutex   sync.Mutex
-	socket  net.Conn // nil until dialled
-	unsent  []byte
-	waiting []waiter
+	mutex  sync.Mutex
+	socket net.Conn // nil until dialled
+	unsent []byte
+	// unsentBy is the earliest deadline of the calls that have something in unsent.
+	unsentBy time.Time
+	waiting  []waiter
 }
 
 type waiter struct {
@@ -112,6 +115,9 @@ func (c *connection) send(a *attempt, r *request, timeout time.Duration) {
 		a.err = ErrOverloaded.saying("too many requests are waiting for " + c.address)
 		a.done <- a
 	default:
+		if len(c.unsent) == 0 || a.deadline.Before(c.unsentBy) {
+			c.unsentBy = a.deadline
+		}
 		c.unsent = r.appendTo(c.unsent, timeout)
 		if c.waiting = append(c.waiting, waiter{a, r.level != ""}); len(c.waiting) == 1 {
 			c.expectReply()
@@ -182,17 +188,30 @@ func (c *connection) writeRequests() error {
 		}
 		c.mutex.Lock()
 		batch, c.unsent = c.unsent, batch[:0]
+		deadline := c.unsentBy
 		c.mutex.Unlock()
-		if len(batch) == 0 {
-			continue
-		}
-		if _, err := c.socket.Write(batch); err != nil {
+		if err := c.write(batch, deadline); err != nil {
 			return err
 		}
 		if cap(batch) > keptBytes {
 			batch = nil
 		}
 	}
+}
+
+var errTooLate = errors.New("a request waited here until long after its deadline, as if this process had been paused")
+
+// write gives up the connection rather than send an attempt that is too late. It looks again between pieces, since a node may be slow to read.
+func (c *connection) write(batch []byte, deadline time.Time) error {
+	for piece := range slices.Chunk(batch, keptBytes) {
+		if tooLate(deadline) {
+			return errTooLate
+		}
+		if _, err := c.socket.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *connection) readReplies() error {

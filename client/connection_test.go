@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -19,7 +20,7 @@ func TestAConnectionThatIsGivenUpSendsNothingMore(t *testing.T) {
 	}
 	defer listener.Close()
 	c := connect(t.Context(), login.Login{}.Dial, listener.Addr().String())
-	c.send(&attempt{done: make(chan *attempt, 1)}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}}, time.Second)
+	c.send(&attempt{deadline: time.Now().Add(time.Hour), done: make(chan *attempt, 1)}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}}, time.Second)
 	far, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
@@ -32,5 +33,28 @@ func TestAConnectionThatIsGivenUpSendsNothingMore(t *testing.T) {
 	}
 	if !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the connection ended with %v", err)
+	}
+}
+
+// The attempt was queued while its connection was being dialled, and the process then stood still for half an hour.
+func TestAnAttemptThatWaitedInAPausedClientIsNotSent(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	awake, done := make(chan struct{}), make(chan *attempt, 2)
+	c := connect(t.Context(), func(context.Context, string) (net.Conn, error) {
+		<-awake
+		return near, nil
+	}, "node")
+	for _, left := range []time.Duration{time.Hour, -30 * time.Minute} {
+		c.send(&attempt{deadline: time.Now().Add(left), done: done}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}}, time.Second)
+	}
+	close(awake)
+	if sent, _ := io.ReadAll(far); len(sent) > 0 {
+		t.Errorf("it sent %q", sent)
+	}
+	for range 2 {
+		if failed := <-done; !failed.err.Is(ErrUnavailable) {
+			t.Errorf("an attempt ended with %v, and so is not tried again", failed.err)
+		}
 	}
 }

@@ -13,4 +13,4 @@ The wait in the socket is the time spent between reads since the sender was last
 **Tests.** `TestAWriteThatHasWaitedLongBehindOthersIsNotStarted` and `TestInputCountsAsOldOnlyIfItMayHaveWaited`, with the mutants `late-in-pipeline` and `late-in-socket`.
 
 **Cost.** Two readings of the clock for each read of a socket, and one for each write with an id. The reckoning errs on the old side: a client that keeps its socket full,
-and is served less than about 16 MiB of requests a minute, gets `OVERLOADED` for such writes until it is caught up with.
+and is served less than about 16 MiB of requests a minute, gets `OVERLOADED` for such writes until it is caught up with. So did [one that waited for every reply](A69-batches-in-lockstep.md).

@@ -54,6 +54,41 @@ func TestInputThatWaitsForRoundsCountsAsOld(t *testing.T) {
 	}
 }
 
+// Each batch is too large to show by its size that the sender has no more, and takes a while to serve.
+func TestInputIsNewOnceItsSenderHasPausedBetweenRequests(t *testing.T) {
+	const batchBytes, service = 2 * leastSocketBytes, 20 * time.Millisecond
+	r := drive(t, New())
+	c, far := connect(t)
+	seemedOld := false
+	outcome := serve(r.Reactor, c, func() error {
+		buffer := make([]byte, batchBytes)
+		for {
+			c.BetweenRequests = true
+			count, err := c.Read(buffer)
+			if err != nil {
+				return err
+			}
+			seemedOld = seemedOld || c.task.slept && c.Queued() > 0
+			c.BetweenRequests = false
+			if _, err := io.ReadFull(c, buffer[count:]); err != nil {
+				return err
+			}
+			time.Sleep(service)
+			c.Write([]byte("+"))
+		}
+	})
+	for range 20 {
+		far.Write(make([]byte, batchBytes))
+		far.Read(make([]byte, 1))
+		time.Sleep(service / 4)
+	}
+	far.Close()
+	expectEnd(t, outcome, io.EOF)
+	if seemedOld {
+		t.Error("a batch that came to an idle connection seems to have waited behind the earlier ones")
+	}
+}
+
 func TestIdleConnectionsCauseNoRounds(t *testing.T) {
 	r := drive(t, New())
 	c, far := connect(t)

@@ -1,0 +1,14 @@
+# A69: After a minute, a client that waited for every reply was refused its writes with ids
+
+**Found by** a tester of the clients, on real processes. The fix of [L4c](L4c-behind-others.md) had caused it.
+
+**How it showed.** A client sent a pipeline of 20 KB, read all the replies, and sent the next. From about 69 s on, the write with an id in each got `OVERLOADED`, for having waited too long. It had waited 0.15 s.
+
+**Cause.** A sender counted as caught up with only after a burst of under 16 KiB, since a larger one might have filled its window. So the times that its batches took were added up.
+
+**Fix.** It is also caught up with when the node has to wait for input at the end of a whole request.
+
+**Test.** `TestInputIsNewOnceItsSenderHasPausedBetweenRequests`.
+
+**Cost.** A sender that has a backlog of its own is taken to have none if the node empties its socket just at the end of a request. That wait is on the client's side, which no node could be sure to see.
+The wait in the node's own socket is counted as before.
