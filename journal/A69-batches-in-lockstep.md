@@ -8,7 +8,7 @@
 
 **Fix.** It is also caught up with when the node has to wait for input at the end of a whole request.
 
-**Test.** `TestInputIsNewOnceItsSenderHasPausedBetweenRequests`.
+**Test.** `TestInputIsNewOnceItsSenderHasPausedBetweenRequests`. With the fix, the tester's script had none of 196 batches refused.
 
 **Cost.** A sender that has a backlog of its own is taken to have none if the node empties its socket just at the end of a request. That wait is on the client's side, which no node could be sure to see.
 The wait in the node's own socket is counted as before.

@@ -12,6 +12,6 @@ Both go by the monotonic clock and by the wall clock, since a machine that is su
 
 **What is left.** A process that stops between that look and the end of that one write still sends it when it wakes, unless its other timers close the connection first. To end that, every request would have to carry a time that the node had given out, which the protocol has no place for.
 
-**Test.** `TestAnAttemptThatWaitedInAPausedClientIsNotSent`, with the mutant `late-in-client`.
+**Test.** `TestAnAttemptThatWaitedInAPausedClientIsNotSent`, with the mutant `late-in-client`. In two runs of the tester's script with a pause of 25 s, the node got no write when the ten clients woke.
 
 **Cost.** Two readings of the clock for each write to a socket. If the wall clock is set forward by more than a call's timeout and ten seconds, the calls that are then under way can fail, writes with `UNKNOWN`.
