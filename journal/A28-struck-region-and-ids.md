@@ -34,5 +34,5 @@ And [a second strike](A48-two-regions-struck.md) ends no wait while the first re
 while every machine is read. `TestAStruckRegionBringsBackItsWeakerWrites` does so with no loss. The mutants start with `write-off-`.
 
 **Cost.** A region that was written off exchanges no writes and serves no strong request until it has been vetted, which needs the strong log. That takes a few commits, and a read of its unsent writes.
-With a contested write it stays so until it is emptied. That gives up its unsent causal writes too, in every shard, and any that it has taken since its return. Before this fix they came back, after up to 20 minutes of refusals elsewhere.
+With a contested write it stays so until it is emptied. That gives up its unsent causal writes too, in every shard, though it [takes no more](L18w-writes-of-a-contested-region.md) once it knows. Before this fix they came back, after up to 20 minutes of refusals elsewhere.
 The list of keys takes a row for each, for as long as the region is away. A batch and a publication have one more byte, and a report four. Both logs have new commands and headers.

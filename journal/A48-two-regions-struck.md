@@ -7,7 +7,20 @@
 
 **Cause.** `ap` has a contested write, so its stream may not pass. `us` therefore cannot reach `ap`'s account, and `ap` gives no word in `eu`'s place.
 
-**Why it is open.** A fix has not been tried. `us` would have to write off both regions on its own word, and each may hold a repeat of a write that the other has.
+| option | verdict |
+| --- | --- |
+| `us` writes off both on its own word | `eu` may hold a lost write of `ap`'s that `us` lacks, and its vetting reads only its own stream. That counts twice |
+| Vet all three streams of a region | What it has trimmed of another's stream is only in its table |
+| Keep `eu`'s word from the first write-off, if `ap` says that it has not been vetted since | `ap` can know that only if its log has not recovered since, and a struck region has usually lost power |
+| `ap` has the keys of its lost writes marked, and accounts only for the rest | Built, and taken out again |
+| The same, but spare a key that is known to have taken a write with an id | Would end the bug. But `ap` may have been vetted, sent the write to `eu`, and gone back, and a founding can lose the record of that |
+
+**The attempt.** The contested region joined in writing off the second one. It then had the strong log mark the key of every lost write that was still in its stream, and gave an account that ended where those began.
+Accounts are awaited only so that such keys are marked before a repeat comes, so that needed no word from `eu`. In the simulator, and in one run on real processes, `us` then served every key but the marked ones.
+
+**Why it is open.** That did not end the bug, since the contested key itself still refused, and now for 20 to 40 minutes, even once both regions were back.
+It also had to be switched off in a shard that has ever had strays, which no stream holds. That gap was found only by reading, and nobody else had attacked the change.
 A mistake there is a double count, and this is a refusal that takes a real loss and the deaths of two regions in turn.
 
-**Test.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting`, which is expected to fail.
+**Tests.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting`, which is expected to fail.
+Any fix must also pass `TestTwoRegionsThatAwaitTheirVettingBringBackNoWriteTwice` and `TestARepeatDoesNotOvertakeAContestedRegionsWriteThatAStruckOneHolds`.

@@ -9,8 +9,9 @@ The read showed nothing, so the client wrote again. Once the contest was over, t
 
 **Fix.** The vetting's mark answers `NOQUORUM`. The offer that brings the write replaces it with the usual one.
 A second tester then counted twice by the mark of another lost write to the same key, which had left the struck region. So every mark answers in that way while a region is written off.
+[L18v](L18v-told-before-it-was-back.md) has since replaced the first of these two rules.
 
-**Test.** `TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway`, and `TestAMarkTellsNobodyToReadTheKeyWhileARegionIsWrittenOff`, with the mutants `write-off-away` and `write-off-second`.
+**Test.** `TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway`, and `TestAMarkTellsNobodyToReadTheKeyWhileARegionIsWrittenOff`, with the mutant `write-off-second`.
 `TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack` now expects that refusal first, and the `UNKNOWN` once the write is back.
 
-**Cost.** If the region is emptied instead, or had overwritten the write, that key refuses strong writes with ids until the mark has aged out. The error says what to do once the cluster is healthy. The bug was never in a release.
+**Cost.** Even if the region is emptied instead, that key refuses strong writes with ids until the mark has aged out. The bug was never in a release.

@@ -18,7 +18,7 @@ var needs = []struct {
 	},
 	{
 		status.NeedsEmptying, "the region's disks are emptied. They hold a strong write which the strong log lost while the region was struck, and which may have been repeated since",
-		"To let it back could count it twice. Stop all of the region's machines, set their data folders aside, and start them empty. That gives up every write that only the region has, as the strike did.",
+		"To let it back could count it twice. The region refuses causal and eventual writes meanwhile, in every shard. Stop all of the region's machines, set their data folders aside, and start them empty. That gives up every write that only the region has, as the strike did.",
 	},
 	{
 		status.NeedsAnswers, "both other regions have said what they hold, since its disks cannot prove that they have not gone back",

@@ -179,15 +179,11 @@ func (m *Machine) HasLost(record *table.Record, cells cell.Delta) bool {
 	})
 }
 
-// markOrphans must come before an offer is merged.
-func (m *Machine) markOrphans(record *table.Record, offer cell.Delta) {
-	m.markLost(record, offer, replyOrphaned)
-}
-
-func (m *Machine) markLost(record *table.Record, cells cell.Delta, reply []byte) {
+// markOrphans must come before the cells are merged.
+func (m *Machine) markOrphans(record *table.Record, cells cell.Delta) {
 	if m.watchFor > 0 && m.HasLost(record, cells) {
 		m.anyMarked = true
-		m.ledger.Remember(cells.Key, markID, reply)
+		m.ledger.Remember(cells.Key, markID, replyOrphaned)
 	}
 }
 
@@ -198,10 +194,12 @@ func (m *Machine) lacksStrongWrite(held, offered cell.Cell) bool {
 }
 
 // recall returns the reply that an id first got on a key, or may have.
-func (m *Machine) recall(key, id []byte) (reply []byte, found bool) {
+//
+// A mark sends the client to read the key, so it may do that only once every lost write to the key has been merged. That
+// is not so while a region is written off, nor afterwards until an offer comes from a region that has all that it was owed.
+func (m *Machine) recall(key, id []byte, partial bool) (reply []byte, found bool) {
 	if reply, found = m.ledger.Recall(key, id); !found && m.anyMarked && len(id) > 0 {
-		// A region that is written off may have a second lost write to the key, which no read can show yet.
-		if reply, found = m.ledger.Recall(key, markID); found && !m.writtenOff.Within(m.vetted) {
+		if reply, found = m.ledger.Recall(key, markID); found && (partial || !m.writtenOff.Within(m.vetted)) {
 			return replyStillAway, true
 		}
 	}

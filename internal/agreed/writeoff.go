@@ -96,10 +96,8 @@ func (m *Machine) mayHaveRepeated(key []byte) bool {
 	return found || m.listInDoubt
 }
 
-// replyStillAway is the mark of a write that has been settled and not yet offered. A contest over another may keep it away for long,
-// so a client must not be told to read the key and find out. The offer that brings the write replaces this mark with the usual one.
-var replyStillAway = []byte("-NOQUORUM a region that was struck may yet bring back a strong write to this key, which this one may repeat; " +
-	"retry, or once tidemark status is healthy, read the key to find out, and write it with no id\r\n")
+// replyStillAway stands in for a mark's reply for as long as a read of the key could miss a lost write that is still to come (see recall).
+var replyStillAway = []byte("-NOQUORUM a region that was struck may yet bring back a strong write to this key, which this one may repeat; retry, or run tidemark status\r\n")
 
 // Settle encodes the command that settles records of a region's stream, each of which has a strong write that the log has lost.
 func Settle(encodedDeltas []byte) []byte { return append([]byte{settleCommand}, encodedDeltas...) }
@@ -114,7 +112,7 @@ func (m *Machine) applySettle(r *wire.Reader) {
 		if m.mayHaveRepeated(m.delta.Key) {
 			m.outcome.Contested = m.outcome.Contested || m.HasLost(record, m.delta)
 		} else {
-			m.markLost(record, m.delta, replyStillAway)
+			m.markOrphans(record, m.delta)
 		}
 		m.effort.Add(record)
 	}

@@ -28,11 +28,15 @@ import (
 //     That marks its key, unless the key is listed. It is then contested, and the region stays apart (see agreed/writeoff.go).
 //  6. If none is contested, it commits that it has been vetted. Writes then pass again.
 //
-// Its weaker writes all come back. If the log lost nothing, as when no disk was restored, step 5 finds nothing.
+// Its weaker writes all come back with step 6. Until then it alone has them, so during a contest it takes no more (see frontier/contested.go).
+// If the log lost nothing, as when no disk was restored, step 5 finds nothing.
 // The word of step 6 is in the region's own log, so any disks from before it are vetted again.
 
 var errUnvetted = command.Errorf(command.NoQuorum,
 	"this region was struck, and is checking its strong writes against the strong log; retry, or run tidemark status")
+
+var errContested = command.Errorf(command.NoQuorum,
+	"this region was struck and may have to be emptied, so it takes no write that only it would have; use another region, or run tidemark status")
 
 // vetting is a leader's progress through its region's stream.
 type vetting struct {
@@ -59,6 +63,9 @@ func (r *Replica) unvetted() bool {
 
 // tickWriteOffs is for the regional log's leader, whether or not the region serves. It takes one step at a time.
 func (r *Replica) tickWriteOffs() {
+	if r.holdsContested() {
+		r.Frontier.Contest()
+	}
 	committed := r.regional.WrittenOff()
 	switch known := r.exchange.WrittenOff(); {
 	case r.writingOff:

@@ -18,11 +18,18 @@ import (
 // loseWithAP has ap make some writes while it is in touch with only one machine of each other region. That is a quorum of the
 // strong log, but no stream leaves ap. Those two machines then reboot, on older disks if restored, and ap is cut off and struck.
 func (s scene) loseWithAP(restored bool, write func()) (heal func()) {
+	return s.loseWith(ap, restored, write)
+}
+
+// loseWith is loseWithAP for any region.
+func (s scene) loseWith(region hlc.Region, restored bool, write func()) (heal func()) {
 	s.Sleep(4 * time.Second)
-	_, _, inUS := s.cast(us)
-	_, _, inEU := s.cast(eu)
-	pair := []*world.Machine{inUS, inEU}
-	heal = s.isolate(slices.Concat(s.in(ap), pair)...)
+	var pair []*world.Machine
+	for _, other := range region.Others() {
+		_, _, follower := s.cast(other)
+		pair = append(pair, follower)
+	}
+	heal = s.isolate(slices.Concat(s.in(region), pair)...)
 	s.Sleep(3 * time.Second)
 	disks := backUp(pair)
 	write()
@@ -33,12 +40,12 @@ func (s scene) loseWithAP(restored bool, write func()) (heal func()) {
 		machine.ReplaceDisk(disks(machine))
 	}
 	heal()
-	heal = s.isolate(s.in(ap)...)
+	heal = s.isolate(s.in(region)...)
 	for _, machine := range pair {
 		machine.Start()
 	}
 	s.Sleep(7 * time.Second)
-	for _, machine := range s.in(ap) {
+	for _, machine := range s.in(region) {
 		s.strike(machine)
 	}
 	s.Sleep(10 * time.Second)
