@@ -9,7 +9,8 @@ Once `dead_after` had passed, the shard started empty on the successors. One sil
 But that is the very map which may be wrong. And a minority can have the last copy, when the rest of its quorum has been emptied.
 
 **Fix.** The logs must bear the map out (`mayHaveVoted` in `recovery/leftovers.go`). A silent outsider is waited for as an absent member is, dead or not, if the best log gives it a vote,
-or if the map has moved the shard and fewer than two members have a log. One returning disk brings at most one.
+or if the map has moved the shard and fewer than two members have a log that gives it none. One returning disk brings at most one.
+The first form of this counted any two logs. A tester then lost the write on real processes, with a second log that still named the machine.
 
 | option | verdict |
 | --- | --- |
@@ -17,7 +18,7 @@ or if the map has moved the shard and fewer than two members have a log. One ret
 | Always wait for every silent outsider | One dead machine would stop every recovery from a power cut, which is [A10](A10-silent-outsider.md) again |
 
 **Tests.** `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing`, which used to be expected to fail, `TestAMapThatWasGivenUpAndHasDrainedOneHolderLosesNothing` and `TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut`.
-The mutants are `outsider-named` and `outsider-unvouched`.
+The mutants are `outsider-named`, `outsider-contradicted` and `outsider-unvouched`.
 
 **Cost.** In a region of more than three machines, a shard that has ever moved, and that loses two or three of its disks, now waits while any other machine of that region is down, until that is struck or removed.
 So does one that goes back to snapshots from before its move off a machine that is down. `status` names the machine (`TestAShardThatHasMovedAndLostItsLogsWaitsForADeadMachineUntilThatIsStruck`). No format changed.

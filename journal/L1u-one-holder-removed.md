@@ -10,8 +10,11 @@ The successor returned, all took its map, and the shard started without the writ
 **Fix.** A map abandons every holder that it drops and has removed, or calls dead. So no such map is taken on one disk's word. Two are still enough, unless it takes a shard from most of its machines in the node's own region.
 That also ends the special case by which the map's bearer counted as gone.
 
+A tester of that fix still lost the write on real processes, since the emptied machine took the map, and so seconded it. It asked eight witnesses at random until none objected, and did not listen to a machine that the map had removed.
+An empty node now asks every machine before it takes a map that has removed any, or calls any dead. If only one has that map, any objection is enough (`TestAnEmptyNodeSecondsNoMapThatAnyMachineRefuses`, with the mutant `abandoning-when-empty`).
+
 **Tests.** `TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing` used to be expected to fail, and now also requires that `status` names the disk and that the write is served once that is emptied. The mutant is `abandoning-one`.
 The tests of [A50](A50-region-refused-the-present-map.md) to [A53](A53-one-missed-removal.md) pass unchanged.
 
 **Cost.** A machine that has missed a whole move and the removal after it waits until two machines are heard to have that map. It already did if the one that it heard had shared that shard.
-If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. No format changed.
+If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. An empty node in such a cluster takes up to a second longer to join. No format changed.

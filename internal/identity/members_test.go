@@ -111,6 +111,30 @@ func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testin
 	}
 }
 
+// The only machine that has the present map, of those that are up, is the one which the other map has removed.
+func TestAnEmptyNodeSecondsNoMapThatAnyMachineRefuses(t *testing.T) {
+	settings, keepers := startNamed(t, "us-1", "us-2", "us-3", "us-4", "eu", "ap")
+	founded := New(settings.NewMap())
+	replaced := later(founded, func(layout *topology.Map) {
+		layout.Nodes[0].State = topology.Removed
+		for index := range layout.Shards {
+			layout.Shards[index].Rosters[0] = []topology.NodeID{1, 2, 3}
+		}
+	})
+	empty := keepers[1]
+	keepers[0].Adopt(founded)
+	keepers[3].Adopt(replaced)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
+	empty.Await(ctx, transport.DialTCP)
+	if cancel(); empty.Current() != nil {
+		t.Fatal("the empty node took the map from one disk")
+	}
+	keepers[2].Adopt(replaced)
+	if err := empty.Await(t.Context(), transport.DialTCP); err != nil || !reflect.DeepEqual(empty.Current(), replaced) {
+		t.Errorf("the empty node did not take the map from two: %v", err)
+	}
+}
+
 // One region has stayed up, and the other two have lost every disk but one, which has missed the replacement of two machines.
 func TestOneOldMapKeepsNoEmptyNodeFromARegionsMap(t *testing.T) { joinBesideOldMaps(t, 1) }
 

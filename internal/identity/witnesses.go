@@ -23,14 +23,18 @@ func (k *Keeper) witnesses() []config.Node {
 }
 
 // mayTake reports whether a peer's map, which lists this node, abandons no machine of the earlier ones, or is on enough disks to be taken all the same.
-// Only a node that has missed a whole move, or meets one that has, comes to ask every machine.
+// Only a node that has missed a whole move, or meets one that has, or is empty and is offered a map that could abandon one, comes to ask every machine.
 func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered answer, earlier []answer) bool {
 	found, layout := offered.identity, offered.identity.Map
 	abandoned := func(other answer) bool {
 		theirs := other.identity
 		return theirs != nil && theirs.ID == found.ID && theirs.Map.WellFormed() && len(theirs.Map.Abandoned(layout)) > 0
 	}
-	if !slices.ContainsFunc(earlier, abandoned) {
+	// An empty node has no map of its own to hold against this one, and would be a second disk for it. Its few witnesses may
+	// have missed all who object, or those may be the very machines that the map has removed. So it hears every machine.
+	gone := func(node topology.Node) bool { return node.State == topology.Removed || node.Dead }
+	unsure := k.Current() == nil && slices.ContainsFunc(layout.Nodes, gone)
+	if !slices.ContainsFunc(earlier, abandoned) && !unsure {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(k.config.Nodes), func(node config.Node) bool { return node.Name == k.name })
@@ -41,6 +45,9 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 		}
 	}
 	backing := layout.Backing(func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
+	if unsure && !backing.Seconded && slices.ContainsFunc(answers, abandoned) {
+		return false
+	}
 	refuses := func(other answer) bool {
 		return abandoned(other) && !other.identity.Map.Yields(layout.Nodes[layout.Find(k.name)].Region, layout, backing)
 	}

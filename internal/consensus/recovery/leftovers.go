@@ -45,10 +45,10 @@ func (d Decision) MayLose() bool {
 
 // mayHaveVoted reports whether the participants' own logs leave it open that an outsider was a voter when the log last ran.
 // Only the map says that it was not, and a map that was given up comes back with one disk, which may have a log to match.
-// So if the map has moved the group, it takes two logs to bear it out, and the best must give the outsider no vote.
+// So if the map has moved the group, it takes two logs that give the outsider no vote to bear it out. The best must give it none in any case.
 func (d Decision) mayHaveVoted(outsider topology.NodeID, moved bool) bool {
-	hasLog := func(m Member) bool { return raftlog.Genesis.Before(m.Last) }
-	return d.proposer().Logged.Names(outsider) || moved && count(d.Participants, hasLog) < 2
+	bearsOut := func(m Member) bool { return raftlog.Genesis.Before(m.Last) && !m.Logged.Names(outsider) }
+	return d.proposer().Logged.Names(outsider) || moved && count(d.Participants, bearsOut) < 2
 }
 
 // Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.

@@ -66,6 +66,7 @@ func TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut(t *testing.T) {
 		"two logs do without it":      {[]Member{logged(0, full), logged(1, full), empty(2)}, true, false, Bootstrap},
 		"the best gives it a vote":    {[]Member{logged(0, moving), logged(1, full), empty(2)}, false, false, AwaitMachines},
 		"only one does without it":    {[]Member{logged(0, full), empty(1), empty(2)}, true, false, AwaitMachines},
+		"a lesser gives it a vote":    {[]Member{logged(0, full), logged(1, moving), empty(2)}, true, false, AwaitMachines},
 		"the group has never moved":   {[]Member{empty(0), empty(1), empty(2)}, false, false, Bootstrap},
 		"an operator has given it up": {[]Member{logged(0, moving), empty(1), empty(2)}, true, true, Bootstrap},
 	} {
