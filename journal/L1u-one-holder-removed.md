@@ -17,4 +17,4 @@ An empty node now asks every machine before it takes a map that has removed any,
 The tests of [A50](A50-region-refused-the-present-map.md) to [A53](A53-one-missed-removal.md) pass unchanged.
 
 **Cost.** A machine that has missed a whole move and the removal after it waits until two machines are heard to have that map. It already did if the one that it heard had shared that shard.
-If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. An empty node in such a cluster takes up to a second longer to join. No format changed.
+If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. An empty node in such a cluster takes up to a second longer to join, or as long as a silent machine is waited for if only one has the map. No format changed.

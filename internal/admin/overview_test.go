@@ -66,6 +66,16 @@ func TestProblemsAreExplained(t *testing.T) {
 	}
 }
 
+func TestANodeThatWaitsForRemovedMachinesIsToldToRestart(t *testing.T) {
+	answers := healthy()
+	answers[0].Report.MapVersion, answers[1].Report.Silent = 7, []string{"removed-1", "removed-2"}
+	var text strings.Builder
+	Summarize(answers).Print(&text)
+	if !strings.Contains(text.String(), "give it the present configuration") || strings.Contains(text.String(), "the running") {
+		t.Errorf("status says:\n%s", &text)
+	}
+}
+
 func TestAMoveThatWaitsIsExplained(t *testing.T) {
 	answers := healthy()
 	answers[1].Report, answers[1].Error = nil, "connection refused"

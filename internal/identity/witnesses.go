@@ -45,7 +45,8 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 		}
 	}
 	backing := layout.Backing(func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
-	if unsure && !backing.Seconded && slices.ContainsFunc(answers, abandoned) {
+	// An objection counts even if it is slow to come.
+	if unsure && !backing.Seconded && (slices.ContainsFunc(survey(ctx, dial, others), abandoned) || ctx.Err() != nil) {
 		return false
 	}
 	refuses := func(other answer) bool {

@@ -276,6 +276,16 @@ func TestARegionThatMissedTheRemovalsServesWhenItReturns(t *testing.T) {
 	}))
 }
 
+func (s scene) addSuccessors(replaced []*world.Machine) {
+	for _, machine := range replaced {
+		name := "for-" + machine.Name
+		added := placement.Add(topology.Node{Name: name, Region: machine.Region, ClientAddress: name, PeerAddress: name})
+		s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(added) }), "%s cannot be added", name)
+		s.Sleep(time.Second)
+		s.Machines[s.Map.Find(name)].Start()
+	}
+}
+
 // A running node hears no machine that was added after its own map, and so none of a region whose machines were all replaced.
 func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) {
 	play := func(cast func(s scene) (late, replaced []*world.Machine)) func(*testing.T) {
@@ -285,13 +295,7 @@ func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) 
 				leavers := slices.DeleteFunc(slices.Clone(replaced), func(m *world.Machine) bool { return slices.Contains(late, m) })
 				h := s.removeAll(leavers, func() {
 					s.cutPower(late...)
-					for _, machine := range replaced {
-						name := "for-" + machine.Name
-						added := placement.Add(topology.Node{Name: name, Region: machine.Region, ClientAddress: name, PeerAddress: name})
-						s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(added) }), "%s cannot be added", name)
-						s.Sleep(time.Second)
-						s.Machines[s.Map.Find(name)].Start()
-					}
+					s.addSuccessors(replaced)
 				})
 				s.cutPower(s.Machines...)
 				startAll(late)
@@ -307,6 +311,28 @@ func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) 
 	t.Run("the one machine that is left of its own", play(func(s scene) (late, replaced []*world.Machine) {
 		return s.in(ap)[:1], slices.Concat(s.in(us), s.in(ap))
 	}))
+}
+
+func TestARegionThatMissedTheReplacementOfAllOtherMachinesRejoins(t *testing.T) {
+	known.Bug(t, "A70", `GET n gave "NOQUORUM"`)
+	stageWith(t, 1, sized(3, 1), func(s scene) {
+		late := s.in(ap)
+		replaced := s.except(late)
+		h := s.removeAll(replaced, func() {
+			s.cutPower(late...)
+			s.addSuccessors(replaced)
+		})
+		s.cutPower(replaced...)
+		startAll(late)
+		s.Sleep(10 * time.Second)
+		s.visitAt(late[0]).gets(strong, "GET n", "1")
+		for _, machine := range late { // as with the present configuration
+			machine.Kill()
+			machine.StartWithPeersMap()
+		}
+		s.Sleep(10 * time.Second)
+		h.takeLeaversBack()
+	})
 }
 
 // The frames that wait for a paused machine say that their senders have its map. Those have all been restored since, and one has yet to start.
