@@ -16,5 +16,6 @@ An empty node now asks every machine before it takes a map that has removed any,
 **Tests.** `TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing` used to be expected to fail, and now also requires that `status` names the disk and that the write is served once that is emptied. The mutant is `abandoning-one`.
 The tests of [A50](A50-region-refused-the-present-map.md) to [A53](A53-one-missed-removal.md) pass unchanged.
 
-**Cost.** A machine that has missed a whole move and the removal after it waits until two machines are heard to have that map. It already did if the one that it heard had shared that shard.
+**Cost.** A machine that has missed a whole move and the removal after it waits until two machines are heard to have that map. So if it starts in a cut, and hears only one other, the shards that those two have wait for the heal, a third machine or a strike.
+A tester showed that on real processes, with a removal in another region, where the old build served. To take that map would make a second disk for it, which the other regions would then believe.
 If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. An empty node in such a cluster takes up to a second longer to join, or as long as a silent machine is waited for if only one has the map. No format changed.

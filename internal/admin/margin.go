@@ -55,7 +55,9 @@ func (r reports) checkMajorityWithout(leaver string, log groupName, members []st
 	var unsound []string
 	for _, name := range others {
 		// Two that cannot hear each other may be held together only by the node that is about to go.
-		unheard := func(other string) bool { return other != leaver && slices.Contains(r[name].Silent, other) }
+		unheard := func(other string) bool {
+			return other != leaver && slices.Contains(slices.Concat(r[name].Silent, r[name].Relayed), other)
+		}
 		if !slices.Contains(voters, name) || slices.ContainsFunc(voters, unheard) {
 			unsound = append(unsound, name)
 		}

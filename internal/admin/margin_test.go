@@ -66,6 +66,7 @@ func TestWhenAShardCanLoseANode(t *testing.T) {
 		"its disk is full":          {neighbour(func(r *Report) { r.DiskFull = true }), regional},
 		"its disk hangs":            {neighbour(func(r *Report) { r.Disk.HungMilliseconds = 5000 }), regional},
 		"it cannot hear the third":  {neighbour(func(r *Report) { r.Silent = []string{"us-3"} }), regional},
+		"it hears that by a relay":  {neighbour(func(r *Report) { r.Relayed = []string{"us-3"} }), regional},
 		"the shard is moving": {func(layout *topology.Map, _ reports) {
 			layout.Shards[0].Leaving = []topology.NodeID{layout.Find("ap-4")}
 		}, "shard 0 is moving"},

@@ -44,6 +44,9 @@ func (p *Peers) linkDozes(id topology.NodeID) bool { return p.all[id].spokeDirec
 // Reaches reports whether a node's link with this one works both ways, or there is a way round it.
 func (p *Peers) Reaches(id topology.NodeID) bool { return p.linked(id) || p.route(id) != id }
 
+// Detours reports whether frames for a node go by way of another.
+func (p *Peers) Detours(id topology.NodeID) bool { return p.route(id) != id }
+
 // route picks the first hop towards a peer. That is the peer itself, unless the link is down and there is a way round.
 func (p *Peers) route(to topology.NodeID) topology.NodeID {
 	here, there := p.regionOf(p.self), p.regionOf(to)

@@ -54,38 +54,34 @@ func TestInputThatWaitsForRoundsCountsAsOld(t *testing.T) {
 	}
 }
 
-// Each batch is too large to show by its size that the sender has no more, and takes a while to serve.
+// The earlier batches were too large to show by their size that the sender had no more, and have taken an hour to serve.
 func TestInputIsNewOnceItsSenderHasPausedBetweenRequests(t *testing.T) {
-	const batchBytes, service = 2 * leastSocketBytes, 20 * time.Millisecond
-	r := drive(t, New())
-	c, far := connect(t)
-	seemedOld := false
-	outcome := serve(r.Reactor, c, func() error {
-		buffer := make([]byte, batchBytes)
-		for {
-			c.BetweenRequests = true
-			count, err := c.Read(buffer)
-			if err != nil {
-				return err
+	for name, example := range map[string]struct{ betweenRequests, waiting, old bool }{
+		"one that is sent after the replies":   {true, false, false},
+		"one that came while they were served": {true, true, true},
+		"the rest of one that was cut short":   {false, false, true},
+	} {
+		r := drive(t, New())
+		c, far := connect(t)
+		far.Write([]byte("a"))
+		var age time.Duration
+		expectEnd(t, serve(r.Reactor, c, func() error {
+			readByte(c)
+			c.input, c.BetweenRequests = inputAge{queued: time.Hour, readAt: time.Now()}, example.betweenRequests
+			if example.waiting {
+				for far.Write([]byte("b")); c.socket.empty(); {
+					time.Sleep(time.Millisecond)
+				}
+			} else {
+				r.Post(func() { far.Write([]byte("b")) })
 			}
-			seemedOld = seemedOld || c.task.slept && c.Queued() > 0
-			c.BetweenRequests = false
-			if _, err := io.ReadFull(c, buffer[count:]); err != nil {
-				return err
-			}
-			time.Sleep(service)
-			c.Write([]byte("+"))
+			err := readByte(c)
+			age = c.Queued()
+			return err
+		}), nil)
+		if age > 30*time.Minute != example.old {
+			t.Errorf("%s seems to have waited for %v", name, age)
 		}
-	})
-	for range 20 {
-		far.Write(make([]byte, batchBytes))
-		far.Read(make([]byte, 1))
-		time.Sleep(service / 4)
-	}
-	far.Close()
-	expectEnd(t, outcome, io.EOF)
-	if seemedOld {
-		t.Error("a batch that came to an idle connection seems to have waited behind the earlier ones")
 	}
 }
 

@@ -24,6 +24,8 @@ type poller interface {
 type socket interface {
 	// read is for the task, and returns in one of the reactor's rounds.
 	read([]byte) (int, error)
+	// empty reports whether there is known to be no input at this moment.
+	empty() bool
 	writeNow([]byte) (int, error)
 	writeAll([]byte) error
 	SetReadDeadline(time.Time) error
@@ -69,6 +71,8 @@ func (s *portableSocket) read(buffer []byte) (int, error) {
 	defer s.reader.stepBack()
 	return s.Read(buffer)
 }
+
+func (s *portableSocket) empty() bool { return false }
 
 func (s *portableSocket) writeNow([]byte) (int, error) { return 0, nil }
 

@@ -67,6 +67,13 @@ func (s *nativeSocket) read(buffer []byte) (count int, err error) {
 	}
 }
 
+func (s *nativeSocket) empty() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	waiting, err := unix.IoctlGetInt(s.descriptor, unix.SIOCINQ)
+	return err == nil && waiting == 0
+}
+
 func (s *nativeSocket) readNow(buffer []byte) (int, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
