@@ -28,7 +28,7 @@ once the write's own region had lost it, and now do so only if no region has it.
 - Its row in the ledger has 73 bytes, of which 16 are new, and is on nine disks in place of three, for 18 to 36 minutes.
   In memory it is a row until the next checkpoint, and 4 bytes or more of a filter. A shard's two filters are bounded at 6.3 MiB each, as before,
   but fill three times as fast: past 1.6 million ids in one shard and window, more new ids are looked for on disk.
-- A copy is longer by its ids, and one that is interrupted among them takes them all again.
+- A copy is longer by its ids, and until [A56](A56-ids-copied-from-the-first.md) one that was interrupted among them took them all again.
 - The formats of the stream and of the state changed.
 - A region that is repaired remembers the ids that it takes in for a whole window more, so an id may last longer than 40 minutes.
 

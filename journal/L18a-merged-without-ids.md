@@ -13,5 +13,5 @@ A doubtful id is copied with its table like any other. A repeat that finds one i
 **Tests.** `TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID`, which now takes the ids first as a leader does, and `TestARepeatFindsAWriteThatCameInAMergeThatWasGivenUp` on a cluster.
 The mutants are `receipt-before-merge` and `receipt-in-doubt`.
 
-**Cost.** A merge, during which its shard does not serve, fetches the ids twice, and once more each time that it is interrupted. The regional log has a new command.
+**Cost.** A merge, during which its shard does not serve, fetches the ids twice, and until [A56](A56-ids-copied-from-the-first.md) once more each time that it was interrupted. The regional log has a new command.
 After such a loss a repeat stays `UNKNOWN` for as long as its id lasts, whether or not its write survived.

@@ -112,13 +112,6 @@ func (l *Ledger) keyOf(number uint64, key, id []byte) []byte {
 	return w.Bytes
 }
 
-// SplitRowName takes apart a row's key, less the ledger's prefix. It gives nothing if that is malformed.
-func SplitRowName(name []byte) (key, id []byte) {
-	r := wire.NewReader(name)
-	r.Fixed()
-	return r.Blob(), r.Rest()
-}
-
 // Unsaved returns the size of what has been remembered since the last checkpoint.
 func (l *Ledger) Unsaved() int { return l.unsavedBytes }
 

@@ -1,8 +1,10 @@
 package once_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +102,46 @@ func TestAChosenIDCostsNoSearchOfTheDisk(t *testing.T) {
 	ledger.Remember([]byte("k"), first, []byte("reply"))
 	if _, found := ledger.Recall([]byte("k"), second); found || ledger.Waits() > 0 {
 		t.Errorf("a new id was found: %v, after %d searches", found, ledger.Waits())
+	}
+}
+
+func TestAScanGivesWhatRecallWouldInTheOrderOfNames(t *testing.T) {
+	for seed := range uint64(40) {
+		random, store := rand.New(rand.NewPCG(seed, 0)), memory.New()
+		space := disk.Space{Reader: store, Prefix: []byte("o")}
+		ledger := once.New(space, window, keyed.Key{})
+		const ids = 2000
+		id := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
+		for generation := range random.IntN(4) {
+			ledger.Age(window)
+			for range random.IntN(3) * 600 {
+				ledger.Remember([]byte("k"), id(random.IntN(ids)), id(generation))
+			}
+			batch := new(disk.Batch)
+			store.Write(batch, ledger.Checkpoint(batch, new(wire.Writer)))
+			store.Sync(store.Unsynced())
+		}
+		var want, got []string
+		for number := range ids {
+			if reply, found := ledger.Recall([]byte("k"), id(number)); found {
+				want = append(want, fmt.Sprintf("k %s %s", id(number), reply))
+			}
+		}
+		for next, more := []byte(nil), true; more; {
+			room := 1 + random.IntN(700)
+			more = false
+			once.Scan(space, next, func(name, value []byte) bool {
+				if room--; room < 0 {
+					next, more = bytes.Clone(name), true
+					return false
+				}
+				key, id := once.SplitName(name)
+				got = append(got, fmt.Sprintf("%s %s %s", key, id, value))
+				return true
+			})
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("seed %d: the scan gave %d ids, which are not the %d that the ledger has", seed, len(got), len(want))
+		}
 	}
 }

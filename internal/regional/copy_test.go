@@ -76,6 +76,32 @@ func TestACopyDoesNotContinueIntoANewEpoch(t *testing.T) {
 	}
 }
 
+func TestAMergeContinuesFromASourceThatHasGainedOnlyItsOwnStrays(t *testing.T) {
+	for name, test := range map[string]struct {
+		origin    hlc.Region
+		strays    int64
+		strayedAt hlc.Timestamp
+		continues bool
+	}{
+		"its own claim":        {ap, 1, 100, true},
+		"one of another past":  {ap, 1, 90, false},
+		"more than it claimed": {ap, 2, 100, false},
+		"another region's":     {eu, 1, 100, false},
+	} {
+		m := servingMachine(t, ap)
+		m.streams, m.clock = checkpointAt(100, 0).streams, 100
+		m.claimStrays()
+		m.Bootstrap(1, recovery.Doubt{Needed: 1})
+		m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
+		m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
+		later := checkpointAt(300, 0)
+		later.streams[test.origin].Strays, later.streams[test.origin].StrayedAt = test.strays, test.strayedAt
+		if m.Apply(ContinueCopy(3, later.encoded(), []byte("next"))); m.Outcome().Refused == test.continues {
+			t.Errorf("with %s, the merge should continue: %v", name, test.continues)
+		}
+	}
+}
+
 // The second checkpoint has one of the region's own writes, which nobody holds any more by the time that it resumes.
 func TestARegionThatResumesClaimsRowsAheadOfItsOwnStream(t *testing.T) {
 	m := servingMachine(t, ap)

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -194,15 +195,8 @@ func (m *Machine) copyOwnRows(t *testing.T) {
 
 // image returns a checkpoint's header and all its table's rows.
 func (m *Machine) image() (header, rows []byte) {
-	header = m.saveNow()
-	var w wire.Writer
-	space := m.space.Sub(copyName(m.tableNumber)...)
-	space.Scan(space.Span(), disk.Ascending, func(key, row []byte) bool {
-		w.Blob(key[len(space.Prefix):])
-		w.Blob(row)
-		return true
-	})
-	return header, w.Bytes
+	checkpoint := m.frozenAt(m.saveNow())
+	return checkpoint.Header, pageOf(checkpoint, nil, math.MaxInt).Rows
 }
 
 // eachMerge runs a test for a merge beside a table that serves, and for one straight into a table that does not.

@@ -3,6 +3,7 @@ package regional
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -43,17 +44,38 @@ func (m *Machine) save() []byte {
 	return header.Bytes
 }
 
+// frozen makes a checkpoint, and returns it as a copy would read it.
+func (m *Machine) frozen() transfer.Frozen { return m.frozenAt(m.save()) }
+
+func (m *Machine) frozenAt(saved []byte) transfer.Frozen {
+	return ForCopy(transfer.Frozen{View: m.space.Reader.(*memory.Store).Freeze(), Prefix: m.space.Prefix, Header: saved})
+}
+
+// pageOf returns up to so many rows of a checkpoint, from a name on.
+func pageOf(checkpoint transfer.Frozen, from []byte, mostRows int) transfer.Page {
+	page, rows := transfer.Page{Request: transfer.Request{From: from}}, new(wire.Writer)
+	checkpoint.Scan(from, func(name, row []byte) bool {
+		if mostRows--; mostRows < 0 {
+			page.Next = bytes.Clone(name)
+			return false
+		}
+		rows.Blob(name)
+		rows.Blob(row)
+		return true
+	})
+	page.Rows = rows.Bytes
+	return page
+}
+
 // pages returns a checkpoint as a copy would get it: one page of keys, and one of ids.
 func (m *Machine) pages() (saved []byte, keys, ids transfer.Page) {
-	saved = m.save()
-	space, rows := m.space.Sub(TablePrefix(saved)...), map[byte]*wire.Writer{keyRows: {}, ledgerRows: {}}
-	space.Scan(space.Span(), disk.Ascending, func(rowKey, row []byte) bool {
-		name := rowKey[len(space.Prefix):]
+	checkpoint, rows := m.frozen(), map[byte]*wire.Writer{keyRows: {}, ledgerRows: {}}
+	checkpoint.Scan(nil, func(name, row []byte) bool {
 		rows[name[0]].Blob(name)
 		rows[name[0]].Blob(row)
 		return true
 	})
-	return saved, transfer.Page{Rows: rows[keyRows].Bytes, Next: []byte{ledgerRows, 1}}, transfer.Page{Rows: rows[ledgerRows].Bytes}
+	return checkpoint.Header, transfer.Page{Rows: rows[keyRows].Bytes, Next: firstID()}, transfer.Page{Rows: rows[ledgerRows].Bytes}
 }
 
 func (m *Machine) copyFrom(t *testing.T, source *Machine) {
@@ -210,7 +232,8 @@ func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
 		m.claimStrays()                           // so that it merges
 		m.Bootstrap(1, recovery.Doubt{Needed: 1}) // and into the table itself
 		m.Apply(BeginCopy(1, saved, Rewinds{}))
-		m.Apply(ForeseeIDs(1, ids))
+		from, _ := m.ForeseeFrom()
+		m.Apply(ForeseeIDs(1, pageOf(source.frozen(), from, 10)))
 		for _, page := range []transfer.Page{keys, ids}[:test.pages] {
 			m.Apply(CopyRows(1, page))
 		}
@@ -219,6 +242,102 @@ func TestAMergeThatIsGivenUpLeavesNoWriteWithoutItsID(t *testing.T) {
 		reply, count := emptied.incrementOnce("n", "a"), string(emptied.Record([]byte("n")).Cell("").Value())
 		if !strings.HasPrefix(reply, test.reply) || count != test.count {
 			t.Errorf("after %d pages the repeat gives %q, and leaves the count at %q", test.pages, reply, count)
+		}
+	}
+}
+
+// Two sources that number their generations differently take writes all the while, and the copy goes from one to the other.
+func TestACopyThatIsInterruptedAtRandomHasTheIDOfEachWrite(t *testing.T) {
+	for seed := range uint64(90) {
+		copyWithInterruptions(t, seed, []string{"afresh", "in a staged merge", "into the table"}[seed%3])
+	}
+}
+
+func copyWithInterruptions(t *testing.T, seed uint64, copied string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	origin, relay, m := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+	origin.age(origin.onceWindow)
+	origin.age(origin.onceWindow * 9 / 10)
+	relay.age(relay.onceWindow * 8 / 10)
+	var keys []string // each has one write
+	write := func(count int) {
+		for range count {
+			keys = append(keys, fmt.Sprint(random.Uint64()))
+			origin.incrementOnce(keys[len(keys)-1], "id")
+		}
+		relay.Apply(Receive(origin.batchFor(relay)))
+		relay.Apply(Cover(0, relay.Closed()))
+		origin.Apply(Receive(relay.batchFor(origin)))
+		origin.Apply(Cover(0, origin.Closed()))
+	}
+	write(100)
+	if copied != "afresh" {
+		m.claimStrays()
+	}
+	if copied == "into the table" {
+		m.Bootstrap(1, recovery.Doubt{Needed: 1})
+	}
+	apply := func(command []byte) {
+		m.effort = table.Effort{}
+		if m.Apply(command); m.Outcome().Refused {
+			t.Fatalf("seed %d, copied %s: command %d was refused", seed, copied, command[0])
+		}
+	}
+	checkpoint := origin.frozen()
+	apply(BeginCopy(1, checkpoint.Header, Rewinds{}))
+	m.copyOwnRows(t)
+	for transfers := 1; ; transfers++ {
+		for pages := 1 + random.IntN(4); pages > 0 && m.Copying(); pages-- {
+			if from, needed := m.ForeseeFrom(); needed {
+				apply(ForeseeIDs(1, pageOf(checkpoint, from, 10)))
+			} else {
+				apply(CopyRows(1, pageOf(checkpoint, m.copy.next, 10)))
+			}
+		}
+		for _, key := range keys {
+			_, hasID := m.ledger.Recall([]byte(key), m.scoped(us, incrementName("id")))
+			hasWrite, confirmed := m.table.Record([]byte(key)).Cell("").Live(), m.holdsID(us, key, "id")
+			if hasWrite && !hasID || confirmed && !hasWrite || !m.Copying() && len(m.copy.legs) < maxLegs && hasWrite != confirmed {
+				t.Fatalf("seed %d, copied %s, transfer %d: a write is there: %v; its id is: %v; confirmed: %v", seed, copied, transfers, hasWrite, hasID, confirmed)
+			}
+		}
+		if !m.Copying() {
+			return
+		}
+		if transfers == 200 {
+			t.Fatalf("seed %d, copied %s: the copy does not end", seed, copied)
+		}
+		write(random.IntN(4))
+		if transfers < 30 { // so each begins a generation, and no id expires
+			origin.age(origin.onceWindow / 50)
+			relay.age(relay.onceWindow / 50)
+		}
+		checkpoint = []*Machine{origin, relay}[random.IntN(2)].frozen()
+		apply(ContinueCopy(1, checkpoint.Header, m.copy.next))
+	}
+}
+
+// A stray's time may be one that every checkpoint has revealed, so that does not show that an earlier pass has had its id.
+func TestASourceThatIsMergingStraysListsTheirIDsInEveryPass(t *testing.T) {
+	holder, source := servingMachine(t, us), servingMachine(t, eu)
+	holder.incrementOnce("n", "a")
+	holder.incrementOnce("n", "b")
+	listed := func(m *Machine) (count int) {
+		transfer.EachRow(pageOf(m.frozen(), idsAfter(hlc.Vector{us: holder.clock}), 10).Rows, func(_, _ []byte) { count++ })
+		return count
+	}
+	if count := listed(holder); count != 0 {
+		t.Errorf("%d ids are listed again for no reason", count)
+	}
+	source.claimStrays()
+	source.Bootstrap(1, recovery.Doubt{Needed: 1})
+	saved, keys, ids := holder.pages()
+	source.Apply(BeginCopy(1, saved, Rewinds{}))
+	from, _ := source.ForeseeFrom()
+	ids.Next = []byte{ledgerRows, 0xff}
+	for index, step := range [][]byte{ForeseeIDs(1, pageOf(holder.frozen(), from, 10)), CopyRows(1, keys), CopyRows(1, ids)} {
+		if source.Apply(step); listed(source) != 2 {
+			t.Errorf("after step %d of the merge, %d of 2 ids are listed", index, listed(source))
 		}
 	}
 }

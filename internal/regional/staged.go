@@ -140,7 +140,7 @@ func (m *Machine) applyCopyOwnRows(id uint64, rows, next []byte) {
 		case m.outcome.Deferred || bytes.Compare(name, s.ownNext) < 0:
 		case name[0] == ledgerRows:
 			if f, _ := decodeFiled(row); f.until > m.aged { // file wrote it
-				key, scopedID := once.SplitRowName(name[1:])
+				key, scopedID := once.SplitName(name[1:])
 				m.stageReceipt(key, scopedID, f)
 			}
 		case m.effort.Spent(): // the page is sent again, and taken up from here

@@ -48,7 +48,7 @@ func TestAStagedCopyEndsWithEveryWriteAndID(t *testing.T) {
 		m.incrementOnce("n", "early")
 		step(CopyRows(1, keys))
 		_, ownKeys, ownIDs := m.pages()
-		ownKeys.Next = FirstID()
+		ownKeys.Next = firstID()
 		if reply := m.incrementOnce("n", "late"); reply != "3" {
 			t.Errorf("merges: %v; the table that serves counts %s", merges, reply)
 		}
@@ -82,7 +82,7 @@ func TestAStagedMergeThatIsGivenUpLeavesNothing(t *testing.T) {
 	m.increment(t, "own", hlc.Vector{})
 	m.queues[us].Trim(m.clock) // so that it merges
 	m.Apply(BeginCopy(1, header, Rewinds{}))
-	m.Apply(CopyRows(1, transfer.Page{Rows: rows, Next: FirstID()}))
+	m.Apply(CopyRows(1, transfer.Page{Rows: rows, Next: firstID()}))
 	m.Apply(AbandonCopy())
 	if !m.Serving() || m.Record([]byte("n")).Cell("").Live() || m.Remembers() || m.Position(us).Strays != 0 {
 		t.Error("the shard refuses, shows a row or an id of the copy, or has the other regions copy it")
@@ -94,7 +94,7 @@ func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
 	for name, between := range map[string]func(m *Machine, saved []byte) *Machine{
 		"a restart": func(m *Machine, _ []byte) *Machine { return m.restarted(t) },
 		"a new transfer and a restart": func(m *Machine, saved []byte) *Machine {
-			if m.Apply(ContinueCopy(1, saved, FirstID())); m.Outcome().Refused {
+			if m.Apply(ContinueCopy(1, saved, firstID())); m.Outcome().Refused {
 				t.Fatal("the copy does not continue")
 			}
 			return m.restarted(t)
@@ -105,7 +105,7 @@ func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
 		written := m.do(t, "HSET", "cart", "hat", "1").Vector
 		m.queues[us].Trim(m.clock) // so that it merges
 		m.Apply(BeginCopy(1, saved, Rewinds{}))
-		m.Apply(CopyRows(1, transfer.Page{Rows: keys.Rows, Next: FirstID()}))
+		m.Apply(CopyRows(1, transfer.Page{Rows: keys.Rows, Next: firstID()}))
 		var rows [][]byte
 		_, own := m.image()
 		transfer.EachRow(own, func(name, row []byte) {
