@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quayside/tidemark/internal/command"
@@ -159,6 +160,47 @@ func TestAClientThatNeverReadsIsDisconnected(t *testing.T) {
 	client.script("PING", "PONG")
 	client.send(slices.Repeat([]string{"CAUSAL - GET large"}, 100)...)
 	h.eventually("it is gone", func() bool { return h.connected() == 0 })
+}
+
+// Time here passes only while both ends wait, and a pipe holds nothing back.
+func TestTheTimeToTakeAReplyIsForEachReply(t *testing.T) {
+	const stall, replies, replyBytes = 10 * time.Second, 20, 100 << 10
+	for name, client := range map[string]struct {
+		pieces, pieceBytes int // it takes one piece every half stall
+		cutAfter           time.Duration
+	}{
+		"it reads steadily":       {pieces: replies, pieceBytes: replyBytes},
+		"it never reads":          {cutAfter: stall},
+		"it stops reading":        {pieces: 4, pieceBytes: replyBytes, cutAfter: 4*stall/2 + stall},
+		"it dawdles over a reply": {pieces: replies, pieceBytes: replyBytes / 10, cutAfter: stall},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				near, far := net.Pipe()
+				var reader sync.WaitGroup
+				defer reader.Wait()
+				defer near.Close()
+				reader.Go(func() {
+					for range client.pieces {
+						time.Sleep(stall / 2)
+						io.CopyN(io.Discard, far, int64(client.pieceBytes))
+					}
+				})
+				var calls *call
+				for range replies {
+					calls = &call{next: calls, response: command.Response{Reply: make([]byte, replyBytes)}, abandoned: true} // so not reused
+				}
+				o := output{socket: near, started: time.Now(), stall: stall}
+				err := o.send(calls, patientWriter{near, new(reactor.Connection)})
+				switch took := time.Since(o.started); {
+				case client.cutAfter == 0 && err != nil:
+					t.Errorf("cut off after %v: %v", took, err)
+				case client.cutAfter != 0 && (err == nil || took < client.cutAfter || took > client.cutAfter+stall/8):
+					t.Errorf("ended after %v with %v; want it cut off after %v", took, err, client.cutAfter)
+				}
+			})
+		})
+	}
 }
 
 func TestAClientThatReadsGetsRepliesBeyondItsLimit(t *testing.T) {

@@ -29,14 +29,20 @@ type output struct {
 	deadline time.Time
 }
 
-// send writes the replies of a list of calls, and recycles the calls.
-func (o *output) send(calls *call, through io.Writer) error {
-	now := time.Since(o.started)
+// allowStall gives the client its time to take a reply, from now on the server's clock.
+func (o *output) allowStall(now time.Duration) {
 	// Moving a deadline costs about as much as a reply does, so it moves in steps.
 	if o.deadline.Sub(o.started) < now+o.stall {
 		o.deadline = time.Now().Add(o.stall + o.stall/8)
 		o.socket.SetWriteDeadline(o.deadline)
 	}
+}
+
+// send writes the replies of a list of calls, and recycles the calls.
+func (o *output) send(calls *call, through io.Writer) error {
+	now := time.Since(o.started)
+	o.allowStall(now)
+	_, waits := through.(patientWriter)
 	writer := spareWriters.Get().(*bufio.Writer)
 	writer.Reset(through)
 	for calls != nil {
@@ -44,6 +50,11 @@ func (o *output) send(calls *call, through io.Writer) error {
 		calls = c.next
 		if c.readAt != 0 {
 			o.meter.Count(&c.request, now-c.readAt, c.response.Error)
+		}
+		// The limit is for each reply. No time passes between two but in waiting for the socket
+		// to take the earlier, so a client that has stopped reading gains nothing by this.
+		if waits {
+			o.allowStall(time.Since(o.started))
 		}
 		o.writeReply(writer, c)
 		c.recycle()
