@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
 // The frontier stands still while a region writes nothing. So the first write after a lull is as far ahead of it as the lull
 // was long, though it is only just on its way. What is reported is therefore no more than the time since the lull ended.
-// This is only for operators: no request depends on it.
+// This is only for operators, and for the choice of a leader: no answer depends on it.
 type lull struct {
 	// Since from, and until checkedAt, the region has been heard and this one has had all that it was known to have written.
 	from, checkedAt time.Duration
@@ -46,6 +47,41 @@ func (n *Node) behind(other hlc.Region) time.Duration {
 		behind = max(behind, n.Peers.Silence(n.Cluster.NodesIn(other)...))
 	}
 	return behind
+}
+
+const (
+	// farBehind is how far a region must trail another for that to be a backlog.
+	farBehind = time.Second
+	// calmAfter is the time in which a region that returns finds out what it lacks, and which may pass between two steps of a repair.
+	calmAfter = 2 * time.Second
+	// longestCatchUp keeps a repair that cannot end from keeping the strong logs' leaders away from home for good.
+	longestCatchUp = 5 * time.Minute
+)
+
+// catchUp is a spell of work on what this node has missed.
+type catchUp struct{ beganAt, calmFrom time.Duration }
+
+// goesOn takes what the node is doing now, and reports whether it counts as catching up.
+func (c *catchUp) goesOn(now time.Duration, cutOff, busy bool) bool {
+	if cutOff || now >= c.calmFrom {
+		c.beganAt = now
+	}
+	if cutOff || busy {
+		c.calmFrom = now + calmAfter
+	}
+	return now < c.calmFrom && now-c.beganAt < longestCatchUp
+}
+
+// tickCatchUp tells peers whether this node is catching up. One that is cut off says so
+// already, since it is offered the lead on its first frame, before it knows what it lacks.
+func (n *Node) tickCatchUp() {
+	cutOff, busy := true, slices.ContainsFunc(n.held, (*replica.Replica).CatchingUp)
+	for _, other := range n.region.Others() {
+		if !n.misses(other) {
+			cutOff, busy = false, busy || n.behind(other) > farBehind
+		}
+	}
+	n.Peers.SetCatchingUp(n.catchUp.goesOn(n.Clock.Elapsed(), cutOff, busy))
 }
 
 // misses reports whether a whole region is silent. A node that holds nothing talks to no other region, and so misses none.
