@@ -19,8 +19,9 @@ import (
 
 // encodingsOf has a summary of the encoders for each set of format versions. Add a row; change none that has been released.
 var encodingsOf = map[string]string{
-	"[8 6 12 10 10 2 1]": "86e506d7831b",
-	"[9 7 13 11 11 2 1]": "13cf9ba99b9b",
+	"[8 6 12 10 10 2 1]":  "86e506d7831b",
+	"[9 7 13 11 11 2 1]":  "13cf9ba99b9b",
+	"[10 8 14 12 12 2 1]": "c4a19bae422b",
 }
 
 // A node takes a folder or a frame with its own versions for its own, so an encoding must not change under them.

@@ -65,7 +65,7 @@ func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
 	}
 	must(t, os.Remove(filepath.Join(folder, "stores", identity.FileName))) // format 4 had no second copy
 
-	for content, want := range map[string]string{earlier(4): "has format 4", earlier(6): "has format 6", earlier(8): "has format 8", earlier(7): "has format 7", "garbled": "no sound identity.json"} {
+	for content, want := range map[string]string{earlier(4): "has format 4", earlier(6): "has format 6", earlier(9): "has format 9", earlier(8): "has format 8", earlier(7): "has format 7", "garbled": "no sound identity.json"} {
 		must(t, os.WriteFile(path, []byte(content), 0o600))
 		before := contents(t, folder)
 		fails(t, want, m.nodeCommand("us-1", folder)...)
