@@ -11,6 +11,7 @@ But that is the very map which may be wrong. And a minority can have the last co
 **Fix.** The logs must bear the map out (`mayHaveVoted` in `recovery/leftovers.go`). A silent outsider is waited for as an absent member is, dead or not, if the best log gives it a vote,
 or if the map has moved the shard and fewer than two members have a log that gives it none. One returning disk brings at most one.
 The first form of this counted any two logs. A tester then lost the write on real processes, with a second log that still named the machine.
+That tester also lost it by `tidemark remove` of the awaited machine, which ended the wait with no warning. That is now refused until the machine has been struck (`TestAMachineThatALogWaitsForIsNotRemoved`, with the mutant `removal-strikes`).
 
 | option | verdict |
 | --- | --- |
@@ -20,5 +21,5 @@ The first form of this counted any two logs. A tester then lost the write on rea
 **Tests.** `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing`, which used to be expected to fail, `TestAMapThatWasGivenUpAndHasDrainedOneHolderLosesNothing` and `TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut`.
 The mutants are `outsider-named`, `outsider-contradicted` and `outsider-unvouched`.
 
-**Cost.** In a region of more than three machines, a shard that has ever moved, and that loses two or three of its disks, now waits while any other machine of that region is down, until that is struck or removed.
+**Cost.** In a region of more than three machines, a shard that has ever moved, and that loses two or three of its disks, now waits while any other machine of that region is down, until that is struck.
 So does one that goes back to snapshots from before its move off a machine that is down. `status` names the machine (`TestAShardThatHasMovedAndLostItsLogsWaitsForADeadMachineUntilThatIsStruck`). No format changed.

@@ -141,6 +141,9 @@ func (m *Mover) Remove(ctx context.Context, names []string) error {
 	if err := m.Drain(ctx, names); err != nil {
 		return err
 	}
+	if err := checkNotAwaited(Survey(ctx, MembersOf(m.layout)), names); err != nil {
+		return err
+	}
 	for _, name := range names {
 		if _, err := m.change(ctx, "REMOVE", name); err != nil {
 			return err
@@ -155,6 +158,20 @@ func (m *Mover) Remove(ctx context.Context, names []string) error {
 	}
 	for _, name := range names {
 		fmt.Fprintf(m.Progress, "%s is removed. Stop it, and take it out of the configuration.\n", name)
+	}
+	return nil
+}
+
+// checkNotAwaited fails if a log waits for one of these machines, though the map gives it nothing to hold.
+// No log waits for a machine that has been removed, so that would be a strike which nobody had agreed to.
+func checkNotAwaited(answers []Answer, names []string) error {
+	for _, blockage := range Summarize(answers).Blocked {
+		for _, name := range names {
+			if slices.Contains(blockage.WaitingFor, name) {
+				return fmt.Errorf("%s was not removed, since %s cannot start without it, and it may have the only copy of a write; "+
+					"bring it back, or give it up with `tidemark strike %[1]s`, and run this again", name, describeShards(blockage.Shards))
+			}
+		}
 	}
 	return nil
 }

@@ -76,6 +76,15 @@ func TestANodeThatWaitsForRemovedMachinesIsToldToRestart(t *testing.T) {
 	}
 }
 
+func TestAMachineThatALogWaitsForIsNotRemoved(t *testing.T) {
+	if err := checkNotAwaited(blocked(), []string{"eu-1", "us-1"}); err == nil || !strings.Contains(err.Error(), "`tidemark strike us-1`") {
+		t.Errorf("the machine that is waited for got %v", err)
+	}
+	if err := checkNotAwaited(blocked(), []string{"eu-1"}); err != nil {
+		t.Errorf("another got %v", err)
+	}
+}
+
 func TestAMoveThatWaitsIsExplained(t *testing.T) {
 	answers := healthy()
 	answers[1].Report, answers[1].Error = nil, "connection refused"

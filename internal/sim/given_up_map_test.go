@@ -193,6 +193,19 @@ func TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing(t *testing.T) {
 			machine.Start()
 		}
 	}))
+	t.Run("on two disks with copies, while the holders are silent", play(func(h *lostHistory) {
+		returning := h.newcomers[:2]
+		h.cutPower(slices.Concat(h.leavers, returning)...)
+		for _, machine := range returning {
+			h.bringBack(machine)
+		}
+		h.visitAt(returning[0]).gets(strong, "GET n", "NOQUORUM")
+		startAll(h.leavers)
+		for _, machine := range returning {
+			machine.ReplaceDisk(world.EmptyImage())
+			machine.Start()
+		}
+	}))
 	// Their disks hold the map back, but the logs go on committing by the old one.
 	t.Run("while the holders are slow to take it", play(func(h *lostHistory) {
 		heal := h.Network.Separate(h.leavers, h.newcomers)

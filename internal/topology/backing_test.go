@@ -16,6 +16,7 @@ func TestAMapAbandonsTheHoldersThatItPutsOutOfReach(t *testing.T) {
 		twoWillDo                   bool // to convince a node of that region
 	}{
 		"one is removed":             {roster: ids{3, 6, 9}, removed: ids{0}, want: ids{0}, twoWillDo: true},
+		"one is dead":                {roster: ids{3, 6, 9}, dead: ids{0}, want: ids{0}, twoWillDo: true},
 		"two are only drained":       {roster: ids{6, 9, 12}, twoWillDo: true},
 		"one of those is removed":    {roster: ids{6, 9, 12}, removed: ids{3}, want: ids{3}},
 		"both are dead":              {roster: ids{6, 9, 12}, dead: ids{0, 3}, want: ids{0, 3}},
@@ -37,6 +38,9 @@ func TestAMapAbandonsTheHoldersThatItPutsOutOfReach(t *testing.T) {
 		}
 		if earlier.Yields(0, later, topology.Backing{}) || earlier.Yields(0, later, topology.Backing{Seconded: true}) != example.twoWillDo {
 			t.Errorf("when %s, the map takes the wrong number of disks", name)
+		}
+		if earlier.Yields(1, later, topology.Backing{}) || !earlier.Yields(1, later, topology.Backing{Seconded: true}) {
+			t.Errorf("when %s, it does not take just two disks in another region", name)
 		}
 	}
 }
