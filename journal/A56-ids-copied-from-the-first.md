@@ -29,4 +29,4 @@ The mutants run from `receipt-after-mixed-pass` to `other-strays-continued`.
 **Cost.** The names in a copy's pages, the commands of the regional log that carry them, and its header during a copy all changed. A doubtful id takes 16 more bytes in a page. A source holds 256 more rows while it reads one.
 
 A transfer must still last long enough to make progress, and for a merge that is not staged that is more than a page while keys remain: its source reads all of its ids from its own disk, and sends the new ones and one in 256 of the rest.
-As before, a copy of keys or ids begins again if its source has entered a new epoch, has other strays, or has rows that are ahead of its streams. None of this was timed on real processes.
+As before, a copy of keys or ids begins again if its source has entered a new epoch, has other strays, or has rows that are ahead of its streams. So, by reading, two regions that merge from each other could still stall if both were interrupted all the time. None of this was timed on real processes.
