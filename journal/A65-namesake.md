@@ -11,8 +11,10 @@ and some strong reads were refused, for as long as it ran. `status` said `Health
 So only a running node keeps a caller out, and the one that peers can reach always gets in. A refusal only loses frames, which the protocol allows anywhere.
 With the same steps afterwards, no probe failed at any other node, and the old machine's log said to stop it.
 
+A tester of that fix paused a third node through the removal and the addition. It kept its connection to the old machine, and so refused the new one. A node now calls again whenever a map changes a peer's address.
+
 The old machine is still heard while the new one is silent, as before. Nobody sends to it, so it cannot serve.
 
-**Test.** `TestANameBelongsToTheProcessThatAnswersAtItsAddress`, with the mutant `namesake`.
+**Test.** `TestANameBelongsToTheProcessThatAnswersAtItsAddress`, with the mutant `namesake`, and `TestFramesFollowANameToItsNewAddress`.
 
 **Cost.** A field in each greeting, and a reading of the clock for each batch of frames. A node whose last process left its connections open is kept out until two seconds after that one's last frame.

@@ -5,6 +5,7 @@
 **How it showed.** One `init` had seen that every node was empty. Before its next request arrived, a second ran with the same machines in another order, or with some others.
 Two nodes each made an identity, and the rest were free to take either. A slow request of an `init` that was interrupted could do the same to its rerun.
 Writes to the smaller part would have gone when that was emptied to join the larger. That was not tried.
+A tester of the fix then ran three at once on real processes: they made two or three clusters in 8 tries of 12 without it, and one in all 12 with it.
 
 **Cause.** Founding is one durable write only if everybody asks the same node, and `init` asked the first in its own file.
 

@@ -49,3 +49,15 @@ func TestANameBelongsToTheProcessThatAnswersAtItsAddress(t *testing.T) {
 	// A machine that loses power closes no connection, and its next process must get in.
 	await("the silent node's name is free", func() bool { return call(namesake, 1) == nil })
 }
+
+// The node has missed the map that removed the name's last owner, which still runs.
+func TestFramesFollowANameToItsNewAddress(t *testing.T) {
+	p := newPair(t)
+	p.awaitContact(t, "to the last owner")
+	later := p.layout.Clone()
+	successor := &pair{a: p.a, layout: later, heard: make(chan []byte, 1<<16), hungUp: make(chan struct{}, 1)}
+	successor.b, later.Nodes[1].PeerAddress = start(t, "b", "127.0.0.1:0")
+	successor.joinB(t)
+	p.a.Follow(later)
+	successor.awaitContact(t, "to the next")
+}

@@ -110,6 +110,10 @@ func (e *Endpoint) join(joined membership) {
 		case box != nil && joined.removed(id):
 			box.stop()
 			outboxes[id] = nil
+		case box != nil && e.membership.Load().layout.Nodes[id].PeerAddress != joined.layout.Nodes[id].PeerAddress:
+			// This node missed the maps that had the name removed, and may still be connected to its last owner.
+			box.stop()
+			outboxes[id] = e.startOutbox(id, joined.layout.Name(id))
 		}
 	}
 	joined.outboxes = outboxes
