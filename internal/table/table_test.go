@@ -331,3 +331,44 @@ func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 		cache.Trim()
 	}
 }
+
+// While a table stands in, a deletion names its fields by the old table's storage, and is merged into the new one too.
+func TestARecordKeepsNoNameThatAnotherTableLentIt(t *testing.T) {
+	cache := table.NewCache(64<<20, table.Secrets{}, nil)
+	open := func(prefix string) *table.Table {
+		return table.Open(disk.Space{Reader: memory.New(), Prefix: []byte(prefix)}, cache)
+	}
+	lender, keeper := open("old"), open("new")
+	fill := func(into *table.Table, key, prefix string, count int) {
+		for _, name := range numbered(prefix, count) {
+			into.Record([]byte(key)).Merge([]cell.Part{{Name: name, Cell: cell.Cell{}.Set(cell.Author{Stamp: 1}, nil)}}, hlc.Vector{1})
+		}
+	}
+	fill(lender, "cart", "fa", 200)
+	fill(lender, "other", "fz", 200)
+	fill(keeper, "cart", "fb", 1100) // too many to be packed, which would copy the names
+
+	var retractions []cell.Part
+	lender.Record([]byte("cart")).Scan("f", "g", disk.Ascending, func(part cell.Part) bool {
+		retractions = append(retractions, cell.Part{Name: part.Name, Cell: part.Cell.Retract()})
+		return true
+	})
+	keeper.Record([]byte("cart")).Merge(retractions, hlc.Vector{2})
+	lender.Record([]byte("other"))
+
+	var names []string
+	keeper.Record([]byte("cart")).Scan("f", "g", disk.Ascending, func(part cell.Part) bool {
+		names = append(names, part.Name)
+		return true
+	})
+	if !slices.Equal(names, append(numbered("fa", 200), numbered("fb", 1100)...)) {
+		t.Errorf("the cart has %d names, which begin %q", len(names), names[:min(3, len(names))])
+	}
+}
+
+func numbered(prefix string, count int) (names []string) {
+	for number := range count {
+		names = append(names, fmt.Sprintf("%s%05d", prefix, number))
+	}
+	return names
+}
