@@ -13,3 +13,6 @@ A merge copied every cell, but not the names. A record that is too large to pack
 **Test.** `TestARecordKeepsNoNameThatAnotherTableLentIt`, with the mutant `borrowed-name`. The tester's script, which had failed four times in four, passed in its one run with the fix.
 
 **Cost.** One small allocation for each new field or entry, which was not measured. No format changed. Counts that are already wrong on a disk are not mended.
+
+**Relatives.** None was found. This is the only string that the store makes without copying. A temporary build overwrote each borrowed buffer as soon as its loan ended: a record's storage and room,
+the state machines' scratch space and names, a proposed entry, and the words of a read that has been answered. It passed 240 of the simulator's seeds, and its scripts for tables that stand in.
