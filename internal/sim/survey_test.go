@@ -194,6 +194,28 @@ func TestABackupThatStartsDuringACopyIsRefused(t *testing.T) {
 	})
 }
 
+// A backup closes its tap on whatever replica the node has by then, which may be a new one that never fed it.
+func TestABackupWhoseShardLeavesTheNodeIsRefused(t *testing.T) {
+	stageWith(t, 1, sized(4, 1), func(s scene) {
+		s.Sleep(4 * time.Second)
+		machine := s.roster(0, us)[0]
+		var tap *regional.Tap
+		var image *regional.Image
+		machine.Visit(func(n *node.Node) {
+			tap = n.Replica(0).OpenTap(1 << 20)
+			n.Replica(0).Freeze(func(frozen *regional.Image) { image = frozen })
+		})
+		s.drain(machine)
+		s.expect(s.Until(recoveryBound, func() (gone bool) {
+			machine.Visit(func(n *node.Node) { gone = n.Replica(0) == nil })
+			return gone
+		}), "the shard does not leave")
+		later, err := tap.Between(image, s.raw(s.roster(0, us)[0], command.Causal, "SET", "k", "v").Past.Vector)
+		s.expect(err != nil, "the tap claims that only %d writes followed the image", len(later))
+		image.Close()
+	})
+}
+
 // The writes share an entry with the scan's own command, and the leader restarts from the scan's checkpoint.
 func TestAScansCheckpointHoldsWholeEntries(t *testing.T) {
 	stageWith(t, 3, usualLimits, func(s scene) {
