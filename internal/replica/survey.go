@@ -16,6 +16,7 @@ import (
 var (
 	errNotSettled = command.Errorf(command.Behind, "this region has not yet received all that the others have acknowledged")
 	errNotSwept   = command.Errorf(command.Behind, "this region has not yet published every strong write")
+	errNotTrimmed = command.Errorf(command.Behind, "this region has not yet heard from both others that they have all that was written")
 )
 
 // Settle answers once this replica shows every write within past, and all that
@@ -24,6 +25,20 @@ var (
 func (r *Replica) Settle(past hlc.Vector, timeout time.Duration, done func(command.Response)) {
 	c := r.ownCall(timeout, done)
 	r.settle(c, past, func() { r.tellVisible(c) })
+}
+
+// Trimmed is Settle, but also waits until this region's streams have let go of every write within past.
+// A region that then lacks one of them can get it from here only with a copy of the table.
+func (r *Replica) Trimmed(past hlc.Vector, timeout time.Duration, done func(command.Response)) {
+	c := r.ownCall(timeout, done)
+	r.settle(c, past, func() {
+		r.waitlist.Await(c, func() *command.Error {
+			if r.regional.WouldTrim(past) {
+				return errNotTrimmed
+			}
+			return nil
+		}, func() { r.tellVisible(c) })
+	})
 }
 
 // Mark is Settle with no past, after the region has swept the strong log as far
