@@ -23,6 +23,7 @@ The machine was less busy than in the failure, and most runs passed before the f
 
 **Cost.** A byte in each frame's header, which changes that format. After a cut, strong requests go by a leader away from home for two seconds more, or as long as the catching up lasts.
 If a stopped shard keeps the home region behind another, a handover for preference can wait the whole five minutes.
+A leader that restarts then may even hand over to the region with the stopped shard, which is behind nobody. A tester saw strong writes take 87 ms in place of 45 by that, and none fail.
 
 **Left as it was.** Elections go by the roster. If a strong leader dies just while the home region catches up, a node there may win, and leads until it turns unwell.
 A node that already leads does not step down because it begins to catch up.

@@ -16,6 +16,6 @@ That error now says only to retry, since it gives way to the `UNKNOWN` by itself
 **Two suspicions that came to nothing** are kept as tests.
 
 - The vetting does not read what the region has trimmed. But it trims only what another region has shown, and that one either accounts for it or must copy it back before it serves (`TestARepeatDoesNotOvertakeAWriteThatAStruckRegionHasTrimmed`).
-- A lost value may bear a fast clock's stamp. But every frame carries its sender's clock, so a strong write that follows the vetting replaces it, and ends its contest (`TestALaterWriteEndsAContestOverAValueFromAFastClock`).
+- A lost value may bear a fast clock's stamp. But every frame carries its sender's clock, so a strong write that follows the vetting replaces it, and ends its contest (`TestALaterWriteEndsAContestOverAValueFromAFastClock`). One that comes before the vetting did not, which was [L33](L33-lost-write-from-a-fast-clock.md).
 
 **Cost.** A strong write with an id has one more byte in the log. A marked key answers `NOQUORUM` in place of `UNKNOWN` until the backlog has arrived. The bug was never in a release.

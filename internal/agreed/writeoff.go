@@ -1,8 +1,12 @@
 package agreed
 
 import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/cell"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/regional"
+	"github.com/quayside/tidemark/internal/table"
 	"github.com/quayside/tidemark/internal/wire"
 )
 
@@ -11,6 +15,7 @@ import (
 //
 //   - If its key has taken no write with an id meanwhile, nothing has repeated it. The key is marked, and the write comes back.
 //   - Otherwise one of those may have been its repeat. The write is contested, and its region stays apart for as long as it has that.
+//   - So it is if its stamp would put it after a write that has in fact followed it.
 //
 // A contested write cannot be undone by merging, since a table that has it has dropped what it replaced.
 type writeOffs struct {
@@ -109,13 +114,25 @@ func (m *Machine) applySettle(r *wire.Reader) {
 	for r.More() {
 		m.delta.Decode(r)
 		record := m.table.Record(m.delta.Key)
-		if m.mayHaveRepeated(m.delta.Key) {
+		if m.mayHaveRepeated(m.delta.Key) || m.wouldUndo(record, m.delta) {
 			m.outcome.Contested = m.outcome.Contested || m.HasLost(record, m.delta)
 		} else {
 			m.markOrphans(record, m.delta)
 		}
 		m.effort.Add(record)
 	}
+}
+
+// wouldUndo reports whether a lost write would replace one that has been made since the founding. That takes a stamp from a
+// fast clock, which the founding did not hear. A strong write that is made now ends that, since the region has been heard.
+func (m *Machine) wouldUndo(record *table.Record, cells cell.Delta) bool {
+	return slices.ContainsFunc(cells.Parts, func(part cell.Part) bool {
+		if part.Cell.Stamp() <= m.epoch { // which spares most elements a read
+			return false
+		}
+		held := record.Cell(part.Name)
+		return m.epoch <= held.Stamp() && held.Stamp() < part.Cell.Stamp() && m.lacksStrongWrite(held, part.Cell)
+	})
 }
 
 // Vetted encodes a region's word that it has been vetted for a write-off, and serves. Any other disks that it

@@ -85,6 +85,35 @@ func TestALaterWriteEndsAContestOverAValueFromAFastClock(t *testing.T) {
 	}
 }
 
+// As above, but the later write comes while ap is away, and has no id. The log has not heard ap's clock, so its stamp is the lower.
+func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"SET k first", "DEL k"} {
+		t.Run(lost, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				heal := s.loseWithAP(true, func() {
+					cutOff := func(m *world.Machine) bool { return s.Network.IsCut(s.in(ap)[0], m) }
+					mend := s.runAhead(slices.DeleteFunc(slices.Clone(s.Machines), cutOff)...)
+					s.Sleep(5 * time.Second)
+					s.visit(ap).gets(strong, "SET k old", "OK")
+					s.visit(ap).gets(strong, lost, "OK", "1")
+					s.visit(ap).gets(causal, "SET unsent kept", "OK")
+					mend()
+				})
+				s.visit(us).gets(strong, "SET k later", "OK")
+				s.expect(s.positions(ap)[ap].Closed.Sub(s.positions(us)[us].Closed) > time.Hour/2, "ap's clocks are not ahead of us's")
+				waysBack["it reboots"](s, heal)
+				s.Sleep(15 * time.Second)
+				s.visit(us).gets(strong, "GET k", "later")
+				s.visit(us).gets(strong, "SET k last", "OK")
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET k", "last")
+				s.settlesOn("GET unsent", "kept")
+			})
+		})
+	}
+}
+
 // The vetting reads only what is left of ap's stream. The lost write had reached eu, so ap has trimmed it, and us can get it only from a table.
 func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionHasTrimmed(t *testing.T) {
 	t.Parallel()
