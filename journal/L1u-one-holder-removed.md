@@ -12,10 +12,14 @@ That also ends the special case by which the map's bearer counted as gone.
 
 A tester of that fix still lost the write on real processes, since the emptied machine took the map, and so seconded it. It asked eight witnesses at random until none objected, and did not listen to a machine that the map had removed.
 An empty node now asks every machine before it takes a map that has removed any, or calls any dead. If only one has that map, any objection is enough (`TestAnEmptyNodeSecondsNoMapThatAnyMachineRefuses`, with the mutant `abandoning-when-empty`).
+A second tester showed that a node which refused in that way went on drawing witnesses, until it heard only the removed machine, and took that one's map. So it now takes no map without asking all (`TestAnEmptyNodeTakesNoMapFromASampleThatMissesTheRemoval`, with the mutant `map-from-a-sample`).
 
 **Tests.** `TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing` used to be expected to fail, and now also requires that `status` names the disk and that the write is served once that is emptied. The mutant is `abandoning-one`.
 The tests of [A50](A50-region-refused-the-present-map.md) to [A53](A53-one-missed-removal.md) pass unchanged.
 
 **Cost.** A machine that has missed a whole move and the removal after it waits until two machines are heard to have that map. So if it starts in a cut, and hears only one other, the shards that those two have wait for the heal, a third machine or a strike.
 A tester showed that on real processes, with a removal in another region, where the old build served. To take that map would make a second disk for it, which the other regions would then believe.
-If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log. An empty node in such a cluster takes up to a second longer to join, or as long as a silent machine is waited for if only one has the map. No format changed.
+If its own disk is of a history with a recovery that the map lacks, it waits for the first shard's strong log.
+
+An empty node takes up to two seconds longer to join, or as long as a silent machine is waited for if only one has the map.
+If only one has it, and a machine that was removed still runs with an earlier one, it does not join until that is stopped. Its error says so. No format changed.

@@ -3,6 +3,7 @@ package identity
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -132,6 +133,31 @@ func TestAnEmptyNodeSecondsNoMapThatAnyMachineRefuses(t *testing.T) {
 	keepers[2].Adopt(replaced)
 	if err := empty.Await(t.Context(), transport.DialTCP); err != nil || !reflect.DeepEqual(empty.Current(), replaced) {
 		t.Errorf("the empty node did not take the map from two: %v", err)
+	}
+}
+
+// Only two machines have any map, and one of those has been removed. Many samples of the others would have that one alone.
+func TestAnEmptyNodeTakesNoMapFromASampleThatMissesTheRemoval(t *testing.T) {
+	var names []string
+	for number := range 6 {
+		names = append(names, fmt.Sprint("us-", number), fmt.Sprint("eu-", number), fmt.Sprint("ap-", number))
+	}
+	settings, keepers := startNamed(t, names...)
+	founded := New(settings.NewMap())
+	present := later(founded, func(layout *topology.Map) {
+		layout.Nodes[0].State = topology.Removed
+		for index := range layout.Shards {
+			layout.Shards[index].Rosters[0] = layout.NodesIn(0)[:3]
+		}
+	})
+	keepers[0].Adopt(founded)
+	keepers[1].Adopt(present)
+	for range 20 {
+		ctx, cancel := context.WithTimeout(t.Context(), pollInterval)
+		keepers[2].Await(ctx, transport.DialTCP)
+		if cancel(); keepers[2].Current() != nil {
+			t.Fatalf("the empty node took version %d", keepers[2].Current().Map.Version)
+		}
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/quayside/tidemark/internal/transport"
 )
 
-// witnesses picks a few peers at random, so that a large cluster does not ask all to all.
-func (k *Keeper) witnesses() []config.Node {
+// witnesses picks a few peers at random, so that a large cluster does not keep asking all to all. It returns the others too.
+func (k *Keeper) witnesses() (few, rest []config.Node) {
 	const count = 8
 	own := k.Current()
 	peers := slices.DeleteFunc(slices.Clone(k.config.Nodes), func(node config.Node) bool {
@@ -19,7 +19,7 @@ func (k *Keeper) witnesses() []config.Node {
 		return node.Name == k.name || state == topology.Removed
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers[:min(count, len(peers))]
+	return peers[:min(count, len(peers))], peers[min(count, len(peers)):]
 }
 
 // mayTake reports whether a peer's map, which lists this node, abandons no machine of the earlier ones, or is on enough disks to be taken all the same.
@@ -30,8 +30,8 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 		theirs := other.identity
 		return theirs != nil && theirs.ID == found.ID && theirs.Map.WellFormed() && len(theirs.Map.Abandoned(layout)) > 0
 	}
-	// An empty node has no map of its own to hold against this one, and would be a second disk for it. Its few witnesses may
-	// have missed all who object, or those may be the very machines that the map has removed. So it hears every machine.
+	// An empty node has no map of its own to hold against this one, and would be a second disk for it. Those who
+	// object may be the very machines that the map has removed, whose answers it has so far left out.
 	gone := func(node topology.Node) bool { return node.State == topology.Removed || node.Dead }
 	unsure := k.Current() == nil && slices.ContainsFunc(layout.Nodes, gone)
 	if !slices.ContainsFunc(earlier, abandoned) && !unsure {

@@ -56,10 +56,14 @@ func TestInputThatWaitsForRoundsCountsAsOld(t *testing.T) {
 
 // The earlier batches were too large to show by their size that the sender had no more, and have taken an hour to serve.
 func TestInputIsNewOnceItsSenderHasPausedBetweenRequests(t *testing.T) {
-	for name, example := range map[string]struct{ betweenRequests, waiting, old bool }{
-		"one that is sent after the replies":   {true, false, false},
-		"one that came while they were served": {true, true, true},
-		"the rest of one that was cut short":   {false, false, true},
+	for name, example := range map[string]struct {
+		betweenRequests, waiting, old bool
+		last                          time.Duration // how much of that hour the latest batch took
+	}{
+		"one that is sent after the replies":   {true, false, false, 0},
+		"one that follows a single slow batch": {true, false, false, time.Hour},
+		"one that came while they were served": {true, true, true, 0},
+		"the rest of one that was cut short":   {false, false, true, 0},
 	} {
 		r := drive(t, New())
 		c, far := connect(t)
@@ -67,7 +71,7 @@ func TestInputIsNewOnceItsSenderHasPausedBetweenRequests(t *testing.T) {
 		var age time.Duration
 		expectEnd(t, serve(r.Reactor, c, func() error {
 			readByte(c)
-			c.input, c.BetweenRequests = inputAge{queued: time.Hour, readAt: time.Now()}, example.betweenRequests
+			c.input, c.BetweenRequests = inputAge{queued: time.Hour - example.last, readAt: time.Now().Add(-example.last)}, example.betweenRequests
 			if example.waiting {
 				for far.Write([]byte("b")); c.socket.empty(); {
 					time.Sleep(time.Millisecond)

@@ -36,7 +36,7 @@ var errUnvetted = command.Errorf(command.NoQuorum,
 	"this region was struck, and is checking its strong writes against the strong log; retry, or run tidemark status")
 
 var errContested = command.Errorf(command.NoQuorum,
-	"this region was struck and may have to be emptied, so it takes no write that only it would have; use another region, or run tidemark status")
+	"this region was struck and may have to be emptied, so it takes no write that only it would have; retry later, or run tidemark status")
 
 // vetting is a leader's progress through its region's stream.
 type vetting struct {
