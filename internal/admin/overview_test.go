@@ -85,6 +85,16 @@ func TestAMachineThatALogWaitsForIsNotRemoved(t *testing.T) {
 	}
 }
 
+func TestALinkThatNeedsARelayIsAWarning(t *testing.T) {
+	answers := healthy()
+	answers[0].Report.Relayed = []string{"us-2"}
+	var text strings.Builder
+	overview := Summarize(answers)
+	if overview.Print(&text); !overview.Healthy || !strings.Contains(text.String(), "us-1 hears us-2 only by way of another machine") {
+		t.Errorf("status says:\n%s", &text)
+	}
+}
+
 func TestAMoveThatWaitsIsExplained(t *testing.T) {
 	answers := healthy()
 	answers[1].Report, answers[1].Error = nil, "connection refused"
