@@ -12,10 +12,7 @@ But restored keys are in no token, and not in the agreed state.
 **Fix.** Once every region shows the backup, the restore adds a seal to each shard's stream: a write that changes nothing. It ends only when all three regions have trimmed that from their streams.
 Disks that lack the seal then need a copy before they serve. Disks that have it are from after the region showed the backup.
 
-The other way was to have every recovery wait until it shows what the others have trimmed. That depends on the frontier, and so on other shards that may be recovering too. We could not rule out a deadlock.
-
-**What is left (L5i, open).** If a second region is put back too, to a moment of the restore at which it still kept the stream, it can supply the first, which then needs no copy and does not wait.
-`TestTwoRegionsThatGoBackAfterARestoreDenyNoKey` shows that. No step of the program can prevent it. It needs the other way, which was not built.
+That left [L5i](L5i-two-regions-back-into-a-restore.md), where a second region goes back too.
 
 **Tests.** `TestARegionThatGoesBackJustAfterARestoreDeniesNoKey`, `TestARegionThatGoesBackIntoARestoreDeniesNoKey` and `TestARestoreWaitsUntilEveryRegionHasLetGoOfItsSeal`, with the mutants `restore-trimmed`, `restore-seal-streamed` and `restore-seal`.
 

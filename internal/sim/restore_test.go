@@ -7,7 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/backup/service"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/replica"
@@ -119,9 +118,8 @@ func TestARegionThatGoesBackIntoARestoreDeniesNoKey(t *testing.T) {
 	})
 }
 
-// eu goes back to when it still kept the stream, so ap needs no copy and does not wait.
+// eu goes back to when it still kept the stream, so ap needs no copy, but must wait all the same.
 func TestTwoRegionsThatGoBackAfterARestoreDenyNoKey(t *testing.T) {
-	known.Bug(t, "L5i", "ap denies the restored hold")
 	stageWith(t, 4, sized(3, 4), func(s scene) {
 		s.Sleep(3 * time.Second)
 		r, before := restoring{scene: s}, backUp(s.in(ap))
