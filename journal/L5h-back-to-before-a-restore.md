@@ -9,12 +9,11 @@ With snapshots from before the restore and no lost reports, it did not show in 1
 **Cause.** A region that recovers waits for its own writes, and for whatever needs a copy of a table. It does not wait for what another region's stream can still bring, since tokens guard that.
 But restored keys are in no token, and not in the agreed state.
 
-**Fix.** Once every region shows the backup, the restore adds a seal to each shard's stream: a write that changes nothing. It ends only when all three regions have trimmed that from their streams.
-Disks that lack the seal then need a copy before they serve. Disks that have it are from after the region showed the backup.
+**Fix.** A restore ends only when all three regions have trimmed its writes from their streams. A region that recovers [must show all that another has trimmed](L5i-two-regions-back-into-a-restore.md).
 
-That left [L5i](L5i-two-regions-back-into-a-restore.md), where a second region goes back too.
+The first form of this left recovery alone, and added a seal to each stream: a write that changed nothing, so that disks which lacked it needed a copy. That did not help if a second region went back too (L5i), and the fix of that made it needless.
 
-**Tests.** `TestARegionThatGoesBackJustAfterARestoreDeniesNoKey`, `TestARegionThatGoesBackIntoARestoreDeniesNoKey` and `TestARestoreWaitsUntilEveryRegionHasLetGoOfItsSeal`, with the mutants `restore-trimmed`, `restore-seal-streamed` and `restore-seal`.
+**Tests.** `TestARegionThatGoesBackJustAfterARestoreDeniesNoKey`, `TestARegionThatGoesBackIntoARestoreDeniesNoKey` and `TestARestoreWaitsUntilEveryRegionHasTrimmedIt`, with the mutants `restore-trimmed`, `resume-behind-hidden` and `restore-untrimmed`.
 
 **Cost.** A restore takes longer by the wait for a trim, which a quiet log makes once a second. It also waits while a region's reports are lost, or a table is being copied.
-The program has two more verbs for the nodes, `SEAL` and `TRIMMED`. Nothing stored, and nothing between nodes, has changed.
+The program has one more verb for the nodes, `TRIMMED`. Nothing stored, and nothing between nodes, has changed.

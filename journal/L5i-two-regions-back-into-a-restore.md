@@ -4,7 +4,7 @@
 
 **How it showed.** After a restore, `ap` was put on snapshots from before it, and `eu` on ones that were taken during it. `ap` recovered, and told requests with no token that restored keys did not exist.
 
-**Cause.** The seal has a region that goes back copy a table only if no stream can bring what it lacks. `eu` had the stream again, so `ap` needed no copy, and did not wait for it.
+**Cause.** L5h's first fix counted on a copy, but a region copies a table only if no stream can bring what it lacks. `eu` had the stream again, so `ap` needed no copy, and did not wait for it.
 
 **Fix.** A region does not resume until it shows all that either other has trimmed from its streams (`showsAllTrimmedBy` in `stream/reconcile.go`). It already waited in that way for their collected tombstones.
 A stream is trimmed only as far as every region has shown it, unless one has stalled past the bound. So disks that have not gone back, and have not stalled, wait for nothing more.

@@ -88,33 +88,25 @@ func TestARestoreImportsAgainIfTheHomeRegionHasRecovered(t *testing.T) {
 	}
 }
 
-// The seal must follow the moment at which every region shows the backup, and every region must let go of it.
-func TestARestoreWaitsUntilEveryRegionHasLetGoOfItsSeal(t *testing.T) {
+func TestARestoreWaitsUntilEveryRegionHasTrimmedIt(t *testing.T) {
 	nodes := []topology.Node{{Name: "us", ClientAddress: "us"}, {Name: "eu", Region: 1, ClientAddress: "eu"}, {Name: "ap", Region: 2, ClientAddress: "ap"}}
 	cluster := Cluster{layout: *topology.New([...]string{"us", "eu", "ap"}, 1, nodes, 1), Progress: func(string, ...any) {}}
 	var mutex sync.Mutex
 	var steps []string
-	sealed := hlc.Vector{1: 7}
 	cluster.Call = func(_ context.Context, address string, words ...string) (resp.Value, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		var reply service.Message
-		switch request, _ := service.Decode([]byte(words[3])); service.Verb(words[2]) {
-		case service.Settle:
-			steps = append(steps, "settle")
-		case service.Seal:
-			steps, reply.Vector = append(steps, "seal "+address), sealed
+		switch service.Verb(words[2]) {
 		case service.Trimmed:
-			if request.Vector == sealed {
-				steps = append(steps, "trim "+address)
-			}
+			steps = append(steps, address)
 		case service.Mark:
 			reply.Data, _ = json.Marshal([hlc.Regions]status.Lineage{1: {Epoch: 1}})
 		}
 		return resp.Value{Bytes: []byte(reply.Encode())}, nil
 	}
 	_, err := cluster.writeEverywhere(t.Context(), "", nil, hlc.Vector{}, []lineages{{1: {1: {Epoch: 1}}}})
-	if want := []string{"settle", "settle", "settle", "seal eu", "trim us", "trim eu", "trim ap"}; err != nil || !slices.Equal(steps, want) {
-		t.Errorf("its steps were %q: %v", steps, err)
+	if slices.Sort(steps); err != nil || !slices.Equal(steps, []string{"ap", "eu", "us"}) {
+		t.Errorf("it waited for %q: %v", steps, err)
 	}
 }

@@ -28,7 +28,7 @@ func (r *Replica) Settle(past hlc.Vector, timeout time.Duration, done func(comma
 }
 
 // Trimmed is Settle, but also waits until this region's streams have let go of every write within past.
-// A region that then lacks one of them can get it from here only with a copy of the table.
+// A region that recovers after that does not serve until it shows them.
 func (r *Replica) Trimmed(past hlc.Vector, timeout time.Duration, done func(command.Response)) {
 	c := r.ownCall(timeout, done)
 	r.settle(c, past, func() {

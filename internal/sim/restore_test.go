@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/backup/service"
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
@@ -51,18 +50,7 @@ func (r *restoring) await(machines []*world.Machine, step func(*replica.Replica,
 	})
 }
 
-func (r *restoring) finish() {
-	r.seal()
-	r.await(r.Machines, (*replica.Replica).Trimmed)
-}
-
-func (r *restoring) seal() {
-	r.await(r.Machines, (*replica.Replica).Settle)
-	for shard := range topology.ShardID(len(r.Map.Shards)) {
-		r.write(*service.SealOf(r.Map, shard, 1))
-	}
-	r.await(r.in(us), (*replica.Replica).Settle)
-}
+func (r *restoring) finish() { r.await(r.Machines, (*replica.Replica).Trimmed) }
 
 // deniesNoHold asks ap for each hold, with no token, from now until it answers.
 func (r *restoring) deniesNoHold() {
@@ -125,8 +113,7 @@ func TestTwoRegionsThatGoBackAfterARestoreDenyNoKey(t *testing.T) {
 		r, before := restoring{scene: s}, backUp(s.in(ap))
 		heal := s.Network.Cut(s.in(ap), s.except(s.in(ap)))
 		s.Together(len(s.Map.Shards), r.importHold)
-		r.seal()
-		r.await(s.in(eu), (*replica.Replica).Settle)
+		r.await(s.Machines, (*replica.Replica).Settle)
 		during := backUp(s.in(eu))
 		heal()
 		r.await(s.Machines, (*replica.Replica).Trimmed)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/topology"
 )
 
 // MostImported bounds the items of one IMPORT, which the core starts in one event.
@@ -51,28 +50,6 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		return hlc.Vector{}, errStopping
 	}
 	return collect(ctx, answers, len(writes))
-}
-
-// seal makes a shard's seal. A write that changes nothing is not in its key's past, so the vector is the shard's.
-func (s *Service) seal(ctx context.Context, request Message) (hlc.Vector, error) {
-	layout := s.layout()
-	if int(request.Shard) >= len(layout.Shards) {
-		return hlc.Vector{}, fmt.Errorf("there is no shard %d", request.Shard)
-	}
-	if _, err := s.serve(ctx, SealOf(layout, request.Shard, request.Session), func([]byte) {}); err != nil {
-		return hlc.Vector{}, err
-	}
-	return s.settle(ctx, request.Shard, hlc.Vector{})
-}
-
-// SealOf returns a write that changes no key, and yet takes a place in a shard's stream, because it has an id.
-func SealOf(layout *topology.Map, shard topology.ShardID, session uint64) *command.Request {
-	write := onClaim(command.DeleteIfEqual, session)
-	write.Level, write.Once = command.Eventual, write.Arguments[0]
-	for number := 0; number == 0 || layout.ShardOf(write.Key) != shard; number++ {
-		write.Key = fmt.Appendf(nil, "%s:%d", ClaimKey, number)
-	}
-	return write
 }
 
 // ClaimKey exists while a restore writes to the cluster. Two that each found the cluster empty would otherwise mix their backups.

@@ -20,7 +20,6 @@ const (
 	Read    Verb = "READ"    // Shard, Session, Place → Data: a page; Place: of the next, or empty
 	Release Verb = "RELEASE" // Shard, Session
 	Import  Verb = "IMPORT"  // Data: a page; Vector to stamp above → Vector: of the writes
-	Seal    Verb = "SEAL"    // Shard, Session → Vector: includes the write that SealOf gives
 	Trimmed Verb = "TRIMMED" // Shard, Vector → Vector, as in replica.Trimmed
 	Claim   Verb = "CLAIM"   // Session → Session: the same if it has the claim, and otherwise zero
 	Unclaim Verb = "UNCLAIM" // Session → Vector: of the claim's end
