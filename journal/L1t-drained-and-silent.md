@@ -12,6 +12,7 @@ But that is the very map which may be wrong. And a minority can have the last co
 or if the map has moved the shard and fewer than two members have a log that gives it none. One returning disk brings at most one.
 The first form of this counted any two logs. A tester then lost the write on real processes, with a second log that still named the machine.
 That tester also lost it by `tidemark remove` of the awaited machine, which ended the wait with no warning. That is now refused until the machine has been struck (`TestAMachineThatALogWaitsForIsNotRemoved`, with the mutant `removal-strikes`).
+A second tester removed it while the log was still waiting for a member, and so had not named it. So no silent machine is removed while a log that could have been on it is blocked.
 
 | option | verdict |
 | --- | --- |

@@ -16,3 +16,5 @@ A merge copied every cell, but not the names. A record that is too large to pack
 
 **Relatives.** None was found. This is the only string that the store makes without copying. A temporary build overwrote each borrowed buffer as soon as its loan ended: a record's storage and room,
 the state machines' scratch space and names, a proposed entry, and the words of a read that has been answered. It passed 240 of the simulator's seeds, and its scripts for tables that stand in.
+
+A tester of the fix garbled a thread with `DEL` and a cart with `SET` in the same way on the old build. Both were right on the new.

@@ -162,14 +162,19 @@ func (m *Mover) Remove(ctx context.Context, names []string) error {
 	return nil
 }
 
-// checkNotAwaited fails if a log waits for one of these machines, though the map gives it nothing to hold.
-// No log waits for a machine that has been removed, so that would be a strike which nobody had agreed to.
+// checkNotAwaited fails if a log may wait for one of these machines, though the map gives it nothing to hold. No log waits for a machine
+// that has been removed, so that would be a strike which nobody had agreed to. A log that waits for a member has yet to ask any others.
 func checkNotAwaited(answers []Answer, names []string) error {
 	for _, blockage := range Summarize(answers).Blocked {
-		for _, name := range names {
-			if slices.Contains(blockage.WaitingFor, name) {
+		for _, answer := range answers {
+			switch name, shards := answer.Name, describeShards(blockage.Shards); {
+			case !slices.Contains(names, name):
+			case slices.Contains(blockage.WaitingFor, name):
 				return fmt.Errorf("%s was not removed, since %s cannot start without it, and it may have the only copy of a write; "+
-					"bring it back, or give it up with `tidemark strike %[1]s`, and run this again", name, describeShards(blockage.Shards))
+					"bring it back, or give it up with `tidemark strike %[1]s`, and run this again", name, shards)
+			case answer.Report == nil && (blockage.Region == "" || blockage.Region == answer.Region):
+				return fmt.Errorf("%s was not removed, since it is silent while %s cannot start, and it may have the only copy of a write; "+
+					"end that wait as `tidemark status` says, and run this again", name, shards)
 			}
 		}
 	}

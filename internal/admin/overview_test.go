@@ -83,6 +83,13 @@ func TestAMachineThatALogWaitsForIsNotRemoved(t *testing.T) {
 	if err := checkNotAwaited(blocked(), []string{"eu-1"}); err != nil {
 		t.Errorf("another got %v", err)
 	}
+	// The log waits for a member, and so has not yet asked the machines outside its roster.
+	for region, refused := range map[string]bool{"us": true, "eu": false} {
+		answers := append(blocked(), Answer{Member: Member{Name: "drained", Region: region}, Error: "connection refused"})
+		if err := checkNotAwaited(answers, []string{"drained"}); (err != nil) != refused {
+			t.Errorf("a silent machine of %s got %v", region, err)
+		}
+	}
 }
 
 func TestALinkThatNeedsARelayIsAWarning(t *testing.T) {
