@@ -17,6 +17,7 @@ Each row is one run of `scripts/benchmarks --peak RATE --cut-seconds N --stop-wr
 | `7720c3d` | 100,000 | 600 s | 2.1 and 3.4 million | 1,476 MiB | 14 s | 22 s | 2.2 GiB |
 | with the changes below | 400,000 | 600 s | 8.3 and 13.5 million | 5,485 MiB | 61 s | **98 s** | 2.8 GiB |
 | with the changes below | 135,000 | 600 s | 2.8 and 4.6 million | 1,950 MiB | 17 s | **30.7 s** | 2.2 GiB |
+| `fb535fc`, three runs | 100,000 | 600 s | 2.1 and 3.4 million | 1,470 MiB | 13, 11, 11 s | 24.3, 20.6, 21.3 s | 2.1 GiB |
 
 So the limit for ten minutes is still just under 15,000 ops/s a node, or 7 million writes in all. Here every node holds every shard. More machines share that out, but [ninety small ones](draining.md) once took 33 s.
 
