@@ -12,7 +12,7 @@ But restored keys are in no token, and not in the agreed state.
 **Fix.** A restore ends only when all three regions have trimmed its writes from their streams. A region that recovers [must show all that another has trimmed](L5i-two-regions-back-into-a-restore.md).
 
 The first form of this left recovery alone, and added a seal to each stream: a write that changed nothing, so that disks which lacked it needed a copy. That did not help if a second region went back too (L5i), and the fix of that made it needless.
-A tester also made a restore hang by it, with a strong-only prefix that covered its key. That tester showed the bug on real processes too: 75 denials without the first form, and none in 1,800 answers with it.
+A tester also made a restore hang by it, with a strong-only prefix that covered its key. That tester showed the bug on real processes too: 75 denials with no fix, and none in 1,800 answers with either form.
 
 **Tests.** `TestARegionThatGoesBackJustAfterARestoreDeniesNoKey`, `TestARegionThatGoesBackIntoARestoreDeniesNoKey` and `TestARestoreWaitsUntilEveryRegionHasTrimmedIt`, with the mutants `restore-trimmed`, `resume-behind-hidden` and `restore-untrimmed`.
 

@@ -59,6 +59,18 @@ No request failed. The first run of the old code had 28 elections, on a host tha
 The medians are 7.5% and 6.7% fewer operations a CPU-second, and now neither pair of ranges overlaps. At 400,000 the median p99 of weak writes went from 10.4 to 15.7 ms, and of strong requests from 106 to 116.
 No request failed, and there was no election. Strong requests on keys that also take weaker writes with ids cost more than `shop` shows: see [C17](C17-receipts-filed-again.md).
 
+**With L31, L32, A56 and the third testers' finds,** `0b1e928` against `6eb7776`:
+
+| ops/s | held | weak read | weak write | strong | ops per CPU-second | most MiB on a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, before | 3 of 3 | 2.8, 2.4, 2.7 | 7.7, 7.2, 8.0 | 101, 101, 103 | 15,821, 16,650, 16,959 | 1,119, 1,118, 1,117 |
+| 200,000 | 3 of 3 | 3.5, 2.1, 2.5 | 9.3, 6.9, 7.8 | 104, 101, 102 | 15,227, 15,225, 15,019 | 1,121, 1,120, 1,123 |
+| 400,000, before | 1 of 3 | 4.9, 3.4, 4.0 | 14.4, 9.3, 10.9 | 115, 103, 106 | 24,738, 24,827, 25,698 | 1,297, 1,278, 1,284 |
+| 400,000 | 0 of 3 | 5.1, 4.2, 4.7 | 13.6, 12.3, 13.6 | 113, 111, 115 | 23,839, 23,468, 23,528 | 1,295, 1,289, 1,299 |
+
+The medians are 8.6% and 5.2% fewer operations a CPU-second, and neither pair of ranges overlaps. Three runs cannot tell that from the figures before.
+At 400,000 the median p99 of weak writes went from 10.9 to 13.6 ms, and of strong requests from 106 to 113. No request failed, and there was no election.
+
 **What this does not measure.**
 
 - *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.
