@@ -131,7 +131,7 @@ func (m *Machine) wouldUndo(record *table.Record, cells cell.Delta) bool {
 			return false
 		}
 		held := record.Cell(part.Name)
-		return m.epoch <= held.Stamp() && held.Stamp() < part.Cell.Stamp() && m.lacksStrongWrite(held, part.Cell)
+		return m.epoch <= held.Stamp() && held.Stamp() < part.Cell.Stamp() && part.Cell.Origin() == cell.Strong
 	})
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -120,5 +121,29 @@ func TestTwoRegionsThatGoBackAfterARestoreDenyNoKey(t *testing.T) {
 		s.restartOn(eu, during)
 		s.restartOn(ap, before)
 		r.deniesNoHold()
+	})
+}
+
+// The stopped shard keeps us from showing eu's writes, so eu trims them past its bound, and ap then gets them from us with no copy.
+// To show them, ap must pass its own part of the stopped shard, which cannot recover.
+func TestARegionThatMustShowWhatWasTrimmedWaitsForNoStoppedShard(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) { sized(5, 5)(shape); shape.Limits.BacklogBytes = 2000 }, func(s scene) {
+		const stopped, healthy = 0, 2
+		s.Sleep(4 * time.Second)
+		snapshots, dead := backUp(s.in(ap)), s.roster(stopped, us)[:2]
+		s.cutPower(dead...)
+		s.Sleep(4 * time.Second)
+		for _, count := range []int{240, 60} {
+			s.Together(count, func(index int) {
+				writer := s.visitAt(s.roster(healthy, hlc.Region(index%hlc.Regions))[0])
+				writer.gets(causal, "SET "+s.keyIn(healthy, fmt.Sprint("k", index))+" somevalue", "OK")
+			})
+			s.Sleep(time.Second)
+		}
+		s.Sleep(3 * time.Second)
+		s.restartOn(ap, snapshots)
+		s.Sleep(10 * time.Second)
+		s.visitAt(s.roster(healthy, ap)[0]).gets(causal, "SET "+s.keyIn(healthy, "later")+" x", "OK")
+		restart(dead...)
 	})
 }

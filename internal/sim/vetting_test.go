@@ -114,6 +114,19 @@ func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
 	}
 }
 
+// The weaker write carries the lost increment, and really is the later one.
+func TestALaterWeakerWriteOverALostOneIsNotContested(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "INCR n", "1") })
+		s.visit(us).gets(strong, "SET n 5", "OK")
+		s.Sleep(time.Second)
+		s.visit(ap).gets(causal, "SET n 7", "OK")
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "7")
+	})
+}
+
 // The vetting reads only what is left of ap's stream. The lost write had reached eu, so ap has trimmed it, and us can get it only from a table.
 func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionHasTrimmed(t *testing.T) {
 	t.Parallel()
