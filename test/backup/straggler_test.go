@@ -107,7 +107,7 @@ func TestARestoreOutlivesTheDisksThatItWroteTo(t *testing.T) {
 		case verb == service.Import:
 			cut.Do(func() { target.Fault(ctx, "cut", home.Region) })
 			importing.Store(true)
-		case verb == service.Settle && importing.Load():
+		case verb == service.Trimmed && importing.Load():
 			loss.Do(func() {
 				if err := errors.Join(target.Fault(ctx, "crash", home.Name), os.RemoveAll(home.Data), target.Fault(ctx, "heal"), target.Fault(ctx, "start", home.Name)); err != nil {
 					t.Error(err)

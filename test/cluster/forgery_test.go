@@ -88,8 +88,9 @@ func TestAForgedTimestampInABackupHarmsNothing(t *testing.T) {
 	// The nodes do not rely on the program's having checked.
 	page := archive.Page{}.Append(archive.Item{Key: []byte("greeting"), Value: []byte("forged")})
 	for verb, stamps := range map[service.Verb][]hlc.Timestamp{
-		service.Import: {hlc.Horizon + 1, hlc.Max, math.MaxInt64, math.MaxUint64},
-		service.Settle: slices.Collect(maps.Values(absurdStamps)),
+		service.Import:  {hlc.Horizon + 1, hlc.Max, math.MaxInt64, math.MaxUint64},
+		service.Settle:  slices.Collect(maps.Values(absurdStamps)),
+		service.Trimmed: slices.Collect(maps.Values(absurdStamps)),
 	} {
 		for _, stamp := range stamps {
 			forged := service.Message{Vector: hlc.Vector{stamp, 0, 0}, Data: page}
