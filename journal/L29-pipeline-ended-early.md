@@ -1,4 +1,4 @@
-# L29: The end of a TLS record passed for the end of a pipeline
+# L29: The end of a TLS record passed for the end of a pipeline (open for one that arrives in parts)
 
 **Found by** a review of [L22](L22-behind-a-refused-setting.md)'s fix, and then shown against the server. A tester of the clients found it too, on real processes.
 

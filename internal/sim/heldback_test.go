@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
@@ -157,5 +158,27 @@ func TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut(t *testing.T) {
 		shopper.gets(causal, "GET "+cart, "hat")
 		heal()
 		s.comesToGet(func() *visitor { return shopper }, "GET "+cart, "hat")
+	})
+}
+
+// ap's part of the stopped shard cannot recover without us's, and the table that it copies for a healthy one may depend on that.
+func TestARegionThatIsRestoredBesideAStoppedShardServesItsOthers(t *testing.T) {
+	known.Bug(t, "A72", `x gave "NOQUORUM"`)
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		const stopped, healthy = 0, 2
+		s.Sleep(4 * time.Second)
+		snapshots := backUp(s.in(ap))
+		s.Together(60, func(index int) {
+			writer := s.visitAt(s.roster(healthy, hlc.Region(index%hlc.Regions))[0])
+			writer.gets(causal, "SET "+s.keyIn(healthy, fmt.Sprint("k", index))+" v", "OK")
+		})
+		s.Sleep(3 * time.Second)
+		dead := s.roster(stopped, us)[:2]
+		s.cutPower(dead...)
+		s.Sleep(4 * time.Second)
+		s.restartOn(ap, snapshots)
+		s.Sleep(30 * time.Second)
+		s.visitAt(s.roster(healthy, ap)[0]).gets(causal, "SET "+s.keyIn(healthy, "later")+" x", "OK")
+		restart(dead...)
 	})
 }

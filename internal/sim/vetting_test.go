@@ -114,6 +114,18 @@ func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
 	}
 }
 
+// The clocks are right. The later write could not remove a field that the log had lost.
+func TestALostWriteThatReturnsChangesNoLaterStrongWrite(t *testing.T) {
+	known.Bug(t, "L34", `GET k gave "WRONGTYPE"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "HSET k f first", "1") })
+		s.visit(us).gets(strong, "SET k later", "OK")
+		heal()
+		s.Sleep(15 * time.Second)
+		s.visit(us).gets(strong, "GET k", "later")
+	})
+}
+
 // The weaker write carries the lost increment, and really is the later one.
 func TestALaterWeakerWriteOverALostOneIsNotContested(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
