@@ -12,5 +12,6 @@ A stream is trimmed only as far as every region has shown it, unless one has sta
 A tester of that fix had a restored region wait for a shard that had stopped in another. It now has its frontier pass such a shard, as a request would (`TestARegionThatMustShowWhatWasTrimmedWaitsForNoStoppedShard`).
 
 **Test.** `TestTwoRegionsThatGoBackAfterARestoreDenyNoKey`, which used to be expected to fail, with the mutant `resume-behind-trim`.
+The new rule also stops what the mutants `empty-table` and `outdated-table` let through, so those now take out both rules.
 
 **Cost.** A region that recovers behind what one other has trimmed, and that needs no copy, now catches up that far before it serves. That needs its frontier, and so can wait for another of its shards: in that tester's script it served after 4.7 s, and not 0.9. In 19 other scripts of that kind nothing changed. No format changed.

@@ -36,6 +36,7 @@ func setTo(value string) command.Command {
 func (m *Machine) contests(lost cell.Cell) bool {
 	var w wire.Writer
 	cell.Delta{Key: []byte("k"), Parts: []cell.Part{{Cell: lost}}}.Encode(&w)
+	m.beginEntry() // as every entry does, which gives a founding its epoch
 	m.Apply(Settle(w.Bytes))
 	return m.Outcome().Contested
 }
