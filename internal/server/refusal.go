@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/command"
 )
 
@@ -12,12 +14,14 @@ var (
 		"transactions are not supported: nothing after MULTI is run, until EXEC or DISCARD")
 	errAborted = command.Errorf("EXECABORT",
 		"Transaction discarded, and none of it applied: transactions are not supported; use a conditional write")
-	errBehindSetting = command.Errorf(command.Invalid,
-		"not run, because it was pipelined behind a CONSISTENCY or SESSION that was refused")
-	errBehindIdentity = command.Errorf(command.Invalid,
-		"not run, because it was pipelined behind an AUTH, HELLO or SELECT that was refused")
+	errBehindLevel = command.Errorf(command.Invalid,
+		"not run, because this connection's latest CONSISTENCY was refused; send one that is accepted, or RESET")
+	errBehindSession = command.Errorf(command.Invalid,
+		"not run, because this connection's latest SESSION was refused; send a good token, SESSION - to go on without that one, or RESET")
+	errBehindLogin = command.Errorf(command.Invalid,
+		"not run, because this connection's latest login was refused; log in again")
 	errOtherDatabase = command.Errorf(command.Invalid,
-		"not run, because this connection began by selecting a database other than 0, the only one; send SELECT 0")
+		"not run, because this connection selected a database other than 0, the only one; send SELECT 0")
 	errRepliesAlwaysOn = command.Errorf(command.Invalid,
 		"replies cannot be turned off; the connection is closed, so that none is taken for another command's")
 )
@@ -35,50 +39,45 @@ const (
 // refusals is what a connection remembers of the commands that it has refused.
 type refusals struct {
 	transaction transaction
-	// Each of these lasts while the input in hand does. A client that sends more later can have read the refusal.
-	settingRefused, identityRefused bool
-	// otherDatabase means that SELECT was refused before any data command. Libraries send
-	// that one by themselves and may hide its error, so this lasts until SELECT 0 or RESET.
-	otherDatabase bool
-	askedForData  bool
+	// Each of these means that the latest attempt at a setting was refused. It lasts until one is accepted, or until RESET.
+	// No timing shows whether the client has read the refusal, so none is looked at.
+	level, session, login, database bool
 }
 
-// noteFailure records that a command was refused. The reason makes no difference, since the client has yet to read it.
+// noteFailure records that a command was refused. The reason makes no difference, since the client may never read it.
 func (c *connection) noteFailure(words [][]byte) {
 	words = withoutPrefix(words)
-	switch keyword(words[0]) {
-	case "CONSISTENCY", "SESSION":
-		c.refusals.settingRefused = true
+	// Only a user who stays logged in could be mistaken for the one that was asked for.
+	loggedIn := c.user != nil && c.policy.Users != nil
+	switch r := &c.refusals; keyword(words[0]) {
+	case "CONSISTENCY":
+		r.level = true
+	case "SESSION":
+		r.session = true
 	case "RESET":
-		c.refusals.settingRefused = true
-		fallthrough
-	case "AUTH", "HELLO":
-		// Only a user who stays logged in could be mistaken for the one that was asked for.
-		if c.user != nil && c.policy.Users != nil {
-			c.refusals.identityRefused = true
-		}
+		r.level, r.session, r.login = true, true, r.login || loggedIn
+	case "AUTH":
+		r.login = r.login || loggedIn
+	case "HELLO":
+		// Libraries probe with HELLO for a protocol, and go on without it. Of one that was too large only the name is known.
+		asksToLogIn := len(words) == 1 || slices.ContainsFunc(words, func(word []byte) bool { return keyword(word) == "AUTH" })
+		r.login = r.login || loggedIn && asksToLogIn
 	case "SELECT":
-		if len(words) == 2 && string(words[1]) == "0" {
-			return // the connection has that database anyway
-		}
-		c.refusals.identityRefused = true
-		c.refusals.otherDatabase = c.refusals.otherDatabase || !c.refusals.askedForData
+		r.database = r.database || len(words) != 2 || string(words[1]) != "0" // the connection has that database anyway
 	}
 }
 
-// endBatch is called when no input was left after a command, either in hand or in the socket.
-func (r *refusals) endBatch() { r.settingRefused, r.identityRefused = false, false }
-
 // admit returns the reason not to run a data command, if there is one.
 func (r *refusals) admit(prefixed bool) *command.Error {
-	r.askedForData = true
 	switch {
-	case r.identityRefused:
-		return errBehindIdentity
-	case r.otherDatabase:
+	case r.login:
+		return errBehindLogin
+	case r.database:
 		return errOtherDatabase
-	case r.settingRefused && !prefixed:
-		return errBehindSetting
+	case r.level && !prefixed:
+		return errBehindLevel
+	case r.session && !prefixed:
+		return errBehindSession
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/resp"
 )
 
@@ -53,12 +52,13 @@ func TestNothingInATransactionIsApplied(t *testing.T) {
 			ending, reply,
 		}
 		after := []string{
+			"INCR n", "(error) ERR not run…", // the RESET and the CONSISTENCY were refused
+			"RESET", "RESET",
 			"INCR free", "CAUSAL free…",
 			"EXEC", "(error) ERR EXEC without MULTI",
 			"DISCARD", "(error) ERR DISCARD without MULTI",
 			"INCR free", "CAUSAL free…",
 		}
-		// The refused CONSISTENCY holds back bare commands for the rest of its pipeline, so those go in the next.
 		pipelining := h.dial()
 		pipelining.script(append(steps, "CAUSAL - INCR free", "[CAUSAL free…")...)
 		pipelining.script(after...)
@@ -92,19 +92,21 @@ func TestARefusedMULTIStillOpensATransaction(t *testing.T) {
 func TestCommandsPipelinedBehindARefusedSettingAreRefused(t *testing.T) {
 	const refused = "(error) ERR not run…"
 	client := start(t, Limits{}, describeOnly(t)).dial()
-	for _, setting := range []string{"CONSISTENCY STRNOG", "SESSION nonsense", "SESSION a b"} {
+	for setting, mend := range map[string]string{"CONSISTENCY STRNOG": "CONSISTENCY CAUSAL", "SESSION nonsense": "SESSION -", "SESSION a b": "SESSION -"} {
 		client.script(setting, "(error) …", "GET n", refused, "PING", "PONG", "CAUSAL - GET free", "[CAUSAL free…")
-		client.converse("GET free", "CAUSAL free…", setting, "(error) …", "GET free", "CAUSAL free…")
+		client.converse("GET n", refused, "SELECT 0", "OK", "GET n", refused, mend, "OK", "GET free", "CAUSAL free…")
+		client.converse(setting, "(error) …", "GET n", refused, "RESET", "RESET", "GET free", "CAUSAL free…")
 	}
 	client.script("SELECT 1", "(error) ERR DB index…", "SET n 1", refused, "CAUSAL - SET n 1", refused)
-	client.converse("GET free", "CAUSAL free…")
+	client.converse("GET n", refused, "SELECT 0", "OK", "GET free", "CAUSAL free…")
 
 	g := startGuarded(t, Limits{})
 	shop := g.dialAs("shop")
 	for _, login := range []string{"AUTH default guess", "HELLO 2 AUTH default guess"} {
 		shop.script(login, "(error) WRONGPASS…", "GET cart:1", refused, "CAUSAL - DEL cart:1", refused)
-		shop.converse("GET cart:1", "CAUSAL cart:1…")
+		shop.converse("GET cart:1", refused, "AUTH shop "+g.passwords["shop"], "OK", "GET cart:1", "CAUSAL cart:1…")
 	}
+	shop.script("HELLO 4", "(error) NOPROTO…", "GET cart:1", "CAUSAL cart:1…")
 }
 
 func TestASettingCountsAsRefusedWhateverTheReason(t *testing.T) {
@@ -177,8 +179,8 @@ func TestTheEndOfATLSRecordIsNotTheEndOfAPipeline(t *testing.T) {
 		send(append([]string{"CONSISTENCY STRNOG"}, slices.Repeat([]string{"DECR stock"}, count)...)...)
 		client.expect("(error) ERR…")
 		client.expect(slices.Repeat([]string{"(error) ERR not run…"}, count)...)
-		send("GET free")
-		client.expect("CAUSAL free…")
+		send("CONSISTENCY CAUSAL", "GET free")
+		client.expect("OK", "CAUSAL free…")
 	}
 }
 
@@ -189,12 +191,11 @@ func TestTheEndOfAFullBufferIsNotTheEndOfAPipeline(t *testing.T) {
 	value := strings.Repeat("v", bufferBytes-len(setting)-len(write))
 	client.Write([]byte(setting + "SET n " + value + "\r\nDECR stock\r\n"))
 	client.expect("(error) ERR…", "(error) ERR not run…", "(error) ERR not run…")
-	client.converse("GET free", "CAUSAL free…")
+	client.converse("CONSISTENCY CAUSAL", "OK", "GET free", "CAUSAL free…")
 }
 
 // The client has not waited for the setting's reply, but the node cannot tell that from one which has read it and goes on.
 func TestAPipelineThatArrivesInPartsRunsNothingBehindARefusedSetting(t *testing.T) {
-	known.Bug(t, "L29", "served stock")
 	client := start(t, Limits{}, describeOnly(t)).dial()
 	client.Write([]byte("CONSISTENCY STRNOG\r\n"))
 	client.expect("(error) ERR…") // only so that the second part is certain to come late
