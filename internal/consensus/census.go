@@ -13,14 +13,16 @@ import (
 
 // Outsider is a machine that is not in a group's roster, but could be by another map.
 type Outsider struct {
-	Machine topology.NodeID
-	Dead    bool // as the map says
+	Machine       topology.NodeID
+	Dead, Removed bool // as the map says
 }
 
 // census is what the proposer of a bootstrap that may lose entries has heard from the outsiders. Package recovery says why it asks.
 type census struct {
 	copies           map[topology.NodeID]heardCopy // nil unless a census is under way
 	beganAt, askedAt time.Duration
+	// asking has the removed machines to which a question is under way.
+	asking map[topology.NodeID]bool
 	// taking is the leftover that this member is copying, if it is, and taken the end of the latest entries that came from there.
 	taking  *topology.NodeID
 	taken   raftlog.Point
@@ -39,13 +41,17 @@ func (g *Group) heardOutsiders(decision recovery.Decision) bool {
 	}
 	c, now := &g.member.census, g.Clock.Elapsed()
 	if c.copies == nil {
-		*c = census{copies: map[topology.NodeID]heardCopy{}, beganAt: now, askedAt: now - time.Hour}
+		*c = census{copies: map[topology.NodeID]heardCopy{}, asking: map[topology.NodeID]bool{}, beganAt: now, askedAt: now - time.Hour}
 	}
 	// A machine that has nothing is asked less often, in case it is given another disk during a long wait.
 	if now >= c.askedAt+g.config.Heartbeat {
 		c.askedAt = now
 		for _, outsider := range g.config.Outsiders {
-			if heard, answered := c.copies[outsider.Machine]; !answered || heard.InUse || heard.Last != raftlog.Genesis || now-heard.at > g.censusPatience() {
+			if heard, answered := c.copies[outsider.Machine]; outsider.Removed {
+				if !answered || now-heard.at > askRemovedEvery {
+					g.askRemoved(outsider.Machine)
+				}
+			} else if !answered || heard.InUse || heard.Last != raftlog.Genesis || now-heard.at > g.censusPatience() {
 				g.send(outsider.Machine, censusMessage, nil)
 			}
 		}
@@ -60,6 +66,25 @@ func (g *Group) heardOutsiders(decision recovery.Decision) bool {
 	return decision.Action == recovery.Bootstrap
 }
 
+const askRemovedEvery = 2 * time.Second
+
+// askRemoved takes silence for an empty disk. A late answer goes to the census that asked for it.
+func (g *Group) askRemoved(machine topology.NodeID) {
+	copies, asking := g.member.census.copies, g.member.census.asking
+	if asking[machine] {
+		return
+	}
+	asking[machine] = true
+	g.AskRemoved(machine, g.config.Address, func(theirs recovery.Copy) {
+		copies[machine], asking[machine] = heardCopy{theirs, g.Clock.Elapsed()}, false
+	})
+}
+
+// Copy is this member's answer to a machine whose map has removed it.
+func (g *Group) Copy() recovery.Copy {
+	return recovery.Copy{InUse: true, Last: g.log.Last(), History: g.loggedHistory()}
+}
+
 func (g *Group) censusPatience() time.Duration { return absentBeats * g.config.Heartbeat }
 
 // censusComplete reports whether every outsider has answered, or has had the time to.
@@ -69,6 +94,10 @@ func (g *Group) censusComplete() bool {
 		_, answered := c.copies[outsider.Machine]
 		return !answered
 	}
+	// A question to a removed machine always ends, and may take longer than a frame does.
+	if slices.ContainsFunc(g.config.Outsiders, func(outsider Outsider) bool { return outsider.Removed && unanswered(outsider) }) {
+		return false
+	}
 	return c.copies != nil && (g.Clock.Since(c.beganAt) > g.censusPatience() || !slices.ContainsFunc(g.config.Outsiders, unanswered))
 }
 
@@ -76,6 +105,10 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 	var outsiders []recovery.Outsider
 	for _, outsider := range g.config.Outsiders {
 		heard, answered := g.member.census.copies[outsider.Machine]
+		if outsider.Removed {
+			outsiders = append(outsiders, recovery.Outsider{Machine: outsider.Machine, Copy: heard.Copy, Struck: g.Struck[outsider.Machine], Removed: true})
+			continue
+		}
 		running := g.Peers.Alive(outsider.Machine) || answered && g.Clock.Since(heard.at) < g.censusPatience()
 		// One that had the log in use, and can no longer take the map and say more, is as good as silent.
 		if heard.InUse && (!running || g.Peers.Hung(outsider.Machine)) {

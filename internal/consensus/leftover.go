@@ -79,6 +79,9 @@ func (s *Leftover) Tick(members []topology.NodeID) {
 	}
 }
 
+// Copy describes the leftover.
+func (s *Leftover) Copy() recovery.Copy { return s.copy }
+
 // Released reports whether a leader has let the copy go.
 func (s *Leftover) Released() bool { return s.release != recovery.Keep }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/consensus"
+	"github.com/quayside/tidemark/internal/consensus/recovery"
 	"github.com/quayside/tidemark/internal/peers"
 	"github.com/quayside/tidemark/internal/replica"
 	"github.com/quayside/tidemark/internal/topology"
@@ -46,6 +47,18 @@ func (n *Node) leftoverOf(shard topology.ShardID) *leftover {
 		return n.leftovers[index]
 	}
 	return nil
+}
+
+// CopyOf says what this node has of a log, for one whose map has removed it.
+func (n *Node) CopyOf(log peers.Address) recovery.Copy {
+	switch kept := n.leftoverOf(log.Shard); {
+	case log.Channel > peers.StrongLog || int(log.Shard) >= len(n.replicas):
+	case n.Replica(log.Shard) != nil:
+		return n.Replica(log.Shard).Logs()[log.Channel].Copy()
+	case kept != nil && len(kept.logs) > 0:
+		return kept.logs[log.Channel].Copy()
+	}
+	return recovery.Copy{}
 }
 
 // dropLeftover leaves the stores as they are.

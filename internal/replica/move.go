@@ -20,10 +20,10 @@ func (r *Replica) placements() (regional, strong consensus.Placement) {
 	for index, node := range r.Cluster.Nodes {
 		// No shard moves in a region that keeps fewer copies.
 		id := topology.NodeID(index)
-		if node.State == topology.Removed || r.Cluster.Copies(id) < topology.CopiesPerRegion || slices.Contains(r.holders, id) {
+		if r.Cluster.Copies(id) < topology.CopiesPerRegion || slices.Contains(r.holders, id) {
 			continue
 		}
-		outsider := consensus.Outsider{Machine: id, Dead: node.Dead}
+		outsider := consensus.Outsider{Machine: id, Dead: node.Dead, Removed: node.State == topology.Removed}
 		if strong.Outsiders = append(strong.Outsiders, outsider); node.Region == r.region {
 			regional.Outsiders = append(regional.Outsiders, outsider)
 		}

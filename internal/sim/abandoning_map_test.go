@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/placement"
 	"github.com/quayside/tidemark/internal/sim/world"
+	"github.com/quayside/tidemark/internal/status"
 	"github.com/quayside/tidemark/internal/topology"
 )
 
@@ -24,7 +25,7 @@ func (s scene) shutOutRemoved() {
 				for _, other := range s.Machines[:len(n.Cluster.Nodes)] {
 					pair, removed := [...]*world.Machine{machine, other}, n.Cluster.Nodes[other.ID].State == topology.Removed
 					if heal := heals[pair]; removed && heal == nil {
-						heals[pair] = s.Network.Separate(pair[:1], pair[1:])
+						heals[pair] = s.Network.ShutOut(machine, other)
 					} else if !removed && heal != nil {
 						heal()
 						delete(heals, pair)
@@ -403,9 +404,8 @@ func TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing(t *testing.T)
 	})
 }
 
-// Nothing that the newcomers have or hear differs from a power cut just after the removal, from which they must recover.
+// Only what the removed machines say differs from a power cut just after the removal.
 func TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing(t *testing.T) {
-	known.Bug(t, "L1n", `GET n gave "1"`)
 	stageWith(t, 1, sized(6, 1), func(s scene) {
 		h := s.removeHolders()
 		s.restoreAll(emptyDisks, 0)
@@ -417,5 +417,24 @@ func TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing(t *testing.T) 
 		}
 		s.Sleep(10 * time.Second)
 		s.visitAt(h.newcomers[1]).gets(strong, "GET n", "10", "NOQUORUM")
+		s.expect(s.reports(func(g status.Group) bool { return len(g.Unrelated) > 0 }), "status does not say which disks are of different histories")
+		s.cutPower(h.newcomers...)
+		for _, machine := range h.newcomers {
+			h.emptyAgain(machine)
+		}
+		s.endsWith("GET n", "10")
+	})
+}
+
+func TestAPowerCutAfterARemovalEndsWhetherOrNotTheRemovedMachinesRun(t *testing.T) {
+	stageWith(t, 1, sized(6, 1), func(s scene) {
+		h := s.removeHolders()
+		for _, off := range [][]*world.Machine{h.newcomers, s.Machines} {
+			s.cutPower(off...)
+			startAll(h.newcomers)
+			s.Sleep(5 * time.Second)
+			s.visitAt(h.newcomers[1]).gets(strong, "GET n", "1")
+		}
+		h.takeLeaversBack()
 	})
 }

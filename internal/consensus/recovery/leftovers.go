@@ -35,6 +35,8 @@ type Outsider struct {
 	Copy
 	// Struck means that an operator has given up on it, and Dead that the map has.
 	Struck, Dead bool
+	// Removed means that the map has removed it. It may then object, but is never waited for, and nothing is taken from it.
+	Removed bool
 }
 
 // MayLose reports whether a bootstrap has a doubt that no word has ended. Only such a one can have the wrong roster:
@@ -55,10 +57,13 @@ func (d Decision) mayHaveVoted(outsider topology.NodeID, moved bool) bool {
 // Moved means that the map does not have the group where the cluster was founded with it.
 func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
 	var awaited, silent, away []topology.NodeID
+	var removed []Outsider
 	all := Decision{Participants: slices.Clone(d.Participants)}
 	for _, o := range outsiders {
 		switch {
 		case o.Struck:
+		case o.Removed:
+			removed = append(removed, o)
 		case o.InUse, o.Running && !o.Answered:
 			awaited = append(awaited, o.Machine)
 		case o.Answered && raftlog.Genesis.Before(o.Last):
@@ -89,6 +94,13 @@ func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
 	}
 	all.Proposer = leading.Machine
 	unrelated := all.unrelated(false, true)
+	for _, o := range removed {
+		// A machine that has really left holds at most a past of the best log.
+		theirs := Answer{Last: o.Last, History: o.History}.led()
+		if theirs != 0 && (!slices.Contains(leading.History.Foundings, theirs) || leading.Last.Before(o.Last)) {
+			unrelated = append(unrelated, o.Machine)
+		}
+	}
 	away = slices.DeleteFunc(away, func(id topology.NodeID) bool { return id != all.Proposer && !slices.Contains(unrelated, id) })
 	switch {
 	case len(away) > 0:
