@@ -17,10 +17,6 @@ var needs = []struct {
 		"It needs the shard's strong log to work. It then goes on by itself.",
 	},
 	{
-		status.NeedsEmptying, "the region's disks are emptied. They hold a strong write which the strong log lost while the region was struck, and which may have been repeated or replaced since",
-		"To let it back could count it twice. The region refuses causal and eventual writes meanwhile, in every shard. Stop all of the region's machines, set their data folders aside, and start them empty. That gives up every write that only the region has, as the strike did.",
-	},
-	{
 		status.NeedsAnswers, "both other regions have said what they hold, since its disks cannot prove that they have not gone back",
 		"It needs the shard to have a leader in both of them, and its strong log to work. It then resumes by itself.",
 	},

@@ -14,7 +14,6 @@ func TestWhatKeepsANodeFromBeingReady(t *testing.T) {
 		"stalled":     func(r *Report) { r.Phase = Stalled },
 		"disk":        func(r *Report) { r.DiskFull = true },
 		"stopping":    func(r *Report) { r.Unwell = "it is stopping" },
-		"emptied":     func(r *Report) { r.Contested = true },
 		"catching up": func(r *Report) { r.Replicas[0].Regional.Role = "catching up" },
 		"repaired":    func(r *Report) { r.Replicas[0].Repairing = true },
 		"no leader":   func(r *Report) { r.Replicas[0].Regional.Leader = "" },

@@ -194,14 +194,9 @@ func (m *Machine) lacksStrongWrite(held, offered cell.Cell) bool {
 }
 
 // recall returns the reply that an id first got on a key, or may have.
-//
-// A mark sends the client to read the key, so it may do that only once every lost write to the key has been merged. That
-// is not so while a region is written off, nor afterwards until an offer comes from a region that has all that it was owed.
-func (m *Machine) recall(key, id []byte, partial bool) (reply []byte, found bool) {
+func (m *Machine) recall(key, id []byte) (reply []byte, found bool) {
 	if reply, found = m.ledger.Recall(key, id); !found && m.anyMarked && len(id) > 0 {
-		if reply, found = m.ledger.Recall(key, markID); found && (partial || !m.writtenOff.Within(m.vetted)) {
-			return replyStillAway, true
-		}
+		return m.ledger.Recall(key, markID)
 	}
 	return reply, found
 }

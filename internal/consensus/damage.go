@@ -102,7 +102,7 @@ func (g *Group) continueCheckpoint() {
 // GiveUpDamaged lets a damaged member be heard from, with whatever it can still use.
 // A log that has no state must go too. It is sound, and may have the only copy of a write, so it is first set aside.
 func (g *Group) GiveUpDamaged() {
-	if g.givingUp = g.damage.lostState && !g.setAsideAfter(g.asidesAtChange); g.givingUp || !g.damaged() {
+	if g.givingUp = g.damage.lostState && !g.SetAsideAfter(g.asidesAtChange); g.givingUp || !g.damaged() {
 		return
 	}
 	g.logger.Warn("going on without what was damaged, on an operator's word")

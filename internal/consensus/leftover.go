@@ -87,7 +87,7 @@ func (s *Leftover) Released() bool { return s.release != recovery.Keep }
 
 // Erasable reports whether a copy that was released may now be erased. If it must first be set aside, it has that done.
 func (s *Leftover) Erasable() bool {
-	return s.release == recovery.Erase || s.release == recovery.SetAside && s.host.setAsideAfter(s.asides)
+	return s.release == recovery.Erase || s.release == recovery.SetAside && s.host.SetAsideAfter(s.asides)
 }
 
 // Receive handles a message for the log.

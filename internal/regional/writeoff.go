@@ -70,12 +70,25 @@ func (m *Machine) HasOnlyStreamed(origin hlc.Region) bool {
 	return !m.Copying() && m.ahead[origin] <= m.streams[origin].Closed
 }
 
+// OwnWrite is a record of this region's stream.
+type OwnWrite struct {
+	cell.Delta
+	Stamp hlc.Timestamp
+	Size  int
+	// Published means that it is the publication of a strong outcome.
+	Published bool
+
+	resets bool // as in receipt
+}
+
 // OwnWrites visits, in order, the writes after a time that are still queued in this region's stream, until visit
 // returns false. They include all that no other region has shown. The cells are valid only during the visit.
-func (m *Machine) OwnWrites(after hlc.Timestamp, visit func(stamp hlc.Timestamp, written cell.Delta, size int) bool) {
+func (m *Machine) OwnWrites(after hlc.Timestamp, visit func(OwnWrite) bool) {
 	var written cell.Delta
 	m.queues[m.region].Read(after, func(stamp hlc.Timestamp, record []byte) bool {
-		written.Decode(wire.NewReader(cellsIn(record)))
-		return visit(stamp, written, len(record))
+		r := wire.NewReader(cellsIn(record))
+		written.Decode(r)
+		answered := decodeReceipt(r)
+		return visit(OwnWrite{written, stamp, len(record), answered.published, answered.resets})
 	})
 }

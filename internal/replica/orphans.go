@@ -90,12 +90,6 @@ func (r *Replica) awaitsAccount(origin hlc.Region) bool {
 	})
 }
 
-// awaitsAnyFirsthand reports whether some region has yet to send all that it has itself accounted for, whatever the others have said in its place.
-func (r *Replica) awaitsAnyFirsthand() bool {
-	others := r.region.Others()
-	return r.awaitsFirsthand(r.region) || slices.ContainsFunc(others[:], r.awaitsFirsthand)
-}
-
 func (r *Replica) awaitsFirsthand(origin hlc.Region) bool {
 	founding, accounts := r.agreed.Accounts()
 	account := accounts[origin]

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quayside/tidemark/internal/agreed"
 	"github.com/quayside/tidemark/internal/cell"
@@ -11,7 +10,6 @@ import (
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/table"
-	"github.com/quayside/tidemark/internal/wire"
 )
 
 // A region that has been struck gives no account (see orphans.go), but it may return, with a strong write that the log
@@ -19,41 +17,30 @@ import (
 //
 //  1. Each commits a write-off to its own log. From then on no write passes between it and the struck region, either way.
 //  2. Each tells the strong log how much it has of the struck region's stream. Together those two stand in for the account.
-//  3. The strong log lists the keys that take writes with ids, until the struck region is back.
 //
 // The struck region hears of that from the strong log or from a report, and is vetted:
 //
-//  4. It commits the write-off too, after which it publishes nothing.
-//  5. Its leader reads the writes that it may not have sent, and has the strong log settle any strong one that was lost.
-//     That marks its key, unless the key is listed. It is then contested, and the region stays apart (see agreed/writeoff.go).
-//  6. If none is contested, it commits that it has been vetted. Writes then pass again.
+//  3. It commits the write-off too, after which it publishes nothing.
+//  4. Its leader compares each publication that it may not have sent with the agreed state.
+//  5. If that has them all, it commits that it has been vetted, and writes pass again. That is so unless disks were restored.
+//     Otherwise it sets a copy of its stores aside, and the region purges its stream (see regional/purge.go).
 //
-// Its weaker writes all come back with step 6. Until then it alone has them, so during a contest it takes no more (see frontier/contested.go).
-// If the log lost nothing, as when no disk was restored, step 5 finds nothing.
-// The word of step 6 is in the region's own log, so any disks from before it are vetted again.
+// So a strong write that the strike gave up stays given up, and every weaker write comes back.
+// The word of step 5 is in the region's own log, so any disks from before it are vetted again.
 
 var errUnvetted = command.Errorf(command.NoQuorum,
 	"this region was struck, and is checking its strong writes against the strong log; retry, or run tidemark status")
-
-var errContested = command.Errorf(command.NoQuorum,
-	"this region was struck and may have to be emptied, so it takes no write that only it would have; retry later, or run tidemark status")
 
 // vetting is a leader's progress through its region's stream.
 type vetting struct {
 	// It holds for one term, one write-off, and while the strong log cannot have lost what was settled.
 	term, number, doubtedIn uint64
 	checked, through        hlc.Timestamp
-	// contested means that the next round has a contested write. It is tried again at retryAt, since a later write may have replaced that one.
-	contested bool
-	retryAt   time.Duration
-}
-
-const contestPause = 2 * time.Second
-
-// holdsContested reports whether this leader's vetting has stopped at a lost write that may have been repeated.
-func (r *Replica) holdsContested() bool {
-	v := &r.vetting
-	return v.contested && r.unvetted() && r.regionalLog.Leads() && v.term == r.regionalLog.Term()
+	// lost counts the publications that the agreed state lacks, and resets is as in regional.Purge.
+	lost   int
+	resets []regional.Reset
+	// asides is how many copies of the stores had been begun when the vetting did.
+	asides int
 }
 
 // unvetted reports whether the region's copy must be kept apart from the agreed state.
@@ -63,9 +50,6 @@ func (r *Replica) unvetted() bool {
 
 // tickWriteOffs is for the regional log's leader, whether or not the region serves. It takes one step at a time.
 func (r *Replica) tickWriteOffs() {
-	if r.holdsContested() {
-		r.Frontier.Contest()
-	}
 	committed := r.regional.WrittenOff()
 	switch known := r.exchange.WrittenOff(); {
 	case r.writingOff:
@@ -74,6 +58,7 @@ func (r *Replica) tickWriteOffs() {
 	case !r.strongLog.Current():
 	case committed != r.agreed.WrittenOff():
 		r.writeOffStep(r.strongLog, agreed.WriteOff(committed), nil)
+	case r.regional.Purging() && !r.regional.AwaitsVetting():
 	case r.unvetted():
 		r.vet()
 	case !r.Serving():
@@ -137,54 +122,44 @@ func (r *Replica) vet() {
 	switch {
 	case v.term != term || v.number != numbers[r.region] || v.doubtedIn != r.agreed.DoubtedIn():
 		r.writeOffStep(r.strongLog, agreed.WriteOff(numbers), func() {
-			*v = vetting{term: term, number: numbers[r.region], doubtedIn: r.agreed.DoubtedIn(), through: r.regional.LastWrite(r.region)}
+			*v = vetting{term: term, number: numbers[r.region], doubtedIn: r.agreed.DoubtedIn(), through: r.regional.LastWrite(r.region), asides: r.Asides()}
 		})
-	case r.Clock.Elapsed() < v.retryAt:
 	case v.checked < v.through:
-		r.settleLostWrites()
-	default:
+		r.findLostWrites()
+	case v.lost == 0:
 		r.writeOffStep(r.regionalLog, regional.Vet(v.number), nil)
+	case r.SetAsideAfter(v.asides):
+		r.writeOffStep(r.regionalLog, regional.Purge(v.number, v.resets), func() {
+			r.Counters["lost publications given up"] += uint64(v.lost)
+			r.Logger.Warn("this region was struck, and holds strong writes that the strong log went on without; they stay given up, "+
+				"and its other writes will be sent", "shard", r.shard, "publications", v.lost)
+		})
 	}
 }
 
-// settleLostWrites takes one round of the stream.
-func (r *Replica) settleLostWrites() {
+// findLostWrites takes one round of the stream.
+func (r *Replica) findLostWrites() {
 	const mostReadBytes = 128 << 10
 	v := &r.vetting
 	if r.regional.Fetching(r.region, v.checked, mostReadBytes) {
 		return
 	}
-	var lost wire.Writer
-	reached, whole, readBytes, keys, effort := v.checked, true, 0, 0, 0
-	r.regional.OwnWrites(v.checked, func(stamp hlc.Timestamp, written cell.Delta, size int) bool {
-		if readBytes > 0 && (readBytes+size > mostReadBytes || keys == roundKeys || effort >= table.EntryEffort) {
-			whole = false
+	reached, readBytes, keys, effort := v.through, 0, 0, 0
+	r.regional.OwnWrites(v.checked, func(write regional.OwnWrite) bool {
+		if readBytes > 0 && (readBytes+write.Size > mostReadBytes || keys == roundKeys || effort >= table.EntryEffort) {
+			reached = write.Stamp - 1
 			return false
 		}
-		// Every region has had the stream as far as the floor. What the agreed state lacks of that may have been deleted and buried.
-		if reached, readBytes = stamp, readBytes+size; stamp > r.agreed.Floor() && agreed.HasStrongWrite(written) {
-			keys, effort = keys+1, effort+r.effortToCompare(written.Key)
-			if r.agreed.HasLost(r.agreed.Record(written.Key), written) {
-				written.Encode(&lost)
+		// One that was deleted and buried counts as lost too. A purge is harmless, and these may be disks from before an earlier one.
+		if readBytes += write.Size; write.Published {
+			keys, effort = keys+1, effort+r.effortToCompare(write.Key)
+			record := r.agreed.Record(write.Key)
+			record.LookAheadTo(write.Parts)
+			if slices.ContainsFunc(write.Parts, func(part cell.Part) bool { return !record.Cell(part.Name).Includes(part.Cell) }) {
+				v.lost, v.resets = v.lost+1, append(v.resets, write.Resets()...)
 			}
 		}
-		return stamp < v.through
+		return write.Stamp < v.through
 	})
-	if whole {
-		reached = v.through
-	}
-	if len(lost.Bytes) == 0 {
-		v.checked, v.contested = reached, false
-		return
-	}
-	r.Counters["rounds of lost writes settled"]++
-	r.writeOffStep(r.strongLog, agreed.Settle(lost.Bytes), func() {
-		switch outcome := r.agreed.Outcome(); {
-		case outcome.Deferred:
-		case outcome.Contested:
-			v.contested, v.retryAt = true, r.Clock.Elapsed()+contestPause
-		default:
-			v.checked, v.contested = reached, false
-		}
-	})
+	v.checked = reached
 }

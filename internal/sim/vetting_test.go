@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
+	"os"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/agreed"
-	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/node"
 	"github.com/quayside/tidemark/internal/regional"
 	"github.com/quayside/tidemark/internal/sim/world"
@@ -22,70 +25,7 @@ func (s scene) agreedIs(condition func(*agreed.Machine) bool) bool {
 
 func hasN(m *regional.Machine) bool { return m.Record([]byte("n")).Cell("").Live() }
 
-// UNKNOWN tells the client to read the key, and to write it with no id if its write is not there.
-// The strong log knows that ap is back, but the write that is repeated is still behind a backlog.
-func TestARepeatIsNotToldToReadTheKeyWhileItsWriteIsOnItsWayBack(t *testing.T) {
-	t.Parallel()
-	for name, anotherIsBack := range map[string]bool{"it is the only one": false, "an earlier one is back": true} {
-		t.Run(name, func(t *testing.T) {
-			stageWith(t, 1, func(shape *Shape) {
-				fullSize(shape)
-				shape.Limits.ChunkBytes = 200
-			}, func(s scene) {
-				count := "1"
-				heal := s.loseWithAP(true, func() {
-					if anotherIsBack {
-						s.visit(ap).gets(strong, "ONCE earlier INCR n", "1")
-						count = "2"
-					}
-					s.fillShard(ap, 0, "a", 1500)
-					s.visit(ap).gets(strong, "ONCE id INCR n", count)
-				})
-				heal()
-				s.atOnceWhen("ap is back", func() bool {
-					return s.agreedIs(func(m *agreed.Machine) bool { return !m.AwaitsVetting(ap) }) && s.leaderIs(us, 0, hasN) == anotherIsBack
-				})
-				shopper, refusals := s.visit(us), 0
-				for ; refusals < 1000 && shopper.ask(strong, "ONCE id INCR n") == "NOQUORUM"; refusals++ {
-					s.Sleep(50 * time.Millisecond)
-				}
-				s.visit(eu).gets(strong, "GET n", count)
-				s.expect(refusals > 0, "the repeat did not come before its write")
-				shopper.gets(strong, "ONCE id INCR n", "UNKNOWN")
-				s.settlesOn("GET n", count)
-			})
-		})
-	}
-}
-
-// The lost SET is stamped an hour ahead. Every frame carries its sender's clock, so a write that follows the vetting is stamped above it.
-func TestALaterWriteEndsAContestOverAValueFromAFastClock(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"it was only cut off", "it reboots"} {
-		t.Run(name, func(t *testing.T) {
-			stageWith(t, 1, fullSize, func(s scene) {
-				heal := s.loseWithAP(true, func() {
-					cutOff := func(m *world.Machine) bool { return s.Network.IsCut(s.in(ap)[0], m) }
-					mend := s.runAhead(slices.DeleteFunc(slices.Clone(s.Machines), cutOff)...)
-					s.Sleep(5 * time.Second)
-					s.visit(ap).gets(strong, "ONCE a SET k first", "OK")
-					s.visit(ap).gets(causal, "SET unsent kept", "OK")
-					mend()
-				})
-				s.visit(us).gets(strong, "ONCE a SET k first", "OK")
-				s.expect(s.positions(ap)[ap].Closed.Sub(s.positions(us)[us].Closed) > time.Hour/2, "ap's clocks are not ahead of us's")
-				waysBack[name](s, heal)
-				s.awaitContest()
-				s.visit(us).gets(strong, "SET k later", "OK")
-				s.awaitHealthy("stuck: a node does not become ready")
-				s.settlesOn("GET k", "later")
-				s.settlesOn("GET unsent", "kept")
-			})
-		})
-	}
-}
-
-// As above, but the later write comes while ap is away, and has no id. The log has not heard ap's clock, so its stamp is the lower.
+// The lost write is stamped an hour ahead. The later one comes while ap is away, and has no id. The log has not heard ap's clock, so its stamp is the lower.
 func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{"SET k first", "DEL k"} {
@@ -105,9 +45,8 @@ func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
 				waysBack["it reboots"](s, heal)
 				s.Sleep(15 * time.Second)
 				s.visit(us).gets(strong, "GET k", "later")
-				s.visit(us).gets(strong, "SET k last", "OK")
 				s.awaitHealthy("stuck: a node does not become ready")
-				s.settlesOn("GET k", "last")
+				s.settlesOn("GET k", "later")
 				s.settlesOn("GET unsent", "kept")
 			})
 		})
@@ -116,7 +55,6 @@ func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
 
 // The clocks are right. The later write could not remove a field that the log had lost.
 func TestALostWriteThatReturnsChangesNoLaterStrongWrite(t *testing.T) {
-	known.Bug(t, "L34", `GET k gave "WRONGTYPE"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "HSET k f first", "1") })
 		s.visit(us).gets(strong, "SET k later", "OK")
@@ -201,48 +139,41 @@ func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionHasTrimmed(t *testing.T) {
 	}
 }
 
-// Only one shard has a contested write, but the emptying would take the other's writes too.
-func TestAContestedRegionTakesNoWeakerWriteInAnyShard(t *testing.T) {
-	stageWith(t, 2, func(shape *Shape) {
+// Only one shard has a lost write. Every write that ap acknowledges, in either shard and at any moment of its return, comes back.
+func TestARegionThatPurgesLosesNoWeakerWriteInAnyShard(t *testing.T) {
+	stageWith(t, 3, func(shape *Shape) {
 		fullSize(shape)
 		shape.Shards = 2
 	}, func(s scene) {
-		hold := s.keyIn(0, "hold")
-		s.visit(us).gets(strong, "SET "+hold+" bob", "OK")
-		heal := s.loseWithAP(true, func() {
-			s.visit(ap).gets(strong, "DEL "+hold, "1")
-			s.visit(ap).gets(strong, "ONCE a SET "+hold+" alice NX", "OK")
-		})
-		s.visit(us).gets(strong, "ONCE a SET "+hold+" alice NX", "nil")
-		heal()
-		s.awaitContest()
-		everyWriteGets := func(want string) {
-			for _, machine := range s.in(ap) {
-				for shard := range 2 {
-					s.visitAt(machine).gets(causal, "SET "+s.keyIn(shard, "k")+" v", want)
-					s.visitAt(machine).gets(eventual, "SET "+s.keyIn(shard, "k")+" v", want)
-				}
+		counts, acknowledged, shopper := []string{s.keyIn(0, "n"), s.keyIn(1, "n")}, [2]int{}, s.visit(ap)
+		count := func() {
+			for shard, key := range counts {
+				line, answer := fmt.Sprint("ONCE ", acknowledged[shard], " INCR ", key), ""
+				s.Until(time.Minute, func() bool {
+					answer = shopper.ask(causal, line)
+					return answer != "NOQUORUM" && answer != "UNKNOWN" && answer != "BEHIND"
+				})
+				acknowledged[shard]++
+				s.expect(answer == fmt.Sprint(acknowledged[shard]), "%s gave %s", line, answer)
 			}
 		}
-		for _, pause := range []time.Duration{200 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
-			s.Sleep(pause)
-			everyWriteGets("NOQUORUM")
+		heal := s.loseWithAP(true, func() {
+			s.visit(ap).gets(strong, "ONCE a INCR "+s.keyIn(0, "lost"), "1")
+			count()
+		})
+		heal()
+		for end := s.Now() + 8*time.Second; s.Now() < end; s.Sleep(10 * time.Millisecond) {
+			count()
 		}
-		s.visit(ap).gets(causal, "GET "+hold, "alice")
-		s.visit(us).gets(causal, "SET "+s.keyIn(1, "other")+" v", "OK")
-		s.visit(us).gets(strong, "SET "+hold+" bob", "OK")
-		s.awaitHealthy("stuck: a node does not become ready")
-		everyWriteGets("OK")
-		// A node that restarts hears how often the contest was announced, and must not take that for news.
-		restart(s.in(ap)[0])
-		s.Sleep(2 * time.Second)
-		everyWriteGets("OK")
+		s.settlesOn("GET "+s.keyIn(0, "lost"), "nil")
+		for shard, key := range counts {
+			s.settlesOn("GET "+key, fmt.Sprint(acknowledged[shard]))
+		}
 	})
 }
 
-// The write was made before anyone could know of the contest, on another key. ap still has it, but nothing ends a contest over an increment.
+// The lost increment has been repeated. The weaker write is behind it in the stream.
 func TestAContestedRegionBringsBackItsWeakerWrites(t *testing.T) {
-	known.Bug(t, "L18x", `GET unsent still gives "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() {
 			s.visit(ap).gets(strong, "ONCE id INCR n", "1")
@@ -256,30 +187,26 @@ func TestAContestedRegionBringsBackItsWeakerWrites(t *testing.T) {
 	})
 }
 
-// ap is contested when the strong log loses a write with eu, and eu is struck. Then both await their vetting.
+// The strong log loses a write with ap, and then one with eu, while ap is in the middle of its purge.
 func TestTwoRegionsThatAwaitTheirVettingBringBackNoWriteTwice(t *testing.T) {
 	t.Parallel()
 	for name, restored := range map[string]bool{"eu's write is lost too": true, "eu has lost nothing": false} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 1, fullSize, func(s scene) {
-				heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
+				heal := s.loseWithAP(true, func() {
+					s.visit(ap).gets(strong, "ONCE id INCR n", "1")
+					s.visit(ap).gets(causal, "SET unsent kept", "OK")
+				})
 				s.visit(us).gets(strong, "ONCE id INCR n", "1")
 				heal()
-				s.awaitContest()
+				s.awaitPurge()
 				heal = s.loseWith(eu, restored, func() { s.visit(eu).gets(strong, "ONCE id INCR m", "1") })
-				s.expect(s.agreedIs(func(m *agreed.Machine) bool { return m.AwaitsVetting(eu) && m.AwaitsVetting(ap) }), "one of them is not written off")
 				s.visit(us).gets(strong, "ONCE id INCR m", "1", "NOQUORUM")
-				s.neverShows(func() {
-					heal()
-					s.Sleep(15 * time.Second)
-					s.restartOn(ap, emptyDisks)
-					if s.Sleep(15 * time.Second); restored {
-						s.restartOn(eu, emptyDisks)
-					}
-				}, map[string]string{"GET n": "2", "GET m": "2"})
+				s.neverShows(heal, map[string]string{"GET n": "2", "GET m": "2"})
 				s.visit(us).gets(strong, "ONCE id INCR m", "1")
 				s.settlesOn("GET n", "1")
 				s.settlesOn("GET m", "1")
+				s.settlesOn("GET unsent", "kept")
 			})
 		})
 	}
@@ -335,16 +262,77 @@ func TestARepeatDoesNotOvertakeAContestedRegionsWriteThatAStruckOneHolds(t *test
 				for _, machine := range s.in(eu) {
 					s.strike(machine)
 				}
-				s.awaitContest()
+				s.awaitPurge()
 				s.Sleep(10 * time.Second)
 				s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
 				healEU()
 				s.Sleep(30 * time.Second)
 				s.repeatThroughRecovery("n", func() {
-					s.restartOn(ap, emptyDisks)
+					startAll(s.in(ap))
 					s.Sleep(30 * time.Second) // its copy comes in very small pages
 				})
 			})
 		})
 	}
+}
+
+// Restarts, reboots and cuts hit every step of the purge, while all three regions count.
+func TestAPurgeThatIsInterruptedLosesAndRepeatsNothing(t *testing.T) {
+	stageWith(t, purgeSeeds(), func(shape *Shape) {
+		fullSize(shape)
+		shape.Shards, shape.Limits.ChunkBytes, shape.Limits.CheckpointInterval = 2, 1<<10, 300*time.Millisecond
+	}, func(s scene) {
+		counts, total := []string{s.keyIn(0, "n"), s.keyIn(1, "n")}, 0
+		count := func(region hlc.Region) {
+			total++
+			for _, key := range counts {
+				line := fmt.Sprint("ONCE ", total, " INCR ", key)
+				s.expect(s.Until(time.Minute, func() bool {
+					_, err := strconv.Atoi(s.visit(region).ask(causal, line))
+					return err == nil
+				}), "%s is never answered", line)
+			}
+		}
+		count(ap)
+		heal := s.loseWithAP(true, func() {
+			for shard, key := range counts {
+				s.visit(ap).gets(strong, "SET "+key+" 1000", "OK")
+				s.visit(ap).gets(strong, "ONCE a INCR "+s.keyIn(shard, "sold"), "1")
+				s.fillShard(ap, shard, "a", 50)
+			}
+			count(ap)
+		})
+		s.visit(us).gets(strong, "ONCE a INCR "+s.keyIn(0, "sold"), "1")
+		heal()
+		for range 8 {
+			s.Sleep(s.Between(0, 900*time.Millisecond))
+			switch region := s.anyRegion(); s.Random.IntN(5) {
+			case 0:
+				restart(s.in(ap)...)
+			case 1:
+				restart(s.shuffled(s.in(region))[0])
+			case 2:
+				s.restartOn(region, (*world.Machine).Backup)
+			case 3:
+				heal = s.isolate(s.in(region)...)
+				s.Sleep(s.Between(0, 2*time.Second))
+				heal()
+			case 4:
+				count(region)
+			}
+		}
+		s.awaitHealthy("stuck: a node does not become ready")
+		for _, key := range counts {
+			s.settlesOn("GET "+key, fmt.Sprint(total))
+			s.visit(ap).gets(strong, "GET "+key, fmt.Sprint(total))
+		}
+		s.settlesOn("GET "+s.keyIn(0, "sold"), "1")
+		s.settlesOn("GET "+s.keyIn(1, "sold"), "nil")
+	})
+}
+
+// purgeSeeds is few, unless PURGE_SEEDS asks for more.
+func purgeSeeds() uint64 {
+	seeds, _ := strconv.ParseUint(os.Getenv("PURGE_SEEDS"), 10, 64)
+	return max(seeds, 3)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/command"
 	"github.com/quayside/tidemark/internal/hlc"
 	"github.com/quayside/tidemark/internal/known"
 	"github.com/quayside/tidemark/internal/peers"
@@ -73,22 +74,10 @@ func (s scene) neverShows(event func(), wrong map[string]string) {
 	})
 }
 
-// awaitContest returns once ap says that it has a lost write which may have been repeated.
-func (s scene) awaitContest() {
-	says := func(m *world.Machine) bool {
-		return m.Up() && slices.ContainsFunc(m.Status().Replicas, func(r status.Replica) bool { return r.Awaits == status.NeedsEmptying })
-	}
-	s.expect(s.Until(time.Minute, func() bool { return slices.ContainsFunc(s.in(ap), says) }), "ap does not say that it must be emptied")
-}
-
-// staysApartUntilEmptied brings ap back with such a write, and in a while does what its status asks.
-func (s scene) staysApartUntilEmptied(comeBack func(), wrong map[string]string) {
-	s.neverShows(func() {
-		comeBack()
-		s.awaitContest()
-		s.Sleep(10 * time.Second)
-		s.restartOn(ap, emptyDisks)
-	}, wrong)
+// awaitPurge returns once ap has begun to purge its stream.
+func (s scene) awaitPurge() {
+	purges := func() bool { return s.leaderIs(ap, 0, (*regional.Machine).Purging) }
+	s.expect(s.Until(time.Minute, purges), "ap does not purge its stream")
 }
 
 // waysBack each bring a struck ap back from beyond a cut, with all that it had.
@@ -160,7 +149,7 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 				heal := s.loseWithAP(true, func() { lost(ap) })
 				s.visit(us).gets(strong, "GET old", "10")
 				lost(eu)
-				s.staysApartUntilEmptied(func() { comeBack(s, heal) }, map[string]string{"GET old": "12", "XLEN thread": "2"})
+				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET old": "12", "XLEN thread": "2"})
 				s.settlesOn("GET old", "11")
 				s.settlesOn("GET new", "1")
 				s.settlesOn("GET reset", "11")
@@ -172,47 +161,75 @@ func TestAStruckRegionBringsBackNoWriteThatHasBeenRepeated(t *testing.T) {
 	}
 }
 
-// Only other keys have taken writes with ids meanwhile.
-func TestAStruckRegionBringsBackALostWriteThatNothingCanHaveRepeated(t *testing.T) {
+// The strong write was given up with the strike, and strong reads have done without it. The weaker one that followed it was not.
+func TestAStruckRegionBringsBackNoStrongWriteThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	for name, comeBack := range waysBack {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 1, shortMemories, func(s scene) {
+				shopper := s.visit(ap)
 				heal := s.loseWithAP(true, func() {
-					s.visit(ap).gets(strong, "ONCE a INCR n", "1")
+					shopper.gets(strong, "ONCE a INCR n", "1")
 					s.Sleep(100 * time.Millisecond)
-					s.visit(ap).gets(causal, "INCRBY n 100", "101")
+					shopper.gets(causal, "ONCE b INCRBY n 100", "101")
 				})
-				s.visit(us).gets(strong, "ONCE a INCR other", "1")
-				if name == "every machine reboots" { // which puts the list of keys in doubt
-					s.staysApartUntilEmptied(func() { comeBack(s, heal) }, nil)
-					return
-				}
+				s.visit(us).gets(strong, "GET n", "nil")
 				s.neverShows(func() { comeBack(s, heal) }, nil)
-				s.settlesOn("GET n", "101")
+				shopper.machine = s.in(eu)[0]
+				shopper.gets(causal, "GET n", "100")
+				s.visit(ap).gets(causal, "ONCE b INCRBY n 100", "101")
+				s.settlesOn("GET n", "100")
+				s.expect(slices.ContainsFunc(s.in(ap), func(m *world.Machine) bool { return len(m.SetAside()) > 0 }), "no copy of the write was set aside")
 			})
 		})
 	}
 }
 
-// UNKNOWN would tell the client to read the key and then write with no id. But the write cannot be read until the contest is over.
-func TestARepeatIsNotToldThatAWriteIsBackWhileAContestKeepsItAway(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
-		s.visit(us).gets(strong, "SET hold bob", "OK")
+// The increment that follows the lost SET carries that one's reset.
+func TestALostSetResetsNoWeakerIncrement(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(ap).gets(causal, "INCRBY n 100", "100")
 		heal := s.loseWithAP(true, func() {
-			s.visit(ap).gets(strong, "ONCE a INCR n", "1")
-			s.visit(ap).gets(strong, "DEL hold", "1")
-			s.visit(ap).gets(strong, "ONCE a SET hold alice NX", "OK")
+			shopper := s.visit(ap)
+			shopper.gets(strong, "SET n 0", "OK")
+			shopper.gets(causal, "INCR n", "1")
 		})
-		s.visit(us).gets(strong, "ONCE a SET hold alice NX", "nil")
-		heal()
-		s.awaitContest()
-		s.visit(us).gets(strong, "ONCE a INCR n", "NOQUORUM")
-		s.visit(us).gets(strong, "SET hold bob", "OK")
-		s.awaitHealthy("stuck: a node does not become ready")
+		s.neverShows(heal, nil)
+		s.settlesOn("GET n", "101")
+	})
+}
+
+// The first write was committed by all, but only ap's stream has its publication under this token, and that becomes void with the second's.
+func TestATokenFindsAStrongWriteWhosePublicationBecameVoid(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		_, _, inUS := s.cast(us)
+		_, _, inEU := s.cast(eu)
+		pair, shopper := []*world.Machine{inUS, inEU}, s.visit(ap)
+		heal := s.isolate(slices.Concat(s.in(ap), pair)...)
 		s.Sleep(3 * time.Second)
-		s.visit(us).gets(strong, "ONCE a INCR n", "UNKNOWN")
-		s.settlesOn("GET n", "1")
+		shopper.gets(strong, "SET kept v", "OK")
+		s.awaitDurable(pair...)
+		disks := backUp(pair)
+		s.visit(ap).gets(strong, "SET lost v", "OK")
+		for _, machine := range pair {
+			machine.ReplaceDisk(disks(machine))
+		}
+		heal()
+		heal = s.isolate(s.in(ap)...)
+		startAll(pair)
+		s.Sleep(7 * time.Second)
+		for _, machine := range s.in(ap) {
+			s.strike(machine)
+		}
+		s.Sleep(10 * time.Second)
+		heal()
+		for end := s.Now() + 10*time.Second; s.Now() < end; s.Sleep(20 * time.Millisecond) {
+			shopper.machine = s.shuffled(s.Machines)[0]
+			shopper.gets(causal, "GET kept", "v", "BEHIND", "NOQUORUM")
+		}
+		s.settlesOn("GET kept", "v")
+		s.settlesOn("GET lost", "nil")
 	})
 }
 
@@ -243,12 +260,12 @@ func TestAStruckRegionOnASnapshotTakesNoBuriedWriteForALostOne(t *testing.T) {
 }
 
 // The strong log has forgotten its list of keys by the time that the disks with the write are put back.
-func TestAStruckRegionThatWasEmptiedBringsBackNothingOnItsOldDisks(t *testing.T) {
+func TestAStruckRegionThatWasPurgedBringsBackNothingOnItsOldDisks(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE a INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE a INCR n", "1")
 		old := backUp(s.in(ap))
-		s.staysApartUntilEmptied(heal, map[string]string{"GET n": "2"})
+		s.neverShows(heal, map[string]string{"GET n": "2"})
 		s.neverShows(func() { s.restartOn(ap, old) }, map[string]string{"GET n": "2"})
 		s.settlesOn("GET n", "1")
 	})
@@ -275,8 +292,8 @@ func TestAStruckRegionBringsBackItsWeakerWrites(t *testing.T) {
 	}
 }
 
-// The write is on its way back, behind a backlog, when its first repeat comes.
-func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack(t *testing.T) {
+// The repeat comes while the region returns, and is the only one to count.
+func TestARepeatOfAWriteThatWasGivenUpCountsOnceWhileItsRegionReturns(t *testing.T) {
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
 		shape.Limits.ChunkBytes = 200
@@ -286,11 +303,14 @@ func TestARepeatDoesNotOvertakeAWriteThatAStruckRegionIsBringingBack(t *testing.
 			s.visit(ap).gets(strong, "ONCE id INCR n", "1")
 		})
 		heal()
-		s.atOnceWhen("ap has been vetted", func() bool { return s.leaderIs(ap, 0, func(m *regional.Machine) bool { return m.Vetted() != 0 }) })
-		s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
+		s.awaitPurge()
+		s.comesToGetAt(strong, "ONCE id INCR n", "1")
 		s.settlesOn("GET n", "1")
-		s.visit(us).gets(strong, "ONCE id INCR n", "UNKNOWN")
 	})
+}
+
+func (s scene) comesToGetAt(level command.Level, line, want string) {
+	s.expect(s.Until(time.Minute, func() bool { return s.visit(us).ask(level, line) == want }), "%s never gives %s", line, want)
 }
 
 // Its stream and its table stay apart from the others', and each side serves what it can.
@@ -302,11 +322,8 @@ func TestStatusSaysThatAStruckRegionAwaitsItsVetting(t *testing.T) {
 		s.atOnceWhen("ap says that it awaits its vetting", func() bool {
 			return slices.ContainsFunc(s.in(ap), func(m *world.Machine) bool { return m.Status().Replicas[0].Awaits == status.NeedsVetting })
 		})
-		s.awaitContest()
-		s.visit(ap).gets(causal, "GET n", "1")
-		s.visit(ap).gets(strong, "GET n", "NOQUORUM")
 		s.visit(us).gets(strong, "ONCE other INCR n", "2")
-		s.staysApartUntilEmptied(func() {}, map[string]string{"GET n": "3"})
+		s.neverShows(func() {}, map[string]string{"GET n": "3"})
 		s.settlesOn("GET n", "2")
 	})
 }
@@ -346,7 +363,10 @@ func TestARepeatDoesNotOvertakeAWriteThatHadLeftAStruckRegion(t *testing.T) {
 		}
 		s.atOnceWhen("us writes ap off", func() bool { return s.counter(us, "regions written off") > 0 })
 		s.expect(!s.leaderIs(us, 0, hasWrite), "us has the write already, and nothing could overtake it")
-		s.repeatThroughRecovery("n", func() { s.switchOnLater(s.in(ap)...) })
+		s.repeatThroughRecovery("n", func() {
+			s.switchOnLater(s.in(ap)...)
+			s.Sleep(time.Minute) // its copy comes in very small pages
+		})
 	})
 }
 
@@ -419,7 +439,7 @@ func TestAStruckRegionBringsBackNoWriteWhoseRepeatTheStrongLogHasLostToo(t *test
 				}
 				heal := s.loseWithAP(true, func() { write(s.in(ap)[0]) })
 				s.loseAgain(write)
-				s.staysApartUntilEmptied(func() { comeBack(s, heal) }, map[string]string{"GET n": "2", "XLEN thread": "2"})
+				s.neverShows(func() { comeBack(s, heal) }, map[string]string{"GET n": "2", "XLEN thread": "2"})
 				s.settlesOn("GET n", "1")
 				s.settlesOn("XLEN thread", "1")
 			})
@@ -444,7 +464,7 @@ func TestALostValueFromAFastClockDoesNotUndoAWeakerWrite(t *testing.T) {
 		heal()
 		s.Sleep(20 * time.Second)
 		shopper.gets(causal, "GET k", "second")
-		s.staysApartUntilEmptied(func() {}, nil)
+		s.neverShows(func() {}, nil)
 		s.settlesOn("GET k", "second")
 	})
 }
@@ -469,15 +489,15 @@ func TestAStruckRegionBringsBackNoFieldThatWasDeleted(t *testing.T) {
 		}
 		shopper.gets(causal, "DEL a", "1")
 		shopper.gets(causal, "DEL b", "1")
-		s.staysApartUntilEmptied(heal, nil)
+		s.neverShows(heal, nil)
 		s.settlesOn("HGET a hat", "nil")
 		s.settlesOn("HGET b hat", "nil")
-		s.settlesOn("HGET c hat", "old") // both of its writes were only in ap
+		s.settlesOn("HGET c hat", "nil") // the DEL was a weaker write
 	})
 }
 
 // The DEL and the XADD share a publication.
-func TestALostEntryIsContestedThoughItComesWithARemoval(t *testing.T) {
+func TestALostEntryIsGivenUpThoughItComesWithARemoval(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		old := s.visit(us).ask(strong, "XADD thread * text old")
 		heal := s.loseWithAP(true, func() {
@@ -489,7 +509,7 @@ func TestALostEntryIsContestedThoughItComesWithARemoval(t *testing.T) {
 		s.visit(us).ask(strong, "ONCE a XADD thread * text hello")
 		want := s.visit(us).ask(strong, "XRANGE thread - +")
 		s.expect(strings.Contains(want, old) && strings.Count(want, "hello") == 1, "the thread has %s", want)
-		s.staysApartUntilEmptied(heal, map[string]string{"XLEN thread": "3"})
+		s.neverShows(heal, map[string]string{"XLEN thread": "3"})
 		s.settlesOn("XRANGE thread - +", want)
 	})
 }
@@ -507,34 +527,13 @@ func TestAStruckRegionBringsBackNoValueWhoseRepeatWasRefused(t *testing.T) {
 				})
 				s.visit(us).gets(strong, "ONCE a SET hold alice NX", "nil")
 				comeBack(s, heal)
-				s.awaitContest()
-				s.Sleep(5 * time.Second)
+				s.Sleep(15 * time.Second)
 				s.visit(eu).gets(eventual, "GET hold", "bob")
-				s.visit(us).gets(strong, "SET hold bob IFEQ bob", "OK")
 				s.awaitHealthy("stuck: a node does not become ready")
 				s.settlesOn("GET hold", "bob")
 			})
 		})
 	}
-}
-
-// The other way out of the wait is the loss that the strike accepted.
-func TestAStruckRegionWithAContestedValueCanBeEmptied(t *testing.T) {
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.visit(us).gets(strong, "SET hold bob", "OK")
-		heal := s.loseWithAP(true, func() {
-			s.visit(ap).gets(strong, "SET hold nobody", "OK")
-			s.visit(ap).gets(strong, "ONCE a SET hold alice IFEQ nobody", "OK")
-		})
-		s.visit(us).gets(strong, "ONCE a SET hold alice IFEQ nobody", "nil")
-		heal()
-		s.awaitContest()
-		s.visit(eu).gets(strong, "ONCE b INCR n", "1")
-		s.visit(eu).gets(strong, "GET hold", "bob")
-		s.restartOn(ap, emptyDisks)
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.settlesOn("GET hold", "bob")
-	})
 }
 
 // The lost SET has reset the increments that it saw, and the count has since been sold down.
@@ -548,8 +547,6 @@ func TestALostResetOfACountDoesNotFollowItsRefusedRepeat(t *testing.T) {
 		heal()
 		s.Sleep(10 * time.Second)
 		s.visit(us).gets(strong, "GET n", "3")
-		s.awaitContest()
-		s.visit(us).gets(strong, "SET n 3 IFEQ 3", "OK")
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("GET n", "3")
 	})

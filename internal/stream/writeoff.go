@@ -20,3 +20,21 @@ func (e *Exchange) awaitsVetting(region hlc.Region) bool {
 	numbers := e.WrittenOff()
 	return e.remotes[region].vetted < numbers[region] || e.Machine.Vetted() < numbers[e.region]
 }
+
+// tickPurge says where a purge must cut the stream (see regional/purge.go). Earlier answers in this term came with no new gap.
+func (e *Exchange) tickPurge() {
+	if awaits := e.Machine.AwaitsVoid(); awaits != e.awaitedVoid {
+		if e.awaitedVoid = awaits; awaits {
+			e.askAgain()
+		}
+	}
+	var sent hlc.Timestamp
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		if !e.awaitedVoid || !e.hasAnswered(r) || !r.vouches {
+			return
+		}
+		sent = max(sent, r.streams[e.region].last)
+	}
+	e.submitOnce(regional.Void(e.term, sent))
+}
