@@ -30,8 +30,6 @@ type orphanWatch struct {
 // founding is the wait that follows one. The zero founding is none.
 type founding struct {
 	term uint64 // compared only for equality
-	// left is what remains of one window, by when the ids that it lost would have been forgotten.
-	left time.Duration
 	// accounts has what each region has said since.
 	accounts [hlc.Regions]Account
 	// secondhand has, for each region that has been written off since, what each of the others has said in its place.
@@ -63,7 +61,6 @@ func decodeOrphanWatch(r *wire.Reader) orphanWatch {
 
 func (f founding) encode(w *wire.Writer) {
 	w.Uint(f.term)
-	w.Int(int64(f.left))
 	for origin, account := range f.accounts {
 		account.encode(w)
 		for _, said := range f.secondhand[origin] {
@@ -75,7 +72,7 @@ func (f founding) encode(w *wire.Writer) {
 }
 
 func decodeFounding(r *wire.Reader) founding {
-	f := founding{term: r.Uint(), left: time.Duration(r.Int())}
+	f := founding{term: r.Uint()}
 	for origin := range f.accounts {
 		f.accounts[origin] = decodeAccount(r)
 		for holder := range f.secondhand[origin] {
@@ -94,23 +91,16 @@ func (a Account) encode(w *wire.Writer) {
 
 func decodeAccount(r *wire.Reader) Account { return Account{r.Stamp(), r.Stamp()} }
 
+// age ends only the marks. The wait for accounts has no time limit, since a lost write that came after it would be out of order.
 func (o *orphanWatch) age(elapsed time.Duration) {
-	o.founding.age(elapsed)
-	o.replaced.age(elapsed)
 	if o.watchFor -= elapsed; o.watchFor <= 0 {
-		*o = orphanWatch{}
-	}
-}
-
-func (f *founding) age(elapsed time.Duration) {
-	if f.left -= elapsed; f.left <= 0 {
-		*f = founding{}
+		o.watchFor, o.anyMarked = 0, false
 	}
 }
 
 // Found implements consensus.Machine. A log that has nothing cannot tell whether it is new or was lost whole, so it asks for accounts too.
 func (m *Machine) Found(term uint64, doubt recovery.Doubt, lives []uint64) {
-	m.founding, m.replaced = founding{term: term, left: m.onceWindow}, m.founding
+	m.founding, m.replaced = founding{term: term}, m.founding
 	m.doubt, m.lives = doubt, lives
 }
 
@@ -146,7 +136,7 @@ func (m *Machine) applyTrust(life uint64) {
 	m.founding, m.replaced, m.lives = m.replaced, founding{}, nil
 }
 
-// Accounts returns the founding that may have lost strong writes whose ids are still in use, or zero, and what the regions have said since.
+// Accounts returns the founding that may have lost strong writes, or zero, and what the regions have said since.
 func (m *Machine) Accounts() (founding uint64, accounts [hlc.Regions]Account) {
 	return m.founding.term, m.founding.accounts
 }

@@ -12,23 +12,23 @@ import (
 	"github.com/quayside/tidemark/internal/table"
 )
 
-// A strong log that is founded again may have lost a write whose publication survives, in any region. A repeat's
-// offer must bring that write, so that the key is marked (see agreed/orphans.go). For one window, then:
+// A strong log that is founded again may have lost a write whose publication survives, in any region. The offer of
+// any strong request must bring that write, so that the request comes after it, and the key is marked (see agreed/orphans.go). So:
 //
 //  1. Each region that serves gives the strong log an account, which says where its stream ended after the founding.
-//  2. A strong write with an id waits until its region has every stream that far, and hides no lost write to its key.
+//  2. A strong request waits until its region has every stream that far, and hides no lost write to its key.
 //
 // A region need not have recovered to hold such a write, since one machine there may have had the entry. So every region is
 // waited for, also one that is cut off. No clock says which writes are from before the founding.
 // An operator's word that shows the founding to have lost nothing ends the wait, and a region that is struck is written off (see writeoff.go).
 
 var errOrphansAwaited = command.Errorf(command.NoQuorum,
-	"the strong log may have lost entries, and a write with an id must wait until every region has sent what it holds; retry, or run tidemark status")
+	"the strong log may have lost entries, and a strong request must wait until every region has sent what it holds; retry, or run tidemark status")
 
-// mayLackStrongOrphan reports whether a strong write could repeat one that the strong log has lost, and that survives in
+// mayLackStrongOrphan reports whether a strong request could overtake a write that the strong log has lost, and that survives in
 // a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
 func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Record) bool {
-	if founding, _ := r.agreed.Accounts(); founding == 0 || len(request.Once) == 0 || !request.Operation.Writes() {
+	if founding, _ := r.agreed.Accounts(); founding == 0 {
 		return false
 	}
 	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }

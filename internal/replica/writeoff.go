@@ -83,7 +83,7 @@ func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()
 	})
 }
 
-// owesSecondhand reports whether strong writes with ids wait for a region in which most of the shard's machines are struck.
+// owesSecondhand reports whether strong requests wait for a region in which most of the shard's machines are struck.
 // A strike reaches only the processes that are running, so it is enough that the third region knows of it.
 func (r *Replica) owesSecondhand(origin hlc.Region) bool {
 	given := r.agreed.Secondhand(origin)

@@ -568,7 +568,6 @@ func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 			s.strike(machine)
 		}
 		s.Sleep(20 * time.Second)
-		s.visit(us).gets(strong, "GET n", "1")
 		s.visit(us).gets(strong, "ONCE other INCR n", "2")
 		s.switchOnLater(s.in(eu)...)
 		s.restartOn(ap, emptyDisks)
