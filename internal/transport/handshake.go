@@ -18,7 +18,7 @@ const (
 	// Both ends open with the magic word and a version byte. All else may change with the version.
 	// It must rise with that of frames, or an empty node would join a cluster whose frames it cannot read, and start that afresh.
 	magic   = "TIDEMARK"
-	version = 12
+	version = 13
 
 	maxGreetingBytes = 2 << 20
 	// connectTimeout is short because the kernel's own retries back off, and
