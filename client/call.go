@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/server"
-	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/shell/server"
 )
 
 func within(t *testing.T, limit time.Duration) context.Context {

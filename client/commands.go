@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 // Get reads a value. A count reads as its decimal digits.

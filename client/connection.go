@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quayside/tidemark/internal/login"
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/security/login"
 )
 
 const (

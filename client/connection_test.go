@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/security/login"
 )
 
 // A reset shows that the system has dropped the socket. After an orderly end it would go on sending what it held.

@@ -3,7 +3,7 @@ package client
 import (
 	"strings"
 
-	"github.com/quayside/tidemark/internal/token"
+	"github.com/quayside/tidemark/internal/security/token"
 )
 
 // Error is a failed call. Test for its class with errors.Is and the values below.

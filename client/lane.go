@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quayside/tidemark/internal/token"
+	"github.com/quayside/tidemark/internal/security/token"
 )
 
 // lane groups requests that take about as long as each other. Replies come in

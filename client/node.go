@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quayside/tidemark/internal/token"
+	"github.com/quayside/tidemark/internal/security/token"
 )
 
 const (

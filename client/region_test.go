@@ -9,15 +9,15 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/access"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/reactor"
-	"github.com/quayside/tidemark/internal/resp"
-	"github.com/quayside/tidemark/internal/server"
-	"github.com/quayside/tidemark/internal/status"
-	"github.com/quayside/tidemark/internal/token"
-	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/shell/server"
+	"github.com/quayside/tidemark/internal/sys/reactor"
 )
 
 var signer = token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))

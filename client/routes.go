@@ -9,8 +9,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/quayside/tidemark/internal/resp"
-	"github.com/quayside/tidemark/internal/slot"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/slot"
 )
 
 // Routes are refreshed this often when all is well, and no faster than this when it is not.

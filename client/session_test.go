@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/access"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/server"
-	"github.com/quayside/tidemark/internal/token"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/shell/server"
 )
 
 func TestAUserWithFewRightsCanMergeManyTokens(t *testing.T) {

@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 // shop is the Go service in us and in ap, and the Node one in eu.

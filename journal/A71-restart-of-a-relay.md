@@ -8,6 +8,6 @@
 
 **Fix.** A node reports the machines of its region that it hears only by a relay. The restart counts those as unheard, and `status` warns of the link.
 
-**Tests.** `TestMachinesSayWhenTheyHearEachOtherOnlyByARelay`, `TestALinkThatNeedsARelayIsAWarning`, and a case in `internal/admin/margin_test.go`. With the fix, the tester's restart was refused, and no write failed.
+**Tests.** `TestMachinesSayWhenTheyHearEachOtherOnlyByARelay`, `TestALinkThatNeedsARelayIsAWarning`, and a case in `internal/ops/admin/margin_test.go`. With the fix, the tester's restart was refused, and no write failed.
 
 **Cost.** In a larger region the restart also waits where another machine could have taken over as the relay. With a broken link in each of two regions, it waits in the third too. A node's status has one more field.

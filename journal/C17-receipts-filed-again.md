@@ -18,7 +18,7 @@ That state did not count its ledgers as unsaved, so nothing started a checkpoint
 - The search of the ids that await a checkpoint ran in the core, through all of them. Now the core looks at 256 at most, and the rest is done beside it.
   So a list is not charged to a ration: it takes about as much of the core as a small value does.
 
-**Tests.** In `internal/agreed`: `TestAnOfferBringsOnlyTheReceiptsThatTheAgreedStateLacks`, `TestTheReceiptsOfALongKeyAreBounded` and `TestReceiptsCountAsUnsaved`.
+**Tests.** In `internal/core/agreed`: `TestAnOfferBringsOnlyTheReceiptsThatTheAgreedStateLacks`, `TestTheReceiptsOfALongKeyAreBounded` and `TestReceiptsCountAsUnsaved`.
 For the safety of leaving some out: `TestAListThatLeftOutWhatMayBeGoneLeavesTheNote` and `TestAReceiptIsKeptForAWindowAfterEveryOffer`, with the mutants `returned-left-out` and `returned-ageing`,
 and the script `TestIDsThatCameToTheAgreedStateInSeveralOffersAllReturn`. The tester's load, on real processes, now has no request fail.
 

@@ -20,7 +20,7 @@ Two other ways lost. To erase the copy would always free the room, but it may be
 
 The first try had no wait of 2 s, and allowed a spent disk no snapshot. On a busy machine a restarted follower then took 150 MiB of entries while it should have sat out, and stayed full.
 
-**Tests.** `TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom` and those after it in `internal/sim/full_disk_test.go`. The mutant `sits-out-serving` has the member answer from its stale copy.
+**Tests.** `TestAFollowerWithAnExhaustedDiskKeepsItsLastRoom` and those after it in `internal/harness/sim/full_disk_test.go`. The mutant `sits-out-serving` has the member answer from its stale copy.
 The first test now gives the room back before its scene ends, since every scene ends by requiring all nodes to be ready.
 
 On real processes, with ext4 of 700 MiB and the first case's load:

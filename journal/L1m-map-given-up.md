@@ -29,7 +29,7 @@ Meanwhile the first shard's leader numbers its map past that one. Versions skip 
 | Give leftovers votes | The roster would differ from node to node, and no disk would record it |
 | Keep leftovers, and copy the best (built) | Two rules, and no change to the three by which a log is bootstrapped |
 
-**Tests.** Those of `internal/sim/given_up_map_test.go`, and `TestALeftoverIsRankedWithTheMembers` and `TestOnlyALeaderThatHasItAllLetsACopyBeErased`.
+**Tests.** Those of `internal/harness/sim/given_up_map_test.go`, and `TestALeftoverIsRankedWithTheMembers` and `TestOnlyALeaderThatHasItAllLetsACopyBeErased`.
 The mutants are `given-up-map`, `map-erases`, `leftover-unheard`, `leftover-silent`, `leftover-in-use` and `struck-leaver`.
 
 **Cost.**

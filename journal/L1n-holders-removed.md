@@ -41,7 +41,7 @@ Two disks are also believed if their map has removed only a minority of a shard'
 
 One disk was still enough if its map had [only drained the machines](L1t-drained-and-silent.md), or had [removed only one](L1u-one-holder-removed.md). Both are now mended, and the second has widened what it means to abandon a machine: point 1 above has the first form.
 
-**Tests.** Those of `internal/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
+**Tests.** Those of `internal/harness/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
 The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` shows what is left, and is expected to fail.
 
 **Cost.**

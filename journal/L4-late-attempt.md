@@ -23,7 +23,7 @@ Refusing writes for a few seconds after a jump was tried first. It missed all th
 A suspension that no clock of the machine counts, or a resumed snapshot, [needs a witness](L4a-suspended-with-no-witness.md). A snapshot under two minutes old goes unnoticed if it has sent as many frames as its original before it hears a peer.
 A wait on the client's side of the socket cannot be seen.
 
-**Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/sim/latewrite_test.go`, three in `internal/peers`, and `TestAProcessThatWasAwayLeavesNoProofOfItsDisk`.
+**Tests.** `TestAnAttemptAtAPausedNodeIsNotAppliedAgain` on real processes, the scripts in `internal/harness/sim/latewrite_test.go`, three in `internal/core/peers`, and `TestAProcessThatWasAwayLeavesNoProofOfItsDisk`.
 The mutants are `paused-process`, `lapsed-memento`, `stopped-clock`, `overdue-frame` and `resumed-snapshot`.
 
 **The first case, again.** At 376e02e a real node was stopped for 32.5 minutes with 16 `DECR`s in its socket, which were repeated elsewhere. All 16 counts were 9 after it woke, where they had all been 8.

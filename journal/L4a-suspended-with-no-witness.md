@@ -21,7 +21,7 @@ So was dropping every attempt whenever a new process is met, which would fail wr
 **What is left,** by reasoning only. The last two rules count from when the core reads a request, so they rely on a machine that wakes reading its sockets before it has made new connections to its peers and had an answer.
 Each restart of a witness forgets up to ten seconds, so peers that all restarted every few seconds for the whole 20 minutes would not count them.
 
-**Tests.** The six with `WasSuspended` in their names, in `internal/sim/latewrite_test.go`. The mutants are `hearsay`, `saved-reckonings`, `new-process` and `never-heard`.
+**Tests.** The six with `WasSuspended` in their names, in `internal/harness/sim/latewrite_test.go`. The mutants are `hearsay`, `saved-reckonings`, `new-process` and `never-heard`.
 
 **Cost.** 18 bytes more in each frame. A new row in the log store, which goes with another write every ten seconds, or by itself at rest.
 At first it always went by itself, which made a write late in `TestASlowDiskCostsAWriteWithAnIDNoAttempt`.

@@ -29,7 +29,7 @@ A restore into a new cluster makes a new key.
 
 ## Tables in memory
 
-Nanoseconds for one `arena.Read`, as the median of five runs of `go test ./internal/arena -bench Read` with each hash in turn.
+Nanoseconds for one `arena.Read`, as the median of five runs of `go test ./internal/storage/arena -bench Read` with each hash in turn.
 The machine was shared, so differences under a tenth are noise. Keys have 16 bytes unless it says otherwise.
 
 | hash | 1,000 keys | a million | 1,000 of 1 KiB | 20,000 chosen | |

@@ -25,7 +25,7 @@ copies a follower's state before it asks to join. To the protocol that is just a
 
 **Placement** is greedy. Deriving the whole ring again would keep the fewest pairs of machines that share a shard, but moves nearly every
 replica for one new machine. Growing a region from 30 to 60 machines, with 120 shards, takes 180 moves, the least possible, and leaves 110 such
-pairs, against 120 for a fresh ring and about 330 at random (`go test ./internal/placement -v`).
+pairs, against 120 for a fresh ring and about 330 at random (`go test ./internal/model/placement -v`).
 
 **What the simulator found.** A leaver lost its vote while it still had strong writes to publish, and they ended `UNKNOWN` with no fault
 in the run (seed 17). Leavers now take on nothing new, get a second's grace, and pass what is left to another replica.
@@ -34,6 +34,6 @@ in the run (seed 17). Leavers now take on nothing new, get a second's grace, and
 empty, one rolled back unnoticed and one that slept through the move, an old roster founded a rival group and lost a write. Now one
 suspect disk is enough to need word from the other regions or the whole of this one. Also: a move stuck when all three holders were
 leaving; empty newcomers counted as lost history; removed machines voted living ones dead; and a machine that could reach only other
-regions was buried and revived twice a second. Each has a script in `internal/sim/moves_test.go`.
+regions was buried and revived twice a second. Each has a script in `internal/harness/sim/moves_test.go`.
 
 **Not built:** splitting shards, and changing the number of copies in a region.

@@ -21,7 +21,7 @@ for neither.
 **Wrong guesses about the tail.** At 220,000 ops/s the write p99 stayed near 25 ms whatever we changed: a slower pace, fewer shards,
 a thread and a spin loop for the core alone (43 ms, though it did a quarter less work). The runs that were good had one thing in
 common: they were pinned away from the last processor. It takes all of the disk's interrupts, the scheduler does not count that time,
-and any thread that lands there crawls. Keeping off it (`internal/tuning`) took p99 from 27 ms to 8 ms. Spacing fsyncs a millisecond
+and any thread that lands there crawls. Keeping off it (`internal/sys/tuning`) took p99 from 27 ms to 8 ms. Spacing fsyncs a millisecond
 apart, to cut those interrupts, made the p99 at 260,000 ops/s worse: 8.1 ms against 5.1.
 
 **Not built: several cores in one node.** One loop is what lets the simulator replay a node exactly. It is busy 70 to 95% of the time at

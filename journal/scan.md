@@ -10,7 +10,7 @@ is a place. Here rows are in key order, and a place is a key of up to 1 KiB.
 3. Keep the place on the node that the client talks to. A pool behind a load balancer would lose it at every step.
 4. Keep it at the shard's regional leader, under a random number.
 
-**Choice: 4** (`internal/scan`). The cursor is a slot and that number, in 53 bits. The slot routes a step as a key routes
+**Choice: 4** (`internal/core/scan`). The cursor is a slot and that number, in 53 bits. The slot routes a step as a key routes
 any read. A lost bookmark starts the shard again, which Redis's promise allows, since it permits repeats. A cursor from
 another region is refused, or a client that alternated between regions would start again for ever.
 

@@ -16,7 +16,7 @@ keeps each key to one type, so an unrecorded client also mixes types, overflows 
 values; its keys need only converge and be collected.
 
 **Most disk loss stays within the promise.** Those faults first prove from outside that a copy will survive, or give up
-(`internal/sim/diskloss.go`). Two others destroy disks freely, and the oracle [works out which writes lost every
+(`internal/harness/sim/diskloss.go`). Two others destroy disks freely, and the oracle [works out which writes lost every
 copy](destroyed-writes.md). That is the one place where it relies on the core's internal state to excuse anything.
 
 **Each seed uses a few kinds of fault and tiny limits.** With every fault at once the cluster is simply down.

@@ -44,7 +44,7 @@ could not tell a newer key from a damaged token or another cluster's. So three o
 a hash of the cluster's id and the key's number. A node works out the next 64 labels without their keys, and mistakes
 one damaged label in 260,000 for them. The token is no longer than before, and 80 bits of HMAC remain.
 Signing took 227 to 270 ns against 232 to 238 before, and checking 254 to 276 against 247 to 265
-(`go test ./internal/token -bench .`, three runs each on a busy machine).
+(`go test ./internal/security/token -bench .`, three runs each on a busy machine).
 
 A read that sees nothing new hands back the client's own token, to save signing. It must not do so across a rotation, or
 a client that only reads would hold the old key until it was retired.

@@ -13,7 +13,7 @@ from zero is cancelled by a reset that another region still holds.
 4. Raise a *floor* in the strong log, below which merges are refused. After that a local look at the agreed state is
    conclusive, and only the tombstones that delete something there go through the log.
 
-**Choice: 4** (`internal/replica/collect.go`). A running total is identified by its first increment, so one that
+**Choice: 4** (`internal/core/replica/collect.go`). A running total is identified by its first increment, so one that
 starts again is a new one. A missing key answers with the join of all dropped keys' vectors, so that its reader has
 the deletion in its past.
 

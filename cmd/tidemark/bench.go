@@ -16,12 +16,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/bench"
-	"github.com/quayside/tidemark/internal/bench/shop"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/harness/bench"
+	"github.com/quayside/tidemark/internal/harness/bench/shop"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/security/login"
 )
 
 // benchFlags holds the flags of bench and of bench merge.

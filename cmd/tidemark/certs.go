@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/certificate"
-	"github.com/quayside/tidemark/internal/config"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/shell/config"
 )
 
 func newCertsCommand() *cobra.Command {

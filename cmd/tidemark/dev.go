@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/harness/dev"
 )
 
 func newDevCommand() *cobra.Command {

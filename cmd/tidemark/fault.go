@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/harness/dev"
 )
 
 func newFaultCommand() *cobra.Command {

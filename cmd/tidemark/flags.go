@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/security/login"
+	"github.com/quayside/tidemark/internal/shell/config"
 )
 
 const defaultDevDir = "data"

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/certificate"
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/identity"
-	"github.com/quayside/tidemark/internal/transport"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/shell/identity"
+	"github.com/quayside/tidemark/internal/shell/transport"
 )
 
 func newInitCommand() *cobra.Command {

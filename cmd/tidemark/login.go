@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/certificate"
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/security/login"
+	"github.com/quayside/tidemark/internal/shell/config"
 )
 
 // passwordVariable takes the place of a flag, which anyone could read in the list of processes.

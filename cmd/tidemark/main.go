@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/tuning"
+	"github.com/quayside/tidemark/internal/sys/tuning"
 )
 
 func main() {

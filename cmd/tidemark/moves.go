@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/shell/config"
 )
 
 // moveWork is what one of the commands that move shards does, given the nodes named.

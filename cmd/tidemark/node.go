@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/host"
+	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/shell/host"
 )
 
 func newNodeCommand() *cobra.Command {

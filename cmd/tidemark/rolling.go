@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 type restartFunc = func(context.Context, admin.Member) error

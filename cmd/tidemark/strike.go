@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 func newStrikeCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/access"
-	"github.com/quayside/tidemark/internal/config"
-	"github.com/quayside/tidemark/internal/durable"
+	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
 func newUserCommand() *cobra.Command {

@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/login"
-	"github.com/quayside/tidemark/internal/verify"
-	"github.com/quayside/tidemark/internal/verify/check"
-	"github.com/quayside/tidemark/internal/verify/faults"
-	"github.com/quayside/tidemark/internal/verify/history"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/verify"
+	"github.com/quayside/tidemark/internal/harness/verify/check"
+	"github.com/quayside/tidemark/internal/harness/verify/faults"
+	"github.com/quayside/tidemark/internal/harness/verify/history"
+	"github.com/quayside/tidemark/internal/security/login"
 )
 
 type verifyOptions struct {

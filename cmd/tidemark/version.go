@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quayside/tidemark/internal/backup/archive"
-	"github.com/quayside/tidemark/internal/consensus"
-	"github.com/quayside/tidemark/internal/identity"
-	"github.com/quayside/tidemark/internal/peers"
-	"github.com/quayside/tidemark/internal/raftlog"
-	"github.com/quayside/tidemark/internal/token"
-	"github.com/quayside/tidemark/internal/transport"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/shell/identity"
+	"github.com/quayside/tidemark/internal/shell/transport"
 )
 
 const release = "1.0.0-dev"

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/wire"
+	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // encodingsOf has a summary of the encoders for each set of format versions. Add a row; change none that has been released.

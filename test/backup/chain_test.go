@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 // A chain is one client's writes to several keys, each with the last one's token.

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/backup"
-	"github.com/quayside/tidemark/internal/backup/service"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/ops/backup"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
 )
 
 // A node that was paused finds an IMPORT waiting, long after the restore has had another carry it out.

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/backup"
-	"github.com/quayside/tidemark/internal/backup/service"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/ops/backup"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
 )
 
 // busy is a cluster that takes chains of writes in every region.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 func tidemark(t *testing.T, succeeds bool, want string, arguments ...string) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/identity"
+	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
 // Each region has one machine, so nobody can refill this one's regional logs.

@@ -19,11 +19,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/disk"
-	"github.com/quayside/tidemark/internal/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 )
 
 // local is a run of `tidemark dev`.

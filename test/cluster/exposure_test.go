@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 )
 
 func TestAPasswordIsNotSentInTheClearUnlessTold(t *testing.T) {

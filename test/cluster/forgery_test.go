@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/backup/archive"
-	"github.com/quayside/tidemark/internal/backup/service"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/identity"
-	"github.com/quayside/tidemark/internal/token"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
 const year = 365 * 24 * time.Hour

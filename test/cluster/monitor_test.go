@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 )
 
 // fetch returns a page as its status code, a space and its body, or else an error's text.

@@ -17,8 +17,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 var regions = []string{"us", "eu", "ap"}

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 )
 
 var machineNames = []string{"us-1", "eu-1", "ap-1"}

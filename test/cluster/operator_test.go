@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 func TestVersionNamesTheReleaseAndItsFormats(t *testing.T) {

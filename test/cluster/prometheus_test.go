@@ -16,8 +16,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 )
 
 // startPrometheus runs the files in deploy/, with every wait in them cut to a second, and returns its address.

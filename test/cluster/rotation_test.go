@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/backup/service"
-	"github.com/quayside/tidemark/internal/certificate"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/security/login"
 )
 
 // tokenOf sends a request with a level, and returns the token in its reply.

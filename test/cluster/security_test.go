@@ -17,13 +17,13 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/access"
-	"github.com/quayside/tidemark/internal/admin"
-	"github.com/quayside/tidemark/internal/certificate"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/identity"
-	"github.com/quayside/tidemark/internal/login"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/security/login"
+	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
 const secureSettings = "certificates = 'certs'\nusers = 'users.toml'"

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/admin"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 func (l local) faultEach(verb string, names ...string) {

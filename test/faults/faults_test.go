@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/verify"
-	"github.com/quayside/tidemark/internal/verify/check"
-	"github.com/quayside/tidemark/internal/verify/faults"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/verify"
+	"github.com/quayside/tidemark/internal/harness/verify/check"
+	"github.com/quayside/tidemark/internal/harness/verify/faults"
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {

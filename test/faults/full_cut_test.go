@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/known"
+	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // The promise is one of seconds, at a load that takes a whole machine, so no quick or simulated test can stand for it.

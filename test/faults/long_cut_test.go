@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/bench"
-	"github.com/quayside/tidemark/internal/bench/report"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/dev/devtest"
-	"github.com/quayside/tidemark/internal/hlc"
+	"github.com/quayside/tidemark/internal/harness/bench"
+	"github.com/quayside/tidemark/internal/harness/bench/report"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 // The cut's times, from the start of the traffic.

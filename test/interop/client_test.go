@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/status"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/model/status"
 )
 
 func (c cluster) client(t *testing.T, node string) *client.Client {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/model/command"
 )
 
 // step is a command and its reply. An @ stands for a prefix that keeps each

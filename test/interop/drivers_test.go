@@ -16,7 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/quayside/tidemark/internal/resp"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 const patience = time.Minute

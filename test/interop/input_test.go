@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/model/command"
 )
 
 func (c cluster) testBadInput(t *testing.T) {

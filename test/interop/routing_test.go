@@ -10,9 +10,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/quayside/tidemark/internal/dev"
-	"github.com/quayside/tidemark/internal/slot"
-	"github.com/quayside/tidemark/internal/status"
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/model/slot"
+	"github.com/quayside/tidemark/internal/model/status"
 )
 
 // With five nodes to a region, each lacks some shards.

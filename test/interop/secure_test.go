@@ -8,7 +8,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/quayside/tidemark/internal/dev"
+	"github.com/quayside/tidemark/internal/harness/dev"
 )
 
 func TestStockClientsLogInOverTLS(t *testing.T) {

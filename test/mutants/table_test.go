@@ -17,7 +17,7 @@ func TestEveryMutantStillCompiles(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if !declares("internal/sim", m.test) && !declares(m.pkg(), m.test) {
+			if !declares("internal/harness/sim", m.test) && !declares(m.pkg(), m.test) {
 				t.Errorf("there is no %s", m.test)
 			}
 			if output, err := mutated.goCommand("build", "-o", os.DevNull, m.pkg()).CombinedOutput(); err != nil {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	simulator = "./internal/sim/simulate"
+	simulator = "./internal/harness/sim/simulate"
 	program   = "./cmd/tidemark"
 )
 
@@ -70,7 +70,7 @@ func (v variant) build(pkg string) error {
 
 // fails runs a test that is in the simulator or in pkg.
 func (v variant) fails(test, pkg string) bool {
-	output, _ := v.goCommand("test", "-vet=off", "-failfast", "-run=^"+test+"$", "./internal/sim", pkg).Output()
+	output, _ := v.goCommand("test", "-vet=off", "-failfast", "-run=^"+test+"$", "./internal/harness/sim", pkg).Output()
 	return strings.Contains(string(output), "--- FAIL: "+test)
 }
 

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/bench/report"
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/known"
-	"github.com/quayside/tidemark/internal/slot"
-	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/harness/bench/report"
+	"github.com/quayside/tidemark/internal/harness/known"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/slot"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // share counts requests, and those of them that failed.

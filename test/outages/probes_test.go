@@ -13,9 +13,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/quayside/tidemark/internal/command"
-	"github.com/quayside/tidemark/internal/hlc"
-	"github.com/quayside/tidemark/internal/topology"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 const (

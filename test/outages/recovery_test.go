@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/bench/report"
-	"github.com/quayside/tidemark/internal/command"
+	"github.com/quayside/tidemark/internal/harness/bench/report"
+	"github.com/quayside/tidemark/internal/model/command"
 )
 
 // At every size us-1, us-2 and us-3 hold shard 0, and us-1 and eu-1 prefer to lead it.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quayside/tidemark/internal/bench/driver"
-	"github.com/quayside/tidemark/internal/bench/report"
-	"github.com/quayside/tidemark/internal/bench/shop"
+	"github.com/quayside/tidemark/internal/harness/bench/driver"
+	"github.com/quayside/tidemark/internal/harness/bench/report"
+	"github.com/quayside/tidemark/internal/harness/bench/shop"
 )
 
 // shopTraffic is the benchmark's workload, run until it is stopped, with the fate of every request kept.

@@ -1,0 +1,544 @@
+// Package agreed owns the agreed state of one shard: the state machine that its
+// strong log builds, the same in all regions.
+//
+// A strong operation brings along the weaker writes to its key that its region
+// has seen. They are merged, and the command is then evaluated here, so
+// conditions and arithmetic never conflict and never retry.
+package agreed
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/backlog"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/once"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// The parts of the machine's space.
+const (
+	heavySpace   = 'h'
+	journalSpace = 'j'
+	onceSpace    = 'o'
+	tableSpace   = 't'
+)
+
+// The first byte of a command.
+const (
+	executeCommand byte = iota + 1
+	buryCommand
+	sweptCommand
+	mapCommand
+	fenceCommand
+	registerCommand
+	accountCommand
+	trustCommand
+	writeOffCommand
+	secondhandCommand
+	vettedCommand
+)
+
+// Machine implements consensus.Machine.
+type Machine struct {
+	cache      *table.Cache
+	onceWindow time.Duration
+
+	table  *table.Table
+	ledger *once.Ledger
+	// journal lists the keys that have changed, until two regions are known to have the outcomes.
+	journal *backlog.Queue
+	swept   hlc.Vector // how far each region has checked the journal
+	// sweptPast joins what the regions showed when they said so. It includes all that the journal has dropped.
+	sweptPast hlc.Vector
+	// sweptIn is the epoch in which each region last said so, or zero if it still awaited some of what the journal had
+	// dropped. SweptAmong is what it showed or awaited then.
+	sweptIn    hlc.Vector
+	sweptAmong [hlc.Regions]hlc.Vector
+	// fenced is, for each region, the latest epoch whose operations are refused.
+	fenced hlc.Vector
+	// registers orders the foundings of each region's log.
+	registers [hlc.Regions]recovery.Register
+	histories [hlc.Regions]History
+
+	clock hlc.Timestamp // grows with every change
+	epoch hlc.Timestamp // zero from a bootstrap that may have lost entries until the next entry
+	// doubtedAt is the clock as of the last such bootstrap.
+	doubtedAt hlc.Timestamp
+	doubtedIn uint64 // that bootstrap's term
+	// floor is how far a region must have settled for its state to be merged.
+	// Below it there may be values whose tombstones are gone.
+	floor hlc.Timestamp
+	orphanWatch
+	writeOffs
+
+	// The first shard's log also agrees on the shard map, which means nothing here.
+	mapVersion uint64
+	layout     []byte
+
+	buried  buried
+	effort  table.Effort // of the present entry
+	outcome Outcome
+	command command.Command
+	name    []byte // of its id
+	delta   cell.Delta
+	writer  evaluate.Writer
+}
+
+// Outcome is the result of a command.
+type Outcome struct {
+	// Refused means that the operation brought too old a state, or one from a lost history, and did nothing.
+	Refused bool
+	// Deferred means that it did nothing, since its entry had done enough. It may be sent again.
+	Deferred bool
+	// TooLarge means that it did nothing, since the key would have become too large to publish.
+	TooLarge bool
+	// Crowded means that only the merge was done, since the key's tombstones left the write no room. It may be sent again.
+	Crowded bool
+	Reply   []byte // of a write
+}
+
+// New returns a machine. Restore gives it a state.
+func New(cache *table.Cache, onceWindow time.Duration) *Machine {
+	return &Machine{cache: cache, onceWindow: onceWindow}
+}
+
+// Record returns a key's agreed state.
+func (m *Machine) Record(key []byte) *table.Record { return m.table.Record(key) }
+
+// Table returns the agreed keys, to be read.
+func (m *Machine) Table() *table.Table { return m.table }
+
+// Outcome returns the result of the command just applied.
+func (m *Machine) Outcome() Outcome { return m.outcome }
+
+// Clock returns a timestamp no earlier than any in the state.
+func (m *Machine) Clock() hlc.Timestamp { return m.clock }
+
+// Floor returns how far a region must have settled to take part.
+func (m *Machine) Floor() hlc.Timestamp { return m.floor }
+
+// DoubtedAt returns a time no earlier than any value whose burial the log may have lost, or zero.
+func (m *Machine) DoubtedAt() hlc.Timestamp { return m.doubtedAt }
+
+// DoubtedIn returns the term of the last bootstrap that may have lost entries, as a log's first always may.
+func (m *Machine) DoubtedIn() uint64 { return m.doubtedIn }
+
+// ReadAhead is as in once.Ledger.
+func (m *Machine) ReadAhead(store disk.Store) { m.ledger.ReadAhead(store) }
+
+// Remembers reports whether there are ONCE ids that need time to pass.
+func (m *Machine) Remembers() bool { return !m.ledger.Empty() || m.watchFor > 0 && m.doubtedAt > 0 }
+
+// Preamble writes the head of an entry: the leader's clock, and the time since its last entry.
+func Preamble(w *wire.Writer, clock hlc.Timestamp, elapsed time.Duration) {
+	w.Stamp(clock)
+	w.Int(int64(elapsed))
+}
+
+// Begin implements consensus.Machine.
+func (m *Machine) Begin(_ uint64, preamble []byte) {
+	m.effort = table.Effort{}
+	r := wire.NewReader(preamble)
+	if m.clock = max(m.clock, r.Stamp()); m.epoch == 0 {
+		m.epoch = m.clock + 1
+	}
+	elapsed := time.Duration(r.Int())
+	m.ledger.Age(elapsed)
+	m.orphanWatch.age(elapsed)
+	r.Must()
+}
+
+// Bootstrap implements consensus.Machine.
+func (m *Machine) Bootstrap(term uint64, doubt recovery.Doubt) {
+	m.buried = buried{}
+	if !doubt.None() {
+		m.epoch, m.doubtedAt = 0, m.clock
+		m.doubtedIn = term
+		m.watchFor = m.onceWindow
+	}
+}
+
+// Apply implements consensus.Machine.
+func (m *Machine) Apply(encoded []byte) {
+	m.outcome = Outcome{}
+	r := wire.NewReader(encoded)
+	switch r.Byte() {
+	case executeCommand:
+		m.applyExecute(r)
+	case buryCommand:
+		m.applyBury(r)
+	case sweptCommand:
+		m.applySwept(r.Region(), r.Stamp(), r.Stamp(), r.Vector(), r.Vector())
+	case fenceCommand:
+		m.fenced = m.fenced.Join(r.Vector())
+	case accountCommand:
+		m.applyAccount(r.Uint(), r.Region(), decodeAccount(r))
+	case trustCommand:
+		m.applyTrust(r.Fixed())
+	case writeOffCommand:
+		m.noteWriteOffs(regional.DecodeWriteOffs(r))
+	case secondhandCommand:
+		m.applySecondhand(r.Uint(), regional.DecodeWriteOffs(r), r.Region(), r.Region(), decodeAccount(r))
+	case vettedCommand:
+		m.applyVetted(r.Region(), r.Uint())
+	case registerCommand:
+		m.applyRegister(r.Region(), r.Fixed(), recovery.DecodeRegister(r))
+	case mapCommand:
+		m.applyMap(r.Uint(), r.Uint(), r.Rest())
+	default:
+		r.Fail()
+	}
+	r.Must()
+}
+
+// Expect implements consensus.Machine.
+func (m *Machine) Expect(store disk.Store, encoded []byte) {
+	if r := wire.NewReader(encoded); r.Byte() == executeCommand {
+		_, _, _, _, _ = decodeBarrier(r), decodeReceipts(r), r.Stamp(), decodeAmendments(r), r.Vector()
+		m.table.Expect(store, cell.KeyOf(r))
+	}
+}
+
+// Offer is some of a region's state of one key.
+type Offer struct {
+	Delta  cell.Delta
+	Vector hlc.Vector
+	// Founding is only for a write. It is what Accounts gave when the region made sure that it lacked no lost write to the key.
+	Founding uint64
+	// Amendments is only for Execute. It has the histories that the operation depends on, and that the state lacks.
+	Amendments []Amendment
+}
+
+func (o Offer) encode(w *wire.Writer) {
+	w.Vector(o.Vector)
+	o.Delta.Encode(w)
+}
+
+// Barrier is the writes of one region that another must have before an operation enters the log.
+type Barrier struct {
+	Region  hlc.Region
+	Through hlc.Timestamp
+	// Epoch is that of the region's stream. A later one may close over those writes without them.
+	Epoch hlc.Timestamp
+}
+
+func decodeBarrier(r *wire.Reader) Barrier { return Barrier{r.Region(), r.Stamp(), r.Stamp()} }
+
+// Fence encodes the command that refuses, from then on, each region's operations from an epoch up to its entry.
+func Fence(epochs hlc.Vector) []byte {
+	w := wire.Writer{Bytes: []byte{fenceCommand}}
+	w.Vector(epochs)
+	return w.Bytes
+}
+
+// Fenced returns the latest epoch of each region whose operations are refused.
+func (m *Machine) Fenced() hlc.Vector { return m.fenced }
+
+// BarrierOf returns a command's barrier, which is zero if it has none.
+func BarrierOf(encoded []byte) Barrier {
+	if r := wire.NewReader(encoded); r.Byte() == executeCommand {
+		return decodeBarrier(r)
+	}
+	return Barrier{}
+}
+
+// Execute encodes a strong operation, with what its region, having settled up
+// to settled, has that the agreed state lacks. A read is evaluated by whoever
+// submitted it, when the merge has been applied.
+func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barrier Barrier) []byte {
+	w := wire.Writer{Bytes: make([]byte, 0, 96+2*request.Size())}
+	w.Byte(executeCommand)
+	w.Byte(byte(barrier.Region))
+	w.Stamp(barrier.Through)
+	w.Stamp(barrier.Epoch)
+	Receipts{}.encode(&w) // see WithReceipts
+	w.Stamp(settled)
+	encodeAmendments(&w, offer.Amendments)
+	offer.encode(&w)
+	if request.Operation.Writes() {
+		w.Vector(request.Past.Vector)
+		w.Blob(request.Once)
+		w.Uint(offer.Founding)
+		request.Command.Encode(&w)
+	}
+	return w.Bytes
+}
+
+func (m *Machine) applyExecute(r *wire.Reader) {
+	barrier, receipts, settled, amendments, vector := decodeBarrier(r), decodeReceipts(r), r.Stamp(), decodeAmendments(r), r.Vector()
+	m.delta.Decode(r)
+	if m.outcome.Deferred = m.effort.Spent(); m.outcome.Deferred {
+		return
+	}
+	if m.AwaitsVetting(barrier.Region) || settled < m.floor || barrier.Epoch <= m.fenced[barrier.Region] || !m.amend(amendments) {
+		m.outcome.Refused = true
+		return
+	}
+	record := m.table.Record(m.delta.Key)
+	defer m.effort.Add(record)
+	if m.outcome.TooLarge = record.Outgrows(m.delta.Parts, command.MaxMergedBytes); m.outcome.TooLarge {
+		return
+	}
+	if len(m.delta.Parts) > 0 {
+		m.markOrphans(record, m.delta)
+		if record.Merge(m.delta.Parts, vector) {
+			m.keep(m.delta.Key, receipts)
+		}
+		m.clock = max(m.clock, vector.Latest()) + 1
+		// These cells have a stream of their own to travel in, but its every copy may yet be destroyed.
+		m.journal.Append(m.clock, m.delta.Key)
+	}
+	if !r.More() {
+		return
+	}
+	token, c := r.Vector(), &m.command
+	id := r.Blob()
+	if r.Uint() != m.founding.term && m.founding.term != 0 {
+		m.outcome.Refused = true // it was submitted before the founding; the merge alone does no harm
+		return
+	}
+	c.Decode(r)
+	m.name = once.AppendName(m.name[:0], id, c.Operation)
+	reply, repeated := m.recall(c.Key, m.name)
+	if !repeated {
+		m.clock = max(m.clock, token.Latest()) + 1
+		var parts []cell.Part
+		if parts, reply = m.writer.Write(record, c, cell.Author{Origin: cell.Strong, Stamp: m.clock, Epoch: m.epoch}); len(parts) > 0 {
+			record.Merge(parts, token)
+			m.journal.Append(m.clock, c.Key)
+		}
+		if m.outcome.Crowded = evaluate.Crowded(reply); m.outcome.Crowded {
+			return
+		}
+		m.ledger.Remember(c.Key, m.name, reply)
+	}
+	m.outcome.Reply = reply
+}
+
+// Haunted reports whether the agreed state holds something that these
+// tombstones delete, or a tombstone that they would have it drop.
+func (m *Machine) Haunted(tombstones cell.Delta) bool {
+	record := m.table.Record(tombstones.Key)
+	record.LookAheadTo(tombstones.Parts)
+	return slices.ContainsFunc(tombstones.Parts, func(tombstone cell.Part) bool {
+		held := record.Cell(tombstone.Name)
+		return !held.IsZero() && (!held.Includes(tombstone.Cell) || tombstone.Cell.Includes(held))
+	})
+}
+
+// Bury encodes the command that raises the floor, which every region must have
+// settled past, and then applies and drops tombstones from before it.
+func Bury(floor, settled hlc.Timestamp, graves []Offer) []byte {
+	var w wire.Writer
+	w.Byte(buryCommand)
+	w.Stamp(settled)
+	w.Stamp(floor)
+	for _, grave := range graves {
+		grave.encode(&w)
+	}
+	return w.Bytes
+}
+
+func (m *Machine) applyBury(r *wire.Reader) {
+	if m.outcome.Refused = r.Stamp() < m.floor; m.outcome.Refused {
+		return
+	}
+	m.floor = max(m.floor, r.Stamp())
+	m.clock = max(m.clock, m.floor) + 1
+	for r.More() && !m.effort.Spent() { // the rest still haunt, and will be sent again
+		vector := r.Vector()
+		m.delta.Decode(r)
+		record := m.table.Record(m.delta.Key)
+		record.Merge(m.delta.Parts, vector)
+		record.Drop(m.delta.Parts...)
+		m.noteBuried(m.delta)
+		m.effort.Add(record)
+	}
+}
+
+// Journal visits the keys that have changed after a point, in order, until visit returns false.
+func (m *Machine) Journal(after hlc.Timestamp, visit func(written hlc.Timestamp, key []byte) bool) {
+	m.journal.Read(after, visit)
+}
+
+// SweptBy returns how far a region has said that it has checked the journal.
+func (m *Machine) SweptBy(region hlc.Region) hlc.Timestamp { return m.swept[region] }
+
+// DroppedThrough returns the last point that the journal has dropped.
+func (m *Machine) DroppedThrough() hlc.Timestamp { return m.journal.Trimmed() }
+
+// SweptPast returns a past that includes every outcome which the journal has dropped.
+func (m *Machine) SweptPast() hlc.Vector { return m.sweptPast }
+
+// Vouched reports whether some region is sure still to have every outcome which the journal has dropped: one that said
+// so, and either had them all and has not reconciled since, or named nothing beyond whole, up to which no stream has lost anything.
+func (m *Machine) Vouched(whole hlc.Vector) bool {
+	for region, through := range m.swept {
+		if through >= m.journal.Trimmed() && (m.sweptIn[region] > m.fenced[region] || m.sweptAmong[region].Within(whole)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Swept encodes a region's word that it has the outcome of every write up to through, among what is visible there.
+// Unless awaited is zero, some that the journal had dropped are in that past instead, which has yet to reach the region.
+func Swept(region hlc.Region, epoch, through hlc.Timestamp, visible, awaited hlc.Vector) []byte {
+	w := wire.Writer{Bytes: []byte{sweptCommand, byte(region)}}
+	w.Stamp(epoch)
+	w.Stamp(through)
+	w.Vector(visible)
+	w.Vector(awaited)
+	return w.Bytes
+}
+
+// applySwept forgets what two regions have. One could lose it before its stream had carried it off.
+func (m *Machine) applySwept(region hlc.Region, epoch, through hlc.Timestamp, visible, awaited hlc.Vector) {
+	if m.outcome.Refused = epoch <= m.fenced[region] || m.AwaitsVetting(region); m.outcome.Refused {
+		return
+	}
+	if through >= m.swept[region] {
+		if m.swept[region], m.sweptIn[region] = through, epoch; awaited != (hlc.Vector{}) {
+			m.sweptIn[region] = 0
+		}
+	}
+	m.sweptAmong[region] = m.sweptAmong[region].Join(visible).Join(awaited)
+	m.sweptPast = m.sweptPast.Join(visible)
+	sorted := m.swept
+	slices.Sort(sorted[:])
+	m.journal.Trim(sorted[1])
+}
+
+// Register returns what is on record of the foundings of a region's log.
+func (m *Machine) Register(region hlc.Region) recovery.Register { return m.registers[region] }
+
+// Register encodes the command that changes a region's register, as in its method With.
+func Register(region hlc.Region, after uint64, next recovery.Register) []byte {
+	w := wire.Writer{Bytes: []byte{registerCommand, byte(region)}}
+	w.Fixed(after)
+	next.Encode(&w)
+	return w.Bytes
+}
+
+// applyRegister also takes a founding that knows of a later one than the register does, as after this log has lost entries.
+func (m *Machine) applyRegister(region hlc.Region, after uint64, next recovery.Register) {
+	m.registers[region] = m.registers[region].With(after, next)
+}
+
+// Map returns the latest shard map agreed.
+func (m *Machine) Map() (version uint64, encoded []byte) { return m.mapVersion, m.layout }
+
+// OfferMap encodes the command that agrees on a map, unless one is agreed that is later than the one it was made from.
+func OfferMap(from, version uint64, encoded []byte) []byte {
+	w := wire.Writer{Bytes: []byte{mapCommand}}
+	w.Uint(from)
+	w.Uint(version)
+	w.Raw(encoded)
+	return w.Bytes
+}
+
+func (m *Machine) applyMap(from, version uint64, encoded []byte) {
+	if m.outcome.Refused = from < m.mapVersion; !m.outcome.Refused {
+		m.mapVersion, m.layout = version, bytes.Clone(encoded)
+	}
+}
+
+// Close gives up the machine's state.
+func (m *Machine) Close() {
+	if m.table != nil {
+		m.table.Close()
+	}
+}
+
+// Restore implements consensus.Machine.
+func (m *Machine) Restore(space disk.Space, saved []byte) error {
+	m.Close()
+	*m = Machine{
+		cache: m.cache, onceWindow: m.onceWindow,
+		table:   table.OpenListed(space.Sub(tableSpace), space.Sub(heavySpace), m.cache),
+		ledger:  once.New(space.Sub(onceSpace), m.onceWindow, m.cache.MemoryKey()),
+		journal: backlog.New(space.Sub(journalSpace)),
+	}
+	if saved == nil {
+		return nil
+	}
+	r := wire.NewReader(saved)
+	m.doubtedAt, m.orphanWatch, m.writeOffs = r.Stamp(), decodeOrphanWatch(r), decodeWriteOffs(r)
+	m.clock, m.epoch, m.floor, m.swept, m.table.Collected = r.Stamp(), r.Stamp(), r.Stamp(), r.Vector(), r.Vector()
+	m.sweptPast, m.fenced, m.sweptIn = r.Vector(), r.Vector(), r.Vector()
+	m.sweptAmong = [...]hlc.Vector{r.Vector(), r.Vector(), r.Vector()}
+	for region := range m.registers {
+		m.registers[region], m.histories[region] = recovery.DecodeRegister(r), decodeHistory(r)
+	}
+	m.doubtedIn, m.mapVersion, m.layout = r.Uint(), r.Uint(), bytes.Clone(r.Blob())
+	m.ledger.Restore(r)
+	m.journal.Restore(r)
+	return r.Err()
+}
+
+// TableRow returns a row's name in the table, given that in the machine's space, or nil.
+func TableRow(name []byte) []byte {
+	if len(name) > 0 && name[0] == tableSpace {
+		return name[1:]
+	}
+	return nil
+}
+
+// Waits implements consensus.Machine.
+func (m *Machine) Waits() int { return m.table.Waits() + m.ledger.Waits() }
+
+// Unsaved implements consensus.Machine.
+func (m *Machine) Unsaved() int {
+	return m.table.Unsaved() + m.ledger.Unsaved()
+}
+
+// Summarize writes the header that a checkpoint would, and changes nothing.
+func (m *Machine) Summarize(w *wire.Writer) {
+	m.encodeOwn(w)
+	m.ledger.Summarize(w)
+	m.journal.Summarize(w)
+}
+
+func (m *Machine) encodeOwn(w *wire.Writer) {
+	w.Stamp(m.doubtedAt)
+	m.orphanWatch.encode(w)
+	m.writeOffs.encode(w)
+	w.Stamp(m.clock)
+	w.Stamp(m.epoch)
+	w.Stamp(m.floor)
+	w.Vector(m.swept)
+	w.Vector(m.table.Collected)
+	w.Vector(m.sweptPast)
+	w.Vector(m.fenced)
+	w.Vector(m.sweptIn)
+	for _, visible := range m.sweptAmong {
+		w.Vector(visible)
+	}
+	for region, register := range m.registers {
+		register.Encode(w)
+		m.histories[region].encode(w)
+	}
+	w.Uint(m.doubtedIn)
+	w.Uint(m.mapVersion)
+	w.Blob(m.layout)
+}
+
+// Checkpoint implements consensus.Machine.
+func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
+	m.encodeOwn(w)
+	tableSaved, ledgerSaved := m.table.Checkpoint(batch), m.ledger.Checkpoint(batch, w)
+	m.journal.Checkpoint(batch, w)
+	return func() {
+		tableSaved()
+		ledgerSaved()
+	}
+}

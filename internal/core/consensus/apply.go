@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// applyCommitted applies entries, unless too much already waits for a checkpoint. It
+// stops after about a chunk, or as many changes or reads from the disk as take that long, until time has moved on.
+// A group that is catching up then does not keep the node from its requests and its other groups' heartbeats.
+func (g *Group) applyCommitted() {
+	const leastBudget, waitsInBudget, changedInBudget = 4 << 10, 128, 16
+	m, budget, whole := g.member, &g.budget, max(g.ChunkBytes, leastBudget)
+	defer g.noteReplaying()
+	if budget.at != g.Clock.Elapsed() {
+		if budget.at, budget.bytes = g.Clock.Elapsed(), whole; g.replaying {
+			budget.bytes = max(whole/g.replayingGroups, 1)
+		}
+	}
+	for len(m.unapplied) > 0 && budget.bytes > 0 && !g.checkpointOverdue() {
+		message := m.unapplied[0]
+		for ; len(message.Entries) > 0 && budget.bytes > 0; message.Entries = message.Entries[1:] {
+			waits, unsaved := g.config.Machine.Waits(), g.config.Machine.Unsaved()
+			g.apply(message.Entries[0])
+			changed := (g.config.Machine.Unsaved() - unsaved) / changedInBudget
+			budget.bytes -= max(len(message.Entries[0].Data), changed) + (g.config.Machine.Waits()-waits)*whole/waitsInBudget
+		}
+		if len(message.Entries) == 0 {
+			m.unapplied = slices.Delete(m.unapplied, 0, 1)
+			for _, response := range message.Responses {
+				g.step(response)
+			}
+		}
+		g.log.Evict(g.applied.Index)
+		g.maybeCheckpoint()
+	}
+}
+
+// noteReplaying keeps the node's count of strong logs that are far behind. After a cut all of them are, and no
+// request waits for their turns, so they share one budget. With one each they would hold up the clients who stayed.
+func (g *Group) noteReplaying() {
+	if g.replaying {
+		g.replayingGroups--
+	}
+	if g.replaying = !g.regional() && g.Applying() && !g.Current(); g.replaying {
+		g.replayingGroups++
+	}
+}
+
+// budget is what a group may still apply at one reading of the clock.
+type budget struct {
+	at    time.Duration
+	bytes int
+}
+
+// Applying reports whether committed entries wait for a later Flush.
+func (g *Group) Applying() bool { return len(g.member.unapplied) > 0 }
+
+func (g *Group) apply(entry *raftpb.Entry) {
+	if entry.GetTerm() != g.applied.Term {
+		g.submissions.resendBefore(entry.GetTerm())
+		g.dropPieces()
+	}
+	g.applied = raftlog.Point{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	g.checkpoints.unsavedBytes += len(entry.Data)
+	if changesVoters(entry) {
+		g.changes = g.changes[1:]
+	}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		g.applySwap(entry.Data)
+		return
+	}
+	r := wire.NewReader(entry.Data)
+	if !r.More() {
+		return
+	}
+	if g.Leads() {
+		g.member.leading.unappliedBytes -= len(entry.Data)
+	}
+	switch r.Byte() {
+	case bootstrapEntry:
+		g.applyBootstrap(r)
+	case placedEntry:
+		g.placedBy = max(g.placedBy, r.Uint())
+	case pieceEntry:
+		g.applyPiece(r.Rest())
+	case lastPieceEntry:
+		g.applyLastPiece(r)
+	default:
+		g.beginApplying(r)
+		g.applyCommands(r)
+	}
+	r.Must()
+}
+
+// progress tracks how far the machine is behind the leader.
+type progress struct {
+	commit    uint64 // as far as this member knows
+	announced uint64 // commit, before the messages now being sent
+	goal      uint64 // the leader's commit index at goalSetAt
+	goalSetAt time.Duration
+	caughtUp  bool
+}
+
+func (g *Group) aimAt(commit uint64) {
+	g.checkProgress()
+	if p := &g.member.progress; p.goal <= g.applied.Index {
+		p.goal, p.goalSetAt = commit, g.Clock.Elapsed()
+	}
+}
+
+func (g *Group) checkProgress() {
+	m := g.member
+	if m.leader == g.self {
+		if m.progress.goal <= g.applied.Index {
+			m.progress.goal, m.progress.goalSetAt = m.progress.commit, g.Clock.Elapsed()
+		}
+		m.progress.caughtUp = m.progress.caughtUp || g.Leads()
+	} else if m.leader != topology.Nobody && m.progress.goal != 0 && m.progress.goal <= g.applied.Index && g.applied.Term == m.term {
+		m.progress.caughtUp = true
+	}
+}

@@ -1,0 +1,246 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+const stateFormatVersion = 15
+
+// A checkpoint starts early once this much has changed, to bound memory.
+// At twice as much, applying waits for the disk.
+const checkpointBytes = 16 << 20
+
+// While this much of all a node's groups together waits for the disk, none of them applies more.
+const mostSavingBytes = 256 << 20
+
+// The parts of a generation, which is one complete copy of the group's state.
+const (
+	markRow      = 'a' // where in the log the copy stands
+	machineSpace = 'b'
+	piecesSpace  = 'c'
+)
+
+type checkpoints struct {
+	saved         uint64 // the index applied as of the latest checkpoint
+	dueAt         time.Duration
+	keepUntil     time.Duration
+	unsavedBytes  int
+	saving        bool
+	writing, held int  // the size of the checkpoint that is being saved; that, and what is due behind it
+	hasPieces     bool // on disk, of any command
+	savedPieces   int  // how many of the present command's are
+	// waiting is those who want a view as of a checkpoint not yet started.
+	waiting []func(view disk.View, generation uint64, mark []byte)
+}
+
+func (g *Group) unsaved() int { return max(g.checkpoints.unsavedBytes, g.config.Machine.Unsaved()) }
+
+func (g *Group) checkpointOverdue() bool {
+	return g.checkpoints.saving && g.unsaved() > 2*checkpointBytes || g.savingBytes > mostSavingBytes
+}
+
+// noteSaving keeps the node's total. A group counts only while the disk has a write of its own to answer.
+func (g *Group) noteSaving() {
+	c, held := &g.checkpoints, 0
+	if c.writing > 0 {
+		held = c.writing + max(0, g.unsaved()-checkpointBytes)
+	}
+	g.savingBytes, c.held = g.savingBytes+held-c.held, held
+}
+
+// mark is the row that says what a generation holds.
+type mark struct {
+	applied  raftlog.Point
+	voters   *raftpb.ConfState
+	history  recovery.History
+	placedBy uint64
+	// committed means that the member knew applied to be committed.
+	committed bool
+	machine   []byte
+}
+
+func (m mark) encode(w *wire.Writer) {
+	w.Byte(stateFormatVersion)
+	m.applied.Encode(w)
+	votersOf(m.voters).Encode(w)
+	w.Bool(m.voters.GetAutoLeave())
+	m.history.Encode(w)
+	w.Uint(m.placedBy)
+	w.Bool(m.committed)
+	w.Raw(m.machine)
+}
+
+func decodeMark(row []byte) (mark, error) {
+	r := wire.NewReader(row)
+	if version := r.Byte(); version != stateFormatVersion {
+		return mark{}, fmt.Errorf("the state has format %d, not %d: %w", version, stateFormatVersion, disk.ErrFormat)
+	}
+	m := mark{applied: raftlog.DecodePoint(r)}
+	voters := recovery.DecodeVoters(r)
+	m.voters = &raftpb.ConfState{Voters: voters.Incoming, VotersOutgoing: voters.Outgoing, AutoLeave: new(r.Bool())}
+	m.history, m.placedBy, m.committed, m.machine = recovery.DecodeHistory(r), r.Uint(), r.Bool(), r.Rest()
+	if len(m.machine) == 0 {
+		m.machine = nil // a leftover that had saved no checkpoint gives the empty state
+	}
+	return m, r.Err()
+}
+
+func (g *Group) generation(number uint64) disk.Space {
+	w := wire.Writer{Bytes: g.prefix()}
+	w.Bytes = append(w.Bytes, byte(number>>24), byte(number>>16), byte(number>>8), byte(number))
+	return disk.Space{Reader: g.State, Prefix: w.Bytes}
+}
+
+// MachineRow returns whose a row of the state store is, and its name in the machine's space, or nil.
+func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
+	const logAt, partAt = 2, 7
+	if len(rowKey) <= partAt || rowKey[partAt] != machineSpace {
+		return 0, nil
+	}
+	return peers.Channel(rowKey[logAt]), rowKey[partAt+1:]
+}
+
+// restore loads the generation that the log continues.
+func (g *Group) restore() error {
+	space := g.generation(g.log.Generation())
+	// Before its first bootstrap a group has one voter, which is nobody.
+	current := mark{applied: raftlog.Genesis, voters: &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}}
+	if row, found := g.State.Get(space.Sub(markRow).Prefix); found {
+		var err error
+		if current, err = decodeMark(row); err != nil {
+			return fmt.Errorf("%w: %w", ErrState, err)
+		}
+	}
+	if !g.log.Holds(current.applied) && !g.damage.lostState {
+		err := errors.New("the log and the state are from different times; restore a data folder only as a whole")
+		if current.applied.Index < g.log.Base().Index {
+			return fmt.Errorf("%w: %w", ErrState, err)
+		}
+		return err
+	}
+	g.applied, g.voters, g.history, g.placedBy = current.applied, current.voters, current.history, current.placedBy
+	if current.committed {
+		g.committed = current.applied
+	}
+	g.restorePieces(space.Sub(piecesSpace))
+	g.checkpoints.saved, g.checkpoints.unsavedBytes = current.applied.Index, 0
+	if err := g.config.Machine.Restore(space.Sub(machineSpace), current.machine); err != nil {
+		return fmt.Errorf("%w: %w", ErrState, err)
+	}
+	return nil
+}
+
+// discardOtherGenerations removes what an interrupted snapshot left behind.
+func (g *Group) discardOtherGenerations() {
+	all, kept := disk.Prefixed(g.prefix()), g.generation(g.log.Generation()).Span()
+	batch := new(disk.Batch)
+	for _, span := range [...]disk.Span{{Start: all.Start, End: kept.Start}, {Start: kept.End, End: all.End}} {
+		g.State.Scan(span, disk.Ascending, func(_, _ []byte) bool {
+			batch.DeleteSpan(span)
+			return false
+		})
+	}
+	if batch.Size() > 0 {
+		g.State.Write(batch, nil)
+	}
+}
+
+func (g *Group) maybeCheckpoint() {
+	c := &g.checkpoints
+	if g.noteSaving(); c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
+		return
+	}
+	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes {
+		g.checkpoint()
+	}
+}
+
+// checkpoint saves the machine, and then lets the log forget what led to it.
+func (g *Group) checkpoint() {
+	c, generation, applied := &g.checkpoints, g.log.Generation(), g.applied
+	batch := new(disk.Batch)
+	var header, row wire.Writer
+	saved := g.config.Machine.Checkpoint(batch, &header)
+	mark{applied, g.voters, g.history, g.placedBy, g.Committed(), header.Bytes}.encode(&row)
+	batch.Put(g.generation(generation).Sub(markRow).Prefix, row.Bytes)
+	g.savePieces(batch, g.generation(generation).Sub(piecesSpace))
+
+	waiting := c.waiting
+	c.waiting, c.saving, c.unsavedBytes = nil, true, 0
+	// The jitter keeps a node's groups from all saving at once.
+	c.dueAt = g.Clock.Elapsed() + g.CheckpointInterval/2 + time.Duration(g.Random.Int64N(int64(g.CheckpointInterval)+1))
+	c.writing = batch.Size()
+	g.noteSaving()
+	g.State.Write(batch, func() {
+		c.writing = 0
+		g.noteSaving()
+		if saved(); g.closed {
+			return
+		}
+		c.saving, g.dirty = false, true
+		if generation != g.log.Generation() {
+			c.waiting = append(c.waiting, waiting...)
+		} else {
+			c.saved = applied.Index
+			g.truncateLog()
+			for _, wants := range waiting {
+				wants(g.State.Freeze(), generation, row.Bytes)
+			}
+		}
+		g.maybeCheckpoint()
+	})
+}
+
+// truncateLog drops the saved entries that no member lacks, and more past a limit. The limit is higher
+// during a snapshot or a move, and while the receiver catches up, or that would need another snapshot.
+func (g *Group) truncateLog() {
+	const catchUpPatience = time.Minute
+	unwanted, limit := g.everyoneHas, g.LogBytes
+	if g.config.moving() {
+		unwanted = 0 // the newcomer is not yet among everyone
+	}
+	c, now := &g.checkpoints, g.Clock.Elapsed()
+	catchingUp := now < c.keepUntil && g.everyoneHas > g.log.Base().Index
+	if g.snapshots.Busy() || g.config.moving() || catchingUp {
+		c.keepUntil = now + catchUpPatience
+	}
+	if now < c.keepUntil {
+		limit = max(32*g.LogBytes, 4*checkpointBytes)
+	}
+	// The reserve has no room for what a laggard lacks, nor for the compactions of so large a log.
+	if g.Peers.Room(g.self) != peers.Ample {
+		limit = g.LogBytes / shortLogShare
+	}
+	// Raft hears that entries have been applied only a whole message at a time, and reads the rest when it campaigns.
+	saved := c.saved
+	if g.member.raft != nil {
+		saved = min(saved, g.member.raft.BasicStatus().Applied)
+	}
+	g.log.Truncate(unwanted, saved, limit)
+}
+
+// freeze leaves the checkpoint to Flush. Its caller may be a command's callback,
+// and a checkpoint from the middle of an entry would claim commands that it lacks.
+func (g *Group) freeze(ready func(view disk.View, generation uint64, mark []byte)) {
+	g.checkpoints.waiting, g.dirty = append(g.checkpoints.waiting, ready), true
+}
+
+// Freeze calls back with the machine's space and header as of now or later.
+func (g *Group) Freeze(ready func(transfer.Frozen)) {
+	g.freeze(func(view disk.View, generation uint64, row []byte) {
+		written, _ := decodeMark(row) // checkpoint has just encoded it
+		ready(transfer.Frozen{View: view, Prefix: g.generation(generation).Sub(machineSpace).Prefix, Header: written.machine})
+	})
+}

@@ -1,0 +1,472 @@
+// Package consensus owns one node's membership of one replicated log: Raft,
+// its elections, checkpoints and snapshots, and the way back in after a restart.
+//
+// Raft assumes that a disk never goes back, and no disk can show that it has not.
+// So after a restart the node takes a new Raft ID, has the leader swap it for the
+// old one, and catches up before it votes (rejoin.go). If too few old IDs are left
+// to elect a leader, the group is bootstrapped again on the best log that its members
+// have (bootstrap.go); package recovery says when that is safe. A member that stays away
+// loses its vote (vacate.go). A group moves to other machines much as a member rejoins (move.go),
+// and a copy that it leaves behind is kept until its leader lets it go (leftover.go).
+// A member that is short of disk sits out (room.go). An acknowledged entry survives as long as one copy of it does.
+//
+// Any member may submit commands and learns their fate when it applies them.
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// Machine is the state that a log builds. It must be a function of the entries alone.
+type Machine interface {
+	// Restore discards the state and takes up the one in space, as of the
+	// checkpoint that wrote header. A nil header means the empty state.
+	Restore(space disk.Space, header []byte) error
+	// Bootstrap starts a term in which the group was bootstrapped. Unless doubt is None,
+	// entries that were committed before it may be missing.
+	Bootstrap(term uint64, doubt recovery.Doubt)
+	// Found follows a Bootstrap whose doubt no operator's word had ended beforehand. That includes a log's very first.
+	// Lives is as in recovery.History.
+	Found(term uint64, doubt recovery.Doubt, lives []uint64)
+	// Expect is shown each command as it enters the log, and may start to fetch what it will need.
+	Expect(store disk.Store, command []byte)
+	// Begin starts an entry, with the preamble that its leader gave it.
+	Begin(term uint64, preamble []byte)
+	// Apply applies the entry's next command.
+	Apply(command []byte)
+	// Waits counts the reads that have held up the core. It only paces Apply, and is no part of the state.
+	Waits() int
+	// Unsaved returns about how many bytes a checkpoint would write.
+	Unsaved() int
+	// Checkpoint adds all changes to batch. Saved is called once that is durable.
+	Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func())
+}
+
+// Host is what all of a node's groups share.
+type Host struct {
+	Clock      *hlc.Clock
+	Peers      *peers.Peers
+	Log, State disk.Store
+	Random     *rand.Rand
+	Logger     *slog.Logger
+	Counters   status.Counters
+	// Mementos is MementoBytes of memory, all zero or just as this machine's last process left it.
+	Mementos []byte
+	// SaveMemento, if not nil, is given each part of Mementos as it changes, to keep for the next process.
+	SaveMemento func(offset int, part []byte)
+	// LogLost means that the groups which are opened now had their logs in a store that has been set aside.
+	LogLost bool
+	// Retiring means that the process is about to stop, and waits to lead nothing.
+	Retiring bool
+	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.
+	Struck, PoweredOff map[topology.NodeID]bool
+	// PredecessorOffUntil is when that word runs out for the hosts that have had a name before the one that runs with it.
+	PredecessorOffUntil map[topology.NodeID]time.Duration
+	// HostID is as in recovery.NewLife.
+	HostID uint64
+	// RefusedMap, unless zero, is the version of a later map that this node refuses, and that gives its region's logs the members they have.
+	RefusedMap uint64
+	// TrustedUntil is when an operator's word that this machine's disk was not restored runs out, for regional logs and
+	// for strong ones. A false word in a strong log harms every region, so each kind needs a word of its own.
+	TrustedUntil [2]time.Duration
+	// CopyStores keeps a copy of both stores for an operator, and then calls done as an event of the core.
+	CopyStores func(done func())
+	asides     asides
+	// AskRemoved asks a machine that the map has removed what it has of a log. It calls done once, as a later event of the core,
+	// and within a few seconds: with the zero Copy if there was no answer.
+	AskRemoved func(machine topology.NodeID, log peers.Address, done func(recovery.Copy))
+
+	LogBytes           int // kept for a lagging member, which past this gets a snapshot
+	ChunkBytes         int // of entries or rows in one message
+	CheckpointInterval time.Duration
+
+	// lastTicket numbers the commands of all groups. A log names a command by its process and its ticket, and a shard can leave a
+	// process and come back while a leader still has the earlier member's commands. So no process may ever use a ticket twice.
+	lastTicket uint64
+
+	savingBytes int // the sum of its groups' checkpoints.held
+	// lastRoomFor is the latest group that was allowed a download while the disk was exhausted.
+	lastRoomFor     *Group
+	replayingGroups int // strong logs that are far behind
+}
+
+// Config describes one group.
+type Config struct {
+	Address peers.Address
+	Placement
+	// Heartbeat sets the pace of all the group's timers.
+	Heartbeat time.Duration
+	Machine   Machine
+	// Preamble writes what the leader has to say at the head of each entry.
+	Preamble func(*wire.Writer)
+	// Admits, if not nil, says whether the leader may yet propose a command.
+	// One that it may not is held for a while, and then lost.
+	Admits func(command []byte) bool
+	// AgreesOnMap is true of the one log that agrees on the shard map.
+	AgreesOnMap bool
+	// Registry is nil for a strong log.
+	Registry Registry
+	// Witnessed is nil for a regional log. It returns what recovery.Answer has under that name.
+	Witnessed func() uint64
+	// Backlog, if not nil, returns how many of the machine's bytes are kept only until others have them.
+	Backlog func() uint64
+	// VotesInStrongLog says whether a machine has a vote in the shard's strong log. It is nil for that log itself.
+	VotesInStrongLog func(topology.NodeID) bool
+	// Spares, if not nil, says whether a leaver should keep its vote for now, although this member could take it.
+	Spares func(leaver topology.NodeID) bool
+	// Awaited, if not nil, reports whether the shard's other log may need this one before it can send its backlog.
+	Awaited func() bool
+}
+
+// Group is one member of a group.
+type Group struct {
+	*Host
+	config     Config
+	self       topology.NodeID
+	neighbours []topology.NodeID // the roster's members in this region, this one included
+	logger     *slog.Logger
+
+	log         *raftlog.Log
+	writes      writeQueue
+	applied     raftlog.Point
+	committed   raftlog.Point     // where applied stood when an earlier ID, or process, last knew it to be committed
+	pieces      [][]byte          // applied, of a command that is not yet whole
+	voters      *raftpb.ConfState // as of applied
+	history     recovery.History  // likewise
+	placedBy    uint64            // the latest version of the map that the group has been confirmed to match
+	movingSince time.Duration
+	// changes is the entries after applied that change the voters, in order.
+	changes     []*raftpb.Entry
+	disk        recovery.Disk
+	damage      damage
+	reservation reservation
+	// durable is where the log on the disk ends.
+	durable raftlog.Point
+	// upToDate is the opposite of Lapsed in the member's answer.
+	upToDate bool
+	// keptAside means that the log has been set aside since the member was struck.
+	// AsidesAtChange is how many copies of the stores were begun before the log's latest change.
+	keptAside      bool
+	asidesAtChange int
+	// givingUp means that GiveUpDamaged waits for such a copy.
+	givingUp bool
+	// everyoneHas is how far all members' logs reach, as the leader last said.
+	everyoneHas uint64
+
+	member       *member
+	memento      memento
+	submissions  submissions
+	reads        reads
+	checkpoints  checkpoints
+	snapshots    transfer.Source
+	download     *download
+	downloadAt   time.Duration // the earliest at which one may start
+	room         peers.Room
+	sitsOutUntil time.Duration
+	stranded     bool // its disk is spent and it lags, so that it could not catch up however much it is needed
+	budget       budget
+	replaying    bool // it counts among replayingGroups
+
+	entry         []byte // reused from one proposal to the next
+	openedAt      time.Duration
+	tickedAt      time.Duration
+	appliedAtTick raftlog.Point
+	dirty, closed bool
+}
+
+// member is everything that dies with a Raft ID.
+type member struct {
+	id      uint64
+	appends uint64 // changes to the log under this ID; a promise is given only if there were no more
+	// understated means that an answer has left out entries that were waiting for a hung disk.
+	understated bool
+	// startedAt is when the member took its ID.
+	startedAt time.Duration
+	standing  standing
+	rejoin    rejoin
+	bootstrap bootstrap
+	census    census
+
+	raft     *raft.RawNode // nil until the ID has caught up
+	term     uint64
+	leader   topology.NodeID
+	leaderID uint64
+	// unapplied is committed entries that wait for the state's disk, or for the group's next budget.
+	unapplied    []*raftpb.Message
+	progress     progress
+	acknowledged acknowledgement
+	witnesses    witnesses
+	election     election
+	leading      leading
+}
+
+// Open starts a member on whatever the stores hold.
+func Open(host *Host, config Config) (*Group, error) {
+	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
+	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
+	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
+	g.Place(config.Placement)
+	if !g.regional() {
+		g.snapshots.PageBytes *= 2 // each page costs a round trip between regions
+	}
+	// An answer meant for this node's previous run must not pass for one to this.
+	g.reads.lastRound = host.Random.Uint64() >> 1
+	var err error
+	if g.log, err = raftlog.Open(host.Log, g.prefix()); err != nil {
+		return nil, err
+	}
+	g.findDamage()
+	if err := g.restore(); err != nil {
+		return nil, err
+	}
+	g.findChanges()
+	g.disk, g.durable = g.examineDisk(), g.log.Last()
+	g.discardOtherGenerations()
+	g.takeNewID()
+	return g, nil
+}
+
+// prefix starts the group's keys in both stores.
+func (g *Group) prefix() []byte { return Prefix(g.config.Address) }
+
+// Prefix starts the keys of the group with this address in both stores.
+func Prefix(address peers.Address) []byte {
+	return append(shardPrefix(address.Shard), byte(address.Channel))
+}
+
+// takeNewID silences this machine's earlier Raft IDs for good.
+func (g *Group) takeNewID() {
+	id := recovery.NewID(g.self, g.Random.Uint64())
+	if g.memento.life == 0 {
+		g.memento.life = recovery.NewLife(id, g.HostID) // it is saved before the machine first promises or votes
+	}
+	if g.member != nil && g.CaughtUp() {
+		g.committed = g.applied
+	}
+	g.member = &member{
+		id: id, startedAt: g.Clock.Elapsed(), leader: topology.Nobody, rejoin: newRejoin(),
+	}
+	g.abandonDownload()
+	g.noteReplaying()
+	// What was decided on the old history must not be applied to a new one.
+	s := &g.submissions
+	s.refused, s.unsent = append(s.refused, s.unsent...), nil
+	s.doubtAll()
+	g.dirty = true
+}
+
+// Leader returns the leader as far as this member knows, or Nobody.
+func (g *Group) Leader() topology.NodeID { return g.member.leader }
+
+// Leaderless reports whether this member has known no leader for longer than limit.
+func (g *Group) Leaderless(limit time.Duration) bool {
+	return g.member.leader == topology.Nobody && g.Clock.Since(g.member.election.heardAt) > limit
+}
+
+// Leads reports whether this member believes that it leads, and has applied all
+// that came before its term. It may have been deposed without knowing.
+func (g *Group) Leads() bool { return g.member.leader == g.self && g.applied.Term == g.member.term }
+
+// Term returns the latest term that this member knows of.
+func (g *Group) Term() uint64 { return g.member.term }
+
+// CaughtUp reports whether the machine has, since this member last took an ID,
+// held everything that a leader had committed.
+func (g *Group) CaughtUp() bool { return g.member.progress.caughtUp }
+
+// Committed reports whether the machine is in a state that the group has been in, however long ago.
+//
+// That holds for a member which has caught up, and goes on holding through a new ID or a restart until it applies anything more: the next
+// entries may be a proposer's, which can yet be dropped. It takes a proven disk, since any other may be of a history that was given up.
+func (g *Group) Committed() bool {
+	return g.CaughtUp() || g.applied == g.committed && g.ownDisk() == recovery.Proven
+}
+
+// Proven reports whether the member's disk is known to be of the history that it was last in, and not of one that was given up.
+func (g *Group) Proven() bool { return g.CaughtUp() || g.ownDisk() == recovery.Proven }
+
+// Current reports whether the machine has caught up and is keeping up.
+func (g *Group) Current() bool {
+	p := &g.member.progress
+	return p.caughtUp && (p.goal <= g.applied.Index || g.Clock.Since(p.goalSetAt) < 5*g.config.Heartbeat+2*g.slowOwnDisk())
+}
+
+// Trusted reports whether an operator has lately said that this member's disk was not restored.
+// That word counts for nothing if the disk is empty, or is known to have gone back.
+func (g *Group) Trusted() bool {
+	return g.ownDisk() != recovery.Behind && g.Clock.Elapsed() < g.TrustedUntil[g.config.Address.Channel]
+}
+
+// Life is as in recovery.Answer.
+func (g *Group) Life() uint64 { return g.memento.life }
+
+// Applied returns the latest entry applied.
+func (g *Group) Applied() raftlog.Point { return g.applied }
+
+// Dirty reports whether Flush has work to do.
+func (g *Group) Dirty() bool { return g.dirty || g.forwarding() }
+
+// Receive handles a message from another member.
+func (g *Group) Receive(from topology.NodeID, body []byte) error {
+	g.dirty = true
+	r := wire.NewReader(body)
+	switch messageKind(r.Byte()) {
+	case raftMessage:
+		return handle(r, from, decodeEnvelope, g.onRaft)
+	case proposalMessage:
+		return handle(r, from, decodeProposal, g.onProposal)
+	case probeMessage:
+		g.send(from, answerMessage, g.answer().Encode)
+		return nil
+	case answerMessage:
+		return handle(r, from, recovery.DecodeAnswer, g.onAnswer)
+	case joinMessage:
+		return handle(r, from, decodeJoin, g.onJoin)
+	case fetchMessage:
+		return handle(r, from, decodeFetch, g.onFetch)
+	case welcomeMessage:
+		return handle(r, from, decodeWelcome, g.onWelcome)
+	case prepareMessage:
+		return handle(r, from, decodePrepare, g.onPrepare)
+	case promiseMessage:
+		return handle(r, from, decodePromise, g.onPromise)
+	case registrationMessage:
+		return handle(r, from, decodeRegistration, g.onRegistration)
+	case pageRequestMessage:
+		return handle(r, from, transfer.DecodeRequest, g.snapshots.Serve)
+	case endRequestMessage:
+		return handle(r, from, decodeEndRequest, g.onEndRequest)
+	case endMessage:
+		return handle(r, from, decodeLogEnd, g.onEnd)
+	case sightingMessage:
+		return handle(r, from, decodeSighting, g.onSighting)
+	case earlierRequestMessage:
+		return handle(r, from, raftlog.DecodePoint, g.onEarlierRequest)
+	case earlierMessage:
+		return handle(r, from, decodeWelcome, g.onEarlier)
+	case censusMessage:
+		g.send(from, copyMessage, recovery.Copy{InUse: true}.Encode)
+		return nil
+	case copyMessage:
+		return handle(r, from, recovery.DecodeCopy, g.onCopy)
+	case leftoverFetchMessage:
+		return nil // the leftover has become a member again
+	case leftoverEntriesMessage:
+		return handle(r, from, decodeWelcome, g.onLeftoverEntries)
+	case pageMessage:
+		return handle(r, from, transfer.DecodePage, g.onPage)
+	}
+	return wire.ErrMalformed
+}
+
+// Tick runs the group's timers.
+func (g *Group) Tick() {
+	// Time for which this node stood still is no evidence against the leader.
+	if stall := g.Clock.Since(g.tickedAt); stall > 2*g.config.Heartbeat && !g.Peers.Resting() {
+		g.member.election.excuse(stall, g.Clock.Elapsed())
+	}
+	g.tickedAt, g.dirty = g.Clock.Elapsed(), g.dirty || g.Applying()
+	if e := &g.member.election; g.Peers.Dozing(g.member.leader) && g.Clock.Since(e.spokeAt) < 3*peers.RestingBeat {
+		e.heardAt = g.Clock.Elapsed()
+	}
+
+	switch m := g.member; {
+	case m.raft == nil:
+	case m.leader == g.self:
+		g.tickLeader()
+	default:
+		g.tickFollower()
+	}
+	if g.member.leader == topology.Nobody || !g.Current() || g.applied != g.appliedAtTick {
+		g.appliedAtTick = g.applied
+		g.Peers.Work()
+	}
+	if g.givingUp {
+		g.GiveUpDamaged()
+	}
+	g.yieldToFounding()
+	g.registerHosts()
+	g.tickRejoin()
+	g.tickBootstrap()
+	g.tickRoom()
+	g.tickDownload()
+	g.snapshots.Tick()
+	g.tickSubmissions()
+	g.tickReads()
+	g.maybeCheckpoint()
+}
+
+// Flush carries out what Raft asks for.
+func (g *Group) Flush() {
+	if g.dirty && g.member.raft != nil {
+		g.drain(true)
+	}
+	g.dirty = false
+	g.forward()
+	g.maybeCheckpoint()
+}
+
+// Dispatch is Flush without applying anything, which the next Flush still does.
+func (g *Group) Dispatch() {
+	if g.dirty && g.member.raft != nil {
+		g.drain(false)
+	}
+	g.forward()
+}
+
+// Status describes the member.
+func (g *Group) Status(cluster *topology.Map) status.Group {
+	report := status.Group{Role: "follower", Leader: cluster.Name(g.Leader()), Applied: g.applied.Index, Damaged: g.damaged()}
+	switch {
+	case g.member.raft == nil || !g.Rejoined():
+		report.Role = "joining"
+	case !g.Current():
+		report.Role = "catching up"
+	case g.Leads():
+		report.Role = "leader"
+		for _, absent := range g.moveWaitsFor() {
+			report.MoveWaitsFor = append(report.MoveWaitsFor, cluster.Name(absent))
+		}
+	}
+	if !g.adrift() {
+		return report
+	}
+	decision := recovery.Decide(g.poll())
+	if decision.MayLose() && g.censusComplete() {
+		decision = g.amongOutsiders(decision)
+	} else if decision.MayLose() && len(g.config.Outsiders) > 0 {
+		// Only the proposer knows whether it waits for outsiders, but the word that would end that must cover this member too.
+		decision.Trustable = decision.Doubt.Trustable()
+	}
+	if decision.Action == recovery.AwaitMachines {
+		for _, absent := range decision.Absent {
+			report.WaitingFor = append(report.WaitingFor, cluster.Name(absent))
+		}
+		for _, name := range decision.Replaced {
+			report.Replaced = append(report.Replaced, cluster.Name(name))
+		}
+	}
+	report.AwaitsRegions = decision.Action == recovery.AwaitRegions
+	report.Trustable, report.MayBeRunning = decision.Trustable, decision.MayBeRunning
+	if decision.Action == recovery.AwaitEmptying {
+		for _, machine := range append([]topology.NodeID{decision.Proposer}, decision.Unrelated...) {
+			report.Unrelated = append(report.Unrelated, cluster.Name(machine))
+		}
+	}
+	return report
+}

@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// Leftover is a copy of a log on a machine that the map does not give it to. That map may be of a history which was given up,
+// so the copy is kept until a leader of the log releases it, and is meanwhile offered to any founding (census.go). It never changes.
+type Leftover struct {
+	host    *Host
+	address peers.Address
+	// stored is opened only to be read. It is nil if the copy is too damaged to be of use to a founding.
+	stored *Group
+	copy   recovery.Copy
+
+	release recovery.Release
+	// asides is how many copies of the stores had been begun when this one last changed.
+	asides  int
+	probeAt time.Duration
+}
+
+// OpenLeftover takes up whatever the stores hold of a log. No write to it may be under way.
+// Former is the member that had it open in this process, or nil.
+func OpenLeftover(host *Host, address peers.Address, former *Group) *Leftover {
+	s := &Leftover{host: host, address: address, copy: recovery.Copy{Last: raftlog.Genesis}}
+	if former != nil {
+		s.asides = former.asidesAtChange
+	}
+	stored, err := Open(host, Config{Address: address, Machine: unread{}})
+	switch {
+	case err != nil || stored.damage.lostState:
+		host.Logger.Warn("a copy that has moved away is damaged, and will be set aside", "shard", address.Shard, "error", err)
+	case stored.log.Last() == raftlog.Genesis:
+		s.release = recovery.Erase
+	default:
+		s.stored, s.copy = stored, recovery.Copy{Last: stored.log.Last(), History: stored.loggedHistory()}
+		stored.snapshots.Freeze = s.freeze
+	}
+	return s
+}
+
+// unread stands in for the state machine of a leftover, which loads and applies nothing.
+type unread struct{ Machine }
+
+func (unread) Restore(disk.Space, []byte) error { return nil }
+
+// freeze gives the last checkpoint as it is.
+func (s *Leftover) freeze(ready func(transfer.Frozen)) {
+	g := s.stored
+	space := g.generation(g.log.Generation())
+	row, found := g.State.Get(space.Sub(markRow).Prefix)
+	if !found {
+		var w wire.Writer
+		mark{applied: g.applied, voters: g.voters}.encode(&w)
+		row = w.Bytes
+	}
+	ready(transfer.Frozen{View: g.State.Freeze(), Prefix: space.Prefix, Header: row})
+}
+
+// Tick asks the log's members, until one of them releases the copy.
+func (s *Leftover) Tick(members []topology.NodeID) {
+	const probeEvery = 200 * time.Millisecond
+	if s.stored != nil {
+		s.stored.snapshots.Tick()
+	}
+	if now := s.host.Clock.Elapsed(); s.release == recovery.Keep && now >= s.probeAt {
+		s.probeAt = now + probeEvery
+		for _, member := range members {
+			s.host.sendAt(s.address, member, probeMessage, nil)
+		}
+	}
+}
+
+// Copy describes the leftover.
+func (s *Leftover) Copy() recovery.Copy { return s.copy }
+
+// Released reports whether a leader has let the copy go.
+func (s *Leftover) Released() bool { return s.release != recovery.Keep }
+
+// Erasable reports whether a copy that was released may now be erased. If it must first be set aside, it has that done.
+func (s *Leftover) Erasable() bool {
+	return s.release == recovery.Erase || s.release == recovery.SetAside && s.host.SetAsideAfter(s.asides)
+}
+
+// Receive handles a message for the log.
+func (s *Leftover) Receive(from topology.NodeID, body []byte) error {
+	r := wire.NewReader(body)
+	switch kind := messageKind(r.Byte()); {
+	case kind == censusMessage:
+		s.host.sendAt(s.address, from, copyMessage, s.copy.Encode)
+	case kind == answerMessage:
+		return handle(r, from, recovery.DecodeAnswer, s.onAnswer)
+	case kind == leftoverFetchMessage && s.stored != nil:
+		return handle(r, from, decodeFetch, s.onFetch)
+	case kind == pageRequestMessage && s.stored != nil:
+		return handle(r, from, transfer.DecodeRequest, s.stored.snapshots.Serve)
+	}
+	return nil
+}
+
+func (s *Leftover) onAnswer(_ topology.NodeID, a recovery.Answer) {
+	if s.release == recovery.Keep {
+		s.release = a.Releases(s.host.Peers.Self(), s.copy)
+	}
+}
+
+// onFetch sends entries up to the log's very end, since a bootstrap treats all of the best log as committed.
+func (s *Leftover) onFetch(from topology.NodeID, f fetch) {
+	s.stored.send(from, leftoverEntriesMessage, s.stored.entriesFor(f, s.copy.Last).encode)
+}
+
+// Close ends its transfers. The stores keep the copy.
+func (s *Leftover) Close() {
+	if s.stored != nil {
+		s.stored.snapshots.Close()
+	}
+}
+
+// ReceiveAsOutsider handles a message for a log of which this machine has no member and no leftover.
+// Closing means that it has just had a member, whose last writes are still under way.
+func (h *Host) ReceiveAsOutsider(from topology.NodeID, address peers.Address, body []byte, closing bool) {
+	if len(body) > 0 && messageKind(body[0]) == censusMessage {
+		h.sendAt(address, from, copyMessage, recovery.Copy{InUse: closing, Last: raftlog.Genesis}.Encode)
+	}
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// reads serves linearizable reads from the nearest majority, with no leader and no clock.
+//
+// Whatever was committed before a read began is in the log of some member of any
+// majority. So the reader asks members where their logs end, and is done once
+// it has applied as far as a majority of them said. Reads share a round only if
+// it starts after they arrived; rounds overlap, so each costs one round trip.
+type reads struct {
+	next      []read
+	rounds    []*round
+	lastRound uint64
+}
+
+type read struct {
+	deadline time.Duration
+	done     func(ok bool)
+}
+
+type round struct {
+	number    uint64
+	widenAt   time.Duration // when to ask everyone
+	startedAt time.Duration
+	ends      []logEnd
+	reads     []read
+}
+
+// Read calls done, with true, once the machine holds every command that any
+// member had applied when Read was called; or with false soon after deadline.
+func (g *Group) Read(deadline time.Duration, done func(ok bool)) {
+	g.reads.next = append(g.reads.next, read{deadline, done})
+}
+
+func (g *Group) startReadRound() {
+	r, now := &g.reads, g.Clock.Elapsed()
+	if len(r.next) == 0 {
+		return
+	}
+	r.lastRound++
+	started := &round{number: r.lastRound, startedAt: now, ends: make([]logEnd, 0, len(g.config.Roster)), reads: r.next}
+	started.ends = append(started.ends, logEnd{id: g.member.id, last: g.log.Last()})
+	r.rounds, r.next = append(r.rounds, started), nil
+	for _, other := range g.nearest(g.config.Seats / 2) {
+		g.send(other, endRequestMessage, endRequest{started.number}.encode)
+		started.widenAt = max(started.widenAt, now+g.Peers.RoundTrip(other)+g.config.Heartbeat/4)
+	}
+}
+
+// nearest returns the other members that should answer soonest. It goes by a
+// coarse measure, so that the same ones are asked each time and share frames.
+func (g *Group) nearest(count int) []topology.NodeID {
+	distance := func(id topology.NodeID) time.Duration {
+		if id == g.self || g.voterOn(id) == 0 || g.Peers.Health(id) == peers.Unwell {
+			return time.Hour
+		}
+		return g.Peers.RoundTrip(id) / (g.config.Heartbeat / 8)
+	}
+	members := slices.Clone(g.config.Roster)
+	slices.SortStableFunc(members, func(a, b topology.NodeID) int { return cmp.Compare(distance(a), distance(b)) })
+	return slices.DeleteFunc(members, func(id topology.NodeID) bool { return id == g.self })[:count]
+}
+
+func (g *Group) onEndRequest(from topology.NodeID, request endRequest) {
+	if m := g.member; m.raft != nil {
+		g.send(from, endMessage, logEnd{request.round, m.id, g.log.Last()}.encode)
+	}
+}
+
+func (g *Group) onEnd(_ topology.NodeID, end logEnd) {
+	// An answer to one round was given after all earlier rounds began, too.
+	for _, open := range g.reads.rounds {
+		if open.number <= end.round && end.round <= g.reads.lastRound && !slices.ContainsFunc(open.ends, func(known logEnd) bool { return known.id == end.id }) {
+			open.ends = append(open.ends, end)
+		}
+	}
+}
+
+// releaseReads ends the rounds in which the machine has caught up with a majority.
+func (g *Group) releaseReads() {
+	r := &g.reads
+	if !g.CaughtUp() { // a bootstrap's proposer applies entries that may yet be dropped
+		return
+	}
+	for len(r.rounds) > 0 && g.majorityOfVoters(func(id uint64) bool { return r.rounds[0].passed(id, g.applied) }) {
+		finished := r.rounds[0]
+		r.rounds = slices.Delete(r.rounds, 0, 1)
+		for _, waiting := range finished.reads {
+			waiting.done(true)
+		}
+	}
+}
+
+// passed reports whether applied is beyond every committed entry that a voter held when asked.
+func (r *round) passed(voter uint64, applied raftlog.Point) bool {
+	return slices.ContainsFunc(r.ends, func(end logEnd) bool { return end.id == voter && !applied.Before(end.last) })
+}
+
+// tickReads asks everyone when the nearest are slow, starts again the rounds
+// that are stuck, and fails the reads that are out of time.
+func (g *Group) tickReads() {
+	r, now := &g.reads, g.Clock.Elapsed()
+	if len(r.rounds) > 0 && now >= r.rounds[0].widenAt {
+		g.Counters["read rounds widened"]++
+		for _, other := range g.config.Roster {
+			if other != g.self {
+				g.send(other, endRequestMessage, endRequest{r.lastRound}.encode)
+			}
+		}
+		for _, open := range r.rounds {
+			open.widenAt = max(open.widenAt, now+g.config.Heartbeat)
+		}
+	}
+	g.expireReads(now)
+}
+
+// never is later than any deadline.
+const never = time.Duration(math.MaxInt64)
+
+func (g *Group) expireReads(now time.Duration) {
+	r := &g.reads
+	var expired []read
+	sift := func(reads []read) []read {
+		return slices.DeleteFunc(reads, func(waiting read) bool {
+			if waiting.deadline <= now {
+				expired = append(expired, waiting)
+			}
+			return waiting.deadline <= now
+		})
+	}
+	r.rounds = slices.DeleteFunc(r.rounds, func(open *round) bool {
+		open.reads = sift(open.reads)
+		if late := now - open.startedAt - 8*g.config.Heartbeat; late > 0 && late > g.Slowness() {
+			r.next, open.reads = append(r.next, open.reads...), nil
+		}
+		return len(open.reads) == 0
+	})
+	r.next = sift(r.next)
+	for _, waiting := range expired {
+		waiting.done(false)
+	}
+}

@@ -1,0 +1,252 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// A term is made of a generation, in its high bits, and a count. An election adds one to the count, and a bootstrap a
+// million or two. A founding starts the next generation, so it outranks whatever the disks that it did not hear from went on to do.
+const (
+	generationShift = 40
+	// termsPerBootstrap is the least by which a bootstrap's term exceeds all that it has heard of. Votes are not
+	// on disk, so an absent member may have won elections that nobody remembers, though never this many.
+	termsPerBootstrap = 1 << 20
+)
+
+// mostFoundings bounds those that a history lists. The oldest are forgotten, and
+// a disk from before them is then of an unrelated history, for which a group waits.
+const mostFoundings = 64
+
+// History is what a log says of how its group came to be as it is. Each bootstrap's entry gives the whole of it,
+// and a swap of voters amends it. A History is a value, and no method changes one in place.
+type History struct {
+	// Foundings lists the terms of foundings: first the one that began this history, and then those known to have come before it.
+	Foundings []uint64
+	// Lives has the life of the machine that last took a vote under each name.
+	Lives []uint64
+	// Struck lists the machines whose copies a founding gave up, and that have not been swapped back in since.
+	Struck []topology.NodeID
+	// At is the term of the latest bootstrap's entry, and Led the latest founding under which the log had had a leader by then.
+	At, Led uint64
+}
+
+// led returns the latest founding under which the member's log has had a leader. Those since have added nothing but their own entries.
+func (a Answer) led() uint64 {
+	if a.Last.Term > a.History.At {
+		return a.History.Founding()
+	}
+	return a.History.Led
+}
+
+// Founding returns the term of the founding that began the history, or zero.
+func (h History) Founding() uint64 { return first(h.Foundings) }
+
+func first(terms []uint64) uint64 {
+	if len(terms) == 0 {
+		return 0
+	}
+	return terms[0]
+}
+
+// Swapping returns the history after a change that gives votes to machines with these lives, and leaves these voters.
+func (h History) Swapping(lives []uint64, voters Voters) History {
+	h.Lives = slices.DeleteFunc(WithLives(h.Lives, lives), func(life uint64) bool { return !voters.Names(MachineOf(life)) })
+	h.Struck = slices.DeleteFunc(slices.Clone(h.Struck), func(id topology.NodeID) bool { return VoterOn(lives, id) != 0 })
+	return h
+}
+
+// WithLives returns the later lives, and the earlier ones of all other machines.
+func WithLives(earlier, later []uint64) []uint64 {
+	kept := slices.DeleteFunc(slices.Clone(earlier), func(life uint64) bool { return VoterOn(later, MachineOf(life)) != 0 })
+	return append(kept, later...)
+}
+
+// WithRivals is WithLives for promises, of which any may be the one that took effect. A name that has been promised
+// under two lives also gets a vacant ID, as a mark that speaks against the proof of both. Changed means that the later promise is such a one.
+func WithRivals(earlier, later []uint64) (all []uint64, changed bool) {
+	lives, marks := slices.DeleteFunc(slices.Clone(earlier), IsVacant), slices.DeleteFunc(slices.Clone(earlier), func(id uint64) bool { return !IsVacant(id) })
+	for _, life := range later {
+		if known := VoterOn(lives, MachineOf(life)); known != 0 && known != life {
+			marks, changed = WithLives(marks, []uint64{VacantID(MachineOf(life), 0)}), true
+		}
+	}
+	return append(WithLives(lives, later), marks...), changed
+}
+
+// Register is what a shard's strong log keeps about one region's log. Every founding of that log is entered there before
+// its entry is written, and only if the register is still as the decision saw it. So the register outlasts the region's disks,
+// and puts all of their histories in one order.
+type Register struct {
+	// Foundings is as in the History of the latest.
+	Foundings []uint64
+	// Founders has the lives of the machines that promised it.
+	Founders []uint64
+	// Lives is as in the History of the log, as far as their hosts go. It outlasts the disks of machines that have joined since.
+	Lives []uint64
+	// Reserved is a term of the latest generation that has been given out.
+	Reserved uint64
+}
+
+func generationOf(term uint64) uint64 { return term >> generationShift }
+
+// With returns the register after a request. One that lists no founding gives the present lives, or reserves a generation if that is a new one.
+// Any other enters a founding, if the latest is still after and no later generation has been given out.
+func (r Register) With(after uint64, request Register) Register {
+	asked, given := generationOf(request.Reserved), generationOf(r.Reserved)
+	switch {
+	case len(request.Foundings) == 0 && len(request.Lives) > 0 && after == r.Latest():
+		r.Lives = request.Lives
+	case len(request.Foundings) == 0 && asked > given:
+		r.Reserved = request.Reserved
+	case len(request.Foundings) > 0 && asked >= given && r.Latest() <= after:
+		return request
+	}
+	return r
+}
+
+// Precedes reports whether another is a later state of the register.
+func (r Register) Precedes(other Register) bool {
+	return cmp.Or(cmp.Compare(r.Latest(), other.Latest()), cmp.Compare(r.Reserved, other.Reserved)) < 0
+}
+
+// HasHosts reports whether the register has each of these lives, or another on the same host.
+func (r Register) HasHosts(lives []uint64) bool {
+	return !slices.ContainsFunc(lives, func(life uint64) bool {
+		known := VoterOn(r.Lives, MachineOf(life))
+		return known == 0 || !sameHost(known, life)
+	})
+}
+
+// Latest returns the term of the latest founding, or zero.
+func (r Register) Latest() uint64 { return first(r.Foundings) }
+
+// Knows reports whether a member took part in the latest founding, or has caught up with it since.
+// One that has rebooted has a new life, so the promise on its disk must speak for it.
+func (r Register) Knows(a Answer) bool {
+	// A term alone does not show it, since a register that was once lost gives out the same generations again.
+	follows := a.Last.Term >= r.Latest() && (r.Latest() == 0 || slices.Contains(a.History.Foundings, r.Latest()))
+	return follows || slices.Contains(r.Founders, a.Life) || a.Disk == Unproven && a.Promised >= r.Latest()
+}
+
+// Term picks a bootstrap's term. Draw returns a random number below its argument,
+// so that two bootstraps that know nothing of each other differ.
+func (d Decision) Term(draw func(uint64) uint64) uint64 {
+	return d.heard() + termsPerBootstrap + draw(termsPerBootstrap)
+}
+
+func (d Decision) heard() uint64 {
+	heard := d.Register.Latest()
+	for _, m := range d.Participants {
+		heard = max(heard, m.Term)
+	}
+	return heard
+}
+
+// Generation picks the least term of a founding, in a generation after any that a log has used or the register has given out.
+// It does not count from promises, so that a strong log's attempts, which no register paces, use up no generations when they fail.
+func (d Decision) Generation(draw func(uint64) uint64) uint64 {
+	return (generationOf(max(d.used(), d.Register.Reserved))+1)<<generationShift + draw(1<<(generationShift-1))
+}
+
+func (d Decision) used() uint64 {
+	used := d.Register.Latest()
+	for _, m := range d.Participants {
+		used = max(used, m.Last.Term)
+	}
+	return used
+}
+
+// MayReserve reports whether a term that Generation once returned is still worth asking the register for.
+func (d Decision) MayReserve(term uint64) bool {
+	return generationOf(term) > generationOf(max(d.used(), d.Register.Reserved))
+}
+
+// MayUse reports whether the register has given out a term's generation for it, and nothing has overtaken that.
+func (d Decision) MayUse(term uint64) bool {
+	return term == d.Register.Reserved && generationOf(term) > generationOf(d.used())
+}
+
+// Lives returns those of the participants.
+func (d Decision) Lives() (lives []uint64) {
+	for _, m := range d.Participants {
+		lives = append(lives, m.Life)
+	}
+	return lives
+}
+
+// History returns what the entry of a bootstrap with this term must record.
+func (d Decision) History(term uint64) History {
+	own := d.proposer().History
+	var nearest, rest []uint64
+	if d.Founds {
+		nearest = append(nearest, term)
+	}
+	nearest = append(nearest, own.Founding())
+	for _, m := range d.Participants {
+		nearest, rest = append(nearest, m.History.Founding()), append(rest, m.History.Foundings...)
+		rest = append(rest, m.Witnessed)
+	}
+	rest = append(rest, d.Register.Foundings...)
+	slices.SortFunc(rest, func(a, b uint64) int { return cmp.Compare(b, a) })
+
+	next := History{Lives: WithLives(own.Lives, d.Lives()), At: term, Led: d.proposer().led()}
+	for _, founding := range slices.Concat(nearest, rest) {
+		if founding != 0 && len(next.Foundings) < mostFoundings && !slices.Contains(next.Foundings, founding) {
+			next.Foundings = append(next.Foundings, founding)
+		}
+	}
+	next.Struck = slices.Compact(slices.Sorted(slices.Values(slices.Concat(own.Struck, d.GivenUp))))
+	return next
+}
+
+func (d Decision) proposer() Member {
+	return d.Participants[slices.IndexFunc(d.Participants, func(m Member) bool { return m.Machine == d.Proposer })]
+}
+
+// unrelated returns the participants whose logs the proposer's outranks by its term alone: its history never heard of
+// theirs, so theirs may be the later one. Where the disks are proven or trusted, only such disks have a say.
+//
+// With witnesses, a founding that is only Witnessed counts too, unless the proposer's log has nothing in it. That log may
+// hold writes which the founding lost, and which have since been repeated.
+func (d Decision) unrelated(sound, witnesses bool) (machines []topology.NodeID) {
+	known := d.proposer().History.Foundings
+	for _, m := range d.Participants {
+		outlived := witnesses && m.Witnessed != 0 && !slices.Contains(known, m.Witnessed) && d.proposer().led() != 0
+		if theirs := m.led(); outlived || m.Last != raftlog.Genesis && theirs != 0 && !slices.Contains(known, theirs) && (!sound || isSound(m)) {
+			machines = append(machines, m.Machine)
+		}
+	}
+	return machines
+}
+
+// Encode writes the history.
+func (h History) Encode(w *wire.Writer) {
+	EncodeIDs(w, h.Foundings)
+	EncodeIDs(w, h.Lives)
+	topology.EncodeIDs(w, h.Struck)
+	w.Fixed(h.At)
+	w.Fixed(h.Led)
+}
+
+// DecodeHistory reads what Encode wrote.
+func DecodeHistory(r *wire.Reader) History {
+	return History{Foundings: DecodeIDs(r), Lives: DecodeIDs(r), Struck: topology.DecodeIDs[topology.NodeID](r), At: r.Fixed(), Led: r.Fixed()}
+}
+
+// Encode writes the register.
+func (r Register) Encode(w *wire.Writer) {
+	EncodeIDs(w, r.Foundings)
+	EncodeIDs(w, r.Founders)
+	EncodeIDs(w, r.Lives)
+	w.Fixed(r.Reserved)
+}
+
+// DecodeRegister reads what Encode wrote.
+func DecodeRegister(r *wire.Reader) Register {
+	return Register{Foundings: DecodeIDs(r), Founders: DecodeIDs(r), Lives: DecodeIDs(r), Reserved: r.Fixed()}
+}

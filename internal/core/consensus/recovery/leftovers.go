@@ -1,0 +1,139 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Copy is what a machine outside a group's roster says that it has of the log.
+type Copy struct {
+	// InUse means that the machine has another map, by which it is a member. Its log may still grow.
+	InUse bool
+	// Last and History are as in an Answer. A machine that has nothing says that its log ends at Genesis.
+	Last    raftlog.Point
+	History History
+}
+
+// Encode writes the copy.
+func (c Copy) Encode(w *wire.Writer) {
+	w.Bool(c.InUse)
+	c.Last.Encode(w)
+	c.History.Encode(w)
+}
+
+// DecodeCopy reads what Encode wrote.
+func DecodeCopy(r *wire.Reader) Copy { return Copy{r.Bool(), raftlog.DecodePoint(r), DecodeHistory(r)} }
+
+// Outsider is a machine that another map may have made a member, as the proposer sees it.
+type Outsider struct {
+	Machine topology.NodeID
+	// Answered means that it has given Copy, and Running that it has lately been heard.
+	Answered, Running bool
+	Copy
+	// Struck means that an operator has given up on it, and Dead that the map has.
+	Struck, Dead bool
+	// Removed means that the map has removed it. It may then object, but is never waited for, and nothing is taken from it.
+	Removed bool
+}
+
+// MayLose reports whether a bootstrap has a doubt that no word has ended. Only such a one can have the wrong roster:
+// any other has a sound member of every quorum, and a machine that never was a member has no proof to give.
+func (d Decision) MayLose() bool {
+	return d.Action == Bootstrap && !left(d.Doubt, d.Participants).None()
+}
+
+// mayHaveVoted reports whether the participants' own logs leave it open that an outsider was a voter when the log last ran.
+// Only the map says that it was not, and a map that was given up comes back with one disk, which may have a log to match.
+// So if the map has moved the group, it takes two logs that give the outsider no vote to bear it out. The best must give it none in any case.
+func (d Decision) mayHaveVoted(outsider topology.NodeID, moved bool) bool {
+	bearsOut := func(m Member) bool { return raftlog.Genesis.Before(m.Last) && !m.Logged.Names(outsider) }
+	return d.proposer().Logged.Names(outsider) || moved && count(d.Participants, bearsOut) < 2
+}
+
+// Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.
+// Moved means that the map does not have the group where the cluster was founded with it.
+func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
+	var awaited, silent, away []topology.NodeID
+	var removed []Outsider
+	all := Decision{Participants: slices.Clone(d.Participants)}
+	for _, o := range outsiders {
+		switch {
+		case o.Struck:
+		case o.Removed:
+			removed = append(removed, o)
+		case o.InUse, o.Running && !o.Answered:
+			awaited = append(awaited, o.Machine)
+		case o.Answered && raftlog.Genesis.Before(o.Last):
+			all.Participants = append(all.Participants, Member{Machine: o.Machine, Answer: Answer{Last: o.Last, History: o.History}})
+			if !o.Running {
+				away = append(away, o.Machine)
+			}
+		case !o.Answered && d.mayHaveVoted(o.Machine, moved):
+			// It is waited for as an absent member is, whether or not the map calls it dead.
+			awaited = append(awaited, o.Machine)
+		case !o.Answered && !o.Dead:
+			silent = append(silent, o.Machine)
+		}
+	}
+	// Fewer cannot have committed anything without a machine that is heard.
+	if len(silent) > slots/2 {
+		awaited = append(awaited, silent...)
+	}
+	if len(awaited) > 0 {
+		return Decision{Action: AwaitMachines, Absent: awaited, Trustable: d.Doubt.Trustable()}
+	}
+
+	leading := d.proposer()
+	for _, leftover := range all.Participants[len(d.Participants):] {
+		if leading.Last.Before(leftover.Last) {
+			leading = leftover
+		}
+	}
+	all.Proposer = leading.Machine
+	unrelated := all.unrelated(false, true)
+	for _, o := range removed {
+		// A machine that has really left holds at most a past of the best log.
+		theirs := Answer{Last: o.Last, History: o.History}.led()
+		if theirs != 0 && (!slices.Contains(leading.History.Foundings, theirs) || leading.Last.Before(o.Last)) {
+			unrelated = append(unrelated, o.Machine)
+		}
+	}
+	away = slices.DeleteFunc(away, func(id topology.NodeID) bool { return id != all.Proposer && !slices.Contains(unrelated, id) })
+	switch {
+	case len(away) > 0:
+		return Decision{Action: AwaitMachines, Absent: away, Trustable: d.Doubt.Trustable()}
+	case len(unrelated) > 0:
+		return Decision{Action: AwaitEmptying, Proposer: all.Proposer, Unrelated: unrelated}
+	case all.Proposer != d.Proposer:
+		return Decision{Action: TakeLeftover, Proposer: all.Proposer}
+	}
+	return d
+}
+
+// Release is what a member's answer lets a machine do with a copy that its map no longer gives it.
+type Release uint8
+
+const (
+	// Keep means that the copy may yet be needed.
+	Keep Release = iota
+	// SetAside means that the group has been founded since, or elsewhere, and may lack what the copy has.
+	SetAside
+	// Erase means that the group has all of the copy that was ever committed.
+	Erase
+)
+
+// Releases says what may become of a machine's leftover copy. Only a leader that can do without the machine lets it go.
+func (a Answer) Releases(machine topology.NodeID, leftover Copy) Release {
+	switch {
+	case !a.Leads || a.Running.Names(machine) || a.Logged.Names(machine):
+		return Keep
+	case a.Applied.Before(leftover.Last) && slices.Contains(leftover.History.Foundings, a.History.Founding()):
+		return Keep // the leader may have been replaced without knowing
+	case a.History.Founding() == leftover.History.Founding() && !a.Applied.Before(leftover.Last):
+		return Erase
+	}
+	return SetAside
+}

@@ -1,0 +1,305 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// A new ID gets in by four steps:
+//
+//  1. It probes the roster, and sends the leader Join(old, new).
+//  2. If old is still the machine's voter, the leader swaps the two.
+//  3. It fetches the log from a member that has applied the swap, or that
+//     member's state if their logs do not meet.
+//  4. Only then does it start Raft. It holds all that the old ID could have
+//     acknowledged, whatever disk it came back on.
+//
+// The swap is a joint change, in which the old ID still counts as a voter that
+// is down. So the member goes on probing until a majority is done with that ID.
+type rejoin struct {
+	answers  map[topology.NodeID]recovery.Answer // the latest from each machine
+	probeAt  time.Duration
+	fetchAt  time.Duration
+	fetched  raftlog.Point // the end of the latest entries fetched
+	starting bool
+	// undecidedAt is when it was last not this member's turn to bootstrap the group.
+	undecidedAt time.Duration
+	// since is a point in the log at which this ID was a voter.
+	since raftlog.Point
+	// foreseen is what the slow participants in this member's bootstrap would ask it for.
+	foreseen []fetch
+	// finished means that the group can again spare as many members as before.
+	finished bool
+}
+
+func newRejoin() rejoin { return rejoin{answers: map[topology.NodeID]recovery.Answer{}} }
+
+// adrift reports whether this member has no reason to think the group healthy.
+func (g *Group) adrift() bool {
+	m := g.member
+	return m.raft == nil || g.Clock.Since(m.election.heardAt) > 6*g.config.Heartbeat
+}
+
+func (g *Group) tickRejoin() {
+	r := &g.member.rejoin
+	r.finished = r.finished || g.member.raft != nil && g.majorityOfVoters(g.sawSwapEnd)
+	if r.finished && !g.adrift() && !g.exhausted() {
+		clear(r.answers)
+		return
+	}
+	if g.Clock.Elapsed() < r.probeAt {
+		return
+	}
+	r.probeAt = g.Clock.Elapsed() + g.config.Heartbeat*3/4
+	for _, other := range g.config.Roster {
+		if other != g.self {
+			g.send(other, probeMessage, nil)
+		}
+	}
+}
+
+// sawSwapEnd reports whether every quorum that a voter would ask for counts this member's ID.
+func (g *Group) sawSwapEnd(voter uint64) bool {
+	own, a := g.member.id, g.member.rejoin.answers[machineOf(voter)]
+	if voter == own {
+		a = recovery.Answer{ID: own, Running: votersOf(g.voters)}
+	}
+	outgoing := a.Running.Outgoing
+	return a.ID == voter && slices.Contains(a.Running.Incoming, own) && (len(outgoing) == 0 || slices.Contains(outgoing, own))
+}
+
+// Rejoined reports whether this member's latest restart no longer weakens the group.
+func (g *Group) Rejoined() bool { return g.member.rejoin.finished }
+
+func (g *Group) answer() recovery.Answer {
+	m := g.member
+	a := recovery.Answer{
+		ID: m.id, Appends: m.appends, Promised: g.promised(), MapVersion: g.config.Version,
+		Last: g.log.Last(), Applied: g.applied, Leads: m.leader == g.self, Led: m.leader != topology.Nobody,
+		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Lapsed: !g.upToDate, Copying: g.download != nil || g.stranded, Logged: g.loggedVoters(),
+	}
+	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
+	a.Register, a.Registers = g.register()
+	if g.config.Witnessed != nil {
+		a.Witnessed = g.config.Witnessed()
+	}
+	a.RivalAt = g.rivalAt()
+	a.PromisedTo, a.UnlistedThrough = g.promisedTo(), g.memento.unlistedThrough
+	a.Filled = g.filled()
+	a.Backlog, a.Near = g.backlog(), g.log.Within(g.applied.Index, g.ChunkBytes)
+	a.Term = max(m.term, a.Last.Term, a.Promised)
+	// What has not reached a hung disk was never acknowledged, and is no reason to wait for it.
+	if g.Peers.Hung(g.self) && g.durable.Before(a.Last) {
+		a.Last = g.durable
+		m.understated = true
+	}
+	if m.raft != nil {
+		a.Running = votersOf(g.voters)
+	}
+	return a
+}
+
+func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
+	m := g.member
+	m.rejoin.answers[from] = a
+	switch {
+	case m.raft != nil:
+		// A history that was founded in ignorance of this one may have the lower terms, and then only its leader shows that it has replaced it.
+		if a.Omits(m.id, m.rejoin.since) || a.Leads && !a.Running.Lists(m.id) && !slices.Contains(g.loggedHistory().Foundings, a.History.Founding()) {
+			g.logger.Info("this member's ID was removed; taking a new one")
+			g.takeNewID()
+		}
+	case m.rejoin.starting || g.download != nil || !g.mayGiveUpLog(a.History):
+	case a.Running.Lists(m.id):
+		if g.Clock.Elapsed() >= m.rejoin.fetchAt && !g.sitsOut() {
+			g.fetch(from)
+		}
+	case a.Leads && !g.Peers.Hung(g.self):
+		if a.Refutes(g.memento.life, g.log.Last()) {
+			g.forfeitProof()
+		}
+		g.askToJoin(from, g.seatFor(a))
+	case g.damage.lostState && !a.Led:
+		g.mendFrom(from, a)
+	}
+}
+
+func (g *Group) askToJoin(leader topology.NodeID, seat uint64) {
+	switch source, wanted := g.source(); {
+	case seat == 0:
+	case machineOf(seat) != g.self && g.exhausted(): // it would take a working member's vote, only to sit out
+	case machineOf(seat) != g.self && wanted:
+		if g.Peers.Room(g.self) == peers.Ample && g.startDownload(source, 0) {
+			g.download.early = true
+		}
+	case machineOf(seat) != g.self && g.log.Last() == raftlog.Genesis && slices.ContainsFunc(g.neighbours, g.unheard):
+	case machineOf(seat) != g.self && g.config.Spares != nil && g.config.Spares(machineOf(seat)):
+	default:
+		g.send(leader, joinMessage, join{old: seat, new: g.member.id, life: g.memento.life}.encode)
+	}
+}
+
+func (g *Group) unheard(machine topology.NodeID) bool {
+	_, answered := g.member.rejoin.answers[machine]
+	return !answered && machine != g.self && g.Peers.Alive(machine)
+}
+
+func (g *Group) onJoin(from topology.NodeID, j join) {
+	if g.member.leader == g.self && machineOf(j.new) == from && slices.Contains(g.config.Roster, from) {
+		g.member.leading.addJoin(j)
+		g.swapVoters()
+	}
+}
+
+// addJoin keeps only the latest for each machine, which bounds them.
+func (l *leading) addJoin(j join) {
+	l.joins = slices.DeleteFunc(l.joins, func(earlier join) bool { return machineOf(earlier.new) == machineOf(j.new) })
+	l.joins = append(l.joins, j)
+}
+
+// swapVoters proposes all waiting joins as one joint change. A join names the
+// voter that it replaces, so one delayed from an earlier boot changes nothing.
+func (g *Group) swapVoters() {
+	l := &g.member.leading
+	if len(l.joins) == 0 || !g.mayReconfigure() {
+		return
+	}
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
+	var lives []uint64
+	replaced, restarted := map[uint64]bool{}, map[uint64]bool{}
+	for _, j := range l.joins {
+		if g.allows(j) && !replaced[j.old] {
+			replaced[j.old] = true
+			restarted[j.old] = machineOf(j.old) == machineOf(j.new)
+			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
+			if !recovery.IsVacant(j.new) {
+				lives = append(lives, j.life)
+			}
+		}
+	}
+	var context wire.Writer
+	recovery.EncodeIDs(&context, lives)
+	l.joins, change.Context = nil, context.Bytes
+	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
+	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
+	if len(change.Changes) > 0 && g.majorityOfVoters(remains) {
+		l.swappedAt = g.log.Last().Index + 1
+		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
+		g.dirty = true
+	}
+}
+
+func (g *Group) mayReconfigure() bool {
+	return g.Leads() && len(g.voters.VotersOutgoing) == 0 && g.member.leading.swappedAt <= g.applied.Index && g.mayPropose()
+}
+
+func replaceVoters(old, new []uint64) (changes []*raftpb.ConfChangeSingle) {
+	for _, id := range old {
+		changes = append(changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+	}
+	for _, id := range new {
+		changes = append(changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+	}
+	return changes
+}
+
+func decodeSwap(data []byte) *raftpb.ConfChangeV2 {
+	change := new(raftpb.ConfChangeV2)
+	if err := proto.Unmarshal(data, change); err != nil {
+		panic(fmt.Sprintf("consensus: a change of voters in the log is unreadable: %v", err))
+	}
+	return change
+}
+
+func (g *Group) applySwap(data []byte) {
+	change := decodeSwap(data)
+	g.voters = g.member.raft.ApplyConfChange(change)
+	if g.history = historyAfter(g.history, change, votersOf(g.voters)); len(change.Changes) > 0 && g.Leads() {
+		// A slow quorum may now need the newcomer, which must hear of this, fetch the log and answer a heartbeat.
+		g.member.leading.answersDueAt = g.Clock.Elapsed() + g.Slowness()
+		g.announce()
+	}
+}
+
+// announce answers the roster without being probed, to save newcomers a round trip.
+func (g *Group) announce() {
+	for _, other := range g.config.Roster {
+		if other != g.self {
+			g.send(other, answerMessage, g.answer().Encode)
+		}
+	}
+}
+
+func (g *Group) fetch(from topology.NodeID) {
+	m := g.member
+	m.rejoin.fetchAt = g.Clock.Elapsed() + 3*g.config.Heartbeat
+	g.send(from, fetchMessage, fetch{id: m.id, held: [...]raftlog.Point{g.applied, m.rejoin.fetched, g.log.Last()}}.encode)
+}
+
+// onFetch sends a newcomer committed entries, from the latest point that both logs are known to hold.
+func (g *Group) onFetch(from topology.NodeID, f fetch) {
+	if g.member.raft == nil || !votersOf(g.voters).Lists(f.id) {
+		return
+	}
+	g.send(from, welcomeMessage, g.entriesFor(f, g.applied).encode)
+}
+
+func (g *Group) entriesFor(f fetch, target raftlog.Point) welcome {
+	w := welcome{id: f.id, term: g.member.term, target: target, base: g.log.Base()}
+	for _, offered := range f.held {
+		if offered.Index > w.base.Index && g.log.Holds(offered) {
+			w.base = offered
+		}
+	}
+	if w.base.Index < w.target.Index {
+		w.entries, _ = g.log.Entries(w.base.Index+1, w.target.Index+1, uint64(16*g.ChunkBytes)) // the log holds both ends
+	}
+	return w
+}
+
+func (g *Group) onWelcome(from topology.NodeID, w welcome) {
+	m := g.member
+	if w.id != m.id || m.raft != nil || m.rejoin.starting || g.download != nil || g.sitsOut() {
+		return
+	}
+	if !g.reaches(w.target) {
+		if !g.reaches(w.base) {
+			g.startDownload(from, w.term)
+			return
+		}
+		fresh := slices.IndexFunc(w.entries, func(entry *raftpb.Entry) bool { return !g.log.Holds(pointOf(entry)) })
+		if fresh >= 0 {
+			g.appendToLog(w.entries[fresh:])
+		}
+		if count := len(w.entries); count > 0 {
+			m.rejoin.fetched = pointOf(w.entries[count-1])
+		}
+	}
+	if !g.reaches(w.target) {
+		g.fetch(from)
+		return
+	}
+	g.logger.Info("rejoined", "index", w.target.Index)
+	g.Counters["rejoins"]++
+	m.rejoin.since = w.target
+	g.startRaft(w.term, w.target.Index)
+}
+
+// reaches reports whether the log leads from the machine's state to point.
+func (g *Group) reaches(point raftlog.Point) bool {
+	return point.Index >= g.applied.Index && g.log.Holds(point) && !g.damage.lostState
+}
+
+func pointOf(entry *raftpb.Entry) raftlog.Point {
+	return raftlog.Point{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}

@@ -1,0 +1,231 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// moveBytesPerSecond is the most at which a replica moves, so that requests keep their latency.
+const moveBytesPerSecond = 32 << 20
+
+// mostStagedPages bounds what a download gathers while the disk is busy. It then stops asking.
+const mostStagedPages = 8
+
+// download is a snapshot on its way in. It is written to the next generation,
+// beside the current one, and a single write to the log switches between them.
+type download struct {
+	from      topology.NodeID
+	term      uint64 // the source's
+	startedAt time.Duration
+	pull      *transfer.Pull
+	bytes     uint64 // so far
+	// early means that it is for a move, and comes before this machine has a vote.
+	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
+	early     bool
+	restUntil time.Duration
+	// ofLeftover means that it is early, and of a better log than any member's (census.go).
+	ofLeftover bool
+	// mending means that it is to go under a log that has lost its state.
+	mending bool
+	// trading means that it was begun while the member sat out, in order to free room.
+	trading bool
+
+	// Pages that come during one write go together in the next, since a busy
+	// store takes much the same time over a small write as over a large one.
+	staged      *disk.Batch
+	stagedPages int
+	writing     bool
+	whole       *mark // once the last page has come
+}
+
+func (g *Group) freezeForSnapshot(ready func(transfer.Frozen)) {
+	g.freeze(func(view disk.View, generation uint64, mark []byte) {
+		ready(transfer.Frozen{View: view, Prefix: g.generation(generation).Prefix, Header: mark})
+	})
+}
+
+func (g *Group) sendPage(to topology.NodeID, page transfer.Page) {
+	g.send(to, pageMessage, page.Encode)
+}
+
+// remindLaggards has Raft offer a snapshot again to each follower that needs one. The
+// offer is only a notice, and the follower's reply is how the leader learns that it is done.
+func (g *Group) remindLaggards() {
+	var laggards []uint64
+	g.member.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateSnapshot {
+			laggards = append(laggards, id)
+		}
+	})
+	for _, id := range laggards {
+		g.member.raft.ReportSnapshot(id, raft.SnapshotFailure)
+	}
+}
+
+// onSnapshotOffer takes a leader's word that its log starts after a point, which is committed.
+func (g *Group) onSnapshotOffer(from topology.NodeID, offer *raftpb.Message) {
+	base := raftlog.Point{Term: offer.GetLogTerm(), Index: offer.GetIndex()}
+	if g.member.progress.commit < base.Index && !g.log.Holds(base) {
+		g.startDownload(from, offer.GetTerm())
+		base = raftlog.Point{}
+	}
+	// Raft replies to an empty append with how far it has come.
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: offer.From, To: offer.To, Term: offer.Term,
+		LogTerm: &base.Term, Index: &base.Index, Commit: &base.Index,
+	})
+}
+
+func (g *Group) startDownload(from topology.NodeID, term uint64) (started bool) {
+	if started = g.download == nil && g.mayStartDownload(); started {
+		g.logger.Info("fetching a snapshot", "from", g.Peers.Name(from))
+		ask := func(request transfer.Request) { g.send(from, pageRequestMessage, request.Encode) }
+		g.download = &download{from: from, term: term, startedAt: g.Clock.Elapsed(), pull: transfer.Start(g.Random.Uint64(), g.Clock, ask)}
+		g.download.trading = g.sitsOut()
+	}
+	return started
+}
+
+func (g *Group) tickDownload() {
+	if d := g.download; d != nil && (!d.pull.Tick() || g.sourceGone(d)) {
+		g.abandonDownload()
+	} else if d != nil && d.restUntil != 0 && d.restUntil <= g.Clock.Elapsed() && d.stagedPages < mostStagedPages {
+		d.restUntil = 0
+		d.pull.Continue()
+	}
+}
+
+// sourceGone is slower to say so the more there is to lose by starting again.
+func (g *Group) sourceGone(d *download) bool {
+	return g.Peers.Silence(d.from) > 8*g.config.Heartbeat+g.Clock.Since(d.startedAt)/4
+}
+
+func (g *Group) abandonDownload() {
+	if g.download != nil {
+		g.download = nil
+		g.discard(g.generation(g.log.Generation() + 1))
+	}
+}
+
+func (g *Group) discard(generation disk.Space) {
+	batch := new(disk.Batch)
+	batch.DeleteSpan(generation.Span())
+	g.State.Write(batch, nil)
+}
+
+func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
+	d := g.download
+	if d == nil || !d.pull.Accept(&page) {
+		return
+	}
+	snapshot, err := decodeMark(page.Header)
+	if err != nil || !g.needs(snapshot) {
+		g.abandonDownload()
+		return
+	}
+	if d.bytes += uint64(len(page.Rows)); !g.checkRoomForDownload() {
+		return
+	}
+	if d.stagedPages++; d.staged == nil {
+		d.staged = new(disk.Batch)
+	}
+	staging := g.generation(g.log.Generation() + 1)
+	transfer.EachRow(page.Rows, func(name, value []byte) {
+		if len(name) == 0 || name[0] != markRow {
+			d.staged.Put(staging.Key(name), value)
+		}
+	})
+	switch {
+	case len(page.Next) == 0:
+		d.whole = &snapshot
+		d.staged.Put(staging.Sub(markRow).Prefix, page.Header) // last, so that only a whole generation has one
+	case d.early:
+		d.restUntil = g.Clock.Elapsed() + time.Second*time.Duration(len(page.Rows))/moveBytesPerSecond
+	case d.stagedPages == mostStagedPages:
+		d.restUntil = g.Clock.Elapsed()
+	default:
+		d.pull.Continue()
+	}
+	if !d.writing {
+		g.writeStaged(d)
+	}
+}
+
+func (g *Group) writeStaged(d *download) {
+	batch := d.staged
+	d.staged, d.stagedPages, d.writing = nil, 0, true
+	g.State.Write(batch, func() {
+		switch d.writing = false; {
+		case g.download != d:
+		case d.staged != nil:
+			g.writeStaged(d)
+		case d.whole == nil:
+		case g.needs(*d.whole):
+			g.download = nil
+			g.install(*d.whole, d)
+		default:
+			g.abandonDownload()
+		}
+	})
+}
+
+// needs reports whether a snapshot may and must replace this member's log.
+// It may only if it is from the history that this ID belongs to, and must not
+// if the log goes through it, for later entries there may have been acknowledged.
+func (g *Group) needs(snapshot mark) bool {
+	m := g.member
+	if g.download.mending {
+		return g.mendedBy(snapshot.applied)
+	}
+	if g.download.early { // any history will do, as an old disk would
+		return m.raft == nil && !m.rejoin.starting && (g.download.ofLeftover || g.log.Last() == raftlog.Genesis)
+	}
+	listed := votersOf(snapshot.voters).Lists(m.id)
+	if !listed || m.rejoin.starting || g.reaches(snapshot.applied) {
+		return false
+	}
+	return m.raft == nil || snapshot.applied.Index > g.applied.Index
+}
+
+// install is, to Raft, a restart of this ID with its term and vote intact.
+func (g *Group) install(snapshot mark, from *download) {
+	if from.mending {
+		g.mend(snapshot)
+		return
+	}
+	m, old := g.member, g.generation(g.log.Generation())
+	if m.raft != nil {
+		current := m.raft.BasicStatus()
+		m.term, m.election.vote = current.GetTerm(), current.GetVote()
+	}
+	term := max(m.term, from.term, snapshot.applied.Term)
+	if term != m.term {
+		m.election.vote = raft.None
+	}
+	m.appends++
+	g.noteWritten(snapshot.applied.Term)
+	g.log.Reset(snapshot.applied, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
+	g.noteWhenDurable()
+	g.writes.after(func() { g.discard(old) })
+	g.changes, g.damage.lostState = nil, false
+	if err := g.restore(); err != nil {
+		panic(fmt.Sprintf("consensus: a snapshot that was just written is unreadable: %v", err))
+	}
+	g.logger.Info("installed a snapshot", "index", snapshot.applied.Index)
+	g.Counters["snapshots installed"]++
+	if from.early {
+		return
+	}
+	m.rejoin.since = snapshot.applied
+	g.startRaft(term, snapshot.applied.Index)
+	g.submissions.doubtAll()
+}

@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// A founding that gives up a struck machine's copy cannot know what times that copy has closed, and new writes may be stamped
+// within them. If the machine still runs, its copy would seem to cover their tokens. So a member relies on what it
+// has closed only while it has standing, which is a lease.
+//
+// A linearizable read renews the lease, for StandingLasts from when it began. The read needs an answer from a majority
+// of the voters, and so from one that must promise any such founding, or that is said to be powered off: a strike leaves out no majority
+// that may be running. A promise takes a new ID, which ends such answers. The founding then waits until strikeWait
+// after the last that there can have been. That rests on no clock's reading, but on no monotonic clock running a sixth slower than another.
+const (
+	StandingLasts = 5 * time.Second
+	strikeWait    = 6 * time.Second
+	renewEvery    = time.Second
+)
+
+type standing struct {
+	until     time.Duration
+	renewedIn time.Duration // the period of renewEvery in which the latest read began, counted from one
+}
+
+// StandingUntil returns the time before which the group cannot have been founded again without this member's copy.
+func (g *Group) StandingUntil() time.Duration { return g.member.standing.until }
+
+// KeepStanding must be called at every tick for as long as standing is wanted.
+func (g *Group) KeepStanding() {
+	m, now := g.member, g.Clock.Elapsed()
+	period := now/renewEvery + 1
+	if m.raft == nil || m.standing.renewedIn == period {
+		return
+	}
+	m.standing.renewedIn, g.dirty = period, true
+	g.Read(now+StandingLasts, func(ok bool) {
+		if ok {
+			m.standing.until = max(m.standing.until, now+StandingLasts)
+		}
+	})
+}
+
+// quietBesides returns how long it is since this machine can have answered a member that has none of these lives.
+func (g *Group) quietBesides(lives []uint64) time.Duration {
+	return g.Peers.Silence(slices.DeleteFunc(slices.Clone(g.config.Roster), func(machine topology.NodeID) bool {
+		return recovery.VoterOn(lives, machine) != 0
+	})...)
+}
+
+// lastHeardOf returns the latest time at which this machine, or one that is powered off, can have answered a member that a bootstrap leaves out.
+func (g *Group) lastHeardOf(decision recovery.Decision) time.Duration {
+	for _, machine := range decision.GivenUp {
+		if g.PoweredOff[machine] {
+			return g.Clock.Elapsed()
+		}
+	}
+	return g.Clock.Elapsed() - g.quietBesides(decision.Lives())
+}
+
+// awaitsStruck reports, of a bootstrap that all have promised, whether a machine that it gives up may still have standing.
+func (g *Group) awaitsStruck() bool {
+	b := &g.member.bootstrap
+	mayRun := func(struck topology.NodeID) bool { return !g.PoweredOff[struck] }
+	return slices.ContainsFunc(b.decision.GivenUp, mayRun) && g.Clock.Since(b.heardAt) < strikeWait
+}

@@ -1,0 +1,266 @@
+package evaluate_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// A script has one step on each line: "command -> reply". A step runs in us
+// unless it starts with "eu:", and "heal" merges the two regions' copies. Step n
+// happens at millisecond n. Of an error, only the start is given.
+var scripts = map[string]string{
+	"values": `
+		GET k -> (nil)
+		TYPE k -> none
+		SET k a -> OK
+		GET k -> a
+		TYPE k -> string
+		EXISTS k -> 1
+		DEL k -> 1
+		DEL k -> 0
+		EXISTS k -> 0`,
+	"conditions": `
+		SET k a XX -> (nil)
+		SET k a IFEQ a -> (nil)
+		SET k a NX -> OK
+		SET k b NX -> (nil)
+		SET k b IFEQ x -> (nil)
+		SET k b IFEQ a -> OK
+		SET k 1 XX -> OK
+		INCR k -> 2
+		DELIFEQ k 1 -> 0
+		DELIFEQ k 2 -> 1
+		GET k -> (nil)`,
+	"overflow": `
+		INCRBY k 9223372036854775807 -> 9223372036854775807
+		INCR k -> (error) ERR increment or decrement would overflow
+		INCREX k BYINT 1 -> (error) ERR increment or decrement would overflow
+		INCREX k BYINT 1 UBOUND 5 -> [9223372036854775807 0]
+		SET k -9223372036854775807 -> OK
+		DECR k -> -9223372036854775808
+		DECR k -> (error) ERR increment or decrement would overflow
+		INCRBY k 0 -> -9223372036854775808`,
+	"not numbers": `
+		SET k 01 -> OK
+		INCR k -> (error) ERR value is not an integer
+		SET k +1 -> OK
+		INCREX k BYINT 1 -> (error) ERR value is not an integer
+		SET k 9223372036854775808 -> OK
+		DECR k -> (error) ERR value is not an integer`,
+	"stock": `
+		INCREX k BYINT -1 LBOUND 0 -> [0 0]
+		EXISTS k -> 0
+		INCREX k BYINT 3 UBOUND 3 -> [3 3]
+		INCREX k BYINT -4 LBOUND 0 -> [3 0]
+		INCREX k BYINT -3 LBOUND 0 -> [0 -3]
+		GET k -> 0`,
+	"carts": `
+		HSET k b 1 a x b 2 -> 2
+		HSET k a y c 3 -> 1
+		HINCRBY k b 5 -> 7
+		HINCRBY k a 1 -> (error) ERR hash value is not an integer
+		HGETALL k -> [a y b 7 c 3]
+		HMGET k c z -> [3 (nil)]
+		HDEL k a a z -> 1
+		HGET k a -> (nil)
+		HLEN k -> 2
+		HDEL k b c -> 2
+		TYPE k -> none`,
+	"threads": `
+		XADD k * n 1 -> 1-0
+		eu: XADD k * n 2 m 3 -> 2-1
+		XADD k * n 4 -> 3-0
+		heal
+		XLEN k -> 3
+		XRANGE k - + COUNT 2 -> [[1-0 [n 1]] [2-1 [n 2 m 3]]]
+		XRANGE k 2-1 2-1 -> [[2-1 [n 2 m 3]]]
+		XREVRANGE k + - COUNT 1 -> [[3-0 [n 4]]]
+		XRANGE k 3 1 -> []
+		DEL k -> 1
+		XRANGE k - + -> []`,
+	"wrong types": `
+		HSET k f v -> 1
+		GET k -> (error) WRONGTYPE
+		INCR k -> (error) WRONGTYPE
+		XADD k * f v -> (error) WRONGTYPE
+		SET k v NX -> (nil)
+		SET k v -> OK
+		HLEN k -> (error) WRONGTYPE
+		DEL k -> 1
+		HGETALL k -> []`,
+	"a cart hides a value, which does not return": `
+		HSET k f v -> 1
+		eu: SET k v -> OK
+		heal
+		eu: TYPE k -> hash
+		HDEL k f -> 1
+		heal
+		eu: TYPE k -> none`,
+	"a thread hides a cart": `
+		XADD k * f v -> 1-0
+		eu: HSET k f v -> 1
+		heal
+		eu: HGET k f -> (error) WRONGTYPE
+		eu: DEL k -> 1
+		heal
+		TYPE k -> none`,
+	"DEL removes only the fields that it saw": `
+		HSET k a 1 b 1 -> 2
+		heal
+		eu: HSET k b 2 c 2 -> 1
+		DEL k -> 1
+		heal
+		HGETALL k -> [b 2 c 2]`,
+	"DEL of a missing key beats an earlier SET": `
+		eu: SET k v -> OK
+		DEL k -> 0
+		heal
+		eu: GET k -> (nil)`,
+}
+
+func newRecord() *table.Record {
+	return table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil)).Record([]byte("k"))
+}
+
+func run(t *testing.T, record *table.Record, by cell.Author, text string) string {
+	parsed, parseErr := command.Parse(bytes.Fields([]byte(text)))
+	if parseErr != nil {
+		t.Fatalf("%s: %v", text, parseErr)
+	}
+	var parts []cell.Part
+	var reply []byte
+	if parsed.Operation.Writes() {
+		parts, reply = new(evaluate.Writer).Write(record, &parsed, by)
+	} else {
+		reply = evaluate.Read(nil, record, &parsed)
+	}
+	value, err := resp.NewReader(bytes.NewReader(reply)).Read()
+	if changed := record.Merge(parts, hlc.Vector{}); err != nil || changed && value.Kind == resp.Error {
+		t.Fatalf("%.40s: the reply is %q, and the key changed: %v", text, reply, changed)
+	}
+	return value.String()
+}
+
+func TestReplies(t *testing.T) {
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			copies := [...]*table.Record{newRecord(), newRecord()}
+			for index, line := range strings.Split(strings.TrimSpace(script), "\n") {
+				step, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")
+				if step == "heal" {
+					copies[0].Merge(copies[1].Beyond(copies[0]), hlc.Vector{})
+					copies[1].Merge(copies[0].Beyond(copies[1]), hlc.Vector{})
+					continue
+				}
+				by := cell.Author{Stamp: hlc.Timestamp(1000 * (index + 1))}
+				if strings.HasPrefix(step, "eu:") {
+					by.Origin = 1
+				}
+				got := run(t, copies[by.Origin], by, strings.TrimPrefix(step, "eu:"))
+				if got != want && !(strings.HasPrefix(want, "(error)") && strings.HasPrefix(got, want)) {
+					t.Fatalf("step %d, %s: got %s, want %s", index+1, step, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestAFullCartRefusesToGrowUntilItShrinks(t *testing.T) {
+	record, by := newRecord(), cell.Author{}
+	do := func(text string) string { by.Stamp++; return run(t, record, by, text) }
+	large, reply := strings.Repeat("x", command.MaxValueBytes), "1"
+	for field := 0; reply == "1" && field < 100; field++ {
+		reply = do(fmt.Sprint("HSET k ", field, " ", large))
+	}
+	if !strings.HasPrefix(reply, "(error) ERR") || record.LiveBytes() > command.MaxCollectionBytes {
+		t.Errorf("at %d bytes the reply is %s", record.LiveBytes(), reply)
+	}
+	if reply = do("HMGET k" + strings.Repeat(" 0", 100)); !strings.HasPrefix(reply, "(error) ERR") {
+		t.Errorf("a read was answered with %d bytes", len(reply))
+	}
+	if do("HDEL k 0") != "1" || do("HSET k other "+large) != "1" {
+		t.Error("removing a field made no room")
+	}
+}
+
+// onFields returns a command that names a range of numbered fields, each followed by suffix.
+func onFields(start string, first, end int, suffix string) string {
+	text := []byte(start)
+	for field := first; field < end; field++ {
+		text = fmt.Append(text, " ", field, suffix)
+	}
+	return string(text)
+}
+
+func TestAWriteIsJudgedByWhatTheKeyWouldThenHold(t *testing.T) {
+	const most, half = evaluate.MaxCollectionElements, evaluate.MaxCollectionElements / 2
+	large := strings.Repeat("x", command.MaxValueBytes)
+	for name, steps := range map[string][][2]string{
+		"elements": {
+			{onFields("HSET k", 0, half, " 1"), "32768"},
+			{onFields("HSET k", half, most, " 1"), "32768"},
+			{onFields("HSET k", 0, 30000, " 2"), "0"},
+			{"HINCRBY k 0 1", "3"},
+			{"HSET k 0 1 new 1", "(error) ERR"},
+			{"HDEL k 0", "1"},
+			{"HSET k new 1 new 2 1 1", "1"},
+		},
+		"bytes": {
+			{onFields("HSET k", 0, 3, " "+large), "3"},
+			{onFields("HSET k", 3, 6, " "+large), "3"},
+			{onFields("HSET k", 6, 9, " "+large), "3"},
+			{onFields("HSET k", 9, 12, " "+large), "3"},
+			{onFields("HSET k", 12, 15, " "+large), "3"},
+			{onFields("HSET k", 0, 3, " "+large), "0"},
+			{"HSET k new " + large, "(error) ERR"},
+			{"HSET k 0 small new " + large, "1"},
+		},
+		"tombstones": {
+			{"HSET k live 1", "1"},
+			{onFields("HDEL k", 1, most, ""), "0"},
+			{onFields("HDEL k", most, 2*most, ""), "0"},
+			{"HSET k new 1", "(error) OVERLOADED"},
+			{"HINCRBY k new 1", "(error) OVERLOADED"},
+			{"HSET k live 2 7 1", "1"},
+			{"HINCRBY k 8 1", "1"},
+			{"DEL k", "1"},
+			{"XADD k * f v", "(error) OVERLOADED"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			record := newRecord()
+			for index, step := range steps {
+				if got := run(t, record, cell.Author{Stamp: hlc.Timestamp(index + 1)}, step[0]); !strings.HasPrefix(got, step[1]) {
+					t.Fatalf("step %d, %.40s: got %s, want %s", index+1, step[0], got, step[1])
+				}
+			}
+		})
+	}
+}
+
+func TestDeletingMissingFieldsLeavesOnlySoManyTombstones(t *testing.T) {
+	record := newRecord()
+	for round := range 4 {
+		var text strings.Builder
+		for field := range 50000 {
+			fmt.Fprintf(&text, " %d:%d", round, field)
+		}
+		if reply := run(t, record, cell.Author{Stamp: 1}, "HDEL k"+text.String()); reply != "0" {
+			t.Fatalf("HDEL got %s", reply)
+		}
+	}
+	if record.Elements() > 2*evaluate.MaxCollectionElements {
+		t.Errorf("the key has %d tombstones", record.Elements())
+	}
+}

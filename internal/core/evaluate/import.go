@@ -1,0 +1,38 @@
+package evaluate
+
+import (
+	"strings"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var replyBadName = errorReply(command.Invalid, "this is not the name of a value, a field or an entry")
+
+// ReplyLateImport is for an import that could bring back a key whose tombstone is gone.
+var ReplyLateImport = errorReply(command.Invalid, "keys have been deleted since the restore began; keep clients away until it ends")
+
+// importCells writes cells under the names that they had in a backup, which keeps
+// a thread's ids. It leaves alone what has been written or deleted since the
+// restore began, so a late repeat does no harm. It has no limit on size:
+// concurrent writes may have taken the original past the usual one.
+func (w *Writer) importCells(c *command.Command) []byte {
+	w.record.LookAhead(len(c.Arguments)/2, func(index int) string { return string(c.Arguments[2*index]) })
+	for index := 0; index < len(c.Arguments); index += 2 {
+		name := string(c.Arguments[index])
+		if !namesCell(name) {
+			w.parts = nil
+			return replyBadName
+		}
+		if old := w.record.Cell(name); !old.Live() && old.Stamp() <= hlc.Timestamp(c.Number) {
+			w.put(name, old.Set(w.by, c.Arguments[index+1]))
+		}
+	}
+	return replyOK
+}
+
+func namesCell(name string) bool {
+	isEntry := strings.HasPrefix(name, table.Entries) && len(name) == len(entryName(command.EntryID{}))
+	return name == "" || isEntry || strings.HasPrefix(name, table.Fields)
+}

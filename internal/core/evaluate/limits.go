@@ -1,0 +1,86 @@
+package evaluate
+
+import (
+	"bytes"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// MaxCollectionElements bounds a cart's fields or a thread's entries. Reading, deleting or
+// merging a whole collection is one event, for which the node's other keys wait.
+const MaxCollectionElements = 1 << 16
+
+// maxKeptElements is the same, with its tombstones. Those are so small that their bytes alone would allow a million.
+const maxKeptElements = 2 * MaxCollectionElements
+
+// ErrCrowded refuses a write for which only the key's tombstones leave no room.
+var ErrCrowded = command.Errorf(command.Overloaded, "this key has too many deletions that cannot be forgotten until all three regions have had them; "+
+	"retry later or use another key, and if it lasts run tidemark status to see which region is away or behind")
+
+var (
+	replyFull    = errorReply(command.Invalid, "the key would hold more than 16 MiB or 65,536 elements; remove from it, or use another key")
+	replyCrowded = errorReply(ErrCrowded.Class, ErrCrowded.Message)
+)
+
+// Crowded reports whether the reply of a write stands for ErrCrowded. That passes by itself, so it
+// is no outcome of the write: it must not be kept under a ONCE id, or every retry would get it too.
+func Crowded(reply []byte) bool { return bytes.Equal(reply, replyCrowded) }
+
+// extent is how much a key's collections hold. What is kept includes the tombstones.
+type extent struct{ live, liveBytes, kept, keptBytes int }
+
+func extentOf(record *table.Record) extent {
+	return extent{record.LiveFields() + record.LiveEntries(), record.LiveBytes(), record.Elements(), record.LiveBytes() + record.DeadBytes()}
+}
+
+// count adds an element if sign is 1, or takes it out if -1.
+func (e *extent) count(name string, element cell.Cell, sign int) {
+	if element.IsZero() {
+		return
+	}
+	size := sign * table.SizeOf(cell.Part{Name: name, Cell: element})
+	if e.kept, e.keptBytes = e.kept+sign, e.keptBytes+size; element.Live() {
+		e.live, e.liveBytes = e.live+sign, e.liveBytes+size
+	}
+}
+
+// refusal returns the reply for a write that would take a key to this extent from another, or nil if it may.
+func (e extent) refusal(before extent) []byte {
+	switch {
+	case e.live > MaxCollectionElements || e.liveBytes > command.MaxCollectionBytes:
+		return replyFull
+	// Other regions' writes may have taken the key past the count. One that adds no name makes that no worse.
+	case e.kept > max(maxKeptElements, before.kept) || e.keptBytes > command.MaxKeptBytes:
+		return replyCrowded
+	}
+	return nil
+}
+
+// admit ends a write that has put elements of one kind. It takes them back if the key would then be past a limit.
+func (w *Writer) admit(written kind, reply []byte) []byte {
+	before := extentOf(w.record)
+	// Most keys have room even if nothing is replaced, which spares a second look at their cells.
+	added, size := len(w.parts), table.SizeOf(w.parts...)
+	if atMost := (extent{before.live + added, before.liveBytes + size, before.kept + added, before.keptBytes + size}); atMost.refusal(before) != nil {
+		after := before
+		for _, part := range w.parts {
+			old := w.record.Cell(part.Name)
+			after.count(part.Name, old, -1)
+			after.count(part.Name, old.Merge(part.Cell), 1)
+		}
+		if refusal := after.refusal(before); refusal != nil {
+			w.parts = nil
+			return refusal
+		}
+	}
+	w.keepOnly(written)
+	return reply
+}
+
+// hasRoomForTombstones reports whether an HDEL could leave a new one for every field that it names.
+func (w *Writer) hasRoomForTombstones(c *command.Command) bool {
+	held, named := extentOf(w.record), elementsNamed(c)
+	return held.kept+named <= maxKeptElements && held.keptBytes+c.Size()+named*table.ElementFraming <= command.MaxKeptBytes
+}

@@ -1,0 +1,195 @@
+package node
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var (
+	errTooManyRequests = command.Errorf(command.Overloaded, "this node has too many requests in progress; retry later")
+	errDiskFull        = command.Errorf(command.Overloaded, "this node is out of disk space; retry later or at another node")
+	errNotArrived      = command.Errorf(command.Behind, "this region does not yet have all that the token names; retry, or go back to the region that issued it")
+	errNoReplica       = command.Errorf(command.NoQuorum, "no replica of this key in the region can serve the request now; retry, or run tidemark status")
+)
+
+// longestWait caps a request's timeout, so that one whose client has gone does not keep its place.
+const longestWait = time.Minute
+
+// LongestAttempt bounds the time from a write's reaching a machine to its entering a log. It may wait for a process
+// that stands still, then for its turn and its timeout, and then unseen at each step.
+const LongestAttempt = peers.LongestDelay + longestWait + peers.MostSteps*peers.LongestStep
+
+// Glance answers most causal and eventual reads, from what the latest Flush left
+// in memory. It is not an event: any goroutine may call it at any time, each with
+// a record of its own to work in. The reply is appended to buffer.
+// Now is the monotonic time, as events are told it, and must have been read after the request arrived.
+func (n *Node) Glance(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+	if request.Level == command.Strong || request.Operation.Writes() || request.Operation == command.Scan {
+		return response, false
+	}
+	held := n.Replica(topology.ShardOf(request.Key, len(n.replicas)))
+	if held == nil {
+		return response, false
+	}
+	return held.Glance(now, request, record, buffer)
+}
+
+// Serve starts a request, and calls done exactly once: perhaps before it
+// returns, otherwise from a later event. The node may keep the request's bytes
+// until then. done must not block or call the node.
+func (n *Node) Serve(request *command.Request, done func(command.Response)) {
+	n.serveSince(n.Clock.Elapsed(), request, done)
+}
+
+func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done func(command.Response)) {
+	if needsCredence(request) && !n.Credible(request.Past.Vector) {
+		n.serveWhenCredible(request, done)
+		return
+	}
+	shard := n.Cluster.ShardOf(request.Key)
+	if response, answered := n.answerAtOnce(shard, request); answered {
+		done(response)
+		return
+	}
+	c := n.begin(request, done)
+	c.Reroute, c.BeganAt = n.reroute, beganAt
+	if !request.NeedsPast() || n.Frontier.Includes(request.Past.Vector) || request.Past.CompleteIn(n.region) {
+		n.route(c, shard, topology.Nobody)
+		return
+	}
+	// In a cut, tokens from the far side must leave room for the clients who stayed.
+	if n.inProgress > n.limits.Requests/2 {
+		c.Fail(errNotArrived)
+		return
+	}
+	n.Counters["tokens that waited for the frontier"]++
+	n.arrivals.Await(&c.Call, func() *command.Error {
+		if !n.Frontier.Await(request.Past.Vector) {
+			return errNotArrived
+		}
+		return nil
+	}, func() { n.route(c, shard, topology.Nobody) })
+}
+
+// answerAtOnce serves most reads, and refuses what the node has no room for.
+func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (response command.Response, answered bool) {
+	if request.Past.CompleteIn(n.region) && !n.Frontier.Includes(request.Past.Vector) {
+		n.learnFrontier(request.Past.Vector)
+	}
+	held, writes := n.Replica(shard), request.Operation.Writes()
+	if held != nil && !writes && n.mayReadAtOnce(held, request) {
+		if response, answered = held.Read(request); answered {
+			return response, true
+		}
+	}
+	switch {
+	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
+		n.Counters["requests shed"]++
+		return command.Response{Error: errTooManyRequests}, true
+	case writes && n.diskFull:
+		return command.Response{Error: errDiskFull}, true
+	}
+	return response, false
+}
+
+func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bool {
+	if request.Level == command.Causal {
+		return n.Frontier.Includes(request.Past.Vector)
+	}
+	return request.Level == command.Eventual
+}
+
+// serveHere gives a call to this node's replica, or says why another must have it.
+func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
+	if held := n.Replica(shard); held == nil || !held.Serve(c) {
+		return errNoReplica
+	}
+	return nil
+}
+
+// weight counts a large request as several, so that the limit also bounds memory.
+func weight(request *command.Request) int { return 1 + request.Size()/weightBytes }
+
+const weightBytes = 4 << 10
+
+// working is the weight of the requests in progress, less about that of those held back on purpose.
+func (n *Node) working() int {
+	count, size := n.Rations.Waiting()
+	return n.inProgress - n.arrivals.Len() - count - size/weightBytes
+}
+
+// begin counts a request as in progress until it is answered.
+func (n *Node) begin(request *command.Request, done func(command.Response)) *replica.Call {
+	load := weight(request)
+	n.inProgress += load
+	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
+	// Deadlines are noticed only at ticks.
+	deadline := n.Clock.Elapsed() + min(request.Timeout, longestWait) - min(2*busyTick, request.Timeout/4)
+	c := &replica.Call{Call: call.Call{Request: request, Deadline: deadline}, BeganAt: began}
+	c.Done = func(response command.Response) {
+		if n.inProgress -= load; local && response.Error == nil && !c.PutOff {
+			n.strain.note(began, n.Clock.Elapsed())
+			n.Pace.Note(n.Clock.Since(began), n.working() > crowd, n.Clock.Elapsed())
+		}
+		done(response)
+	}
+	return c
+}
+
+// route gives a call to the replica here, or failing that to another, but not to one that has just declined it.
+func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.NodeID) {
+	if c.LateAnswer != nil {
+		c.Done(*c.LateAnswer)
+		return
+	}
+	if n.Replica(shard) != nil && n.unwitnessed(c, shard, n.self) {
+		c.Fail(errUnwitnessed)
+		return
+	}
+	reason := n.serveHere(c, shard)
+	if reason == nil {
+		return
+	}
+	if target := n.targetFor(c, shard, declined); target != topology.Nobody {
+		n.forward(c, shard, target)
+		return
+	}
+	n.park(c, reason, topology.Nobody)
+}
+
+func (n *Node) reroute(c *replica.Call, reason *command.Error) { n.park(c, reason, topology.Nobody) }
+
+// park routes a call again shortly: at once if a leader has appeared meanwhile.
+func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.NodeID) {
+	const pause = 20 * time.Millisecond
+	shard := n.Cluster.ShardOf(c.Key)
+	leader, parkedAt := n.leader(shard), n.Clock.Elapsed()
+	if n.leaderless(shard) && n.breakers[shard].refuses(parkedAt) {
+		n.Counters["requests refused for a stopped shard"]++
+		c.Fail(reason)
+		return
+	}
+	// A write that was forwarded at the last moment would end in doubt, only for want of time to hear it refused.
+	lastChance := c.Deadline - min(c.Timeout/8, 100*time.Millisecond)
+	n.parked.Park(&c.Call, func() *command.Error {
+		now := n.Clock.Elapsed()
+		if now >= c.Deadline && n.leaderless(shard) {
+			n.breakers[shard].noteExpiry(c.Timeout, now)
+		}
+		if now >= lastChance || (now-parkedAt < pause && n.leader(shard) == leader) {
+			return reason
+		}
+		return nil
+	}, func() { n.route(c, shard, declined) })
+}
+
+func (n *Node) leaderless(shard topology.ShardID) bool {
+	leader := n.leader(shard)
+	return leader == topology.Nobody || !n.Peers.Alive(leader)
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// A machine that is suspended with its clocks cannot tell, and may wake with an attempt whose ONCE id is forgotten.
+// An id ages only while most members of its log run. So either one of those can tell the machine how long it was away,
+// or the attempt must go no further:
+//
+//   - A member of the log is heard by all the others, which keep their reckonings of its clock on disk. A restart
+//     loses them only the time since the last save, and the time for which they were down, in which others reckon.
+//   - Any other node is heard only in its region, which may be down while the strong log goes on. So it passes
+//     an attempt only to a process that knew it before that began.
+//   - A process that nobody has yet heard has no witness at all, so what it took before then is refused.
+
+var errUnwitnessed = command.Errorf(command.Overloaded, "this node has met a new process of a peer since the write began, and cannot tell how long that took; retry it")
+
+// reckoningsRow is in the log's store, beyond every shard's prefix.
+var reckoningsRow = []byte("\xffreckonings")
+
+const saveReckoningsEvery = 10 * time.Second
+
+// witness says when the reckonings were last saved.
+type witness struct {
+	savedAt time.Duration
+	boots   uint64 // that had been heard by then
+}
+
+func (n *Node) reckoningsDue() bool {
+	return n.witness.boots != n.Peers.BootsHeard() || n.Clock.Since(n.witness.savedAt) >= saveReckoningsEvery
+}
+
+// saveReckonings adds them to a write that the log is making anyway. One of their own would hold up commits on a slow disk.
+func (n *Node) saveReckonings(batch *disk.Batch) {
+	if n.reckoningsDue() {
+		n.witness = witness{n.Clock.Elapsed(), n.Peers.BootsHeard()}
+		batch.Put(reckoningsRow, n.Peers.Reckonings())
+	}
+}
+
+// tickReckonings makes a write for them if the log is quiet.
+func (n *Node) tickReckonings() {
+	const quietAfter = 2 * time.Second
+	if log := n.disks[0]; n.reckoningsDue() && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
+		log.Write(new(disk.Batch), nil)
+	}
+}
+
+// unwitnessed reports whether a call is a write with an id that may be too old to give to a node, which may be this one.
+func (n *Node) unwitnessed(c *replica.Call, shard topology.ShardID, to topology.NodeID) bool {
+	if len(c.Once) == 0 || !c.Operation.Writes() {
+		return false
+	}
+	if n.Replica(shard) == nil {
+		return !n.Peers.KnownBy(to, c.BeganAt)
+	}
+	// Until it is known this process has no leader, so its own replica can do nothing with the call. Another's could.
+	return c.BeganAt < n.Peers.FirstKnownAt() || n.Peers.FirstKnownAt() == 0 && to != n.self
+}

@@ -1,0 +1,298 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// Health is a node's own opinion of its fitness to lead. Nothing that it
+// decides affects safety.
+type Health uint8
+
+// A node must be Convalescent for a while before it is Well, so that one that
+// comes and goes does not keep taking leadership back.
+const (
+	Unwell Health = iota
+	Convalescent
+	Well
+)
+
+const (
+	convalescence = 2 * time.Second
+	// A node is slow if for slowAfter no peer in its region has answered within promptRoundTrip.
+	promptRoundTrip = 60 * time.Millisecond
+	slowAfter       = 400 * time.Millisecond
+	// A wall clock further than this from the median is ignored.
+	clockTolerance = 200 * time.Millisecond
+)
+
+type vitals struct {
+	startedAt  time.Duration
+	promptAt   time.Duration
+	unwellAt   time.Duration
+	abroad     bool          // it is linked with another region
+	inTouchAt  time.Duration // when last it was, or no neighbour was either
+	castAway   bool
+	complaint  string
+	hung       bool
+	catchingUp bool
+	room       Room
+	diskDelay  time.Duration
+	clockError time.Duration
+}
+
+// SetWall gives a reading of this machine's wall clock, to pass on to peers.
+func (p *Peers) SetWall(wall time.Time) { p.wall = hlc.At(wall) }
+
+// Wall returns the latest reading of this machine's wall clock, right or wrong.
+func (p *Peers) Wall() hlc.Timestamp { return p.wall }
+
+// Tick pings quiet neighbours, sets the clock and judges this node's health.
+// A complaint that is not empty is a reason, from elsewhere, to be Unwell.
+func (p *Peers) Tick(complaint string) {
+	now := p.clock.Elapsed()
+	if complaint != "" || p.health != Well {
+		p.Work()
+	}
+	p.tickRest()
+	p.noteLinks()
+	p.noteSilent()
+	if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.all[id].pingEvery == regionalPing }) {
+		p.vitals.promptAt = now // there is nobody to be slower than
+	}
+	if now-p.vitals.promptAt > slowAfter && p.neighboursLag() {
+		p.vitals.promptAt = now
+	}
+	if complaint == "" && now-p.vitals.promptAt > slowAfter {
+		complaint = "no node of its region answers it promptly"
+	}
+	if p.longStranded() && complaint == "" {
+		complaint = "it cannot talk to the other regions, and its neighbours can"
+	}
+	if p.vitals.castAway = p.hearsTooFew(); p.vitals.castAway {
+		complaint = "it hears neither another region nor most of its own"
+	}
+	p.vitals.complaint = complaint
+	switch {
+	case complaint != "":
+		p.health, p.vitals.unwellAt = Unwell, now
+	case now-p.vitals.unwellAt < convalescence:
+		p.health = Convalescent
+	default:
+		p.health = Well
+	}
+	p.calibrate()
+	for _, id := range p.neighbours {
+		p.ping(id)
+	}
+}
+
+// neighboursLag reports whether another region answers this node clearly sooner than its own does. If this node
+// were the slow one, every round trip would be longer by the same amount.
+func (p *Peers) neighboursLag() bool {
+	const unheard = time.Hour
+	near, far := unheard, unheard
+	for _, id := range p.neighbours {
+		switch other := &p.all[id]; {
+		case !p.Alive(id) || other.roundTrip == 0:
+		case other.pingEvery == regionalPing:
+			near = min(near, other.roundTrip)
+		case other.pingEvery == strongPing:
+			far = min(far, other.roundTrip)
+		}
+	}
+	return near != unheard && far+promptRoundTrip/2 < near
+}
+
+// CastAwayAfter is the silence that makes a node CastAway.
+const CastAwayAfter = 5 * time.Second
+
+// CastAway reports whether this node has for some seconds heard neither another region nor most of its own.
+// The rest of the cluster may take it for dead, and an operator may have them go on without it.
+func (p *Peers) CastAway() bool { return p.vitals.castAway }
+
+func (p *Peers) hearsTooFew() bool {
+	living, heard := 1, 1
+	for _, id := range p.neighbours {
+		switch lately := p.Silence(id) < CastAwayAfter; {
+		case lately && !p.Near(id):
+			return false
+		case lately:
+			living, heard = living+1, heard+1
+		case p.Near(id) && !p.cluster.Nodes[id].Dead:
+			living++
+		}
+	}
+	return heard <= living/2
+}
+
+// longStranded reports whether this node has for some time been linked with no other region, while a neighbour is.
+// As a leader it would make its region's streams depend on a detour, which leaves none for a second cut.
+func (p *Peers) longStranded() bool {
+	const patience = 3 * time.Second
+	v, othersAbroad := &p.vitals, false
+	v.abroad = false
+	for _, id := range p.neighbours {
+		v.abroad = v.abroad || !p.Near(id) && p.linked(id)
+		othersAbroad = othersAbroad || p.Near(id) && p.Alive(id) && p.all[id].abroad
+	}
+	hasForeignNeighbours := slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return !p.Near(id) })
+	if v.abroad || !othersAbroad || !hasForeignNeighbours {
+		v.inTouchAt = p.clock.Elapsed()
+	}
+	return p.clock.Since(v.inTouchAt) > patience
+}
+
+// calibrate believes this machine's wall clock only when it is near the
+// median of all those heard. Of two clocks it takes the slower: a slow clock is
+// pulled forward by the others, but nothing takes back a fast one's timestamps.
+func (p *Peers) calibrate() {
+	own := p.wall.Add(-p.clock.Elapsed())
+	origins := append(make([]hlc.Timestamp, 0, 128), own)
+	for _, id := range p.neighbours {
+		if origin := p.all[id].wallOrigin; origin != 0 {
+			origins = append(origins, origin)
+		}
+	}
+	if len(origins) == 1 {
+		return
+	}
+	slices.Sort(origins)
+	median := origins[(len(origins)-1)/2]
+	if p.vitals.clockError = own.Sub(median); p.vitals.clockError.Abs() > clockTolerance {
+		own = median
+	}
+	p.clock.Calibrate(own)
+}
+
+// ClockError returns how far this machine's wall clock is ahead of the median.
+func (p *Peers) ClockError() time.Duration { return p.vitals.clockError }
+
+// Complaint says why this node is Unwell, or is empty.
+func (p *Peers) Complaint() string { return p.vitals.complaint }
+
+// Alive reports whether a node has been heard from lately. This node always has.
+func (p *Peers) Alive(id topology.NodeID) bool {
+	const missedPings = 4
+	if id == p.self {
+		return true
+	}
+	return int(id) < len(p.all) && !p.Disconnected(id) && p.clock.Since(p.all[id].heardAt) < missedPings*p.all[id].pingEvery
+}
+
+// NoteDisconnection takes word that a peer has closed its connection, as the kernel does for a process that dies.
+// That is only a hint, which the peer's next frame cancels, but it comes long before its silence would be noticed.
+func (p *Peers) NoteDisconnection(id topology.NodeID) {
+	if int(id) < len(p.all) {
+		p.all[id].disconnected = true
+	}
+}
+
+// Disconnected reports whether a peer has closed its connection, and not been heard since.
+func (p *Peers) Disconnected(id topology.NodeID) bool { return p.all[id].disconnected }
+
+// SetHung says whether this node's disk has stopped taking writes.
+func (p *Peers) SetHung(hung bool) { p.vitals.hung = hung }
+
+// Hung reports whether a node last said that its disk takes no writes.
+func (p *Peers) Hung(id topology.NodeID) bool {
+	if id == p.self {
+		return p.vitals.hung
+	}
+	return p.all[id].hung
+}
+
+// SetCatchingUp says whether this node has much to take in from other regions, or will have once it hears them again.
+func (p *Peers) SetCatchingUp(catchingUp bool) { p.vitals.catchingUp = catchingUp }
+
+// CatchingUp reports whether a peer last said so. It may be Well, but is likely to turn slow.
+func (p *Peers) CatchingUp(id topology.NodeID) bool { return p.all[id].catchingUp }
+
+// Room is how short a node is of disk.
+type Room uint8
+
+// A Full node refuses clients' writes. One that is Exhausted needs what room is left in order to free more,
+// and one that is Spent cannot spare it even to catch up for a shard that needs it. One that is Bare cannot
+// even for a strong log that stands between its backlog and the other regions.
+const (
+	Ample Room = iota
+	Full
+	Exhausted
+	Spent
+	Bare
+)
+
+// SetRoom says how short this node is of disk.
+func (p *Peers) SetRoom(room Room) { p.vitals.room = room }
+
+// Room returns what a node says of its disk. One that is not alive says nothing, which is Ample.
+func (p *Peers) Room(id topology.NodeID) Room {
+	switch {
+	case id == p.self:
+		return p.vitals.room
+	case !p.Alive(id):
+		return Ample
+	}
+	return p.all[id].room
+}
+
+// SetDiskDelay says how long a write to this node's log takes at present.
+func (p *Peers) SetDiskDelay(delay time.Duration) { p.vitals.diskDelay = delay }
+
+// DurableTrip returns how long a node takes to hear of something, write it to its log, and be heard to say so.
+func (p *Peers) DurableTrip(id topology.NodeID) time.Duration {
+	if id == p.self {
+		return p.vitals.diskDelay
+	}
+	return p.all[id].roundTrip + p.all[id].diskDelay
+}
+
+// Absence returns how long a node has been silent or Hung.
+func (p *Peers) Absence(id topology.NodeID) time.Duration {
+	if int(id) >= len(p.all) {
+		return 0 // it is in a later map, so its frames are not yet heard
+	}
+	if id != p.self && p.Hung(id) {
+		return p.clock.Since(p.all[id].hungAt)
+	}
+	return p.Silence(id)
+}
+
+// HearsEveryRegion reports whether some neighbour in each other region is Alive.
+func (p *Peers) HearsEveryRegion() bool {
+	for _, region := range p.regionOf(p.self).Others() {
+		if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.regionOf(id) == region && p.Alive(id) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// Health returns a node's health. One that is not alive is Unwell.
+func (p *Peers) Health(id topology.NodeID) Health {
+	switch {
+	case id == p.self:
+		return p.health
+	case !p.Alive(id):
+		return Unwell
+	}
+	return p.all[id].health
+}
+
+// RoundTrip returns the latest round trip measured to a node.
+func (p *Peers) RoundTrip(id topology.NodeID) time.Duration { return p.all[id].roundTrip }
+
+// Silence returns how long it is since any of these nodes was heard from, or since this one started.
+func (p *Peers) Silence(ids ...topology.NodeID) time.Duration {
+	latest := p.vitals.startedAt
+	for _, id := range ids {
+		if id == p.self {
+			return 0
+		}
+		latest = max(latest, p.all[id].heardAt)
+	}
+	return p.clock.Since(latest)
+}

@@ -1,0 +1,159 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// gaps marks the stretches of streams in which writes may have been destroyed, until that can mislead nobody.
+//
+// A region that has reconciled closes its stream over whatever it has lost. That may include the publication of a
+// strong write, which is all that the write's token names. The write itself is still in the strong log. So a token that
+// reaches into a gap or past it is not covered, in any region, until that region has swept the strong log again.
+type gaps struct {
+	// gapFrom is, for each origin, the first time that is in doubt, or zero.
+	gapFrom hlc.Vector
+	// gapEpoch is, for each origin, the epoch that the gap follows. Whatever still arrives from that one is whole.
+	gapEpoch hlc.Vector
+	// gapsOpened counts them, so that a sweep closes only those from before it began.
+	gapsOpened uint64
+	// kept is how much of each stream the log still had, with no gap, when it last began to reconcile.
+	kept hlc.Vector
+	// fencedAt is where each stream ended when it was last fenced, and fencePassed the last fence that it had gone beyond by then.
+	fencedAt, fencePassed hlc.Vector
+	// resumedIn is the last epoch that this region began by closing its stream over whatever it had lost.
+	resumedIn hlc.Timestamp
+}
+
+// excused, as the start of a gap, means that no token waits for it. It is still swept when the strong log allows.
+const excused = hlc.Max
+
+// openGap starts a gap where an origin's stream now ends, unless an earlier one is open.
+func (m *Machine) openGap(origin hlc.Region) {
+	if !m.HasGap(origin) || m.Excused(origin) {
+		m.gapFrom[origin], m.gapEpoch[origin] = m.streams[origin].Closed+1, m.streams[origin].Epoch
+	}
+	m.gapsOpened++
+}
+
+// openAllGaps is for a region that has lost history of its own, which may have had gaps open in any stream.
+func (g *gaps) openAllGaps() {
+	for origin := range g.gapFrom {
+		g.gapFrom[origin], g.gapEpoch[origin] = 1, hlc.Max
+	}
+	g.gapsOpened++
+}
+
+// narrowGap must be called when an origin's stream has been closed further.
+func (m *Machine) narrowGap(origin hlc.Region) {
+	if position := &m.streams[origin]; m.HasGap(origin) && !m.Excused(origin) && position.Epoch == m.gapEpoch[origin] {
+		m.gapFrom[origin] = position.Closed + 1
+	}
+}
+
+// beforeGaps returns the part of a past that is earlier than every gap.
+func (g *gaps) beforeGaps(past hlc.Vector) hlc.Vector {
+	for origin, from := range g.gapFrom {
+		if from != 0 {
+			past[origin] = min(past[origin], from-1)
+		}
+	}
+	return past
+}
+
+// Whole returns a past within which no stream has lost a write.
+func (m *Machine) Whole() hlc.Vector {
+	whole := m.beforeGaps(hlc.Vector{hlc.Never, hlc.Never, hlc.Never})
+	for origin := range hlc.Region(hlc.Regions) {
+		if m.HasGap(origin) && m.gapEpoch[origin] == hlc.Max {
+			whole[origin] = m.kept[origin]
+		} else if m.Excused(origin) { // the sweep does not rely on the word
+			whole[origin] = m.fencedAt[origin]
+		}
+	}
+	return whole
+}
+
+// SpansGap reports whether a past may name a strong write that the table lacks, though its streams have passed it.
+func (m *Machine) SpansGap(past hlc.Vector) bool { return m.beforeGaps(past) != past }
+
+// HasGap reports whether a gap is open in an origin's stream.
+func (m *Machine) HasGap(origin hlc.Region) bool { return m.gapFrom[origin] != 0 }
+
+// Gaps returns how many gaps have been opened, and whether any still is.
+func (m *Machine) Gaps() (opened uint64, anyOpen bool) {
+	return m.gapsOpened, m.gapFrom != hlc.Vector{}
+}
+
+// Fenced returns, for each origin, the latest epoch that this region has fenced off.
+func (m *Machine) Fenced() hlc.Vector {
+	return hlc.Vector{m.streams[0].Fenced, m.streams[1].Fenced, m.streams[2].Fenced}
+}
+
+// noteFence must be called just before an origin's stream is fenced.
+func (m *Machine) noteFence(origin hlc.Region) {
+	if position := &m.streams[origin]; position.Closed != m.fencedAt[origin] {
+		m.fencedAt[origin], m.fencePassed[origin] = position.Closed, position.Fenced
+	}
+}
+
+// FencesFor returns the fences of the histories whose destroyed writes a past may name. The latest
+// fence of another region's stream is not among them unless the past reaches beyond it.
+func (m *Machine) FencesFor(past hlc.Vector) hlc.Vector {
+	fences := m.Fenced()
+	for _, origin := range m.region.Others() {
+		if past[origin] <= m.fencedAt[origin] || m.Excused(origin) {
+			fences[origin] = m.fencePassed[origin]
+		}
+	}
+	return fences
+}
+
+// ResumedIn returns the last epoch that may have begun after a loss. Every later one began by an operator's word, or with no doubt.
+func (m *Machine) ResumedIn() hlc.Timestamp { return m.resumedIn }
+
+// MayExcuse reports whether nothing was lost in an origin's gap, given what ResumedIn returns there now that it serves.
+// The gaps that this region opened for its own recovery say nothing of what they follow.
+func (m *Machine) MayExcuse(origin hlc.Region, resumedIn hlc.Timestamp) bool {
+	return m.gapEpoch[origin] != hlc.Max && resumedIn <= m.gapEpoch[origin]
+}
+
+// Excuse encodes the command that lets tokens span an origin's gap, unless there has been a later fence than this one.
+func Excuse(origin hlc.Region, fenced hlc.Timestamp) []byte {
+	w := wire.Writer{Bytes: []byte{excuseCommand, byte(origin)}}
+	w.Stamp(fenced)
+	return w.Bytes
+}
+
+func (m *Machine) applyExcuse(origin hlc.Region, fenced hlc.Timestamp) {
+	if m.HasGap(origin) && m.gapEpoch[origin] != hlc.Max && m.streams[origin].Fenced == fenced {
+		m.gapFrom[origin] = excused
+	}
+}
+
+// Excused reports whether an origin's gap holds up no token.
+func (m *Machine) Excused(origin hlc.Region) bool { return m.gapFrom[origin] == excused }
+
+// AcrossGaps wraps a command from Write whose key lacked no strong write when so many gaps had been opened.
+// A write with an id needs that while the region's own gap is open, whatever its token, and its key must have lacked no orphan.
+func AcrossGaps(opened uint64, write []byte) []byte {
+	w := wire.Writer{Bytes: []byte{acrossGapsCommand}}
+	w.Uint(opened)
+	w.Raw(write)
+	return w.Bytes
+}
+
+// CloseGaps encodes the command that ends a sweep which began after so many gaps had been opened.
+// Past names the strong writes that the sweep could not see, and must be within the frontier.
+func CloseGaps(opened uint64, past hlc.Vector) []byte {
+	w := wire.Writer{Bytes: []byte{closeGapsCommand}}
+	w.Uint(opened)
+	w.Vector(past)
+	return w.Bytes
+}
+
+func (m *Machine) applyCloseGaps(opened uint64, past hlc.Vector) {
+	if opened == m.gapsOpened && m.admit(0, past) {
+		m.gapFrom = hlc.Vector{}
+	}
+}

@@ -1,0 +1,196 @@
+package regional
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// maxEndings bounds a lineage, which forgets its oldest endings. Of two streams that are then too far apart to be
+// compared, the one with fewer epochs behind it counts as given up.
+const maxEndings = 32
+
+// Lineage lists the epochs that a stream went through before its present one. It is never changed, and nil is empty.
+//
+// An epoch is named by a time, but times from two histories say nothing of which came later, since either may
+// have had fast clocks. So epochs are compared here only for equality.
+type Lineage struct {
+	forgotten int
+	endings   []ending
+}
+
+// ending says how far an epoch's stream went, for the epoch that followed it.
+type ending struct {
+	epoch, closed hlc.Timestamp
+	// final means that the origin had asked both other regions for more, and so gave up whatever lay beyond.
+	final bool
+}
+
+func (l *Lineage) value() Lineage {
+	if l == nil {
+		return Lineage{}
+	}
+	return *l
+}
+
+func (l *Lineage) then(last ending) *Lineage {
+	old := l.value()
+	excess := max(0, len(old.endings)+1-maxEndings)
+	endings := append(slices.Clone(old.endings[excess:]), last)
+	// A stream that was taken back may bear the name of an epoch that it never reached.
+	for index := range endings {
+		if e := &endings[index]; e.closed > last.closed {
+			e.closed, e.final = last.closed, e.final || last.final
+		}
+	}
+	return &Lineage{old.forgotten + excess, endings}
+}
+
+// Encode writes the lineage.
+func (l *Lineage) Encode(w *wire.Writer) {
+	whole := l.value()
+	if w.Count(len(whole.endings)); len(whole.endings) > 0 {
+		w.Uint(uint64(whole.forgotten))
+	}
+	for _, e := range whole.endings {
+		w.Stamp(e.epoch)
+		w.Stamp(e.closed)
+		w.Bool(e.final)
+	}
+}
+
+// DecodeLineage reads what Encode wrote.
+func DecodeLineage(r *wire.Reader) *Lineage {
+	count := r.Count()
+	if count > maxEndings {
+		r.Fail()
+	}
+	if count == 0 || r.Err() != nil {
+		return nil
+	}
+	l := &Lineage{forgotten: int(uint32(r.Uint()))}
+	for range count {
+		l.endings = append(l.endings, ending{r.Stamp(), r.Stamp(), r.Bool()})
+	}
+	return l
+}
+
+// History is the way by which a stream came to where it is closed.
+type History struct {
+	Lineage
+	epoch, closed hlc.Timestamp
+}
+
+// History returns that of a stream at this position. A backlog bears its sender's
+// epoch, so this leaves out the epochs that the stream has yet to reach.
+func (p Position) History(lineage *Lineage) History {
+	h := History{lineage.value(), p.Epoch, p.Closed}
+	if index := slices.IndexFunc(h.endings, func(e ending) bool { return e.closed >= p.Closed }); index >= 0 {
+		h.epoch, h.endings = h.endings[index].epoch, h.endings[:index]
+	}
+	return h
+}
+
+// Lineage returns that of an origin's stream here.
+func (m *Machine) Lineage(origin hlc.Region) *Lineage { return m.lineages[origin] }
+
+// History returns that of an origin's stream here.
+func (m *Machine) History(origin hlc.Region) History {
+	return m.streams[origin].History(m.lineages[origin])
+}
+
+// HistoryAt returns that of an origin's stream here, as far as a time in it.
+func (m *Machine) HistoryAt(origin hlc.Region, through hlc.Timestamp) History {
+	return Position{Epoch: m.streams[origin].Epoch, Closed: through}.History(m.lineages[origin])
+}
+
+// NewsFor returns the history of an origin's stream as far as a time in it, unless one that is known already covers that.
+//
+// A time in the oldest epoch that is remembered here may be in one that a later history has forgotten. So the known
+// history is also compared with the whole stream, lest it be replaced by its own distant past.
+func (m *Machine) NewsFor(known History, origin hlc.Region, through hlc.Timestamp) (news History, isNews bool) {
+	news = m.HistoryAt(origin, through)
+	return news, through != 0 && !known.Continues(news) && !known.Continues(m.History(origin))
+}
+
+// Epoch returns the one that the history has come to.
+func (h History) Epoch() hlc.Timestamp { return h.epoch }
+
+// Encode writes the history.
+func (h History) Encode(w *wire.Writer) {
+	h.Lineage.Encode(w)
+	w.Stamp(h.epoch)
+	w.Stamp(h.closed)
+}
+
+// DecodeHistory reads what Encode wrote.
+func DecodeHistory(r *wire.Reader) History {
+	return History{DecodeLineage(r).value(), r.Stamp(), r.Stamp()}
+}
+
+// depth counts the epochs before the present one.
+func (h History) depth() int { return h.forgotten + len(h.endings) }
+
+func (h History) epochAt(depth int) hlc.Timestamp {
+	if depth == h.depth() {
+		return h.epoch
+	}
+	return h.endings[depth-h.forgotten].epoch
+}
+
+// shared returns the depth of the last epoch that two histories have in common, unless one has forgotten it.
+func (h History) shared(other History) (depth int, known bool) {
+	for depth = min(h.depth(), other.depth()); depth >= max(h.forgotten, other.forgotten); depth-- {
+		if h.epochAt(depth) == other.epochAt(depth) {
+			return depth, true
+		}
+	}
+	return 0, false
+}
+
+// Continues reports whether this history is in the other's epoch, or went through it.
+func (h History) Continues(other History) bool {
+	depth, known := h.shared(other)
+	return known && depth == other.depth()
+}
+
+// GaveUp reports whether a recovery in this history went on without some of the other.
+// If each gave up the other, neither recovery knew of its rival, and the histories alone cannot say which came later.
+func (h History) GaveUp(other History) bool {
+	depth, known := h.shared(other)
+	if !known {
+		return other.closed > 0 && h.depth() >= other.depth()
+	}
+	since := h.endings[depth-h.forgotten:]
+	if depth == other.depth() {
+		return len(since) > 0 && since[0].final && other.closed > since[0].closed
+	}
+	return slices.ContainsFunc(since, func(e ending) bool { return e.final })
+}
+
+// RecoveredSince reports whether this history has a recovery that the other never heard of, whatever that kept.
+func (h History) RecoveredSince(other History) bool {
+	other.closed = hlc.Max
+	return h.GaveUp(other)
+}
+
+// Contradicts reports whether a copy of an origin's stream, which is at a position and whose last write is last, is
+// known to be no prefix of the one here. A deposed leader's last entries can make it so within one epoch, if its disk is the
+// best that is left. As in Raft, two streams are the same up to a time if they have the same last write by then.
+func (m *Machine) Contradicts(origin hlc.Region, theirs Position, last hlc.Timestamp) bool {
+	ours, queue := &m.streams[origin], m.queues[origin]
+	if theirs.Closed > ours.Closed || theirs.Closed < queue.Trimmed() {
+		return false
+	}
+	// Only the records from their last one on need be read, and of those the first two will do.
+	ourLast := queue.Trimmed()
+	queue.Read(last-1, func(stamp hlc.Timestamp, _ []byte) bool {
+		if stamp <= theirs.Closed {
+			ourLast = stamp
+		}
+		return stamp == last
+	})
+	// Strays are in one stream and not in the other, and copies bring them.
+	return ourLast != last && max(ourLast, last) > max(ours.StrayedAt, theirs.StrayedAt)
+}

@@ -1,0 +1,159 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Rewinds marks the origins of whose streams a machine that is reconciling holds something that has been given up.
+// A copy afresh replaces those streams with its source's, though they are closed further.
+type Rewinds [hlc.Regions]bool
+
+// Any reports whether any origin is marked.
+func (r Rewinds) Any() bool { return r != Rewinds{} }
+
+func (r Rewinds) encode(w *wire.Writer) {
+	for _, marked := range r {
+		w.Bool(marked)
+	}
+}
+
+func decodeRewinds(r *wire.Reader) Rewinds { return Rewinds{r.Bool(), r.Bool(), r.Bool()} }
+
+// Rewinding returns the streams that the copy under way will replace.
+func (m *Machine) Rewinding() Rewinds { return m.copy.rewinds }
+
+// reach is the last write of one origin's that a table's rows may have.
+type reach struct {
+	last hlc.Timestamp
+	// The write is of this epoch, or of one in this lineage. If that is nil, it is of the table's own stream.
+	epoch   hlc.Timestamp
+	lineage *Lineage
+}
+
+func (r reach) encode(w *wire.Writer) {
+	w.Stamp(r.last)
+	if r.lineage.Encode(w); r.lineage != nil {
+		w.Stamp(r.epoch)
+	}
+}
+
+func decodeReach(r *wire.Reader) reach {
+	decoded := reach{last: r.Stamp(), lineage: DecodeLineage(r)}
+	if decoded.lineage != nil {
+		decoded.epoch = r.Stamp()
+	}
+	return decoded
+}
+
+// hasEntered reports whether an origin's stream is in the epoch of some rows, or has gone through it.
+func (h *header) hasEntered(origin hlc.Region, rows reach) bool {
+	stream := History{Lineage: h.lineages[origin].value(), epoch: h.streams[origin].Epoch}
+	return rows.lineage == nil || stream.Continues(History{Lineage: rows.lineage.value(), epoch: rows.epoch})
+}
+
+// reachIn returns how far the table goes in an origin's writes, in a form that means the same in any region.
+func (h *header) reachIn(origin hlc.Region) reach {
+	rows := h.reach[origin]
+	if h.hasEntered(origin, rows) || rows.last < h.lastRevealed[origin] {
+		return reach{max(rows.last, h.lastRevealed[origin]), h.streams[origin].Epoch, h.lineages[origin]}
+	}
+	return rows
+}
+
+// extendReach notes how far a source's rows go. A merge brings them before its stream has entered the source's epoch, and may never end.
+func (m *Machine) extendReach(origin hlc.Region, rows reach) {
+	if m.hasEntered(origin, rows) {
+		rows = reach{last: rows.last}
+	}
+	if rows.last >= m.reach[origin].last {
+		m.reach[origin] = rows
+	}
+}
+
+// RowsGivenUp reports whether a recovery in another region's history of an origin went on without writes that this table has ahead of
+// that stream. The origin copies such writes before it resumes, and so does whoever follows it. But it hears of them only as
+// strays, from the disks that answer it. So they were kept if they were claimed, and that region has as many strays.
+func (m *Machine) RowsGivenUp(origin hlc.Region, theirs History, source [hlc.Regions]Position) bool {
+	rows, closed := m.reachIn(origin), m.streams[origin].Closed
+	if rows.last <= closed || m.ahead[origin] <= closed && !m.HasStraysBeyond(source) {
+		return false
+	}
+	return theirs.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
+}
+
+// GivenUpBy reports whether a recovery in a history of an origin's stream went on without something that this machine holds of it.
+// Rows that are ahead of the stream may have been kept as strays, but a history alone does not show that.
+func (m *Machine) GivenUpBy(origin hlc.Region, later History) bool {
+	ours, rows := m.History(origin), m.reachIn(origin)
+	if ours.Continues(later) {
+		return false
+	}
+	// Rows that the stream has brought are judged with it. Their own epoch may be too old for either history to remember.
+	inStream := rows.last <= ours.closed && m.hasEntered(origin, rows)
+	return later.GaveUp(ours) || !inStream && later.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
+}
+
+// KeepsAllFor reports whether a region at these positions has every write of an origin's that is here, and that a later history kept.
+// It says no if this history has had a recovery of its own since the two parted, for nothing then shows which is the later.
+func (m *Machine) KeepsAllFor(origin hlc.Region, later History, source [hlc.Regions]Position) bool {
+	ours, theirs, queue := m.History(origin), source[origin].Closed, m.queues[origin]
+	depth, known := later.shared(ours)
+	if !known || depth == later.depth() || ours.GaveUp(later) || m.HasStraysBeyond(source) {
+		return false
+	}
+	kept := later.endings[depth-later.forgotten].closed
+	if theirs >= kept {
+		return true
+	}
+	keeps := queue.Trimmed() <= theirs && m.ahead[origin] <= ours.closed
+	queue.Read(theirs, func(stamp hlc.Timestamp, _ []byte) bool {
+		keeps = keeps && stamp > kept
+		return false
+	})
+	return keeps
+}
+
+// HasStraysBeyond reports whether the table has strays that a region at these positions lacks.
+// It may have those of a merge's source from the first row on, though it counts them only with the last.
+func (m *Machine) HasStraysBeyond(source [hlc.Regions]Position) (has bool) {
+	for origin, theirs := range source {
+		strays := m.streams[origin].Strays
+		if m.merging() {
+			strays = max(strays, m.copy.source.streams[origin].Strays)
+		}
+		has = has || strays > max(0, theirs.Strays)
+	}
+	return has
+}
+
+// fits reports whether a checkpoint has given up nothing that a machine which is reconciling means to keep.
+// The leader went by a report, which may be older than the checkpoint.
+func (m *Machine) fits(from source, rewinds Rewinds) bool {
+	for origin := range hlc.Region(hlc.Regions) {
+		theirs := from.streams[origin].History(from.lineages[origin])
+		if m.Reconciling() && !rewinds[origin] && theirs.GaveUp(m.History(origin)) {
+			return false
+		}
+	}
+	return true
+}
+
+// rewind forgets some streams, and all that was known on the strength of them. The table is about to be replaced.
+func (m *Machine) rewind(origins Rewinds) {
+	if !origins.Any() {
+		return
+	}
+	for origin, marked := range origins {
+		if marked {
+			m.retired = append(m.retired, m.space.Sub(streamSpace, byte(origin)).Span())
+			m.queues[origin] = m.openQueue(hlc.Region(origin))
+			m.streams[origin], m.lineages[origin] = Position{Fenced: m.streams[origin].Fenced}, nil
+			m.frontier[origin], m.admitted[origin], m.lastRevealed[origin] = 0, 0, 0
+		}
+	}
+	if origins[m.region] {
+		m.purge.voids = nil
+	}
+	m.awaited, m.ahead, m.reach, m.kept, m.horizon, m.fence = hlc.Vector{}, hlc.Vector{}, [hlc.Regions]reach{}, hlc.Vector{}, 0, 0
+}

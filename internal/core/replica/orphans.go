@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// A strong log that is founded again may have lost a write whose publication survives, in any region. The offer of
+// any strong request must bring that write, so that the request comes after it, and the key is marked (see agreed/orphans.go). So:
+//
+//  1. Each region that serves gives the strong log an account, which says where its stream ended after the founding.
+//  2. A strong request waits until its region has every stream that far, and hides no lost write to its key.
+//
+// A region need not have recovered to hold such a write, since one machine there may have had the entry. So every region is
+// waited for, also one that is cut off. No clock says which writes are from before the founding.
+// An operator's word that shows the founding to have lost nothing ends the wait, and a region that is struck is written off (see writeoff.go).
+
+var errOrphansAwaited = command.Errorf(command.NoQuorum,
+	"the strong log may have lost entries, and a strong request must wait until every region has sent what it holds; retry, or run tidemark status")
+
+// mayLackStrongOrphan reports whether a strong request could overtake a write that the strong log has lost, and that survives in
+// a stream which this region has yet to reveal. Its offer would not bring that write, and so would not mark the key.
+func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Record) bool {
+	if founding, _ := r.agreed.Accounts(); founding == 0 {
+		return false
+	}
+	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }
+	others := r.region.Others()
+	return len(r.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
+		return r.regional.MayHide(origin, r.accounted()[origin], request.Key, isLost)
+	})
+}
+
+// unsearched returns the regions that have sent all that they accounted for, but of whose writes
+// too many are hidden here for a lost one to be ruled out, on any key.
+func (r *Replica) unsearched() (origins []hlc.Region) {
+	for _, origin := range r.region.Others() {
+		if !r.awaitsAccount(origin) && r.regional.MayHideAnyKey(origin, r.accounted()[origin]) {
+			origins = append(origins, origin)
+		}
+	}
+	return origins
+}
+
+// trustFounding tells the strong log of an operator's word for this machine's disk, if that came too late for the founding.
+func (r *Replica) trustFounding() {
+	life := r.strongLog.Life()
+	if r.trustingFounding || !r.strongLog.Trusted() || !r.strongLog.CaughtUp() || !r.agreed.AwaitsTrust(life) {
+		return
+	}
+	r.trustingFounding = true
+	r.strongLog.Submit(agreed.Trust(life), r.housekeepingDeadline(), func(consensus.Fate) { r.trustingFounding = false })
+}
+
+// accounted returns how far the accounts of each region's stream go.
+func (r *Replica) accounted() (through hlc.Vector) {
+	founding, accounts := r.agreed.Accounts()
+	if founding == 0 {
+		return through
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		said := r.agreed.Secondhand(origin)
+		through[origin] = max(accounts[origin].Through, said[0].Through, said[1].Through, said[2].Through)
+	}
+	return through
+}
+
+// unaccounted returns the regions whose streams may yet bring this replica a write that the strong log has lost.
+func (r *Replica) unaccounted() (origins []hlc.Region) {
+	for origin := range hlc.Region(hlc.Regions) {
+		if r.awaitsAccount(origin) {
+			origins = append(origins, origin)
+		}
+	}
+	return origins
+}
+
+func (r *Replica) awaitsAccount(origin hlc.Region) bool {
+	others := origin.Others()
+	return r.awaitsFirsthand(origin) && slices.ContainsFunc(others[:], func(holder hlc.Region) bool {
+		said := r.agreed.Secondhand(origin)[holder]
+		return !said.Given || !r.regional.HasPassed(origin, said.Epoch, said.Through)
+	})
+}
+
+func (r *Replica) awaitsFirsthand(origin hlc.Region) bool {
+	founding, accounts := r.agreed.Accounts()
+	account := accounts[origin]
+	return founding != 0 && (account == agreed.Account{} || !r.regional.HasPassed(origin, account.Epoch, account.Through))
+}
+
+// giveAccount is for the leader of a region that serves. It gives another if the region has since lost the epoch that the last one named.
+//
+// It first commits an entry, since a leader that has been deposed would not know of the latest publications.
+func (r *Replica) giveAccount() {
+	if r.accounting || r.mustWitness() || !r.awaitsFirsthand(r.region) {
+		return
+	}
+	r.accounting = true
+	founding, _ := r.agreed.Accounts()
+	r.regionalLog.Submit(regional.Cover(0, hlc.Vector{}), r.housekeepingDeadline(), func(fate consensus.Fate) {
+		if r.accounting = fate == consensus.Applied && r.Serving(); !r.accounting {
+			return
+		}
+		// Every region's copy of the stream reaches both of these times, even if nothing more is written.
+		epoch := r.regional.Position(r.region).Epoch
+		account := agreed.Account{Epoch: epoch, Through: max(epoch, r.regional.LastWrite(r.region))}
+		r.strongLog.Submit(agreed.GiveAccount(founding, r.region, account), r.housekeepingDeadline(), func(consensus.Fate) { r.accounting = false })
+	})
+}

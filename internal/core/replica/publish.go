@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// publication is one write to the regional log, shared by the calls on a key that were ready together.
+type publication struct {
+	regional.Publication
+	outcomes []outcome
+}
+
+// outcome is a strong call that has its reply, and the agreed vector as of then.
+type outcome struct {
+	call   *Call
+	reply  []byte
+	vector hlc.Vector
+}
+
+// publish answers a call once the region shows all that the key's agreed state
+// now holds. Its token then names only what is in this region, so a cut cannot
+// leave the client waiting.
+func (r *Replica) publish(c *Call, reply []byte) {
+	// A replica that has lost its seat will never serve again, but a repeat elsewhere publishes too.
+	// It may lose that in the strong log long before the other, which waits beside a vacant slot.
+	abandoned := func() bool {
+		return (!r.Serving() || !r.strongLog.CaughtUp()) && r.regionalLog.Leaving() && c.Reroute != nil
+	}
+	await := r.waitlist.Await
+	if costlyToCompare(r.agreed.Table().Known(c.Key), r.regional.Table().Known(c.Key)) {
+		await = r.waitlist.Park // until the entry's other commands have been applied, so that one comparison serves them all
+		r.fetches++             // and no longer
+	}
+	await(&c.Call, func() *command.Error {
+		if abandoned() {
+			return nil
+		}
+		// A bootstrap's proposer applies entries that may yet be dropped. A client's call also needs a state that has its outcome.
+		if !r.strongLog.CaughtUp() && (c.Reroute != nil || !r.maySweepAlone()) {
+			return errNoStrongQuorum
+		}
+		if r.unvetted() { // the agreed state may have the repeat of a write that is in the table
+			return errUnvetted
+		}
+		return r.notServing()
+	}, func() {
+		if abandoned() {
+			retry(c, consensus.Dropped, errRepairing)
+			return
+		}
+		ours, theirs := r.regional.Record(c.Key), r.agreed.Record(c.Key)
+		lacking := regional.Publication{
+			Delta:  cell.Delta{Key: c.Key, Parts: r.compare(c.Key, theirs, ours)},
+			Vector: theirs.Vector(), Settled: r.regional.Settled(), StrongClock: r.agreed.Clock(), WrittenOff: r.agreed.WrittenOff()[r.region],
+		}
+		if r.regional.MayBringOrphans(lacking.Delta) {
+			lacking.Receipts = r.agreed.Receipts(r.State, c.Key)
+		}
+		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
+		r.waitlist.Await(&c.Call, func() *command.Error {
+			// The sweep is no client, and is not worth passing a stopped shard for.
+			included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
+			if !included || !r.Received(result.vector) {
+				return errDraining
+			}
+			return nil
+		}, func() {
+			if len(lacking.Delta.Parts) == 0 {
+				r.conclude(result, shown)
+			} else {
+				r.share(lacking, result)
+			}
+		})
+	})
+}
+
+// fewElements is as many as each of a burst of calls may go through by itself, and lightBytes as much. A call
+// is rationed by the size of its key when it starts, and by its end others may have filled either copy of that.
+const fewElements = 64
+
+// costlyToCompare goes by the heads alone. To find what one copy lacks takes a walk through both, and a copy of what is found.
+func costlyToCompare(theirs, ours *table.Record) bool {
+	if value := theirs.Cell(""); value.Size() > lightBytes && !ours.Cell("").Includes(value) {
+		return true
+	}
+	large := func(r *table.Record) bool {
+		return r.Elements() > fewElements || r.LiveBytes()+r.DeadBytes() > lightBytes
+	}
+	return !theirs.SameElements(ours) && (large(theirs) || large(ours))
+}
+
+// compare returns the cells of the agreed state that the region lacks. They are shared, and must not be changed.
+func (r *Replica) compare(key []byte, theirs, ours *table.Record) []cell.Part {
+	if !r.polling || !costlyToCompare(theirs, ours) {
+		return r.toPublish(theirs, ours)
+	}
+	parts, compared := r.comparisons[string(key)]
+	if !compared {
+		parts = r.toPublish(theirs, ours)
+		r.comparisons[string(key)] = parts
+	}
+	return parts
+}
+
+// poll resumes the calls that wait. Neither log applies anything meanwhile, so comparisons stay true.
+func (r *Replica) poll() {
+	r.polling = true
+	r.waitlist.Review(r.Clock.Elapsed())
+	r.polling = false
+	clear(r.comparisons)
+}
+
+func (r *Replica) notServing() *command.Error {
+	if !r.Serving() {
+		return errRepairing
+	}
+	return nil
+}
+
+func (r *Replica) conclude(result outcome, shown hlc.Vector) {
+	result.call.Done(r.answer(result.call.Request, result.reply, result.vector.Join(shown)))
+}
+
+// share adds a call to this flush's publication for its key. The latest comparison includes all earlier ones.
+func (r *Replica) share(lacking regional.Publication, result outcome) {
+	const mostSearched = 16 // a hot key is among the last few
+	recent := r.publications[max(0, len(r.publications)-mostSearched):]
+	index := slices.IndexFunc(recent, func(open *publication) bool { return bytes.Equal(open.Delta.Key, lacking.Delta.Key) })
+	if index < 0 {
+		r.publications = append(r.publications, &publication{lacking, []outcome{result}})
+		return
+	}
+	open := recent[index]
+	if open.outcomes = append(open.outcomes, result); lacking.StrongClock > open.StrongClock {
+		open.Publication = lacking
+	}
+}
+
+func (r *Replica) submitPublications() {
+	for _, open := range r.publications {
+		const patience = 10 * regionalHeartbeat
+		encoded := open.Encode()
+		deadline := r.Clock.Elapsed() + patience + r.regionalLog.Slowness() + consensus.TimeToCarry(len(encoded))
+		for _, result := range open.outcomes {
+			deadline = min(deadline, result.call.Deadline)
+		}
+		r.Counters["publications"]++
+		r.regionalLog.Submit(encoded, deadline, func(fate consensus.Fate) { r.published(open, fate) })
+	}
+	clear(r.publications)
+	r.publications = r.publications[:0]
+}
+
+func (r *Replica) published(done *publication, fate consensus.Fate) {
+	applied := r.regional.Outcome()
+	for _, result := range done.outcomes {
+		if fate == consensus.Applied && !applied.Refused {
+			r.conclude(result, applied.Vector)
+			continue
+		}
+		// Publishing is idempotent, and a later state includes this outcome.
+		retryAt := r.Clock.Elapsed() + time.Millisecond
+		r.waitlist.Park(&result.call.Call, func() *command.Error {
+			if now := r.Clock.Elapsed(); now < retryAt || now >= result.call.Deadline {
+				return errNoRegionalQuorum
+			}
+			return nil
+		}, func() { r.publish(result.call, result.reply) })
+	}
+}

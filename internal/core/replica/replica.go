@@ -1,0 +1,465 @@
+// Package replica owns one node's part in one shard, and the path of a request
+// through it: causal and eventual ones in weak.go, strong ones in strong.go.
+//
+// Any replica that is keeping up can coordinate any request. It answers a read
+// only from a state that covers the token, and a write only once the log that
+// promises its durability has committed it.
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/directory"
+	"github.com/quayside/tidemark/internal/core/frontier"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/core/stream"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// A leader that misses four heartbeats is replaced.
+const (
+	regionalHeartbeat = 40 * time.Millisecond
+	strongHeartbeat   = 100 * time.Millisecond
+)
+
+// Host is what all of a node's replicas share.
+type Host struct {
+	*consensus.Host
+	Cluster  *topology.Map
+	Frontier *frontier.Tracker
+	Cache    *table.Cache
+
+	BacklogBytes   int
+	OnceWindow     time.Duration
+	TombstoneGrace time.Duration
+	CheckWrite     func(*command.Request) *command.Error // as in node.Config
+
+	// DiskCramped means that the disk may have too little room for a compaction.
+	DiskCramped bool
+
+	Pace        stream.Pace
+	Rations     Rations
+	ScanReaders ScanReaders
+	carried     int // by strong calls in progress
+}
+
+// Call is a request in progress, with the way to give it back.
+type Call struct {
+	call.Call
+	// Reroute has the request tried again from the start, here or elsewhere.
+	// Reason is its answer if there is no time left.
+	Reroute func(c *Call, reason *command.Error)
+	// BeganAt is when this node got the request.
+	BeganAt time.Duration
+	// Forwarded means that another node waits for the answer.
+	Forwarded bool
+	// PutOff means that it has waited for a ration.
+	PutOff bool
+	// LateAnswer, if not nil, has come from another node after this one had given that attempt up.
+	LateAnswer *command.Response
+
+	// A strong read has paid this much for its reply, and been given this much room for it.
+	replyCost  time.Duration
+	replyBytes int
+	// founding is as in the offer of a strong call.
+	founding uint64
+}
+
+// Replica is a member of a shard's regional log and of its strong log.
+type Replica struct {
+	*Host
+	shard   topology.ShardID
+	region  hlc.Region
+	holders []topology.NodeID
+	closed  bool
+	// leaverSparedUntil is for sparesLeaver.
+	leaverSparedUntil time.Duration
+
+	regionalLog *consensus.Group
+	regional    *regional.Machine
+	lease       *regional.Lease
+	exchange    *stream.Exchange
+
+	strongLog *consensus.Group
+	agreed    *agreed.Machine
+	histories [hlc.Regions]regional.History // as agreedHistory last decoded them
+
+	waitlist call.Waitlist
+	fetches  uint64 // finished
+	listings int    // of receipts, under way
+	polled   progress
+	toCover  hlc.Vector // joins the tokens that have waited here
+	covering bool       // a command is on its way to bring this replica up to date
+	trusting bool       // one is on its way with an operator's word for this machine's disk
+	// accounting means that the region's account is on its way to the strong log.
+	accounting bool
+	// writingOff means that a step of a write-off or of a vetting is on its way to either log.
+	writingOff bool
+	// trustingFounding means that an operator's word for this machine's disk is on its way there.
+	trustingFounding bool
+	// witnessing means that a founding is on its way to the regional log, and savedWitness is the last that was checkpointed.
+	witnessing   bool
+	savedWitness uint64
+	// wasTrusted means that this process has had that word, which stays true of the disk that it started on.
+	wasTrusted bool
+	// secured is a time within which no founding that this copy has missed can stamp a write.
+	secured      hlc.Timestamp
+	securingAt   time.Duration // when a command last went to raise it
+	publications []*publication
+	bulkCarriers map[string]*Call // by key
+	polling      bool
+	comparisons  map[string][]cell.Part // by key, of one poll
+
+	// stepped is the frontier in the latest entry proposed. While that is short of the
+	// region's, the next does not wait for it to commit, or slow commits would slow a drain.
+	stepped  hlc.Vector
+	stepping bool
+
+	strongProposed struct {
+		term uint64
+		at   time.Duration
+	}
+	streams     [hlc.Regions]streamWatch
+	tidiedAt    time.Duration
+	sweeper     sweeper
+	resweeper   resweeper
+	vetting     vetting
+	swept       sweptKeys
+	gapChecks   map[string]gapCheck // by key
+	savedFences hlc.Vector
+	collector   collector
+	scans       scans
+}
+
+// progress changes whenever something that calls wait for may have happened.
+type progress struct {
+	regional, strong, fetches uint64
+	frontier                  hlc.Vector
+	abroad                    hlc.Vector
+}
+
+// Open starts this node's replica of a shard on whatever its stores hold.
+func Open(host *Host, shard topology.ShardID) (*Replica, error) {
+	r := &Replica{Host: host, shard: shard, region: host.Cluster.Nodes[host.Peers.Self()].Region, bulkCarriers: map[string]*Call{}}
+	r.comparisons = map[string][]cell.Part{}
+	r.regional, r.agreed = regional.New(r.region, host.Cache, host.OnceWindow), agreed.New(host.Cache, host.OnceWindow)
+	r.lease = regional.NewLease(host.Clock, r.regional)
+	regionalPlacement, strongPlacement := r.placements()
+	var err error
+	if r.regionalLog, err = consensus.Open(host.Host, consensus.Config{
+		Address: peers.Address{Channel: peers.RegionalLog, Shard: shard}, Placement: regionalPlacement,
+		Heartbeat: regionalHeartbeat, Machine: r.regional, Preamble: r.regionalPreamble, Registry: &registry{Replica: r}, Backlog: r.backlogBytes,
+		VotesInStrongLog: func(machine topology.NodeID) bool { return r.strongLog.HasVoter(machine) },
+	}); err != nil {
+		return nil, err
+	}
+	if r.strongLog, err = consensus.Open(host.Host, consensus.Config{
+		Address: peers.Address{Channel: peers.StrongLog, Shard: shard}, Placement: strongPlacement,
+		Heartbeat: strongHeartbeat, Machine: r.agreed, Preamble: r.strongPreamble, Admits: r.admits, Spares: r.sparesLeaver, Awaited: r.awaitsStrongLog,
+		Witnessed: r.regional.Witnessed, AgreesOnMap: shard == directory.Shard,
+	}); err != nil {
+		return nil, err
+	}
+	r.savedWitness = r.regional.Witnessed()
+	r.exchange = stream.New(stream.Config{
+		Cluster: host.Cluster, Shard: shard, Group: r.regionalLog, Machine: r.regional,
+		Lease: r.lease, Frontier: host.Frontier, Pace: &host.Pace, BacklogBytes: host.BacklogBytes,
+		FencedInStrongLog: r.witnessedFences, HistoryInStrongLog: r.agreedHistory, StrongLogCaughtUp: r.strongLog.CaughtUp,
+		Accounted: r.accounted, WrittenOffInStrongLog: r.agreed.WrittenOff,
+		Room:        func() peers.Room { return max(host.Peers.Room(host.Peers.Self()), r.regionalLog.Room()) },
+		DiskCramped: func() bool { return host.DiskCramped },
+	})
+	return r, nil
+}
+
+func (r *Replica) regionalPreamble(w *wire.Writer) {
+	r.stepped = r.regional.Step(r.stepped, r.Frontier.Frontier())
+	r.stepping = r.stepped != r.Frontier.Frontier()
+	r.lease.Preamble(w, r.regionalLog.Term(), r.stepped, r.exchange.Trim())
+}
+
+func (r *Replica) strongPreamble(w *wire.Writer) {
+	last := &r.strongProposed
+	if last.term != r.strongLog.Term() {
+		last.term, last.at = r.strongLog.Term(), r.Clock.Elapsed()
+	}
+	agreed.Preamble(w, r.Clock.Now(), r.Clock.Since(last.at))
+	last.at = r.Clock.Elapsed()
+}
+
+// Serve takes on a call, or reports false if another replica should. All that a causal
+// or strong call's token names must be known to have reached this region.
+func (r *Replica) Serve(c *Call) bool {
+	switch {
+	case !r.Serving():
+		return false
+	case c.Operation.Writes() && r.lacksRoom(c):
+		c.Fail(errNoRoom)
+		return true
+	case c.Operation.Writes() && r.congested(c):
+		r.Counters["requests shed"]++
+		c.Fail(errCongested)
+		return true
+	case c.NeedsPast() && r.cannotReceive(c.Past.Vector):
+		r.Counters["requests refused for a stopped shard"]++
+		c.Fail(errStreamStopped)
+		return true
+	case c.Operation == command.Scan:
+		return r.serveScan(c)
+	case c.Level == command.Strong:
+		return r.serveStrong(c)
+	case c.Operation.Writes():
+		return r.serveWrite(c)
+	}
+	return r.serveRead(c)
+}
+
+var errNoRoom = command.Errorf(command.Overloaded, "too many of this key's replicas are out of disk space; retry later, or run tidemark status")
+
+// lacksRoom reports whether a write would have to be stored by members that have no room for it.
+func (r *Replica) lacksRoom(c *Call) bool {
+	return r.regionalLog.Room() != peers.Ample || c.Level == command.Strong && r.strongLog.Room() != peers.Ample
+}
+
+// awaitsStrongLog reports whether the regional log has stopped, is reconciling or must be vetted, any of which may take the strong log to end.
+func (r *Replica) awaitsStrongLog() bool {
+	if r.unvetted() {
+		return true
+	}
+	return r.regionalLog.Leaderless(refuseAfter) && !r.regionalLog.GoesOnElsewhere() || r.regional.Reconciling() && r.regionalLog.Current()
+}
+
+func (r *Replica) backlogBytes() (total uint64) {
+	for origin := range hlc.Region(hlc.Regions) {
+		_, _, size := r.regional.Retained(origin)
+		total += size
+	}
+	return total
+}
+
+// congested reports whether a write would probably run out of time in a queue.
+// Refusing it now is clearer than UNKNOWN later, and shortens the queue.
+func (r *Replica) congested(c *Call) bool {
+	limit := max(c.Timeout/3, 8*regionalHeartbeat)
+	return r.regionalLog.Congested(limit) || c.Level == command.Strong && r.strongLog.Congested(limit+2*strongHeartbeat)
+}
+
+// Serving reports whether the region's copy here may be used at all.
+func (r *Replica) Serving() bool { return r.regionalLog.CaughtUp() && r.regional.Serving() }
+
+// fit reports whether this replica would see a command of its own applied promptly.
+func (r *Replica) fit() bool {
+	return r.regionalLog.Leads() || r.regionalLog.Current() && !r.regionalLog.Leaving() && r.Peers.Health(r.Peers.Self()) != peers.Unwell
+}
+
+// Leaders returns who leads the two logs, as far as this replica knows.
+func (r *Replica) Leaders() (regional, strong topology.NodeID) {
+	return r.regionalLog.Leader(), r.strongLog.Leader()
+}
+
+// Summarize writes what every member of one of the Logs has alike at the same point in it.
+func (r *Replica) Summarize(log peers.Channel, w *wire.Writer) {
+	if log == peers.RegionalLog {
+		r.regional.Summarize(w)
+	} else {
+		r.agreed.Summarize(w)
+	}
+}
+
+// Regional returns the region's copy of the shard, for the simulator to watch.
+func (r *Replica) Regional() *regional.Machine { return r.regional }
+
+// Agreed returns this copy of the shard's agreed state, for the simulator to watch.
+func (r *Replica) Agreed() *agreed.Machine { return r.agreed }
+
+// Logs returns the replica's regional and strong logs.
+func (r *Replica) Logs() [2]*consensus.Group {
+	return [...]*consensus.Group{r.regionalLog, r.strongLog}
+}
+
+// Receive handles a message from another of the shard's replicas.
+func (r *Replica) Receive(from topology.NodeID, channel peers.Channel, body []byte) error {
+	switch channel {
+	case peers.RegionalLog:
+		return r.regionalLog.Receive(from, body)
+	case peers.StrongLog:
+		return r.strongLog.Receive(from, body)
+	case peers.Stream:
+		return r.exchange.Receive(from, body)
+	}
+	return wire.ErrMalformed
+}
+
+// Applying reports whether committed entries wait for a later Flush.
+func (r *Replica) Applying() bool { return r.regionalLog.Applying() || r.strongLog.Applying() }
+
+// CatchingUp reports whether the replica has a table to copy, or much of its strong log to apply.
+func (r *Replica) CatchingUp() bool {
+	return r.regional.NeedsTable() || r.strongLog.Applying() && !r.strongLog.Current()
+}
+
+// Dirty reports whether Flush has work to do.
+func (r *Replica) Dirty() bool {
+	return r.regionalLog.Dirty() || r.strongLog.Dirty() || len(r.publications) > 0 || (!r.waitlist.Empty() || r.strongLog.Holding()) && r.progress() != r.polled
+}
+
+func (r *Replica) progress() progress {
+	return progress{r.regionalLog.Applied().Index, r.strongLog.Applied().Index, r.fetches, r.Frontier.Frontier(), r.Frontier.Abroad()}
+}
+
+// Flush applies what has been committed, resumes the calls that waited for it,
+// and proposes what they submit.
+func (r *Replica) Flush() {
+	for r.Dirty() {
+		r.strongLog.Flush()
+		r.regionalLog.Flush()
+		if r.regional.StandsIn() { // which nobody else may know, after a restart
+			r.Frontier.Learn(r.regional.Frontier())
+			r.Frontier.LeapTo(r.regional.Awaited())
+		}
+		r.Frontier.Note(r.shard, r.regional.Closed(), r.regional.Latest())
+		if now := r.progress(); now != r.polled {
+			r.polled = now
+			r.strongLog.Reconsider()
+			r.poll()
+		}
+		r.submitPublications()
+	}
+	if r.Serving() {
+		r.regional.Share(r.lease.Close(r.Clock.Now()), r.regionalLog.StandingUntil())
+	} else {
+		r.regional.Withdraw()
+		r.swept, r.gapChecks = sweptKeys{}, nil // the table may be about to go back
+	}
+}
+
+// Tick runs the replica's timers.
+func (r *Replica) Tick() {
+	r.regionalLog.Tick()
+	r.strongLog.Tick()
+	r.poll()
+	r.exchange.Tick()
+	r.Frontier.NoteFlowing(r.shard, r.exchange.Flowing())
+	r.watchStreams()
+	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
+	r.regional.ReadAhead(r.State)
+	r.agreed.ReadAhead(r.State)
+	r.tidy()
+	r.saveFences()
+	r.witness()
+	r.passOnTrust()
+	r.trustFounding()
+	r.keepStanding()
+	if !r.regionalLog.Leads() {
+		return
+	}
+	if r.stepping || r.lease.Idle() && (r.lease.Expiring(r.Frontier.Wanted()) || r.regional.Awaits(r.Frontier.Frontier())) {
+		r.regionalLog.Nudge()
+	}
+	if r.strongLog.CaughtUp() || r.maySweepAlone() && !r.majorityHeardWithin(refuseAfter) {
+		r.resweep()
+	}
+	r.tickWriteOffs()
+	if r.Serving() && r.strongLog.Current() {
+		r.giveAccount()
+		r.sweep()
+		r.collect()
+	}
+}
+
+// passOnTrust tells a machine that is reconciling of an operator's word for this machine's disk.
+func (r *Replica) passOnTrust() {
+	self := r.Peers.Self()
+	r.wasTrusted = r.wasTrusted || r.regionalLog.Trusted()
+	if r.trusting || !r.regionalLog.Trusted() || !r.regionalLog.CaughtUp() || !r.regional.Doubt().Awaits(self) {
+		return
+	}
+	r.trusting = true
+	// The clock has passed the operator's.
+	r.regionalLog.Submit(regional.Trust(self, r.Clock.Now()), r.housekeepingDeadline(),
+		func(consensus.Fate) { r.trusting = false })
+}
+
+// tidy proposes an entry now and then in a quiet log that has something to forget.
+func (r *Replica) tidy() {
+	every := min(time.Second, r.OnceWindow/8)
+	if r.Clock.Since(r.tidiedAt) < every {
+		return
+	}
+	aging := r.Clock.Elapsed().Truncate(r.OnceWindow/8) != r.tidiedAt.Truncate(r.OnceWindow/8)
+	r.tidiedAt = r.Clock.Elapsed()
+	if aging && r.strongLog.Leads() && r.agreed.Remembers() {
+		r.strongLog.Nudge()
+	}
+	if r.regionalLog.Leads() && (aging && r.regional.Remembers() || r.regional.WouldTrim(r.exchange.Trim())) {
+		r.regionalLog.Nudge()
+	}
+}
+
+// need says what the region's copy waits for, if it is being repaired.
+func (r *Replica) need() status.Need {
+	switch m := r.regional; {
+	case m.Forked():
+	case r.unvetted() && !m.Purging():
+		return status.NeedsVetting
+	case m.NeedsTable():
+		return status.NeedsTable
+	case m.Reconciling():
+		return status.NeedsAnswers
+	case m.StandsIn() || !m.Serving():
+		return status.NeedsPast
+	}
+	return ""
+}
+
+// Status describes the replica, and says whether it is ready as in status.Node.
+func (r *Replica) Status() (report status.Replica, ready bool) {
+	report = status.Replica{
+		Shard: int(r.shard), Regional: r.regionalLog.Status(r.Cluster), Strong: r.strongLog.Status(r.Cluster),
+		Voteless: r.regionalLog.Voteless(),
+	}
+	// A leader may hear a majority that this member does not. Strong requests are refused here all the same.
+	if len(report.Strong.WaitingFor) == 0 && report.Strong.Leader != "" && !r.majorityHeardWithin(refuseAfter) {
+		for _, holder := range r.holders {
+			if r.Peers.Silence(holder) >= refuseAfter {
+				report.Strong.WaitingFor = append(report.Strong.WaitingFor, r.Cluster.Name(holder))
+			}
+		}
+	}
+	if r.regionalLog.CaughtUp() {
+		report.Serving, report.Awaits = r.regional.Serving(), r.need()
+		report.Repairing = !report.Serving || report.Awaits != "" || r.regional.HasGap(r.region)
+		report.Forked, report.Outdated = r.regional.Forked(), r.exchange.Outdated()
+		if rival, found := r.exchange.Rival(); found {
+			report.Rival = r.Cluster.Regions[rival]
+		}
+		_, report.Resweeping = r.regional.Gaps()
+		if r.regional.Reconciling() && !r.regional.Copying() {
+			report.Regional.AwaitsRegions = true
+			report.Regional.Trustable = r.regional.Doubt().Trustable()
+		}
+	}
+	if r.Serving() && r.strongLog.CaughtUp() {
+		for _, origin := range r.unaccounted() {
+			report.Unaccounted = append(report.Unaccounted, r.Cluster.Regions[origin])
+		}
+		for _, origin := range r.unsearched() {
+			report.Unsearched = append(report.Unsearched, r.Cluster.Regions[origin])
+		}
+	}
+	report.Repairing = report.Repairing || report.Regional.AwaitsRegions
+	report.BacklogBytes = r.backlogBytes()
+	ready = r.Serving() && !report.Repairing && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()
+	ready = ready && !r.agreed.AwaitsVetting(r.region)
+	return report, ready && len(r.unaccounted()) == 0 && report.Regional.Leader != "" && report.Strong.Leader != ""
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var errResweeping = command.Errorf(command.NoQuorum,
+	"a region has been recovering, and this one is checking that it has every strong write; retry, or run tidemark status")
+
+// fenceTimeout is long enough for a replica that hears the strong log only seconds late.
+const fenceTimeout = 10 * time.Second
+
+// droppedPatience is how long to wait for the past of what the journal has dropped. That may name writes which never left a
+// region that has stopped or is cut off.
+const droppedPatience = 5 * time.Second
+
+// resweeper closes the regional machine's gaps, on its leader:
+//
+//  1. Fence the lost histories off in the strong log too, so that nothing from them can still be merged there.
+//     Every strong write that they acknowledged is ahead of that entry.
+//  2. Publish every key that the journal lists up to there.
+//  3. Wait for what the journal has dropped, which is in the past of the regions that said they had it.
+//     If all of those may have lost it since, or that past does not come, publish every key of the agreed table instead.
+type resweeper struct {
+	term uint64
+	busy bool
+	// gaps is how many had been opened at the fence, and through is the journal's end as of the fence.
+	gaps             uint64
+	checked, through hlc.Timestamp
+	// published means that step 2 is over, and dropped is what step 3 waits for.
+	published   bool
+	publishedAt time.Duration
+	dropped     hlc.Vector
+	// orphaned means that the whole table must be published. It is on disk once saved, and done up to place.
+	orphaned, saved bool
+	place           string
+}
+
+func (r *Replica) resweep() {
+	s := &r.resweeper
+	opened, anyOpen := r.regional.Gaps()
+	if s.busy || !anyOpen {
+		return
+	}
+	switch {
+	case s.term != r.regionalLog.Term() || s.gaps != opened:
+		r.fenceStrongLog(opened)
+	case !r.Serving():
+	case !s.published:
+		r.republish()
+	case s.orphaned:
+		r.republishTable()
+	case r.Frontier.Await(s.dropped) && r.Received(s.dropped):
+		s.busy = true
+		deadline := r.housekeepingDeadline()
+		r.regionalLog.Submit(regional.CloseGaps(s.gaps, s.dropped), deadline, func(consensus.Fate) { s.busy = false })
+	case r.Clock.Since(s.publishedAt) > droppedPatience:
+		r.republishTable()
+	}
+}
+
+func (r *Replica) fenceStrongLog(gaps uint64) {
+	s, term := &r.resweeper, r.regionalLog.Term()
+	// In a cut, the entry by which any region put these fences there must do.
+	if !r.majorityHeardWithin(refuseAfter) && r.regional.Fenced().Within(r.agreed.Fenced()) {
+		*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
+		return
+	}
+	s.busy = true
+	deadline := r.Clock.Elapsed() + fenceTimeout
+	r.strongLog.Submit(agreed.Fence(r.regional.Fenced()), deadline, func(fate consensus.Fate) {
+		s.busy = false
+		if fate == consensus.Applied {
+			*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
+		}
+	})
+}
+
+// republish starts from the head of the journal, since this region's own mark there may be from a lost history.
+func (r *Replica) republish() {
+	s := &r.resweeper
+	keys, through := r.journalRound(s.checked, s.through)
+	if len(keys) == 0 {
+		s.published, s.dropped, s.orphaned = true, r.agreed.SweptPast(), !r.agreed.Vouched(r.regional.Whole())
+		s.publishedAt = r.Clock.Elapsed()
+		return
+	}
+	s.busy = true
+	r.publishAll(keys, command.Strong, func(ok bool) {
+		s.busy = false
+		if ok {
+			s.checked = through
+		}
+	})
+}
+
+func (r *Replica) republishTable() {
+	s := &r.resweeper
+	if s.busy = true; !s.saved {
+		r.Counters["sweeps of a whole table"]++
+		r.strongLog.Freeze(func(frozen transfer.Frozen) {
+			frozen.View.Close()
+			s.busy, s.saved = false, true
+		})
+		return
+	}
+	var keys [][]byte
+	next, effort := "", 0
+	r.agreed.Table().Stored().Keys(s.place, func(key []byte, _ *table.Record) bool {
+		if len(keys) == roundKeys || effort >= table.EntryEffort {
+			next = table.Place(key, "")
+			return false
+		}
+		keys, effort = append(keys, bytes.Clone(key)), effort+r.effortToCompare(key)
+		return true
+	})
+	finished := func(ok bool) {
+		if s.busy = false; ok && next != "" {
+			s.place = next
+		} else if ok {
+			s.orphaned, s.dropped = false, hlc.Vector{}
+		}
+	}
+	if len(keys) == 0 {
+		finished(true)
+	} else {
+		r.publishAll(keys, command.Strong, finished)
+	}
+}

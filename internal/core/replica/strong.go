@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var (
+	errNoStrongQuorum  = command.Errorf(command.NoQuorum, "a majority of this key's replicas across regions cannot be reached; retry later, or use a weaker level")
+	errNotExported     = command.Errorf(command.NoQuorum, "no other region has yet received the writes that this request depends on; retry")
+	errTooLarge        = command.Errorf(command.Invalid, "concurrent writes have made this key too large for a strong request; remove from it at a weaker level")
+	errCarryingTooMuch = command.Errorf(command.Overloaded, "this node has too many strong requests for large keys in progress; retry later")
+	errDraining        = command.Errorf(command.Behind, "this region has not yet received the writes that this key's agreed value depends on; retry")
+)
+
+// After this much silence, waiting only lengthens queues.
+const refuseAfter = time.Second
+
+// serveStrong merges the region's state of the key with the agreed state, both ways:
+//
+//  1. Cover the token, and take what the region has that the agreed state lacks.
+//  2. Barrier: have it wait until another region has all that it depends on.
+//  3. Agree: merge it in the strong log, and evaluate the command there.
+//  4. Publish the outcome in the region, as an ordinary causal write.
+func (r *Replica) serveStrong(c *Call) bool {
+	if !r.majorityHeardWithin(refuseAfter) {
+		c.Fail(errNoStrongQuorum)
+		return true
+	}
+	leaderless := r.regionalLog.Leaderless(refuseAfter + r.regionalLog.Slowness())
+	if c.Operation.Writes() && leaderless {
+		c.Fail(errNoRegionalQuorum)
+		return true
+	}
+	// A leaver takes on nothing new, unless it leads while its move waits.
+	leaving := r.strongLog.Leaving() && !(r.regionalLog.Leads() && r.regionalLog.MoveWaits())
+	if leaderless || !r.fit() || !r.strongLog.Current() || leaving {
+		return false
+	}
+	// offer asks too, but getting that far costs too much in a flood.
+	if r.Rations.Owing() && r.putOff(c, r.Rations.of(c.Request, strongCost(&c.Command, r.regional.Table().Known(c.Key), r.agreed.Table().Known(c.Key)))) {
+		return true
+	}
+	r.whenCached(c, func() { r.whenCovered(c, func() { r.offer(c) }) })
+	return true
+}
+
+// whenCached sends for both copies of a key together, since on a slow disk one after the other would take half of a call's time.
+func (r *Replica) whenCached(c *Call, next func()) {
+	ours, theirs := r.regional.Table(), r.agreed.Table()
+	switch hasOurs, hasTheirs := ours.Cached(c.Key), theirs.Cached(c.Key); {
+	case hasOurs && hasTheirs:
+		next()
+	case hasOurs:
+		r.fetch(c, theirs.FetchFor, next)
+	case hasTheirs:
+		r.fetch(c, ours.FetchFor, next)
+	default:
+		r.fetch(c, func(store disk.Store, user string, key []byte, done func()) {
+			awaited := 2
+			fetched := func() {
+				if awaited--; awaited == 0 {
+					done()
+				}
+			}
+			ours.FetchFor(store, user, key, fetched)
+			theirs.FetchFor(store, user, key, fetched)
+		}, next)
+	}
+}
+
+func (r *Replica) majorityHeardWithin(limit time.Duration) bool {
+	heard := 0
+	for _, holder := range r.holders {
+		if r.Peers.Silence(holder) < limit {
+			heard++
+		}
+	}
+	return heard > (len(r.holders)-len(r.Cluster.Shards[r.shard].Leaving))/2
+}
+
+func (r *Replica) offer(c *Call) {
+	if !r.strongLog.CaughtUp() { // the member took a new ID while the call waited
+		c.Reroute(c, errNoStrongQuorum)
+		return
+	}
+	if r.waitsForBulk(c) {
+		return
+	}
+	r.mayLoad(c, r.regional.Table().LoadsLittle(c.Key) && r.agreed.Table().LoadsLittle(c.Key), func() { r.compareAndOffer(c) })
+}
+
+func (r *Replica) compareAndOffer(c *Call) {
+	ours, theirs, settled := r.regional.Record(c.Key), r.agreed.Record(c.Key), r.regional.Settled()
+	if settled < r.forgottenThrough() { // the floor would refuse it too, unless the strong log has gone back
+		c.Reroute(c, errDraining)
+		return
+	}
+	if r.unvetted() || r.agreed.AwaitsVetting(r.region) {
+		c.Reroute(c, errUnvetted)
+		return
+	}
+	if r.mayLackStrongOrphan(c.Request, theirs) {
+		c.Reroute(c, errOrphansAwaited)
+		return
+	}
+	cost := strongCost(&c.Command, ours, theirs)
+	share := r.Rations.of(c.Request, cost)
+	if r.putOff(c, share) {
+		return
+	}
+	size := max(ours.Size(), theirs.Size())
+	if r.cannotCarry(c, size) {
+		return
+	}
+	if !c.Operation.Writes() {
+		c.replyCost, c.replyBytes = readCost(&c.Command, ours, theirs), size
+		r.carry(c, size)
+	}
+	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: r.agreed.WithoutBuried(c.Key, r.toOffer(ours, theirs))}}
+	offer.Founding, _ = r.agreed.Accounts()
+	c.founding = offer.Founding
+	if share.spend(cost); len(offer.Delta.Parts) > 0 {
+		offer.Vector = ours.Vector()
+		share.spend(evaluate.MergeCost(len(offer.Delta.Parts), 0))
+	} else if !c.Operation.Writes() {
+		r.readAgreed(c, settled)
+		return
+	}
+	dependencies, agreedVector := offer.Vector, theirs.Vector()
+	if c.Operation.Writes() {
+		dependencies = dependencies.Join(c.Past.Vector)
+	}
+	// It counts on the accounts, and so on what the recoveries before them gave up.
+	offer.Amendments = r.amendments(dependencies.Join(r.accounted()))
+	barrier := agreed.Barrier{Region: r.region, Through: dependencies[r.region], Epoch: r.regional.Position(r.region).Epoch}
+	if barrier.Through > r.Frontier.Abroad()[r.region] {
+		r.Frontier.Need(r.region, barrier.Through)
+	}
+	operation := agreed.Execute(c.Request, offer, settled, barrier)
+	if len(operation) > consensus.MaxCommandBytes {
+		c.FailAt(errTooLarge, call.PastAfter(c.Request, command.Past{Vector: ours.Vector()}, r.region))
+		return
+	}
+	r.carry(c, len(operation))
+	if len(operation)-c.Size() > bulkBytes {
+		r.carryBulk(c)
+	}
+	receipts := r.listReceipts(offer.Delta)
+	r.when(c, func() { r.agree(c, receipts.addTo(operation), settled) }, func() *command.Error {
+		if obstacle := r.likelyToFail(c, barrier, agreedVector); obstacle != nil || r.Clock.Elapsed() >= receipts.awaitedUntil {
+			return obstacle
+		}
+		return errSlowDisk
+	})
+}
+
+// strongCost leaves out merging the two copies, which is not known until they have been compared.
+func strongCost(c *command.Command, ours, theirs *table.Record) (cost time.Duration) {
+	if c.Operation.Writes() || !ours.SameElements(theirs) {
+		cost = 2 * (evaluate.ScanCost(ours) + evaluate.ScanCost(theirs)) // to offer, and to publish
+	}
+	if !c.Operation.Writes() {
+		return cost + readCost(c, ours, theirs)
+	}
+	cost += 2 * max(evaluate.HeldCost(ours, c), evaluate.HeldCost(theirs, c))
+	return cost + 2*evaluate.WriteCost(c) // in each log
+}
+
+func readCost(c *command.Command, ours, theirs *table.Record) time.Duration {
+	return max(evaluate.ReadCost(ours, c), evaluate.ReadCost(theirs, c))
+}
+
+// admits is the barrier. It keeps the agreed state from depending on writes that
+// a cut could leave with one region. The strong leader enforces it, so that an
+// operation from another region travels beside the writes that it waits for.
+// Any region's word will do, since the leader's own may be blocked.
+func (r *Replica) admits(operation []byte) bool {
+	barrier := agreed.BarrierOf(operation)
+	return barrier.Through <= r.Frontier.Abroad()[barrier.Region] && !r.passedOver(barrier.Region, barrier.Through)
+}
+
+// likelyToFail holds back an operation that would not pass the barrier soon, or
+// could not be published, while refusing it still means that nothing happened.
+func (r *Replica) likelyToFail(c *Call, barrier agreed.Barrier, agreedVector hlc.Vector) *command.Error {
+	switch {
+	case barrier.Through > r.Frontier.Abroad()[r.region] && !r.Frontier.Exporting():
+		return errNotExported
+	case r.strongLog.Leader() == topology.Nobody || !r.strongLog.Current() || !r.majorityHeardWithin(4*strongHeartbeat):
+		return errNoStrongQuorum
+	case !r.Frontier.Await(agreedVector):
+		return errDraining
+	case c.Operation.Writes() && r.regionalLog.Leader() == topology.Nobody:
+		return errNoRegionalQuorum
+	}
+	return nil
+}
+
+func (r *Replica) agree(c *Call, operation []byte, settled hlc.Timestamp) {
+	patience := 8*strongHeartbeat + time.Second*time.Duration(len(operation))/bulkBytesPerSecond
+	r.strongLog.Submit(operation, r.attemptDeadline(c, r.strongLog, patience), func(fate consensus.Fate) {
+		switch outcome := r.agreed.Outcome(); {
+		case fate != consensus.Applied:
+			retry(c, fate, errNoStrongQuorum)
+		case outcome.Deferred:
+			r.sendAgain(c)
+		case outcome.TooLarge:
+			c.FailAt(errTooLarge, call.PastAfter(c.Request, command.Past{Vector: r.regional.Record(c.Key).Vector()}, r.region))
+		case outcome.Crowded:
+			c.Fail(evaluate.ErrCrowded)
+		case outcome.Refused:
+			c.Reroute(c, errDraining)
+		case c.Operation.Writes():
+			c.InDoubt = true // it has happened, but may not be acknowledged before it is published
+			r.publish(c, outcome.Reply)
+		default:
+			r.concludeRead(c, settled)
+		}
+	})
+}
+
+// readAgreed serves a read that has nothing to merge, and so needs no entry.
+func (r *Replica) readAgreed(c *Call, settled hlc.Timestamp) {
+	r.strongLog.Read(c.Deadline, func(ok bool) {
+		if ok {
+			r.concludeRead(c, settled)
+		} else {
+			c.Fail(errNoStrongQuorum)
+		}
+	})
+}
+
+// concludeRead charges for whatever the key has gained since the read was priced. Thousands
+// that began on an empty key may all end in one event, just after a write has filled it.
+func (r *Replica) concludeRead(c *Call, settled hlc.Timestamp) {
+	if settled < r.agreed.Floor() {
+		c.Reroute(c, errDraining)
+		return
+	}
+	if founding, _ := r.agreed.Accounts(); founding != 0 && founding != c.founding {
+		c.Reroute(c, errOrphansAwaited)
+		return
+	}
+	record := r.agreed.Record(c.Key)
+	unpaid := evaluate.ReadCost(record, &c.Command) - c.replyCost
+	share := r.Rations.of(c.Request, unpaid)
+	if r.putOff(c, share) {
+		return
+	}
+	share.spend(unpaid)
+	reply := evaluate.Read(nil, record, &c.Command)
+	if more := len(reply) - c.replyBytes; !r.cannotCarry(c, more) {
+		r.carry(c, more)
+		r.publish(c, reply)
+	}
+}

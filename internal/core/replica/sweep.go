@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+const (
+	// sweepDelay gives a coordinator, and then its stream, time to deliver an outcome.
+	sweepDelay = 500 * time.Millisecond
+	// A round of housekeeping handles this many keys, so as not to hold up requests.
+	roundKeys = 96
+	// housekeepingPatience bounds one step of a round.
+	housekeepingPatience = 2 * time.Second
+)
+
+// housekeepingDeadline is when to give up on a step that starts now.
+func (r *Replica) housekeepingDeadline() time.Duration {
+	return r.Clock.Elapsed() + housekeepingPatience + max(r.regionalLog.Slowness(), r.strongLog.Slowness())
+}
+
+// delayed yields the values given to it, at least a delay late.
+type delayed struct {
+	ripe, next hlc.Timestamp
+	takenAt    time.Duration
+}
+
+func (d *delayed) follow(value hlc.Timestamp, now, delay time.Duration) hlc.Timestamp {
+	if now-d.takenAt >= delay {
+		d.ripe, d.next, d.takenAt = d.next, value, now
+	}
+	return d.ripe
+}
+
+// sweeper publishes the strong outcomes whose coordinators died before they could.
+type sweeper struct {
+	term               uint64
+	written            delayed
+	checked, confirmed hlc.Timestamp // points in the journal
+	confirmedAt        time.Duration
+	busy               bool
+	// skipped is a past that includes the outcomes which this leader has passed without checking them.
+	skipped hlc.Vector
+}
+
+func (r *Replica) sweep() {
+	s, now := &r.sweeper, r.Clock.Elapsed()
+	if s.busy {
+		return
+	}
+	if s.term != r.regionalLog.Term() {
+		*s = sweeper{term: r.regionalLog.Term()}
+	}
+	// The word covers all that the journal has dropped, which a region with a gap may lack.
+	if _, anyOpen := r.regional.Gaps(); !anyOpen && s.checked > s.confirmed && now-s.confirmedAt > 2*sweepDelay {
+		r.confirmSweep()
+	}
+	if max(r.agreed.DroppedThrough(), r.agreed.SweptBy(r.region)) > s.checked {
+		s.skipped = r.agreed.SweptPast()
+	}
+	ripe := s.written.follow(r.agreed.Clock(), now, sweepDelay)
+	keys, through := r.journalRound(max(s.checked, r.agreed.SweptBy(r.region)), ripe)
+	if len(keys) == 0 {
+		return
+	}
+	s.busy = true
+	r.publishAll(keys, command.Eventual, func(ok bool) {
+		s.busy = false
+		if ok {
+			s.checked = through
+		}
+	})
+}
+
+// journalRound returns a round's keys from the part of the journal between two points, and how far they reach.
+func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, through hlc.Timestamp) {
+	examined, effort := 0, 0
+	r.agreed.Journal(after, func(written hlc.Timestamp, key []byte) bool {
+		if written > limit {
+			return false
+		}
+		through = written
+		if len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1]) {
+			keys = append(keys, bytes.Clone(key))
+			effort += r.effortToCompare(key)
+		}
+		examined++
+		return len(keys) < roundKeys && examined < 64*roundKeys && effort < table.EntryEffort
+	})
+	return keys, through
+}
+
+// effortToCompare bounds a round, which compares all its keys in one event and holds what they lack.
+func (r *Replica) effortToCompare(key []byte) int {
+	return r.agreed.Record(key).EffortToCompare(r.regional.Record(key))
+}
+
+// publishAll does for each key, of which there must be some, what the last step of a strong read would.
+// Only at the Strong level is that worth passing a stopped shard for.
+func (r *Replica) publishAll(keys [][]byte, level command.Level, finished func(ok bool)) {
+	remaining, ok := len(keys), true
+	done := func(response command.Response) {
+		ok = ok && response.Error == nil
+		if remaining--; remaining == 0 {
+			finished(ok)
+		}
+	}
+	for _, key := range keys {
+		request := &command.Request{Level: level, Command: command.Command{Operation: command.Exists, Key: key}}
+		r.publish(&Call{Call: call.Call{Request: request, Deadline: r.housekeepingDeadline(), Done: done}}, []byte("+"))
+	}
+}
+
+func (r *Replica) confirmSweep() {
+	s := &r.sweeper
+	through := s.checked
+	s.confirmedAt = r.Clock.Elapsed()
+	// To wait for what was skipped would let the journal grow for as long as a region that has those writes is away.
+	var awaited hlc.Vector
+	if !r.hasRevealed(s.skipped) {
+		awaited = s.skipped
+	}
+	swept := agreed.Swept(r.region, r.regional.Position(r.region).Epoch, through, r.regional.Visible(), awaited)
+	r.strongLog.Submit(swept, r.housekeepingDeadline(), func(fate consensus.Fate) {
+		if fate == consensus.Applied && !r.agreed.Outcome().Refused {
+			s.confirmed = max(s.confirmed, through)
+		}
+	})
+}
+
+// hasRevealed reports whether the table has all the other regions' writes in a past, but for any lost in a gap.
+func (r *Replica) hasRevealed(past hlc.Vector) bool {
+	for _, origin := range r.region.Others() {
+		if past[origin] > r.regional.Position(origin).Revealed {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,287 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var (
+	errNoRegionalQuorum = command.Errorf(command.NoQuorum, "this key's replicas in the region have no working majority; retry, or run tidemark status")
+	errNotReceived      = command.Errorf(command.NoQuorum, "no replica of this key that can be reached has all that the token names; retry")
+	errSlowDisk         = command.Errorf(command.Overloaded, "this node's disk is slow; retry at another node")
+	errCongested        = command.Errorf(command.Overloaded, "this key's shard has more writes than it can take; retry later")
+	errRepairing        = command.Errorf(command.NoQuorum, "this region is checking or repairing its copy of the key; retry, or run tidemark status")
+)
+
+// Glance is Read for any goroutine, as of the latest Flush.
+func (r *Replica) Glance(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+	needed := request.Past.Vector
+	if request.Level == command.Eventual {
+		needed = hlc.Vector{}
+	}
+	seen, ok := r.regional.Glance(now, request.Key, needed, record)
+	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
+		return response, false
+	}
+	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), seen, r.region), !record.Missed()
+}
+
+// Read answers a causal or eventual read if it can do so at once, quickly and from memory.
+func (r *Replica) Read(request *command.Request) (response command.Response, answered bool) {
+	if request.Operation == command.Scan || !r.mayRead(request) {
+		return response, false
+	}
+	record := r.regional.Table().Peek(request.Key)
+	cost := evaluate.ReadCost(record, &request.Command)
+	share := r.Rations.of(request, cost)
+	if cost >= quickCost || !share.affords() {
+		return response, false
+	}
+	return r.answerOn(share, request, record), !record.Missed()
+}
+
+// answerOn reads at a ration's expense.
+func (r *Replica) answerOn(share share, request *command.Request, record *table.Record) command.Response {
+	reply := evaluate.Read(nil, record, &request.Command)
+	if share.ration != nil {
+		share.spend(evaluate.ReplyCost(record, &request.Command, reply))
+	}
+	return r.answer(request, reply, record.Vector())
+}
+
+// answer returns the response to a request that was evaluated here, on a state with this vector.
+func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector) command.Response {
+	return call.Answer(request, reply, command.Past{Vector: seen}, r.region)
+}
+
+func (r *Replica) mayRead(request *command.Request) bool {
+	return r.Serving() && (request.Level == command.Eventual || r.covers(request))
+}
+
+// covers reports whether the key's state here includes every write to it in the request's token.
+func (r *Replica) covers(request *command.Request) bool {
+	past := request.Past.Vector
+	hasLocalWrites := r.lease.Close(past[r.region]) >= past[r.region]
+	return hasLocalWrites && r.answersFor(past) && r.regional.Shows(request.Key, past) && !r.gapMayHide(request)
+}
+
+// serveRead waits only on the leader, which no other replica is ahead of.
+func (r *Replica) serveRead(c *Call) bool {
+	switch {
+	case r.mayRead(c.Request):
+		r.fetchAndRead(c)
+	case r.regionalLog.Leads():
+		r.Counters["reads that waited at the leader"]++
+		r.whenCovered(c, func() { r.fetchAndRead(c) })
+	default:
+		return false
+	}
+	return true
+}
+
+// fetchAndRead lets other requests go on while the key comes from the disk, if it must.
+func (r *Replica) fetchAndRead(c *Call) {
+	keys := r.regional.Table()
+	cost := evaluate.ReadCost(keys.Known(c.Key), &c.Command)
+	if r.putOff(c, r.Rations.of(c.Request, cost)) {
+		return
+	}
+	if response, answered := r.Read(c.Request); answered {
+		c.Done(response)
+	} else if cost >= quickCost && keys.Cached(c.Key) {
+		r.readFetched(c)
+	} else {
+		r.fetch(c, keys.FetchFor, func() { r.readFetched(c) })
+	}
+}
+
+// readFetched waits for the disk, for whatever the cache still lacks.
+func (r *Replica) readFetched(c *Call) {
+	if !r.mayRead(c.Request) {
+		c.Reroute(c, errRepairing)
+		return
+	}
+	r.mayLoad(c, r.regional.Table().LoadsLittle(c.Key), func() {
+		record := r.regional.Record(c.Key)
+		if share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command)); !r.putOff(c, share) {
+			c.Done(r.answerOn(share, c.Request, record))
+		}
+	})
+}
+
+// fetch runs next once the key has been sent for. It may then still not be cached, for want of room.
+func (r *Replica) fetch(c *Call, start func(disk.Store, string, []byte, func()), next func()) {
+	// All who wait for a ration would otherwise set out together, fetch their keys, and come back to wait again.
+	if c.PutOff {
+		next()
+		return
+	}
+	r.Counters["reads from disk"]++
+	obstacle := errSlowDisk
+	start(r.State, c.User, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
+	r.waitlist.Await(&c.Call, func() *command.Error { return obstacle }, next)
+}
+
+// whenCovered runs next when this replica covers the call's token.
+func (r *Replica) whenCovered(c *Call, next func()) {
+	r.Clock.Observe(c.Past.Vector[r.region])
+	r.toCover = r.toCover.Join(c.Past.Vector)
+	r.sweepKey(c)
+	r.when(c, next, func() *command.Error {
+		if r.covers(c.Request) {
+			return nil
+		}
+		if obstacle := r.lacks(c.Request); obstacle != nil {
+			return obstacle
+		}
+		r.cover()
+		return errNoRegionalQuorum
+	})
+}
+
+// when runs next once there is no obstacle, unless this replica first becomes
+// the wrong place to wait. The call must not have been submitted to any log.
+func (r *Replica) when(c *Call, next func(), obstacle call.Obstacle) {
+	var reason *command.Error
+	r.waitlist.Await(&c.Call, func() *command.Error {
+		if reason = errRepairing; r.Serving() {
+			reason = obstacle()
+		}
+		if !r.Serving() || !r.fit() {
+			return nil
+		}
+		return reason
+	}, func() {
+		if reason != nil {
+			c.Reroute(c, reason)
+		} else {
+			next()
+		}
+	})
+}
+
+// Received reports whether this replica holds, visible or not, the other regions' writes in a past.
+// What only a copy has does not count until that can serve.
+func (r *Replica) Received(past hlc.Vector) bool {
+	return past.Without(r.region).Within(r.regional.Showable())
+}
+
+// lacks says why no entry in the regional log could yet make this replica cover a token, if that is so.
+func (r *Replica) lacks(request *command.Request) *command.Error {
+	switch {
+	case request.NeedsPast() && !r.Received(request.Past.Vector):
+		return errNotReceived
+	case r.gapMayHide(request):
+		return errResweeping
+	}
+	return nil
+}
+
+// cover gets an entry into the log that covers every token seen here so far.
+func (r *Replica) cover() {
+	if r.covering {
+		return
+	}
+	r.covering = true
+	const patience = 250 * time.Millisecond
+	r.regionalLog.Submit(regional.Cover(r.Clock.Now(), r.toCover.Meet(r.Frontier.Frontier())), r.Clock.Elapsed()+patience,
+		func(consensus.Fate) { r.covering = false })
+}
+
+// serveWrite needs no cover check: the write is evaluated in the log, after
+// every local write in its token and with the token's frontier applied.
+func (r *Replica) serveWrite(c *Call) bool {
+	if !r.fit() {
+		return false
+	}
+	if r.lacks(c.Request) == nil {
+		r.submitWrite(c)
+		return true
+	}
+	if !r.regionalLog.Leads() && r.gapMayHide(c.Request) { // the leader may have more of the strong log
+		return false
+	}
+	r.sweepKey(c)
+	r.when(c, func() { r.submitWrite(c) }, func() *command.Error { return r.lacks(c.Request) })
+	return true
+}
+
+// submitWrite first learns the size of the key. Taken for empty, any number of large keys would pass the rations.
+func (r *Replica) submitWrite(c *Call) {
+	keys := r.regional.Table()
+	if c.Operation == command.Import || keys.Knows(c.Key) {
+		r.submitSizedWrite(c, keys.Known(c.Key))
+		return
+	}
+	r.fetch(c, keys.FetchForWrite, func() {
+		r.when(c, func() {
+			r.mayLoad(c, r.regional.Table().LoadsLittle(c.Key), func() { r.submitSizedWrite(c, r.regional.Record(c.Key)) })
+		}, func() *command.Error { return nil })
+	})
+}
+
+// sendAgain is for a call whose entry had no room left for it, and so did nothing with it.
+func (r *Replica) sendAgain(c *Call) {
+	r.Counters["commands left to a later entry"]++
+	c.Reroute(c, errCongested)
+}
+
+func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
+	cost := evaluate.WriteCost(&c.Command) + evaluate.HeldCost(held, &c.Command)
+	share := r.Rations.of(c.Request, cost)
+	if r.putOff(c, share) {
+		return
+	}
+	share.spend(cost)
+	if r.CheckWrite != nil {
+		if refusal := r.CheckWrite(c.Request); refusal != nil {
+			c.Fail(refusal)
+			return
+		}
+	}
+	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
+	write := regional.Write(c.Request)
+	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
+		write = regional.AcrossGaps(opened, write)
+	}
+	r.regionalLog.Submit(write, deadline, func(fate consensus.Fate) {
+		switch outcome := r.regional.Outcome(); {
+		case fate != consensus.Applied:
+			retry(c, fate, errNoRegionalQuorum)
+		case outcome.Deferred:
+			r.sendAgain(c)
+		case outcome.Crowded:
+			c.Fail(evaluate.ErrCrowded)
+		case outcome.Refused:
+			c.Reroute(c, errRepairing)
+		default:
+			c.Done(r.answer(c.Request, outcome.Reply, outcome.Vector))
+		}
+	})
+}
+
+// attemptDeadline leaves a call that may be repeated time for another attempt. An attempt that has been given up
+// answers nobody when it commits. So each gets twice the time that the call has taken, or a slow log would outlast them all.
+func (r *Replica) attemptDeadline(c *Call, log *consensus.Group, patience time.Duration) time.Duration {
+	if c.Repeatable() && !c.Forwarded { // for which the node that waits decides
+		return min(c.Deadline, r.Clock.Elapsed()+max(patience+log.Slowness(), 2*r.Clock.Since(c.BeganAt)))
+	}
+	return c.Deadline
+}
+
+// retry deals with a submission that was not seen to be applied.
+func retry(c *Call, fate consensus.Fate, reason *command.Error) {
+	if c.InDoubt = c.InDoubt || fate == consensus.InDoubt; c.InDoubt && !c.Repeatable() {
+		c.Fail(reason)
+	} else {
+		c.Reroute(c, reason)
+	}
+}

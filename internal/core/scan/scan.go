@@ -1,0 +1,114 @@
+// Package scan owns the walk that SCAN makes through one shard's stored keys.
+//
+// Rows are in the order of their keys, so a place among them is a key, and too
+// long for a cursor. The replica keeps it as a bookmark, and the cursor has its number.
+package scan
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// A step ends early at any of these, whatever its COUNT. It always examines one key.
+const (
+	mostExamined  = 10_000
+	mostKeysBytes = 256 << 10
+	maxStepCost   = 10 * time.Millisecond
+)
+
+// About how long each thing takes. A step goes by these and reads no clock, so that a simulation repeats.
+const (
+	rowByteCost     = time.Nanosecond
+	patternByteCost = 5 * time.Nanosecond
+	seekCost        = 20 * time.Microsecond // to get past a collection's elements, or other prefixes
+)
+
+// Step is the work of one SCAN command.
+type Step struct {
+	// Next is where the following step starts, or empty after the last key.
+	Next string
+
+	pattern  []byte
+	typeName string
+	budget   int64
+	cost     time.Duration
+	found    int
+	keys     []byte // as RESP
+}
+
+// NewStep copies what it needs of c, so that a step may outlast its request.
+func NewStep(c *command.Command) *Step {
+	return &Step{pattern: bytes.Clone(c.Arguments[0]), typeName: string(c.Arguments[1]), budget: min(max(c.Number, 1), mostExamined)}
+}
+
+// Take examines keys from a place on. It may run outside the core.
+//
+// It passes over, uncounted, the keys that lack the pattern's literal prefix. The user may have no right to those,
+// and could otherwise count them by the steps that they take.
+func (s *Step) Take(stored table.Stored, from string) {
+	prefix := s.pattern
+	if special := bytes.IndexAny(prefix, `*?[\`); special >= 0 {
+		prefix = prefix[:special]
+	}
+	for again := true; again; {
+		again = false
+		stored.Keys(from, func(key []byte, record *table.Record) bool {
+			if !bytes.HasPrefix(key, prefix) {
+				from, again = table.Place(nextWithPrefix(key, prefix), ""), true
+				return false
+			}
+			if s.budget == 0 || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost {
+				s.Next = table.Place(key, "")
+				return false
+			}
+			s.budget--
+			s.examine(key, record)
+			return true
+		})
+		if s.cost += seekCost; again && s.cost >= maxStepCost {
+			s.Next = from
+			return
+		}
+	}
+}
+
+// nextWithPrefix returns the first possible key with a prefix that comes after a key without it. Keys sort by length first.
+func nextWithPrefix(key, prefix []byte) []byte {
+	length := len(key)
+	if bytes.Compare(key, prefix) > 0 {
+		length++
+	}
+	next := make([]byte, max(length, len(prefix)))
+	copy(next, prefix)
+	return next
+}
+
+func (s *Step) examine(key []byte, record *table.Record) {
+	valueBytes := record.Size() - record.LiveBytes()
+	s.cost += time.Duration(len(key)+valueBytes) * rowByteCost
+	if record.Elements() > 0 {
+		s.cost += seekCost
+	}
+	typeName := evaluate.TypeName(record)
+	if typeName == "none" || (s.typeName != "" && s.typeName != typeName) {
+		return
+	}
+	matched, work := Matches(s.pattern, key)
+	s.cost += time.Duration(work) * patternByteCost
+	if matched {
+		s.keys = resp.AppendBulk(s.keys, key)
+		s.found++
+	}
+}
+
+// Reply returns the command's reply.
+func (s *Step) Reply(next command.Cursor) []byte {
+	reply := resp.AppendBulkString(resp.AppendArray(nil, 2), strconv.FormatUint(uint64(next), 10))
+	return append(resp.AppendArray(reply, s.found), s.keys...)
+}

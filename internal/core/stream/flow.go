@@ -1,0 +1,111 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+const (
+	// windowChunks bounds what a region has been sent and has not revealed. A
+	// backlog therefore waits on the sender's disk, and all shards drain in step.
+	// The window cannot deadlock: the earliest hidden write depends only on
+	// earlier ones, which every window has passed. Nor does it count what a
+	// region must have before its frontier can leap, or to reach an account after a
+	// founding of the strong log. Both end at a fixed point in the stream, and wait on
+	// that region's disk. What has been sent and not yet committed there always counts.
+	windowChunks = 16
+	resendAfter  = 500 * time.Millisecond
+)
+
+// flow is one stream on its way to one region.
+type flow struct {
+	sent       hlc.Timestamp
+	draining   bool // the last batch left more to send
+	unrevealed []shipment
+	progressAt time.Duration // when the region last received more, or was owed nothing
+	revealedAt time.Duration // when it last revealed more, or had nothing left to
+}
+
+type shipment struct {
+	last hlc.Timestamp
+	size int
+}
+
+func (f *flow) acknowledge(before, after holding, newLeader bool, now time.Duration) {
+	if after.Closed > before.Closed {
+		f.progressAt = now
+	}
+	if after.Revealed > before.Revealed {
+		f.revealedAt = now
+	}
+	f.unrevealed = slices.DeleteFunc(f.unrevealed, func(s shipment) bool { return s.last <= after.taken() })
+	if newLeader || after.Fenced != before.Fenced { // a fence has stopped all that was on its way
+		f.rewind(after.Closed, now)
+	}
+}
+
+// rewind goes back to what the region is known to have.
+func (f *flow) rewind(closed hlc.Timestamp, now time.Duration) {
+	f.sent, f.progressAt = closed, now
+	f.unrevealed = slices.DeleteFunc(f.unrevealed, func(s shipment) bool { return s.last > closed })
+}
+
+// patience is how long a region that has the stream up to closed may go without receiving more, before it is sent that again.
+func (f *flow) patience(closed hlc.Timestamp) time.Duration {
+	next := slices.IndexFunc(f.unrevealed, func(s shipment) bool { return s.last > closed })
+	if next < 0 {
+		return resendAfter
+	}
+	return resendAfter + consensus.TimeToCarry(f.unrevealed[next].size)
+}
+
+func (f *flow) windowUsed() (size int) {
+	for _, s := range f.unrevealed {
+		size += s.size
+	}
+	return size
+}
+
+// ship sends a region the next part of each stream that it should get from here:
+// once a round, or one chunk a tick of a backlog, which leaves room for live traffic.
+func (e *Exchange) ship(region hlc.Region, newRound bool) {
+	r, now := &e.remotes[region], e.Clock.Elapsed()
+	for origin := range hlc.Region(hlc.Regions) {
+		theirs, f := r.streams[origin], &r.flows[origin]
+		if f.sent <= theirs.Closed || now-f.progressAt > f.patience(theirs.Closed)+e.Peers.RoundTrip(r.node) {
+			f.rewind(theirs.Closed, now)
+		}
+		retainedAfter, last, _ := e.Machine.Retained(origin)
+		if theirs.Revealed >= last {
+			f.revealedAt = now
+		}
+		if origin == e.region && e.Machine.Purging() {
+			continue // in its present epoch it would pass for whole, and narrow the gap
+		}
+		if origin != e.region && !theirs.wanted || f.sent < retainedAfter || !newRound && !f.draining {
+			continue
+		}
+		closed := e.Machine.Position(origin).Closed
+		if origin == e.region {
+			// Closing time costs the other region a commit, so do it only to show something, or a new epoch.
+			if f.sent >= max(last, e.Frontier.Wanted()) && (theirs.Epoch == e.Machine.Position(origin).Epoch || f.sent > theirs.Closed) {
+				continue
+			}
+			closed = e.Lease.Close(max(e.Clock.Now(), e.Frontier.Wanted()))
+		}
+		// A window that the core itself read from the disk would hold up every request on the node.
+		if f.sent < closed && f.windowUsed() < windowChunks*e.ChunkBytes && !e.Machine.Fetching(origin, f.sent, 2*e.ChunkBytes) {
+			batch, last := e.Machine.ReadBatch(origin, theirs.Position, f.sent, closed, e.ChunkBytes)
+			if f.sent, f.draining = batch.Closed, batch.Closed < closed; last != 0 {
+				f.unrevealed = append(f.unrevealed, shipment{last, len(batch.Records)})
+			}
+			if origin == e.region.Third(region) {
+				e.Counters["batches relayed"]++
+			}
+			e.send(r.node, batchMessage, batch.Encode)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// intake is one stream on its way into this region's log.
+//
+// The window is sized for the distance between regions. Put in the log all at
+// once, it would stand ahead of every local write, so it goes in a chunk at a
+// time, as fast as the slowest replica applies them and the Pace allows. The frontier follows, and so does revealing.
+type intake struct {
+	accepted hlc.Timestamp // how far the commands that wait or are submitted reach
+	// waiting holds two senders' windows at most. Further batches are dropped, and sent again.
+	waiting                      []arrival
+	waitingBytes, submittedBytes int
+	// lately is the last few whole chunks that this replica has applied, oldest first.
+	lately [leadChunks]applied
+	// pausedUntil is when the Pace allows the next command.
+	pausedUntil time.Duration
+}
+
+// arrival is a batch that is ready for the log.
+type arrival struct {
+	command []byte
+	// span is how long its origin took to write it, if it is a whole chunk of a backlog, and otherwise zero.
+	span time.Duration
+}
+
+type applied struct {
+	index uint64
+	at    time.Duration
+}
+
+const (
+	// leadChunks is how far a drain may run ahead of a follower. A majority alone would leave
+	// the third replica ever further behind, and its own clients' writes wait until it has applied them.
+	leadChunks = 4
+	// followerPatience keeps a follower that crawls, or has much else to catch up on, from stopping a drain.
+	followerPatience = 200 * time.Millisecond
+)
+
+// outruns reports whether another chunk would be too far ahead of a follower.
+func (e *Exchange) outruns(in *intake) bool {
+	oldest := in.lately[0]
+	return e.Clock.Since(oldest.at) < followerPatience && e.Group.AppliedByAll() < oldest.index
+}
+
+// hasRoomFor keeps an exhausted disk's last room. With none at all it could not even log that a backlog may be trimmed, and would stay full for good.
+//
+// Regions that are short of room together go on in step: each takes more of a stream only while it keeps less than a window of it, and so only
+// as fast as the origin can free it. That cannot deadlock, for a region that lacks the earliest write which is not yet everywhere keeps nothing of its stream.
+// They begin as soon as they are full, so as not to use up their reserves on what they keep for a third. Two that are exhausted would
+// each wait for the other for ever, so they go on too, for as long as that leaves room for the compaction that frees what has been trimmed.
+func (e *Exchange) hasRoomFor(origin hlc.Region) bool {
+	in, others := &e.intakes[origin], e.region.Others()
+	switch room := e.Room(); {
+	case room == peers.Ample:
+		return true
+	case room == peers.Full:
+		// An origin that has room goes on taking writes, and its strong requests wait until some other region has those.
+		// And nothing can be trimmed of this region's own stream until all of it is back, nor of any before a leap.
+		if !e.isShort(origin, peers.Full) || origin == e.region || in.accepted < e.Frontier.Leap()[origin] {
+			return true
+		}
+	case !e.isShort(others[0], peers.Exhausted) && !e.isShort(others[1], peers.Exhausted), e.DiskCramped(), e.Group.AnyMemberIsSpent():
+		return false
+	}
+	_, _, kept := e.Machine.Retained(origin)
+	return int(kept)+in.waitingBytes+in.submittedBytes < windowChunks*e.ChunkBytes
+}
+
+// isShort reports whether most of a region's copies of the shard are on machines with no more room than this.
+func (e *Exchange) isShort(region hlc.Region, room peers.Room) bool {
+	roster, short := e.Cluster.Shards[e.Shard].Rosters[region], 0
+	for _, id := range roster {
+		if e.Peers.Room(id) >= room {
+			short++
+		}
+	}
+	return short > len(roster)/2
+}
+
+func (e *Exchange) onBatch(from *remote, batch regional.Batch) {
+	in := &e.intakes[batch.Origin]
+	accepted := max(in.accepted, e.Machine.Position(batch.Origin).Closed)
+	if batch.After > accepted || batch.Closed <= accepted || in.waitingBytes > 2*windowChunks*e.ChunkBytes {
+		return // the sender goes back when it sees no progress
+	}
+	if len(batch.Records) > 0 && !e.hasRoomFor(batch.Origin) {
+		return
+	}
+	if !e.trusts(from) || !e.Machine.Admits(batch) {
+		return
+	}
+	if batch.Epoch != e.Machine.Position(batch.Origin).Epoch && !e.mayBeginEpoch(from, batch) {
+		return
+	}
+	e.Clock.Observe(batch.Closed)
+	if accepted < e.Frontier.Leap()[batch.Origin] && len(batch.Records) > 0 {
+		e.Frontier.Stride()
+	}
+	batch.WrittenOff = e.Machine.WrittenOff()[batch.Origin]
+	next := arrival{command: regional.Receive(batch)}
+	if len(batch.Records) >= e.ChunkBytes && e.Clock.Now().Sub(batch.Closed) > paceMemory {
+		next.span = batch.Closed.Sub(accepted)
+	}
+	in.accepted, in.waiting, in.waitingBytes = batch.Closed, append(in.waiting, next), in.waitingBytes+len(next.command)
+	e.feed(in)
+}
+
+func (e *Exchange) feed(in *intake) {
+	now := e.Clock.Elapsed()
+	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && now >= in.pausedUntil && !e.outruns(in) {
+		command, term := in.waiting[0].command, e.term
+		if span := in.waiting[0].span; span > 0 {
+			in.pausedUntil = now + e.Pace.after(span, now)
+		}
+		in.waiting = slices.Delete(in.waiting, 0, 1)
+		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)
+		e.Group.Submit(command, e.commitDeadline()+consensus.TimeToCarry(len(command)), func(fate consensus.Fate) {
+			if e.term != term {
+				return
+			}
+			if in.submittedBytes -= len(command); fate != consensus.Applied || e.Machine.Outcome().Refused {
+				*in = intake{submittedBytes: in.submittedBytes}
+			} else if len(command) >= e.ChunkBytes {
+				copy(in.lately[:], in.lately[1:])
+				in.lately[leadChunks-1] = applied{e.Group.Applied().Index, e.Clock.Elapsed()}
+			}
+		})
+	}
+}

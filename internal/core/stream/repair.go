@@ -1,0 +1,311 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// abandonCopyAfter is how long a copy is kept for which no region that is heard offers a reason.
+// A new leader needs some of that time to hear from the other regions at all.
+const abandonCopyAfter = 3 * time.Second
+
+// leapNotice is how long the region is given to hear that its frontier must leap, before the last page of a copy goes in.
+const leapNotice = 200 * time.Millisecond
+
+// repair is the state of bringing this region's copy back.
+type repair struct {
+	submitting bool
+	// A region says that it wants to copy before it starts, so that the others
+	// keep their streams from the point that it will reach.
+	wanted   bool
+	wantedAt time.Duration
+	// usefulAt is when it was last possible that the copy under way would be continued.
+	usefulAt time.Duration
+	id       uint64
+	pull     *transfer.Pull
+	rewinds  regional.Rewinds
+	// afterIDs, unless nil, commits the pull's first page, which waits while a merge fetches its ids.
+	afterIDs func()
+	// own, unless nil, is a pull of this region's own table, for which the last page of a merge waits. Its pages go to onOwnPage.
+	own       *transfer.Pull
+	onOwnPage func(transfer.Page)
+	// finish, unless nil, commits the pull's last page, and is due at finishAt.
+	finish   func()
+	finishAt time.Duration
+}
+
+func (e *Exchange) tickRepair() {
+	if e.awaited() && e.Lease.Idle() {
+		e.Group.Nudge()
+	}
+	now := e.Clock.Elapsed()
+	if e.repair.pull != nil {
+		e.repair.usefulAt = now
+		if finish := e.repair.finish; finish != nil && now >= e.repair.finishAt {
+			e.repair.finish = nil
+			finish()
+		} else if !e.repair.pull.Tick() || e.repair.own != nil && !e.repair.own.Tick() {
+			e.repair.pull = nil
+		}
+		return
+	}
+	source, needed := e.copySource()
+	if needed && !e.repair.wanted {
+		e.repair.wantedAt = now
+	}
+	e.repair.wanted = needed
+	// A staged copy costs nothing to keep through a cut, since the old table serves.
+	others := e.region.Others()
+	if needed || e.Machine.Stages() && !slices.ContainsFunc(others[:], e.heard) {
+		e.repair.usefulAt = now
+	}
+	switch {
+	case needed && now-e.repair.wantedAt > 2*reportEvery:
+		e.startCopy(source)
+	case e.Machine.Copying() && now-max(e.startedAt, e.repair.usefulAt) > abandonCopyAfter:
+		e.submitOnce(regional.AbandonCopy())
+	}
+}
+
+// tickLeap keeps the region waiting for its leap while this shard's part of that is held up by machines that are away.
+// A region that is copying its table back counts as away: it has its source, so it needs nothing of this frontier until the copy has ended.
+func (e *Exchange) tickLeap() {
+	others := e.region.Others()
+	away := func(region hlc.Region) bool {
+		r := &e.remotes[region]
+		return !e.heard(region) || e.awaitsStrongFence(region) || e.awaitsVetting(region) || r.reconciling() && r.wantsCopy
+	}
+	if !e.Frontier.Leap().Within(e.Machine.Closed()) && slices.ContainsFunc(others[:], away) {
+		e.Frontier.AwaitAbsent()
+	}
+}
+
+func (e *Exchange) startCopy(region hlc.Region) {
+	source := &e.remotes[region]
+	from, node := e.Machine.CopyFrom(source.positions(), source.horizon), source.node
+	if e.repair.rewinds, _ = e.rewindsFrom(source); e.repair.rewinds != e.Machine.Rewinding() {
+		from = nil
+	}
+	if len(from) == 0 {
+		e.Logger.Info("copying another region's table", "shard", e.Shard, "from", e.Cluster.Regions[region])
+		e.Counters["table copies"]++
+	} else {
+		e.Logger.Info("continuing to copy another region's table", "shard", e.Shard, "from", e.Cluster.Regions[region])
+		e.Counters["table copies continued"]++
+	}
+	e.repair.id, e.repair.finish, e.repair.afterIDs, e.repair.own = e.Random.Uint64()|1, nil, nil, nil
+	e.repair.pull = transfer.StartAt(from, e.repair.id, e.Clock, func(request transfer.Request) {
+		e.send(node, pageRequestMessage, request.Encode)
+	})
+}
+
+// submitOnce submits a command, unless another is on its way.
+func (e *Exchange) submitOnce(command []byte) {
+	if !e.repair.submitting {
+		e.repair.submitting = true
+		e.Group.Submit(command, e.commitDeadline(), func(consensus.Fate) { e.repair.submitting = false })
+	}
+}
+
+// awaited reports whether another region cannot copy this one until the log reaches
+// a time that so far only the lease has closed. A log that is not serving has no other reason to.
+func (e *Exchange) awaited() bool {
+	others := e.region.Others()
+	return !e.Machine.Reconciling() && slices.ContainsFunc(others[:], func(region hlc.Region) bool {
+		theirs := e.remotes[region].streams[e.region]
+		return theirs.Strays < 0 && theirs.StrayedAt > e.Machine.Position(e.region).Closed
+	})
+}
+
+// copySource returns a region whose table this one needs. It prefers one with which the copy under way can continue,
+// and then one from which it can start afresh, which is less work than a merge.
+// But a table whose past is held back cannot serve here until that ends, so it comes after any other that can be copied afresh.
+func (e *Exchange) copySource() (source hlc.Region, needed bool) {
+	bestRank := 0
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		if e.awaitsVetting(region) || !e.heard(region) || !r.vouches || !e.gainsFrom(r) {
+			continue
+		}
+		rank := 1
+		if len(e.Machine.CopyFrom(r.positions(), r.horizon)) > 0 {
+			rank = 4
+		} else if e.Machine.MayCopyAfresh(r.positions()) {
+			rank = 3
+		}
+		if !r.heldBack {
+			rank *= 2
+		}
+		if rank > bestRank {
+			source, bestRank = region, rank
+		}
+	}
+	return source, bestRank > 0
+}
+
+// gainsFrom reports whether a region's table may be copied now, and would mend something here.
+func (e *Exchange) gainsFrom(r *remote) bool {
+	if e.Machine.Tainted() && !e.Machine.Purifies(r.positions()) {
+		return false
+	}
+	if rewinds, safe := e.rewindsFrom(r); rewinds.Any() {
+		return safe && e.Machine.MayRewind(r.positions(), rewinds)
+	}
+	if e.Machine.Tainted() {
+		return e.trusts(r) && e.Machine.MayCopyAfresh(r.positions())
+	}
+	return e.trusts(r) && e.Machine.MayCopy(r.positions(), r.horizon) && e.lacksAny(r)
+}
+
+// mayBeCopied is checked at every request, since this node may have come back on other disks after its report.
+func (e *Exchange) mayBeCopied() bool {
+	return e.Group.CaughtUp() && !e.Machine.Tainted() && (!e.Machine.Reconciling() || e.active() && e.vouches())
+}
+
+func (e *Exchange) lacksAny(r *remote) bool {
+	for origin := range hlc.Region(hlc.Regions) {
+		if e.lacks(origin, r.streams[origin]) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacks reports whether another region's table has writes of origin that no stream will bring.
+func (e *Exchange) lacks(origin hlc.Region, theirs holding) bool {
+	ours := e.Machine.Position(origin)
+	// A stream that has yet to enter another epoch may itself be waiting for this copy, and so never reach the strays.
+	reached := theirs.StrayedAt <= ours.Closed || theirs.Epoch != ours.Epoch && ours.InFencedEpoch()
+	if theirs.Strays > ours.Strays && reached && max(theirs.StrayedAt, ours.StrayedAt) <= theirs.Revealed {
+		return true
+	}
+	others := e.region.Others()
+	return theirs.retainedAfter > ours.Closed && !slices.ContainsFunc(others[:], func(region hlc.Region) bool {
+		r := &e.remotes[region]
+		return e.heard(region) && r.vouches && r.streams[origin].supplies(ours.Closed)
+	})
+}
+
+func (e *Exchange) onPage(page transfer.Page) {
+	pull, id := e.repair.pull, e.repair.id
+	if pull == nil || !pull.Accept(&page) {
+		return
+	}
+	e.Frontier.Stride()
+	var commit func(command []byte, next func())
+	commit = func(command []byte, next func()) {
+		e.Group.Submit(command, e.commitDeadline(), func(fate consensus.Fate) {
+			switch {
+			case e.repair.pull != pull:
+			case fate == consensus.Applied && e.Machine.Outcome().Deferred:
+				commit(command, next)
+			case fate != consensus.Applied || e.Machine.Outcome().Refused:
+				e.repair.pull = nil
+			default:
+				next()
+			}
+		})
+	}
+	commitRows := func() {
+		inParts(id, page, regional.CopyRows, commit, func(lastPart []byte) {
+			if len(page.Next) > 0 {
+				commit(lastPart, func() { pull.ContinueAt(page.Next) })
+				return
+			}
+			e.copyOwnRows(commit, func() {
+				e.finishCopy(func() { commit(lastPart, func() { e.repair.pull = nil }) })
+			})
+		})
+	}
+	// foresee fetches a page of the ids that must come before any row. If none must, it goes on to the pull's first page.
+	foresee := func() {
+		if from, needed := e.Machine.ForeseeFrom(); needed {
+			pull.ContinueAt(from)
+			return
+		}
+		afterIDs := e.repair.afterIDs
+		e.repair.afterIDs = nil
+		afterIDs()
+	}
+	open := func() {
+		e.repair.afterIDs = commitRows
+		foresee()
+	}
+	switch {
+	case e.repair.afterIDs != nil:
+		commit(regional.ForeseeIDs(id, page), foresee)
+	case !page.Opens:
+		commitRows()
+	case len(page.From) == 0:
+		commit(regional.BeginCopy(id, page.Header, e.repair.rewinds), open)
+	default:
+		commit(regional.ContinueCopy(id, page.Header, page.From), open)
+	}
+}
+
+// mostRowsAtOnce is as many of a copy's rows as one command brings. A page is sized for the distance between regions. Its
+// small rows can number tens of thousands, each of which may read the disk, and all of a node's shards may be copying at once.
+const mostRowsAtOnce = 1024
+
+// inParts commits a page as if it had come as several small ones, but leaves the command for the last of them to finish.
+func inParts(id uint64, page transfer.Page, encode func(uint64, transfer.Page) []byte, commit func([]byte, func()), finish func(lastPart []byte)) {
+	first, rest, cut := page.Cut(mostRowsAtOnce)
+	if !cut {
+		finish(encode(id, page))
+		return
+	}
+	commit(encode(id, first), func() { inParts(id, rest, encode, commit, finish) })
+}
+
+// copyOwnRows runs next once the copy under way has all that it needs of this region's own table. Only a checkpoint
+// can be read row by row, and each replica's is of another time, so the leader's rows go through the log.
+func (e *Exchange) copyOwnRows(commit func(command []byte, next func()), next func()) {
+	from, needed := e.Machine.OwnRowsFrom()
+	if !needed {
+		next()
+		return
+	}
+	e.Counters["merges beside a table that serves"]++
+	id := e.repair.id
+	own := transfer.StartAt(from, e.Random.Uint64(), e.Clock, func(request transfer.Request) { e.source.Serve(e.Peers.Self(), request) })
+	e.repair.own, e.repair.onOwnPage = own, func(page transfer.Page) {
+		e.Frontier.Stride()
+		inParts(id, page, regional.CopyOwnRows, commit, func(lastPart []byte) {
+			if len(page.Next) > 0 {
+				commit(lastPart, own.Continue)
+			} else {
+				commit(lastPart, next)
+			}
+		})
+	}
+}
+
+// finishCopy commits a copy's last page. The old table will then stand in only for tokens
+// up to the frontier that it has, so the frontier is first stopped, all over the region.
+func (e *Exchange) finishCopy(commit func()) {
+	awaits := e.Machine.CopyAwaits()
+	if !e.Machine.Serving() || e.Frontier.Includes(awaits) {
+		commit()
+		return
+	}
+	e.Frontier.LeapTo(awaits)
+	e.repair.finish, e.repair.finishAt = commit, e.Clock.Elapsed()+leapNotice
+}
+
+func (e *Exchange) freezeTable(ready func(transfer.Frozen)) {
+	e.Group.Freeze(func(machine transfer.Frozen) { ready(regional.ForCopy(machine)) })
+}
+
+func (e *Exchange) sendPage(to topology.NodeID, page transfer.Page) {
+	if to != e.Peers.Self() {
+		e.send(to, pageMessage, page.Encode)
+	} else if e.active() && e.repair.pull != nil && e.repair.own != nil && e.repair.own.Accept(&page) {
+		e.repair.onOwnPage(page)
+	}
+}

@@ -1,0 +1,114 @@
+package shop
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+// cart is what a cart must hold. Only its owner writes it, so this is exact.
+type cart struct {
+	// lines has the version of each field, whose name is its index.
+	lines []uint64
+	// inDoubt is set for good by a write that may land at any later time.
+	inDoubt bool
+}
+
+const (
+	absent  = 0
+	unknown = math.MaxUint64 // left by an earlier run, and learnt at the first read
+)
+
+// loadedLines returns how many lines the loader puts in a user's cart.
+func (s *Shop) loadedLines(user int) int {
+	spread := s.options.CartLines / 3
+	return s.options.CartLines - spread + int(s.scatter(user)%uint64(2*spread+1))
+}
+
+func (s *Shop) openingCart(user int) cart {
+	lines, loaded := make([]uint64, 2*s.options.CartLines+2), s.loadedLines(user)
+	for line := range lines {
+		if !s.untouched {
+			lines[line] = unknown
+		} else if line < loaded {
+			lines[line] = loadedVersion
+		}
+	}
+	return cart{lines: lines}
+}
+
+func (p *page) readCart()   { p.getCart(command.Causal) }
+func (p *page) reviewCart() { p.getCart(command.Strong) }
+
+func (p *page) getCart(level command.Level) {
+	p.about("cart", p.shopper.user)
+	p.send(request{level: level, then: (*page).sawCart}, "HGETALL")
+}
+
+func (p *page) sawCart(value resp.Value) {
+	defer p.nextErrand()
+	lines := p.shopper.cart.lines
+	found := p.emptyLines(len(lines))
+	for pairs := value.Elements; len(pairs) >= 2; pairs = pairs[2:] {
+		// The checksum covers the field's name, so an intact line has a good one.
+		version, intact := p.versionOf(pairs[0].Bytes, pairs[1])
+		if !intact {
+			return
+		}
+		line, _ := strconv.Atoi(string(pairs[0].Bytes))
+		found[line] = version
+	}
+	if !p.ordered() || p.shopper.cart.inDoubt {
+		return
+	}
+	for line, version := range found {
+		if lines[line] == unknown {
+			lines[line] = version
+		} else if lines[line] != version {
+			p.wrong(checkCart, "line %d has version %d, not %d (0 is absent)", line, version, lines[line])
+			return
+		}
+	}
+}
+
+func (w *worker) emptyLines(count int) []uint64 {
+	w.lines = append(w.lines[:0], make([]uint64, count)...)
+	return w.lines
+}
+
+// changeCart sets any line, or deletes one, which keeps a cart about half full.
+func (p *page) changeCart() {
+	lines := p.shopper.cart.lines
+	p.line = p.random.IntN(len(lines))
+	p.about("cart", p.shopper.user)
+	p.field = strconv.AppendInt(p.field[:0], int64(p.line), 10)
+	change := request{level: command.Causal, write: true, then: (*page).changedCart, otherwise: (*page).cartWriteFailed}
+	if p.random.IntN(4) > 0 && lines[p.line] != absent {
+		p.written = absent
+		p.send(change, "HDEL", p.field)
+		return
+	}
+	p.written = p.nextVersion()
+	p.send(change, "HSET", p.field, p.stamped(p.field, p.written, p.shop.options.Line))
+}
+
+func (p *page) changedCart(resp.Value) {
+	p.shopper.cart.lines[p.line] = p.written
+	p.readCart()
+}
+
+func (p *page) clearCart() {
+	p.about("cart", p.shopper.user)
+	p.send(request{level: command.Causal, write: true, then: (*page).clearedCart, otherwise: (*page).cartWriteFailed}, "DEL")
+}
+
+func (p *page) clearedCart(resp.Value) {
+	clear(p.shopper.cart.lines)
+	p.readCart()
+}
+
+func (p *page) cartWriteFailed(inDoubt bool) {
+	p.shopper.cart.inDoubt = p.shopper.cart.inDoubt || inDoubt
+}

@@ -1,0 +1,207 @@
+package shop
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/bench/driver"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+const (
+	tokensPerRequest = 16
+	// stragglerTime lets a repeated load write's first attempt land before the run changes its key.
+	stragglerTime = 5 * time.Second
+	// markerPatience is how long Open waits for a load to show in a region.
+	markerPatience = 30 * time.Second
+)
+
+// Progress counts the writes of a Load. Any goroutine may read it.
+type Progress struct{ Done, Total atomic.Int64 }
+
+// Load writes the data, a third in each region, and then a marker that depends
+// on all of it. It refuses a seed that has been used on this cluster.
+func (s *Shop) Load(ctx context.Context, progress *Progress) error {
+	if err := s.claimSeed(ctx); err != nil {
+		return err
+	}
+	sweeps := s.loadSweeps(progress)
+	if err := runSweeps(ctx, s.cluster, sweeps...); err != nil {
+		return err
+	}
+	var tokens [][]byte
+	for _, each := range sweeps {
+		tokens = append(tokens, each.tokens...)
+	}
+	if slices.ContainsFunc(sweeps, func(each *sweep) bool { return each.inDoubt }) {
+		time.Sleep(stragglerTime)
+	}
+	token, err := s.mergeTokens(ctx, tokens)
+	if err != nil {
+		return err
+	}
+	_, _, err = s.askOnce(ctx, 0, driver.Guarantee{Level: command.Causal, Token: token}, "SET", "loaded", s.marker())
+	s.untouched = true
+	return err
+}
+
+func (s *Shop) claimSeed(ctx context.Context) error {
+	guarantee := driver.Guarantee{Level: command.Strong, Once: strconv.AppendUint(nil, rand.Uint64(), 36)}
+	claim, _, err := s.askOnce(ctx, 0, guarantee, "SET", "claimed", s.marker(), ifAbsent)
+	if err == nil && claim == nil {
+		return fmt.Errorf("this cluster already has data of seed %d; pick another seed, or skip the load", s.options.Seed)
+	}
+	return err
+}
+
+func (s *Shop) marker() []byte {
+	text, _ := json.Marshal(s.options.Shape)
+	return text
+}
+
+// loader encodes the writes of one sweep.
+type loader struct {
+	*Shop
+	random     *rand.Rand
+	call       *driver.Call
+	guarantee  driver.Guarantee
+	name, text []byte
+}
+
+func (s *Shop) loadSweeps(progress *Progress) (sweeps []*sweep) {
+	options := &s.options
+	for part, each := range []struct {
+		level command.Level
+		count int
+		write func(*loader, int)
+	}{
+		{command.Causal, options.Items, func(l *loader, item int) { l.value("listing", item, options.Listing) }},
+		{command.Causal, options.Items, func(l *loader, item int) { l.value("price", item, options.Line) }},
+		{command.Causal, options.Items + 1, func(l *loader, item int) { l.count("views", item, 0) }},
+		{command.Strong, options.Items + 1, func(l *loader, item int) { l.count("stock", item, s.loadedStock(item)) }},
+		{command.Causal, options.Users * min(options.CartLines, 1), (*loader).cart},
+		{command.Causal, options.Users * options.ThreadEntries, (*loader).message},
+	} {
+		progress.Total.Add(int64(each.count))
+		for region := range hlc.Regions {
+			l := &loader{Shop: s, random: rand.New(rand.NewPCG(options.Seed, uint64(part*hlc.Regions+region)))}
+			sweeps = append(sweeps, &sweep{
+				region: hlc.Region(region), level: each.level, count: (each.count + hlc.Regions - 1 - region) / hlc.Regions,
+				ask: func(index int, call *driver.Call, guarantee driver.Guarantee) {
+					l.call, l.guarantee = call, guarantee
+					each.write(l, index*hlc.Regions+region)
+				},
+				got: func(int, *driver.Reply) { progress.Done.Add(1) },
+			})
+		}
+	}
+	return sweeps
+}
+
+func (l *loader) value(kind string, item int, size Size) {
+	l.name = l.key(l.name, kind, item)
+	l.text = stamp(l.text, l.name, nil, loadedVersion, size, l.random)
+	l.call.Encode(l.guarantee, "SET", l.name, l.text)
+}
+
+func (l *loader) count(kind string, item int, count int64) {
+	l.name, l.text = l.key(l.name, kind, item), strconv.AppendInt(l.text[:0], count, 10)
+	l.call.Encode(l.guarantee, "SET", l.name, l.text)
+}
+
+func (l *loader) cart(user int) {
+	l.name = l.key(l.name, "cart", user)
+	var pairs [][]byte
+	for line := range l.loadedLines(user) {
+		field := strconv.AppendInt(nil, int64(line), 10)
+		pairs = append(pairs, field, stamp(nil, l.name, field, loadedVersion, l.options.Line, l.random))
+	}
+	l.call.Encode(l.guarantee, "HSET", l.name, pairs...)
+}
+
+// message has no ONCE id: a repeat only makes a thread one entry longer.
+func (l *loader) message(index int) {
+	l.name = l.key(l.name, "thread", index%l.options.Users)
+	l.text = stamp(l.text, l.name, answersNone, loadedVersion, l.options.Message, l.random)
+	l.call.Encode(l.guarantee, "XADD", l.name, nextID, answersField, answersNone, textField, l.text)
+}
+
+// mergeTokens has the cluster fold many tokens into one.
+func (s *Shop) mergeTokens(ctx context.Context, tokens [][]byte) ([]byte, error) {
+	for len(tokens) > 1 {
+		groups := slices.Collect(slices.Chunk(tokens, tokensPerRequest))
+		merged := make([][]byte, len(groups))
+		err := runSweeps(ctx, s.cluster, &sweep{
+			level: command.Causal, count: len(groups),
+			ask: func(index int, call *driver.Call, guarantee driver.Guarantee) {
+				guarantee.Token = bytes.Join(groups[index], []byte(","))
+				call.Encode(guarantee, "GET", s.key(nil, "loaded", 0))
+			},
+			got: func(index int, reply *driver.Reply) { merged[index] = bytes.Clone(reply.Token) },
+		})
+		if err != nil {
+			return nil, err
+		}
+		tokens = merged
+	}
+	return tokens[0], nil
+}
+
+// askOnce sends one request about a key of the shop's own. The answer is nil for a nil reply.
+func (s *Shop) askOnce(ctx context.Context, region hlc.Region, guarantee driver.Guarantee, verb, kind string, arguments ...[]byte) (answer, token []byte, err error) {
+	err = runSweeps(ctx, s.cluster, &sweep{
+		region: region, count: 1,
+		ask: func(_ int, call *driver.Call, _ driver.Guarantee) {
+			call.Encode(guarantee, verb, s.key(nil, kind, 0), arguments...)
+		},
+		got: func(_ int, reply *driver.Reply) {
+			if token = bytes.Clone(reply.Token); reply.Value.Kind != resp.Nil {
+				answer = bytes.Clone(reply.Value.Bytes)
+			}
+		},
+	})
+	return answer, token, err
+}
+
+// Open waits until the loaded data shows in every region, and opens the books.
+// Nobody may write to the data meanwhile.
+func (s *Shop) Open(ctx context.Context) error {
+	for region := range hlc.Region(hlc.Regions) {
+		if err := s.awaitMarker(ctx, region); err != nil {
+			return err
+		}
+	}
+	if !s.untouched {
+		return s.readOpeningBalances(ctx)
+	}
+	for item := range s.stock {
+		s.stock[item].opening = s.loadedStock(item)
+	}
+	return nil
+}
+
+// awaitMarker reads the marker, and so gets a token that includes all that it depends on.
+func (s *Shop) awaitMarker(ctx context.Context, region hlc.Region) error {
+	for deadline := time.Now().Add(markerPatience); time.Now().Before(deadline); time.Sleep(retryGap) {
+		marker, token, err := s.askOnce(ctx, region, driver.Guarantee{Level: command.Causal}, "GET", "loaded")
+		switch {
+		case err != nil:
+			return err
+		case bytes.Equal(marker, s.marker()):
+			s.opening[region] = token
+			return nil
+		case marker != nil:
+			return fmt.Errorf("the data was loaded with other options; repeat them: %s", marker)
+		}
+	}
+	return fmt.Errorf("no data of seed %d showed in %s within %v; was it loaded?", s.options.Seed, s.cluster.Regions[region], markerPatience)
+}

@@ -1,0 +1,142 @@
+// Package devtest gives tests a local cluster of real processes.
+package devtest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/dev"
+)
+
+const (
+	readyTimeout = 2 * time.Minute
+	// Ports are handed out in blocks, below those that the kernel picks for outgoing connections.
+	blockSize, blockCount = 50, 190
+	logTailLines          = 25
+)
+
+// firstPort is lower on a machine whose outgoing ports start low, or one of
+// those could take a node's port before the node listens on it.
+var firstPort = func() int {
+	outgoing := 32768
+	if setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		fmt.Sscan(string(setting), &outgoing)
+	}
+	const usual, lowest = 23200, 2000
+	return max(lowest, min(usual, outgoing-blockSize*blockCount))
+}()
+
+// Start starts a cluster that ends with the test. It fills in the binary, the
+// folder and the port unless options has them. If the test fails, the end of
+// each node's log is shown.
+func Start(t testing.TB, options dev.Options) *dev.Cluster {
+	t.Helper()
+	if options.Binary == "" {
+		options.Binary = Binary(t)
+	}
+	if options.Dir == "" {
+		options.Dir = t.TempDir()
+	}
+	if options.NodesPerRegion == 0 {
+		options.NodesPerRegion = 3
+	}
+	if options.Port == 0 {
+		options.Port = Ports(t, options.PortCount())
+	}
+	ShowLogsOnFailure(t, options.Dir)
+	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
+	defer cancel()
+	cluster, err := dev.Start(ctx, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Stop)
+	return cluster
+}
+
+// ShowLogsOnFailure shows the end of each log in dir if the test fails.
+func ShowLogsOnFailure(t testing.TB, dir string) {
+	t.Cleanup(func() {
+		if !t.Failed() {
+			return
+		}
+		paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+		for _, path := range paths {
+			content, _ := os.ReadFile(path)
+			lines := strings.SplitAfter(string(content), "\n")
+			t.Logf("%s ends:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-logTailLines):], ""))
+		}
+	})
+}
+
+// Binary returns the path of the tidemark program, built from the working tree.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// build puts the program beside the test's own, which `go test` removes afterwards.
+var build = sync.OnceValues(func() (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	path := self + ".tidemark"
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/quayside/tidemark/cmd/tidemark").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("building tidemark: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Ports returns the first of count free loopback ports in a row, which no other
+// test, in any process, will be given until this one ends.
+func Ports(t testing.TB, count int) int {
+	t.Helper()
+	for range 10 * blockCount {
+		first := firstPort + blockSize*rand.IntN(blockCount-count/blockSize)
+		// Each block has a port of its own, below the range, that is held as a claim on it.
+		claims, claimed := listenOnAll(firstPort-blockCount+(first-firstPort)/blockSize, count/blockSize+1)
+		if claimed {
+			trials, free := listenOnAll(first, count)
+			closeAll(trials)
+			if free {
+				t.Cleanup(func() { closeAll(claims) })
+				return first
+			}
+		}
+		closeAll(claims)
+	}
+	t.Fatalf("found no %d free ports in a row", count)
+	return 0
+}
+
+func listenOnAll(first, count int) (listeners []net.Listener, all bool) {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			return listeners, false
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, true
+}
+
+func closeAll(listeners []net.Listener) {
+	for _, listener := range listeners {
+		listener.Close()
+	}
+}

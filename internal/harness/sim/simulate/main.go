@@ -1,0 +1,137 @@
+// Simulate runs the simulator on a range of seeds and reports failures by kind.
+//
+//	go run ./internal/harness/sim/simulate --from 1 --count 1000
+//
+// It exits with status 1 if any seed fails.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/sim"
+)
+
+var (
+	from     = flag.Uint64("from", 1, "the first seed")
+	count    = flag.Uint64("count", 100, "how many seeds to run")
+	parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	nodes    = flag.Int("nodes", 0, "nodes in each region; by default each seed picks")
+	faults   = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
+	// --moves puts every fault beside a move; how much more that finds was not measured. It is off so that most seeds try
+	// a cluster as it usually is. Turn it on after a change to moves or recovery. See journal/moves.md.
+	moves = flag.Bool("moves", false, "move shards between machines all through each run")
+	// --lasting checks availability too, which faults that pass cannot; how much more that finds was not measured. It is
+	// off because such a run takes longer. Turn it on after a change to elections, recovery or timeouts. See
+	// journal/liveness.md.
+	lasting = flag.Bool("lasting", false, "go on to faults that stay in every run, and check what is served meanwhile")
+	partial = flag.Bool("partial", true, "with --lasting, also leave machines and links half working, and move shards")
+	// --verbose shows how a seed failed; there is no gain to measure. It is off because it prints a great deal, and runs
+	// one seed at a time. Turn it on to trace one seed. See journal/simulator.md.
+	verbose  = flag.Bool("verbose", false, "print the nodes' logs, every request and the nodes' last status, one seed at a time")
+	examples = flag.Int("examples", 1, "how many failures of each kind to print in full")
+	hang     = flag.Duration("hang", 5*time.Minute, "the real time after which a seed is taken to be in an endless loop")
+	profile  = flag.String("profile", "", "write a CPU profile to this file")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	if !simulate() {
+		os.Exit(1)
+	}
+}
+
+func simulate() (passed bool) {
+	// A seed's live memory is small and its garbage is not.
+	debug.SetGCPercent(400)
+	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting, Partial: *lasting && *partial}
+	if *lasting && *moves {
+		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")
+	}
+	if *verbose {
+		options.Trace, *parallel = os.Stdout, 1
+	}
+	if *profile != "" {
+		startProfile(*profile)
+		defer pprof.StopCPUProfile()
+	}
+
+	totals := newTotals(*examples)
+	progress := time.NewTicker(15 * time.Second)
+	defer progress.Stop()
+	for result := range runAll(options) {
+		totals.add(result)
+		select {
+		case <-progress.C:
+			log.Printf("%d of %d seeds, %d failed", totals.seeds, *count, totals.failed)
+		default:
+		}
+	}
+	totals.print(os.Stdout)
+	return totals.failed == 0
+}
+
+func parseFaults(list string) []string {
+	switch list {
+	case "":
+		return nil
+	case "none":
+		return []string{}
+	}
+	names := strings.Split(list, ",")
+	for _, name := range names {
+		if !slices.Contains(sim.FaultNames(), name) {
+			log.Fatalf("there is no fault %q; choose from %s", name, strings.Join(sim.FaultNames(), ","))
+		}
+	}
+	return names
+}
+
+func startProfile(path string) {
+	file, err := os.Create(path)
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	if err != nil {
+		log.Fatalf("cannot write a profile: %v", err)
+	}
+}
+
+func runAll(options sim.Options) <-chan sim.Result {
+	results := make(chan sim.Result)
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range max(*parallel, 1) {
+		workers.Go(func() {
+			for number := taken.Add(1); number <= *count; number = taken.Add(1) {
+				results <- runWatched(*from+number-1, options)
+			}
+		})
+	}
+	go func() {
+		workers.Wait()
+		close(results)
+	}()
+	return results
+}
+
+// runWatched ends the program, with every stack, if a seed never returns.
+func runWatched(seed uint64, options sim.Options) sim.Result {
+	watchdog := time.AfterFunc(*hang, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("seed %d has run for %v: %s", seed, *hang, sim.Result{Seed: seed, Options: options}.Replay()))
+	})
+	defer watchdog.Stop()
+	return sim.Run(seed, options)
+}

@@ -1,0 +1,209 @@
+package world
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+)
+
+// Image is the durable content of a machine's two stores at one moment.
+type Image struct {
+	log, state *memory.Store
+	takenAt    time.Duration
+	logLost    bool
+	// besideIdentity is the map that a host keeps outside its stores. Nil stands for the founding one.
+	besideIdentity *topology.Map
+}
+
+// EmptyImage returns a new disk.
+func EmptyImage() Image { return Image{log: memory.New(), state: memory.New()} }
+
+// A drive is a store that syncs in groups, each taking a random time.
+type drive struct {
+	*memory.Store
+	boot            *boot
+	written, synced int // batches since the boot
+	syncing         bool
+	reading         int // in the background
+	scanned         int // bytes of rows
+	scannedLater    int // of those, in the background
+}
+
+// Contains reports whether some row of either store has the text in it.
+func (i Image) Contains(text string) (found bool) {
+	for _, store := range [...]*memory.Store{i.log, i.state} {
+		store.Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(_, value []byte) bool {
+			found = found || bytes.Contains(value, []byte(text))
+			return !found
+		})
+	}
+	return found
+}
+
+// mount gives a drive that shows its writes either as early or as late as a store may.
+func (b *boot) mount(image *memory.Store) *drive {
+	store := image.Image(0)
+	if b.lateReads {
+		store.ShowOnlyDurable()
+	}
+	return &drive{Store: store, boot: b}
+}
+
+// Write implements disk.Store.
+func (d *drive) Write(batch *disk.Batch, done func()) {
+	d.Store.Write(batch, done)
+	d.written++
+	d.startSync()
+}
+
+// Scan implements disk.Store.
+func (d *drive) Scan(span disk.Span, order disk.Order, visit func(key, value []byte) bool) {
+	d.Store.Scan(span, order, func(key, value []byte) bool {
+		d.scanned += len(value)
+		return visit(key, value)
+	})
+}
+
+// ReadLater implements disk.Store. Other events come both before the read and between it and done.
+func (d *drive) ReadLater(read, done func()) {
+	w := d.boot.machine.world
+	usual := w.SyncTime + d.boot.machine.DiskDelay
+	d.reading++
+	w.After(w.Between(0, 2*usual), func() {
+		before := d.scanned
+		read()
+		d.scannedLater += d.scanned - before
+		w.After(w.Between(0, 2*usual), func() {
+			d.reading--
+			d.boot.run(done)
+		})
+	})
+}
+
+func (d *drive) startSync() {
+	if d.syncing || d.synced == d.written {
+		return
+	}
+	d.syncing = true
+	m, count := d.boot.machine, d.written-d.synced
+	usual := m.world.SyncTime + m.DiskDelay
+	if d == d.boot.state {
+		usual += m.StateDelay
+	}
+	m.world.After(m.world.Between(usual/2, usual*3/2), func() { d.finishSync(count) })
+}
+
+func (d *drive) finishSync(count int) {
+	m := d.boot.machine
+	if m.hang != nil {
+		m.hang.hold(m.world.now, func() { d.finishSync(count) })
+		return
+	}
+	if stuckFor := m.diskStuckUntil - m.world.now; stuckFor > 0 {
+		m.world.After(stuckFor, func() { d.finishSync(count) })
+		return
+	}
+	d.boot.run(func() {
+		d.Sync(count)
+		d.synced += count
+		d.syncing = false
+		d.startSync()
+	})
+}
+
+// afterPowerLoss keeps a random prefix of the unsynced writes, most often none.
+func (d *drive) afterPowerLoss() *memory.Store {
+	w := d.boot.machine.world
+	if w.Chance(0.5) {
+		return d.Image(0)
+	}
+	return d.Image(w.Random.IntN(d.Unsynced() + 1))
+}
+
+// StickDisk keeps every sync from finishing for a while.
+func (m *Machine) StickDisk(duration time.Duration) {
+	m.diskStuckUntil = max(m.diskStuckUntil, m.world.now+duration)
+}
+
+// Backup returns what a power loss would leave on the disk now.
+func (m *Machine) Backup() Image {
+	if m.boot == nil {
+		return m.image
+	}
+	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost, m.boot.besideIdentity}
+}
+
+// ReplaceDisk gives the machine another disk, after cutting its power if its node is running.
+func (m *Machine) ReplaceDisk(image Image) {
+	if m.Up() {
+		m.Crash()
+	}
+	m.image = image
+}
+
+// DamageLog kills the node, and sets its log store aside as its host would.
+func (m *Machine) DamageLog() {
+	m.Kill()
+	m.image.log, m.image.logLost = memory.New(), true
+}
+
+// DamageState is DamageLog for the state store.
+func (m *Machine) DamageState() {
+	m.Kill()
+	m.image.state = memory.New()
+}
+
+// Durability returns a test of whether all that the running node has written
+// up to now is durable. It never passes if the machine crashes first.
+func (m *Machine) Durability() func() bool {
+	b := m.boot
+	log, state := b.log.written, b.state.written
+	return func() bool { return b.log.synced >= log && b.state.synced >= state }
+}
+
+// DurableEnd returns where one of the machine's logs ends, counting only what has been synced.
+func (m *Machine) DurableEnd(address peers.Address) raftlog.Point {
+	store := m.image.log
+	if m.Up() {
+		store = m.boot.log.Image(0)
+	}
+	log, err := raftlog.Open(store, consensus.Prefix(address))
+	if err != nil {
+		m.world.Failf("a log cannot be read", "%v: %v", m, err)
+		return raftlog.Point{}
+	}
+	return log.Last()
+}
+
+// CrashLosingUnsynced is Crash with no luck.
+func (m *Machine) CrashLosingUnsynced() {
+	log, state := m.boot.log.Image(0), m.boot.state.Image(0)
+	m.Crash()
+	m.image.log, m.image.state = log, state
+}
+
+// State returns the running node's state store.
+func (m *Machine) State() disk.Reader { return m.boot.state }
+
+// BackgroundReads returns how many reads of the running node's state store are in progress.
+func (m *Machine) BackgroundReads() int { return m.boot.state.reading }
+
+// ScannedBytes returns how much the running node has scanned of its state store.
+func (m *Machine) ScannedBytes() int { return m.boot.state.scanned }
+
+// ScannedInCore returns how much of each store the running node has scanned inside its events, while its requests waited.
+func (m *Machine) ScannedInCore() (log, state int) {
+	return m.boot.log.scanned - m.boot.log.scannedLater, m.boot.state.scanned - m.boot.state.scannedLater
+}
+
+// LogBytes returns the size of the running node's log store.
+func (m *Machine) LogBytes() int { return m.boot.log.Size() }
+
+// StateBytes returns the size of the running node's state store.
+func (m *Machine) StateBytes() int { return m.boot.state.Size() }

@@ -1,0 +1,51 @@
+package world
+
+import (
+	"bytes"
+
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// AddMachine adds a machine that the founding map does not have. It is switched off, and no link may be held.
+// It must be the next that is added to the map. The world adds one by itself once a map names it.
+func (w *World) AddMachine(described topology.Node) *Machine {
+	before := len(w.Machines)
+	m := &Machine{
+		ID: topology.NodeID(before), Name: described.Name, Region: described.Region,
+		world: w, image: EmptyImage(), mementos: make([]byte, len(w.Machines[0].mementos)),
+	}
+	links := make([]link, (before+1)*(before+1))
+	for from := range before {
+		copy(links[from*(before+1):], w.Network.links[from*before:][:before])
+	}
+	w.Machines, w.Network.links = append(w.Machines, m), links
+	return m
+}
+
+// GiveMap puts the latest map on a disk that is switched off and has none, as a new node has it from its peers.
+func (m *Machine) GiveMap() {
+	key := []byte("\xffmap")
+	if _, found := m.image.log.Get(key); found {
+		return
+	}
+	batch := new(disk.Batch)
+	batch.Put(key, m.world.Map.Encode())
+	m.image.log = m.image.log.Image(0) // a backup may share the old one
+	m.image.log.Write(batch, nil)
+	m.image.log.Sync(1)
+}
+
+// Shelve has a new machine, with an empty disk and no memento, take the name of this one, whose process must have ended.
+// With that one off in its turn, putBack brings back the first, which has kept its disk and its power.
+func (m *Machine) Shelve() (putBack func()) {
+	image, mementos, host := m.image, bytes.Clone(m.mementos), m.host
+	m.hosts++
+	m.host = m.hosts
+	m.ReplaceDisk(EmptyImage())
+	m.mementos = make([]byte, len(mementos))
+	return func() {
+		m.ReplaceDisk(image)
+		m.mementos, m.host = mementos, host
+	}
+}

@@ -1,0 +1,384 @@
+package world
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// Machine hosts one node. Its faults outlast a restart, except for a pause.
+type Machine struct {
+	ID     topology.NodeID
+	Name   string
+	Region hlc.Region
+	// Skew is how far the wall clock is ahead. Changing it makes the clock jump.
+	Skew time.Duration
+	// Lag delays all that the machine hears from other nodes.
+	Lag time.Duration
+	// CopyLag is added to the time that it takes to set a copy of its stores aside.
+	CopyLag time.Duration
+	// DiskDelay is added to each sync.
+	DiskDelay time.Duration
+	// StateDelay is added to those of the state store alone.
+	StateDelay time.Duration
+
+	world    *World
+	boot     *boot  // nil while switched off
+	image    Image  // the disk, while switched off
+	mementos []byte // lost with the power
+	// host tells the hardware from the others that have had this name, of which there have been hosts.
+	host, hosts    uint64
+	diskFull       bool
+	room           peers.Room
+	diskStuckUntil time.Duration
+	hang           *hang // nil unless the disk has hung
+	history        History
+	setAside       []Image
+}
+
+// History counts what has been done to a machine.
+type History struct{ Starts, PowerLosses, Trusts int }
+
+// History returns the counts so far.
+func (m *Machine) History() History { return m.history }
+
+// A boot is one life of a machine. Events for an earlier one are dropped.
+type boot struct {
+	machine        *Machine
+	node           *node.Node
+	log, state     *drive
+	origin         time.Duration // when the monotonic clock read zero
+	flushAt        time.Duration
+	pausedUntil    time.Duration
+	frozenUntil    time.Duration
+	lateReads      bool
+	logLost        bool // until the node has noted that in its log store
+	calls          []*call
+	besideIdentity *topology.Map
+	glanced        table.Record // reused, as a connection's is
+}
+
+const never = time.Duration(math.MaxInt64)
+
+var wallEpoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func newMachine(w *World, id topology.NodeID) *Machine {
+	described := w.Map.Nodes[id]
+	return &Machine{ID: id, Name: described.Name, Region: described.Region, world: w, image: EmptyImage(), mementos: make([]byte, consensus.MementoBytes(len(w.Map.Shards)))}
+}
+
+func (m *Machine) String() string { return m.Name }
+
+// Up reports whether the machine is switched on, even if paused.
+func (m *Machine) Up() bool { return m.boot != nil }
+
+// Awake reports whether the machine is up and not paused.
+func (m *Machine) Awake() bool { return m.Up() && m.boot.pausedUntil <= m.world.now }
+
+// Start runs a new node on whatever the disk holds, unless one is running.
+func (m *Machine) Start() {
+	if m.Up() {
+		return
+	}
+	w := m.world
+	b := &boot{machine: m, flushAt: never, origin: w.now}
+	if b.lateReads = w.Chance(0.5); w.Chance(0.5) {
+		b.origin -= w.Between(0, time.Hour)
+	}
+	if int(m.ID) >= len(w.founded.Nodes) {
+		m.GiveMap()
+	}
+	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
+	var err error
+	b.node, err = node.New(node.Config{
+		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
+		AskRemoved: b.askRemoved, HostID: m.host,
+		LogLost:   m.image.logLost,
+		Send:      func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
+		DigestKey: w.digestKey, CopyStores: b.copyStores,
+		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
+	}, b.time())
+	if err != nil {
+		w.Failf("node cannot start", "%s: %v", m, err)
+		w.halted = true
+		return
+	}
+	if b.logLost = m.image.logLost; b.logLost {
+		b.log.Write(new(disk.Batch), func() { b.logLost = false })
+	}
+	b.node.SetTime(b.time())
+	m.boot = b
+	m.history.Starts++
+	b.node.Cache.OnChange = m.noteChange
+	m.SetDiskFull(m.diskFull)
+	if m.room != peers.Ample {
+		m.SetRoom(m.room)
+	}
+	b.flushBy(w.now)
+}
+
+// StartWithPeersMap is Start on a host that has heard from a peer in time, and so gives its node the latest map.
+func (m *Machine) StartWithPeersMap() {
+	m.image.besideIdentity = m.world.Map
+	m.Start()
+}
+
+// StartWithMapOf is Start on a host that has been given the map of another disk, by a machine that has stopped again.
+func (m *Machine) StartWithMapOf(image Image) {
+	m.image.besideIdentity = image.besideIdentity
+	m.Start()
+}
+
+func (b *boot) noteMap(taken *topology.Map) {
+	b.besideIdentity = taken
+	b.machine.world.noteMap(taken)
+}
+
+// Crash cuts the power. Each store keeps its own prefix of its unsynced writes.
+func (m *Machine) Crash() {
+	m.stop()
+	clear(m.mementos)
+	m.history.PowerLosses++
+}
+
+// Kill is Crash for the process alone, so the machine's memory survives, and its peers see its connections close.
+func (m *Machine) Kill() {
+	for _, peer := range m.world.Machines {
+		if m.Up() && peer != m {
+			m.world.Network.disconnect(m, peer)
+		}
+	}
+	m.stop()
+}
+
+func (m *Machine) stop() {
+	if !m.Up() {
+		return
+	}
+	m.collectCounters()
+	m.image = m.Backup()
+	for _, call := range m.boot.calls {
+		call.disconnect()
+	}
+	m.boot = nil
+}
+
+// Pause stops the node, but not its clocks. Its events wait for it. After a long pause it restarts, as its host would have it.
+func (m *Machine) Pause(duration time.Duration) {
+	if m.Up() {
+		m.boot.pausedUntil = max(m.boot.pausedUntil, m.world.now+duration)
+	}
+}
+
+// Suspend is Pause with the monotonic clock stopped too, as for a virtual machine.
+func (m *Machine) Suspend(duration time.Duration) {
+	if m.Awake() {
+		m.Pause(duration)
+		m.boot.origin += duration
+	}
+}
+
+// Freeze is a Pause that clients do not wait out. Each gives up after its timeout, and its request stays in the socket.
+func (m *Machine) Freeze(duration time.Duration) {
+	if m.Up() {
+		m.Pause(duration)
+		m.boot.frozenUntil = m.world.now + duration
+		for _, call := range m.boot.calls {
+			call.giveUpLater()
+		}
+	}
+}
+
+// SetRoom is SetDiskFull for every degree of shortage.
+func (m *Machine) SetRoom(room peers.Room) {
+	m.room = room
+	m.SetDiskFull(room >= peers.Full)
+	if b := m.boot; b != nil {
+		b.run(func() {
+			b.node.SetDiskExhausted(m.room >= peers.Exhausted)
+			b.node.SetDiskSpent(m.room >= peers.Spent)
+			b.node.SetDiskBare(m.room >= peers.Bare)
+		})
+	}
+}
+
+// SetDiskFull tells this node, and later ones, whether the disk is full.
+func (m *Machine) SetDiskFull(full bool) {
+	m.diskFull = full
+	if b := m.boot; b != nil {
+		b.run(func() { b.node.SetDiskFull(m.diskFull) })
+	}
+}
+
+// TrustDisk gives the node an operator's word for its disk, in all of its logs, with a clock that is right.
+func (m *Machine) TrustDisk() { m.trustDisk(true) }
+
+// TrustDiskInRegion is TrustDisk without the word for the strong logs.
+func (m *Machine) TrustDiskInRegion() { m.trustDisk(false) }
+
+func (m *Machine) trustDisk(inStrongLogs bool) {
+	m.Visit(func(n *node.Node) { n.TrustDisks(hlc.At(wallEpoch.Add(m.world.now)), inStrongLogs) })
+}
+
+// SetAside returns the copies of its disk that the machine has kept because it was struck.
+func (m *Machine) SetAside() []Image { return m.setAside }
+
+func (b *boot) copyStores(done func()) {
+	const takes = 50 * time.Millisecond
+	w, m := b.machine.world, b.machine
+	w.agenda.add(w.now+takes+m.CopyLag, func() {
+		b.run(func() {
+			m.setAside = append(m.setAside, m.Backup())
+			done()
+		})
+	})
+}
+
+// askRemoved passes where only the transport's refusal of a removed node stops frames.
+func (b *boot) askRemoved(id topology.NodeID, log peers.Address, done func(recovery.Copy)) {
+	const takes = 250 * time.Millisecond
+	w, from, to := b.machine.world, b.machine, b.machine.world.Machines[id]
+	w.agenda.add(w.now+takes, func() {
+		var theirs recovery.Copy
+		if out, back := w.Network.link(from, to), w.Network.link(to, from); out.cuts == out.shut && back.cuts == back.shut {
+			to.Visit(func(n *node.Node) { theirs = n.CopyOf(log) })
+		}
+		b.run(func() { done(theirs) })
+	})
+}
+
+// Visit runs an event on the node at once, if it is awake.
+func (m *Machine) Visit(event func(*node.Node)) {
+	if m.Awake() {
+		m.boot.run(func() { event(m.boot.node) })
+	}
+}
+
+// Status returns the node's report, which is empty unless it is awake.
+func (m *Machine) Status() (report status.Node) {
+	m.Visit(func(n *node.Node) { report = n.Status() })
+	return report
+}
+
+func (m *Machine) receive(from *Machine, frame []byte) {
+	if b := m.boot; b != nil && !m.withdrawn() {
+		b.run(func() {
+			if err := b.node.Receive(frame); err != nil {
+				m.world.Failf("frame refused", "%s refused a frame from %s: %v", m, from, err)
+			}
+		})
+	}
+}
+
+func (m *Machine) noteDisconnection(from *Machine) {
+	if b := m.boot; b != nil {
+		b.run(func() { b.node.Peers.NoteDisconnection(from.ID) })
+	}
+}
+
+func (b *boot) time() node.Time {
+	now := b.machine.world.now
+	return node.Time{Monotonic: now - b.origin, Wall: wallEpoch.Add(now + b.machine.Skew)}
+}
+
+// run runs one event of the core, or puts it off until the end of a pause.
+func (b *boot) run(event func()) {
+	w := b.machine.world
+	switch {
+	case b.machine.boot != b:
+	case b.pausedUntil > w.now:
+		w.agenda.add(b.pausedUntil, func() { b.run(event) })
+	default:
+		if b.node.SetTime(b.time()); b.node.Lapse() == nil {
+			event()
+		}
+		if reason := b.node.Lapse(); reason != nil {
+			w.Tracef(b.machine.Name, "restarts: %v", reason)
+			b.machine.Kill()
+			b.machine.history.PowerLosses++ // the node has given up its proof
+			b.machine.Start()
+		} else if b.node.NeedsFlush() {
+			b.flushBy(w.now)
+		}
+	}
+}
+
+// flushBy arranges a Flush at the due time or a little after it.
+func (b *boot) flushBy(due time.Duration) {
+	const leastDelay = time.Microsecond // so that time passes even if the core spins
+	w := b.machine.world
+	due = max(due, w.now) + leastDelay
+	if b.flushAt <= due+w.FlushDelay {
+		return
+	}
+	at := due + w.Between(0, w.FlushDelay)
+	b.flushAt = at
+	w.agenda.add(at, func() {
+		if b.flushAt == at {
+			b.run(b.flush)
+		}
+	})
+}
+
+func (b *boot) flush() {
+	const longestSleep = time.Hour
+	b.flushAt = never
+	b.watchWrites()
+	next := b.node.Flush()
+	b.noteCopies()
+	b.compareWithTwins()
+	if !b.node.NeedsFlush() {
+		b.flushBy(b.origin + min(next, b.time().Monotonic+longestSleep))
+	}
+}
+
+func (m *Machine) collectCounters() {
+	if m.Up() {
+		for name, count := range m.boot.node.Status().Counters {
+			m.world.Counters[name] += count
+		}
+	}
+}
+
+func (m *Machine) traceStatus() {
+	if m.Up() && m.world.Trace != nil {
+		report, _ := json.Marshal(m.boot.node.Status()) // plain data cannot fail
+		m.world.Tracef(m.Name, "status %s", report)
+	}
+}
+
+func (m *Machine) logger() *slog.Logger {
+	if m.world.Trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	withoutRealTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return attribute
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: withoutRealTime}
+	return slog.New(slog.NewTextHandler(traceWriter{m}, options))
+}
+
+type traceWriter struct{ machine *Machine }
+
+func (t traceWriter) Write(line []byte) (int, error) {
+	t.machine.world.Tracef(t.machine.Name, "%s", strings.TrimSpace(string(line)))
+	return len(line), nil
+}

@@ -1,0 +1,331 @@
+// Package cell owns the mergeable unit of state. A value, a count, a cart's
+// field and a thread's entry are each one Cell.
+//
+// Cells form a join-semilattice: Merge is idempotent, commutative and
+// associative, so copies that have merged the same writes are equal whatever
+// the order. Cells are values; no method changes one in place.
+package cell
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// Origin is a log that orders writes: a region's, numbered as the region is, or Strong.
+type Origin uint8
+
+// Strong is the origin of strong writes.
+const Strong = Origin(hlc.Regions)
+
+// Origins is a set of them.
+type Origins uint8
+
+// Has reports whether an origin is in the set.
+func (s Origins) Has(origin Origin) bool { return s&(1<<origin) != 0 }
+
+// Without returns the set less one origin.
+func (s Origins) Without(origin Origin) Origins { return s &^ (1 << origin) }
+
+// Author identifies one write.
+type Author struct {
+	Origin Origin
+	Stamp  hlc.Timestamp
+	// Epoch is when the origin last may have lost history. It must not extend
+	// a tally from before then, of which others may hold a later total.
+	Epoch hlc.Timestamp
+}
+
+// Cell is a last-writer-wins value plus the increments that no write has reset.
+// The zero Cell has never been written.
+type Cell struct {
+	stamp   hlc.Timestamp
+	origin  Origin
+	present bool
+	value   []byte
+	tallies []tally // in order of identity
+}
+
+// tally is the running total of one origin's increments, since it was born.
+type tally struct {
+	born   hlc.Timestamp
+	origin Origin
+	total  sum
+	reset  sum // the latest total that a SET or DEL saw
+}
+
+const tallyBytes = 48
+
+// sum is a running total as of one of its increments.
+type sum struct {
+	stamp  hlc.Timestamp
+	amount int64
+}
+
+func (s sum) later(other sum) sum {
+	if other.stamp > s.stamp {
+		return other
+	}
+	return s
+}
+
+func compareIdentity(a, b tally) int {
+	return cmp.Or(cmp.Compare(a.born, b.born), cmp.Compare(a.origin, b.origin))
+}
+
+// IsZero reports whether the cell records nothing, not even a deletion.
+func (c Cell) IsZero() bool { return c.stamp == 0 && len(c.tallies) == 0 }
+
+// Live reports whether a reader would find a value.
+func (c Cell) Live() bool { return c.present || c.counted() }
+
+// Tombstone reports whether the cell records only a deletion.
+func (c Cell) Tombstone() bool { return !c.IsZero() && !c.Live() }
+
+// Stamp returns when the value was written or deleted. A retraction keeps that of what it retracts.
+func (c Cell) Stamp() hlc.Timestamp { return c.stamp }
+
+// Origin returns the log that ordered the write of which Stamp gives the time.
+func (c Cell) Origin() Origin { return c.origin }
+
+func (c Cell) counted() bool {
+	return slices.ContainsFunc(c.tallies, func(t tally) bool { return t.total.stamp > t.reset.stamp })
+}
+
+// Integer returns the cell as a count. A cell with no value counts as zero.
+func (c Cell) Integer() (count int64, ok bool) {
+	if c.present {
+		if count, ok = parseCanonical(c.value); !ok {
+			return 0, false
+		}
+	}
+	for _, t := range c.tallies {
+		count += t.total.amount - t.reset.amount
+	}
+	return count, true
+}
+
+// parseCanonical accepts only the spelling that Redis does: no plus sign, no leading zero.
+func parseCanonical(text []byte) (int64, bool) {
+	var buffer [20]byte
+	if len(text) > len(buffer) {
+		return 0, false
+	}
+	number, err := strconv.ParseInt(string(text), 10, 64)
+	return number, err == nil && bytes.Equal(strconv.AppendInt(buffer[:0], number, 10), text)
+}
+
+// Value returns what a reader sees. A value that is not a number hides concurrent increments.
+func (c Cell) Value() []byte {
+	if c.counted() {
+		if count, ok := c.Integer(); ok {
+			return strconv.AppendInt(nil, count, 10)
+		}
+	}
+	return c.value
+}
+
+// Size returns about how many bytes the cell refers to.
+func (c Cell) Size() int { return len(c.value) + tallyBytes*len(c.tallies) }
+
+// Clone returns the cell in memory of its own.
+func (c Cell) Clone() Cell {
+	c.value, c.tallies = bytes.Clone(c.value), slices.Clone(c.tallies)
+	return c
+}
+
+// Set returns the write that replaces the cell's value.
+func (c Cell) Set(by Author, value []byte) Cell {
+	return Cell{stamp: by.Stamp, origin: by.Origin, present: true, value: value, tallies: c.resetTallies()}
+}
+
+// Delete returns the write that removes the value, and any earlier one not yet seen.
+func (c Cell) Delete(by Author) Cell {
+	return Cell{stamp: by.Stamp, origin: by.Origin, tallies: c.resetTallies()}
+}
+
+// Retract returns the write that removes only what the cell holds now, so that
+// a concurrent write over it survives.
+func (c Cell) Retract() Cell {
+	return Cell{stamp: c.stamp, origin: c.origin, tallies: c.resetTallies()}
+}
+
+// Forgotten returns the write that removes what the cell holds from up to a time, and of which held has no trace.
+// It is zero if there is nothing such.
+func (c Cell) Forgotten(held Cell, through hlc.Timestamp) (tombstone Cell) {
+	if c.present && c.stamp <= through && c.supersedes(held) {
+		tombstone = Cell{stamp: c.stamp, origin: c.origin}
+	}
+	for _, t := range c.tallies {
+		if _, found := slices.BinarySearchFunc(held.tallies, t, compareIdentity); !found && t.reset.stamp < t.total.stamp && t.total.stamp <= through {
+			t.reset = t.total
+			tombstone.tallies = append(tombstone.tallies, t)
+		}
+	}
+	return tombstone
+}
+
+func (c Cell) resetTallies() []tally {
+	tallies := slices.Clone(c.tallies)
+	for index := range tallies {
+		tallies[index].reset = tallies[index].total
+	}
+	return tallies
+}
+
+// Add returns the write that adds change to the count.
+func (c Cell) Add(by Author, change int64) Cell {
+	own := tally{born: by.Stamp, origin: by.Origin}
+	for _, t := range c.tallies {
+		if t.origin == by.Origin && t.born >= by.Epoch {
+			own = t
+		}
+	}
+	own.total = sum{by.Stamp, own.total.amount + change}
+	return Cell{tallies: []tally{own}}
+}
+
+// Resets reports whether the cell resets increments of an origin's that still count in held.
+func (c Cell) Resets(held Cell, origin Origin) bool {
+	return slices.ContainsFunc(c.tallies, func(t tally) bool {
+		index, found := slices.BinarySearchFunc(held.tallies, t, compareIdentity)
+		return found && t.origin == origin && t.reset.stamp > held.tallies[index].reset.stamp
+	})
+}
+
+// WithoutReset returns a write from Add without the reset that it had seen, and any other write as it is.
+func (c Cell) WithoutReset() Cell {
+	if c.stamp == 0 && len(c.tallies) == 1 && c.counted() {
+		c.tallies = []tally{{born: c.tallies[0].born, origin: c.tallies[0].origin, total: c.tallies[0].total}}
+	}
+	return c
+}
+
+// Only returns the cell without the value and the increments that keep rejects. Deletions stay.
+func (c Cell) Only(keep func(Origin, hlc.Timestamp) bool) Cell {
+	if c.present && !keep(c.origin, c.stamp) {
+		c = Cell{tallies: c.tallies}
+	}
+	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {
+		return t.total.stamp > t.reset.stamp && !keep(t.origin, t.total.stamp)
+	})
+	return c
+}
+
+// NarrowedTo returns no more of a cell than the size of part, which it includes. It keeps whatever deletes any of part. It leaves out
+// a later value and other tallies, so it is only for a copy that has had those already, and has them still unless they were deleted.
+func (c Cell) NarrowedTo(part Cell) Cell {
+	if c.present && c.supersedes(part) {
+		c = Cell{tallies: c.tallies}
+	}
+	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {
+		_, found := slices.BinarySearchFunc(part.tallies, t, compareIdentity)
+		return !found
+	})
+	return c
+}
+
+// Unseen returns the origins of the cell's writes that are later than a time, and that held has neither had nor overwritten.
+func (c Cell) Unseen(held Cell, after hlc.Timestamp) (origins Origins) {
+	// A retraction bears the name of the write that it retracts.
+	if retracts := c.stamp == held.stamp && c.origin == held.origin; c.stamp > after && c.supersedes(held) && !retracts {
+		origins |= 1 << c.origin
+	}
+	for _, t := range c.tallies {
+		if t.total.stamp > max(after, held.countedThrough(t)) {
+			origins |= 1 << t.origin
+		}
+	}
+	return origins
+}
+
+// Undeleted returns the cell without its deletions: no tombstone, and no tally that has been wholly reset.
+func (c Cell) Undeleted() Cell {
+	if !c.present {
+		c = Cell{tallies: c.tallies}
+	}
+	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool { return t.total.stamp <= t.reset.stamp })
+	return c
+}
+
+// countedThrough returns the stamp of the last increment that the cell has of a tally, or zero.
+func (c Cell) countedThrough(of tally) hlc.Timestamp {
+	if index, found := slices.BinarySearchFunc(c.tallies, of, compareIdentity); found {
+		return c.tallies[index].total.stamp
+	}
+	return 0
+}
+
+// LessWeakerWritesOf returns the cell without the weaker writes that held has too. Deletions stay. Like
+// NarrowedTo, it is only for a copy that has had those writes already.
+func (c Cell) LessWeakerWritesOf(held Cell) Cell {
+	if c.present && c.origin != Strong && !c.supersedes(held) {
+		c = Cell{tallies: c.tallies}
+	}
+	all := c.tallies
+	c.tallies = make([]tally, 0, len(all))
+	for _, t := range all {
+		if t.origin != Strong && t.total.stamp <= held.countedThrough(t) {
+			t.total = t.reset
+		}
+		if t.total.stamp != 0 {
+			c.tallies = append(c.tallies, t)
+		}
+	}
+	return c
+}
+
+// supersedes orders values: by time, then origin; a retraction follows what it retracts.
+func (c Cell) supersedes(other Cell) bool {
+	if c.stamp != other.stamp {
+		return c.stamp > other.stamp
+	}
+	if c.origin != other.origin {
+		return c.origin > other.origin
+	}
+	return !c.present && other.present
+}
+
+// Includes reports whether merging other would change nothing.
+func (c Cell) Includes(other Cell) bool {
+	if other.supersedes(c) {
+		return false
+	}
+	for _, theirs := range other.tallies {
+		index, found := slices.BinarySearchFunc(c.tallies, theirs, compareIdentity)
+		if !found || theirs.total.stamp > c.tallies[index].total.stamp || theirs.reset.stamp > c.tallies[index].reset.stamp {
+			return false
+		}
+	}
+	return true
+}
+
+// Merge returns the least cell that includes both. It shares no memory with
+// other, which may therefore point into a buffer.
+func (c Cell) Merge(other Cell) Cell { return c.MergeIn(nil, other) }
+
+// MergeIn is Merge, with a room for whatever must be copied.
+func (c Cell) MergeIn(room *Room, other Cell) Cell {
+	if other.supersedes(c) {
+		c.stamp, c.origin, c.present, c.value = other.stamp, other.origin, other.present, nil
+		if len(other.value) > 0 {
+			c.value = append(room.Bytes(len(other.value)), other.value...)
+		}
+	}
+	if len(other.tallies) > 0 {
+		c.tallies = append(room.takeTallies(len(c.tallies)+len(other.tallies)), c.tallies...)
+	}
+	for _, theirs := range other.tallies {
+		index, found := slices.BinarySearchFunc(c.tallies, theirs, compareIdentity)
+		if !found {
+			c.tallies = slices.Insert(c.tallies, index, theirs)
+			continue
+		}
+		ours := &c.tallies[index]
+		ours.total, ours.reset = ours.total.later(theirs.total), ours.reset.later(theirs.reset)
+	}
+	return c
+}

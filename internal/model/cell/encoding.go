@@ -1,0 +1,113 @@
+package cell
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Encode writes the cell.
+func (c Cell) Encode(w *wire.Writer) {
+	w.Uint(uint64(c.stamp))
+	w.Byte(byte(c.origin))
+	w.Bool(c.present)
+	w.Count(len(c.tallies))
+	for _, t := range c.tallies {
+		w.Stamp(t.born)
+		w.Byte(byte(t.origin))
+		for _, s := range [...]sum{t.total, t.reset} {
+			w.Uint(uint64(s.stamp))
+			w.Int(s.amount)
+		}
+	}
+	w.Blob(c.value)
+}
+
+// Decode reads a cell, whose value aliases the input.
+func Decode(r *wire.Reader) Cell { return DecodeIn(nil, r) }
+
+// DecodeIn is Decode, with a room for the rest of the cell.
+func DecodeIn(room *Room, r *wire.Reader) Cell {
+	c := Cell{stamp: r.ShortStamp(), origin: Origin(r.Byte()), present: r.Bool()}
+	count := r.Count()
+	if count > 0 {
+		c.tallies = room.takeTallies(min(count, 16))
+	}
+	for ; count > 0 && r.More(); count-- {
+		c.tallies = append(c.tallies, tally{
+			born: r.Stamp(), origin: Origin(r.Byte()),
+			total: sum{r.ShortStamp(), r.Int()}, reset: sum{r.ShortStamp(), r.Int()},
+		})
+	}
+	if value := r.Blob(); len(value) > 0 {
+		c.value = value
+	}
+	return c
+}
+
+// Fingerprint digests a named cell by its versions, which determine the rest. The zero cell's is zero.
+func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {
+	if c.IsZero() {
+		return keyed.Digest{}
+	}
+	var usual [128]byte
+	input := appendVersion(usual[:0], c.stamp, c.origin)
+	if c.present {
+		input = append(input, 1)
+	} else {
+		input = append(input, 0)
+	}
+	// The count says where the name begins, so that no name can pass for a tally.
+	input = binary.AppendUvarint(input, uint64(len(c.tallies)))
+	for _, t := range c.tallies {
+		input = appendVersion(input, t.born, t.origin)
+		input = binary.LittleEndian.AppendUint64(input, uint64(t.total.stamp))
+		input = binary.LittleEndian.AppendUint64(input, uint64(t.reset.stamp))
+	}
+	return key.Digest(append(input, name...))
+}
+
+func appendVersion(input []byte, stamp hlc.Timestamp, origin Origin) []byte {
+	return append(binary.LittleEndian.AppendUint64(input, uint64(stamp)), byte(origin))
+}
+
+// Part is one of a key's cells. The key's plain value has the empty name.
+type Part struct {
+	Name string
+	Cell Cell
+}
+
+// Delta is some of one key's cells: what a write changed, or what a copy lacks.
+type Delta struct {
+	Key   []byte
+	Parts []Part
+}
+
+// Encode writes the delta, its key first.
+func (d Delta) Encode(w *wire.Writer) {
+	w.Blob(d.Key)
+	w.Count(len(d.Parts))
+	for _, part := range d.Parts {
+		w.String(part.Name)
+		part.Cell.Encode(w)
+	}
+}
+
+// Decode reads what Encode wrote. It reuses the delta's list of parts.
+func (d *Delta) Decode(r *wire.Reader) { d.DecodeIn(nil, r) }
+
+// DecodeIn is Decode, with a room for the cells.
+func (d *Delta) DecodeIn(room *Room, r *wire.Reader) {
+	d.Key, d.Parts = r.Blob(), d.Parts[:0]
+	count := r.Count()
+	const leastPartBytes = 6
+	for d.Parts = slices.Grow(d.Parts, min(count, r.Remaining()/leastPartBytes)); count > 0 && r.More(); count-- {
+		d.Parts = append(d.Parts, Part{string(r.Blob()), DecodeIn(room, r)})
+	}
+}
+
+// KeyOf reads only the key of an encoded delta.
+func KeyOf(r *wire.Reader) []byte { return r.Blob() }

@@ -1,0 +1,130 @@
+package command
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Encode writes the command for a log or a peer.
+func (c *Command) Encode(w *wire.Writer) {
+	w.Byte(byte(c.Operation))
+	w.Blob(c.Key)
+	w.Count(len(c.Arguments))
+	for _, argument := range c.Arguments {
+		w.Blob(argument)
+	}
+	w.Int(c.Number)
+	switch c.Operation {
+	case IncrementBounded:
+		w.Int(c.Lower)
+		w.Int(c.Upper)
+	case Scan:
+		w.Uint(uint64(c.Cursor))
+	case ThreadRange, ThreadRevRange:
+		for _, id := range [...]EntryID{c.First, c.Last} {
+			w.Uint(id.Milliseconds)
+			w.Uint(id.Sequence)
+		}
+	}
+}
+
+// Decode reads what Encode wrote. It reuses the command's list of arguments.
+func (c *Command) Decode(r *wire.Reader) {
+	*c = Command{Operation: Operation(r.Byte()), Key: r.Blob(), Arguments: c.Arguments[:0]}
+	for range r.Count() {
+		c.Arguments = append(c.Arguments, r.Blob())
+	}
+	c.Number = r.Int()
+	switch c.Operation {
+	case IncrementBounded:
+		c.Lower, c.Upper = r.Int(), r.Int()
+	case Scan:
+		c.Cursor = Cursor(r.Uint())
+	case ThreadRange, ThreadRevRange:
+		c.First, c.Last = EntryID{r.Uint(), r.Uint()}, EntryID{r.Uint(), r.Uint()}
+	}
+	if !c.hasItsArguments() {
+		r.Fail()
+	}
+}
+
+func (c *Command) hasItsArguments() bool {
+	count := len(c.Arguments)
+	switch c.Operation {
+	case Get, Exists, Type, HashGetAll, HashLength, ThreadRange, ThreadRevRange, ThreadLength,
+		Delete, Increment, IncrementBounded:
+		return count == 0
+	case HashGet, Set, HashIncrement, SetIfAbsent, SetIfPresent, DeleteIfEqual:
+		return count == 1
+	case SetIfEqual, Scan:
+		return count == 2
+	case HashGetMany, HashDelete:
+		return count > 0
+	case HashSet, ThreadAdd, Import:
+		return count > 0 && count%2 == 0
+	}
+	return false
+}
+
+// Size returns about how many bytes Encode writes.
+func (c *Command) Size() int {
+	const framing = 4
+	size := len(c.Key) + 8*framing
+	for _, argument := range c.Arguments {
+		size += len(argument) + framing
+	}
+	return size
+}
+
+// Encode writes the request for a peer.
+func (q *Request) Encode(w *wire.Writer) {
+	q.Command.Encode(w)
+	w.Byte(byte(q.Level))
+	q.Past.encode(w)
+	w.Blob(q.Once)
+	w.Int(int64(q.Timeout))
+	w.String(q.User)
+}
+
+// Decode reads what Encode wrote.
+func (q *Request) Decode(r *wire.Reader) {
+	q.Command.Decode(r)
+	q.Level, q.Past = Level(r.Byte()), decodePast(r)
+	q.Once = r.Blob()
+	q.Timeout = time.Duration(r.Int())
+	if q.User = string(r.Blob()); q.Level > Strong {
+		r.Fail()
+	}
+}
+
+// Encode writes the response for a peer.
+func (p *Response) Encode(w *wire.Writer) {
+	p.Past.encode(w)
+	w.Bool(p.Error != nil)
+	if p.Error != nil {
+		w.String(string(p.Error.Class))
+		w.String(p.Error.Message)
+		return
+	}
+	w.Blob(p.Reply)
+}
+
+// Decode reads what Encode wrote.
+func (p *Response) Decode(r *wire.Reader) {
+	*p = Response{Past: decodePast(r)}
+	if r.Bool() {
+		p.Error = &Error{Class(r.Blob()), string(r.Blob())}
+		return
+	}
+	p.Reply = r.Blob()
+}
+
+func (p Past) encode(w *wire.Writer) {
+	w.Vector(p.Vector)
+	w.Byte(p.Complete)
+}
+
+func decodePast(r *wire.Reader) Past {
+	return Past{r.Vector(), r.Byte()}
+}

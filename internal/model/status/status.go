@@ -1,0 +1,158 @@
+// Package status owns the report that a node gives of itself.
+package status
+
+import "github.com/quayside/tidemark/internal/model/hlc"
+
+// Node is one node's view of itself and its surroundings.
+type Node struct {
+	Name       string `json:"name"`
+	Region     string `json:"region"`
+	MapVersion uint64 `json:"map_version"`
+	// EstrangedFrom names a peer whose shard map is of another history and lists other machines, so that this node cannot take it.
+	EstrangedFrom string `json:"estranged_from,omitempty"`
+	// UnbackedFrom names a peer whose later map this node refuses, since too few have it. Abandoned lists the machines which hold
+	// shards by this node's map, and which that one has removed or calls dead.
+	UnbackedFrom string   `json:"unbacked_from,omitempty"`
+	Abandoned    []string `json:"abandoned,omitempty"`
+	// Ready means that every replica here has caught up and can serve all three levels,
+	// and has its votes back, so that another machine may restart.
+	Ready bool `json:"ready"`
+	// Unwell says why this node is avoiding leadership. It is empty on a healthy node.
+	Unwell string `json:"unwell,omitempty"`
+	// Silent lists the nodes that this one expects to hear from and does not.
+	Silent []string `json:"silent,omitempty"`
+	// Relayed lists the nodes of its own region that it hears only by way of another.
+	Relayed []string `json:"relayed,omitempty"`
+	// BehindMilliseconds gives, for each other region, how far this region's
+	// frontier trails the latest write known of there, or how long that region
+	// has been silent. A time in which that wrote nothing before then does not count. It is zero when there is nothing to wait for.
+	BehindMilliseconds map[string]int64 `json:"behind_ms"`
+	// ClockErrorMilliseconds is how far the wall clock is ahead of the peers' clocks.
+	ClockErrorMilliseconds int64     `json:"clock_error_ms"`
+	Replicas               []Replica `json:"replicas"`
+	// Leftovers lists the shards that have moved away, and whose copies are kept until their leaders let them go.
+	Leftovers []int `json:"leftovers,omitempty"`
+	// InProgress counts the requests that wait for something, a large one as several.
+	InProgress int `json:"in_progress"`
+	// SyncMicroseconds gives, for each store, how long a write has lately taken to become durable.
+	SyncMicroseconds map[string]int64 `json:"sync_us"`
+	// Counters only grow while the node runs.
+	Counters map[string]uint64 `json:"counters"`
+}
+
+// Replica is a node's part in one shard.
+type Replica struct {
+	Shard    int   `json:"shard"`
+	Regional Group `json:"regional"`
+	Strong   Group `json:"strong"`
+	// Voteless means that the shard is moving to this node or from it, and that the node passes its requests on meanwhile.
+	Voteless bool `json:"voteless,omitempty"`
+	// BacklogBytes is the size of the streams kept for regions that lack them.
+	BacklogBytes uint64 `json:"backlog_bytes"`
+	// Repairing is true while the region checks or rebuilds its copy from the others.
+	Repairing bool `json:"repairing,omitempty"`
+	// Serving is true if the replica answers requests, as it may while it is Repairing.
+	Serving bool `json:"serving,omitempty"`
+	// Awaits says what a repair waits for. It is empty if there is none, or if only the check of strong writes is left.
+	Awaits Need `json:"awaits,omitempty"`
+	// Resweeping is true while the region checks that it has every strong write, after some region has recovered.
+	// Scans and backups wait for it. Other requests wait only for their own key.
+	Resweeping bool `json:"resweeping,omitempty"`
+	// Forked means that the region went on, by an operator's word, from disks that had in fact gone back, and
+	// reused timestamps that the others had passed. Its copy of the shard has stopped for good, and must be emptied.
+	Forked bool `json:"forked,omitempty"`
+	// Rival names a region whose disks are of a history that recovered without what this region's hold, when this one
+	// cannot simply copy it. The shard waits, and keeps both, until one region's copies are emptied.
+	Rival string `json:"rival,omitempty"`
+	// Outdated means that the strong log has writes from after a recovery which went on without what this region's disks hold,
+	// and that no region has just the part that was kept. The shard waits, and keeps it all, until this region's copies are emptied.
+	Outdated bool `json:"outdated,omitempty"`
+	// Unaccounted names the regions that may hold a strong write which the strong log has lost, and have yet to send it here.
+	// Strong requests wait for them.
+	Unaccounted []string `json:"unaccounted,omitempty"`
+	// Unsearched names those that have sent it all, but too much of which is still hidden here to be searched for such a write. The wait is the same.
+	Unsearched []string `json:"unsearched,omitempty"`
+}
+
+// Need is what a region's copy of a shard must get before its repair can end.
+type Need string
+
+// The needs, in the order in which they arise.
+const (
+	NeedsVetting Need = "vetting" // a check of its strong writes against the strong log, after the region was struck
+	NeedsAnswers Need = "answers" // both other regions' word on what they hold, and the strong log
+	NeedsTable   Need = "table"   // a copy of another region's
+	NeedsPast    Need = "past"    // the writes, mostly in other shards, on which what it has taken in depends
+)
+
+// Group is a node's part in one Raft group.
+type Group struct {
+	// Role is "joining", "catching up", "follower" or "leader".
+	Role    string `json:"role"`
+	Leader  string `json:"leader"` // empty when unknown
+	Applied uint64 `json:"applied"`
+	// Damaged means that part of this member's copy has been set aside, and that it has not yet got that back from others.
+	// Its group counts it as absent.
+	Damaged bool `json:"damaged,omitempty"`
+	// WaitingFor lists the machines that must return, or be struck, before the
+	// group can go on. It is empty unless the group is blocked, or this member is cut off from most of it.
+	WaitingFor []string `json:"waiting_for,omitempty"`
+	// AwaitsRegions means that the group's disks cannot prove that they have not gone back, so that
+	// it serves nothing until both other regions have said what they hold. Only a regional log does this.
+	AwaitsRegions bool `json:"awaits_regions,omitempty"`
+	// Trustable means that the group waits, for machines or for regions, and that `tidemark trust-disks` would end the wait.
+	Trustable bool `json:"trustable,omitempty"`
+	// MayBeRunning means that a strike would end the wait only with the word that those in WaitingFor are powered off.
+	MayBeRunning bool `json:"may_be_running,omitempty"`
+	// Replaced lists those in WaitingFor that are running on other hosts than before. The word is wanted for the earlier ones.
+	Replaced []string `json:"replaced,omitempty"`
+	// Unrelated means that the group waits because its disks are of histories that know nothing of each other.
+	// It lists one machine of one history, and then the machines of the others.
+	Unrelated []string `json:"unrelated,omitempty"`
+	// MoveWaitsFor lists the absent machines without which the shard cannot finish moving in this region. Only a regional log's leader gives it.
+	MoveWaitsFor []string `json:"move_waits_for,omitempty"`
+}
+
+// Fence is the reply to TIDEMARK FENCE: a node's strong-only prefixes, and its
+// replicas once no write that it let through before it had them is under way.
+type Fence struct {
+	StrongOnly []string   `json:"strong_only"`
+	MapVersion uint64     `json:"map_version"` // as the fence began
+	Members    []string   `json:"members"`     // in that map
+	Replicas   []Progress `json:"replicas"`
+}
+
+// Progress gives, for each region, the time up to which a replica holds its
+// writes, and the time up to which they are all visible.
+type Progress struct {
+	Shard    int                  `json:"shard"`
+	Held     hlc.Vector           `json:"held"`
+	Shown    hlc.Vector           `json:"shown"`
+	Lineages [hlc.Regions]Lineage `json:"lineages"`
+}
+
+// Lineage says which history of one region's writes a replica has. A region that was
+// rolled back closes time over the writes that it lost, so times alone cannot show that they are missing.
+type Lineage struct {
+	// Epoch is the region's latest founding, or zero until the replica has all that came before it.
+	Epoch hlc.Timestamp `json:"epoch"`
+	// Strays counts writes that no stream carries, as in regional.Position.
+	Strays int64 `json:"strays"`
+}
+
+// MayLack reports whether the other replica may have such writes that this one has not.
+func (l Lineage) MayLack(other Lineage) bool {
+	return l.Epoch != other.Epoch || l.Strays < other.Strays
+}
+
+// Location says where a key lives, as one node knows it.
+type Location struct {
+	Shard          int      `json:"shard"`
+	Replicas       []string `json:"replicas"`
+	StrongLeader   string   `json:"strong_leader"`
+	RegionalLeader string   `json:"regional_leader"`
+}
+
+// Counters counts events by name, for operators and for tests that must prove
+// that they reached a rare path.
+type Counters map[string]uint64

@@ -1,0 +1,205 @@
+// Package wire owns the binary encoding of stored rows and peer messages.
+//
+// A Reader never panics and never allocates more than its input justifies:
+// after the first fault it returns zeros, and Err reports it.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// ErrMalformed means that bytes were not what their reader expected.
+var ErrMalformed = errors.New("malformed data")
+
+// Writer appends values to Bytes.
+type Writer struct{ Bytes []byte }
+
+// Byte writes one byte.
+func (w *Writer) Byte(value byte) { w.Bytes = append(w.Bytes, value) }
+
+// Bool writes a flag.
+func (w *Writer) Bool(value bool) {
+	if value {
+		w.Byte(1)
+	} else {
+		w.Byte(0)
+	}
+}
+
+// Uint writes a number that is usually small.
+func (w *Writer) Uint(value uint64) { w.Bytes = binary.AppendUvarint(w.Bytes, value) }
+
+// Int writes a signed number that is usually small.
+func (w *Writer) Int(value int64) { w.Bytes = binary.AppendVarint(w.Bytes, value) }
+
+// Count writes a length.
+func (w *Writer) Count(count int) { w.Uint(uint64(count)) }
+
+// Fixed writes a number that is usually large. Encoded numbers sort as the numbers do.
+func (w *Writer) Fixed(value uint64) { w.Bytes = binary.BigEndian.AppendUint64(w.Bytes, value) }
+
+// Stamp writes a timestamp.
+func (w *Writer) Stamp(stamp hlc.Timestamp) { w.Fixed(uint64(stamp)) }
+
+// Vector writes a vector.
+func (w *Writer) Vector(vector hlc.Vector) {
+	for _, stamp := range vector {
+		w.Stamp(stamp)
+	}
+}
+
+// Blob writes bytes with their length.
+func (w *Writer) Blob(blob []byte) {
+	w.Count(len(blob))
+	w.Raw(blob)
+}
+
+// String writes text as Blob does.
+func (w *Writer) String(text string) {
+	w.Count(len(text))
+	w.Bytes = append(w.Bytes, text...)
+}
+
+// Raw writes bytes that are already encoded.
+func (w *Writer) Raw(encoded []byte) { w.Bytes = append(w.Bytes, encoded...) }
+
+// Reader reads what a Writer wrote. The slices that it returns alias its input.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader returns a reader of encoded.
+func NewReader(encoded []byte) *Reader { return &Reader{rest: encoded} }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Err returns ErrMalformed if any read so far has failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Must panics if any read has failed. It is for data that this program wrote
+// and a checksum has vouched for, where a fault is a bug.
+func (r *Reader) Must() {
+	if r.failed {
+		panic("wire: stored data does not match its format")
+	}
+}
+
+// More reports whether input remains.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Take reads size bytes.
+func (r *Reader) Take(size int) []byte {
+	if size > len(r.rest) {
+		r.Fail()
+		return nil
+	}
+	taken := r.rest[:size:size]
+	r.rest = r.rest[size:]
+	return taken
+}
+
+// Rest reads all that remains.
+func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if taken := r.Take(1); len(taken) == 1 {
+		return taken[0]
+	}
+	return 0
+}
+
+// Bool reads a flag.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Uint reads a number.
+func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		return uint64(r.Take(1)[0])
+	}
+	if len(r.rest) >= 8 {
+		// A timestamp takes eight bytes, which are quicker to gather all at once.
+		word := binary.LittleEndian.Uint64(r.rest)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.rest, word = r.rest[bits.TrailingZeros64(ends)/8+1:], word&(ends^(ends-1))
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+// Int reads a signed number.
+func (r *Reader) Int() int64 {
+	zigzag := r.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// Count reads the length of something that follows, at a byte or more an item.
+func (r *Reader) Count() int {
+	count := r.Uint()
+	if count > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(count)
+}
+
+// Fixed reads what Writer.Fixed wrote.
+func (r *Reader) Fixed() uint64 {
+	if taken := r.Take(8); len(taken) == 8 {
+		return binary.BigEndian.Uint64(taken)
+	}
+	return 0
+}
+
+// Stamp reads a timestamp. One beyond hlc.Max is malformed.
+func (r *Reader) Stamp() hlc.Timestamp { return r.stampOf(r.Fixed()) }
+
+// ShortStamp is Stamp for a timestamp that is often zero, and so was written by Writer.Uint.
+func (r *Reader) ShortStamp() hlc.Timestamp { return r.stampOf(r.Uint()) }
+
+func (r *Reader) stampOf(number uint64) hlc.Timestamp {
+	if number > uint64(hlc.Max) {
+		r.Fail()
+		return 0
+	}
+	return hlc.Timestamp(number)
+}
+
+// Vector reads a vector.
+func (r *Reader) Vector() hlc.Vector { return hlc.Vector{r.Stamp(), r.Stamp(), r.Stamp()} }
+
+// Region reads a region's number, written as a byte.
+func (r *Reader) Region() hlc.Region {
+	region := r.Byte()
+	if region >= hlc.Regions {
+		r.Fail()
+		return 0
+	}
+	return hlc.Region(region)
+}
+
+// Blob reads bytes with their length.
+func (r *Reader) Blob() []byte { return r.Take(r.Count()) }
+
+// Remaining returns how many bytes are unread.
+func (r *Reader) Remaining() int { return len(r.rest) }

@@ -1,0 +1,103 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/meter"
+	"github.com/quayside/tidemark/internal/model/status"
+)
+
+// Report is the reply to TIDEMARK STATUS, and the source of a node's metrics.
+// Unless the phase is Running, its Node has only a name and a region.
+type Report struct {
+	status.Node
+	Phase              Phase           `json:"phase"`
+	CPUSeconds         float64         `json:"cpu_seconds"`
+	ResidentBytes      uint64          `json:"resident_bytes"`
+	Disk               Disk            `json:"disk"`
+	DiskFull           bool            `json:"disk_full,omitempty"` // or stuck; writes are refused
+	Removed            bool            `json:"removed,omitempty"`   // from its cluster, though still running
+	Requests           []meter.Reading `json:"requests"`
+	CertificateExpires time.Time       `json:"certificate_expires,omitzero"` // zero without TLS
+	// Withdrawn means that the disk has hung for so long that the node has stopped talking to its peers.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+	// StartedAt tells one run of the node's process from the next.
+	StartedAt time.Time `json:"started_at"`
+	// Rack is the one that the shard map gives, which is the one that placement goes by.
+	Rack string `json:"rack,omitempty"`
+	// Copies is how many nodes of its region hold each shard.
+	Copies int `json:"copies,omitempty"`
+	// Local means that the node belongs to a local cluster, which has no racks.
+	Local bool `json:"local,omitempty"`
+}
+
+// Phase says whether a node's core is taking events.
+type Phase string
+
+// A node is Starting until it has found its cluster and opened its stores.
+const (
+	Starting Phase = "starting"
+	Running  Phase = "running"
+	Stalled  Phase = "stalled"
+	Stopping Phase = "stopping"
+)
+
+// Disk describes the disk that holds a data folder.
+type Disk struct {
+	FreeBytes      int64 `json:"free_bytes"`
+	TotalBytes     int64 `json:"total_bytes"`
+	UnwrittenBytes int64 `json:"unwritten_bytes"`
+	// HungMilliseconds is how long a write has waited with no answer at all from the disk.
+	HungMilliseconds int64 `json:"hung_ms"`
+}
+
+// A disk that has been silent for this long is reported as hung.
+const worryingHangMilliseconds = 2000
+
+// DiskHung reports whether the disk has stopped answering.
+func (r *Report) DiskHung() bool { return r.Disk.HungMilliseconds >= worryingHangMilliseconds }
+
+// DescribeHang says for how long the disk has hung.
+func (r *Report) DescribeHang() string {
+	return "its disk has hung for " + duration(r.Disk.HungMilliseconds)
+}
+
+// Obstacle says why requests of a level should go to another node, or is empty.
+// Only the strong level depends on other regions, so a region that is cut off
+// stays ready for the weaker two.
+func (r *Report) Obstacle(level command.Level) string {
+	switch {
+	case r.Phase != Running:
+		return string(r.Phase)
+	case r.Removed:
+		return "it was removed from its cluster"
+	case r.DiskHung():
+		return r.DescribeHang()
+	case r.DiskFull:
+		return "its disk is full or stuck"
+	case r.Unwell != "":
+		return r.Unwell
+	}
+	for _, replica := range r.Replicas {
+		switch role := replica.Regional.Role; {
+		case replica.Voteless: // for which it is like any node that does not hold the shard, however long the move waits
+		case role != "leader" && role != "follower":
+			return fmt.Sprintf("shard %d is %s", replica.Shard, role)
+		case replica.Repairing && !replica.Serving:
+			return fmt.Sprintf("shard %d is being repaired", replica.Shard)
+		case replica.Regional.Leader == "":
+			return fmt.Sprintf("shard %d has no leader in this region", replica.Shard)
+		}
+	}
+	if level == command.Strong && !r.Ready {
+		return "not every log here has its vote back and is in touch with its leader"
+	}
+	return ""
+}
+
+func (r *Report) resweeping() bool {
+	return slices.ContainsFunc(r.Replicas, func(replica status.Replica) bool { return replica.Resweeping })
+}

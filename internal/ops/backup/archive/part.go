@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quayside/tidemark/internal/sys/durable"
+)
+
+const (
+	// mostPageBytes is far above any page that a node sends. It keeps a damaged length from exhausting memory.
+	mostPageBytes = 16 << 20
+	// mostItems bounds those that are decoded at once. An empty one takes 3 bytes of a page, and 72 of memory.
+	mostItems   = 16 << 10
+	windowBytes = 1 << 20
+)
+
+// Part is one file of a backup: a zstd stream of pages, each after its length.
+type Part struct {
+	File     string `json:"file"`
+	Keys     int64  `json:"keys"`
+	Bytes    int64  `json:"bytes"`
+	Checksum string `json:"sha256"`
+}
+
+// WritePart writes a shard's pages durably, holding only one at a time.
+func WritePart(folder string, shard int, pages iter.Seq2[Page, error]) (part Part, err error) {
+	part.File = fmt.Sprintf("shard-%05d.zst", shard)
+	file, err := durable.Create(filepath.Join(folder, part.File))
+	if err != nil {
+		return part, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	hash := sha256.New()
+	compressor, err := zstd.NewWriter(io.MultiWriter(file, hash), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
+	if err != nil {
+		return part, err
+	}
+	if part.Keys, err = writePages(compressor, pages); err != nil {
+		return part, err
+	}
+	if err := errors.Join(compressor.Close(), file.Sync()); err != nil {
+		return part, err
+	}
+	part.Checksum = fmt.Sprintf("%x", hash.Sum(nil))
+	part.Bytes, err = file.Seek(0, io.SeekCurrent)
+	return part, err
+}
+
+func writePages(to io.Writer, pages iter.Seq2[Page, error]) (keys int64, _ error) {
+	var lastKey []byte
+	for page, err := range pages {
+		if err != nil {
+			return 0, err
+		}
+		items, err := page.Items()
+		if err != nil {
+			return 0, err
+		}
+		for _, item := range items {
+			if keys == 0 || !bytes.Equal(item.Key, lastKey) {
+				keys, lastKey = keys+1, item.Key
+			}
+		}
+		if _, err := to.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(page))), page...)); err != nil {
+			return 0, err
+		}
+	}
+	return keys, nil
+}
+
+// Read visits the items, some at a time, until visit fails. Only at the end does it know that they were sound.
+func (p Part) Read(folder string, visit func([]Item) error) error {
+	path := filepath.Join(folder, filepath.Base(p.File))
+	file, err := os.Open(path)
+	if err != nil {
+		return damaged(path, errors.Unwrap(err))
+	}
+	defer file.Close()
+	hash := sha256.New()
+	pages, err := zstd.NewReader(io.TeeReader(file, hash), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
+	if err != nil {
+		return err
+	}
+	defer pages.Close()
+	for {
+		switch page, err := readPage(pages); {
+		case err == io.EOF && p.Checksum == fmt.Sprintf("%x", hash.Sum(nil)):
+			return nil
+		case err == io.EOF:
+			return damaged(path, errChecksum)
+		case err != nil:
+			return damaged(path, err)
+		default:
+			for len(page) > 0 {
+				var items []Item
+				if items, page, err = page.cut(mostItems); err != nil {
+					return damaged(path, err)
+				} else if err := visit(items); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+func readPage(pages io.Reader) (Page, error) {
+	var size uint32
+	if err := binary.Read(pages, binary.BigEndian, &size); err != nil {
+		return nil, err
+	} else if size > mostPageBytes {
+		return nil, fmt.Errorf("a page claims to have %d bytes", size)
+	}
+	page := make(Page, size)
+	_, err := io.ReadFull(pages, page)
+	return page, err
+}

@@ -1,0 +1,314 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+)
+
+const (
+	// importBytes bounds one IMPORT, unless it has a single larger item.
+	importBytes = 256 << 10
+	// importsPerNode is how many are in flight for each node of the region that takes them.
+	importsPerNode = 2
+)
+
+// Restore checks a whole backup and then writes it to a cluster, which must
+// have no keys and no clients. It returns once every node that may be running shows all of it.
+func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest, error) {
+	for _, name := range c.Stopped {
+		if c.layout.Find(name) == topology.Nobody {
+			return archive.Manifest{}, fmt.Errorf("--stopped names %q, which is no node of this cluster\nNothing was restored", name)
+		}
+	}
+	c.Progress("checking the backup")
+	manifest, err := c.Check(folder)
+	if err != nil {
+		return manifest, err
+	}
+	session := rand.Uint64() | 1
+	earlier, before, err := c.claim(ctx, session)
+	if err != nil {
+		return manifest, fmt.Errorf("%w\nNothing was restored", err)
+	}
+	written, err := c.writeEverywhere(ctx, folder, manifest.Parts, manifest.Cut.Join(earlier), before)
+	if err == nil {
+		written, err = c.unclaimEverywhere(ctx, session, written)
+	}
+	if otherCluster(err) {
+		return manifest, fmt.Errorf("%w\nNothing was written to the new cluster", err)
+	} else if err != nil {
+		return manifest, fmt.Errorf("%w\nThe cluster may hold only part of the backup; found it anew and restore again", err)
+	}
+	if err := c.awaitEveryCopy(ctx, written); err != nil {
+		return manifest, fmt.Errorf("%w\nEvery region has all of the backup, but some node may not. "+
+			"Keep clients away until you have stopped or restarted each node that has not confirmed it", err)
+	}
+	return manifest, nil
+}
+
+// LeftOut lists the keys of its backup that Restore did not write, because their names are reserved.
+func (c *Cluster) LeftOut() []string {
+	if c.metClaimKey.Load() {
+		return []string{service.ClaimKey}
+	}
+	return nil
+}
+
+var errClaimed = fmt.Errorf("the cluster has the key %q, so another restore is writing to it, or was interrupted; "+
+	"wait for that one, or found the cluster anew", service.ClaimKey)
+
+// claim makes this restore the only one that writes to an empty cluster, and returns what requireEmpty does.
+//
+// The first look spares a cluster that has keys even the claim. The second finds what another restore wrote before its claim ended.
+func (c *Cluster) claim(ctx context.Context, session uint64) (earlier hlc.Vector, before []lineages, err error) {
+	if _, _, err = c.requireEmpty(ctx, false); err != nil {
+		return earlier, before, err
+	}
+	reply, _, err := c.ask(ctx, c.layout.NodesIn(c.layout.Home), service.Claim, service.Message{Session: session})
+	if err == nil && reply.Session != session {
+		return earlier, before, errClaimed
+	} else if err == nil {
+		earlier, before, err = c.requireEmpty(ctx, true)
+	}
+	if err != nil {
+		// If this fails too, the next restore says what to do.
+		tidying, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		_, _ = c.unclaimEverywhere(tidying, session, hlc.Vector{})
+	}
+	return earlier, before, err
+}
+
+// unclaimEverywhere waits for as long as it takes until no region shows the claim, and adds its end to what was written.
+func (c *Cluster) unclaimEverywhere(ctx context.Context, session uint64, written hlc.Vector) (hlc.Vector, error) {
+	for {
+		ended, _, err := c.ask(ctx, c.layout.NodesIn(c.layout.Home), service.Unclaim, service.Message{Session: session})
+		if err == nil {
+			written = written.Join(ended.Vector)
+			return written, c.spread(ctx, service.Settle, written)
+		} else if ctx.Err() != nil || otherCluster(err) {
+			return written, err
+		}
+		c.Progress("still waiting to delete the key %q: %v", service.ClaimKey, err)
+	}
+}
+
+// writeEverywhere imports the parts, and waits until every region shows them.
+//
+// A region that recovers from a loss of disks closes its time over the writes that it lost, so every replica then
+// passes their vector without them. Each such recovery starts an epoch. So the parts are imported again,
+// which changes nothing that is there, until the home region's epochs are the same after the wait as before the import.
+func (c *Cluster) writeEverywhere(ctx context.Context, folder string, parts []archive.Part, above hlc.Vector, before []lineages) (hlc.Vector, error) {
+	home := c.layout.Home
+	sameEpoch := func(a, b lineages) bool {
+		return a[home][home].Epoch == b[home][home].Epoch && a[home][home].Epoch != 0
+	}
+	for range mostAttempts {
+		written, err := c.importAll(ctx, folder, parts, above)
+		if err != nil {
+			return written, err
+		}
+		c.Progress("waiting for every region to have it all")
+		// A region that recovers waits until it shows whatever another has trimmed, but not for the rest of a stream.
+		// So one whose disks go back after this will not serve without the backup.
+		if err := c.spread(ctx, service.Trimmed, written); err != nil {
+			return written, err
+		}
+		after, err := c.homeLineages(ctx)
+		if err != nil || slices.EqualFunc(before, after, sameEpoch) {
+			return written, err
+		}
+		c.Progress("%s has recovered meanwhile, and may have lost some of it", c.layout.Regions[home])
+		before = after
+	}
+	return hlc.Vector{}, fmt.Errorf("%s had to recover during each of %d attempts; see tidemark status", c.layout.Regions[home], mostAttempts)
+}
+
+// homeLineages waits for the home region for as long as it takes.
+func (c *Cluster) homeLineages(ctx context.Context) ([]lineages, error) {
+	for {
+		_, byShard, err := c.mark(ctx, []hlc.Region{c.layout.Home})
+		if err == nil || ctx.Err() != nil || otherCluster(err) {
+			return byShard, cmp.Or(ctx.Err(), err)
+		}
+		c.Progress("still waiting: %v", err)
+	}
+}
+
+// requireEmpty fails if any region has a key, but for this restore's own claim.
+// It returns a vector that includes any deletions, and each shard's lineages.
+func (c *Cluster) requireEmpty(ctx context.Context, claimed bool) (hlc.Vector, []lineages, error) {
+	earlier, byShard, err := c.mark(ctx, allRegions())
+	if err == nil {
+		err = c.spread(ctx, service.Settle, earlier)
+	}
+	for cursor := "0"; err == nil; {
+		var reply resp.Value
+		_, err = c.persist(ctx, c.layout.NodesIn(c.layout.Home), func(address string) (err error) {
+			if reply, err = c.Call(ctx, address, "SCAN", cursor, "COUNT", "1000"); err == nil && len(reply.Elements) != 2 {
+				err = errors.New("the reply to SCAN is malformed")
+			}
+			return err
+		})
+		if err != nil {
+			break
+		}
+		for _, key := range reply.Elements[1].Elements {
+			if string(key.Bytes) != service.ClaimKey {
+				return earlier, nil, fmt.Errorf("the cluster is not empty: it has the key %.64q; restore into a new one", key.Bytes)
+			} else if !claimed {
+				return earlier, nil, errClaimed
+			}
+		}
+		if cursor = reply.Elements[0].String(); cursor == "0" {
+			break
+		}
+	}
+	return earlier, byShard, err
+}
+
+// importAll writes the parts in the home region, which is nearest to both others.
+func (c *Cluster) importAll(ctx context.Context, folder string, parts []archive.Part, above hlc.Vector) (hlc.Vector, error) {
+	nodes := c.layout.NodesIn(c.layout.Home)
+	importers, ctx := errgroup.WithContext(ctx)
+	importers.SetLimit(importsPerNode * len(nodes))
+	var written joiner
+	var finished atomic.Int64
+	for index, part := range parts {
+		first := index % len(nodes)
+		nodes := slices.Concat(nodes[first:], nodes[:first])
+		importers.Go(func() error {
+			err := part.Read(folder, func(items []archive.Item) error { return c.importItems(ctx, nodes, items, above, &written) })
+			if err == nil {
+				c.Progress("wrote %d of %d parts", finished.Add(1), len(parts))
+			}
+			return err
+		})
+	}
+	err := importers.Wait()
+	return written.vector, err
+}
+
+// importItems moves a node that answers to the front of nodes, so that a dead one is not tried for every page.
+func (c *Cluster) importItems(ctx context.Context, nodes []topology.NodeID, items []archive.Item, above hlc.Vector, written *joiner) error {
+	if slices.ContainsFunc(items, func(item archive.Item) bool { return string(item.Key) == service.ClaimKey }) {
+		c.metClaimKey.Store(true)
+	}
+	for len(items) > 0 {
+		request := service.Message{Vector: above}
+		request.Data, items = nextImport(items)
+		reply, by, err := c.ask(ctx, nodes, service.Import, request)
+		if err != nil {
+			return err
+		}
+		written.add(reply.Vector)
+		nodes[slices.Index(nodes, by)], nodes[0] = nodes[0], by
+	}
+	return nil
+}
+
+func nextImport(items []archive.Item) (page archive.Page, rest []archive.Item) {
+	for count, item := range items {
+		if count == service.MostImported || count > 0 && len(page)+len(item.Value) > importBytes {
+			return page, items[count:]
+		}
+		page = page.Append(item)
+	}
+	return page, nil
+}
+
+// spread waits until every region shows all of a past. The verb is Settle, or Trimmed if they must also have let go of it.
+func (c *Cluster) spread(ctx context.Context, verb service.Verb, past hlc.Vector) error {
+	_, err := c.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
+		var settling errgroup.Group
+		for _, region := range allRegions() {
+			settling.Go(func() error { return c.settle(ctx, verb, shard, region, past) })
+		}
+		return hlc.Vector{}, settling.Wait()
+	})
+	return err
+}
+
+// settle waits for a shard in one region for as long as it takes: a large restore leaves a backlog.
+func (c *Cluster) settle(ctx context.Context, verb service.Verb, shard topology.ShardID, region hlc.Region, past hlc.Vector) error {
+	request, holders := service.Message{Shard: shard, Vector: past}, c.holders(shard, region)
+	for {
+		_, _, err := c.ask(ctx, holders, verb, request)
+		if ctx.Err() != nil || otherCluster(err) {
+			return cmp.Or(ctx.Err(), err)
+		} else if err != nil {
+			c.Progress("still waiting for shard %d: %v", shard, err)
+			continue
+		}
+		return nil
+	}
+}
+
+// awaitEveryCopy waits for each replica that may be running. Clients come with no tokens, and the agreed state
+// has none of the restored keys. So one that lags would say that they do not exist, even to a strong request.
+//
+// Shards may have moved since the restore began, and a node that is cut off goes by an old map. So each node is asked
+// what it believes that it holds. A replica that it opens later serves nothing until it has caught up.
+func (c *Cluster) awaitEveryCopy(ctx context.Context, past hlc.Vector) error {
+	for {
+		var settling errgroup.Group
+		layouts := make([]topology.Map, len(c.layout.Nodes))
+		for id, node := range c.layout.Nodes {
+			if node.State != topology.Removed && !slices.Contains(c.Stopped, node.Name) {
+				settling.Go(func() error { return c.awaitNode(ctx, topology.NodeID(id), past, &layouts[id]) })
+			}
+		}
+		if err := settling.Wait(); err != nil {
+			return err
+		}
+		// A later map may have nodes that have not been asked.
+		latest := slices.MaxFunc(layouts, func(a, b topology.Map) int { return cmp.Compare(a.Version, b.Version) })
+		if latest.Version <= c.layout.Version {
+			return nil
+		}
+		c.layout = latest
+	}
+}
+
+// awaitNode waits for as long as it takes, and leaves the node's own map in layout.
+// A refused connection does not show that no process runs there, since a firewall refuses in the same way.
+func (c *Cluster) awaitNode(ctx context.Context, id topology.NodeID, past hlc.Vector, layout *topology.Map) error {
+	for {
+		_, err := c.persist(ctx, []topology.NodeID{id}, func(address string) error { return c.settleNode(ctx, id, address, past, layout) })
+		if err == nil || ctx.Err() != nil || otherCluster(err) {
+			return cmp.Or(ctx.Err(), err)
+		}
+		c.Progress("every region has it all, but keep clients away until this node has too, or is stopped: %v", err)
+	}
+}
+
+func (c *Cluster) settleNode(ctx context.Context, id topology.NodeID, address string, past hlc.Vector, layout *topology.Map) error {
+	reply, err := c.send(ctx, address, service.Layout, service.Message{})
+	if err != nil {
+		return err
+	}
+	*layout = topology.Map{}
+	if err := json.Unmarshal(reply.Data, layout); err != nil || int(id) >= len(layout.Nodes) {
+		return err
+	}
+	for _, shard := range layout.Held(id) {
+		if _, err := c.send(ctx, address, service.Settle, service.Message{Shard: shard, Vector: past}); err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}

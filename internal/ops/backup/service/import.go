@@ -1,0 +1,90 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// MostImported bounds the items of one IMPORT, which the core starts in one event.
+const MostImported = 1000
+
+// importPage makes one eventual write for each key of a page. Such a write is
+// stamped above its token and does not wait for it, so the backup's cut serves
+// as the token: whatever is added to a restored thread then comes after its entries.
+func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, error) {
+	items, err := request.Data.Items()
+	if err != nil || len(items) > MostImported {
+		return hlc.Vector{}, fmt.Errorf("the page is malformed, or has more than %d items", MostImported)
+	}
+	if request.Vector.Latest() > hlc.Horizon {
+		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
+	}
+	var above command.Past
+	above.Vector[s.region] = request.Vector.Latest()
+	var writes []*command.Request
+	for _, item := range items {
+		if len(item.Key) > command.MaxKeyBytes {
+			return hlc.Vector{}, fmt.Errorf("the page has a key of %d bytes", len(item.Key))
+		}
+		if string(item.Key) == ClaimKey {
+			continue // a cart or a thread by that name would hide the claim, which could then never be deleted
+		}
+		if len(writes) == 0 || !bytes.Equal(writes[len(writes)-1].Key, item.Key) {
+			imported := command.Command{Operation: command.Import, Key: item.Key, Number: int64(request.Vector.Latest())}
+			writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
+		}
+		write := writes[len(writes)-1]
+		write.Arguments = append(write.Arguments, item.Name, item.Value)
+	}
+	answers := make(chan command.Response, len(writes))
+	if !s.inCore(func() {
+		for _, write := range writes {
+			s.core.Serve(write, func(response command.Response) { answers <- response })
+		}
+	}) {
+		return hlc.Vector{}, errStopping
+	}
+	return collect(ctx, answers, len(writes))
+}
+
+// ClaimKey exists while a restore writes to the cluster. Two that each found the cluster empty would otherwise mix their backups.
+const ClaimKey = "tidemark:restore-in-progress"
+
+// claim returns the session if it has the claim. The session is the write's id too, so that a late attempt does not claim again.
+func (s *Service) claim(ctx context.Context, session uint64) (holder uint64, _ error) {
+	made := make(chan bool, 1)
+	write := onClaim(command.SetIfAbsent, session)
+	write.Once = write.Arguments[0]
+	if _, err := s.serve(ctx, write, func(reply []byte) { made <- bytes.HasPrefix(reply, []byte("+OK")) }); err != nil || !<-made {
+		return 0, err
+	}
+	return session, nil
+}
+
+func (s *Service) unclaim(ctx context.Context, session uint64) (hlc.Vector, error) {
+	return s.serve(ctx, onClaim(command.DeleteIfEqual, session), func([]byte) {})
+}
+
+func onClaim(operation command.Operation, session uint64) *command.Request {
+	write := command.Command{Operation: operation, Key: []byte(ClaimKey), Arguments: [][]byte{fmt.Appendf(nil, "restore-%x", session)}}
+	return &command.Request{Command: write, Level: command.Strong, Timeout: StepTimeout}
+}
+
+// serve runs one request. Its reply is valid only while it is examined, in the core.
+func (s *Service) serve(ctx context.Context, request *command.Request, examine func(reply []byte)) (hlc.Vector, error) {
+	answers := make(chan command.Response, 1)
+	if !s.inCore(func() {
+		s.core.Serve(request, func(response command.Response) {
+			examine(response.Reply)
+			answers <- response
+		})
+	}) {
+		return hlc.Vector{}, errStopping
+	}
+	return collect(ctx, answers, 1)
+}

@@ -1,0 +1,57 @@
+package service
+
+import (
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+)
+
+// Verb says what a node is asked to do. Each may be repeated.
+type Verb string
+
+// The verbs, with the fields of a Message that each uses and those that its reply fills.
+const (
+	Layout  Verb = "LAYOUT"  // → Data: the shard map, as JSON; Cluster
+	Mark    Verb = "MARK"    // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
+	Settle  Verb = "SETTLE"  // Shard, Vector → Vector, as in replica.Settle
+	Freeze  Verb = "FREEZE"  // Shard, Session, Vector to include → Vector: what the image shows
+	Cut     Verb = "CUT"     // Shard, Session, Vector: the cut
+	Read    Verb = "READ"    // Shard, Session, Place → Data: a page; Place: of the next, or empty
+	Release Verb = "RELEASE" // Shard, Session
+	Import  Verb = "IMPORT"  // Data: a page; Vector to stamp above → Vector: of the writes
+	Trimmed Verb = "TRIMMED" // Shard, Vector → Vector, as in replica.Trimmed
+	Claim   Verb = "CLAIM"   // Session → Session: the same if it has the claim, and otherwise zero
+	Unclaim Verb = "UNCLAIM" // Session → Vector: of the claim's end
+)
+
+// Message is a request or its reply.
+type Message struct {
+	Shard   topology.ShardID
+	Session uint64 // random, and chosen by the caller
+	Vector  hlc.Vector
+	Place   string
+	Data    archive.Page
+	// Cluster is the id of the only cluster that may carry out the request, or empty for any.
+	// A program may stand still while another cluster is founded at the same addresses.
+	Cluster string
+}
+
+// Encode returns the message as one word of a command, or as a reply.
+func (m Message) Encode() string {
+	var w wire.Writer
+	w.Uint(uint64(m.Shard))
+	w.Fixed(m.Session)
+	w.Vector(m.Vector)
+	w.String(m.Place)
+	w.Blob(m.Data)
+	w.String(m.Cluster)
+	return string(w.Bytes)
+}
+
+// Decode reads what Encode wrote. The message shares its memory.
+func Decode(encoded []byte) (Message, error) {
+	r := wire.NewReader(encoded)
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob())}
+	return m, r.Err()
+}

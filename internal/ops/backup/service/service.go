@@ -1,0 +1,163 @@
+// Package service owns a node's side of backup and restore, the commands
+// "TIDEMARK BACKUP verb message". Package backup is their only client.
+//
+// Pages are read outside the core, one at a time for each shard. All that a
+// backup holds on a node is bounded, and is let go soon after it goes quiet.
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// StepTimeout bounds each wait of a command's. A command has two at most.
+const StepTimeout = 5 * time.Second
+
+// ErrOtherCluster is for a request that names another cluster. No repeat can succeed.
+var ErrOtherCluster = errors.New("this node is now of another cluster than the one at which this began")
+
+var (
+	errStopping   = errors.New("this node is stopping")
+	errIncredible = command.Errorf(command.Behind, "this node has not heard of so late a timestamp; try again")
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	cluster string
+	layout  func() *topology.Map
+	region  hlc.Region
+	core    *node.Node
+	inCore  func(event func()) (ran bool)
+
+	mutex    sync.Mutex
+	sessions map[sessionID]*session
+}
+
+// New returns the service of a core, whose events inCore runs and waits for.
+func New(cluster string, layout func() *topology.Map, self topology.NodeID, core *node.Node, inCore func(event func()) (ran bool)) *Service {
+	return &Service{cluster: cluster, layout: layout, region: layout().Nodes[self].Region, core: core, inCore: inCore, sessions: map[sessionID]*session{}}
+}
+
+// Run runs the words that follow BACKUP.
+func (s *Service) Run(ctx context.Context, words []string) (string, error) {
+	request, err := Decode([]byte(words[len(words)-1]))
+	if err != nil || len(words) != 2 {
+		return "", errors.New("TIDEMARK BACKUP is for the programs `tidemark backup` and `tidemark restore`, of this release")
+	}
+	if request.Cluster != "" && request.Cluster != s.cluster {
+		return "", ErrOtherCluster
+	}
+	var reply Message
+	switch verb := Verb(words[0]); verb {
+	case Layout:
+		reply.Cluster = s.cluster
+		reply.Data, err = json.Marshal(s.layout())
+	case Mark:
+		reply, err = s.mark(ctx, request.Shard)
+	case Settle:
+		reply.Vector, err = s.settle(ctx, request.Shard, request.Vector)
+	case Freeze:
+		reply.Vector, err = s.freeze(ctx, request)
+	case Cut:
+		err = s.cut(ctx, request)
+	case Read:
+		reply, err = s.read(request)
+	case Release:
+		s.release(idOf(request))
+	case Import:
+		reply.Vector, err = s.importPage(ctx, request)
+	case Trimmed:
+		reply.Vector, err = s.awaitPast(ctx, request.Shard, request.Vector, (*replica.Replica).Trimmed)
+	case Claim:
+		reply.Session, err = s.claim(ctx, request.Session)
+	case Unclaim:
+		reply.Vector, err = s.unclaim(ctx, request.Session)
+	default:
+		err = fmt.Errorf("unknown step %.32q; use the same release of tidemark as the nodes", verb)
+	}
+	return reply.Encode(), err
+}
+
+// withReplica runs an event on this node's replica of a shard.
+func (s *Service) withReplica(shard topology.ShardID, event func(*replica.Replica)) error {
+	var held *replica.Replica
+	if !s.inCore(func() {
+		if held = s.core.Replica(shard); held != nil {
+			event(held)
+		}
+	}) {
+		return errStopping
+	} else if held == nil {
+		return fmt.Errorf("this node does not hold shard %d", shard)
+	}
+	return nil
+}
+
+// await starts something on a replica, and waits for the vector that it answers with.
+func (s *Service) await(ctx context.Context, shard topology.ShardID, start func(*replica.Replica, func(command.Response))) (hlc.Vector, error) {
+	answers := make(chan command.Response, 1)
+	if err := s.withReplica(shard, func(held *replica.Replica) {
+		start(held, func(response command.Response) { answers <- response })
+	}); err != nil {
+		return hlc.Vector{}, err
+	}
+	return collect(ctx, answers, 1)
+}
+
+// collect joins the vectors of count answers, or returns the first error.
+func collect(ctx context.Context, answers <-chan command.Response, count int) (joined hlc.Vector, _ error) {
+	overdue := time.After(StepTimeout + time.Second) // so that the core's own reason comes first
+	for range count {
+		select {
+		case answer := <-answers:
+			if answer.Error != nil {
+				return joined, answer.Error
+			}
+			joined = joined.Join(answer.Past.Vector)
+		case <-overdue:
+			return joined, errors.New("this node's disk is slow or stuck")
+		case <-ctx.Done():
+			return joined, errStopping
+		}
+	}
+	return joined, nil
+}
+
+func (s *Service) mark(ctx context.Context, shard topology.ShardID) (reply Message, err error) {
+	progress := make(chan status.Progress, 1)
+	if reply.Vector, err = s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
+		held.Mark(StepTimeout, func(response command.Response) {
+			progress <- held.Progress()
+			done(response)
+		})
+	}); err == nil {
+		reply.Data, err = json.Marshal((<-progress).Lineages)
+	}
+	return reply, err
+}
+
+func (s *Service) settle(ctx context.Context, shard topology.ShardID, past hlc.Vector) (hlc.Vector, error) {
+	return s.awaitPast(ctx, shard, past, (*replica.Replica).Settle)
+}
+
+func (s *Service) awaitPast(ctx context.Context, shard topology.ShardID, past hlc.Vector,
+	wait func(*replica.Replica, hlc.Vector, time.Duration, func(command.Response))) (hlc.Vector, error) {
+	return s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
+		if s.core.Credible(past) {
+			wait(held, past, StepTimeout, done)
+		} else {
+			done(command.Response{Error: errIncredible})
+		}
+	})
+}

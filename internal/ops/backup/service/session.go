@@ -1,0 +1,172 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+const (
+	// mostSessions bounds those of one shard. More are refused.
+	mostSessions = 2
+	// mostTappedBytes bounds a shard's writes from its freezing to the cut. Past it, the backup starts again.
+	// No one write can fill it.
+	mostTappedBytes = command.MaxLoggedBytes
+	abandonAfter    = time.Minute
+)
+
+// ErrSessionLost means that no repeat of the request can succeed.
+var ErrSessionLost = errors.New("the frozen copy is lost")
+
+type sessionID struct {
+	shard  topology.ShardID
+	number uint64
+}
+
+func idOf(request Message) sessionID { return sessionID{request.Shard, request.Session} }
+
+// session is one backup's hold on one shard.
+type session struct {
+	expiry *time.Timer
+
+	// The core takes the mutex once, to set the image. Nothing slow is done under it before then.
+	mutex    sync.Mutex
+	released bool
+	image    *regional.Image
+	tap      *regional.Tap // until the cut
+	snapshot *snapshot     // after it
+}
+
+// freeze takes an image that includes request.Vector, and starts to collect the writes that follow.
+func (s *Service) freeze(ctx context.Context, request Message) (visible hlc.Vector, err error) {
+	if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
+		return visible, err
+	}
+	s.release(idOf(request)) // in case this is a repeat
+	opened, err := s.open(idOf(request))
+	if err != nil {
+		return visible, err
+	}
+	visible, err = s.await(ctx, request.Shard, func(held *replica.Replica, done func(command.Response)) {
+		tap := held.OpenTap(mostTappedBytes)
+		held.Freeze(func(image *regional.Image) {
+			if !opened.adopt(image, tap) {
+				image.Close()
+				held.CloseTap(tap)
+			}
+			done(command.Response{Past: command.Past{Vector: image.Visible}})
+		})
+	})
+	if err != nil {
+		s.release(idOf(request))
+	}
+	return visible, err
+}
+
+func (s *Service) open(id sessionID) (*session, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := 0
+	for other := range s.sessions {
+		if other.shard == id.shard {
+			count++
+		}
+	}
+	if count >= mostSessions || s.sessions[id] != nil {
+		return nil, fmt.Errorf("other backups are reading this shard here; one that was killed lets go after %v", abandonAfter)
+	}
+	s.sessions[id] = &session{expiry: time.AfterFunc(abandonAfter, func() { s.release(id) })}
+	return s.sessions[id], nil
+}
+
+func (s *session) adopt(image *regional.Image, tap *regional.Tap) (adopted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.released {
+		s.image, s.tap = image, tap
+	}
+	return !s.released
+}
+
+// use runs work on a session that has its image, and keeps it alive for longer.
+func (s *Service) use(id sessionID, work func(*session) error) error {
+	s.mutex.Lock()
+	found := s.sessions[id]
+	s.mutex.Unlock()
+	if found != nil {
+		found.mutex.Lock()
+		defer found.mutex.Unlock()
+	}
+	if found == nil || found.image == nil {
+		return fmt.Errorf("%w: this node has restarted, or heard nothing of the backup for %v", ErrSessionLost, abandonAfter)
+	}
+	found.expiry.Reset(abandonAfter)
+	return work(found)
+}
+
+// cut waits for the last write within request.Vector, and fixes what the session's pages hold.
+func (s *Service) cut(ctx context.Context, request Message) error {
+	return s.use(idOf(request), func(found *session) error {
+		if found.snapshot != nil {
+			return nil
+		}
+		if !found.image.Visible.Within(request.Vector) {
+			return fmt.Errorf("%w: a repeated request has replaced it with a later one", ErrSessionLost)
+		}
+		if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
+			return err
+		}
+		if err := s.withReplica(request.Shard, func(held *replica.Replica) { held.CloseTap(found.tap) }); err != nil {
+			return err
+		}
+		later, err := found.tap.Between(found.image, request.Vector)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrSessionLost, err)
+		}
+		found.tap, found.snapshot = nil, newSnapshot(found.image.Stored, later)
+		return nil
+	})
+}
+
+func (s *Service) read(request Message) (reply Message, err error) {
+	err = s.use(idOf(request), func(found *session) error {
+		if found.snapshot == nil {
+			return errors.New("the backup has no cut yet")
+		}
+		reply.Data, reply.Place = found.snapshot.page(request.Place, pageBytes)
+		return nil
+	})
+	return reply, err
+}
+
+func (s *Service) release(id sessionID) {
+	s.mutex.Lock()
+	found := s.sessions[id]
+	delete(s.sessions, id)
+	s.mutex.Unlock()
+	if found == nil {
+		return
+	}
+	found.mutex.Lock()
+	image, tap := found.image, found.tap
+	found.released, found.image = true, nil
+	found.expiry.Stop()
+	found.mutex.Unlock()
+	if image != nil {
+		// This fails only on a node that is stopping, whose store closes its own views.
+		s.inCore(func() {
+			if held := s.core.Replica(id.shard); held != nil { // it may have moved away
+				held.CloseTap(tap)
+			}
+			image.Close()
+		})
+	}
+}

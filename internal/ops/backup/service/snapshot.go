@@ -1,0 +1,78 @@
+package service
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// pageBytes is about how much of a table one READ goes through.
+const pageBytes = 1 << 20
+
+// snapshot is a shard as of the cut: a frozen table, and the few cells that were written after it.
+type snapshot struct {
+	stored table.Stored
+	later  []placed // in order, one for each place
+}
+
+type placed struct {
+	place string
+	key   []byte
+	cell.Part
+}
+
+func newSnapshot(stored table.Stored, writes []cell.Delta) *snapshot {
+	s, indexes := &snapshot{stored: stored}, map[string]int{}
+	for _, write := range writes {
+		for _, part := range write.Parts {
+			place := table.Place(write.Key, part.Name)
+			if index, seen := indexes[place]; seen {
+				s.later[index].Cell = s.later[index].Cell.Merge(part.Cell)
+			} else {
+				indexes[place], s.later = len(s.later), append(s.later, placed{place, write.Key, part})
+			}
+		}
+	}
+	slices.SortFunc(s.later, func(a, b placed) int { return strings.Compare(a.place, b.place) })
+	return s
+}
+
+// page returns the live cells from a place on, and the place of the next page if there is one.
+func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next string) {
+	size := 0
+	s.cells(from, func(found placed) bool {
+		if size >= mostBytes {
+			next = found.place
+			return false
+		}
+		if size += len(found.place) + found.Cell.Size(); found.Cell.Live() {
+			page = page.Append(archive.Item{Key: found.key, Name: []byte(found.Name), Value: found.Cell.Value()})
+		}
+		return true
+	})
+	return page, next
+}
+
+// cells merges the two sources in order, until visit returns false.
+func (s *snapshot) cells(from string, visit func(placed) bool) {
+	first, _ := slices.BinarySearchFunc(s.later, from, func(p placed, from string) int { return strings.Compare(p.place, from) })
+	later, more := s.later[first:], true
+	s.stored.Cells(from, func(key []byte, part cell.Part) bool {
+		stored := placed{table.Place(key, part.Name), key, part}
+		for ; more && len(later) > 0 && later[0].place <= stored.place; later = later[1:] {
+			if later[0].place == stored.place {
+				stored.Cell = stored.Cell.Merge(later[0].Cell)
+			} else {
+				more = visit(later[0])
+			}
+		}
+		more = more && visit(stored)
+		return more
+	})
+	for ; more && len(later) > 0; later = later[1:] {
+		more = visit(later[0])
+	}
+}

@@ -1,0 +1,139 @@
+package token
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"hash"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// A token's MAC is a truncated HMAC of its body, and then the label of the key that made it.
+const (
+	// labelBytes makes the label exactly the token's last four characters.
+	labelBytes = 3
+	// hmacBytes is 80 bits. They can be guessed only by asking a node, once for each guess.
+	hmacBytes = macBytes - labelBytes
+	// maxKeysBehind is how many rotations a node can miss, and still know a new token from a damaged one.
+	maxKeysBehind = 64
+)
+
+var (
+	errForged = command.Errorf(command.BadToken,
+		"this token was altered, is from another cluster, or has a key that was retired; go on with - for none")
+	errNewKey = command.Errorf(command.Behind,
+		"this node does not yet have the key that signed the token; retry, here or at another node")
+)
+
+// label stands for one key of one cluster. It needs no secret, so a node can know the labels of keys that it lacks.
+type label [labelBytes]byte
+
+func labelOf(cluster string, number uint64) label {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(cluster), number))
+	return label(sum[:labelBytes])
+}
+
+// Signer makes and checks one cluster's tokens. It is safe for concurrent use,
+// and does not allocate once warm.
+type Signer struct {
+	cluster string
+	keys    atomic.Pointer[keySet]
+	reached func() hlc.Timestamp
+}
+
+// keySet is one version of a cluster's keys. It never changes.
+type keySet struct {
+	accepted    []label
+	numbers     []uint64 // of those accepted
+	signing     int      // an index of accepted
+	signingText []byte   // how the tokens that it signs end
+	coming      []label
+	workspaces  sync.Pool
+}
+
+// workspace holds buffers too, since whatever is passed to a hash.Hash escapes to the heap.
+type workspace struct {
+	keys  *keySet
+	hmacs []hash.Hash // one for each accepted key
+	raw   [maxRawBytes]byte
+	sum   [sha256.Size]byte
+}
+
+// maxRawBytes is what the longest token that the protocol allows would hold.
+const maxRawBytes = 64 / 4 * 3
+
+// NewSigner returns the signer for the cluster with this id. The keys must be Usable.
+func NewSigner(cluster string, keys topology.TokenKeys) *Signer {
+	s := &Signer{cluster: cluster, reached: func() hlc.Timestamp { return hlc.At(time.Now()) }}
+	s.SetKeys(keys)
+	return s
+}
+
+// SetKeys replaces the keys, with others that are Usable.
+func (s *Signer) SetKeys(keys topology.TokenKeys) {
+	set, accepted := new(keySet), slices.Clone(keys.Accepted)
+	for index, key := range accepted {
+		set.accepted, set.numbers = append(set.accepted, labelOf(s.cluster, key.Number)), append(set.numbers, key.Number)
+		if key.Number == keys.Signing {
+			set.signing = index
+		}
+	}
+	set.signingText = base64.RawURLEncoding.AppendEncode(nil, set.accepted[set.signing][:])
+	for ahead := range uint64(maxKeysBehind) {
+		set.coming = append(set.coming, labelOf(s.cluster, keys.Newest()+1+ahead))
+	}
+	set.workspaces.New = func() any {
+		w := &workspace{keys: set}
+		for _, key := range accepted {
+			w.hmacs = append(w.hmacs, hmac.New(sha256.New, key.Secret[:]))
+		}
+		return w
+	}
+	s.keys.Store(set)
+}
+
+// Fresh reports whether text, which Parse has accepted, is a single token of the key that now signs. Only
+// such a token may be handed back as it came, or a client that only reads would never get one of a new key.
+func (s *Signer) Fresh(text []byte) bool {
+	return len(text) == Length && bytes.HasSuffix(text, s.keys.Load().signingText)
+}
+
+func (k *keySet) takeWorkspace() *workspace { return k.workspaces.Get().(*workspace) }
+
+func (w *workspace) release() { w.keys.workspaces.Put(w) }
+
+// sign returns one key's MAC of a body, which lasts until the workspace is next used.
+func (w *workspace) sign(index int, body []byte) []byte {
+	return append(w.hmacOf(index, body), w.keys.accepted[index][:]...)
+}
+
+// check returns the accepted key that made the MAC for this body, and fails if none did.
+func (w *workspace) check(body, mac []byte) (Origin, *command.Error) {
+	named := label(mac[hmacBytes:])
+	for index, accepted := range w.keys.accepted {
+		if accepted == named && hmac.Equal(mac[:hmacBytes], w.hmacOf(index, body)) {
+			return Origin{w.keys, index}, nil
+		}
+	}
+	// BADTOKEN would have the client drop a good token, and with it the order of what it has seen.
+	if slices.Contains(w.keys.coming, named) {
+		return Origin{}, errNewKey
+	}
+	return Origin{}, errForged
+}
+
+func (w *workspace) hmacOf(index int, body []byte) []byte {
+	keyed := w.hmacs[index]
+	keyed.Reset()
+	keyed.Write(body)
+	return keyed.Sum(w.sum[:0])[:hmacBytes]
+}

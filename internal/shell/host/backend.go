@@ -1,0 +1,193 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/shell/server"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var (
+	errStopping  = command.Errorf(command.NoQuorum, "this node is stopping; use another in its region")
+	errStalled   = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
+	errWithdrawn = command.Errorf(command.NoQuorum, "this node's disk has hung; use another in its region")
+)
+
+var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
+
+// Glance implements server.Backend.
+func (h *host) Glance(request *command.Request, buffer []byte) (command.Response, bool) {
+	if h.removal.removed.Load() || h.watchdog.withdrawn() {
+		return command.Response{}, false
+	}
+	record := spareRecords.Get().(*table.Record)
+	defer spareRecords.Put(record)
+	return h.core.Glance(h.loop.sleep.atLatest(h.loop.now()), request, record, buffer)
+}
+
+// Serve implements server.Backend.
+func (h *host) Serve(calls []server.Call) { h.intake.offer(slices.Clone(calls)) }
+
+func (h *host) startCall(call server.Call) {
+	if h.removal.removed.Load() {
+		call.Done(command.Response{Error: errRemoved})
+	} else if h.watchdog.withdrawn() {
+		call.Done(command.Response{Error: errWithdrawn})
+	} else if !call.Postponed() {
+		h.core.Serve(call.Request, call.Done)
+	}
+}
+
+// receive takes the frames that one read of a peer's connection brought. It runs within a turn.
+func (h *host) receive(from topology.NodeID, frames [][]byte) {
+	if h.watchdog.withdrawn() {
+		return
+	}
+	if len(frames) == 0 {
+		h.core.Peers.NoteDisconnection(from)
+	}
+	for _, frame := range frames {
+		if err := h.core.Receive(frame); err != nil {
+			h.noteMalformed(from, err)
+		}
+		h.loop.stopIfLapsed()
+	}
+}
+
+// noteMalformed logs at each power of two, which keeps a broken peer from filling the disk.
+func (h *host) noteMalformed(from topology.NodeID, err error) {
+	if h.malformed++; h.malformed&(h.malformed-1) == 0 {
+		h.Logger.Error("a peer sent a malformed frame", "peer", h.layout.Load().Name(from), "error", err, "so_far", h.malformed)
+	}
+}
+
+func (h *host) send(to topology.NodeID, frame []byte) {
+	if !h.watchdog.withdrawn() && h.Surroundings.Reaches(to) {
+		h.endpoint.Send(to, frame)
+	}
+}
+
+// complete runs the callbacks of writes that one fsync made durable. The next is waiting to start.
+func (h *host) complete(callbacks []func()) {
+	callbacks = slices.Clone(callbacks)
+	h.loop.post(func() {
+		for _, done := range callbacks {
+			done()
+		}
+	})
+}
+
+// Locate implements server.Backend.
+func (h *host) Locate(shard topology.ShardID) (location status.Location) {
+	h.loop.run(func() { location = h.core.Locate(shard) })
+	return location
+}
+
+// Admin implements server.Backend.
+func (h *host) Admin(ctx context.Context, words []string) (string, error) {
+	is := func(verb string, count int) bool { return len(words) == count && strings.EqualFold(words[0], verb) }
+	switch {
+	case is("STATUS", 1):
+		return h.status()
+	case is("RELOAD", 1):
+		return "OK", h.reload()
+	case h.removal.removed.Load():
+		return "", errRemoved // what it knows of the cluster is out of date
+	case is("NODES", 1):
+		return encode(admin.MembersOf(h.layout.Load()))
+	case is("STRIKE", 2):
+		return h.strike(words[1], false)
+	case is("STRIKE", 3) && strings.EqualFold(words[2], "POWERED-OFF"):
+		return h.strike(words[1], true)
+	case is("TRUST-DISKS", 2):
+		return h.trustDisks(words[1], false)
+	case is("TRUST-DISKS", 3) && strings.EqualFold(words[2], "STRONG-LOGS"):
+		return h.trustDisks(words[1], true)
+	case is("MAP", 1):
+		return encode(h.layout.Load())
+	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
+		return h.changeMap(ctx, words[0], words[1])
+	case is("TOKEN-KEY", 2) && strings.EqualFold(words[1], "ADD"):
+		return h.addTokenKey(ctx)
+	case is("TOKEN-KEY", 3):
+		return h.changeTokenKeys(ctx, words[1], words[2])
+	case is("FENCE", 1):
+		return h.fence(ctx)
+	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
+		return h.backups.Run(ctx, words[1:])
+	}
+	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, " +
+		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF], and ADD, DRAIN or REMOVE <node>")
+}
+
+func (h *host) strike(name string, poweredOff bool) (string, error) {
+	dead := h.layout.Load().Find(name)
+	strike := (*node.Node).Strike
+	if poweredOff {
+		strike = (*node.Node).StrikePoweredOff
+	}
+	switch {
+	case dead == topology.Nobody:
+		return "", fmt.Errorf("there is no node called %.64q", name)
+	case dead == h.self && !poweredOff:
+		return h.giveUpDamaged()
+	case dead == h.self:
+		if !h.loop.run(func() { h.core.StrikePredecessor(dead); h.core.GiveUpDamaged() }) {
+			return "", errStopping
+		}
+	case !h.loop.run(func() { strike(h.core, dead) }):
+		return "", errStopping
+	}
+	h.Logger.Warn("an operator struck a node, accepting the loss of what only it holds", "struck", name, "powered_off", poweredOff)
+	return "OK", nil
+}
+
+// giveUpDamaged is what a strike means to the node that it names.
+func (h *host) giveUpDamaged() (string, error) {
+	waited := false
+	if !h.loop.run(func() { waited = h.core.GiveUpDamaged() }) {
+		return "", errStopping
+	} else if !waited {
+		return "", fmt.Errorf("%s is this node, which is not dead, and no group waits for damaged data of its", h.Name)
+	}
+	h.Logger.Warn("an operator struck this node's damaged data; keep the damaged-N folder, which may hold the only copy of a write")
+	return "OK", nil
+}
+
+// trustDisks takes an operator's word, and the operator's wall clock in microseconds.
+func (h *host) trustDisks(clock string, inStrongLogs bool) (string, error) {
+	microseconds, err := strconv.ParseUint(clock, 10, 64)
+	if err != nil {
+		return "", fmt.Errorf("the time must be in microseconds since 1970, not %.64q", clock)
+	}
+	// Timestamps never go back, so one that is far ahead would stay with the cluster for good.
+	operatorClock, ownClock := hlc.Timestamp(microseconds), hlc.At(h.loop.now().Wall)
+	if operatorClock > hlc.LatestCredible(ownClock, 0) {
+		return "", fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again",
+			operatorClock.Sub(ownClock).Round(time.Second))
+	}
+	if !h.loop.try(func() { h.core.TrustDisks(operatorClock, inStrongLogs) }) {
+		return "", errStalled
+	}
+	h.Logger.Warn("an operator vouched that this node's disk was not restored", "in_strong_logs", inStrongLogs,
+		"operator_clock_ahead", operatorClock.Sub(ownClock).Round(time.Millisecond))
+	return "OK", nil
+}
+
+func encode(value any) (string, error) {
+	encoded, err := json.Marshal(value)
+	return string(encoded), err
+}

@@ -1,0 +1,176 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/shell/identity"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/sys/durable"
+)
+
+// A data folder holds the identity file and these.
+const (
+	storesFolder  = "stores"
+	damagedFolder = "damaged-%d"
+)
+
+// The stores' folder holds a second copy of the identity file, and these.
+const (
+	logStore   = "log"
+	stateStore = "state"
+	// logLostFile is there from before the log store is set aside until its successor has that on record.
+	logLostFile = "log-lost"
+)
+
+const (
+	// maxDamagedFolders stops a bad disk from filling itself. Any of them may be
+	// the last copy of something, so at the bound the node refuses to go on.
+	maxDamagedFolders = 8
+	// shortestLife spaces out restarts while their cause lasts.
+	shortestLife = time.Second
+)
+
+var errLapsed = errors.New("this node has been away")
+
+// storeFailure says which store failed, so that the other is kept.
+type storeFailure struct {
+	store string
+	error
+}
+
+func (f storeFailure) Unwrap() error { return f.error }
+
+// inStores returns a path in the stores' folder.
+func (h *host) inStores(name string) string { return filepath.Join(h.Folder, storesFolder, name) }
+
+func (h *host) has(name string) bool {
+	_, err := os.Stat(h.inStores(name))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+func (h *host) hasStores() bool { return h.has(logStore) || h.has(stateStore) }
+
+func (h *host) openStores() (err error) {
+	// Pebble makes its files readable by all, so the folder must keep others out.
+	stores := h.inStores("")
+	_ = durable.MakePrivateFolder(stores) // on a full disk Open waits for room, so only the second try must succeed
+	// The log store is made first, so one that is missing beside a state store has been lost.
+	if h.has(stateStore) && !pebblestore.Exists(h.inStores(logStore)) {
+		if err := h.noteLogLost(); err != nil {
+			return err
+		}
+	}
+	open := func(name string, use pebblestore.Use, family disk.Family) (*pebblestore.Store, error) {
+		store, err := pebblestore.Open(h.inStores(name), pebblestore.Options{
+			Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
+			Fail: func(err error) { h.fail(storeFailure{name, err}) },
+		})
+		if err != nil {
+			return nil, storeFailure{name, err}
+		}
+		return store, nil
+	}
+	if h.log, err = open(logStore, pebblestore.Log, nil); err == nil {
+		h.state, err = open(stateStore, pebblestore.State, replica.Family)
+	}
+	if err != nil {
+		return err
+	}
+	if err := h.keeper.Mirror(stores); err != nil {
+		h.Logger.Warn("cannot keep two sound copies of the identity file", "error", err)
+	}
+	return durable.MakePrivateFolder(stores)
+}
+
+func (h *host) noteLogLost() error {
+	if h.has(logLostFile) {
+		return nil
+	}
+	return durable.WriteFile(h.inStores(logLostFile), nil)
+}
+
+// forgetLogLost must follow the core's first writes, in which each group notes the loss for itself.
+func (h *host) forgetLogLost() {
+	h.log.Write(new(disk.Batch), func() {
+		go func() {
+			if err := durable.Remove(h.inStores(logLostFile)); err != nil {
+				h.Logger.Warn("the next start will count as damaged too", "error", err)
+			}
+		}()
+	})
+}
+
+func (h *host) fail(failure error) {
+	h.loop.halt()
+	select {
+	case h.failed <- failure:
+	default:
+	}
+}
+
+// restart replaces the process, which is the one sure way to be rid of a failed
+// store's goroutines and locks. To its peers it is a crash like any other.
+func (h *host) restart(ctx context.Context, failure error) error {
+	h.loop.halt()
+	if errors.Is(failure, errLapsed) {
+		h.Logger.Warn("restarting as after a reboot, so as not to run the requests that were waiting", "because", failure)
+	} else if !errors.Is(failure, pebblestore.ErrDamaged) {
+		h.Logger.Error("the disk failed; restarting on what it holds", "error", failure)
+		time.Sleep(shortestLife - time.Since(h.loop.origin))
+	} else if err := h.setAside(failure); err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return failure
+	}
+	program, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	return fmt.Errorf("cannot restart (%w) after: %w", err, failure)
+}
+
+// setAside moves what is damaged out of the way, and deletes nothing. Damage that is not of one store is of all.
+func (h *host) setAside(damage error) error {
+	paths := []string{h.inStores(logStore), h.inStores(stateStore), h.inStores(identity.FileName)}
+	if failure, ofOneStore := errors.AsType[storeFailure](damage); ofOneStore {
+		paths = []string{h.inStores(failure.store)}
+	}
+	aside, err := h.unusedDamagedFolder()
+	if err == nil && slices.Contains(paths, h.inStores(logStore)) {
+		err = h.noteLogLost()
+	}
+	if err == nil {
+		err = durable.MakePrivateFolder(aside)
+	}
+	for _, path := range paths {
+		if err == nil && h.has(filepath.Base(path)) {
+			err = durable.Rename(path, filepath.Join(aside, filepath.Base(path)))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w; it cannot be set aside: %w", damage, err)
+	}
+	h.Logger.Error("set damaged data aside, and will refill from peers; keep it, since it may hold the only copy of a write, and see `tidemark status`",
+		"moved_to", aside, "error", damage)
+	return nil
+}
+
+func (h *host) unusedDamagedFolder() (string, error) {
+	for number := 1; number <= maxDamagedFolders; number++ {
+		path := filepath.Join(h.Folder, fmt.Sprintf(damagedFolder, number))
+		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("%s already has %d damaged copies; check the disk, and move them to another", h.Folder, maxDamagedFolders)
+}

@@ -1,0 +1,288 @@
+// Package host turns the protocol core into a process. It gives the core a
+// clock, two stores, peers and clients, and runs it on one goroutine, in turns.
+//
+// A host refuses a data folder that is not its own, and changes nothing in it.
+// When a store proves damaged it moves that one aside, never deleting it,
+// and starts again with the other, to be refilled by its peers. While its disk hangs it
+// withdraws from its peers and clients, so that they go on as if it were dead.
+package host
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/meter"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/shell/identity"
+	"github.com/quayside/tidemark/internal/shell/server"
+	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/sys/durable"
+	"github.com/quayside/tidemark/internal/sys/memento"
+	"github.com/quayside/tidemark/internal/sys/reactor"
+	"github.com/quayside/tidemark/internal/sys/tuning"
+)
+
+const (
+	// retireTimeout bounds the wait for others to take over what the node leads.
+	retireTimeout = 2 * time.Second
+	// stopTimeout bounds a whole stop, which a stuck disk could otherwise hang.
+	stopTimeout = 5 * time.Second
+)
+
+// Options says which node to run.
+type Options struct {
+	Config *config.Config
+	Name   string
+	Folder string
+	Logger *slog.Logger
+	// Insecure lets the node listen beyond loopback without certificates or users.
+	Insecure bool
+
+	// The rest is for a local cluster's supervisor.
+
+	// Identity is the cluster that the node must belong to. If nil, its peers say.
+	Identity *identity.Identity
+	// Surroundings is nil for the real network, clock and disk.
+	Surroundings Surroundings
+	// Listening, if not nil, is called when clients can first connect.
+	Listening func()
+}
+
+// Surroundings stands between a node and its network, clock and disk.
+type Surroundings interface {
+	Skew() time.Duration
+	Reaches(peer topology.NodeID) bool
+	// Files returns the file system for the stores.
+	Files() vfs.FS
+	// Delay returns a way to deliver frames late, and one to release those that are
+	// due, which says how soon to call it again.
+	Delay(deliver transport.ReceiveFunc) (receive transport.ReceiveFunc, release func() time.Duration)
+}
+
+type realWorld struct{}
+
+func (realWorld) Skew() time.Duration          { return 0 }
+func (realWorld) Reaches(topology.NodeID) bool { return true }
+func (realWorld) Files() vfs.FS                { return vfs.Default }
+
+func (realWorld) Delay(deliver transport.ReceiveFunc) (transport.ReceiveFunc, func() time.Duration) {
+	return deliver, nothingHeld
+}
+
+type host struct {
+	Options
+	addresses config.Node
+	keeper    *identity.Keeper
+	layout    atomic.Pointer[topology.Map]
+	self      topology.NodeID
+	removal   removal
+	tokens    *token.Signer
+
+	guard     access.Guard
+	keyring   *certificate.Keyring // nil without TLS
+	reloading sync.Mutex
+
+	loop      *loop
+	intake    intake
+	coreRuns  atomic.Bool
+	core      *node.Node // only inside the loop
+	malformed uint64     // only inside the loop
+
+	memento    *memento.Memento // nil if the node does without
+	backups    *service.Service
+	endpoint   *transport.Endpoint
+	log, state *pebblestore.Store
+	diskFull   atomic.Bool
+	diskUsage  atomic.Pointer[diskUsage] // the latest reading, since taking one can hang
+	watchdog   diskWatchdog
+	started    atomic.Bool // all of the above are set
+	meter      meter.Meter
+	failed     chan error
+}
+
+// Run runs a node until ctx ends, and is the last thing that its process does.
+// If a store fails or the core lapses, Run replaces the process with a new one of the same pid.
+func Run(ctx context.Context, options Options) error {
+	addresses, err := options.Config.Find(options.Name)
+	if err != nil {
+		return err
+	}
+	lock, err := durable.LockFolder(options.Folder)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if options.Surroundings == nil {
+		options.Surroundings = realWorld{}
+	}
+	if options.Listening == nil {
+		options.Listening = func() {}
+	}
+	options.Listening = sync.OnceFunc(options.Listening)
+	h := &host{Options: options, addresses: addresses, loop: newLoop(reactor.New(), options.Surroundings.Skew), failed: make(chan error, 1)}
+	h.intake = intake{loop: h.loop, start: h.startCall}
+	if err := h.secure(); err != nil {
+		return err
+	}
+	h.reloadOnHangup()
+
+	// The node lives on another goroutine because a failed store never lets its caller go.
+	ended := make(chan error, 1)
+	go func() { ended <- h.live(ctx) }()
+	overdue := make(chan struct{})
+	context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, func() { close(overdue) }) })
+	select {
+	case failure := <-h.failed:
+		return h.restart(ctx, failure)
+	case <-overdue:
+		return fmt.Errorf("gave up on a clean stop after %v; is the disk stuck or full? Nothing acknowledged is lost", stopTimeout)
+	case err := <-ended:
+		if errors.Is(err, pebblestore.ErrDamaged) {
+			return h.restart(ctx, err)
+		} else if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	}
+}
+
+// live is a node's life from start to stop.
+func (h *host) live(ctx context.Context) error {
+	stopMonitor, err := h.startMonitor()
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
+	cluster, err := h.establishIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	defer h.endpoint.Close()
+	if err := h.apologizeDuring(slowOpen, "this node is still opening its data folder, whose disk may be full or hung", h.openStores); err != nil {
+		return err
+	}
+	if err := h.startCore(cluster); err != nil {
+		return err
+	}
+	// No sooner, since only a running core would notice for how long a request had waited in a socket.
+	clients, err := h.listenForClients()
+	if err != nil {
+		h.loop.stop()
+		return err
+	}
+	h.tokens.Trust(h.core.Reached)
+	h.backups = service.New(cluster.ID, h.layout.Load, h.self, h.core, h.loop.run)
+	front := server.New(server.Config{Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard, Logger: h.Logger, Meter: &h.meter})
+	h.measureDisk()
+	h.started.Store(true)
+	served := make(chan error, 1)
+	go func() { served <- front.Serve(clients) }()
+	go h.watchCore(ctx, front.FailOverdue)
+	go h.watchDisk(ctx)
+	go h.watchForHang(ctx)
+	go h.watchMemento(ctx)
+	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID)
+	h.Listening()
+
+	select {
+	case <-ctx.Done():
+	case err = <-served:
+	}
+	h.retire()
+	front.Close()
+	h.loop.stop()
+	return errors.Join(err, h.log.Close(), h.state.Close())
+}
+
+func listen(whom, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for %s: %w", whom, err)
+	}
+	return listener, nil
+}
+
+func (h *host) startCore(cluster *identity.Identity) error {
+	limits := node.DefaultLimits()
+	if h.Config.CacheMiB != 0 {
+		limits.CacheBytes = h.Config.CacheMiB << 20
+	}
+	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
+	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
+	setMemoryPolicy()
+	ensureThreads()
+	tuning.CalmMonitor()
+	var seed [32]byte
+	crand.Read(seed[:])
+	var mementos []byte
+	var err error
+	var saveMemento func(int, []byte)
+	if h.memento, mementos, err = memento.Open(cluster.ID, h.Name, consensus.MementoBytes(len(cluster.Map.Shards))); err == nil {
+		saveMemento = h.memento.Save
+	} else if errors.Is(err, memento.ErrInUse) {
+		return fmt.Errorf("%w; stop that one first", err)
+	} else {
+		h.Logger.Warn("cannot keep notes in shared memory; this node's next restart will count as a loss of power", "error", err)
+	}
+	h.tokens = token.NewSigner(cluster.ID, cluster.Map.TokenKeys)
+	logLost := h.has(logLostFile)
+	h.loop.lapsed = func(reason error) { h.fail(fmt.Errorf("%w: %w", errLapsed, reason)) }
+	err = h.loop.start(func(now node.Time) (_ driven, err error) {
+		var receive transport.ReceiveFunc
+		receive, h.loop.release = h.Surroundings.Delay(h.receive)
+		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.loop.timed(receive))
+		h.core, err = node.New(node.Config{
+			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: unblocking(h.Logger), Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
+			HostID: hostID(), AskRemoved: h.askRemoved,
+			Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
+			CheckWrite: func(request *command.Request) *command.Error {
+				return h.guard.Policy().CheckLevel(request, request.Key)
+			},
+		}, now)
+		return h.core, err
+	})
+	h.coreRuns.Store(err == nil)
+	switch {
+	case err == nil && logLost:
+		h.forgetLogLost()
+	case err == nil || errors.Is(err, disk.ErrFormat):
+	case errors.Is(err, consensus.ErrState):
+		return storeFailure{stateStore, fmt.Errorf("%w: %w", pebblestore.ErrDamaged, err)}
+	default:
+		return storeFailure{logStore, fmt.Errorf("%w: %w", pebblestore.ErrDamaged, err)}
+	}
+	return err
+}
+
+func (h *host) retire() {
+	h.Logger.Info("stopping")
+	for deadline := time.Now().Add(retireTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		retired := true
+		if h.loop.run(func() { retired = h.core.Retire() }); retired {
+			return
+		}
+	}
+	h.Logger.Warn("no other node took over in time; stopping anyway")
+}

@@ -1,0 +1,61 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/quayside/tidemark/internal/model/placement"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// followMap is called inside the core, with each map before the core acts on it.
+func (h *host) followMap(agreed *topology.Map) {
+	current := h.Config.Readdress(agreed)
+	h.endpoint.Follow(current)
+	h.noteOwnState(current)
+	h.tokens.SetKeys(current.TokenKeys)
+	h.layout.Store(current)
+	go func() {
+		if err := h.keeper.Follow(agreed); err != nil {
+			h.Logger.Warn("cannot save the shard map beside the identity; the stores have it", "error", err)
+		}
+	}()
+}
+
+// changeMap answers TIDEMARK ADD, DRAIN and REMOVE.
+func (h *host) changeMap(ctx context.Context, verb, argument string) (string, error) {
+	change := placement.Drain(argument)
+	switch strings.ToUpper(verb) {
+	case "REMOVE":
+		change = placement.Remove(argument)
+	case "ADD":
+		var added topology.Node
+		if err := json.Unmarshal([]byte(argument), &added); err != nil {
+			return "", fmt.Errorf("the node's description: %w", err)
+		}
+		if h.Identity != nil && h.Identity.Map.Find(added.Name) == topology.Nobody {
+			return "", errors.New("a local cluster has only the nodes that it was started with")
+		}
+		change = placement.Add(added)
+	}
+	err := h.applyChange(ctx, change)
+	h.Logger.Info("an operator asked to change the shard map", "verb", verb, "node", argument, "error", err)
+	return "OK", err
+}
+
+// applyChange has a change of the map agreed. It returns only after the core has called change, or never will.
+func (h *host) applyChange(ctx context.Context, change placement.Change) error {
+	outcome := make(chan error, 1)
+	if !h.loop.try(func() { h.core.ChangeMap(change, func(err error) { outcome <- err }) }) {
+		return errStalled
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,80 @@
+package host
+
+import (
+	"fmt"
+
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/shell/console"
+	"github.com/quayside/tidemark/internal/shell/monitor"
+)
+
+// startMonitor opens the admin address, if there is one. It comes before all
+// else, so that a node that cannot finish starting can still be asked why.
+func (h *host) startMonitor() (stop func() error, err error) {
+	if h.addresses.Admin == "" {
+		return func() error { return nil }, nil
+	}
+	listener, err := listen("metrics and the console", h.addresses.Admin)
+	if err != nil {
+		return nil, err
+	}
+	return monitor.Serve(listener, monitor.Config{
+		Address: h.addresses.Admin, Report: h.report, Logger: h.Logger,
+		Gate:    monitor.Gate{Guard: &h.guard, Keyring: h.keyring, Logger: h.Logger.With("port", "admin")},
+		Console: console.New(console.Config{Members: h.members}),
+	}), nil
+}
+
+func (h *host) members() []admin.Member {
+	if !h.started.Load() {
+		return admin.MembersOf(h.Config.NewMap())
+	}
+	return admin.MembersOf(h.layout.Load())
+}
+
+// status answers TIDEMARK STATUS.
+func (h *host) status() (string, error) {
+	report := h.report()
+	if report.Phase != admin.Running && report.DiskHung() {
+		return "", fmt.Errorf("this node is %s, and %s", report.Phase, report.DescribeHang())
+	} else if report.Phase != admin.Running {
+		return "", fmt.Errorf("this node is %s", report.Phase)
+	}
+	return encode(report)
+}
+
+// report says what it can in any phase, and does not wait for a core that has stalled.
+func (h *host) report() admin.Report {
+	report := admin.Report{Phase: admin.Starting, CPUSeconds: cpuSeconds(), ResidentBytes: residentBytes(), Requests: h.meter.Read()}
+	if h.started.Load() {
+		usage := h.diskUsage.Load()
+		report.Disk = admin.Disk{FreeBytes: usage.freeBytes, TotalBytes: usage.totalBytes, UnwrittenBytes: usage.unwrittenBytes}
+		report.Disk.HungMilliseconds = h.watchdog.hungFor().Milliseconds()
+		report.Withdrawn = h.watchdog.withdrawn()
+		report.Rack = h.layout.Load().Nodes[h.self].Rack
+		report.Copies = h.layout.Load().Copies(h.self)
+		report.DiskFull = h.diskFull.Load()
+		report.Phase = h.askCore(&report)
+	}
+	report.Name, report.Region = h.Name, h.addresses.Region
+	report.Removed = h.removal.removed.Load()
+	report.StartedAt = h.loop.origin
+	report.Local = h.Identity != nil
+	report.CertificateExpires = h.certificateExpires()
+	return report
+}
+
+func (h *host) askCore(report *admin.Report) admin.Phase {
+	answered := h.loop.try(func() {
+		report.Node = h.core.Status()
+		report.Counters["frames_malformed"] = h.malformed
+	})
+	switch {
+	case answered:
+		report.Counters["frames_dropped"] = h.endpoint.Dropped()
+		return admin.Running
+	case h.loop.halted.Load():
+		return admin.Stopping
+	}
+	return admin.Stalled
+}

@@ -1,0 +1,172 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/sys/reactor"
+)
+
+// fenceTimeout is shorter than an operator's patience, so that the node's own error arrives first.
+const fenceTimeout = 2 * time.Second
+
+// secure loads the certificates and the policy, before any port opens.
+func (h *host) secure() error {
+	if missing := missingProtection(h.Config); missing != "" {
+		if exposed := h.exposedAddress(); exposed != "" && !h.Insecure {
+			return fmt.Errorf("%s is not a loopback address, and the configuration sets no %s; see `tidemark certs --help` and `tidemark user --help`, or accept the risk with --insecure", exposed, missing)
+		} else if exposed != "" {
+			h.Logger.Warn("running insecurely, as asked", "address", exposed, "without", missing)
+		}
+	}
+	keys, policy, err := readSecurity(h.Config, h.Name)
+	if err != nil {
+		return err
+	}
+	if keys != nil {
+		h.keyring = certificate.NewKeyring(keys)
+	}
+	h.guard.Enforce(policy)
+	return nil
+}
+
+func missingProtection(settings *config.Config) string {
+	switch {
+	case settings.Certificates == "" && settings.Users == "":
+		return "certificates or users"
+	case settings.Certificates == "":
+		return "certificates"
+	case settings.Users == "":
+		return "users"
+	}
+	return ""
+}
+
+// exposedAddress returns one of the node's addresses that other machines might reach, or "".
+func (h *host) exposedAddress() string {
+	for _, address := range h.addresses.Addresses() {
+		name, _, _ := net.SplitHostPort(address)
+		found, err := net.LookupIP(name)
+		if err != nil || slices.ContainsFunc(found, func(ip net.IP) bool { return !ip.IsLoopback() }) {
+			return address
+		}
+	}
+	return ""
+}
+
+// readSecurity returns nil keys if the configuration asks for no TLS.
+func readSecurity(settings *config.Config, name string) (keys *certificate.Keys, policy *access.Policy, err error) {
+	policy = &access.Policy{StrongOnly: settings.StrongOnly}
+	if settings.Users != "" {
+		policy.Users, err = access.LoadUsers(settings.Locate(settings.Users))
+	}
+	if settings.Certificates != "" && err == nil {
+		keys, err = certificate.Load(settings.Locate(settings.Certificates), certificate.Node(name))
+	}
+	return keys, policy, err
+}
+
+// reload reads the certificates, users and strong-only prefixes again. It takes all of them or none.
+func (h *host) reload() (err error) {
+	h.reloading.Lock()
+	defer h.reloading.Unlock()
+	defer func() {
+		if err != nil {
+			h.Logger.Error("could not reload, and changed nothing", "error", err)
+		}
+	}()
+	settings, err := config.Load(h.Config.Path)
+	if err != nil {
+		return err
+	}
+	if missingProtection(settings) != missingProtection(h.Config) {
+		return errors.New("turning certificates or users on or off takes a restart")
+	}
+	keys, policy, err := readSecurity(settings, h.Name)
+	if err != nil {
+		return err
+	}
+	if h.guard.Policy().Users.HasAdmin() && !policy.Users.HasAdmin() {
+		return errors.New("the users file has no admin, so nobody could reload again; was it copied whole? Add one with `tidemark user add --admin`")
+	}
+	if keys != nil {
+		h.keyring.Replace(keys)
+		h.Logger.Info("took new certificates", "revocations", keys.Revocations())
+	}
+	h.guard.Enforce(policy)
+	h.Logger.Info("reloaded", "users", len(policy.Users), "strong_only", policy.StrongOnly, "certificate_expires", h.certificateExpires())
+	return nil
+}
+
+// reloadOnHangup makes SIGHUP reload, for the rest of the process's life.
+func (h *host) reloadOnHangup() {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			_ = h.reload() // it logs its own failure
+		}
+	}()
+}
+
+// certificateExpires is zero without TLS.
+func (h *host) certificateExpires() time.Time {
+	if h.keyring == nil {
+		return time.Time{}
+	}
+	return h.keyring.Keys().Expires()
+}
+
+// fence waits out every weaker write that an earlier policy let through this node.
+func (h *host) fence(ctx context.Context) (string, error) {
+	fence := status.Fence{StrongOnly: h.guard.Policy().StrongOnly}
+	outcome := make(chan error, 1)
+	if !h.loop.try(func() {
+		layout := h.layout.Load()
+		fence.MapVersion = layout.Version
+		for _, member := range admin.MembersOf(layout) {
+			fence.Members = append(fence.Members, member.Name)
+		}
+		h.core.Fence(fenceTimeout, func(replicas []status.Progress, err error) {
+			fence.Replicas = replicas
+			outcome <- err
+		})
+	}) {
+		return "", errStalled
+	}
+	select {
+	case <-ctx.Done():
+		return "", errStopping
+	case err := <-outcome:
+		if err != nil {
+			return "", err
+		}
+		return encode(fence)
+	}
+}
+
+func (h *host) listenForClients() (net.Listener, error) {
+	listener, err := listen("clients", h.addresses.Client)
+	if err != nil {
+		return nil, err
+	}
+	if listener = (reactor.Listener{Listener: listener}); h.keyring != nil {
+		listener = h.keyring.AcceptClients(listener)
+	}
+	return listener, nil
+}
+
+func (h *host) dialPeers() transport.DialFunc { return transport.Dialer(h.keyring) }

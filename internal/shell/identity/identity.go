@@ -1,0 +1,156 @@
+// Package identity owns what makes a set of machines one cluster: its id, its
+// secrets, and a shard map to start from.
+//
+// An identity is made once, by the node that Found asks, and only its map changes. A
+// node that has none never makes one up unasked: it gets it from a peer. Only members
+// are given the secrets, and the operator never sees them.
+package identity
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/sys/durable"
+)
+
+// FileName is the name of the file that marks a folder as a cluster's.
+const FileName = "identity.json"
+
+// version numbers the format of the file and of the folder around it.
+const version = 11
+
+// ErrDamaged means that a stored identity cannot be trusted.
+var ErrDamaged = errors.New("the identity file is damaged")
+
+// Identity is the same on every node of a cluster. Whoever is no member gets only its ID.
+type Identity struct {
+	ID string `json:"id"`
+	// Map includes the keys that sign tokens.
+	Map *topology.Map `json:"map,omitempty"`
+	// DigestKey keys the digests in stored rows. It is a secret, and unlike the tokens' it can never change.
+	DigestKey keyed.Key `json:"digest_key,omitzero"`
+}
+
+// New makes the identity of a new cluster.
+func New(layout *topology.Map) *Identity {
+	made := &Identity{ID: rand.Text(), Map: layout.Clone()}
+	made.Map.TokenKeys = topology.FirstTokenKeys(NewTokenSecret())
+	rand.Read(made.DigestKey[:])
+	return made
+}
+
+// NewTokenSecret makes a secret that owes nothing to any earlier one.
+func NewTokenSecret() (secret topology.TokenSecret) {
+	rand.Read(secret[:])
+	return secret
+}
+
+func (i *Identity) complete() bool {
+	return i.ID != "" && i.DigestKey != keyed.Key{} && i.Map.WellFormed() && i.Map.TokenKeys.Usable()
+}
+
+// stateOf says what the map has of a node. The identity may be nil, or have no map.
+func (i *Identity) stateOf(name string) (state topology.State, listed bool) {
+	if i == nil || i.Map == nil {
+		return state, false
+	}
+	id := i.Map.Find(name)
+	if id == topology.Nobody {
+		return state, false
+	}
+	return i.Map.Nodes[id].State, true
+}
+
+// jsonForm is an identity as JSON, with the secrets that a map's own JSON leaves out.
+type jsonForm struct {
+	*fields
+	TokenSecrets map[uint64][]byte `json:"token_secrets,omitempty"`
+}
+
+// fields is Identity without its methods.
+type fields Identity
+
+// MarshalJSON includes the secrets.
+func (i *Identity) MarshalJSON() ([]byte, error) {
+	whole := jsonForm{(*fields)(i), map[uint64][]byte{}}
+	for _, key := range i.tokenKeys() {
+		whole.TokenSecrets[key.Number] = key.Secret[:]
+	}
+	return json.Marshal(whole)
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (i *Identity) UnmarshalJSON(content []byte) error {
+	whole := jsonForm{fields: (*fields)(i)}
+	if err := json.Unmarshal(content, &whole); err != nil {
+		return err
+	}
+	keys := i.tokenKeys()
+	for index := range keys {
+		copy(keys[index].Secret[:], whole.TokenSecrets[keys[index].Number])
+	}
+	return nil
+}
+
+func (i *Identity) tokenKeys() []topology.TokenKey {
+	if i.Map == nil {
+		return nil
+	}
+	return i.Map.TokenKeys.Accepted
+}
+
+// envelope is the file. Its checksum covers the record, version included, so
+// that a flipped bit is not mistaken for a newer format.
+type envelope struct {
+	Checksum uint32          `json:"crc32"`
+	Record   json.RawMessage `json:"record"`
+}
+
+type record struct {
+	Version int       `json:"version"`
+	Owner   string    `json:"owner"`
+	Cluster *Identity `json:"cluster"`
+}
+
+// Save durably marks folder as belonging to this cluster and to owner.
+func (i *Identity) Save(folder, owner string) error {
+	encoded, err := json.Marshal(record{version, owner, i})
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(envelope{crc32.ChecksumIEEE(encoded), encoded})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(folder, FileName), append(content, '\n'))
+}
+
+// Load returns the identity that owner saved in folder, or nil if there is none.
+func Load(folder, owner string) (*Identity, error) {
+	path := filepath.Join(folder, FileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var file envelope
+	if json.Unmarshal(content, &file) != nil || file.Record == nil || crc32.ChecksumIEEE(file.Record) != file.Checksum {
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, path)
+	}
+	var stored record
+	if json.Unmarshal(file.Record, &stored) != nil || stored.Version != version {
+		return nil, fmt.Errorf("%s has format %d, and this tidemark reads format %d; nothing was changed; run the release that wrote it, or restore its backup into a new cluster", folder, stored.Version, version)
+	}
+	if stored.Owner != owner {
+		return nil, fmt.Errorf("%s is the folder of %s, not of %s; give this node its own folder or an empty one", folder, stored.Owner, owner)
+	}
+	return stored.Cluster, nil
+}

@@ -1,0 +1,177 @@
+// Package metrics owns the names under which Prometheus sees a node's report.
+//
+// It keeps no state and does nothing between scrapes. The number of series
+// does not grow with the cluster, its shards or its keys.
+package metrics
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/meter"
+	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/ops/admin"
+)
+
+// mostScrapes may run at once. More get 503.
+const mostScrapes = 4
+
+// namedCounters have a metric of their own, which exists before its first
+// event so that a rate does not miss it. The rest share tidemark_events_total.
+var namedCounters = map[string]struct{ name, help string }{
+	"requests forwarded":                  {"forwards_total", "Requests passed to another node of the region."},
+	"tokens that waited for the frontier": {"frontier_waits_total", "Requests that waited for another region's writes."},
+	"reads that waited at the leader":     {"cover_waits_total", "Reads that waited for the leader to cover their token."},
+	"reads from disk":                     {"disk_reads_total", "Reads whose key was not in the cache."},
+	"requests shed":                       {"shed_total", "Requests refused for lack of room or time."},
+	"elections won":                       {"elections_total", "Times that this node became a log's leader."},
+	"handovers":                           {"handovers_total", "Times that this node offered a log's leadership to another."},
+	"frames_dropped":                      {"frames_dropped_total", "Frames for other nodes that were given up."},
+}
+
+// Handler serves the metrics of the node that report describes, and of its process.
+func Handler(report func() admin.Report) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(report), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: mostScrapes})
+}
+
+type collector func() admin.Report
+
+// Describe declares nothing, since which metrics exist depends on how far the node has started.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(into chan<- prometheus.Metric) {
+	report := c()
+	s := scrape{into, report.Name, report.Region}
+	const ready = "1 if the node is ready for reads and writes at this level."
+	s.gauge("ready", ready, truth(report.Obstacle(command.Causal) == ""), "level", "causal")
+	s.gauge("ready", ready, truth(report.Obstacle(command.Strong) == ""), "level", "strong")
+	s.gauge("stalled", "1 if the node's core has stopped taking events, as on a stuck disk.", truth(report.Phase == admin.Stalled))
+	s.requests(report.Requests)
+	if expires := report.CertificateExpires; !expires.IsZero() {
+		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(expires.Unix()))
+	}
+	if report.Phase == admin.Starting {
+		return
+	}
+	s.disk(report)
+	if report.Phase == admin.Running {
+		s.surroundings(report.Node)
+		s.replicas(report.Replicas)
+		s.counters(report.Counters)
+	}
+}
+
+// scrape labels every series with its node, so that rules need no help from the scraper's configuration.
+type scrape struct {
+	into         chan<- prometheus.Metric
+	node, region string
+}
+
+func (s scrape) requests(readings []meter.Reading) {
+	for _, reading := range readings {
+		buckets, within := map[float64]uint64{}, uint64(0)
+		for index, bound := range meter.Bounds {
+			within += reading.Buckets[index]
+			buckets[bound.Seconds()] = within
+		}
+		s.into <- prometheus.MustNewConstHistogram(
+			s.describe("request_duration_seconds", "Time from reading a request to sending its reply.", "level", reading.Level, "kind", reading.Kind),
+			reading.Requests(), float64(reading.Microseconds)/1e6, buckets)
+		for index, class := range meter.Failures {
+			s.counter("request_failures_total", "Requests that failed through no fault of the client.", reading.Failures[index],
+				"level", reading.Level, "kind", reading.Kind, "error", string(class))
+		}
+	}
+}
+
+func (s scrape) disk(report admin.Report) {
+	s.gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(report.Disk.FreeBytes))
+	s.gauge("disk_size_bytes", "Size of the data folder's disk.", float64(report.Disk.TotalBytes))
+	s.gauge("disk_unwritten_bytes", "Writes that are queued and not yet durable.", float64(report.Disk.UnwrittenBytes))
+	s.gauge("disk_hung_seconds", "How long a write has waited with no answer from the disk.",
+		float64(report.Disk.HungMilliseconds)/1e3)
+	s.gauge("disk_full", "1 if writes are refused because the disk is full or stuck.", truth(report.DiskFull))
+}
+
+func (s scrape) surroundings(node status.Node) {
+	s.gauge("unwell", "1 if the node is avoiding leadership.", truth(node.Unwell != ""))
+	s.gauge("silent_peers", "Nodes that this one expects to hear from and does not.", float64(len(node.Silent)))
+	s.gauge("clock_error_seconds", "How far the wall clock is ahead of the peers' clocks.", float64(node.ClockErrorMilliseconds)/1e3)
+	s.gauge("requests_in_progress", "Requests that are waiting for something. A large one counts as several.", float64(node.InProgress))
+	for store, microseconds := range node.SyncMicroseconds {
+		s.gauge("disk_sync_seconds", "Moving average of the time for a write to become durable.", float64(microseconds)/1e6, "store", store)
+	}
+	for origin, milliseconds := range node.BehindMilliseconds {
+		s.gauge("frontier_lag_seconds", "How far this region trails the origin region's writes, or how long that has been silent.",
+			float64(milliseconds)/1e3, "origin", origin)
+	}
+}
+
+func (s scrape) replicas(replicas []status.Replica) {
+	var regional, strong []status.Group
+	var backlogBytes, repairing float64
+	for _, replica := range replicas {
+		regional, strong = append(regional, replica.Regional), append(strong, replica.Strong)
+		backlogBytes += float64(replica.BacklogBytes)
+		repairing += truth(replica.Repairing)
+	}
+	s.gauge("replicas", "Shards that this node holds.", float64(len(replicas)))
+	s.gauge("replicas_repairing", "Shards that are being checked or rebuilt from other regions.", repairing)
+	s.gauge("backlog_bytes", "Writes kept for regions that lack them.", backlogBytes)
+	s.logs("regional", regional)
+	s.logs("strong", strong)
+}
+
+func (s scrape) logs(kind string, groups []status.Group) {
+	var led, leaderless, blocked float64
+	for _, group := range groups {
+		led += truth(group.Role == "leader")
+		leaderless += truth(group.Leader == "")
+		blocked += truth(len(group.WaitingFor) > 0 || group.AwaitsRegions)
+	}
+	s.gauge("logs_led", "Logs that this node leads.", led, "log", kind)
+	s.gauge("logs_leaderless", "Logs of which this node knows no leader.", leaderless, "log", kind)
+	s.gauge("logs_blocked", "Logs that wait for a machine to return or be struck.", blocked, "log", kind)
+}
+
+func (s scrape) counters(counts map[string]uint64) {
+	for event, metric := range namedCounters {
+		s.counter(metric.name, metric.help, counts[event])
+	}
+	for event, count := range counts {
+		if _, named := namedCounters[event]; !named {
+			s.counter("events_total", "Other events, by name.", count, "event", strings.ReplaceAll(event, " ", "_"))
+		}
+	}
+}
+
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	s.into <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value uint64, labels ...string) {
+	s.into <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.CounterValue, float64(value))
+}
+
+// describe takes labels as names and values in turn.
+func (s scrape) describe(name, help string, labels ...string) *prometheus.Desc {
+	fixed := prometheus.Labels{"node": s.node, "region": s.region}
+	for ; len(labels) > 0; labels = labels[2:] {
+		fixed[labels[0]] = labels[1]
+	}
+	return prometheus.NewDesc("tidemark_"+name, help, nil, fixed)
+}
+
+func truth(is bool) float64 {
+	if is {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,74 @@
+// Package monitor owns a node's admin address, which speaks HTTP:
+//
+//	/healthz        200 unless the node has stalled
+//	/readyz         200 if it should be sent causal and eventual requests; ?level=strong asks for all three
+//	/metrics        for Prometheus
+//	/debug/pprof/   Go's profiles
+//	/               the console
+//
+// Where the node has users, metrics need one, and all but the first three need an admin.
+// It does nothing until it is asked, and nothing here changes the node.
+package monitor
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/shell/console"
+	"github.com/quayside/tidemark/internal/shell/metrics"
+)
+
+const (
+	mostHeaderBytes = 16 << 10
+	readTimeout     = 10 * time.Second
+	// idleTimeout outlasts the usual pause between scrapes. It also bounds a reply, besides a profile's own length.
+	idleTimeout = 70 * time.Second
+)
+
+// Config is what a monitor is built from.
+type Config struct {
+	Address string // as configured, perhaps with a host name
+	Report  func() admin.Report
+	Console http.Handler
+	Gate    Gate
+	Logger  *slog.Logger
+}
+
+// Serve answers on listener until stop is called.
+func Serve(listener net.Listener, config Config) (stop func() error) {
+	server := &http.Server{
+		Handler: config.routes(), MaxHeaderBytes: mostHeaderBytes,
+		ReadTimeout: readTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
+		ConnContext: withCaller, ConnState: renewAllowance,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug), // strangers must not fill the log
+	}
+	listener = newListener(listener)
+	if keyring := config.Gate.Keyring; keyring != nil {
+		listener = tls.NewListener(listener, keyring.ForClients())
+	}
+	go server.Serve(listener)
+	return server.Close
+}
+
+func (c Config) routes() http.Handler {
+	private := http.NewServeMux()
+	private.Handle("/", c.Console)
+	private.HandleFunc("/debug/pprof/", pprof.Index)
+	private.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
+	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	routes := http.NewServeMux()
+	checks := &probes{report: c.Report}
+	routes.HandleFunc("GET /healthz", checks.health)
+	routes.HandleFunc("GET /readyz", checks.readiness)
+	routes.Handle("GET /metrics", c.Gate.Users(metrics.Handler(c.Report)))
+	routes.Handle("/", console.Guard(c.Address, c.Gate.Admins(private)))
+	return routes
+}

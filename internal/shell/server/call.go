@@ -1,0 +1,125 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/security/token"
+)
+
+const (
+	// callBytes is charged for every call. It covers the call itself, and
+	// enough of a reply that a write's outcome is never lost for want of memory.
+	callBytes      = 1 << 10
+	freeReplyBytes = 256
+	// A call with more storage than this is not reused.
+	reusedBytes, reusedArguments = 256, 8
+	reusedReplyBytes             = 4 << 10
+)
+
+type progress uint8
+
+const (
+	running progress = iota
+	finished
+	// dropped is a read whose reply found no room. It runs again at its turn.
+	dropped
+)
+
+// call is one place in a connection's queue of replies.
+type call struct {
+	request  command.Request
+	response command.Response
+	progress progress
+	prefixed bool
+	// abandoned means that the client has its answer, and the backend still has the request.
+	abandoned bool
+	// repeated means that the call was dropped, and has had its turn.
+	repeated bool
+	// orphaned means that the connection has closed, and the backend still has the request.
+	orphaned bool
+	sent     command.Past // what the client's token said
+	origin   token.Origin // of that token
+	resp3    bool
+	charged  int
+	gathered int           // the memory charged besides, for the replies to some of several keys
+	readAt   time.Duration // on the server's clock; zero unless the call is for the backend
+	queued   time.Duration // how long it may have been in the socket before that
+	pipeline *pipeline
+	next     *call
+
+	// These outlast reuse, so that a read allocates nothing.
+	token     []byte // as the client sent it, if it sent exactly one, of the key that signs
+	storage   []byte
+	reply     []byte
+	arguments [][]byte
+	done      func(command.Response)
+}
+
+var spareCalls sync.Pool
+
+func newCall(resp3 bool) *call {
+	c, _ := spareCalls.Get().(*call)
+	if c == nil {
+		c = new(call)
+		c.done = func(response command.Response) { c.pipeline.finish(c, response) }
+	}
+	c.resp3 = resp3
+	return c
+}
+
+func (c *call) recycle() {
+	if c.abandoned || cap(c.storage) > reusedBytes || cap(c.arguments) > reusedArguments {
+		return
+	}
+	clear(c.arguments)
+	*c = call{token: c.token[:0], storage: c.storage[:0], reply: c.reply, arguments: c.arguments[:0], done: c.done}
+	spareCalls.Put(c)
+}
+
+// requestBytes is the size of the request's words.
+func (c *call) requestBytes() int {
+	size := len(c.request.Key) + len(c.request.Once)
+	for _, argument := range c.request.Arguments {
+		size += len(argument)
+	}
+	return size
+}
+
+// argumentOverhead is what the arguments cost beyond their bytes. One that is a key becomes a call.
+func (c *call) argumentOverhead() int {
+	const sliceBytes = 24
+	if c.request.Several {
+		return callBytes * len(c.request.Arguments)
+	}
+	return sliceBytes * len(c.request.Arguments)
+}
+
+// ownRequest moves the request's words out of the parser's buffer.
+func (c *call) ownRequest(size int) {
+	request := &c.request
+	storage, arguments := c.storage, c.arguments
+	if request.Operation.Writes() {
+		// These bytes become stored data, so they are never reused.
+		storage, arguments = make([]byte, 0, size), make([][]byte, 0, len(request.Arguments))
+	} else if cap(storage) < size {
+		storage = make([]byte, 0, max(size, reusedBytes/4))
+	}
+	keep := func(word []byte) []byte {
+		start := len(storage)
+		storage = append(storage, word...)
+		return storage[start:len(storage):len(storage)]
+	}
+	request.Key, request.Once = keep(request.Key), keep(request.Once)
+	for _, argument := range request.Arguments {
+		arguments = append(arguments, keep(argument))
+	}
+	request.Arguments = arguments
+	if !request.Operation.Writes() {
+		c.storage, c.arguments = storage, arguments
+	}
+}
+
+// replyBytes is what holding a response costs beyond callBytes.
+func replyBytes(response command.Response) int { return max(len(response.Reply)-freeReplyBytes, 0) }

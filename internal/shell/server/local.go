@@ -1,0 +1,186 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/security/token"
+)
+
+// localCommand is a command that touches no data, so the server answers it itself.
+type localCommand struct {
+	name    string
+	arity   int // as in command.Syntax
+	summary string
+	run     func(c *connection, arguments [][]byte) ([]byte, *command.Error)
+}
+
+var (
+	localCommands []localCommand
+	localByName   = make(map[string]*localCommand)
+)
+
+// The table is filled here because COMMAND, which is in it, also reads it.
+func init() {
+	localCommands = []localCommand{
+		{"CONSISTENCY", -1, "Set or show the level of this connection's bare commands", (*connection).consistency},
+		{"SESSION", -1, "Show this connection's token, or merge one into it", (*connection).session},
+		{"MERGETOKENS", -2, "Return one token that includes all of these", (*connection).mergeTokens},
+		{"LOCATE", 2, "Say which nodes hold and lead a key", (*connection).locate},
+		{"TIDEMARK", -2, "Administer this node", (*connection).admin},
+		{"CLUSTER", -2, "Describe this region's nodes and slots", (*connection).cluster},
+		{"HELLO", -1, "Choose RESP2 or RESP3, and log in", (*connection).hello},
+		{"AUTH", -2, "Log in: [user] password", (*connection).auth},
+		{"PING", -1, "Check the connection", (*connection).ping},
+		{"ECHO", 2, "Repeat a message", (*connection).ping},
+		{"QUIT", -1, "Close the connection after earlier replies", (*connection).quit},
+		{"RESET", 1, "Forget the connection's user, session, level and protocol", (*connection).reset},
+		{"SELECT", 2, "Choose database 0, the only one", (*connection).selectDatabase},
+		{"MULTI", 1, "Not supported: every command is refused until EXEC or DISCARD", (*connection).multi},
+		{"EXEC", 1, "End the refusals that follow MULTI, with EXECABORT", (*connection).exec},
+		{"DISCARD", 1, "End the refusals that follow MULTI", (*connection).discard},
+		{"READONLY", 1, "Does nothing: every node takes every request", (*connection).accept},
+		{"READWRITE", 1, "Does nothing: every node takes every request", (*connection).accept},
+		{"CLIENT", -2, "Name or identify this connection", (*connection).client},
+		{"COMMAND", -1, "Describe the supported commands", (*connection).describeCommands},
+		{"CONFIG", -2, "Read the few settings that Redis tools ask for", (*connection).configuration},
+		{"INFO", -1, "Describe this node", (*connection).info},
+	}
+	for index := range localCommands {
+		localByName[localCommands[index].name] = &localCommands[index]
+	}
+	// A web page can make a browser send HTTP here, whose body would read as inline commands.
+	for _, name := range []string{"POST", "HOST:"} {
+		localByName[name] = &localCommand{name: name, arity: -1, run: (*connection).refuseHTTP}
+	}
+}
+
+var replyOK = resp.AppendSimple(nil, "OK")
+
+func (c *connection) runLocal(local *localCommand, words [][]byte) *command.Error {
+	if !command.FitsArity(len(words), local.arity) {
+		return command.WrongArity(local.name)
+	}
+	c.pipeline.beneath.StepAside() // some wait for the core, or hash a password
+	reply, err := local.run(c, words[1:])
+	if err == nil {
+		c.answer(reply)
+	}
+	return err
+}
+
+func (c *connection) consistency(arguments [][]byte) ([]byte, *command.Error) {
+	if len(arguments) == 0 {
+		return resp.AppendSimple(nil, c.level.String()), nil
+	}
+	level, known := levelNamed([]byte(keyword(arguments[0])))
+	if !known || len(arguments) > 1 {
+		return nil, command.Errorf(command.Invalid, "write CONSISTENCY STRONG, CAUSAL or EVENTUAL")
+	}
+	c.level, c.refusals.level = level, false
+	return replyOK, nil
+}
+
+func (c *connection) session(arguments [][]byte) ([]byte, *command.Error) {
+	tokens := c.server.config.Tokens
+	switch len(arguments) {
+	case 0:
+		return resp.AppendBulk(nil, tokens.Reissue(nil, *c.pipeline.awaitSession(), c.origin)), nil
+	case 1:
+		past, origin, err := tokens.Open(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		// Renewed first, or a key that has been retired since would be blamed for this token's timestamps.
+		session, err := c.renewSession()
+		if err != nil {
+			return nil, err
+		}
+		*session, c.origin = tokens.Merge(*session, c.origin, past, origin)
+		c.refusals.session = false
+		return replyOK, nil
+	}
+	return nil, command.WrongArity("SESSION")
+}
+
+// maxMergedLists bounds the arguments of MERGETOKENS, and so the signatures that it checks.
+const maxMergedLists = 64
+
+// mergeTokens needs no right, since its reply tells nothing that its arguments do not.
+func (c *connection) mergeTokens(arguments [][]byte) ([]byte, *command.Error) {
+	if len(arguments) > maxMergedLists {
+		return nil, command.Errorf(command.Invalid, "MERGETOKENS takes at most %d arguments", maxMergedLists)
+	}
+	tokens := c.server.config.Tokens
+	var merged command.Past
+	var oldest token.Origin
+	for index, list := range arguments {
+		past, origin, err := tokens.Open(list)
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 {
+			past, origin = tokens.Merge(merged, oldest, past, origin)
+		}
+		merged, oldest = past, origin
+	}
+	return resp.AppendBulk(nil, tokens.Reissue(nil, merged, oldest)), nil
+}
+
+func (c *connection) locate(arguments [][]byte) ([]byte, *command.Error) {
+	config := &c.server.config
+	text, err := json.Marshal(config.Backend.Locate(config.Map().ShardOf(arguments[0])))
+	if err != nil {
+		return nil, command.Errorf(command.Invalid, "%v", err)
+	}
+	return resp.AppendBulk(nil, text), nil
+}
+
+func (c *connection) admin(arguments [][]byte) ([]byte, *command.Error) {
+	if err := c.user.CheckAdmin(); err != nil {
+		return nil, err
+	}
+	words := make([]string, len(arguments))
+	for index, argument := range arguments {
+		words[index] = string(argument)
+	}
+	c.pipeline.flush() // Admin may take a while, and earlier requests should not wait for it
+	text, err := c.server.config.Backend.Admin(c.server.ctx, words)
+	if classified, ok := errors.AsType[*command.Error](err); ok {
+		return nil, classified
+	}
+	if err != nil {
+		return nil, command.Errorf(command.Invalid, "%v", err)
+	}
+	return resp.AppendBulkString(nil, text), nil
+}
+
+func keyword(word []byte) string { return string(new(command.Keyword).Of(word)) }
+
+func unknownSubcommand(name string, word []byte, supported string) *command.Error {
+	return command.Errorf(command.Invalid, "unknown subcommand '%.64s' or wrong number of arguments; %s supports %s", word, name, supported)
+}
+
+// appendMap opens a map, which RESP2 spells as a flat array.
+func (c *connection) appendMap(dst []byte, pairs int) []byte {
+	if c.resp3 {
+		return resp.AppendMap(dst, pairs)
+	}
+	return resp.AppendArray(dst, 2*pairs)
+}
+
+func (c *connection) appendNil(dst []byte) []byte {
+	if c.resp3 {
+		return resp.AppendNull(dst)
+	}
+	return resp.AppendNil(dst)
+}
+
+func appendStrings(dst []byte, values ...string) []byte {
+	for _, value := range values {
+		dst = resp.AppendBulkString(dst, value)
+	}
+	return dst
+}

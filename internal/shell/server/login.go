@@ -1,0 +1,118 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/security/access"
+)
+
+// This file decides who a client is and what it may do. Until it logs in it is a
+// stranger, who can do nothing else. After that a command must call authorize
+// for each request that it makes, and ask c.user about anything else that it
+// reveals or changes.
+
+// maxStrangerCommands keeps a stranger's replies within a connection's allowance of memory.
+const maxStrangerCommands = 16
+
+var (
+	errNotLoggedIn = command.Errorf(command.NoAuth, "Authentication required; send AUTH <user> <password>")
+	errNoPasswords = command.Errorf(command.Invalid, "AUTH called without any password configured; connect without one")
+	errWrongLogin  = command.Errorf(command.WrongPassword, "invalid username-password pair")
+)
+
+// followPolicy brings the connection's user up to date with the policy in force.
+func (c *connection) followPolicy() {
+	if policy := c.server.config.Guard.Policy(); policy != c.policy {
+		c.policy = policy
+		c.become(policy.Renew(c.user))
+	}
+}
+
+func openToStrangers(name []byte) bool {
+	switch string(name) {
+	case "AUTH", "HELLO", "QUIT", "POST", "HOST:":
+		return true
+	}
+	return false
+}
+
+// countStranger ends the connection of a client that talks on without logging in.
+func (c *connection) countStranger() {
+	if c.user == nil {
+		c.strangerCommands++
+		c.quitting = c.quitting || c.strangerCommands >= maxStrangerCommands
+	}
+}
+
+// authorize checks a request, whose level must be set, against the user's rights and the strong-only prefixes.
+func (c *connection) authorize(request *command.Request) *command.Error {
+	request.User = c.user.Name()
+	if request.Operation == command.Scan {
+		return c.user.CheckScan(request.Arguments[0])
+	}
+	keys := [][]byte{request.Key}
+	if request.Several {
+		keys = request.Arguments
+	}
+	for _, key := range keys {
+		if err := cmp.Or(c.user.Check(request.Operation, key), c.policy.CheckLevel(request, key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// become changes the connection's user. With nil it is a stranger, and must log in soon.
+func (c *connection) become(user *access.User) {
+	c.user = user
+	switch {
+	case user == nil && c.place == nil:
+		c.socket.SetReadDeadline(time.Now().Add(c.server.config.Limits.Stall))
+		c.place = c.server.strangers.Enter(c.socket)
+		c.pipeline.beneath.Screen = c.readAsStranger
+	case user != nil && c.place != nil:
+		c.socket.SetReadDeadline(time.Time{})
+		c.place.LogIn()
+		c.place, c.strangerBytes, c.strangerCommands, c.pipeline.beneath.Screen = nil, 0, 0, nil
+		c.leaveDesk()
+	}
+}
+
+func (c *connection) leaveStrangers() {
+	if c.place != nil {
+		c.place.Leave()
+	}
+}
+
+func (c *connection) auth(arguments [][]byte) ([]byte, *command.Error) {
+	switch len(arguments) {
+	case 1:
+		return replyOK, c.logIn([]byte(access.DefaultUser), arguments[0])
+	case 2:
+		return replyOK, c.logIn(arguments[0], arguments[1])
+	}
+	return nil, command.WrongArity("AUTH")
+}
+
+// logIn leaves the connection as it was if it fails.
+func (c *connection) logIn(name, password []byte) *command.Error {
+	if c.policy.Users == nil {
+		return errNoPasswords
+	}
+	user := c.policy.Login(string(name), string(password))
+	if user != nil {
+		capacity := c.server.config.Limits.Connections
+		c.server.seats.sweep(c.server.config.Guard.Policy(), capacity)
+		joined := c.server.seats.take(c.pipeline, user, capacity)
+		if joined == nil {
+			return errNoSeat
+		}
+		c.party, c.refusals.login = joined, false
+		c.become(user)
+		return nil
+	}
+	c.server.failedLogins.Note(c.server.config.Logger, c.socket.RemoteAddr().String())
+	return errWrongLogin
+}

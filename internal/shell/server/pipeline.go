@@ -1,0 +1,428 @@
+package server
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/sys/reactor"
+)
+
+const (
+	// maxBatch bounds how long one connection occupies the backend.
+	maxBatch = 128
+	// maxPromptBytes bounds the replies that are written at once in a round, each counted with framingBytes more.
+	maxPromptBytes, framingBytes = 128 << 10, 128
+)
+
+// pipeline is a connection's queue of calls, from parsing until their replies are sent.
+//
+// One goroutine at a time is the writer. The reading goroutine takes that role
+// before it calls the backend, so responses that come at once wake nobody. A
+// late response posts a writer only if it heads the queue and the role is free.
+//
+// The mutex is never held over I/O or a call to the backend, because finish
+// takes it while the backend is locked.
+type pipeline struct {
+	server  *Server
+	output  output
+	beneath *reactor.Connection
+
+	// Only the reading goroutine uses these.
+	batch         []Call
+	beforeWaiting func()
+	readerWrites  bool
+
+	// crowded means that a reply has been dropped since the last was made again.
+	crowded atomic.Bool
+
+	mutex      sync.Mutex
+	changed    sync.Cond
+	head, tail *call
+	pending    int // calls in the queue or being written
+	memory     account
+	writing    bool
+	aborted    bool
+	orphans    int // calls that the backend still has after close
+	// failedAt is when the backend last failed a call, on the server's clock, and repeatFailedAt one that had been dropped.
+	failedAt, repeatFailedAt time.Duration
+	// session belongs to the bare command that is running, if there is one,
+	// and otherwise to the reading goroutine.
+	session     command.Past
+	sessionBusy bool
+}
+
+func newPipeline(s *Server, socket net.Conn) *pipeline {
+	p := &pipeline{server: s, beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
+	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
+	p.changed.L = &p.mutex
+	return p
+}
+
+// add queues a call for the backend, first waiting for room.
+func (p *pipeline) add(c *call) *command.Error {
+	if p.glance(c) {
+		// Once it is queued, a writer may send and recycle it.
+		past, inSession := c.response.Past, !c.prefixed && c.response.HasPast()
+		if !p.enqueue(c, replyBytes(c.response)) {
+			return errNoMemory
+		}
+		if inSession {
+			p.session = past
+		}
+		return nil
+	}
+	size := c.requestBytes()
+	if !p.enqueue(c, size+c.argumentOverhead()) {
+		return errNoMemory
+	}
+	c.ownRequest(size)
+	if c.request.Operation == command.Scan {
+		c.request.CallerGone = p.hasAborted
+	}
+	if p.batch = c.appendTo(p.batch); len(p.batch) >= maxBatch {
+		p.dispatch()
+	}
+	return nil
+}
+
+// glance finishes a call if the backend can answer it there and then.
+func (p *pipeline) glance(c *call) (answered bool) {
+	if c.request.Several {
+		return false
+	}
+	if c.response, answered = p.server.config.Backend.Glance(&c.request, c.reply[:0]); !answered {
+		c.response = command.Response{}
+		return false
+	}
+	c.progress = finished
+	if room := len(c.response.Reply); room > cap(c.reply) && room <= reusedReplyBytes {
+		c.reply = make([]byte, 0, 2*room) // for the call's next use
+	}
+	return true
+}
+
+// addFinished queues a response, first waiting for room.
+func (p *pipeline) addFinished(response command.Response) bool {
+	c := newCall(false)
+	c.response, c.progress = response, finished
+	return p.enqueue(c, replyBytes(response))
+}
+
+func (p *pipeline) enqueue(c *call, bytes int) bool {
+	c.pipeline, c.charged = p, callBytes+bytes
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.awaitRoom(c.charged) {
+		return false
+	}
+	if p.head == nil {
+		p.head = c
+	} else {
+		p.tail.next = c
+	}
+	p.tail = c
+	p.pending++
+	if c.progress == running && !c.prefixed {
+		p.sessionBusy = true
+	}
+	return true
+}
+
+// reserve takes memory for the parser, first waiting for room.
+func (p *pipeline) reserve(bytes int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.awaitRoom(bytes)
+}
+
+func (p *pipeline) release(bytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.memory.refund(bytes)
+}
+
+// awaitRoom charges bytes, waiting while earlier calls may yet free some.
+func (p *pipeline) awaitRoom(bytes int) (charged bool) {
+	p.await(func() bool {
+		charged = p.pending < p.server.config.Limits.Pending && p.charge(bytes, p.pending == 0)
+		return charged || p.pending == 0
+	})
+	return charged
+}
+
+// charge takes memory if the limits allow. What is first in line may pass the
+// connection's limit, since nothing else could make room for it.
+func (p *pipeline) charge(bytes int, first bool) bool {
+	return (first || p.memory.held+bytes <= p.server.config.Limits.ConnectionBytes) && p.memory.charge(bytes)
+}
+
+// awaitSession waits out the last bare command, and returns the session for the reader to use.
+func (p *pipeline) awaitSession() *command.Past {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sessionBusy {
+		// Most finish as they are dispatched, and then their replies can share a write.
+		p.mutex.Unlock()
+		p.dispatch()
+		p.mutex.Lock()
+	}
+	p.await(func() bool { return !p.sessionBusy })
+	return &p.session
+}
+
+// awaitEmpty returns once every reply is sent.
+func (p *pipeline) awaitEmpty() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.await(func() bool { return p.pending == 0 })
+}
+
+// await blocks the reader, which holds the mutex, until ready or aborted.
+func (p *pipeline) await(ready func() bool) {
+	if p.aborted || ready() {
+		return
+	}
+	p.mutex.Unlock()
+	p.beforeWaiting()
+	p.flush()
+	p.beneath.StepAside()
+	p.mutex.Lock()
+	for !p.aborted && !ready() {
+		p.changed.Wait()
+	}
+}
+
+// dispatch hands the batch to the backend. The reader must flush before it next blocks.
+func (p *pipeline) dispatch() {
+	if !p.readerWrites {
+		p.mutex.Lock()
+		p.readerWrites, p.writing = !p.writing, true
+		p.mutex.Unlock()
+	}
+	if len(p.batch) > 0 {
+		p.server.config.Backend.Serve(p.batch)
+		clear(p.batch)
+		p.batch = p.batch[:0]
+	}
+}
+
+// flush dispatches the batch and sees that whatever is ready gets sent.
+func (p *pipeline) flush() {
+	p.dispatch()
+	if p.readerWrites {
+		p.readerWrites = false
+		p.write()
+	}
+}
+
+// finish is every call's Done.
+func (p *pipeline) finish(c *call, response command.Response) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.abandoned {
+		return
+	}
+	if p.aborted {
+		p.drop(c)
+		return
+	}
+	switch bytes := replyBytes(response); {
+	case c.request.Operation.Writes():
+		// Unlike a read it cannot be repeated or refused now. Its reply is small, and paid for.
+	case bytes == 0 || p.charge(bytes, c == p.head):
+		c.charged += bytes
+	case c == p.head:
+		response = command.Response{Error: errNoMemory}
+	default:
+		c.progress = dropped
+		p.crowded.Store(true)
+		return
+	}
+	p.conclude(c, response)
+}
+
+// postpone drops a read before it has run, if an earlier reply has found no room.
+func (c *call) postpone() (postponed bool) {
+	p := c.pipeline
+	if !p.crowded.Load() {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if postponed = c.mayWaitItsTurn(); postponed {
+		p.drop(c)
+	}
+	return postponed
+}
+
+// drop notes that the backend has finished with a call that got no response. The mutex is held.
+func (p *pipeline) drop(c *call) {
+	c.progress = dropped
+	if !c.orphaned {
+		return
+	}
+	c.orphaned = false
+	p.orphans--
+	if p.orphans == 0 {
+		p.changed.Broadcast()
+	}
+}
+
+// mayWaitItsTurn leaves out strong reads, which would then take a round trip each. The mutex is held.
+func (c *call) mayWaitItsTurn() bool {
+	return c != c.pipeline.head && !c.abandoned && !c.request.Operation.Writes() && c.request.Level != command.Strong
+}
+
+// conclude gives a running call its response. The mutex is held.
+func (p *pipeline) conclude(c *call, response command.Response) {
+	c.response, c.progress = response, finished
+	if !response.HasPast() {
+		if p.failedAt = time.Since(p.server.started); c.repeated {
+			p.repeatFailedAt = p.failedAt
+		}
+	}
+	if !c.prefixed {
+		if response.HasPast() {
+			p.session = response.Past
+		}
+		p.sessionBusy = false
+		p.changed.Broadcast()
+	}
+	p.writeIfFirst(c)
+}
+
+// writeIfFirst starts a writer for a call that is no longer running, if it needs one. The mutex is held.
+func (p *pipeline) writeIfFirst(c *call) {
+	if c == p.head && !p.writing {
+		p.writing = true
+		p.server.reactor.Post(p.write)
+	}
+}
+
+// write sends replies until the head of the queue has none, then gives up the writer's role.
+func (p *pipeline) write() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for !p.aborted && p.head != nil && p.head.progress != running {
+		if p.head.progress == dropped {
+			p.repeatHead()
+		} else if !p.sendFinished() {
+			return
+		}
+		p.changed.Broadcast()
+	}
+	p.writing = false
+	p.changed.Broadcast()
+}
+
+func (p *pipeline) repeatHead() {
+	c := p.head
+	c.progress = running
+	p.crowded.Store(false)
+	inTime := c.timeRepeat()
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	if inTime {
+		p.server.config.Backend.Serve(c.appendTo(nil))
+	} else {
+		c.done(c.answerAtOnce())
+	}
+}
+
+// sendFinished sends the finished calls that head the queue. If they are large, or the client
+// is not ready for them, it reports false and passes the writer's role to a goroutine that can wait.
+func (p *pipeline) sendFinished() (sent bool) {
+	first := p.head
+	var last *call
+	var count, bytes, wireBytes int
+	for ; p.head != nil && p.head.progress == finished; p.head = p.head.next {
+		last, count, bytes = p.head, count+1, bytes+p.head.charged
+		wireBytes += len(p.head.response.Reply) + framingBytes
+	}
+	last.next = nil
+	if wireBytes > maxPromptBytes {
+		go p.sendPatiently(first, count, bytes)
+		return false
+	}
+
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	err := p.output.send(first, p.output.socket)
+	if err == nil && p.beneath.Backlogged() {
+		go p.sendPatiently(nil, count, bytes)
+		return false
+	}
+	p.releaseSent(count, bytes, err)
+	return true
+}
+
+// sendPatiently holds the writer's role until the client has taken any backlog and the unsent calls.
+func (p *pipeline) sendPatiently(unsent *call, count, bytes int) {
+	err := p.beneath.Drain()
+	if err == nil && unsent != nil {
+		err = p.output.send(unsent, patientWriter{p.output.socket, p.beneath})
+	}
+	p.releaseSent(count, bytes, err)
+	p.write()
+}
+
+// releaseSent frees the room of calls that have been sent, or could not be.
+func (p *pipeline) releaseSent(count, bytes int, err error) {
+	if err != nil {
+		p.abort()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pending -= count
+	p.memory.refund(bytes)
+}
+
+// abort ends the connection from any goroutine. Unsent replies are lost.
+func (p *pipeline) abort() {
+	p.mutex.Lock()
+	p.aborted = true
+	p.changed.Broadcast()
+	p.mutex.Unlock()
+	p.output.socket.Close()
+}
+
+func (p *pipeline) hasAborted() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.aborted
+}
+
+// close is the reader's last act. It returns once the backend has finished with every call, or the server
+// closes. Until then those calls stay charged and the connection keeps its place, or a client could
+// pass every limit by hanging up and calling again.
+func (p *pipeline) close() {
+	p.abort()
+	if len(p.batch) > 0 {
+		p.dispatch() // so that the backend has every running call
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.writing && !p.readerWrites {
+		p.changed.Wait()
+	}
+	// Calls that are still running must not keep the finished ones alive.
+	var orphanBytes int
+	for p.head != nil {
+		c := p.head
+		p.head, c.next = c.next, nil
+		if c.progress == running {
+			c.orphaned = true
+			p.orphans++
+			orphanBytes += c.charged + c.gathered
+		}
+	}
+	p.tail = nil
+	p.memory.refund(p.memory.held - orphanBytes)
+	for p.orphans > 0 && p.server.ctx.Err() == nil {
+		p.changed.Wait()
+	}
+	p.memory.refund(orphanBytes)
+}

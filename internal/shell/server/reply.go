@@ -1,0 +1,150 @@
+package server
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/meter"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/sys/reactor"
+)
+
+// Write buffers are shared, so an idle connection holds none.
+var spareWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+
+// output is the sending half of a connection. Only the pipeline's writer uses it.
+type output struct {
+	socket   net.Conn
+	tokens   *token.Signer
+	meter    *meter.Meter
+	started  time.Time // when the server's clock read zero
+	stall    time.Duration
+	deadline time.Time
+}
+
+// allowStall gives the client its time to take a reply, from now on the server's clock.
+func (o *output) allowStall(now time.Duration) {
+	// Moving a deadline costs about as much as a reply does, so it moves in steps.
+	if o.deadline.Sub(o.started) < now+o.stall {
+		o.deadline = time.Now().Add(o.stall + o.stall/8)
+		o.socket.SetWriteDeadline(o.deadline)
+	}
+}
+
+// send writes the replies of a list of calls, and recycles the calls.
+func (o *output) send(calls *call, through io.Writer) error {
+	now := time.Since(o.started)
+	o.allowStall(now)
+	_, waits := through.(patientWriter)
+	writer := spareWriters.Get().(*bufio.Writer)
+	writer.Reset(through)
+	for calls != nil {
+		c := calls
+		calls = c.next
+		if c.readAt != 0 {
+			o.meter.Count(&c.request, now-c.readAt, c.response.Error)
+		}
+		// The limit is for each reply. No time passes between two but in waiting for the socket
+		// to take the earlier, so a client that has stopped reading gains nothing by this.
+		if waits {
+			o.allowStall(time.Since(o.started))
+		}
+		o.writeReply(writer, c)
+		c.recycle()
+	}
+	err := writer.Flush() // reports any earlier failure too
+	writer.Reset(nil)
+	spareWriters.Put(writer)
+	return err
+}
+
+// patientWriter waits for the client after each piece, so that little is ever copied into a backlog.
+type patientWriter struct {
+	socket  net.Conn
+	beneath *reactor.Connection
+}
+
+func (w patientWriter) Write(content []byte) (written int, err error) {
+	const pieceBytes = 128 << 10
+	for written < len(content) && err == nil {
+		var count int
+		if count, err = w.socket.Write(content[written:min(written+pieceBytes, len(content))]); err == nil {
+			err = w.beneath.Drain()
+		}
+		written += count
+	}
+	return written, err
+}
+
+func (o *output) writeReply(writer *bufio.Writer, c *call) {
+	if err := c.response.Error; err != nil {
+		message := err.Message
+		// RESP has no room beside an error. A bare command's stays as Redis words it, since the session has its past.
+		if c.prefixed && c.response.HasPast() {
+			message = string(o.tokens.Reissue([]byte(message+token.InError), c.response.Past, c.origin))
+		}
+		writer.Write(resp.AppendError(writer.AvailableBuffer(), string(err.Class), message))
+		return
+	}
+	if bytes.HasPrefix(c.response.Reply, []byte("-")) {
+		writer.Write(c.response.Reply) // an error stands alone, with no token
+		return
+	}
+	if c.prefixed {
+		writer.WriteString("*2\r\n")
+	}
+	if c.resp3 {
+		writeAsRESP3(writer, c.request.Operation, c.response.Reply)
+	} else {
+		writer.Write(c.response.Reply)
+	}
+	if c.prefixed {
+		// A read that saw nothing new hands back the client's own token, and saves signing one.
+		if len(c.token) == 0 || c.response.Past != c.sent {
+			c.token = o.tokens.Reissue(c.token[:0], c.response.Past, c.origin)
+		}
+		writer.Write(resp.AppendBulk(writer.AvailableBuffer(), c.token))
+	}
+}
+
+// writeAsRESP3 converts a backend's reply. The two protocols differ only in
+// how they spell a missing value, and in that RESP3 has maps.
+func writeAsRESP3(writer *bufio.Writer, operation command.Operation, reply []byte) {
+	switch operation {
+	case command.HashGetAll:
+		count, elements := cutHeader(reply)
+		writer.Write(resp.AppendMap(writer.AvailableBuffer(), count/2))
+		writer.Write(elements)
+	case command.HashGetMany:
+		count, elements := cutHeader(reply)
+		writer.Write(resp.AppendArray(writer.AvailableBuffer(), count))
+		for range count {
+			size, rest := cutHeader(elements)
+			if size >= 0 {
+				rest = rest[size+len("\r\n"):]
+			}
+			writeAsRESP3(writer, command.HashGet, elements[:len(elements)-len(rest)])
+			elements = rest
+		}
+	default:
+		if string(reply) == "$-1\r\n" || string(reply) == "*-1\r\n" {
+			writer.Write(resp.AppendNull(writer.AvailableBuffer()))
+		} else {
+			writer.Write(reply)
+		}
+	}
+}
+
+// cutHeader reads the length that opens a well-formed array or bulk string.
+func cutHeader(reply []byte) (length int, rest []byte) {
+	header, rest, _ := bytes.Cut(reply[1:], []byte("\r\n"))
+	length, _ = strconv.Atoi(string(header))
+	return length, rest
+}

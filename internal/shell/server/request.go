@@ -1,0 +1,157 @@
+package server
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+)
+
+const (
+	defaultTimeout = 2 * time.Second
+	// maxTimeout bounds how long a request can hold a place in the node.
+	maxTimeout = time.Hour
+)
+
+// execute starts one command, and queues exactly one reply for it.
+func (c *connection) execute(words [][]byte) {
+	c.followPolicy()
+	if c.refusals.transaction != noTransaction {
+		if err := c.executeInTransaction(words); err != nil {
+			c.noteFailure(words)
+			c.fail(err)
+		}
+		return
+	}
+	var upper command.Keyword
+	name := upper.Of(words[0])
+	var err *command.Error
+	if c.user == nil && !openToStrangers(name) {
+		err = errNotLoggedIn
+	} else if level, prefixed := levelNamed(name); prefixed {
+		err = c.startPrefixed(level, words)
+	} else if local := localByName[string(name)]; local != nil {
+		err = c.runLocal(local, words)
+	} else {
+		err = c.startBare(words)
+	}
+	if err != nil {
+		c.noteFailure(words)
+		c.noteRefusedMulti(words)
+		c.fail(err)
+	}
+}
+
+func levelNamed(upper []byte) (command.Level, bool) {
+	switch string(upper) {
+	case "EVENTUAL":
+		return command.Eventual, true
+	case "CAUSAL":
+		return command.Causal, true
+	case "STRONG":
+		return command.Strong, true
+	}
+	return 0, false
+}
+
+// startPrefixed runs "LEVEL token [ONCE id] [TIMEOUT ms] command key ...".
+func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *command.Error) {
+	if len(words) < 3 {
+		return errUsage(level)
+	}
+	call := newCall(c.resp3)
+	request := &call.request
+	request.Level = level
+	if request.Past, call.origin, err = c.server.config.Tokens.Open(words[1]); err != nil {
+		return err
+	}
+	if c.server.config.Tokens.Fresh(words[1]) {
+		call.token = append(call.token, words[1]...)
+	}
+	if words, err = parseOptions(request, words[2:]); err != nil {
+		return err
+	}
+	if err = request.Parse(words); err != nil {
+		return err
+	}
+	if request.Operation.Conditional() && level != command.Strong {
+		return command.Errorf(command.WrongLevel, "a conditional write cannot be %v; send it as STRONG", level)
+	}
+	if err = c.refusals.admit(true); err != nil {
+		return err
+	}
+	if err = c.authorize(request); err != nil {
+		return err
+	}
+	if !request.Operation.Writes() {
+		request.Once = nil // reads are safe to repeat as they are
+	}
+	call.prefixed, call.sent, call.readAt = true, request.Past, c.readAt
+	call.queued = c.pipeline.beneath.Queued()
+	return c.pipeline.add(call)
+}
+
+func errUsage(level command.Level) *command.Error {
+	return command.Errorf(command.Invalid,
+		"wrong number of arguments; write %v <token> [ONCE <id>] [TIMEOUT <ms>] <command> <key> ..., with - for no token", level)
+}
+
+// parseOptions reads ONCE and TIMEOUT, and returns the words that follow them.
+func parseOptions(request *command.Request, words [][]byte) ([][]byte, *command.Error) {
+	var upper command.Keyword
+	for ; ; words = words[2:] {
+		option := upper.Of(words[0])
+		once, timeout := string(option) == "ONCE", string(option) == "TIMEOUT"
+		switch {
+		case !once && !timeout:
+			if request.Timeout == 0 {
+				request.Timeout = defaultTimeout
+			}
+			return words, nil
+		case len(words) < 3:
+			return nil, errUsage(request.Level)
+		case once && request.Once != nil, timeout && request.Timeout != 0:
+			return nil, command.ErrSyntax
+		case once:
+			if request.Once = words[1]; len(request.Once) == 0 || len(request.Once) > command.MaxOnceBytes {
+				return nil, command.Errorf(command.Invalid, "a ONCE id must have 1 to %d bytes", command.MaxOnceBytes)
+			}
+		case timeout:
+			milliseconds, err := command.ParseInteger(words[1])
+			if err != nil || milliseconds < 1 || milliseconds > maxTimeout.Milliseconds() {
+				return nil, command.Errorf(command.Invalid, "TIMEOUT must be 1 to %d milliseconds", maxTimeout.Milliseconds())
+			}
+			request.Timeout = time.Duration(milliseconds) * time.Millisecond
+		}
+	}
+}
+
+// startBare runs a data command in the connection's session.
+func (c *connection) startBare(words [][]byte) *command.Error {
+	call := newCall(c.resp3)
+	request := &call.request
+	if err := request.Parse(words); err != nil {
+		return err
+	}
+	request.Level, request.Timeout = c.level, defaultTimeout
+	if request.Operation.Conditional() {
+		request.Level = command.Strong
+	}
+	if err := c.refusals.admit(false); err != nil {
+		return err
+	}
+	if err := c.authorize(request); err != nil {
+		return err
+	}
+	session, err := c.renewSession()
+	if err != nil {
+		return err
+	}
+	request.Past, call.readAt = *session, c.readAt
+	return c.pipeline.add(call)
+}
+
+// renewSession is awaitSession for a use of the session, which must not keep a forged token alive after its key.
+func (c *connection) renewSession() (*command.Past, *command.Error) {
+	session := c.pipeline.awaitSession()
+	return session, c.server.config.Tokens.Renew(session, &c.origin)
+}

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// pastGlancer answers each read with one more write in its past.
+type pastGlancer struct{ backend }
+
+func (pastGlancer) Glance(request *command.Request, _ []byte) (command.Response, bool) {
+	past := request.Past
+	past.Vector[0]++
+	return command.Response{Past: past}, true
+}
+
+// A finished call belongs to the writer from the moment that it is queued.
+func TestASessionOutlivesACallThatIsSentAtOnce(t *testing.T) {
+	const room = 8192 // calls
+	h := startOn(t, Limits{Pending: room, ConnectionBytes: 2 * room * callBytes}, pastGlancer{describe})
+	p := &pipeline{server: h.Server, memory: account{pool: &h.memory}}
+	p.changed.L = &p.mutex
+	var writer sync.WaitGroup
+	var ended atomic.Bool
+	defer writer.Wait()
+	defer ended.Store(true)
+	writer.Go(func() {
+		for last := false; !last; {
+			last = ended.Load()
+			p.mutex.Lock()
+			for p.head != nil {
+				sent := p.head
+				p.head, p.pending = sent.next, p.pending-1
+				p.memory.refund(sent.charged)
+				sent.recycle()
+			}
+			p.mutex.Unlock()
+		}
+	})
+	for reads, pending := hlc.Timestamp(0), 0; reads < 500_000; reads++ {
+		c := newCall(false)
+		if c.request.Past = p.session; c.request.Past.Vector[0] != reads {
+			t.Fatalf("after %d reads the session's past is %v", reads, c.request.Past)
+		}
+		p.add(c)
+		// add must never wait for room, since nothing here would wake it. The writer is waited for only once it is far
+		// behind: where the two goroutines share a processor, each such wait costs a whole time slice.
+		for pending = room; reads%16 == 0 && pending >= room-16; p.mutex.Unlock() {
+			p.mutex.Lock()
+			pending = p.pending
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+// maxGatheredBytes bounds the values in one reply to MGET.
+const maxGatheredBytes = 16 << 20
+
+var errReplyTooLarge = command.Errorf(command.Invalid, "the reply would be over %d bytes; ask for fewer keys", maxGatheredBytes)
+
+// gathering runs a command on several keys. The backend gets an ordinary
+// request for each key, all with the command's level, token, ONCE id and
+// timeout, and the client is answered when the last of them has been.
+//
+// The pipeline's mutex guards it.
+type gathering struct {
+	call      *call
+	responses []command.Response // in the order of the keys
+	waiting   int
+	gathered  int  // the size of the values so far, kept or not
+	starved   bool // a reply was not kept, so the call must run again at its turn, unless the client has gone
+	refused   bool // the client will get an error, whatever the other keys hold
+}
+
+// appendTo adds to a batch what the backend must do for this call.
+func (c *call) appendTo(batch []Call) []Call {
+	if !c.request.Several {
+		return append(batch, Call{&c.request, c.done, c})
+	}
+	keys := c.request.Arguments
+	if c.request.Operation == command.Delete {
+		// Under ONCE a repeated key would get the first result, and be counted twice.
+		keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
+	}
+	g := &gathering{call: c, responses: make([]command.Response, len(keys)), waiting: len(keys)}
+	for index, key := range keys {
+		part := c.request
+		part.Several, part.Key, part.Arguments = false, key, nil
+		batch = append(batch, Call{Request: &part, owner: g, Done: func(response command.Response) {
+			if g.keep(index, response) {
+				g.finish()
+			}
+		}})
+	}
+	return batch
+}
+
+// keep files one key's response, and reports whether it was the last.
+func (g *gathering) keep(index int, response command.Response) (last bool) {
+	p := g.call.pipeline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	g.gathered += valueBytes(response.Reply)
+	switch size := replyBytes(response); {
+	case p.aborted:
+		g.starved = true
+	case g.call.request.Operation.Writes():
+		g.responses[index] = response // it is small, and paid for
+	case g.gathered > maxGatheredBytes:
+		g.responses[index], g.refused = command.Response{Error: errReplyTooLarge, Past: response.Past}, true
+	case size == 0 || p.charge(size, g.call == p.head):
+		g.responses[index] = response
+		g.call.gathered += size
+	case g.call == p.head:
+		g.responses[index].Error, g.refused = errNoMemory, true
+	default:
+		g.starved = true
+		p.crowded.Store(true)
+	}
+	g.waiting--
+	return g.waiting == 0
+}
+
+// valueBytes returns the size of the value in one key's reply, without its framing.
+func valueBytes(reply []byte) int {
+	const lineEnd = "\r\n"
+	_, content, _ := bytes.Cut(reply, []byte(lineEnd))
+	return max(len(content)-len(lineEnd), 0)
+}
+
+// postpone skips a key whose value would only be thrown away.
+func (g *gathering) postpone() (postponed bool) {
+	p := g.call.pipeline
+	p.mutex.Lock()
+	g.starved = g.starved || p.crowded.Load() && g.call.mayWaitItsTurn()
+	// A write runs on every key, even if its client has gone.
+	postponed = (g.starved || g.refused) && !g.call.request.Operation.Writes()
+	if postponed {
+		g.waiting--
+	}
+	last := postponed && g.waiting == 0
+	p.mutex.Unlock()
+	if last {
+		g.finish()
+	}
+	return postponed
+}
+
+func (g *gathering) finish() {
+	c, p := g.call, g.call.pipeline
+	p.mutex.Lock()
+	if !p.aborted {
+		p.memory.refund(c.gathered)
+		c.gathered = 0
+	}
+	if g.starved && !c.abandoned {
+		p.drop(c)
+		if !p.aborted {
+			p.writeIfFirst(c)
+		}
+	}
+	p.mutex.Unlock()
+	if !g.starved {
+		p.finish(c, combine(&c.request, g.responses, c.resp3))
+	}
+	g.responses = nil // they are no longer paid for, and the backend may keep its calls a while
+}
+
+// combine makes one response of those for each key. Its past includes them all.
+func combine(request *command.Request, responses []command.Response, resp3 bool) command.Response {
+	past, count := command.Past{}, int64(0)
+	for _, response := range responses {
+		if past == (command.Past{}) { // which it must stay if no key has one, and merging would change it
+			past = response.Past
+		} else {
+			past = past.Merge(response.Past)
+		}
+		if string(response.Reply) == ":1\r\n" {
+			count++
+		}
+	}
+	if err := failureOf(request, responses); err != nil {
+		// These tell of what a key holds, or that some have been deleted. A refusal tells of nothing.
+		if err.Class == command.WrongType || err.Class == command.Invalid || err.Class == command.Unknown {
+			return command.Response{Error: err, Past: past}
+		}
+		return command.Response{Error: err}
+	}
+	if request.Operation != command.Get {
+		return command.Response{Reply: resp.AppendInteger(nil, count), Past: past}
+	}
+	pieces := [][]byte{resp.AppendArray(nil, len(responses))}
+	for _, response := range responses {
+		if resp3 && string(response.Reply) == "$-1\r\n" {
+			response.Reply = resp.AppendNull(nil)
+		}
+		pieces = append(pieces, response.Reply)
+	}
+	return command.Response{Reply: bytes.Join(pieces, nil), Past: past}
+}
+
+// failureOf returns the first key's error, if any key had one. A refusal says
+// that nothing was applied, so a write gets one only if every key was refused.
+func failureOf(request *command.Request, responses []command.Response) *command.Error {
+	var first *command.Error
+	var applied, inDoubt int
+	for _, response := range responses {
+		switch {
+		case response.Error == nil:
+			applied++
+		case response.Error.Class == command.Unknown:
+			inDoubt++
+		}
+		if first == nil {
+			first = response.Error
+		}
+	}
+	if first == nil || !request.Operation.Writes() || applied+inDoubt == 0 {
+		return first
+	}
+	return command.Errorf(command.Unknown, "DEL was applied to %d of %d keys and is in doubt for %d; retry with the same ONCE id. One key's error: %v",
+		applied, len(responses), inDoubt, first)
+}

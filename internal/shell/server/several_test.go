@@ -1,0 +1,96 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+// asKeySays answers later, as each key asks: with the error that it names, or
+// else with 1 and a past as late as the key is long.
+func asKeySays(call Call) {
+	key := string(call.Request.Key)
+	response := command.Response{Reply: []byte(":1\r\n"), Past: command.Past{Vector: hlc.Vector{hlc.Timestamp(len(key))}}}
+	if key == strings.ToUpper(key) {
+		response = command.Response{Error: command.Errorf(command.Class(key), "as asked")}
+	}
+	time.AfterFunc(time.Duration(len(key))*time.Millisecond, func() { call.Done(response) })
+}
+
+func TestEachKeyGetsTheWholeContext(t *testing.T) {
+	start(t, Limits{}, describe).dial().script(
+		"STRONG "+tokenAt(7)+" TIMEOUT 50 MGET b a", "[[STRONG b[] past=7 once= 50ms STRONG a[] past=7 once= 50ms] …",
+		"SET k v", "CAUSAL k…",
+		"MGET k", "[CAUSAL k[] past=1 once= 2s]",
+	)
+}
+
+func TestTheNewPastIncludesEveryKey(t *testing.T) {
+	client := start(t, Limits{}, asKeySays).dial()
+	client.send("DEL a bbb cc bbb", "SESSION")
+	client.expect("3")
+	if past, err := signer.Parse([]byte(client.read())); err != nil || past.Vector[0] != 3 {
+		t.Errorf("the session is %v, %v; want the past of bbb", past, err)
+	}
+}
+
+func TestADeletionIsRefusedOnlyIfEveryKeyIs(t *testing.T) {
+	start(t, Limits{}, asKeySays).dial().script(
+		"CAUSAL - DEL BEHIND NOQUORUM", "(error) BEHIND as asked",
+		"CAUSAL - DEL a NOQUORUM", "(error) UNKNOWN DEL was applied to 1 of 2 keys and is in doubt for 0…",
+		"CAUSAL - DEL OVERLOADED UNKNOWN", "(error) UNKNOWN DEL was applied to 0 of 2 keys and is in doubt for 1…",
+		"DEL ERR a", "(error) UNKNOWN …",
+		"MGET a NOQUORUM BEHIND", "(error) NOQUORUM as asked",
+		"EXISTS a OVERLOADED", "(error) OVERLOADED as asked",
+	)
+}
+
+func TestGatheredRepliesAreBounded(t *testing.T) {
+	large := func(count int) string { return "CAUSAL - MGET" + strings.Repeat(" large", count) }
+	client := start(t, Limits{ConnectionBytes: 3 << 20}, serveLarge).dial()
+	client.script(large(17), "(error) ERR the reply would be over …")
+	// Each is past the connection's limit, so it must wait for its turn.
+	client.script(slices.Repeat([]string{large(4), "[[" + largeValue + " …"}, 4)...)
+
+	start(t, Limits{TotalBytes: 3 << 20}, serveLarge).dial().script(large(4), "(error) OVERLOADED …", large(2), "[[v…")
+}
+
+func TestAnMGETMayHaveExactlyItsLimitOfValues(t *testing.T) {
+	values := map[string]string{"large": strings.Repeat("v", command.MaxValueBytes), "byte": "v", "empty": ""}
+	client := start(t, Limits{}, func(call Call) {
+		call.Done(command.Response{Reply: resp.AppendBulk(nil, []byte(values[string(call.Request.Key)]))})
+	}).dial()
+	full := "CAUSAL - MGET" + strings.Repeat(" large", maxGatheredBytes/command.MaxValueBytes)
+	client.script(full+" empty", "[[v…", full+" byte", "(error) ERR the reply would be over …")
+}
+
+func TestAClientMayLeaveWhileItsKeysAreGathered(t *testing.T) {
+	slow := make(chan Call, 1)
+	h := start(t, Limits{}, func(call Call) {
+		if string(call.Request.Key) == "slow" {
+			slow <- call
+			return
+		}
+		serveLarge(call)
+	})
+	h.dial().send("MGET large slow")
+	last := <-slow
+	if h.lent() == 0 {
+		t.Error("the value that has been gathered is not counted")
+	}
+	h.Close()
+	last.Done(command.Response{Reply: []byte("$-1\r\n")})
+}
+
+func TestEveryDataCommandHasItsUsage(t *testing.T) {
+	for _, syntax := range command.Syntaxes {
+		if usages[syntax.Name] == "" {
+			t.Errorf("COMMAND DOCS has no arguments for %s", syntax.Name)
+		}
+	}
+}

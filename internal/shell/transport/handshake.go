@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/quayside/tidemark/internal/security/certificate"
+)
+
+const (
+	// Both ends open with the magic word and a version byte. All else may change with the version.
+	// It must rise with that of frames, or an empty node would join a cluster whose frames it cannot read, and start that afresh.
+	magic   = "TIDEMARK"
+	version = 13
+
+	maxGreetingBytes = 2 << 20
+	// connectTimeout is short because the kernel's own retries back off, and
+	// would leave a healed link unused for many seconds.
+	connectTimeout   = time.Second
+	handshakeTimeout = 2 * time.Second
+)
+
+// ErrRefused marks a connection that reached something other than the wanted node and cluster.
+var ErrRefused = errors.New("refused")
+
+// hello opens a connection, for one question or else for frames.
+type hello struct {
+	To       string          `json:"to"`
+	Question json.RawMessage `json:"question,omitempty"`
+	From     string          `json:"from,omitempty"`
+	Cluster  string          `json:"cluster,omitempty"`
+	// Process differs at every start, here and in a welcome.
+	Process string `json:"process,omitempty"`
+}
+
+// welcome answers a hello.
+type welcome struct {
+	Refusal string          `json:"refusal,omitempty"`
+	Answer  json.RawMessage `json:"answer,omitempty"`
+	Process string          `json:"process,omitempty"`
+	// RemovedIn, unless zero, is the version of a map that has the caller removed.
+	RemovedIn uint64 `json:"removed_in,omitempty"`
+}
+
+// DialFunc connects to the named node's peer address.
+type DialFunc func(ctx context.Context, name, address string) (net.Conn, error)
+
+// DialTCP is the DialFunc for plain TCP.
+func DialTCP(ctx context.Context, _, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, Control: limitSilence}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Dialer returns the DialFunc for mutual TLS, or for plain TCP if there is no keyring.
+func Dialer(keyring *certificate.Keyring) DialFunc {
+	if keyring == nil {
+		return DialTCP
+	}
+	return func(ctx context.Context, name, address string) (net.Conn, error) {
+		socket, err := DialTCP(ctx, name, address)
+		if err != nil {
+			return nil, err
+		}
+		return keyring.CallNode(socket, name), nil
+	}
+}
+
+// Ask puts one question to the named node, which need not have joined a cluster.
+func Ask(ctx context.Context, dial DialFunc, name, address string, question json.RawMessage) (json.RawMessage, error) {
+	connection, reply, err := greet(ctx, dial, address, hello{To: name, Question: question})
+	if err != nil {
+		return nil, err
+	}
+	connection.Close()
+	return reply.Answer, nil
+}
+
+func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (net.Conn, welcome, error) {
+	connection, err := dial(ctx, greeting.To, address)
+	if err != nil {
+		return nil, welcome{}, err
+	}
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	var reply welcome
+	if err = writeGreeting(connection, greeting); err == nil {
+		err = readGreeting(bufio.NewReader(connection), &reply)
+	}
+	if err == nil && reply.RemovedIn != 0 {
+		err = fmt.Errorf("%w: %w", ErrRefused, removedError{reply.RemovedIn})
+	} else if err == nil && reply.Refusal != "" {
+		err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
+	} else if certificate.Rejected(err) {
+		err = fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	if err != nil {
+		connection.Close()
+		return nil, welcome{}, err
+	}
+	connection.SetDeadline(time.Time{})
+	return connection, reply, nil
+}
+
+func writeGreeting(connection net.Conn, greeting any) error {
+	encoded, err := json.Marshal(greeting)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(connection)
+	writer.WriteString(magic)
+	writer.WriteByte(version)
+	writeFrame(writer, encoded)
+	return writer.Flush()
+}
+
+// greetingIsLarge waits for the length of a greeting, and consumes nothing. It leaves any error
+// for readGreeting, and does not wait on for a caller that speaks another protocol or version.
+func greetingIsLarge(reader *bufio.Reader) bool {
+	const openingBytes = len(magic) + 1
+	opening, err := reader.Peek(openingBytes)
+	if err != nil || string(opening[:len(magic)]) != magic || opening[len(magic)] != version {
+		return false
+	}
+	opening, err = reader.Peek(openingBytes + headerBytes)
+	return err == nil && binary.BigEndian.Uint32(opening[openingBytes:]) > smallGreetingBytes
+}
+
+func readGreeting(reader *bufio.Reader, greeting any) error {
+	var opening [len(magic) + 1]byte
+	if _, err := io.ReadFull(reader, opening[:]); err != nil {
+		return err
+	}
+	if string(opening[:len(magic)]) != magic {
+		return fmt.Errorf("%w: the other end does not speak Tidemark's peer protocol", ErrRefused)
+	}
+	if theirs := opening[len(magic)]; theirs != version {
+		return fmt.Errorf("%w: peer protocol versions %d and %d cannot work together", ErrRefused, theirs, version)
+	}
+	encoded, err := readFrame(reader, maxGreetingBytes)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, greeting)
+}

@@ -1,0 +1,288 @@
+// Package arena is a cache of byte strings that costs the garbage collector
+// nothing: a queue of large segments, and an index that holds no pointers.
+//
+// An entry is rewritten in place if it fits, and otherwise appended. To make
+// room the oldest segment is emptied: its live entries move to the newest,
+// except that when space is short those with no credit are evicted (credit.go).
+//
+// One goroutine changes an arena, and any number may Read it meanwhile. Each
+// entry is guarded by the mutex of its part of the index, so they seldom meet.
+package arena
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/storage/prefetch"
+)
+
+// Owner tells apart the users of one arena, whose keys may be alike.
+type Owner uint32
+
+// Keeper decides what becomes of entries.
+type Keeper interface {
+	// Gone reports whether nobody wants an owner's entries any more.
+	Gone(owner Owner) bool
+	// Evict is offered an entry that has no credit. It returns how
+	// much of the start of its content must stay, which may be all or nothing.
+	Evict(owner Owner, key, content []byte) (keep int)
+}
+
+// An entry is this header, its key, its content and some room to grow.
+const (
+	creditOffset      = 0
+	epochOffset       = 1
+	ownerOffset       = 2
+	keySizeOffset     = 6
+	contentSizeOffset = 8
+	entrySizeOffset   = 12
+	headerSize        = 16
+	alignment         = 16
+)
+
+// SegmentBytes is the size of a large arena's segments. Emptying one must not hold up requests.
+const SegmentBytes = 256 << 10
+
+// Arena is a cache.
+type Arena struct {
+	budget, segmentSize int
+	hashKey             keyed.Key
+	keeper              Keeper
+	supply              func(size int) []byte
+
+	queue    []uint32 // the numbers of the segments in use, oldest first
+	free     []uint32
+	live     int
+	liveTiny int
+	added    int // in this epoch
+	epoch    atomic.Uint32
+
+	filled []int // of each segment
+	// expected is the hashes of entries whose slots in the index are on their way from memory.
+	expected []uint64
+
+	index    index
+	segments atomic.Pointer[[][]byte]
+}
+
+// place is a segment's number and an offset in it.
+type place uint64
+
+const (
+	placesInSegment = SegmentBytes / alignment
+	placeBits       = 37 // two terabytes
+)
+
+type entry []byte
+
+func (e entry) number(offset int) int { return int(binary.LittleEndian.Uint32(e[offset:])) }
+func (e entry) owner() Owner          { return Owner(e.number(ownerOffset)) }
+func (e entry) keyEnd() int           { return headerSize + int(binary.LittleEndian.Uint16(e[keySizeOffset:])) }
+func (e entry) key() []byte           { return e[headerSize:e.keyEnd()] }
+func (e entry) content() []byte       { return e[e.keyEnd():][:e.number(contentSizeOffset)] }
+
+func (e entry) fill(content []byte) {
+	binary.LittleEndian.PutUint32(e[contentSizeOffset:], uint32(len(content)))
+	copy(e[e.keyEnd():], content)
+}
+
+// New returns an arena of about budget bytes. It gets zeroed memory from supply, and never gives it back.
+// Whoever chooses the entries' keys must not know hashKey.
+func New(budget int, hashKey keyed.Key, keeper Keeper, supply func(size int) []byte) *Arena {
+	a := &Arena{budget: budget, hashKey: hashKey, keeper: keeper, supply: supply}
+	a.segmentSize = min(budget/8, SegmentBytes) / alignment * alignment
+	a.segments.Store(new([][]byte))
+	return a
+}
+
+// Roomy reports whether more can be added without evicting anything. Past this
+// point, keeping everything would mean moving several bytes for each one freed.
+func (a *Arena) Roomy() bool { return a.live < a.budget/6*5 }
+
+// Largest returns the most bytes of key and content that an entry may have.
+func (a *Arena) Largest() int { return a.segmentSize/2 - headerSize }
+
+func (a *Arena) hash(owner Owner, key []byte) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return a.hashKey.Hash(key) + uint64(owner)*goldenRatio
+}
+
+// from returns the rest of a segment.
+func (a *Arena) from(where place) []byte {
+	return (*a.segments.Load())[where/placesInSegment][where%placesInSegment*alignment:]
+}
+
+func (a *Arena) at(where place) entry {
+	rest := entry(a.from(where))
+	return rest[:rest.number(entrySizeOffset)]
+}
+
+func (a *Arena) find(hashed uint64, owner Owner, key []byte) (found entry, where place) {
+	for where := range a.index.candidates(hashed) {
+		if e := a.at(where); e.owner() == owner && string(e.key()) == string(key) {
+			return e, where
+		}
+	}
+	return nil, 0
+}
+
+// Read appends an entry's content to buffer, and counts as a Use.
+func (a *Arena) Read(owner Owner, key, buffer []byte) (content []byte, found bool) {
+	return a.get(owner, key, buffer, true)
+}
+
+// Get is Read without the Use.
+func (a *Arena) Get(owner Owner, key, buffer []byte) (content []byte, found bool) {
+	return a.get(owner, key, buffer, false)
+}
+
+func (a *Arena) get(owner Owner, key, buffer []byte, reading bool) ([]byte, bool) {
+	hashed := a.hash(owner, key)
+	defer a.index.lock(hashed).Unlock()
+	e, _ := a.find(hashed, owner, key)
+	if e == nil {
+		return buffer, false
+	}
+	if reading {
+		a.reward(e)
+	}
+	return append(buffer, e.content()...), true
+}
+
+// Expect starts to bring an entry into the processor's cache, without waiting. That takes
+// two trips to memory: this starts the one to the index, and Advance the one to the entry.
+func (a *Arena) Expect(owner Owner, key []byte) {
+	const mostExpected = 128
+	if len(a.expected) < mostExpected {
+		hashed := a.hash(owner, key)
+		a.index.expect(hashed)
+		a.expected = append(a.expected, hashed)
+	}
+}
+
+// Advance goes on with all that is expected.
+func (a *Arena) Advance() {
+	const usualBytes = 4 * prefetch.LineBytes
+	for _, hashed := range a.expected {
+		for where := range a.index.candidates(hashed) {
+			rest := a.from(where)
+			prefetch.Bytes(rest[:min(len(rest), usualBytes)])
+		}
+	}
+	a.expected = a.expected[:0]
+}
+
+// Delete removes an entry, if there is one.
+func (a *Arena) Delete(owner Owner, key []byte) {
+	hashed := a.hash(owner, key)
+	defer a.index.lock(hashed).Unlock()
+	if e, where := a.find(hashed, owner, key); e != nil {
+		a.kill(hashed, e, where)
+	}
+}
+
+func (a *Arena) kill(hashed uint64, e entry, where place) {
+	e[creditOffset] = dead
+	a.count(e, -1)
+	a.index.remove(hashed, where)
+}
+
+// Put adds or replaces an entry, which must be no larger than Largest.
+func (a *Arena) Put(owner Owner, key, content []byte) {
+	hashed, standing, room := a.hash(owner, key), a.newcomer(), 0
+	defer a.index.lock(hashed).Unlock()
+	if old, where := a.find(hashed, owner, key); old != nil {
+		if size := old.keyEnd() + len(content); size <= len(old) && size > len(old)/2 {
+			old.fill(content)
+			return
+		}
+		// What has grown will probably grow again, and each move shortens the lap of all the rest.
+		standing, room = old.standing(), min(len(content)/8, a.Largest()-len(key)-len(content))
+		a.kill(hashed, old, where)
+	}
+	a.add(hashed, owner, key, content, standing, room)
+}
+
+func (a *Arena) add(hashed uint64, owner Owner, key, content []byte, standing standing, room int) {
+	e, where := a.allocate((headerSize + len(key) + len(content) + room + alignment - 1) / alignment * alignment)
+	e[creditOffset], e[epochOffset] = standing.credit, standing.epoch
+	binary.LittleEndian.PutUint32(e[ownerOffset:], uint32(owner))
+	binary.LittleEndian.PutUint16(e[keySizeOffset:], uint16(len(key)))
+	binary.LittleEndian.PutUint32(e[entrySizeOffset:], uint32(len(e)))
+	copy(e[headerSize:], key)
+	e.fill(content)
+	a.count(e, 1)
+	a.index.add(hashed, where, a.supply)
+}
+
+func (a *Arena) allocate(size int) (entry, place) {
+	if len(a.queue) == 0 || a.filled[a.queue[len(a.queue)-1]]+size > a.segmentSize {
+		if len(a.free) == 0 {
+			a.free, a.filled = append(a.free, uint32(len(a.filled))), append(a.filled, 0)
+			a.segments.Store(new(append(*a.segments.Load(), a.supply(a.segmentSize))))
+		}
+		a.queue, a.free = append(a.queue, a.free[len(a.free)-1]), a.free[:len(a.free)-1]
+	}
+	newest := a.queue[len(a.queue)-1]
+	where := placeOf(newest, a.filled[newest])
+	a.filled[newest] += size
+	return a.from(where)[:size], where
+}
+
+func placeOf(segment uint32, offset int) place {
+	return place(segment)*placesInSegment + place(offset/alignment)
+}
+
+// Trim frees space, a little at a time unless the arena is far over its budget.
+func (a *Arena) Trim() {
+	const slackSegments = 8
+	excess := func() int { return len(a.queue)*a.segmentSize - min(a.budget, 2*a.live+slackSegments*a.segmentSize) }
+	if excess() > 0 && len(a.queue) > 1 {
+		a.emptyOldest()
+	}
+	for rounds := min(len(a.queue), 64); rounds > 1 && excess() > a.budget/16 && len(a.queue) > 1; rounds-- {
+		a.emptyOldest()
+	}
+}
+
+func (a *Arena) emptyOldest() {
+	oldest := a.queue[0]
+	for offset := 0; offset < a.filled[oldest]; {
+		e := a.at(placeOf(oldest, offset))
+		a.index.expect(a.hash(e.owner(), e.key()))
+		offset += len(e)
+	}
+	for offset := 0; offset < a.filled[oldest]; {
+		offset += a.vacate(placeOf(oldest, offset))
+	}
+	a.filled[oldest] = 0 // no reader can get to it now
+	a.queue, a.free = a.queue[1:], append(a.free, oldest)
+}
+
+// vacate moves or evicts one entry, and returns its size.
+func (a *Arena) vacate(where place) int {
+	e := a.at(where)
+	owner, key, content := e.owner(), e.key(), e.content()
+	hashed := a.hash(owner, key)
+	defer a.index.lock(hashed).Unlock()
+	standing := e.standing()
+	if standing.credit == dead {
+		return len(e)
+	}
+	switch {
+	case a.keeper.Gone(owner):
+		content = nil
+	case a.Roomy() || a.spares(e):
+	case standing.credit > 0:
+		standing.credit = a.aged(standing.credit)
+	default:
+		if keep := a.keeper.Evict(owner, key, content); keep < len(content) {
+			content, standing.credit = content[:keep], useCredit // a stub costs little to keep
+		}
+	}
+	if a.kill(hashed, e, where); len(content) > 0 {
+		a.add(hashed, owner, key, content, standing, 0)
+	}
+	return len(e)
+}

@@ -1,0 +1,148 @@
+package pebblestore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// Options is what a store is handed. Only Family and FS may be left out.
+type Options struct {
+	Use Use
+	// Complete is given the callbacks of writes that have become durable, to call
+	// in order. It must not keep the slice. The next commit waits for it.
+	Complete func(callbacks []func())
+	// Fail is told, once, that the store can go no further. Whatever met the
+	// failure, a read included, never returns.
+	Fail   func(error)
+	Logger *slog.Logger
+	Family disk.Family
+	FS     vfs.FS
+}
+
+// Use is the kind of work that a store is tuned for.
+type Use int
+
+const (
+	// Log is for small appends that are seldom read, and are deleted at the next
+	// checkpoint. Under heavy load most outlive the memtable, and are written twice.
+	Log Use = iota
+	// State is for large batches and for point reads, many of absent keys.
+	State
+)
+
+const (
+	memtableBytes   = 32 << 20
+	blockCacheBytes = 128 << 20
+	maxTableBytes   = 16 << 20 // keeps the room that a compaction needs small
+	// Overlapping span deletions cost a memtable the square of their number, so
+	// one that has any is flushed after this long, however empty it is.
+	spanDeletionLifetime = 20 * time.Second
+)
+
+func (s *Store) pebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:     s.files,
+		Logger: logger{s},
+		// The layout of a write-ahead log depends on this, and records.go must know it.
+		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		MemTableSize:                memtableBytes,
+		MemTableStopWritesThreshold: 4,
+		FlushDelayDeleteRange:       spanDeletionLifetime,
+		// The core's cache answers most reads, so trade their speed for rewriting
+		// less: the disk's bandwidth is what keeps the log's fsyncs short.
+		L0CompactionThreshold:  48, // half as many sublevels
+		TargetByteDeletionRate: 32 << 20,
+		L0StopWritesThreshold:  96,
+		CacheSize:              3 * memtableBytes, // memtables are charged to the cache
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				go s.fail(fmt.Errorf("%s: %w", info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				if errors.Is(err, errNoRoomToCompact) {
+					s.options.Logger.Warn("gave up a compaction for lack of room on the disk; it will be tried again")
+					s.compactions.rest()
+				} else {
+					go s.fail(err)
+				}
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				s.pace.stalled.Store(true)
+				s.options.Logger.Warn("writes are waiting for the disk to catch up", "reason", info.Reason)
+			},
+			WriteStallEnd: func() { s.pace.stalled.Store(false) },
+		},
+	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(int64(4<<20)<<level, maxTableBytes)
+	}
+	// Only compactions may open a table for sequential reads, since those are paced.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
+	if s.options.Family != nil {
+		comparer := *pebble.DefaultComparer
+		comparer.Name, comparer.Split = "tidemark.families", pebble.Split(s.options.Family)
+		options.Comparer = &comparer
+	}
+	compression := pebble.DBCompressionNone
+	if s.options.Use == Log {
+		options.MemTableSize, options.MemTableStopWritesThreshold = 2*memtableBytes, 3
+		options.CacheSize, options.L0CompactionThreshold = 5*memtableBytes, 24
+	} else {
+		compression = pebble.DBCompressionFastest
+		options.MemTableSize = memtableBytes / 2
+		options.CacheSize = blockCacheBytes + memtableBytes
+		options.CompactionConcurrencyRange = func() (int, int) {
+			if s.pace.urgent.Load() {
+				return 2, 2
+			}
+			return 1, 1
+		}
+		options.LBaseMaxBytes = 1 << 30
+		for level := range options.Levels {
+			options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		}
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	options.EnsureDefaults()
+	return options
+}
+
+// logger passes on what Pebble has to say.
+type logger struct{ store *Store }
+
+func (l logger) Infof(format string, arguments ...any) {
+	l.store.options.Logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l logger) Errorf(format string, arguments ...any) {
+	l.store.options.Logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf keeps any error among the arguments, which may tell damage from bad luck.
+func (l logger) Fatalf(format string, arguments ...any) {
+	failure := fatalError{message: fmt.Sprintf(format, arguments...)}
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			failure.cause = cause
+		}
+	}
+	l.store.fail(failure)
+}
+
+type fatalError struct {
+	message string
+	cause   error
+}
+
+func (e fatalError) Error() string { return e.message }
+func (e fatalError) Unwrap() error { return e.cause }

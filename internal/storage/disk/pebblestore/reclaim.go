@@ -1,0 +1,120 @@
+package pebblestore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// reclaimInterval is the rest between two searches. A view can keep a span from being freed, and it is then found again.
+const reclaimInterval = 2 * time.Second
+
+// Bytes returns about how much of the disk the store takes.
+func (s *Store) Bytes() int64 { return s.bytes.Load() }
+
+// Reclaim starts to free the room that deleted spans still take. Pebble would wait for more
+// writes before it did, and a node whose disk is full takes none.
+func (s *Store) Reclaim() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reclaiming || s.closing || time.Since(s.reclaimedAt) < reclaimInterval {
+		return
+	}
+	s.reclaiming = true
+	s.readers.Go(func() {
+		if err := s.reclaim(); err != nil && !errors.Is(err, errNoRoomToCompact) {
+			s.fail(err)
+		}
+		s.bytes.Store(int64(s.db.Metrics().DiskSpaceUsage()))
+		s.mutex.Lock()
+		s.reclaiming, s.reclaimedAt = false, time.Now()
+		s.mutex.Unlock()
+	})
+}
+
+func (s *Store) reclaim() error {
+	// This also hurries a compaction that is already under way, and that has to end first.
+	s.pace.freeing.Store(true)
+	defer s.pace.freeing.Store(false)
+	if s.deletedSpan.Swap(false) {
+		if err := s.db.Flush(); err != nil {
+			return err
+		}
+	}
+	spans, err := s.deletedSpans()
+	if err != nil {
+		return err
+	}
+	// Each shard has a span for each stream, so many that are small can together be all that keeps a disk full.
+	var total uint64
+	for _, span := range spans {
+		size, _ := s.db.EstimateDiskUsage(span.Start, span.End)
+		total += size
+	}
+	if total < maxTableBytes {
+		return nil
+	}
+	for _, span := range spans {
+		if size, _ := s.db.EstimateDiskUsage(span.Start, span.End); size >= maxTableBytes/uint64(len(spans)) {
+			if err := s.db.Compact(context.Background(), span.Start, span.End, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// deletedSpans asks the tables, so that it also finds what an earlier process deleted, and nothing is kept between calls.
+func (s *Store) deletedSpans() (spans []disk.Span, err error) {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	for _, level := range levels {
+		for _, table := range level {
+			if table.TableStats.NumDeletions == 0 && table.TableStats.NumEntries > 0 {
+				continue // with no entries either, its figures have yet to be loaded
+			}
+			more, err := s.spansDeletedBy(table)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) { // a compaction may just have replaced it
+				return nil, err
+			}
+			spans = disk.Unite(append(spans, more...))
+		}
+	}
+	return spans, nil
+}
+
+func (s *Store) spansDeletedBy(table pebble.SSTableInfo) (spans []disk.Span, err error) {
+	file, err := s.files.Open(s.files.PathJoin(s.folder, table.BackingSSTNum.String()+".sst"))
+	if err != nil {
+		return nil, err
+	}
+	var readable objstorage.Readable
+	if readable, err = sstable.NewSimpleReadable(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, s.readerOptions)
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	defer reader.Close()
+	deletions, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if deletions == nil {
+		return nil, err
+	}
+	defer deletions.Close()
+	span, err := deletions.First()
+	for ; span != nil; span, err = deletions.Next() {
+		spans = append(spans, disk.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
+	return spans, err
+}

@@ -1,0 +1,110 @@
+package disk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/storage/prefetch"
+)
+
+// Settle returns a batch's net effect: the spans that it deletes, in order and
+// apart, and then the last change to each row that outlives them, in order.
+func (b *Batch) Settle() (spans []Span, rows iter.Seq[Change]) {
+	changes := make([]located, 0, b.count)
+	var deletions []located
+	for piece, content := range b.pieces {
+		for offset := 0; offset < len(content); {
+			change, size := changeAt(content[offset:])
+			if at := (located{piece: uint32(piece), offset: uint32(offset)}); change.Action != DeleteSpan {
+				changes = append(changes, at)
+			} else if bytes.Compare(change.Key, change.Value) < 0 {
+				deletions, spans = append(deletions, at), append(spans, Span{change.Key, change.Value})
+			}
+			offset += size
+		}
+	}
+	b.sort(changes, 0)
+	return Unite(spans), func(yield func(Change) bool) {
+		for index, at := range changes {
+			b.readAhead(changes, index)
+			change := b.change(at)
+			replaced := index+1 < len(changes) && bytes.Equal(change.Key, b.change(changes[index+1]).Key)
+			deleted := slices.ContainsFunc(deletions, func(deletion located) bool {
+				span := b.change(deletion)
+				return compareOrder(at, deletion) < 0 && bytes.Compare(span.Key, change.Key) <= 0 && bytes.Compare(change.Key, span.Value) < 0
+			})
+			if !replaced && !deleted && !yield(change) {
+				return
+			}
+		}
+	}
+}
+
+// located is a change's place in a batch, with a few bytes of its key to sort by.
+type located struct {
+	digits        uint64
+	piece, offset uint32
+}
+
+func compareOrder(a, b located) int {
+	return cmp.Or(cmp.Compare(a.piece, b.piece), cmp.Compare(a.offset, b.offset))
+}
+
+func (b *Batch) change(at located) Change {
+	change, _ := changeAt(b.pieces[at.piece][at.offset:])
+	return change
+}
+
+// readAhead is for a walk through sorted changes, which are scattered over megabytes.
+func (b *Batch) readAhead(changes []located, index int) {
+	const distance = 8
+	if index+distance < len(changes) {
+		at := changes[index+distance]
+		rest := b.pieces[at.piece][at.offset:]
+		prefetch.Bytes(rest[:min(len(rest), 2*prefetch.LineBytes)])
+	}
+}
+
+// sort orders changes whose keys agree up to depth. It takes seven more bytes at a
+// time, because keys share long prefixes and comparing them whole misses the cache.
+func (b *Batch) sort(changes []located, depth int) {
+	const step = 7
+	for index := range changes {
+		b.readAhead(changes, index)
+		var digits [step + 1]byte
+		digits[step] = byte(copy(digits[:step], b.change(changes[index]).Key[depth:]))
+		changes[index].digits = binary.BigEndian.Uint64(digits[:])
+	}
+	slices.SortFunc(changes, func(a, b located) int {
+		if a.digits != b.digits {
+			return cmp.Compare(a.digits, b.digits)
+		}
+		return compareOrder(a, b)
+	})
+	for len(changes) > 0 {
+		alike := 1
+		for alike < len(changes) && changes[alike].digits == changes[0].digits {
+			alike++
+		}
+		if alike > 1 && byte(changes[0].digits) == step {
+			b.sort(changes[:alike], depth+step)
+		}
+		changes = changes[alike:]
+	}
+}
+
+// Unite returns the same keys as spans, in order and apart.
+func Unite(spans []Span) (united []Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return bytes.Compare(a.Start, b.Start) })
+	for _, span := range spans {
+		if last := len(united) - 1; last < 0 || bytes.Compare(united[last].End, span.Start) < 0 {
+			united = append(united, span)
+		} else if bytes.Compare(united[last].End, span.End) < 0 {
+			united[last].End = span.End
+		}
+	}
+	return united
+}

@@ -1,0 +1,146 @@
+// Package once owns the replies remembered for ONCE ids.
+//
+// A ledger is part of a replicated state machine. It ages by the time that the
+// log says has passed, which leaders measure on monotonic clocks, so no wall
+// clock can make it forget early. A reply is kept for between one and two windows.
+package once
+
+import (
+	"bytes"
+	"hash/crc32"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/bloom"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// Ledger files replies in two generations, and forgets the older one whole.
+type Ledger struct {
+	space   disk.Space
+	window  time.Duration
+	hashKey keyed.Key // for the filters, which only save time
+
+	number            uint64        // of the current generation
+	age               time.Duration // of the current generation
+	current, previous generation
+
+	unsaved, saving recent
+	unsavedBytes    int
+	rowKey          wire.Writer
+	expired         bool // a generation awaits deletion
+	reading         bool // part of a filter is on its way from the disk
+	waits           int
+}
+
+// New returns an empty ledger that will live in space.
+func New(space disk.Space, window time.Duration, hashKey keyed.Key) *Ledger {
+	first := generation{filter: new(bloom.Filter)}
+	return &Ledger{space: space, window: window, hashKey: hashKey, number: 1, current: first}
+}
+
+// Empty reports whether there is nothing left to forget.
+func (l *Ledger) Empty() bool { return l.current.count == 0 && l.previous.count == 0 }
+
+// Age lets time pass.
+func (l *Ledger) Age(elapsed time.Duration) {
+	if l.age += elapsed; l.age < l.window {
+		return
+	}
+	l.expired = l.expired || l.previous.count > 0
+	l.number, l.age, l.current, l.previous = l.number+1, 0, generation{filter: new(bloom.Filter)}, l.current
+}
+
+// Forget empties the ledger.
+func (l *Ledger) Forget() {
+	l.Age(l.window)
+	l.Age(l.window)
+}
+
+// Recall returns the reply that an id first got on a key. The empty id has none.
+func (l *Ledger) Recall(key, id []byte) (reply []byte, found bool) {
+	if len(id) == 0 {
+		return nil, false
+	}
+	hashed := l.hash(l.keyOf(l.number, key, id))
+	if reply, found = l.read(&l.current, l.number, hashed, key, id); !found {
+		reply, found = l.read(&l.previous, l.number-1, hashed, key, id)
+	}
+	return reply, found
+}
+
+func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (reply []byte, found bool) {
+	if from.count == 0 {
+		return nil, false
+	}
+	// Even a filter that is still being read has all that came since the restore.
+	if from.filter.MayHold(hashed) {
+		for _, rows := range [...]recent{l.unsaved, l.saving} {
+			if reply, found = rows.find(hashed, l.keyOf(number, key, id)); found {
+				return reply, true
+			}
+		}
+	} else if from.unread == nil {
+		return nil, false
+	}
+	l.waits++
+	return l.space.Get(l.keyOf(number, key, id))
+}
+
+// Waits counts the ids that were looked for on disk.
+func (l *Ledger) Waits() int { return l.waits }
+
+// Remember records an id's reply, in place of any earlier one, unless the id is empty.
+func (l *Ledger) Remember(key, id, reply []byte) {
+	if len(id) > 0 {
+		rowKey := l.keyOf(l.number, key, id)
+		hashed := l.hash(rowKey)
+		l.unsaved.add(hashed, crc32.ChecksumIEEE(key), rowKey, reply)
+		l.unsavedBytes += len(rowKey) + len(reply)
+		l.current.add(hashed)
+	}
+}
+
+// keyOf names a row, until it is next called.
+func (l *Ledger) keyOf(number uint64, key, id []byte) []byte {
+	w := &l.rowKey
+	w.Bytes = append(w.Bytes[:0], l.space.Prefix...)
+	w.Fixed(number)
+	w.Blob(key)
+	w.Raw(id)
+	return w.Bytes
+}
+
+// Unsaved returns the size of what has been remembered since the last checkpoint.
+func (l *Ledger) Unsaved() int { return l.unsavedBytes }
+
+// Checkpoint adds every change to batch, and what Restore needs to header.
+// Call saved once the batch is durable, and before the next checkpoint.
+func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func()) {
+	l.unsaved.share(batch)
+	if l.expired {
+		batch.DeleteSpan(disk.Span{Start: l.space.Prefix, End: l.keyOf(l.number-1, nil, nil)})
+	}
+	l.unsaved, l.unsavedBytes, l.saving, l.expired = nil, 0, l.unsaved, false
+	l.Summarize(header)
+	return func() { l.saving = nil }
+}
+
+// Summarize writes the header alone.
+func (l *Ledger) Summarize(header *wire.Writer) {
+	header.Uint(l.number)
+	header.Int(int64(l.age))
+	header.Uint(l.current.count)
+	header.Uint(l.previous.count)
+}
+
+// Restore resumes from a checkpoint's header.
+func (l *Ledger) Restore(header *wire.Reader) {
+	l.number, l.age, l.current.count, l.previous.count = header.Uint(), time.Duration(header.Int()), header.Uint(), header.Uint()
+	for age, g := range [...]*generation{&l.current, &l.previous} {
+		if g.count > 0 {
+			g.filter, g.unread = new(bloom.Filter), bytes.Clone(l.keyOf(l.number-uint64(age), nil, nil))
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package table
+
+import (
+	"encoding/binary"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// The first byte of an element's name says which collection it belongs to.
+const (
+	Entries = "e" // of a thread, followed by the entry's id
+	Fields  = "f" // of a cart, followed by the field's name
+)
+
+// ElementFraming is what an element takes, when encoded, beyond its name and value.
+const ElementFraming = 16
+
+// bulkyElement is the size past which reading an element takes longer than finding it.
+const bulkyElement = 16 << 10
+
+// SizeOf returns about what parts take when they are encoded. Every limit on the size of a key counts in this way.
+func SizeOf(parts ...cell.Part) (size int) {
+	for _, part := range parts {
+		size += ElementFraming + len(part.Name) + part.Cell.Size()
+	}
+	return size
+}
+
+// head is a key's own row. It lets a write to a collection touch one element.
+type head struct {
+	vector       hlc.Vector
+	value        cell.Cell
+	elementCount int // tombstones included
+	liveFields   int
+	liveEntries  int
+	liveBytes    int
+	deadBytes    int
+	bulkyBytes   int // of liveBytes, in elements of over bulkyElement
+	// No entry has ever had a name that starts with more than this. A new one
+	// nearly always does, and so need not be looked for on disk.
+	latestEntry uint64
+	// digest stands for all the elements, tombstones included. Every table in the cluster makes it with
+	// the same key, so it can be stored, sent in a snapshot, and compared between a shard's two tables.
+	digest keyed.Digest
+}
+
+func (h *head) encode(w *wire.Writer) {
+	w.Vector(h.vector)
+	h.value.Encode(w)
+	w.Count(h.elementCount)
+	if h.elementCount > 0 {
+		w.Count(h.liveFields)
+		w.Count(h.liveEntries)
+		w.Count(h.liveBytes)
+		w.Count(h.deadBytes)
+		w.Count(h.bulkyBytes)
+		w.Uint(h.latestEntry)
+		w.Fixed(h.digest[0])
+		w.Fixed(h.digest[1])
+	}
+}
+
+func (h *head) decode(room *cell.Room, r *wire.Reader) {
+	h.vector, h.value, h.elementCount = r.Vector(), cell.DecodeIn(room, r), int(r.Uint())
+	if h.elementCount > 0 {
+		h.liveFields, h.liveEntries, h.liveBytes, h.deadBytes = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Uint())
+		h.bulkyBytes, h.latestEntry = int(r.Uint()), r.Uint()
+		h.digest = keyed.Digest{r.Fixed(), r.Fixed()}
+	}
+}
+
+func (h *head) load(row []byte) {
+	r := wire.NewReader(row)
+	h.decode(nil, r)
+	r.Must()
+}
+
+func (h *head) empty() bool { return h.elementCount == 0 && h.value.IsZero() }
+
+// entryRank returns the start of an entry's id as a number, or zero for another name.
+func entryRank(name string) uint64 {
+	if name[:1] != Entries {
+		return 0
+	}
+	var start [8]byte
+	copy(start[:], name[1:])
+	return binary.BigEndian.Uint64(start[:])
+}
+
+// count adds an element to the head's totals if sign is 1, or takes it out if -1.
+func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
+	if part.Cell.IsZero() {
+		return
+	}
+	h.elementCount += sign
+	h.latestEntry = max(h.latestEntry, entryRank(part.Name))
+	h.digest.Toggle(part.Cell.Fingerprint(digestKey, part.Name))
+	size := sign * SizeOf(part)
+	if !part.Cell.Live() {
+		h.deadBytes += size
+		return
+	}
+	if h.liveBytes += size; part.Cell.Size() > bulkyElement {
+		h.bulkyBytes += size
+	}
+	if part.Name[:1] == Fields {
+		h.liveFields += sign
+	} else {
+		h.liveEntries += sign
+	}
+}

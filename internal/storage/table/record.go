@@ -1,0 +1,228 @@
+package table
+
+import (
+	"strings"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keyed"
+)
+
+// Record is the state of one key.
+type Record struct {
+	head
+	table *Table
+	key   []byte
+
+	elements []element // those in memory, in order; they override the disk
+	// newcomers is more of them, also in order. Only a record that is too unwieldy to pack has any.
+	newcomers []element
+	// No element whose name is knownFrom or later is only on disk.
+	knownFrom string
+	searched  int
+
+	savedBy         checkpoint // that has, or will have, the latest change
+	shedAt          checkpoint // that was durable at the last shed
+	peeking, missed bool
+	handled         int // bytes, for Effort
+
+	// packed is the storage of a record that came from the arena. Its cells alias it, and room.
+	packed []byte
+	room   cell.Room
+	// memory is what the cache charges for a large record, and zero for any other.
+	memory, elementBytes int
+	used                 bool
+}
+
+// Vector returns the join of the vectors of the key's writes.
+func (r *Record) Vector() hlc.Vector { return r.vector }
+
+// Missed reports whether a record from Peek or Glance has needed the disk.
+func (r *Record) Missed() bool { return r.missed }
+
+// LiveFields returns the size of the key's cart.
+func (r *Record) LiveFields() int { return r.liveFields }
+
+// LiveEntries returns the length of the key's thread.
+func (r *Record) LiveEntries() int { return r.liveEntries }
+
+// LiveBytes returns the size of the key's collections.
+func (r *Record) LiveBytes() int { return r.liveBytes }
+
+// BulkyBytes returns the size of those of their elements that take a while to read.
+func (r *Record) BulkyBytes() int { return r.bulkyBytes }
+
+// Elements returns how many elements the key has, tombstones included.
+func (r *Record) Elements() int { return r.elementCount }
+
+// Small reports whether they are few enough to be cached whole.
+func (r *Record) Small() bool { return r.small() }
+
+// SameElements reports whether Beyond can compare two records without visiting their elements.
+func (r *Record) SameElements(other *Record) bool { return r.digest == other.digest }
+
+// Digest stands for all the key's elements. It changes whenever one of them does.
+func (r *Record) Digest() keyed.Digest { return r.digest }
+
+// Size returns that of the key's value and collections together.
+func (r *Record) Size() int { return r.value.Size() + r.liveBytes }
+
+// DeadBytes returns the size of their tombstones.
+func (r *Record) DeadBytes() int { return r.deadBytes }
+
+// Cell returns one of the key's cells.
+func (r *Record) Cell(name string) cell.Cell {
+	if name == "" {
+		return r.value
+	}
+	var row []byte
+	if cached := r.inMemory(name); cached != nil {
+		row = cached.row
+	} else {
+		row = r.stored(name)
+	}
+	r.handled += len(row)
+	return decodeElement(row)
+}
+
+// Merge merges parts that depend on vector, and reports whether any cell changed. It keeps none of their memory.
+func (r *Record) Merge(parts []cell.Part, vector hlc.Vector) (changed bool) {
+	grew := r.makeRoom(parts)
+	for _, part := range parts {
+		if old := r.Cell(part.Name); !old.Includes(part.Cell) {
+			r.replace(part.Name, old, old.MergeIn(&r.room, part.Cell))
+			changed = true
+		}
+	}
+	if changed || !vector.Within(r.vector) {
+		r.vector = r.vector.Join(vector)
+		r.save()
+	} else if grew {
+		r.store() // so that the cache counts what was read
+	}
+	return changed
+}
+
+// Outgrows reports whether merging parts would make the key's collections grow, tombstones included, to more than limit.
+func (r *Record) Outgrows(parts []cell.Part, limit int) bool {
+	held, growth := r.liveBytes+r.deadBytes, 0
+	if held+SizeOf(parts...) <= limit {
+		return false
+	}
+	r.LookAheadTo(parts)
+	for _, part := range parts {
+		switch old := r.Cell(part.Name); {
+		case part.Name == "":
+		case old.IsZero():
+			growth += SizeOf(part)
+		default:
+			growth += old.Merge(part.Cell).Size() - old.Size()
+		}
+	}
+	return growth > 0 && held+growth > limit
+}
+
+// Drop forgets the cells that hold no more than these tombstones do.
+func (r *Record) Drop(tombstones ...cell.Part) {
+	changed, grew := false, r.makeRoom(tombstones)
+	for _, tombstone := range tombstones {
+		if old := r.Cell(tombstone.Name); !old.IsZero() && tombstone.Cell.Includes(old) {
+			r.replace(tombstone.Name, old, cell.Cell{})
+			changed = true
+		}
+	}
+	if changed {
+		r.save()
+	} else if grew {
+		r.store() // as in Merge
+	}
+}
+
+func (r *Record) replace(name string, old, updated cell.Cell) {
+	if name == "" {
+		r.handled += max(0, old.Size()-updated.Size()) // Effort sees only the value that is left
+		r.table.relist(r.key, old.Size(), updated.Size())
+		r.value = updated
+		return
+	}
+	digestKey := &r.table.cache.secrets.Digest
+	r.count(digestKey, cell.Part{Name: name, Cell: old}, -1)
+	r.count(digestKey, cell.Part{Name: name, Cell: updated}, 1)
+	row := encodeElement(&r.room, updated)
+	r.handled += rowEffort + len(r.key) + len(name) + len(row)
+	if len(row) > lateRowBytes {
+		r.table.late.note(r.key, name, len(row))
+	} else {
+		r.table.write(r.key, name, row)
+	}
+	r.putElement(element{name, row, r.table.begun + 1})
+}
+
+// save ends a change, by passing the head to the next checkpoint and the record to the cache.
+func (r *Record) save() {
+	t := r.table
+	if r.empty() {
+		// There is no row to keep its vector in.
+		t.Collected = t.Collected.Join(r.vector)
+	}
+	if r.value.Size() > lateRowBytes {
+		t.late.note(r.key, "", r.value.Size())
+	} else {
+		r.writeHead(t)
+	}
+	if r.savedBy <= t.begun {
+		t.pinned += r.elementBytes
+	}
+	r.savedBy = t.begun + 1
+	r.store()
+	if t.cache.OnChange != nil {
+		t.cache.OnChange(r.key)
+	}
+}
+
+func (r *Record) writeHead(t *Table) {
+	if t.row.Bytes = t.row.Bytes[:0]; !r.empty() {
+		r.head.encode(&t.row)
+	}
+	t.write(r.key, "", t.row.Bytes)
+}
+
+// inherit gives a missing key the past of all those that were dropped.
+func (r *Record) inherit() {
+	if r.empty() {
+		r.vector = r.vector.Join(r.table.Collected)
+	}
+}
+
+func (r *Record) loadHead(row []byte, found bool) {
+	if found {
+		r.head.load(row)
+	}
+	if r.elementCount > 0 {
+		r.knownFrom = afterLastName
+	}
+}
+
+// Beyond returns copies of the cells of r that other, of another table, does not include.
+func (r *Record) Beyond(other *Record) []cell.Part {
+	var parts []cell.Part
+	keep := func(part cell.Part) {
+		parts = append(parts, cell.Part{Name: strings.Clone(part.Name), Cell: part.Cell.Clone()})
+	}
+	if !other.value.Includes(r.value) {
+		keep(cell.Part{Cell: r.value})
+	}
+	if r.SameElements(other) {
+		return parts
+	}
+	theirs := other.allElements()
+	for _, ours := range r.allElements() {
+		for len(theirs) > 0 && theirs[0].Name < ours.Name {
+			theirs = theirs[1:]
+		}
+		if len(theirs) == 0 || theirs[0].Name != ours.Name || !theirs[0].Cell.Includes(ours.Cell) {
+			keep(ours)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,49 @@
+package table
+
+import (
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// Stored is a table as a checkpoint left it on disk. Reading it touches no
+// cache, so it may be done outside the core.
+type Stored struct{ disk.Space }
+
+// Stored returns the table as the latest checkpoint left it.
+func (t *Table) Stored() Stored { return Stored{t.space} }
+
+// Place returns where a cell comes in a stored table. Places sort as the rows do.
+func Place(key []byte, name string) string { return string(appendRowKey(nil, disk.Space{}, key, name)) }
+
+// Cells visits the cells, tombstones included, from a place on, until visit
+// returns false. What visit gets is valid only during the call.
+func (s Stored) Cells(from string, visit func(key []byte, part cell.Part) bool) {
+	s.Scan(disk.Span{Start: s.Key([]byte(from)), End: s.Span().End}, disk.Ascending, func(rowKey, row []byte) bool {
+		key, name := splitRowName(rowKey[len(s.Prefix):])
+		if name != "" {
+			return visit(key, cell.Part{Name: name, Cell: decodeElement(row)})
+		}
+		var own head
+		own.load(row)
+		return visit(key, cell.Part{Cell: own.value})
+	})
+}
+
+// Keys is like Cells, but visits each key once and reads none of its elements.
+// The record knows only the key's plain value and the sizes of its collections.
+func (s Stored) Keys(from string, visit func(key []byte, record *Record) bool) {
+	for start := s.Key([]byte(from)); start != nil; {
+		span := disk.Span{Start: start, End: s.Span().End}
+		start = nil
+		s.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
+			key, _ := splitRowName(rowKey[len(s.Prefix):])
+			var record Record
+			record.head.load(row)
+			more := visit(key, &record)
+			if more && record.elementCount > 0 {
+				start = disk.Prefixed(rowKey).End
+			}
+			return more && start == nil
+		})
+	}
+}

@@ -1,0 +1,230 @@
+// Package table owns one copy of a shard's keys: a row for each key and one
+// for each element of a collection, behind a write-back cache.
+//
+// A change goes to the cache and to a batch of rows, which waits for the next
+// checkpoint. The cache keeps whatever the disk does not have yet, and the log
+// that fed the table makes it durable in between.
+//
+// Only Glance may be called outside the core's events.
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/arena"
+	"github.com/quayside/tidemark/internal/storage/bloom"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// Table is a set of keys.
+type Table struct {
+	space disk.Space
+	cache *Cache
+	owner arena.Owner
+
+	// Most keys are packed in the cache's arena, and unpacked into working to be used.
+	working *Record
+	large   map[string]*Record
+	fetches map[string][]func()
+	// The rows before coldFrom, or all if it is nil, have been read once. A key
+	// among them that is neither cached nor evicted does not exist.
+	coldFrom      []byte
+	evicted       bloom.Filter
+	heavy         bloom.Filter // those of the evicted or listed keys whose values had more than lightBytes
+	list          *heavyList   // if it is nil, any key that has not been read may be heavy
+	waits         int
+	strainedUntil checkpoint
+
+	changes        disk.Batch
+	late           lateRows
+	pinned         int // about the size of the elements that are cached with keys which have changed
+	begun, durable checkpoint
+	rowKey         []byte
+	row            wire.Writer
+
+	// Collected joins the vectors of keys that were dropped whole. It stands in
+	// for the vector of any missing key, so that whoever finds a key gone has
+	// its deletion in their past. The table's owner saves it.
+	Collected hlc.Vector
+}
+
+// checkpoint numbers a table's checkpoints from one.
+type checkpoint uint64
+
+// Open returns the table stored in space.
+func Open(space disk.Space, cache *Cache) *Table {
+	t := &Table{space: space, cache: cache, working: new(Record), large: map[string]*Record{}, fetches: map[string][]func(){}}
+	cache.register(t)
+	return t
+}
+
+// Close gives up the table's part of the cache, unsaved changes included.
+func (t *Table) Close() { t.cache.forget(t) }
+
+// Unsaved returns the size of what has changed since the last checkpoint. The cache cannot let go of any of a
+// key that has changed, however little, so the rest of such keys counts too, at a quarter of its size.
+func (t *Table) Unsaved() int { return max(t.changes.Size()+t.late.bytes, t.pinned/4) }
+
+// Waits counts the times that the core has waited for any of the node's tables to be read.
+func (t *Table) Waits() int { return t.cache.waits }
+
+// Checkpoint adds every change to batch. Call saved once that is durable, and
+// before the next checkpoint.
+func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
+	t.writeLateRows()
+	batch.Take(&t.changes)
+	t.begun, t.waits, t.pinned = t.begun+1, 0, 0
+	return func() { t.durable = t.begun }
+}
+
+// Record returns a key's state, which is empty if it has none. The record, and
+// the cells that it gives, are valid until the table is next asked for a key.
+func (t *Table) Record(key []byte) *Record {
+	record, cached := t.cached(key, t.cache.packed.Get)
+	if !cached && t.mayStore(key) {
+		t.noteWait()
+		t.cache.waits++
+		record.loadHead(t.space.Get(t.keyOf(key, "")))
+		t.cache.loaded += record.value.Size()
+		record.store()
+	} else if cached && record.liveEntries == 0 { // a thread's new entry needs none of the old
+		t.cache.packed.Use(t.owner, key)
+	}
+	record.inherit()
+	return record
+}
+
+// Peek is Record for a reader that would rather not wait for the disk. What it
+// gives is right only if the record has not Missed anything.
+func (t *Table) Peek(key []byte) *Record {
+	record, cached := t.cached(key, t.cache.packed.Read)
+	record.inherit()
+	if record.peeking, record.missed = true, !cached && t.mayStore(key); !cached && !record.missed {
+		record.store() // so that the next Glance finds that it is missing
+	} else if record.memory != 0 && record.shedAt != t.durable && len(record.elements) > 0 {
+		record.store() // it may now shed enough to be packed
+	}
+	return record
+}
+
+// Glance is Peek for any goroutine, which brings a record of its own to fill.
+// It misses more: all but the small keys that are in the cache.
+func (t *Table) Glance(key []byte, into *Record) {
+	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key)
+	into.peeking = true
+}
+
+// Touch makes a use of a key quicker, if that comes soon after the cache's next Advance.
+func (t *Table) Touch(key []byte) { t.cache.packed.Expect(t.owner, key) }
+
+// cached returns a key's record from the cache, or else an empty one.
+func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
+	record = t.working
+	if found = record.unpack(get, t.owner, key); !found && len(t.large) > 0 {
+		if large := t.large[string(key)]; large != nil {
+			record, found, large.used = large, true, true
+		}
+	}
+	record.table, record.peeking, record.missed, record.handled = t, false, false, 0
+	if t.cache.ahead.record == record {
+		t.cache.ahead = lookahead{}
+	}
+	return record, found
+}
+
+// mayStore reports whether a key that is not cached may be on disk.
+func (t *Table) mayStore(key []byte) bool {
+	return t.unread(key) || t.evicted.MayHold(t.cache.hash(key))
+}
+
+func (t *Table) unread(key []byte) bool {
+	return t.coldFrom != nil && bytes.Compare(t.keyOf(key, ""), t.coldFrom) >= 0
+}
+
+// lightBytes is the largest value that costs the core next to nothing to load.
+const lightBytes = 12_000
+
+// LoadsLittle reports whether Record would read no large value from the disk. It may wrongly say no, as for a key that was once large.
+func (t *Table) LoadsLittle(key []byte) bool {
+	return !t.mayBeHeavy(key) || t.Knows(key)
+}
+
+// eviction is what a table remembers of a key that is not cached.
+type eviction struct {
+	hashed uint64
+	heavy  bool
+}
+
+// evictionOf may be called outside the core.
+func (c *Cache) evictionOf(key []byte, valueBytes int) eviction {
+	return eviction{c.hash(key), valueBytes > lightBytes}
+}
+
+func (t *Table) noteEvicted(key []byte, held *head) {
+	t.note(t.cache.evictionOf(key, held.value.Size()))
+}
+
+func (t *Table) note(e eviction) {
+	if !t.evicted.MayHold(e.hashed) {
+		t.evicted.Add(e.hashed)
+	}
+	if e.heavy && !t.heavy.MayHold(e.hashed) {
+		t.heavy.Add(e.hashed)
+	}
+}
+
+// keyOf names a row, until it is next called.
+func (t *Table) keyOf(key []byte, name string) []byte {
+	t.rowKey = appendRowKey(t.rowKey[:0], t.space, key, name)
+	return t.rowKey
+}
+
+// appendRowKey puts the key's length first, so that no key's rows run into another's.
+func appendRowKey(buffer []byte, space disk.Space, key []byte, name string) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, space.Prefix...), uint16(len(key)))
+	return append(append(buffer, key...), name...)
+}
+
+// splitRowName takes apart a row's key, less the table's prefix.
+func splitRowName(rowName []byte) (key []byte, element string) {
+	keyEnd := 2 + int(binary.BigEndian.Uint16(rowName))
+	return rowName[2:keyEnd], string(rowName[keyEnd:])
+}
+
+// ElementNameSize returns how much of the end of a row's name, less the table's prefix, names an element.
+func ElementNameSize(rowName []byte) int {
+	if len(rowName) < 2 {
+		return 0
+	}
+	return max(0, len(rowName)-2-int(binary.BigEndian.Uint16(rowName)))
+}
+
+// write adds a row to the next checkpoint, or deletes it if it is empty.
+func (t *Table) write(key []byte, name string, row []byte) {
+	if len(row) == 0 {
+		t.changes.Delete(t.keyOf(key, name))
+	} else {
+		t.changes.Put(t.keyOf(key, name), row)
+	}
+}
+
+// Import merges a row of another table, named without that table's prefix, and
+// returns its key's record and the cell that it held, as far as keep accepts its writes.
+func (t *Table) Import(rowName, row []byte, keep func(cell.Origin, hlc.Timestamp) bool) (*Record, cell.Delta) {
+	key, name := splitRowName(rowName)
+	delta := cell.Delta{Key: key, Parts: []cell.Part{{Name: name}}}
+	var theirs head
+	if name == "" {
+		theirs.load(row)
+		delta.Parts[0].Cell = theirs.value.Only(keep)
+	} else {
+		delta.Parts[0].Cell = decodeElement(row).Only(keep)
+	}
+	record := t.Record(delta.Key)
+	record.Merge(delta.Parts, theirs.vector)
+	return record, delta
+}
