@@ -103,7 +103,7 @@ type backend struct {
 	node int
 }
 
-func (backend) Glance(*command.Request, []byte) (_ command.Response, answered bool) { return }
+func (backend) TryRead(*command.Request, []byte) (_ command.Response, answered bool) { return }
 
 func (b backend) Serve(calls []server.Call) {
 	for _, call := range calls {

@@ -8,7 +8,7 @@ An `HSET` on an unrelated cart then got `ERR`, for too many recent deletions. Wi
 **Cause.** A strong request offers the agreed state whatever its region has more, and that included a tombstone which had just been buried there. A round of graves is collected only once none of them haunts the agreed state,
 and a burial takes a round trip, in which others were put back. A region that did collect one got it again, as a publication.
 
-**Fix** (`agreed/buried.go`). Each member remembers the last 32,768 to 65,536 tombstones that were buried in its shard, and does not offer those again. One that it has forgotten is offered and buried once more.
+**Fix** (`agreed/dropped.go`). Each member remembers the last 32,768 to 65,536 tombstones that were buried in its shard, and does not offer those again. One that it has forgotten is offered and buried once more.
 The rule for collecting is unchanged.
 
 | option | verdict |

@@ -8,7 +8,7 @@ read as absent there, and `STRONG SET … NX` overwrote holds.
 **Cause.** Pebble takes any bad record in a manifest for a torn end. It forgets the tables that came later, and still replays the newest write-ahead log.
 So each group's latest mark survived without the rows before it.
 
-**Fix.** A receipt beside the manifest has the length and checksum of what has been synced, and is checked before Pebble reads it (`pebblestore/receipt.go`).
+**Fix.** A receipt beside the manifest has the length and checksum of what has been synced, and is checked before Pebble reads it (`pebblestore/sync_record.go`).
 Data with no marker of a manifest is damage too. Both stores have this.
 
 **Tests.** `TestAFlippedBitInTheManifestLeavesNoHole` and `TestAShortenedOrUnmarkedManifestLeavesNoHole`; the mutant is `receipt`.

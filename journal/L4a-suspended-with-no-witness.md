@@ -7,7 +7,7 @@
 **Cause.** [The fix of L4](L4-late-attempt.md) needs a witness: a clock of the machine's own, or a peer's process that heard it before. Here there was none.
 To the node this is the same as its peers' restarting just now, with wall clocks that are ahead.
 
-**Fix.** An id ages only while most members of its log run. So one of those is made a witness, or the attempt goes no further (`node/witness.go`). No wall clock is used.
+**Fix.** An id ages only while most members of its log run. So one of those is made a witness, or the attempt goes no further (`node/clock_record.go`). No wall clock is used.
 
 - Each frame tells what the clock of one silent neighbour must read by now, and a process that has never heard that one takes the reckoning for its own (`peers/lapse.go`).
   It is a lower bound, so it can restart no node whose clock has kept time.

@@ -35,7 +35,7 @@ const (
 // The first byte of a command.
 const (
 	executeCommand byte = iota + 1
-	buryCommand
+	dropDeletedCommand
 	sweptCommand
 	mapCommand
 	fenceCommand
@@ -84,7 +84,7 @@ type Machine struct {
 	mapVersion uint64
 	layout     []byte
 
-	buried  buried
+	dropped dropped
 	effort  table.Effort // of the present entry
 	outcome Outcome
 	command command.Command
@@ -126,7 +126,7 @@ func (m *Machine) Clock() hlc.Timestamp { return m.clock }
 // Floor returns how far a region must have settled to take part.
 func (m *Machine) Floor() hlc.Timestamp { return m.floor }
 
-// DoubtedAt returns a time no earlier than any value whose burial the log may have lost, or zero.
+// DoubtedAt returns a time no earlier than any value whose drop the log may have lost, or zero.
 func (m *Machine) DoubtedAt() hlc.Timestamp { return m.doubtedAt }
 
 // DoubtedIn returns the term of the last bootstrap that may have lost entries, as a log's first always may.
@@ -159,7 +159,7 @@ func (m *Machine) Begin(_ uint64, preamble []byte) {
 
 // Bootstrap implements consensus.Machine.
 func (m *Machine) Bootstrap(term uint64, doubt recovery.Doubt) {
-	m.buried = buried{}
+	m.dropped = dropped{}
 	if !doubt.None() {
 		m.epoch, m.doubtedAt = 0, m.clock
 		m.doubtedIn = term
@@ -174,8 +174,8 @@ func (m *Machine) Apply(encoded []byte) {
 	switch r.Byte() {
 	case executeCommand:
 		m.applyExecute(r)
-	case buryCommand:
-		m.applyBury(r)
+	case dropDeletedCommand:
+		m.applyDropDeleted(r)
 	case sweptCommand:
 		m.applySwept(r.Region(), r.Stamp(), r.Stamp(), r.Vector(), r.Vector())
 	case fenceCommand:
@@ -324,9 +324,9 @@ func (m *Machine) applyExecute(r *wire.Reader) {
 	m.outcome.Reply = reply
 }
 
-// Haunted reports whether the agreed state holds something that these
+// HoldsDeleted reports whether the agreed state holds something that these
 // tombstones delete, or a tombstone that they would have it drop.
-func (m *Machine) Haunted(tombstones cell.Delta) bool {
+func (m *Machine) HoldsDeleted(tombstones cell.Delta) bool {
 	record := m.table.Record(tombstones.Key)
 	record.LookAheadTo(tombstones.Parts)
 	return slices.ContainsFunc(tombstones.Parts, func(tombstone cell.Part) bool {
@@ -335,32 +335,32 @@ func (m *Machine) Haunted(tombstones cell.Delta) bool {
 	})
 }
 
-// Bury encodes the command that raises the floor, which every region must have
+// DropDeleted encodes the command that raises the floor, which every region must have
 // settled past, and then applies and drops tombstones from before it.
-func Bury(floor, settled hlc.Timestamp, graves []Offer) []byte {
+func DropDeleted(floor, settled hlc.Timestamp, deletions []Offer) []byte {
 	var w wire.Writer
-	w.Byte(buryCommand)
+	w.Byte(dropDeletedCommand)
 	w.Stamp(settled)
 	w.Stamp(floor)
-	for _, grave := range graves {
-		grave.encode(&w)
+	for _, deletion := range deletions {
+		deletion.encode(&w)
 	}
 	return w.Bytes
 }
 
-func (m *Machine) applyBury(r *wire.Reader) {
+func (m *Machine) applyDropDeleted(r *wire.Reader) {
 	if m.outcome.Refused = r.Stamp() < m.floor; m.outcome.Refused {
 		return
 	}
 	m.floor = max(m.floor, r.Stamp())
 	m.clock = max(m.clock, m.floor) + 1
-	for r.More() && !m.effort.Spent() { // the rest still haunt, and will be sent again
+	for r.More() && !m.effort.Spent() { // the rest are still held, and will be sent again
 		vector := r.Vector()
 		m.delta.Decode(r)
 		record := m.table.Record(m.delta.Key)
 		record.Merge(m.delta.Parts, vector)
 		record.Drop(m.delta.Parts...)
-		m.noteBuried(m.delta)
+		m.noteDropped(m.delta)
 		m.effort.Add(record)
 	}
 }

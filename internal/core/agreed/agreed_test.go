@@ -79,7 +79,7 @@ func TestAMapIsAgreedOnlyInPlaceOfTheOneThatItWasMadeFrom(t *testing.T) {
 	}
 }
 
-// The floor rises within seconds of a bootstrap, and says only that what was deleted by then has been buried.
+// The floor rises within seconds of a bootstrap, and says only that what was deleted by then has been dropped.
 func TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt(t *testing.T) {
 	const floor = 1000
 	by := cell.Author{Origin: cell.Strong, Stamp: 100}
@@ -96,7 +96,7 @@ func TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt(t *testing.T) {
 			m, key := emptyMachine(t), []byte("n")
 			m.Bootstrap(1, recovery.Doubt{Needed: 1})
 			m.beginEntry()
-			m.Apply(Bury(floor, floor, nil))
+			m.Apply(DropDeleted(floor, floor, nil))
 			m.markOrphans(m.Record(key), cell.Delta{Key: key, Parts: []cell.Part{{Cell: test.offered}}})
 			if _, marked := m.recall(key, []byte("id")); marked != test.marks {
 				t.Errorf("the key is marked: %v", marked)

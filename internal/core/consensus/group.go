@@ -10,7 +10,7 @@
 // and a copy that it leaves behind is kept until its leader lets it go (leftover.go).
 // A member that is short of disk sits out (room.go). An acknowledged entry survives as long as one copy of it does.
 //
-// Any member may submit commands and learns their fate when it applies them.
+// Any member may submit commands and learns their result when it applies them.
 package consensus
 
 import (
@@ -121,8 +121,8 @@ type Config struct {
 	AgreesOnMap bool
 	// Registry is nil for a strong log.
 	Registry Registry
-	// Witnessed is nil for a regional log. It returns what recovery.Answer has under that name.
-	Witnessed func() uint64
+	// SeenFounding is nil for a regional log. It returns what recovery.Answer has under that name.
+	SeenFounding func() uint64
 	// Backlog, if not nil, returns how many of the machine's bytes are kept only until others have them.
 	Backlog func() uint64
 	// VotesInStrongLog says whether a machine has a vote in the shard's strong log. It is nil for that log itself.
@@ -207,12 +207,12 @@ type member struct {
 	leader   topology.NodeID
 	leaderID uint64
 	// unapplied is committed entries that wait for the state's disk, or for the group's next budget.
-	unapplied    []*raftpb.Message
-	progress     progress
-	acknowledged acknowledgement
-	witnesses    witnesses
-	election     election
-	leading      leading
+	unapplied      []*raftpb.Message
+	progress       progress
+	acknowledged   acknowledgement
+	followerCommit followerCommit
+	election       election
+	leading        leading
 }
 
 // Open starts a member on whatever the stores hold.

@@ -140,7 +140,7 @@ func (g *Group) onRaft(from topology.NodeID, e envelope) {
 		}
 		return
 	}
-	g.witness(message)
+	g.shareAcknowledgement(message)
 	g.step(message)
 }
 
@@ -153,7 +153,7 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 		message.LogTerm, message.Index = new(g.log.Base().Term), new(g.log.Base().Index)
 	}
 	if message.GetTo() == g.member.id {
-		g.witness(message)
+		g.shareAcknowledgement(message)
 		g.step(message)
 		return
 	}
@@ -167,8 +167,8 @@ func (g *Group) sendRaft(message *raftpb.Message) {
 	if g.Peers.CastAway() {
 		return
 	}
-	if !g.repeatsAcknowledgement(message) && !g.witnessedAlready(message) {
-		g.witness(message)
+	if !g.repeatsAcknowledgement(message) && !g.commitIsEvident(message) {
+		g.shareAcknowledgement(message)
 		g.send(to, raftMessage, envelope{message, g.reached(message)}.encode)
 	}
 }
@@ -209,7 +209,7 @@ func (g *Group) drain(applying bool) {
 		}
 		if !m.raft.HasReady() {
 			// Only now does the log hold all that Raft does.
-			if g.commitWitnessed(); !m.raft.HasReady() {
+			if g.commitAsFollower(); !m.raft.HasReady() {
 				break
 			}
 		}

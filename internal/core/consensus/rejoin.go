@@ -90,8 +90,8 @@ func (g *Group) answer() recovery.Answer {
 	}
 	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
 	a.Register, a.Registers = g.register()
-	if g.config.Witnessed != nil {
-		a.Witnessed = g.config.Witnessed()
+	if g.config.SeenFounding != nil {
+		a.SeenFounding = g.config.SeenFounding()
 	}
 	a.RivalAt = g.rivalAt()
 	a.PromisedTo, a.UnlistedThrough = g.promisedTo(), g.memento.unlistedThrough

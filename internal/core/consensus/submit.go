@@ -16,12 +16,12 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// Fate is what became of a submitted command.
-type Fate uint8
+// ProposalResult is what became of a submitted command.
+type ProposalResult uint8
 
 const (
 	// Applied means that this member's machine has just applied the command.
-	Applied Fate = iota
+	Applied ProposalResult = iota
 	// Dropped means that the command is not in the log and never will be.
 	Dropped
 	// InDoubt means that the command may have been applied, or may yet be.
@@ -60,13 +60,13 @@ type submission struct {
 	command          []byte
 	madeAt, deadline time.Duration
 	term             uint64 // of the leader that it was sent to, the only one that may propose it
-	done             func(Fate)
+	done             func(ProposalResult)
 }
 
 // Submit gets a command into the log, through whoever leads, at most once.
 // It calls done once, from a later event and at the latest soon after deadline.
 // The machine may then be partway through an entry.
-func (g *Group) Submit(command []byte, deadline time.Duration, done func(Fate)) {
+func (g *Group) Submit(command []byte, deadline time.Duration, done func(ProposalResult)) {
 	s := &g.submissions
 	g.lastTicket, s.dueAt = g.lastTicket+1, min(s.dueAt, deadline)
 	next := &submission{ticket: g.lastTicket, command: command, madeAt: g.Clock.Elapsed(), deadline: deadline, done: done}

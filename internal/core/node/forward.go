@@ -70,10 +70,10 @@ func (n *Node) member(shard topology.ShardID) *replica.Replica {
 func (n *Node) targetFor(c *replica.Call, shard topology.ShardID, declined topology.NodeID) topology.NodeID {
 	usable := func(id topology.NodeID) bool { return id != n.self && id != declined && n.Peers.Alive(id) }
 	first := n.target(shard, declined, usable)
-	if first == topology.Nobody || !n.unwitnessed(c, shard, first) {
+	if first == topology.Nobody || !n.ageUnknown(c, shard, first) {
 		return first
 	}
-	if other := n.target(shard, declined, func(id topology.NodeID) bool { return usable(id) && !n.unwitnessed(c, shard, id) }); other != topology.Nobody {
+	if other := n.target(shard, declined, func(id topology.NodeID) bool { return usable(id) && !n.ageUnknown(c, shard, id) }); other != topology.Nobody {
 		return other
 	}
 	return first
@@ -125,8 +125,8 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 		c.Fail(errNoReplica)
 		return
 	}
-	if n.unwitnessed(c, shard, to) {
-		c.Fail(errUnwitnessed)
+	if n.ageUnknown(c, shard, to) {
+		c.Fail(errAgeUnknown)
 		return
 	}
 	f := &n.forwarder

@@ -73,7 +73,7 @@ type Config struct {
 	// AskRemoved is as in consensus.Host. The other machine answers with Node.CopyOf.
 	AskRemoved func(machine topology.NodeID, log peers.Address, done func(recovery.Copy))
 	// CheckWrite, unless nil, may refuse a causal or eventual write at the last
-	// moment before this node submits it. Fence waits out those that it let pass.
+	// moment before this node submits it. DrainWrites waits out those that it let pass.
 	CheckWrite func(*command.Request) *command.Error
 }
 
@@ -112,7 +112,7 @@ type Time struct {
 }
 
 // Node is not safe for concurrent use: its methods, and the callbacks that it
-// gives to its stores, are its events and must run one at a time. Only Glance and Reached are not.
+// gives to its stores, are its events and must run one at a time. Only TryRead and Reached are not.
 type Node struct {
 	replica.Host
 	self   topology.NodeID
@@ -137,10 +137,10 @@ type Node struct {
 	lulls      [hlc.Regions]lull
 	catchUp    catchUp
 
-	running bool // it has been told the time since New, which may itself take long
-	lapse   error
-	witness witness
-	reached atomic.Uint64 // an hlc.Timestamp
+	running     bool // it has been told the time since New, which may itself take long
+	lapse       error
+	clockRecord clockRecord
+	reached     atomic.Uint64 // an hlc.Timestamp
 
 	tickedAt, busyAt, flushAt, retiringSince     time.Duration
 	diskFull, diskExhausted, diskSpent, diskBare bool
@@ -347,7 +347,7 @@ func (n *Node) tick() {
 	n.tickCatchUp()
 	n.directory.Tick()
 	n.tickLeftovers()
-	if n.Cache.Warm() || n.Cache.Census(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
+	if n.Cache.Warm() || n.Cache.BuildKeyFilter(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
 		n.busyAt = n.Clock.Elapsed()
 	}
 }

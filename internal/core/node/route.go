@@ -25,11 +25,11 @@ const longestWait = time.Minute
 // that stands still, then for its turn and its timeout, and then unseen at each step.
 const LongestAttempt = peers.LongestDelay + longestWait + peers.MostSteps*peers.LongestStep
 
-// Glance answers most causal and eventual reads, from what the latest Flush left
+// TryRead answers most causal and eventual reads, from what the latest Flush left
 // in memory. It is not an event: any goroutine may call it at any time, each with
 // a record of its own to work in. The reply is appended to buffer.
 // Now is the monotonic time, as events are told it, and must have been read after the request arrived.
-func (n *Node) Glance(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+func (n *Node) TryRead(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
 	if request.Level == command.Strong || request.Operation.Writes() || request.Operation == command.Scan {
 		return response, false
 	}
@@ -37,7 +37,7 @@ func (n *Node) Glance(now time.Duration, request *command.Request, record *table
 	if held == nil {
 		return response, false
 	}
-	return held.Glance(now, request, record, buffer)
+	return held.TryRead(now, request, record, buffer)
 }
 
 // Serve starts a request, and calls done exactly once: perhaps before it
@@ -148,8 +148,8 @@ func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.
 		c.Done(*c.LateAnswer)
 		return
 	}
-	if n.Replica(shard) != nil && n.unwitnessed(c, shard, n.self) {
-		c.Fail(errUnwitnessed)
+	if n.Replica(shard) != nil && n.ageUnknown(c, shard, n.self) {
+		c.Fail(errAgeUnknown)
 		return
 	}
 	reason := n.serveHere(c, shard)

@@ -35,7 +35,7 @@ const (
 	excuseCommand
 	foreseeIDsCommand
 	copyOwnRowsCommand
-	witnessCommand
+	seenFoundingCommand
 	writeOffCommand
 	vetCommand
 	purgeCommand
@@ -145,8 +145,8 @@ func (m *Machine) Apply(encoded []byte) {
 		m.applyCopyOwnRows(r.Uint(), r.Blob(), r.Blob())
 	case foreseeIDsCommand:
 		m.applyForeseeIDs(r.Uint(), r.Blob(), r.Blob(), r.Blob())
-	case witnessCommand:
-		m.witnessed = r.Uint()
+	case seenFoundingCommand:
+		m.seenFounding = r.Uint()
 	case writeOffCommand:
 		m.applyWriteOff(DecodeWriteOffs(r))
 	case vetCommand:
@@ -296,7 +296,7 @@ func (m *Machine) commit(record *table.Record, delta cell.Delta, answered receip
 func (m *Machine) merge(record *table.Record, delta cell.Delta, vector hlc.Vector) {
 	m.visible = m.visible.Join(vector)
 	if len(delta.Parts) > 0 && record.Merge(delta.Parts, vector) {
-		m.digGrave(m.tableNumber, record, delta)
+		m.queueDeletion(m.tableNumber, record, delta)
 	}
 }
 
@@ -330,7 +330,7 @@ func (m *Machine) applyPublish(r *wire.Reader) {
 	vector, settled, strongClock, writtenOff := r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
 	m.delta.Decode(r)
 	receipts := once.DecodeList(r)
-	if settled < m.horizon || strongClock < m.fence {
+	if settled < m.horizon || strongClock < m.gcClock {
 		m.outcome.Refused = true // it may hold a value whose tombstone is gone
 		return
 	}

@@ -63,8 +63,8 @@ func TestDeletingACartThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
 		t.Errorf("a backup that was under way would fail: %v", tap.err)
 	}
 	ship(t, origin.restarted(t), other) // from the disk
-	origin.Graves(func(grave Grave) bool {
-		if size := table.SizeOf(grave.Delta.Parts...); size > command.MaxCommandBytes {
+	origin.Deletions(func(deletion Deletion) bool {
+		if size := table.SizeOf(deletion.Delta.Parts...); size > command.MaxCommandBytes {
 			t.Fatalf("a burial would take %d bytes", size)
 		}
 		return true

@@ -88,7 +88,7 @@ type source struct {
 	// The rest is as in header, and covers all of the checkpoints.
 	visible, collected, ahead hlc.Vector
 	reach                     [hlc.Regions]reach
-	horizon, fence            hlc.Timestamp
+	horizon, gcClock          hlc.Timestamp
 	// unstreamed is, for each origin, the last write that a checkpoint's rows may have had beyond what it had revealed, or zero.
 	unstreamed hlc.Vector
 	// aged is as of the latest checkpoint.
@@ -124,7 +124,7 @@ func (c *copying) encode(w *wire.Writer) {
 	w.Vector(c.source.visible)
 	w.Vector(c.source.collected)
 	w.Stamp(c.source.horizon)
-	w.Stamp(c.source.fence)
+	w.Stamp(c.source.gcClock)
 	w.Int(int64(c.source.aged))
 	w.Vector(c.source.unstreamed)
 }
@@ -138,7 +138,7 @@ func decodeCopying(r *wire.Reader) copying {
 		streams:  [...]Position{DecodePosition(r), DecodePosition(r), DecodePosition(r)},
 		lineages: [...]*Lineage{DecodeLineage(r), DecodeLineage(r), DecodeLineage(r)}, lastRevealed: r.Vector(), ahead: r.Vector(),
 		reach:   [...]reach{decodeReach(r), decodeReach(r), decodeReach(r)},
-		visible: r.Vector(), collected: r.Vector(), horizon: r.Stamp(), fence: r.Stamp(), aged: time.Duration(r.Int()),
+		visible: r.Vector(), collected: r.Vector(), horizon: r.Stamp(), gcClock: r.Stamp(), aged: time.Duration(r.Int()),
 		unstreamed: r.Vector(),
 	}}
 }
@@ -167,7 +167,7 @@ func decodeSource(saved []byte) (source, error) {
 	return source{
 		streams: h.streams, lineages: h.lineages, lastRevealed: h.lastRevealed, ahead: h.ahead.Join(h.lastRevealed),
 		reach:   [...]reach{h.reachIn(0), h.reachIn(1), h.reachIn(2)},
-		visible: h.visible, collected: h.collected, horizon: h.horizon, fence: h.fence, aged: h.aged,
+		visible: h.visible, collected: h.collected, horizon: h.horizon, gcClock: h.gcClock, aged: h.aged,
 		unstreamed: unstreamed,
 	}, err
 }
@@ -245,7 +245,7 @@ func (m *Machine) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) {
 	if rewinds.Any() {
 		m.noteLoss()
 	}
-	m.witnessAs(saved)
+	m.takeSeenFounding(saved)
 	m.stage(serving)
 	m.copy.foresight.turnTo(revealed(from.streams))
 	m.admitSource()
@@ -316,7 +316,7 @@ func (m *Machine) applyContinueCopy(id uint64, saved, from []byte) {
 	}
 	all.collected, all.unstreamed = all.collected.Join(later.collected), all.unstreamed.Join(later.unstreamed)
 	all.horizon = max(all.horizon, later.horizon)
-	all.fence = max(all.fence, later.fence)
+	all.gcClock = max(all.gcClock, later.gcClock)
 	m.admitSource()
 }
 
@@ -327,7 +327,7 @@ func (m *Machine) admitSource() {
 	if m.Stages() {
 		m.staged.Collected = m.staged.Collected.Join(m.copy.source.visible)
 	} else {
-		m.Withdraw()
+		m.RevokeView()
 		m.dropStandIn()
 		m.dependOn(m.copy.source)
 	}
@@ -404,7 +404,7 @@ func (m *Machine) applyCopyRows(r *wire.Reader) {
 			m.copy.next, m.outcome = bytes.Clone(name), deferred
 		default:
 			record, delta := into.Import(name[1:], row, func(_ cell.Origin, stamp hlc.Timestamp) bool { return m.takes(stamp) })
-			m.digGrave(number, record, delta)
+			m.queueDeletion(number, record, delta)
 			m.effort.Add(record)
 		}
 	})
@@ -430,7 +430,7 @@ func (m *Machine) finishCopy(source source) {
 		m.abandonCopy()
 		return
 	}
-	if m.Withdraw(); m.Tainted() {
+	if m.RevokeView(); m.Tainted() {
 		m.purge.step = awaitingEpoch
 	}
 	if source.streams[m.region].RevealedNumber > m.streams[m.region].Number {
@@ -463,6 +463,6 @@ func (m *Machine) finishCopy(source source) {
 		}
 	}
 	m.copy, m.staged, m.stagedLedger, m.clock = copying{}, nil, nil, max(m.clock, m.streams[m.region].Closed)
-	m.horizon, m.fence = max(m.horizon, source.horizon), max(m.fence, source.fence)
+	m.horizon, m.gcClock = max(m.horizon, source.horizon), max(m.gcClock, source.gcClock)
 	m.dependOn(source)
 }

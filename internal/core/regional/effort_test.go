@@ -340,7 +340,7 @@ func TestAWideDeletionOfMissingFieldsWaitsForTheDiskOnlyAFewTimes(t *testing.T) 
 	}
 }
 
-// The names come in no order, so a grave would have them from all over the cart if the write did not sort them.
+// The names come in no order, so a deletion would have them from all over the cart if the write did not sort them.
 func TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
 	const fields = 10_000
 	wide := func(verb string) []string {
@@ -392,7 +392,7 @@ func TestEveryWideUseOfAColdCartWaitsForTheDiskOnlyAFewTimes(t *testing.T) {
 	here = cold("an HDEL", here, func(m *Machine) { m.do(t, wide("HDEL")...) })
 	there = cold("revealing an HDEL", there, reveal)
 	cold("collecting the tombstones", there, func(m *Machine) {
-		if m.Apply(Collect(m.graves.Last(), 0, 0)); m.Record([]byte("cart")).Elements() != 0 {
+		if m.Apply(Collect(m.deletions.Last(), 0, 0)); m.Record([]byte("cart")).Elements() != 0 {
 			t.Error("some tombstones were not collected")
 		}
 	})

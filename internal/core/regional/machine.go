@@ -27,10 +27,10 @@ import (
 
 // The parts of the machine's space.
 const (
-	gravesSpace = 'g'
-	heavySpace  = 'h' // each table's list of its heavy keys, which another region does not copy
-	streamSpace = 's'
-	tableSpace  = 't'
+	deletionsSpace = 'g'
+	heavySpace     = 'h' // each table's list of its heavy keys, which another region does not copy
+	streamSpace    = 's'
+	tableSpace     = 't'
 )
 
 // The parts of one table's space, in the order in which a copy takes them. No ONCE id is confirmed before its write has come.
@@ -51,14 +51,14 @@ type Machine struct {
 	onceWindow time.Duration
 
 	header
-	space   disk.Space
-	table   *table.Table
-	old     *table.Table                // of the stand-in
-	ledger  *once.Ledger                // the receipts of the table's writes
-	queues  [hlc.Regions]*backlog.Queue // each origin's writes that some region still needs
-	hidden  [hlc.Regions]hiddenIndex
-	graves  *backlog.Queue // deletions, in the order in which they may be collected
-	retired []disk.Span    // tables to delete at the next checkpoint
+	space     disk.Space
+	table     *table.Table
+	old       *table.Table                // of the stand-in
+	ledger    *once.Ledger                // the receipts of the table's writes
+	queues    [hlc.Regions]*backlog.Queue // each origin's writes that some region still needs
+	hidden    [hlc.Regions]hiddenIndex
+	deletions *backlog.Queue // deletions, in the order in which they may be collected
+	retired   []disk.Span    // tables to delete at the next checkpoint
 
 	// These fill while a copy is staged.
 	staged       *table.Table
@@ -106,10 +106,10 @@ type header struct {
 	// lastRevealed is the stamp of each stream's last write that has been revealed.
 	lastRevealed hlc.Vector
 
-	// Tombstones up to horizon may be gone, as checked against the strong log at fence.
-	horizon, fence hlc.Timestamp
-	// witnessed is the strong log's latest founding, as last noted.
-	witnessed uint64
+	// Tombstones up to horizon may be gone, as checked against the strong log at gcClock.
+	horizon, gcClock hlc.Timestamp
+	// seenFounding is the strong log's latest founding, as last noted.
+	seenFounding uint64
 	// vetted is the latest of this region's write-offs for which this copy has been vetted.
 	writtenOff WriteOffs
 	vetted     uint64
@@ -166,7 +166,7 @@ func (m *Machine) Remembers() bool { return !m.ledger.Empty() }
 
 // Close gives up the machine's state.
 func (m *Machine) Close() {
-	m.Withdraw()
+	m.RevokeView()
 	if m.taps.spoil(); m.table != nil {
 		m.abandonCopy()
 		m.dropStandIn()
@@ -179,7 +179,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.Close()
 	m.space, m.header, m.retired = space, header{}, nil
 	m.doubt = recovery.Doubt{Needed: 1} // an empty machine cannot know that its region has never written
-	m.graves = backlog.New(space.Sub(gravesSpace))
+	m.deletions = backlog.New(space.Sub(deletionsSpace))
 	for origin := range m.queues {
 		m.queues[origin] = m.openQueue(hlc.Region(origin))
 	}
@@ -190,7 +190,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.ledger = m.openLedger(m.tableNumber)
 	if saved != nil {
 		m.ledger.Restore(r)
-		m.graves.Restore(r)
+		m.deletions.Restore(r)
 		for _, queue := range m.queues {
 			queue.Restore(r)
 		}
@@ -247,7 +247,7 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	m.retired, m.header = nil, m.currentHeader()
 	m.header.encode(w)
 	tableSaved, ledgerSaved := m.table.Checkpoint(batch), m.ledger.Checkpoint(batch, w)
-	m.graves.Checkpoint(batch, w)
+	m.deletions.Checkpoint(batch, w)
 	for _, queue := range m.queues {
 		queue.Checkpoint(batch, w)
 	}
@@ -283,7 +283,7 @@ func (m *Machine) Summarize(w *wire.Writer) {
 	current := m.currentHeader()
 	current.encode(w)
 	m.ledger.Summarize(w)
-	m.graves.Summarize(w)
+	m.deletions.Summarize(w)
 	for _, queue := range m.queues {
 		queue.Summarize(w)
 	}
@@ -293,7 +293,7 @@ func (m *Machine) Summarize(w *wire.Writer) {
 }
 
 func (h *header) stamps() []*hlc.Timestamp {
-	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.horizon, &h.fence, &h.resumedIn}
+	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.horizon, &h.gcClock, &h.resumedIn}
 }
 
 func (h *header) vectors() []*hlc.Vector {
@@ -314,7 +314,7 @@ func (h *header) encode(w *wire.Writer) {
 	w.Int(int64(h.aged))
 	w.Int(int64(h.markedUntil))
 	w.Bool(h.replaying)
-	w.Uint(h.witnessed)
+	w.Uint(h.seenFounding)
 	h.writtenOff.Encode(w)
 	w.Uint(h.vetted)
 	h.purge.encode(w)
@@ -339,7 +339,7 @@ func (h *header) decode(r *wire.Reader) {
 	h.standIn = decodeStandIn(r)
 	h.doubt, h.forked = recovery.DecodeDoubt(r), r.Bool()
 	h.aged, h.markedUntil = time.Duration(r.Int()), time.Duration(r.Int())
-	h.replaying, h.witnessed = r.Bool(), r.Uint()
+	h.replaying, h.seenFounding = r.Bool(), r.Uint()
 	h.writtenOff, h.vetted, h.purge = DecodeWriteOffs(r), r.Uint(), decodePurge(r)
 	h.gapsOpened, h.gapFrom, h.gapEpoch = r.Uint(), r.Vector(), r.Vector()
 	for _, stamp := range h.stamps() {

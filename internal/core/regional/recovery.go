@@ -63,7 +63,7 @@ func (m *Machine) Forked() bool { return m.forked }
 
 // Bootstrap implements consensus.Machine. Without a doubt nothing was lost, and it is only a new term.
 func (m *Machine) Bootstrap(term uint64, doubt recovery.Doubt) {
-	m.Withdraw()
+	m.RevokeView()
 	m.beginTerm(term)
 	if !m.Reconciling() && !doubt.None() {
 		m.kept = m.Whole().Meet(m.Closed())
@@ -74,21 +74,21 @@ func (m *Machine) Bootstrap(term uint64, doubt recovery.Doubt) {
 // Found implements consensus.Machine. A regional log hears of an operator's word from Trust instead.
 func (m *Machine) Found(uint64, recovery.Doubt, []uint64) {}
 
-// Witness encodes the command that notes a founding of the strong log.
-func Witness(founding uint64) []byte {
-	w := wire.Writer{Bytes: []byte{witnessCommand}}
+// NoteFounding encodes the command that notes a founding of the strong log.
+func NoteFounding(founding uint64) []byte {
+	w := wire.Writer{Bytes: []byte{seenFoundingCommand}}
 	w.Uint(founding)
 	return w.Bytes
 }
 
-// Witnessed returns the founding that was last noted, here or in a table that has been copied since, or zero.
-func (m *Machine) Witnessed() uint64 { return m.witnessed }
+// SeenFounding returns the founding that was last noted, here or in a table that has been copied since, or zero.
+func (m *Machine) SeenFounding() uint64 { return m.seenFounding }
 
-// witnessAs takes the founding in the header of a checkpoint whose rows are about to come.
-func (m *Machine) witnessAs(saved []byte) {
+// takeSeenFounding takes the founding in the header of a checkpoint whose rows are about to come.
+func (m *Machine) takeSeenFounding(saved []byte) {
 	var source header
 	source.decode(wire.NewReader(saved))
-	m.witnessed = cmp.Or(source.witnessed, m.witnessed)
+	m.seenFounding = cmp.Or(source.seenFounding, m.seenFounding)
 }
 
 // Fence encodes the command by which a region answers another that is reconciling. It refuses from then on
@@ -202,7 +202,7 @@ func Halt(theirs Position) []byte {
 
 func (m *Machine) applyHalt(theirs Position) {
 	if m.ForksFrom(theirs) {
-		m.Withdraw()
+		m.RevokeView()
 		m.forked = true
 	}
 }

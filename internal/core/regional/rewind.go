@@ -155,5 +155,5 @@ func (m *Machine) rewind(origins Rewinds) {
 	if origins[m.region] {
 		m.purge.voids = nil
 	}
-	m.awaited, m.ahead, m.reach, m.kept, m.horizon, m.fence = hlc.Vector{}, hlc.Vector{}, [hlc.Regions]reach{}, hlc.Vector{}, 0, 0
+	m.awaited, m.ahead, m.reach, m.kept, m.horizon, m.gcClock = hlc.Vector{}, hlc.Vector{}, [hlc.Regions]reach{}, hlc.Vector{}, 0, 0
 }

@@ -93,7 +93,7 @@ func (m *Machine) stageWrite(origin hlc.Region, stamp hlc.Timestamp, streamedRec
 	write, answered := m.decodeRecord(streamedRecord)
 	record := m.staged.Record(m.delta.Key)
 	if len(m.delta.Parts) > 0 && record.Merge(m.delta.Parts, write.vector) {
-		m.digGrave(m.lastTable, record, m.delta)
+		m.queueDeletion(m.lastTable, record, m.delta)
 	}
 	m.effort.Add(record)
 	m.markAll(m.stagedLedger, m.delta.Key, answered.orphans)
@@ -147,7 +147,7 @@ func (m *Machine) applyCopyOwnRows(id uint64, rows, next []byte) {
 			s.ownNext, m.outcome = bytes.Clone(name), deferred
 		default:
 			record, delta := m.staged.Import(name[1:], row, func(cell.Origin, hlc.Timestamp) bool { return true })
-			m.digGrave(m.lastTable, record, delta)
+			m.queueDeletion(m.lastTable, record, delta)
 			m.effort.Add(record)
 		}
 	})

@@ -101,7 +101,7 @@ func (m *Machine) dropStandIn() {
 	if !m.standIn.active {
 		return
 	}
-	m.Withdraw()
+	m.RevokeView()
 	m.retire(m.old, m.standIn.number)
 	m.old, m.standIn, m.written = nil, standIn{}, m.written.Join(m.awaited)
 }

@@ -87,7 +87,7 @@ func (m *Machine) ReadAhead(store disk.Store) {
 	if m.Stages() {
 		m.stagedLedger.ReadAhead(store)
 	}
-	m.graves.ReadAhead(store)
+	m.deletions.ReadAhead(store)
 	for _, queue := range m.queues {
 		queue.ReadAhead(store)
 	}
@@ -255,7 +255,7 @@ func (m *Machine) receive(batch Batch) {
 	}
 	m.narrowGap(batch.Origin)
 	if m.lacking() {
-		m.Withdraw() // what is revealed from here on may depend on writes that only a copy can bring
+		m.RevokeView() // what is revealed from here on may depend on writes that only a copy can bring
 	}
 	m.reveal()
 }
@@ -272,7 +272,7 @@ type readyWrite struct {
 
 // reveal makes visible the writes within the frontier, in the order of their stamps across all streams.
 //
-// Glance may copy a key between any two of them, so each must find all that it depends on already
+// TryRead may copy a key between any two of them, so each must find all that it depends on already
 // visible. That holds in this order. A write's vector includes the vectors of all that it depends on,
 // so the frontier admits those too, and it is stamped above every one of them (see author), so they
 // come first. Writes with equal stamps are concurrent. What it depends on in this region was in the log
@@ -300,7 +300,7 @@ func (m *Machine) reveal() {
 	for _, writes := range ready {
 		if len(writes) > 0 && decodeStreamed(wire.NewReader(writes[0].record)).vector.Without(m.region).Within(m.frontier) {
 			m.replaying = true
-			m.Withdraw()
+			m.RevokeView()
 		}
 		clear(writes)
 	}

@@ -24,9 +24,9 @@ type view struct {
 	until time.Duration
 }
 
-// Share lets Glance read the machine, which must be serving and hold every local write up to closed.
+// PublishView lets TryRead read the machine, which must be serving and hold every local write up to closed.
 // Readers rely on what it covers only before until, by the monotonic clock.
-func (m *Machine) Share(closed hlc.Timestamp, until time.Duration) {
+func (m *Machine) PublishView(closed hlc.Timestamp, until time.Duration) {
 	covered := m.shownFrontier()
 	covered[m.region] = closed
 	covered = m.beforeGaps(covered)
@@ -35,19 +35,19 @@ func (m *Machine) Share(closed hlc.Timestamp, until time.Duration) {
 	}
 }
 
-// Withdraw makes Glance fail until the next Share.
-func (m *Machine) Withdraw() {
+// RevokeView makes TryRead fail until the next PublishView.
+func (m *Machine) RevokeView() {
 	m.withdrawals++
 	m.view.Store(nil)
 }
 
-// Glance is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
-func (m *Machine) Glance(now time.Duration, key []byte, past hlc.Vector, into *table.Record) (seen command.Past, ok bool) {
+// TryRead is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
+func (m *Machine) TryRead(now time.Duration, key []byte, past hlc.Vector, into *table.Record) (seen command.Past, ok bool) {
 	before := m.view.Load()
 	if before == nil || !past.Within(before.covered) || past != (hlc.Vector{}) && now >= before.until {
 		return seen, false
 	}
-	before.table.Glance(key, into)
+	before.table.TryRead(key, into)
 	after := m.view.Load()
 	return command.Past{Vector: into.Vector()}, after != nil && after.withdrawals == before.withdrawals && !into.Missed()
 }

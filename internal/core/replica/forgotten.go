@@ -6,8 +6,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// A tombstone is collected only after its value has been buried in the agreed state. But a strong log that
-// loses a majority of its disks can go back to before the burial, while a region keeps a table from after it.
+// A tombstone is collected only after its value has been dropped in the agreed state. But a strong log that
+// loses a majority of its disks can go back to before the drop, while a region keeps a table from after it.
 //
 // That table still shows what was deleted, by what it lacks. A region collects only up to a time by which it has
 // every strong outcome, so whatever the agreed state has from before its horizon, and it has no trace of, was deleted.

@@ -34,8 +34,8 @@ func (r *Replica) amendments(past hlc.Vector) (amendments []agreed.Amendment) {
 }
 
 // The reverse can happen too: a table outlasts every copy of the strong log under which it was written, and an older log comes back
-// with a write that the table has the repeat of. So the regional log witnesses each founding of the strong log, and the strong log is not
-// bootstrapped on disks that have never heard of that founding. A region neither gives an account, nor takes part in a recovery, before it has witnessed.
+// with a write that the table has the repeat of. So the regional log notes each founding of the strong log, and the strong log is not
+// bootstrapped on disks that have never heard of that founding. A region neither gives an account, nor takes part in a recovery, before it has noted it.
 
 // strongFounding returns the latest, or zero while this member may be of a history that was given up.
 func (r *Replica) strongFounding() uint64 {
@@ -45,27 +45,27 @@ func (r *Replica) strongFounding() uint64 {
 	return 0
 }
 
-func (r *Replica) mustWitness() bool {
+func (r *Replica) mustNoteFounding() bool {
 	founding := r.strongFounding()
-	return founding != 0 && founding != r.regional.Witnessed()
+	return founding != 0 && founding != r.regional.SeenFounding()
 }
 
-// witnessedFences holds back the strong log's fences, without which no stream enters a new epoch, until its founding has been witnessed.
-func (r *Replica) witnessedFences() hlc.Vector {
-	if r.mustWitness() {
+// fencesOnceFoundingIsNoted holds back the strong log's fences, without which no stream enters a new epoch, until its founding has been noted.
+func (r *Replica) fencesOnceFoundingIsNoted() hlc.Vector {
+	if r.mustNoteFounding() {
 		return hlc.Vector{}
 	}
 	return r.agreed.Fenced()
 }
 
-// witness also has each member checkpoint the founding. After a power cut the regional log applies nothing until the strong log works.
-func (r *Replica) witness() {
-	if r.regionalLog.CaughtUp() && r.regional.Witnessed() != r.savedWitness {
-		r.savedWitness = r.regional.Witnessed()
+// noteFounding also has each member checkpoint the founding. After a power cut the regional log applies nothing until the strong log works.
+func (r *Replica) noteFounding() {
+	if r.regionalLog.CaughtUp() && r.regional.SeenFounding() != r.savedFounding {
+		r.savedFounding = r.regional.SeenFounding()
 		r.regionalLog.Freeze(func(frozen transfer.Frozen) { frozen.View.Close() })
 	}
-	if r.regionalLog.Leads() && r.mustWitness() && !r.witnessing {
-		r.witnessing = true
-		r.regionalLog.Submit(regional.Witness(r.strongFounding()), r.housekeepingDeadline(), func(consensus.Fate) { r.witnessing = false })
+	if r.regionalLog.Leads() && r.mustNoteFounding() && !r.notingFounding {
+		r.notingFounding = true
+		r.regionalLog.Submit(regional.NoteFounding(r.strongFounding()), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.notingFounding = false })
 	}
 }

@@ -89,7 +89,7 @@ func (r *Replica) LeadsStrongLog() bool { return r.strongLog.Leads() }
 
 // OfferMap implements directory.Register.
 func (r *Replica) OfferMap(from, version uint64, encoded []byte, deadline time.Duration, done func(agreed bool)) {
-	r.strongLog.Submit(agreed.OfferMap(from, version, encoded), deadline, func(fate consensus.Fate) {
-		done(fate == consensus.Applied && !r.agreed.Outcome().Refused)
+	r.strongLog.Submit(agreed.OfferMap(from, version, encoded), deadline, func(result consensus.ProposalResult) {
+		done(result == consensus.Applied && !r.agreed.Outcome().Refused)
 	})
 }

@@ -56,7 +56,7 @@ func (r *Replica) trustFounding() {
 		return
 	}
 	r.trustingFounding = true
-	r.strongLog.Submit(agreed.Trust(life), r.housekeepingDeadline(), func(consensus.Fate) { r.trustingFounding = false })
+	r.strongLog.Submit(agreed.Trust(life), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.trustingFounding = false })
 }
 
 // accounted returns how far the accounts of each region's stream go.
@@ -100,18 +100,18 @@ func (r *Replica) awaitsFirsthand(origin hlc.Region) bool {
 //
 // It first commits an entry, since a leader that has been deposed would not know of the latest publications.
 func (r *Replica) giveAccount() {
-	if r.accounting || r.mustWitness() || !r.awaitsFirsthand(r.region) {
+	if r.accounting || r.mustNoteFounding() || !r.awaitsFirsthand(r.region) {
 		return
 	}
 	r.accounting = true
 	founding, _ := r.agreed.Accounts()
-	r.regionalLog.Submit(regional.Cover(0, hlc.Vector{}), r.housekeepingDeadline(), func(fate consensus.Fate) {
-		if r.accounting = fate == consensus.Applied && r.Serving(); !r.accounting {
+	r.regionalLog.Submit(regional.Cover(0, hlc.Vector{}), r.housekeepingDeadline(), func(result consensus.ProposalResult) {
+		if r.accounting = result == consensus.Applied && r.Serving(); !r.accounting {
 			return
 		}
 		// Every region's copy of the stream reaches both of these times, even if nothing more is written.
 		epoch := r.regional.Position(r.region).Epoch
 		account := agreed.Account{Epoch: epoch, Through: max(epoch, r.regional.LastWrite(r.region))}
-		r.strongLog.Submit(agreed.GiveAccount(founding, r.region, account), r.housekeepingDeadline(), func(consensus.Fate) { r.accounting = false })
+		r.strongLog.Submit(agreed.GiveAccount(founding, r.region, account), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.accounting = false })
 	})
 }

@@ -154,16 +154,16 @@ func (r *Replica) submitPublications() {
 			deadline = min(deadline, result.call.Deadline)
 		}
 		r.Counters["publications"]++
-		r.regionalLog.Submit(encoded, deadline, func(fate consensus.Fate) { r.published(open, fate) })
+		r.regionalLog.Submit(encoded, deadline, func(proposed consensus.ProposalResult) { r.published(open, proposed) })
 	}
 	clear(r.publications)
 	r.publications = r.publications[:0]
 }
 
-func (r *Replica) published(done *publication, fate consensus.Fate) {
+func (r *Replica) published(done *publication, proposed consensus.ProposalResult) {
 	applied := r.regional.Outcome()
 	for _, result := range done.outcomes {
-		if fate == consensus.Applied && !applied.Refused {
+		if proposed == consensus.Applied && !applied.Refused {
 			r.conclude(result, applied.Vector)
 			continue
 		}

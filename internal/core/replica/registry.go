@@ -32,7 +32,7 @@ func (r *registry) Enter(after uint64, next recovery.Register) {
 		return
 	}
 	r.entering = true
-	r.strongLog.Submit(agreed.Register(r.region, after, next), r.housekeepingDeadline(), func(consensus.Fate) { r.entering = false })
+	r.strongLog.Submit(agreed.Register(r.region, after, next), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.entering = false })
 }
 
 // answersFor reports whether no write in a past can have been stamped behind this copy's back. A member without standing may have been struck.
@@ -59,6 +59,6 @@ func (r *Replica) keepStanding() {
 		r.securingAt = now
 		r.Clock.Observe(closed)
 		// Any entry will do, for its leader's clock has passed that of each member that has sent it a command.
-		r.strongLog.Submit(agreed.Fence(hlc.Vector{}), now+retryAfter, func(consensus.Fate) {})
+		r.strongLog.Submit(agreed.Fence(hlc.Vector{}), now+retryAfter, func(consensus.ProposalResult) {})
 	}
 }

@@ -107,9 +107,9 @@ type Replica struct {
 	writingOff bool
 	// trustingFounding means that an operator's word for this machine's disk is on its way there.
 	trustingFounding bool
-	// witnessing means that a founding is on its way to the regional log, and savedWitness is the last that was checkpointed.
-	witnessing   bool
-	savedWitness uint64
+	// notingFounding means that a founding is on its way to the regional log, and savedFounding is the last that was checkpointed.
+	notingFounding bool
+	savedFounding  uint64
 	// wasTrusted means that this process has had that word, which stays true of the disk that it started on.
 	wasTrusted bool
 	// secured is a time within which no founding that this copy has missed can stamp a write.
@@ -166,15 +166,15 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 	if r.strongLog, err = consensus.Open(host.Host, consensus.Config{
 		Address: peers.Address{Channel: peers.StrongLog, Shard: shard}, Placement: strongPlacement,
 		Heartbeat: strongHeartbeat, Machine: r.agreed, Preamble: r.strongPreamble, Admits: r.admits, Spares: r.sparesLeaver, Awaited: r.awaitsStrongLog,
-		Witnessed: r.regional.Witnessed, AgreesOnMap: shard == directory.Shard,
+		SeenFounding: r.regional.SeenFounding, AgreesOnMap: shard == directory.Shard,
 	}); err != nil {
 		return nil, err
 	}
-	r.savedWitness = r.regional.Witnessed()
+	r.savedFounding = r.regional.SeenFounding()
 	r.exchange = stream.New(stream.Config{
 		Cluster: host.Cluster, Shard: shard, Group: r.regionalLog, Machine: r.regional,
 		Lease: r.lease, Frontier: host.Frontier, Pace: &host.Pace, BacklogBytes: host.BacklogBytes,
-		FencedInStrongLog: r.witnessedFences, HistoryInStrongLog: r.agreedHistory, StrongLogCaughtUp: r.strongLog.CaughtUp,
+		FencedInStrongLog: r.fencesOnceFoundingIsNoted, HistoryInStrongLog: r.agreedHistory, StrongLogCaughtUp: r.strongLog.CaughtUp,
 		Accounted: r.accounted, WrittenOffInStrongLog: r.agreed.WrittenOff,
 		Room:        func() peers.Room { return max(host.Peers.Room(host.Peers.Self()), r.regionalLog.Room()) },
 		DiskCramped: func() bool { return host.DiskCramped },
@@ -336,9 +336,9 @@ func (r *Replica) Flush() {
 		r.submitPublications()
 	}
 	if r.Serving() {
-		r.regional.Share(r.lease.Close(r.Clock.Now()), r.regionalLog.StandingUntil())
+		r.regional.PublishView(r.lease.Close(r.Clock.Now()), r.regionalLog.StandingUntil())
 	} else {
-		r.regional.Withdraw()
+		r.regional.RevokeView()
 		r.swept, r.gapChecks = sweptKeys{}, nil // the table may be about to go back
 	}
 }
@@ -356,7 +356,7 @@ func (r *Replica) Tick() {
 	r.agreed.ReadAhead(r.State)
 	r.tidy()
 	r.saveFences()
-	r.witness()
+	r.noteFounding()
 	r.passOnTrust()
 	r.trustFounding()
 	r.keepStanding()
@@ -387,7 +387,7 @@ func (r *Replica) passOnTrust() {
 	r.trusting = true
 	// The clock has passed the operator's.
 	r.regionalLog.Submit(regional.Trust(self, r.Clock.Now()), r.housekeepingDeadline(),
-		func(consensus.Fate) { r.trusting = false })
+		func(consensus.ProposalResult) { r.trusting = false })
 }
 
 // tidy proposes an entry now and then in a quiet log that has something to forget.

@@ -62,7 +62,7 @@ func (r *Replica) resweep() {
 	case r.Frontier.Await(s.dropped) && r.Received(s.dropped):
 		s.busy = true
 		deadline := r.housekeepingDeadline()
-		r.regionalLog.Submit(regional.CloseGaps(s.gaps, s.dropped), deadline, func(consensus.Fate) { s.busy = false })
+		r.regionalLog.Submit(regional.CloseGaps(s.gaps, s.dropped), deadline, func(consensus.ProposalResult) { s.busy = false })
 	case r.Clock.Since(s.publishedAt) > droppedPatience:
 		r.republishTable()
 	}
@@ -77,9 +77,9 @@ func (r *Replica) fenceStrongLog(gaps uint64) {
 	}
 	s.busy = true
 	deadline := r.Clock.Elapsed() + fenceTimeout
-	r.strongLog.Submit(agreed.Fence(r.regional.Fenced()), deadline, func(fate consensus.Fate) {
+	r.strongLog.Submit(agreed.Fence(r.regional.Fenced()), deadline, func(result consensus.ProposalResult) {
 		s.busy = false
-		if fate == consensus.Applied {
+		if result == consensus.Applied {
 			*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
 		}
 	})

@@ -127,7 +127,7 @@ func (r *Replica) compareAndOffer(c *Call) {
 		c.replyCost, c.replyBytes = readCost(&c.Command, ours, theirs), size
 		r.carry(c, size)
 	}
-	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: r.agreed.WithoutBuried(c.Key, r.toOffer(ours, theirs))}}
+	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: r.agreed.WithoutDropped(c.Key, r.toOffer(ours, theirs))}}
 	offer.Founding, _ = r.agreed.Accounts()
 	c.founding = offer.Founding
 	if share.spend(cost); len(offer.Delta.Parts) > 0 {
@@ -208,10 +208,10 @@ func (r *Replica) likelyToFail(c *Call, barrier agreed.Barrier, agreedVector hlc
 
 func (r *Replica) agree(c *Call, operation []byte, settled hlc.Timestamp) {
 	patience := 8*strongHeartbeat + time.Second*time.Duration(len(operation))/bulkBytesPerSecond
-	r.strongLog.Submit(operation, r.attemptDeadline(c, r.strongLog, patience), func(fate consensus.Fate) {
+	r.strongLog.Submit(operation, r.attemptDeadline(c, r.strongLog, patience), func(result consensus.ProposalResult) {
 		switch outcome := r.agreed.Outcome(); {
-		case fate != consensus.Applied:
-			retry(c, fate, errNoStrongQuorum)
+		case result != consensus.Applied:
+			retry(c, result, errNoStrongQuorum)
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.TooLarge:

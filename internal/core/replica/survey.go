@@ -95,9 +95,9 @@ func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
 		}
 		return r.notServing()
 	}, func() {
-		r.regionalLog.Submit(regional.Cover(past[r.region], past), c.Deadline, func(fate consensus.Fate) {
+		r.regionalLog.Submit(regional.Cover(past[r.region], past), c.Deadline, func(result consensus.ProposalResult) {
 			switch {
-			case fate != consensus.Applied:
+			case result != consensus.Applied:
 				c.Fail(errNoRegionalQuorum)
 			case r.regional.Revealing() && !r.regional.Passed(past):
 				r.settle(c, past, next)

@@ -128,8 +128,8 @@ func (r *Replica) confirmSweep() {
 		awaited = s.skipped
 	}
 	swept := agreed.Swept(r.region, r.regional.Position(r.region).Epoch, through, r.regional.Visible(), awaited)
-	r.strongLog.Submit(swept, r.housekeepingDeadline(), func(fate consensus.Fate) {
-		if fate == consensus.Applied && !r.agreed.Outcome().Refused {
+	r.strongLog.Submit(swept, r.housekeepingDeadline(), func(result consensus.ProposalResult) {
+		if result == consensus.Applied && !r.agreed.Outcome().Refused {
 			s.confirmed = max(s.confirmed, through)
 		}
 	})

@@ -21,13 +21,13 @@ var (
 	errRepairing        = command.Errorf(command.NoQuorum, "this region is checking or repairing its copy of the key; retry, or run tidemark status")
 )
 
-// Glance is Read for any goroutine, as of the latest Flush.
-func (r *Replica) Glance(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+// TryRead is Read for any goroutine, as of the latest Flush.
+func (r *Replica) TryRead(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
 	needed := request.Past.Vector
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
 	}
-	seen, ok := r.regional.Glance(now, request.Key, needed, record)
+	seen, ok := r.regional.TryRead(now, request.Key, needed, record)
 	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
@@ -193,7 +193,7 @@ func (r *Replica) cover() {
 	r.covering = true
 	const patience = 250 * time.Millisecond
 	r.regionalLog.Submit(regional.Cover(r.Clock.Now(), r.toCover.Meet(r.Frontier.Frontier())), r.Clock.Elapsed()+patience,
-		func(consensus.Fate) { r.covering = false })
+		func(consensus.ProposalResult) { r.covering = false })
 }
 
 // serveWrite needs no cover check: the write is evaluated in the log, after
@@ -252,10 +252,10 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)
 	}
-	r.regionalLog.Submit(write, deadline, func(fate consensus.Fate) {
+	r.regionalLog.Submit(write, deadline, func(result consensus.ProposalResult) {
 		switch outcome := r.regional.Outcome(); {
-		case fate != consensus.Applied:
-			retry(c, fate, errNoRegionalQuorum)
+		case result != consensus.Applied:
+			retry(c, result, errNoRegionalQuorum)
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.Crowded:
@@ -278,8 +278,8 @@ func (r *Replica) attemptDeadline(c *Call, log *consensus.Group, patience time.D
 }
 
 // retry deals with a submission that was not seen to be applied.
-func retry(c *Call, fate consensus.Fate, reason *command.Error) {
-	if c.InDoubt = c.InDoubt || fate == consensus.InDoubt; c.InDoubt && !c.Repeatable() {
+func retry(c *Call, result consensus.ProposalResult, reason *command.Error) {
+	if c.InDoubt = c.InDoubt || result == consensus.InDoubt; c.InDoubt && !c.Repeatable() {
 		c.Fail(reason)
 	} else {
 		c.Reroute(c, reason)

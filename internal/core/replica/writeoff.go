@@ -76,8 +76,8 @@ func (r *Replica) tickWriteOffs() {
 // writeOffStep runs next, unless that is nil, if the command is applied. Otherwise a later tick tries again.
 func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()) {
 	r.writingOff = true
-	log.Submit(encoded, r.housekeepingDeadline()+consensus.TimeToCarry(len(encoded)), func(fate consensus.Fate) {
-		if r.writingOff = false; fate == consensus.Applied && next != nil {
+	log.Submit(encoded, r.housekeepingDeadline()+consensus.TimeToCarry(len(encoded)), func(result consensus.ProposalResult) {
+		if r.writingOff = false; result == consensus.Applied && next != nil {
 			next()
 		}
 	})
@@ -87,7 +87,7 @@ func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()
 // A strike reaches only the processes that are running, so it is enough that the third region knows of it.
 func (r *Replica) owesSecondhand(origin hlc.Region) bool {
 	given := r.agreed.Secondhand(origin)
-	if given[r.region].Given || !r.awaitsAccount(origin) || r.mustWitness() || !r.regional.HasOnlyStreamed(origin) {
+	if given[r.region].Given || !r.awaitsAccount(origin) || r.mustNoteFounding() || !r.regional.HasOnlyStreamed(origin) {
 		return false
 	}
 	roster, gone := r.Cluster.Shards[r.shard].Rosters[origin], 0
@@ -150,7 +150,7 @@ func (r *Replica) findLostWrites() {
 			reached = write.Stamp - 1
 			return false
 		}
-		// One that was deleted and buried counts as lost too. A purge is harmless, and these may be disks from before an earlier one.
+		// One that was deleted and dropped counts as lost too. A purge is harmless, and these may be disks from before an earlier one.
 		if readBytes += write.Size; write.Published {
 			keys, effort = keys+1, effort+r.effortToCompare(write.Key)
 			record := r.agreed.Record(write.Key)

@@ -124,11 +124,11 @@ func (e *Exchange) feed(in *intake) {
 		}
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)
-		e.Group.Submit(command, e.commitDeadline()+consensus.TimeToCarry(len(command)), func(fate consensus.Fate) {
+		e.Group.Submit(command, e.commitDeadline()+consensus.TimeToCarry(len(command)), func(result consensus.ProposalResult) {
 			if e.term != term {
 				return
 			}
-			if in.submittedBytes -= len(command); fate != consensus.Applied || e.Machine.Outcome().Refused {
+			if in.submittedBytes -= len(command); result != consensus.Applied || e.Machine.Outcome().Refused {
 				*in = intake{submittedBytes: in.submittedBytes}
 			} else if len(command) >= e.ChunkBytes {
 				copy(in.lately[:], in.lately[1:])

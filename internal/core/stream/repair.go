@@ -109,7 +109,7 @@ func (e *Exchange) startCopy(region hlc.Region) {
 func (e *Exchange) submitOnce(command []byte) {
 	if !e.repair.submitting {
 		e.repair.submitting = true
-		e.Group.Submit(command, e.commitDeadline(), func(consensus.Fate) { e.repair.submitting = false })
+		e.Group.Submit(command, e.commitDeadline(), func(consensus.ProposalResult) { e.repair.submitting = false })
 	}
 }
 
@@ -200,12 +200,12 @@ func (e *Exchange) onPage(page transfer.Page) {
 	e.Frontier.Stride()
 	var commit func(command []byte, next func())
 	commit = func(command []byte, next func()) {
-		e.Group.Submit(command, e.commitDeadline(), func(fate consensus.Fate) {
+		e.Group.Submit(command, e.commitDeadline(), func(result consensus.ProposalResult) {
 			switch {
 			case e.repair.pull != pull:
-			case fate == consensus.Applied && e.Machine.Outcome().Deferred:
+			case result == consensus.Applied && e.Machine.Outcome().Deferred:
 				commit(command, next)
-			case fate != consensus.Applied || e.Machine.Outcome().Refused:
+			case result != consensus.Applied || e.Machine.Outcome().Refused:
 				e.repair.pull = nil
 			default:
 				next()

@@ -63,7 +63,7 @@ func TestMachinesThatHoldAnEntryOfManyWideDeletionsStartAndAgree(t *testing.T) {
 			held := n.Replica(0)
 			for index := range carts {
 				request := parse(command.Eventual, "DEL", fmt.Sprint(index))
-				held.Logs()[0].Submit(regional.Write(&request), n.Clock.Elapsed()+time.Second, func(consensus.Fate) {
+				held.Logs()[0].Submit(regional.Write(&request), n.Clock.Elapsed()+time.Second, func(consensus.ProposalResult) {
 					if answered, deleted[index] = answered+1, !held.Regional().Outcome().Deferred; deleted[index] {
 						count++
 					}

@@ -19,7 +19,7 @@ import (
 func (s scene) fence(machine *world.Machine) (progress status.Progress) {
 	passed := false
 	machine.Visit(func(n *node.Node) {
-		n.Fence(recoveryBound, func(replicas []status.Progress, err error) { progress, passed = replicas[0], err == nil })
+		n.DrainWrites(recoveryBound, func(replicas []status.Progress, err error) { progress, passed = replicas[0], err == nil })
 	})
 	s.expect(s.Until(recoveryBound, func() bool { return passed }), "no fence passed at %v", machine)
 	return progress

@@ -141,8 +141,8 @@ func TestAStruckCopyIsSetAsideBeforeItIsGivenUp(t *testing.T) {
 		start func(*world.Machine)
 	}{
 		"it rejoins":                             {fullSize, (*world.Machine).Start},
-		"its shard has moved":                    {quickToBury(4, 1), (*world.Machine).Start},
-		"it starts with the map in which it has": {quickToBury(4, 1), (*world.Machine).StartWithPeersMap},
+		"its shard has moved":                    {quickToDrop(4, 1), (*world.Machine).Start},
+		"it starts with the map in which it has": {quickToDrop(4, 1), (*world.Machine).StartWithPeersMap},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, example.shape, func(s scene) {
@@ -205,7 +205,7 @@ func (s scene) expectSetAside(machine *world.Machine, value string) {
 
 // That is the usual way back for a machine that was away for repairs.
 func TestAStruckMachineThatIsRemovedAndAddedAgainSetsItsCopyAside(t *testing.T) {
-	stageWith(t, 2, quickToBury(4, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(4, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		struck := s.roster(0, us)[0]
 		s.loseToAStrike(struck, "the-only-copy", struck.Crash)
@@ -229,7 +229,7 @@ func TestAStruckMachineThatIsRemovedAndAddedAgainSetsItsCopyAside(t *testing.T) 
 // The copy that its process made after the first strike lacks the second write.
 func TestAMachineThatIsStruckTwiceSetsBothCopiesAside(t *testing.T) {
 	stageWith(t, 2, func(shape *Shape) {
-		quickToBury(4, 1)(shape)
+		quickToDrop(4, 1)(shape)
 		shape.Limits.DeadAfter = 25 * time.Second
 	}, func(s scene) {
 		s.Sleep(4 * time.Second)

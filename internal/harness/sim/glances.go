@@ -25,7 +25,7 @@ func (r *run) glanceInsideEvents(readAll func(key string) []string) {
 			return
 		}
 		request := parse(command.Causal, words...)
-		response, answered := machine.Glance(&request)
+		response, answered := machine.TryRead(&request)
 		if !answered {
 			return
 		}

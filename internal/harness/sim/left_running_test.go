@@ -14,7 +14,7 @@ import (
 
 // Two of the shard's machines lose their uplink but not each other. No disk is lost, and no process stops.
 func TestAPairThatWasStruckWhileCutOffLosesNoWrite(t *testing.T) {
-	stageWith(t, 3, quickToBury(5, 1), func(s scene) {
+	stageWith(t, 3, quickToDrop(5, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
 		stayer, pair := roster[0], roster[1:]
@@ -178,7 +178,7 @@ func TestAVoterThatWasLeftOutLearnsOfItFromTheStrongLog(t *testing.T) {
 
 // The operator's word is false, and the pair stops of its own accord.
 func TestAPairThatIsCastAwayStops(t *testing.T) {
-	stageWith(t, 2, quickToBury(5, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(5, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
 		stayer, pair := roster[0], roster[1:]
@@ -559,7 +559,7 @@ func TestAnEarlierSuspensionDoesNotLengthenStanding(t *testing.T) {
 // Two members go on behind a cut, with two of ap's machines whose clocks are fast. One is then powered off, as the operator
 // truly says. It has given the other standing until a moment ago, which no participant knows.
 func TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding(t *testing.T) {
-	stageWith(t, 2, quickToBury(5, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(5, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
 		stayer, struck, off := roster[0], roster[1], roster[2]
@@ -592,7 +592,7 @@ func TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding(t *testing.T) {
 func TestAPairThatWasStoppedAndStruckDoesNotGoOnWhenItIsStarted(t *testing.T) {
 	for name, stop := range map[string]func(*world.Machine){"stopped": (*world.Machine).Kill, "switched off": (*world.Machine).Crash} {
 		t.Run(name, func(t *testing.T) {
-			stageWith(t, 2, quickToBury(5, 1), func(s scene) {
+			stageWith(t, 2, quickToDrop(5, 1), func(s scene) {
 				s.Sleep(4 * time.Second)
 				roster := s.roster(0, us)
 				stayer, pair := roster[0], roster[1:]
@@ -625,7 +625,7 @@ func TestAPairThatWasStoppedAndStruckDoesNotGoOnWhenItIsStarted(t *testing.T) {
 
 // Both words are true: the pair was switched off, and nobody restored its disks.
 func TestAPairThatWasStruckDoesNotGoOnByTrust(t *testing.T) {
-	stageWith(t, 2, quickToBury(5, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(5, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)
 		stayer, pair := roster[0], roster[1:]

@@ -186,7 +186,7 @@ func TestStruckMachinesDoNotFormARivalGroup(t *testing.T) {
 		"one paused":  func(machine *world.Machine) { machine.Pause(12 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			stageWith(t, 3, quickToBury(5, 1), func(s scene) {
+			stageWith(t, 3, quickToDrop(5, 1), func(s scene) {
 				roster := s.roster(0, us)
 				shopper, gone := &visitor{scene: s, machine: roster[0]}, roster[1:]
 				shopper.gets(causal, "SET k old", "OK")
@@ -212,7 +212,7 @@ func TestStruckMachinesDoNotFormARivalGroup(t *testing.T) {
 
 // The struck machines have proof of their disks, so no doubt holds them back. Only the silence of the rest does.
 func TestStruckMachinesDoNotFormARivalGroupWithARestoredOne(t *testing.T) {
-	stageWith(t, 3, quickToBury(5, 1), func(s scene) {
+	stageWith(t, 3, quickToDrop(5, 1), func(s scene) {
 		roster := s.roster(0, us)
 		restored, gone := roster[0], roster[1:]
 		s.visitAt(restored).gets(causal, "SET k old", "OK")
@@ -240,7 +240,7 @@ func TestStruckMachinesDoNotFormARivalGroupWithARestoredOne(t *testing.T) {
 
 // The struck machines hear that there is a later map, but every frame that would bring it is lost.
 func TestStruckMachinesThatHearOfALaterMapFormNoRivalGroup(t *testing.T) {
-	stageWith(t, 2, quickToBury(5, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(5, 1), func(s scene) {
 		roster := s.roster(0, us)
 		shopper, gone := s.visitAt(roster[0]), roster[1:]
 		shopper.gets(causal, "SET k old", "OK")

@@ -395,7 +395,7 @@ func TestAMoveGoesElsewhereWhenItsNewcomerDies(t *testing.T) {
 	})
 }
 
-func quickToBury(nodes, shards int) func(*Shape) {
+func quickToDrop(nodes, shards int) func(*Shape) {
 	return func(shape *Shape) {
 		usualLimits(shape)
 		shape.NodesPerRegion, shape.Shards, shape.Limits.DeadAfter, shape.DeletesAll = nodes, shards, 2*time.Second, false
@@ -406,7 +406,7 @@ func quickToBury(nodes, shards int) func(*Shape) {
 func TestAnOldRosterWaitsForTheRestOfItsRegion(t *testing.T) {
 	for name, staysCut := range map[string]bool{"cut": true, "healed": false} {
 		t.Run(name, func(t *testing.T) {
-			stageWith(t, 3, quickToBury(4, 1), func(s scene) {
+			stageWith(t, 3, quickToDrop(4, 1), func(s scene) {
 				region := s.in(us)
 				rolledBack, emptied, dead, heir := region[0], region[1], region[2], region[3]
 				s.must(rolledBack, command.Causal, nil, "SET", "k", "old")
@@ -439,7 +439,7 @@ func TestAnOldRosterWaitsForTheRestOfItsRegion(t *testing.T) {
 }
 
 func TestAWholeRosterCanLeaveAtOnce(t *testing.T) {
-	stageWith(t, 6, quickToBury(8, 1), func(s scene) {
+	stageWith(t, 6, quickToDrop(8, 1), func(s scene) {
 		heal := s.isolate(s.roster(0, us)...)
 		s.expect(s.Until(recoveryBound, func() bool { return len(s.Map.Shards[0].Leaving) == 3 }), "nothing moves")
 		heal()
@@ -449,7 +449,7 @@ func TestAWholeRosterCanLeaveAtOnce(t *testing.T) {
 
 // The three new machines are only half of the region, until the three that they replace have been removed.
 func TestARegionThatLostEveryMachineCanBeReplacedByAsMany(t *testing.T) {
-	stageWith(t, 2, quickToBury(6, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(6, 1), func(s scene) {
 		lost := s.roster(0, us)
 		heirs := slices.DeleteFunc(slices.Clone(s.in(us)), func(m *world.Machine) bool { return slices.Contains(lost, m) })
 		write := s.must(lost[0], command.Causal, nil, "SET", "k", "kept")
@@ -472,7 +472,7 @@ func TestARegionThatLostEveryMachineCanBeReplacedByAsMany(t *testing.T) {
 }
 
 func TestEmptyNewcomersAreNoLossOfHistory(t *testing.T) {
-	stageWith(t, 2, quickToBury(6, 1), func(s scene) {
+	stageWith(t, 2, quickToDrop(6, 1), func(s scene) {
 		roster := s.roster(0, us)
 		write := s.must(roster[0], command.Causal, nil, "SET", "k", "kept")
 		roster[1].Crash()
@@ -523,7 +523,7 @@ func (s scene) expectTheMapToRest() {
 }
 
 func TestAMachineCutOffFromOnlyItsRegionStaysDead(t *testing.T) {
-	stageWith(t, 1, quickToBury(5, 5), func(s scene) {
+	stageWith(t, 1, quickToDrop(5, 5), func(s scene) {
 		region := s.in(us)
 		heal := s.Network.Separate(region[:1], region[1:])
 		s.expectTheMapToRest()
@@ -533,7 +533,7 @@ func TestAMachineCutOffFromOnlyItsRegionStaysDead(t *testing.T) {
 }
 
 func TestRemovedMachinesAccuseNobody(t *testing.T) {
-	stageWith(t, 1, quickToBury(7, 4), func(s scene) {
+	stageWith(t, 1, quickToDrop(7, 4), func(s scene) {
 		removed := s.in(us)[4:]
 		for _, machine := range removed {
 			s.expect(s.mustChangeMap(placement.Drain(machine.Name)), "%v cannot be drained", machine)

@@ -365,7 +365,7 @@ func TestDisksFromBeforeARecoveryCostTheOtherRegionsNothing(t *testing.T) {
 	})
 }
 
-// ap's table is replaced by a copy, which has the value. The grave of the lost deletion is still in ap's queue, and then drops it.
+// ap's table is replaced by a copy, which has the value. The deletion of the lost deletion is still in ap's queue, and then drops it.
 func TestTheGraveOfALostDeletionDropsNoLiveValue(t *testing.T) {
 	stageWith(t, 5, smallChunks, func(s scene) {
 		own := s.recoverOnEmptyDisks()

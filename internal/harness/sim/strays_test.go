@@ -34,7 +34,7 @@ func (s scene) abandonAMerge(region hlc.Region) {
 		for _, command := range [][]byte{
 			count(at.Closed+1, at.Number+1), regional.BeginCopy(7, header.Bytes, regional.Rewinds{}), regional.AbandonCopy(), count(at.Closed+2, at.Number),
 		} {
-			log.Submit(command, deadline, func(consensus.Fate) {})
+			log.Submit(command, deadline, func(consensus.ProposalResult) {})
 		}
 	})
 	s.Sleep(time.Second)
@@ -282,7 +282,7 @@ func TestDisksBringBackNoRowsOfALaterEpochThatWereGivenUp(t *testing.T) {
 		s.fillShard(us, 0, "a", 600)
 		leader, _, _ := s.cast(us)
 		leader.Visit(func(n *node.Node) {
-			n.Replica(0).Logs()[0].Submit(regional.Renew(n.Clock.Now()), n.Clock.Elapsed()+time.Second, func(consensus.Fate) {})
+			n.Replica(0).Logs()[0].Submit(regional.Renew(n.Clock.Now()), n.Clock.Elapsed()+time.Second, func(consensus.ProposalResult) {})
 		})
 		s.Sleep(4 * time.Second)
 		backups := backUp(s.in(us))

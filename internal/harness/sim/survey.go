@@ -20,7 +20,7 @@ import (
 // surveyShards does what SCAN, a backup and a change of policy ask of the core.
 func (r *run) surveyShards() {
 	machine := pick(r.Random, r.Machines...)
-	pick(r.Random, r.scan, r.scan, r.beginBackup, r.compareBackups, r.fence)(machine)
+	pick(r.Random, r.scan, r.scan, r.beginBackup, r.compareBackups, r.drainWrites)(machine)
 	r.Sleep(r.Between(0, 300*time.Millisecond))
 }
 
@@ -87,8 +87,8 @@ func (r *run) beginBackup(machine *world.Machine) {
 	})
 }
 
-func (r *run) fence(machine *world.Machine) {
-	machine.Visit(func(n *node.Node) { n.Fence(time.Second, func([]status.Progress, error) {}) })
+func (r *run) drainWrites(machine *world.Machine) {
+	machine.Visit(func(n *node.Node) { n.DrainWrites(time.Second, func([]status.Progress, error) {}) })
 }
 
 // awaitOneHistory requires that a shard's replicas come to have the same lineages, which backups and fences wait for.

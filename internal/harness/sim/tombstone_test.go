@@ -86,7 +86,7 @@ func TestAnOutdatedTombstoneLeavesACountAlone(t *testing.T) {
 		}
 		do("INCRBY", "k", "5")
 		do("DEL", "k")
-		for filler := range 100 { // other deletions, so that the two graves fall in different rounds
+		for filler := range 100 { // other deletions, so that the two deletions fall in different rounds
 			words := []string{"HDEL", fmt.Sprint("filler", filler)}
 			for field := range 256 {
 				words = append(words, fmt.Sprint(field))
@@ -97,7 +97,7 @@ func TestAnOutdatedTombstoneLeavesACountAlone(t *testing.T) {
 		do("DEL", "k")
 		s.Sleep(time.Second)
 		heal := s.isolate(s.in(ap)...)
-		s.Sleep(20 * time.Second) // us and eu collect both graves
+		s.Sleep(20 * time.Second) // us and eu collect both deletions
 		do("SET", "k", "100")
 		before := s.counter(ap, "tombstones collected")
 		heal()

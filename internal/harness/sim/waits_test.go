@@ -164,7 +164,7 @@ func TestAStrikeUnblocksAGroupWhoseSecondMemberIsLeaving(t *testing.T) {
 
 // Two machines are off for longer than dead_after, and come back with their disks. All three copies are then present.
 func TestMachinesThatReturnAfterTheirBurialServeAtOnce(t *testing.T) {
-	stageWith(t, 3, func(shape *Shape) { quickToBury(5, 1)(shape); slowCopies(shape) }, func(s scene) {
+	stageWith(t, 3, func(shape *Shape) { quickToDrop(5, 1)(shape); slowCopies(shape) }, func(s scene) {
 		s.Sleep(4 * time.Second)
 		region := s.in(us)
 		stayer, off, heirs := region[0], region[1:3], region[3:]

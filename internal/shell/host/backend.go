@@ -28,14 +28,14 @@ var (
 
 var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
 
-// Glance implements server.Backend.
-func (h *host) Glance(request *command.Request, buffer []byte) (command.Response, bool) {
+// TryRead implements server.Backend.
+func (h *host) TryRead(request *command.Request, buffer []byte) (command.Response, bool) {
 	if h.removal.removed.Load() || h.watchdog.withdrawn() {
 		return command.Response{}, false
 	}
 	record := spareRecords.Get().(*table.Record)
 	defer spareRecords.Put(record)
-	return h.core.Glance(h.loop.sleep.atLatest(h.loop.now()), request, record, buffer)
+	return h.core.TryRead(h.loop.sleep.atLatest(h.loop.now()), request, record, buffer)
 }
 
 // Serve implements server.Backend.

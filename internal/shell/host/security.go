@@ -140,7 +140,7 @@ func (h *host) fence(ctx context.Context) (string, error) {
 		for _, member := range admin.MembersOf(layout) {
 			fence.Members = append(fence.Members, member.Name)
 		}
-		h.core.Fence(fenceTimeout, func(replicas []status.Progress, err error) {
+		h.core.DrainWrites(fenceTimeout, func(replicas []status.Progress, err error) {
 			fence.Replicas = replicas
 			outcome <- err
 		})

@@ -31,7 +31,7 @@ func tokenAt(timestamp hlc.Timestamp) string {
 // backend answers with a function. It says that us-2 leads everything.
 type backend func(Call)
 
-func (backend) Glance(*command.Request, []byte) (_ command.Response, answered bool) { return }
+func (backend) TryRead(*command.Request, []byte) (_ command.Response, answered bool) { return }
 
 func (b backend) Serve(calls []Call) {
 	for _, call := range calls {

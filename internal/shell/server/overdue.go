@@ -35,7 +35,7 @@ func (c *call) timeRepeat() (inTime bool) {
 // answerAtOnce returns the response to a read that has no time to wait for anything.
 func (c *call) answerAtOnce() command.Response {
 	if !c.request.Several {
-		if response, answered := c.pipeline.server.config.Backend.Glance(&c.request, nil); answered {
+		if response, answered := c.pipeline.server.config.Backend.TryRead(&c.request, nil); answered {
 			return response
 		}
 	}

@@ -93,7 +93,7 @@ func (p *pipeline) glance(c *call) (answered bool) {
 	if c.request.Several {
 		return false
 	}
-	if c.response, answered = p.server.config.Backend.Glance(&c.request, c.reply[:0]); !answered {
+	if c.response, answered = p.server.config.Backend.TryRead(&c.request, c.reply[:0]); !answered {
 		c.response = command.Response{}
 		return false
 	}

@@ -63,10 +63,10 @@ func (c Call) Postponed() bool {
 }
 
 // Backend is the node behind the server. Its methods are called concurrently.
-// Glance and Serve must not wait, since every client would wait with them.
+// TryRead and Serve must not wait, since every client would wait with them.
 type Backend interface {
-	// Glance answers a request if that takes no waiting, perhaps in buffer. It keeps nothing.
-	Glance(request *command.Request, buffer []byte) (response command.Response, answered bool)
+	// TryRead answers a request if that takes no waiting, perhaps in buffer. It keeps nothing.
+	TryRead(request *command.Request, buffer []byte) (response command.Response, answered bool)
 	// Serve starts the calls. It must not keep the slice.
 	Serve(calls []Call)
 	Locate(shard topology.ShardID) status.Location

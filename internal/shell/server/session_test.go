@@ -12,7 +12,7 @@ import (
 // pastGlancer answers each read with one more write in its past.
 type pastGlancer struct{ backend }
 
-func (pastGlancer) Glance(request *command.Request, _ []byte) (command.Response, bool) {
+func (pastGlancer) TryRead(request *command.Request, _ []byte) (command.Response, bool) {
 	past := request.Past
 	past.Vector[0]++
 	return command.Response{Past: past}, true

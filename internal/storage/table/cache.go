@@ -24,8 +24,8 @@ const largeSlack = 32 << 20
 // Past its budget each part drops what has not been used lately. Unsaved
 // records cannot be dropped; checkpoints bound those.
 type Cache struct {
-	// OnChange, unless nil, is called as soon as Glance can see a change to a key, which is in the middle
-	// of an event. It stands for a reader on another goroutine, and so may call nothing but Glance.
+	// OnChange, unless nil, is called as soon as TryRead can see a change to a key, which is in the middle
+	// of an event. It stands for a reader on another goroutine, and so may call nothing but TryRead.
 	OnChange func(key []byte)
 
 	secrets Secrets
@@ -43,7 +43,7 @@ type Cache struct {
 	lastOwner arena.Owner
 	cold      []*Table // those not yet read whole
 	listing   []*Table // those whose lists of heavy keys are not
-	counting  bool     // a page of the census is being read
+	counting  bool     // a page of the key filter is being read
 	waits     int
 	loaded    int
 	ahead     lookahead
@@ -97,7 +97,7 @@ func (c *Cache) forget(table *Table) {
 
 // store puts a record's present state in the cache.
 func (r *Record) store() {
-	r.inherit() // Glance cannot look at the table, and so takes the vector as it is stored
+	r.inherit() // TryRead cannot look at the table, and so takes the vector as it is stored
 	c := r.table.cache
 	if len(r.elements) > 0 && r.shedAt != r.table.durable {
 		r.shed()

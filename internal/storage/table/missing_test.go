@@ -43,7 +43,7 @@ func TestAMissingKeyHasItsPastHoweverItIsCached(t *testing.T) {
 			keys, seen := table.Open(space, cache), new(table.Record)
 			keys.Collected = collected
 			load(keys, cache, store)
-			if keys.Glance(key, seen); seen.Missed() || seen.Vector() != collected {
+			if keys.TryRead(key, seen); seen.Missed() || seen.Vector() != collected {
 				t.Errorf("a glance missed: %v, and found the past %v", seen.Missed(), seen.Vector())
 			}
 		})

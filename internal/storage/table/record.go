@@ -37,7 +37,7 @@ type Record struct {
 // Vector returns the join of the vectors of the key's writes.
 func (r *Record) Vector() hlc.Vector { return r.vector }
 
-// Missed reports whether a record from Peek or Glance has needed the disk.
+// Missed reports whether a record from Peek or TryRead has needed the disk.
 func (r *Record) Missed() bool { return r.missed }
 
 // LiveFields returns the size of the key's cart.

@@ -5,7 +5,7 @@
 // checkpoint. The cache keeps whatever the disk does not have yet, and the log
 // that fed the table makes it durable in between.
 //
-// Only Glance may be called outside the core's events.
+// Only TryRead may be called outside the core's events.
 package table
 
 import (
@@ -104,16 +104,16 @@ func (t *Table) Peek(key []byte) *Record {
 	record, cached := t.cached(key, t.cache.packed.Read)
 	record.inherit()
 	if record.peeking, record.missed = true, !cached && t.mayStore(key); !cached && !record.missed {
-		record.store() // so that the next Glance finds that it is missing
+		record.store() // so that the next TryRead finds that it is missing
 	} else if record.memory != 0 && record.shedAt != t.durable && len(record.elements) > 0 {
 		record.store() // it may now shed enough to be packed
 	}
 	return record
 }
 
-// Glance is Peek for any goroutine, which brings a record of its own to fill.
+// TryRead is Peek for any goroutine, which brings a record of its own to fill.
 // It misses more: all but the small keys that are in the cache.
-func (t *Table) Glance(key []byte, into *Record) {
+func (t *Table) TryRead(key []byte, into *Record) {
 	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key)
 	into.peeking = true
 }

@@ -107,7 +107,7 @@ func (t *trial) compare(key string) {
 	case 1:
 		record, way = t.table.Peek([]byte(key)), "Peek"
 	default:
-		t.table.Glance([]byte(key), record)
+		t.table.TryRead([]byte(key), record)
 	}
 	if !same(cell.Part{Cell: record.Cell(name)}, cell.Part{Cell: cells[name]}) && !record.Missed() {
 		t.Fatalf("%q %q is %v, want %v", key, name, record.Cell(name), cells[name])
@@ -177,7 +177,7 @@ func (t *trial) step() {
 		t.cache.Trim()
 	case choice < 75:
 		t.cache.Warm()
-		t.cache.Census(t.store)
+		t.cache.BuildKeyFilter(t.store)
 	case choice < 77:
 		t.open(t.store.Image(0))
 	case choice < 81:
@@ -305,7 +305,7 @@ func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 			cache.Trim()
 		}
 		cache.Warm()
-		cache.Census(store)
+		cache.BuildKeyFilter(store)
 		batch := new(disk.Batch)
 		store.Write(batch, keys.Checkpoint(batch))
 		store.Sync(store.Unsynced())

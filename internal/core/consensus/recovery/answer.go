@@ -60,8 +60,8 @@ type Answer struct {
 	Filled uint64
 	// History is what all of its log says.
 	History History
-	// Witnessed is, for a strong log, the latest founding that the machine's regional log has seen committed, or zero. Its table may have writes from since then.
-	Witnessed uint64
+	// SeenFounding is, for a strong log, the latest founding that the machine's regional log has seen committed, or zero. Its table may have writes from since then.
+	SeenFounding uint64
 	// PromisedWith has the lives of those who took part in the bootstraps that the member has promised, until it next runs Raft.
 	// It also has the marks of WithRivals, and RivalAt is the term of the latest promise in which a name had another life than in the one before.
 	PromisedWith []uint64
@@ -121,7 +121,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Fixed(a.Filled)
 	w.Fixed(a.Life)
 	a.History.Encode(w)
-	w.Uint(a.Witnessed)
+	w.Uint(a.SeenFounding)
 	EncodeIDs(w, a.PromisedWith)
 	w.Uint(a.RivalAt)
 	EncodeIDs(w, a.PromisedTo)
@@ -137,7 +137,7 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		Last: raftlog.DecodePoint(r), Applied: raftlog.DecodePoint(r), Leads: r.Bool(), Led: r.Bool(),
 		Disk: Disk(r.Byte()), Damaged: r.Bool(), Trusted: r.Bool(), Lapsed: r.Bool(), Copying: r.Bool(), Backlog: r.Uint(), Near: r.Uint(),
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
-		Life: r.Fixed(), History: DecodeHistory(r), Witnessed: r.Uint(),
+		Life: r.Fixed(), History: DecodeHistory(r), SeenFounding: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
 		Register: DecodeRegister(r), Registers: r.Bool(),
 	}

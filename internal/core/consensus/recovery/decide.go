@@ -215,7 +215,7 @@ func (p Poll) bootstrapWith(participants []Member) Decision {
 		return decision
 	}
 	decision.Register = p.Register
-	// An outsider's leftover may have the founding that was witnessed, so that is then left to Among.
+	// An outsider's leftover may have the founding that was seen, so that is then left to Among.
 	if unrelated := decision.unrelated(!decision.MayLose(), decision.MayLose() && !p.HasOutsiders); len(unrelated) > 0 {
 		return Decision{Action: AwaitEmptying, Proposer: decision.Proposer, Unrelated: unrelated}
 	}

@@ -56,7 +56,7 @@
 //
 // A strong log has nobody to keep its register, and a register may itself be lost. So each log's History lists the
 // foundings that it comes after. If the best log's does not list another participant's, terms cannot rank the two, and the group waits.
-// So it does if a participant's regional log has witnessed a founding that the best log does not list.
+// So it does if a participant's regional log has seen a founding that the best log does not list.
 //
 // # Leftovers
 //

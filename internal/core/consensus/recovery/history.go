@@ -189,7 +189,7 @@ func (d Decision) History(term uint64) History {
 	nearest = append(nearest, own.Founding())
 	for _, m := range d.Participants {
 		nearest, rest = append(nearest, m.History.Founding()), append(rest, m.History.Foundings...)
-		rest = append(rest, m.Witnessed)
+		rest = append(rest, m.SeenFounding)
 	}
 	rest = append(rest, d.Register.Foundings...)
 	slices.SortFunc(rest, func(a, b uint64) int { return cmp.Compare(b, a) })
@@ -211,12 +211,12 @@ func (d Decision) proposer() Member {
 // unrelated returns the participants whose logs the proposer's outranks by its term alone: its history never heard of
 // theirs, so theirs may be the later one. Where the disks are proven or trusted, only such disks have a say.
 //
-// With witnesses, a founding that is only Witnessed counts too, unless the proposer's log has nothing in it. That log may
+// With seenFoundings, a founding that is only SeenFounding counts too, unless the proposer's log has nothing in it. That log may
 // hold writes which the founding lost, and which have since been repeated.
-func (d Decision) unrelated(sound, witnesses bool) (machines []topology.NodeID) {
+func (d Decision) unrelated(sound, seenFoundings bool) (machines []topology.NodeID) {
 	known := d.proposer().History.Foundings
 	for _, m := range d.Participants {
-		outlived := witnesses && m.Witnessed != 0 && !slices.Contains(known, m.Witnessed) && d.proposer().led() != 0
+		outlived := seenFoundings && m.SeenFounding != 0 && !slices.Contains(known, m.SeenFounding) && d.proposer().led() != 0
 		if theirs := m.led(); outlived || m.Last != raftlog.Genesis && theirs != 0 && !slices.Contains(known, theirs) && (!sound || isSound(m)) {
 			machines = append(machines, m.Machine)
 		}

@@ -51,7 +51,7 @@ func (m *Machine) Call(request *command.Request) command.Response {
 func (c *call) serve() {
 	w := c.boot.machine.world
 	c.deadline = w.now + c.request.Timeout
-	if response, answered := c.boot.node.Glance(c.boot.time().Monotonic, c.request, &c.boot.glanced, nil); answered {
+	if response, answered := c.boot.node.TryRead(c.boot.time().Monotonic, c.request, &c.boot.glanced, nil); answered {
 		c.answer(response)
 		return
 	}

@@ -2,10 +2,10 @@ package world
 
 import "github.com/quayside/tidemark/internal/model/command"
 
-// Glance reads as a goroutine outside the core does. It takes no time and is not an event, so it may
+// TryRead reads as a goroutine outside the core does. It takes no time and is not an event, so it may
 // be called in the middle of one. The machine must be up.
-func (m *Machine) Glance(request *command.Request) (response command.Response, answered bool) {
-	return m.boot.node.Glance(m.boot.time().Monotonic, request, &m.boot.glanced, nil)
+func (m *Machine) TryRead(request *command.Request) (response command.Response, answered bool) {
+	return m.boot.node.TryRead(m.boot.time().Monotonic, request, &m.boot.glanced, nil)
 }
 
 func (m *Machine) noteChange(key []byte) {

@@ -53,7 +53,7 @@ type World struct {
 	// Counters sums those of every node that has stopped.
 	Counters map[string]uint64
 	// OnChange, unless nil, is called in the middle of a machine's event, each time that a key changes
-	// there. Of the machine it may use only Glance.
+	// there. Of the machine it may use only TryRead.
 	OnChange func(machine *Machine, key string)
 
 	founded   *topology.Map

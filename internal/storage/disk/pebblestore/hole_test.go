@@ -79,7 +79,7 @@ func TestAFlippedBitInTheManifestLeavesNoHole(t *testing.T) {
 	}
 }
 
-func TestAManifestThatIsHarmedWithItsReceiptLeavesNoHole(t *testing.T) {
+func TestAManifestThatIsHarmedWithItsSyncRecordLeavesNoHole(t *testing.T) {
 	folder := harmedCopy(t, checkpointedFolder(t), "receipt.MANIFEST-*", flip(3))
 	paths, _ := filepath.Glob(filepath.Join(folder, "MANIFEST-*"))
 	content, _ := os.ReadFile(paths[len(paths)-1])

@@ -44,5 +44,5 @@ func (s *Store) ingest(batch *disk.Batch) error {
 		return err
 	}
 	s.justIngested = true
-	return s.receipts.saveInventoryBeside(path)
+	return s.syncRecords.saveInventoryBeside(path)
 }

@@ -20,15 +20,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 )
 
-// A file that is removed together with its receipt, or put back to an older version with it, does not contradict that receipt.
-// So each receipt also has an inventory, which says how far the store's other files had been synced when it was written.
+// A file that is removed together with its sync record, or put back to an older version with it, does not contradict that sync record.
+// So each sync record also has an inventory, which says how far the store's other files had been synced when it was written.
 // A store opens only if its files meet every inventory in the folder. They are then all of one moment, and have no hole.
 //
 // An inventory names only what is already durable, and a file only grows until the manifest no longer needs it.
 // So no crash leaves one that is not met, however old or new it is.
 //
-// The newest log has no later receipt to name it. So an inventory is also synced to a file of its own before anything is written to a log,
-// and before an ingested table is acknowledged. That file is like a receipt in all else: if it is missing or torn, it says nothing.
+// The newest log has no later sync record to name it. So an inventory is also synced to a file of its own before anything is written to a log,
+// and before an ingested table is acknowledged. That file is like a sync record in all else: if it is missing or torn, it says nothing.
 //
 // A log may be later than all of these, in a folder that is copied while in use. Its records can then follow an ingested table,
 // which only the manifest has. So the first record after such a table carries an inventory too, which has only the manifest.
@@ -103,7 +103,7 @@ func (s *stock) forgetLog(number uint64) {
 	s.logs = slices.DeleteFunc(s.logs, func(log extent) bool { return log.number == number })
 }
 
-// take leaves out one log, which its own receipt judges more kindly. No file has the number zero.
+// take leaves out one log, which its own sync record judges more kindly. No file has the number zero.
 func (s *stock) take(without uint64) inventory {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -111,7 +111,7 @@ func (s *stock) take(without uint64) inventory {
 }
 
 // stockOf gives a file of another folder, as in a copy of the store, a stock that nothing else reads.
-func (r receiptFS) stockOf(path string) *stock {
+func (r syncRecordFS) stockOf(path string) *stock {
 	if r.PathJoin(r.PathDir(path)) != r.PathJoin(r.folder) {
 		return new(stock)
 	}
@@ -119,13 +119,13 @@ func (r receiptFS) stockOf(path string) *stock {
 }
 
 // numberOf returns the number in the name of a manifest or a log, and otherwise zero.
-func (r receiptFS) numberOf(path string) uint64 {
+func (r syncRecordFS) numberOf(path string) uint64 {
 	number, _ := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(r.PathBase(path), manifestPrefix), logSuffix), 10, 64)
 	return number
 }
 
 // createMarker makes a new manifest the current one.
-func (r receiptFS) createMarker(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (r syncRecordFS) createMarker(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := r.FS.Create(name, category)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (r receiptFS) createMarker(name string, category vfs.DiskWriteCategory) (vf
 	return file, nil
 }
 
-func (r receiptFS) saveInventoryBeside(name string) error {
+func (r syncRecordFS) saveInventoryBeside(name string) error {
 	stock := r.stockOf(name)
 	stock.saving.Lock()
 	defer stock.saving.Unlock()
@@ -145,14 +145,14 @@ func (r receiptFS) saveInventoryBeside(name string) error {
 	if err != nil {
 		return err
 	}
-	if err = (receipt{}).save(file, false, stock.take(0)); err == nil {
+	if err = (syncRecord{}).save(file, false, stock.take(0)); err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
 
 // checkInventories holds the files against all that the folder says of them, and starts the stock from the current manifest.
-func (r receiptFS) checkInventories(names []string, manifestName string) error {
+func (r syncRecordFS) checkInventories(names []string, manifestName string) error {
 	current, firstNeeded := extent{number: r.numberOf(manifestName)}, uint64(0)
 	var manifestBytes uint64
 	if manifestName != "" {
@@ -161,7 +161,7 @@ func (r receiptFS) checkInventories(names []string, manifestName string) error {
 		if err := r.read(path, wholeFile, &content); err != nil {
 			return err
 		}
-		saved, _, err := r.load(r.receiptOf(path))
+		saved, _, err := r.load(r.syncRecordOf(path))
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (r receiptFS) checkInventories(names []string, manifestName string) error {
 		return err
 	}
 	for _, name := range names {
-		if name == inventoryFile || strings.HasPrefix(name, receiptPrefix) {
+		if name == inventoryFile || strings.HasPrefix(name, syncRecordPrefix) {
 			saved, _, err := r.load(r.PathJoin(r.folder, name))
 			if err != nil {
 				return err
@@ -203,7 +203,7 @@ func (r receiptFS) checkInventories(names []string, manifestName string) error {
 func logName(number uint64) string { return fmt.Sprintf("%06d%s", number, logSuffix) }
 
 // inventoriesInLogs returns the last one in each log that will be replayed, by the log's name.
-func (r receiptFS) inventoriesInLogs(firstNeeded uint64) (map[string]inventory, error) {
+func (r syncRecordFS) inventoriesInLogs(firstNeeded uint64) (map[string]inventory, error) {
 	logs, err := wal.Scan(wal.Dir{FS: r.FS, Dirname: r.folder})
 	if err != nil {
 		return nil, err
@@ -231,8 +231,8 @@ func (r receiptFS) inventoriesInLogs(firstNeeded uint64) (map[string]inventory, 
 	return inventories, nil
 }
 
-func (r receiptFS) checkLogHas(wanted extent) error {
-	name, found := logName(wanted.number), receipt{}
+func (r syncRecordFS) checkLogHas(wanted extent) error {
+	name, found := logName(wanted.number), syncRecord{}
 	if err := r.read(r.PathJoin(r.folder, name), wanted.length, &found); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is missing", name)
 	} else if err != nil {

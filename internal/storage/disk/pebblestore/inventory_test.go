@@ -20,18 +20,18 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-func TestAnyLogsThatAreRemovedWithTheirReceiptsAreMissed(t *testing.T) {
+func TestAnyLogsThatAreRemovedWithTheirSyncRecordsAreMissed(t *testing.T) {
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
 		for chosen := 1; chosen < 1<<len(logs); chosen++ {
 			harmed := folder
 			for index, log := range logs {
 				if chosen>>index&1 == 1 {
-					harmed = harmedCopy(t, harmed, log, alsoItsReceipt(os.Remove))
+					harmed = harmedCopy(t, harmed, log, alsoItsSyncRecord(os.Remove))
 				}
 			}
 			expectDamage(t, harmed, use)
-			if chosen < 1<<(len(logs)-1) { // the newest log's receipt names the others too
+			if chosen < 1<<(len(logs)-1) { // the newest log's sync record names the others too
 				expectDamage(t, harmedCopy(t, harmed, inventoryFile, os.Remove), use)
 			}
 		}
@@ -46,7 +46,7 @@ func imageOf(t *testing.T, files vfs.FS) image {
 	taken := image{}
 	for _, name := range names {
 		var content strings.Builder
-		if err := (receiptFS{FS: files}).read("store/"+name, wholeFile, &content); err != nil {
+		if err := (syncRecordFS{FS: files}).read("store/"+name, wholeFile, &content); err != nil {
 			t.Fatal(err)
 		}
 		taken[name] = content.String()
@@ -253,7 +253,7 @@ func TestNoCrashLeavesAnInventoryThatIsNotMet(t *testing.T) {
 	}
 }
 
-// The log's receipt is not synced, and so does not name the manifest on which its record builds.
+// The log's sync record is not synced, and so does not name the manifest on which its record builds.
 func TestAManifestThatIsPutBackAfterAPowerCutIsMissed(t *testing.T) {
 	files := newCrashableFS()
 	store := open(t, files, "store", State)
@@ -296,7 +296,7 @@ func TestAPowerCutAfterAKillDuringAFlushIsNotDamageAndLosesNothing(t *testing.T)
 	second := open(t, unlockedFS{files}, "store", Log)
 	defer second.Close()
 	second.db.TestOnlyWaitForCleaning()
-	second.receipts.syncFolder("store/")
+	second.syncRecords.syncFolder("store/")
 	if count, _, err := imageOf(t, files.CrashClone(vfs.CrashCloneCfg{})).rows(t, Log); count != 1 {
 		t.Errorf("the write was lost, and Open gave %v", err)
 	}

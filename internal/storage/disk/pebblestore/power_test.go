@@ -166,9 +166,9 @@ func TestAHarmedWriteAheadLogLeavesNoHole(t *testing.T) {
 	}
 }
 
-func alsoItsReceipt(harm func(string) error) func(string) error {
+func alsoItsSyncRecord(harm func(string) error) func(string) error {
 	return func(path string) error {
-		return errors.Join(harm(path), harm(receiptFS{FS: vfs.Default}.receiptOf(path)))
+		return errors.Join(harm(path), harm(syncRecordFS{FS: vfs.Default}.syncRecordOf(path)))
 	}
 }
 
@@ -184,20 +184,20 @@ func expectDamage(t *testing.T, folder string, use Use) {
 	}
 }
 
-func TestALogThatIsEmptiedWithItsReceiptLeavesNoHole(t *testing.T) {
+func TestALogThatIsEmptiedWithItsSyncRecordLeavesNoHole(t *testing.T) {
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
 		for _, closed := range logs[:2] {
-			expectDamage(t, harmedCopy(t, folder, closed, alsoItsReceipt(func(path string) error { return os.Truncate(path, 0) })), use)
+			expectDamage(t, harmedCopy(t, folder, closed, alsoItsSyncRecord(func(path string) error { return os.Truncate(path, 0) })), use)
 		}
 		// With no inventory either, only the log itself can tell.
 		bare := harmedCopy(t, folder, inventoryFile, os.Remove)
 		for _, log := range logs {
-			bare = harmedCopy(t, bare, log, func(path string) error { return os.Remove(receiptFS{FS: vfs.Default}.receiptOf(path)) })
+			bare = harmedCopy(t, bare, log, func(path string) error { return os.Remove(syncRecordFS{FS: vfs.Default}.syncRecordOf(path)) })
 		}
 		expectDamage(t, harmedCopy(t, bare, logs[1], func(path string) error { return os.Truncate(path, 0) }), use)
 		for _, log := range logs {
-			store := open(t, nil, harmedCopy(t, folder, log, func(path string) error { return os.Remove(receiptFS{FS: vfs.Default}.receiptOf(path)) }), use)
+			store := open(t, nil, harmedCopy(t, folder, log, func(path string) error { return os.Remove(syncRecordFS{FS: vfs.Default}.syncRecordOf(path)) }), use)
 			if count, _ := survivors(store); count != 6 {
 				t.Errorf("with only the receipt of %s gone the store has %d of 6 writes", log, count)
 			}
@@ -206,12 +206,12 @@ func TestALogThatIsEmptiedWithItsReceiptLeavesNoHole(t *testing.T) {
 	}
 }
 
-func TestALogThatIsRemovedWithItsReceiptLeavesNoHole(t *testing.T) {
+func TestALogThatIsRemovedWithItsSyncRecordLeavesNoHole(t *testing.T) {
 	folder, logs := unflushedFolder(t, State)
-	expectDamage(t, harmedCopy(t, folder, logs[1], alsoItsReceipt(os.Remove)), State)
+	expectDamage(t, harmedCopy(t, folder, logs[1], alsoItsSyncRecord(os.Remove)), State)
 }
 
-// The first cut may leave a log with no end and no receipt, and the next start begins a later one.
+// The first cut may leave a log with no end and no sync record, and the next start begins a later one.
 func TestAPowerCutWhileAStoreRecoversFromAnotherIsNotDamage(t *testing.T) {
 	for writes := range 2 {
 		first := newCrashableFS()
@@ -267,7 +267,7 @@ func TestAHarmedNewestLogIsNotTakenForATornOne(t *testing.T) {
 	}
 }
 
-// A copy of a folder that is in use can have a later receipt than its newest log. That is an old disk, and not a damaged one.
+// A copy of a folder that is in use can have a later sync record than its newest log. That is an old disk, and not a damaged one.
 func TestANewestLogThatOnlyLacksItsEndHasGoneBack(t *testing.T) {
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
@@ -304,7 +304,7 @@ func TestHarmToTheEndOfTheNewestLogHidesNoOther(t *testing.T) {
 }
 
 // reusedLogFolder is as a kill leaves it. Its newest log is in a file that an earlier log filled with one value, and has six writes of some size.
-// Ends says how long that log was after each, and lagging is its receipt as of the first.
+// Ends says how long that log was after each, and lagging is its sync record as of the first.
 func reusedLogFolder(t *testing.T, oldValue []byte, valueBytes int) (folder, log string, ends []int, lagging []byte) {
 	live, folder := t.TempDir(), t.TempDir()
 	store := open(t, vfs.Default, live, Log)
@@ -320,7 +320,7 @@ func reusedLogFolder(t *testing.T, oldValue []byte, valueBytes int) (folder, log
 		batch := numbered(number, false)
 		batch.Put([]byte("~filler"), bytes.Repeat([]byte{'x'}, valueBytes))
 		store.await(t, store.start(batch))
-		saved, err := os.ReadFile(receiptFS{FS: vfs.Default}.receiptOf(log))
+		saved, err := os.ReadFile(syncRecordFS{FS: vfs.Default}.syncRecordOf(log))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -346,18 +346,18 @@ func zero(from, before int) func(path string) error {
 }
 
 // Pebble looks only at later blocks, and believes them only about as many bytes as were written in parts of blocks.
-func TestASoundRecordAfterABadOneIsDamageWhateverTheReceiptSays(t *testing.T) {
+func TestASoundRecordAfterABadOneIsDamageWhateverTheSyncRecordSays(t *testing.T) {
 	for _, valueBytes := range [...]int{100, 40 << 10} {
 		folder, log, ends, lagging := reusedLogFolder(t, make([]byte, 512<<10), valueBytes)
-		receiptOf := receiptFS{FS: vfs.Default}.receiptOf
-		lags := func(path string) error { return os.WriteFile(receiptOf(path), lagging, 0o644) }
+		syncRecordOf := syncRecordFS{FS: vfs.Default}.syncRecordOf
+		lags := func(path string) error { return os.WriteFile(syncRecordOf(path), lagging, 0o644) }
 		for what, example := range map[string]struct {
 			harms []func(string) error
 			left  int // or zero for damage
 		}{
 			"a header and the end wiped":      {[]func(string) error{zero(ends[1], ends[1]+40), zero(ends[5]-20, ends[5])}, 0},
 			"a bit flipped after a power cut": {[]func(string) error{lags, flip(ends[4] - 1)}, 0},
-			"a bit flipped, and no receipt":   {[]func(string) error{flip(ends[4] - 1), func(path string) error { return os.Remove(receiptOf(path)) }}, 0},
+			"a bit flipped, and no receipt":   {[]func(string) error{flip(ends[4] - 1), func(path string) error { return os.Remove(syncRecordOf(path)) }}, 0},
 			"a torn last write":               {[]func(string) error{lags, zero(ends[4], ends[4]+60)}, 5},
 			"a copy that missed two writes":   {[]func(string) error{zero(ends[3]+60, ends[5])}, 4},
 		} {

@@ -56,7 +56,7 @@ func examineChunk(rest []byte, logNumber uint32) (size int, sound, beginsRecord 
 //
 // Within the bytes that are known to have been synced it looks everywhere. Beyond them, a reused file has
 // clients' old values, which may be made to look like chunks. So there it looks only where a block or a header leads.
-func (r receiptFS) checkNoRecordIsStranded(name string, syncedBytes uint64) error {
+func (r syncRecordFS) checkNoRecordIsStranded(name string, syncedBytes uint64) error {
 	logNumber := r.numberOf(name)
 	file, err := r.FS.Open(name)
 	if err != nil {
@@ -89,9 +89,9 @@ func (r receiptFS) checkNoRecordIsStranded(name string, syncedBytes uint64) erro
 	}
 }
 
-// checkIsNewestOrClosed is for a log that has no receipt. Before Pebble begins a log, it ends the one before with a header
+// checkIsNewestOrClosed is for a log that has no sync record. Before Pebble begins a log, it ends the one before with a header
 // that has the next number, or else has no more need of it. It refuses a bad chunk in such a log, but does not miss that header.
-func (r receiptFS) checkIsNewestOrClosed(name string) error {
+func (r syncRecordFS) checkIsNewestOrClosed(name string) error {
 	logNumber := r.numberOf(name)
 	names, err := r.List(r.PathDir(name))
 	isLater := func(other string) bool { return strings.HasSuffix(other, logSuffix) && r.numberOf(other) > logNumber }
@@ -117,9 +117,9 @@ func (r receiptFS) checkIsNewestOrClosed(name string) error {
 	return fmt.Errorf("%s has no sound receipt, and has lost its end", r.PathBase(name))
 }
 
-// checkEveryRecordIsSound is for a manifest that has no receipt. A crash leaves one so only before anything
+// checkEveryRecordIsSound is for a manifest that has no sync record. A crash leaves one so only before anything
 // is added to it, and all that it has by then is synced. So it cannot have a torn end.
-func (r receiptFS) checkEveryRecordIsSound(name string) error {
+func (r syncRecordFS) checkEveryRecordIsSound(name string) error {
 	file, err := r.FS.Open(name)
 	if err != nil {
 		return err

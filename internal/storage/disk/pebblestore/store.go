@@ -43,7 +43,7 @@ type Store struct {
 	merged         *pebble.Batch // reused from one commit to the next
 	justIngested   bool          // and no record has been logged since; only for the goroutine that commits
 	folder         string
-	receipts       receiptFS
+	syncRecords    syncRecordFS
 	patient        *patientFS
 	files          vfs.FS
 	tableOptions   sstable.WriterOptions
@@ -81,9 +81,9 @@ func Open(folder string, options Options) (*Store, error) {
 	s := &Store{folder: folder, options: options, finished: make(chan struct{}), reading: make(chan struct{}, mostReads), views: map[*pebble.Snapshot]struct{}{}}
 	s.changed.L = &s.mutex
 	s.patient = newPatientFS(options.FS, options.Logger, s.fail)
-	s.receipts = receiptFS{s.patient, folder, new(stock)}
-	s.files = &directFS{s.receipts, &s.pace, s.patient}
-	if err := s.receipts.checkNothingIsMissing(); err != nil {
+	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
+	s.files = &directFS{s.syncRecords, &s.pace, s.patient}
+	if err := s.syncRecords.checkNothingIsMissing(); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
 	s.compactions = newScheduler()
@@ -242,7 +242,7 @@ func (s *Store) commit(writes []write) {
 	merged := s.merged
 	defer merged.Reset()
 	if s.justIngested {
-		merged.LogData(inventory{manifest: s.receipts.stock.take(0).manifest}.appendTo(nil), nil)
+		merged.LogData(inventory{manifest: s.syncRecords.stock.take(0).manifest}.appendTo(nil), nil)
 	}
 	deletesSpan := false
 	for _, write := range writes {

@@ -7,11 +7,11 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// Census takes over from Warm when the arena is full. It reads on in the background, and counts the
+// BuildKeyFilter takes over from Warm when the arena is full. It reads on in the background, and counts the
 // keys that it finds as evicted. Until a table has been read whole, a new key may cost a search of the disk.
 //
 // Checkpoints may come between its pages: a key written since the table was opened is cached or evicted already.
-func (c *Cache) Census(store disk.Store) (working bool) {
+func (c *Cache) BuildKeyFilter(store disk.Store) (working bool) {
 	if len(c.cold) == 0 || c.counting || c.roomy() {
 		return c.counting
 	}

@@ -7,10 +7,10 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
-// Fence calls done once every write that this node has so far submitted to a
+// DrainWrites calls done once every write that this node has so far submitted to a
 // regional log has been applied here, or never will be. It says how far each
 // replica had then come, or else why one could not tell in time.
-func (n *Node) Fence(timeout time.Duration, done func([]status.Progress, error)) {
+func (n *Node) DrainWrites(timeout time.Duration, done func([]status.Progress, error)) {
 	var replicas []status.Progress
 	var failure error
 	waiting := len(n.held)
@@ -18,7 +18,7 @@ func (n *Node) Fence(timeout time.Duration, done func([]status.Progress, error))
 		done(nil, nil)
 	}
 	for _, held := range n.held {
-		held.Fence(n.begin(&command.Request{Timeout: timeout}, func(response command.Response) {
+		held.DrainWrites(n.begin(&command.Request{Timeout: timeout}, func(response command.Response) {
 			if response.Error != nil {
 				failure = response.Error
 			}

@@ -9,14 +9,14 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// witnesses lets a follower see that an entry is committed without waiting for
+// followerCommit lets a follower see that an entry is committed without waiting for
 // its acknowledgement to go to the leader and back. The leader says what its own
 // region has stored and members of another region tell each other what they have:
 // two regions make a majority of nine, as a leader and a follower do of three.
 //
 // It is Raft's own rule, applied by someone else: an entry is committed once a
 // majority has acknowledged it in the term that created it.
-type witnesses struct {
+type followerCommit struct {
 	term   uint64
 	stored []match // the furthest heard of, for each voter
 	told   uint64  // as the leader: how far it has said that its region has come
@@ -30,12 +30,12 @@ type sighting struct {
 	matches []match
 }
 
-func (w *witnesses) note(term uint64, seen match) {
+func (w *followerCommit) note(term uint64, seen match) {
 	if term < w.term {
 		return
 	}
 	if term > w.term {
-		*w = witnesses{term: term}
+		*w = followerCommit{term: term}
 	}
 	// A machine has one entry, so that IDs that come and go do not add up.
 	index := slices.IndexFunc(w.stored, func(known match) bool { return machineOf(known.id) == machineOf(seen.id) })
@@ -48,7 +48,7 @@ func (w *witnesses) note(term uint64, seen match) {
 }
 
 // reached returns the furthest index that more than half of count members have, among those that belong.
-func (w *witnesses) reached(count int, belongs func(id uint64) bool) uint64 {
+func (w *followerCommit) reached(count int, belongs func(id uint64) bool) uint64 {
 	indexes := make([]uint64, 0, 16)
 	for _, known := range w.stored {
 		if belongs(known.id) {
@@ -62,25 +62,25 @@ func (w *witnesses) reached(count int, belongs func(id uint64) bool) uint64 {
 	return indexes[len(indexes)-1-count/2]
 }
 
-// witness passes on an acknowledgement that this member sends or, as the leader, gets.
-func (g *Group) witness(message *raftpb.Message) {
+// shareAcknowledgement passes on an acknowledgement that this member sends or, as the leader, gets.
+func (g *Group) shareAcknowledgement(message *raftpb.Message) {
 	m := g.member
 	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetTerm() != m.term || !g.near(message.GetFrom()) {
 		return
 	}
 	seen := match{message.GetFrom(), message.GetIndex()}
-	m.witnesses.note(m.term, seen)
+	m.followerCommit.note(m.term, seen)
 	switch {
 	case seen.index <= m.progress.commit:
 	case g.regional():
 		if seen.id == m.id && m.leader == g.self {
-			m.witnesses.told = seen.index
+			m.followerCommit.told = seen.index
 			g.tell(true, sighting{m.term, []match{seen}})
 		}
 	case m.leader == g.self:
-		if reached := m.witnesses.reached(len(g.neighbours), g.near); reached > m.witnesses.told {
-			m.witnesses.told = reached
-			g.tell(false, sighting{m.term, m.witnesses.stored})
+		if reached := m.followerCommit.reached(len(g.neighbours), g.near); reached > m.followerCommit.told {
+			m.followerCommit.told = reached
+			g.tell(false, sighting{m.term, m.followerCommit.stored})
 		}
 	case !g.near(message.GetTo()):
 		g.tell(true, sighting{m.term, []match{seen}})
@@ -90,9 +90,9 @@ func (g *Group) witness(message *raftpb.Message) {
 // regional reports whether the whole group is in one region.
 func (g *Group) regional() bool { return len(g.neighbours) == len(g.config.Roster) }
 
-// witnessedAlready reports whether a message only announces a commit that its receiver can see for itself.
-func (g *Group) witnessedAlready(message *raftpb.Message) bool {
-	w := &g.member.witnesses
+// commitIsEvident reports whether a message only announces a commit that its receiver can see for itself.
+func (g *Group) commitIsEvident(message *raftpb.Message) bool {
+	w := &g.member.followerCommit
 	return g.regional() && message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && g.countable() &&
 		w.term == message.GetTerm() && message.GetCommit() <= w.told && message.GetCommit() > g.member.progress.announced
 }
@@ -115,17 +115,17 @@ func (g *Group) tell(near bool, news sighting) {
 
 func (g *Group) onSighting(_ topology.NodeID, news sighting) {
 	for _, seen := range news.matches {
-		g.member.witnesses.note(news.term, seen)
+		g.member.followerCommit.note(news.term, seen)
 	}
 }
 
-// commitWitnessed tells Raft of a commit as the leader would have.
-func (g *Group) commitWitnessed() {
+// commitAsFollower tells Raft of a commit as the leader would have.
+func (g *Group) commitAsFollower() {
 	m := g.member
-	if !g.countable() || m.witnesses.term != m.term || m.leader == g.self || m.leader == topology.Nobody {
+	if !g.countable() || m.followerCommit.term != m.term || m.leader == g.self || m.leader == topology.Nobody {
 		return
 	}
-	reached := m.witnesses.reached(len(g.voters.Voters), func(id uint64) bool { return slices.Contains(g.voters.Voters, id) })
+	reached := m.followerCommit.reached(len(g.voters.Voters), func(id uint64) bool { return slices.Contains(g.voters.Voters, id) })
 	committed := raftlog.Point{Term: m.term, Index: min(reached, g.log.Last().Index)}
 	if committed.Index <= m.progress.commit || !g.log.Holds(committed) {
 		return

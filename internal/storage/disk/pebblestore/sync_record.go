@@ -23,34 +23,34 @@ import (
 //
 // Near the end of the newest log it takes a bad record for a torn one too, and drops the sound ones after it.
 //
-// So each of these files has a receipt beside it, which is renewed at each sync, for as much of it as is known to be on the disk.
-// A receipt never comes before its file or outlasts it, whenever the power fails. If one is itself missing or torn,
-// the file's own records are left to go by (records.go), and what other receipts say of it (inventory.go).
+// So each of these files has a sync record beside it, which is renewed at each sync, for as much of it as is known to be on the disk.
+// A sync record never comes before its file or outlasts it, whenever the power fails. If one is itself missing or torn,
+// the file's own records are left to go by (records.go), and what other sync records say of it (inventory.go).
 //
-// A log's receipt is synced only when the log is closed, or every commit would take two syncs. So after a loss of power
+// A log's sync record is synced only when the log is closed, or every commit would take two syncs. So after a loss of power
 // it may not cover the last seconds. Harm to those is found if a sound record is found after it.
 // Otherwise it makes the store go back, with no hole, as a restored disk does.
 //
 // Nor is it damage if a log that is still open lacks its very end, which is how a folder comes out that is copied file by file
 // while it is in use. Provided that no sound record follows the first bad one, and the manifest is not from after that end, that store too has only gone back.
 const (
-	manifestPrefix = "MANIFEST-"
-	logSuffix      = ".log"
-	receiptPrefix  = "receipt."
-	endBytes       = 16
-	wholeFile      = math.MaxInt64
-	// A saved receipt has its fields, whether the file may lack its end, and a count of extents. Those follow, and then a checksum of all.
+	manifestPrefix   = "MANIFEST-"
+	logSuffix        = ".log"
+	syncRecordPrefix = "receipt."
+	endBytes         = 16
+	wholeFile        = math.MaxInt64
+	// A saved sync record has its fields, whether the file may lack its end, and a count of extents. Those follow, and then a checksum of all.
 	headBytes = 8 + 4 + endBytes + 1 + 4
 )
 
-type receipt struct {
+type syncRecord struct {
 	length   uint64
 	checksum uint32         // of that much of the file
 	end      [endBytes]byte // its last bytes
 }
 
-// Write adds to what the receipt is for.
-func (r *receipt) Write(content []byte) (int, error) {
+// Write adds to what the sync record is for.
+func (r *syncRecord) Write(content []byte) (int, error) {
 	r.length, r.checksum = r.length+uint64(len(content)), crc32.Update(r.checksum, crc32.IEEETable, content)
 	last := content[max(len(content)-endBytes, 0):]
 	copy(r.end[copy(r.end[:], r.end[len(last):]):], last)
@@ -59,7 +59,7 @@ func (r *receipt) Write(content []byte) (int, error) {
 
 // lacksEndOf reports whether a file is shorter than it was written, or ends in other bytes, as a reused one does until they are written.
 // An end that differs by only a few bits was written, and has been harmed since.
-func (r receipt) lacksEndOf(written receipt) bool {
+func (r syncRecord) lacksEndOf(written syncRecord) bool {
 	const mostFlips = 3
 	differing := 0
 	for index := range r.end {
@@ -68,7 +68,7 @@ func (r receipt) lacksEndOf(written receipt) bool {
 	return r.length < written.length || differing > mostFlips
 }
 
-func (r receipt) save(file vfs.File, mayLackEnd bool, others inventory) error {
+func (r syncRecord) save(file vfs.File, mayLackEnd bool, others inventory) error {
 	encoded := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, r.length), r.checksum)
 	if encoded = append(append(encoded, r.end[:]...), 0); mayLackEnd {
 		encoded[len(encoded)-1] = 1
@@ -78,66 +78,66 @@ func (r receipt) save(file vfs.File, mayLackEnd bool, others inventory) error {
 	return err
 }
 
-type savedReceipt struct {
-	receipt
+type savedSyncRecord struct {
+	syncRecord
 	mayLackEnd bool
 	others     inventory
 }
 
-// load returns the zero receipt, which asks for nothing, if the file is missing or torn. It ignores what a longer receipt has left at the end.
-func (r receiptFS) load(path string) (_ savedReceipt, sound bool, _ error) {
+// load returns the zero sync record, which asks for nothing, if the file is missing or torn. It ignores what a longer sync record has left at the end.
+func (r syncRecordFS) load(path string) (_ savedSyncRecord, sound bool, _ error) {
 	var content bytes.Buffer
 	if err := r.read(path, wholeFile, &content); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return savedReceipt{}, false, err
+		return savedSyncRecord{}, false, err
 	}
 	saved := content.Bytes()
 	if len(saved) < headBytes {
-		return savedReceipt{}, false, nil
+		return savedSyncRecord{}, false, nil
 	}
 	end := headBytes + extentBytes*int(binary.LittleEndian.Uint32(saved[headBytes-4:]))
 	if end == headBytes || len(saved) < end+4 || crc32.ChecksumIEEE(saved[:end]) != binary.LittleEndian.Uint32(saved[end:]) {
-		return savedReceipt{}, false, nil
+		return savedSyncRecord{}, false, nil
 	}
-	own := receipt{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
-	return savedReceipt{own, saved[12+endBytes] == 1, decodeInventory(saved[headBytes:end])}, true, nil
+	own := syncRecord{binary.LittleEndian.Uint64(saved), binary.LittleEndian.Uint32(saved[8:]), [endBytes]byte(saved[12:])}
+	return savedSyncRecord{own, saved[12+endBytes] == 1, decodeInventory(saved[headBytes:end])}, true, nil
 }
 
-// receiptFS keeps the receipts of the store in one folder.
-type receiptFS struct {
+// syncRecordFS keeps the sync records of the store in one folder.
+type syncRecordFS struct {
 	vfs.FS
 	folder string
 	stock  *stock
 }
 
-func (r receiptFS) isManifest(path string) bool {
+func (r syncRecordFS) isManifest(path string) bool {
 	return strings.HasPrefix(r.PathBase(path), manifestPrefix)
 }
 
-func (r receiptFS) hasReceipt(path string) bool {
+func (r syncRecordFS) hasSyncRecord(path string) bool {
 	return r.isManifest(path) || strings.HasSuffix(path, logSuffix)
 }
 
-// receiptOf leaves off a log's suffix, by which Pebble knows its own files.
-func (r receiptFS) receiptOf(path string) string {
-	return r.PathJoin(r.PathDir(path), receiptPrefix+strings.TrimSuffix(r.PathBase(path), logSuffix))
+// syncRecordOf leaves off a log's suffix, by which Pebble knows its own files.
+func (r syncRecordFS) syncRecordOf(path string) string {
+	return r.PathJoin(r.PathDir(path), syncRecordPrefix+strings.TrimSuffix(r.PathBase(path), logSuffix))
 }
 
-func (r receiptFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (r syncRecordFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(r.PathBase(name), manifestMarkerPrefix) {
 		return r.createMarker(name, category)
-	} else if !r.hasReceipt(name) {
+	} else if !r.hasSyncRecord(name) {
 		return r.FS.Create(name, category)
 	}
 	return r.replace(name, name, category, func() (vfs.File, error) { return r.FS.Create(name, category) })
 }
 
-func (r receiptFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (r syncRecordFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return r.replace(old, name, category, func() (vfs.File, error) { return r.FS.ReuseForWrite(old, name, category) })
 }
 
-// replace opens a new file, with a receipt for none of it, in the place of an old one.
-func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
-	if err := r.removeReceipt(old); err != nil {
+// replace opens a new file, with a sync record for none of it, in the place of an old one.
+func (r syncRecordFS) replace(old, name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	if err := r.removeSyncRecord(old); err != nil {
 		return nil, err
 	}
 	file, err := open()
@@ -146,35 +146,35 @@ func (r receiptFS) replace(old, name string, category vfs.DiskWriteCategory, ope
 	}
 	// This also keeps the marker of a new manifest from reaching the disk before the manifest's own name.
 	err = r.syncFolder(name)
-	opened := &receiptedFile{File: file, number: r.numberOf(name), isManifest: r.isManifest(name), stock: r.stockOf(name)}
+	opened := &recordedFile{File: file, number: r.numberOf(name), isManifest: r.isManifest(name), stock: r.stockOf(name)}
 	if err == nil && !opened.isManifest {
 		opened.stock.noteSynced(extent{number: opened.number}, false)
 		err = r.saveInventoryBeside(name) // Pebble syncs the folder once more before it uses the log
 	}
 	if err == nil {
-		opened.receipt, err = r.FS.Create(r.receiptOf(name), category)
+		opened.syncRecord, err = r.FS.Create(r.syncRecordOf(name), category)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if err := opened.written.save(opened.receipt, !opened.isManifest, opened.stock.take(opened.number)); err != nil {
-		return nil, errors.Join(err, file.Close(), opened.receipt.Close())
+	if err := opened.written.save(opened.syncRecord, !opened.isManifest, opened.stock.take(opened.number)); err != nil {
+		return nil, errors.Join(err, file.Close(), opened.syncRecord.Close())
 	}
 	return opened, nil
 }
 
-func (r receiptFS) Remove(name string) error {
-	if r.hasReceipt(name) {
-		if err := r.removeReceipt(name); err != nil {
+func (r syncRecordFS) Remove(name string) error {
+	if r.hasSyncRecord(name) {
+		if err := r.removeSyncRecord(name); err != nil {
 			return err
 		}
 	}
 	return r.FS.Remove(name)
 }
 
-func (r receiptFS) removeReceipt(name string) error {
+func (r syncRecordFS) removeSyncRecord(name string) error {
 	r.stockOf(name).forgetLog(r.numberOf(name))
-	if err := r.FS.Remove(r.receiptOf(name)); errors.Is(err, fs.ErrNotExist) {
+	if err := r.FS.Remove(r.syncRecordOf(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
@@ -182,7 +182,7 @@ func (r receiptFS) removeReceipt(name string) error {
 	return r.syncFolder(name)
 }
 
-func (r receiptFS) syncFolder(ofFile string) error {
+func (r syncRecordFS) syncFolder(ofFile string) error {
 	folder, err := r.OpenDir(r.PathDir(ofFile))
 	if err != nil {
 		return err
@@ -190,9 +190,9 @@ func (r receiptFS) syncFolder(ofFile string) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-// Open holds a file against its receipt. Pebble opens only the manifest and the logs that it still needs.
-func (r receiptFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if r.hasReceipt(name) {
+// Open holds a file against its sync record. Pebble opens only the manifest and the logs that it still needs.
+func (r syncRecordFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if r.hasSyncRecord(name) {
 		if err := r.check(name); err != nil {
 			return nil, err
 		}
@@ -200,8 +200,8 @@ func (r receiptFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	return r.FS.Open(name, options...)
 }
 
-func (r receiptFS) check(name string) error {
-	saved, sound, err := r.load(r.receiptOf(name))
+func (r syncRecordFS) check(name string) error {
+	saved, sound, err := r.load(r.syncRecordOf(name))
 	if err != nil {
 		return err
 	} else if !sound {
@@ -210,7 +210,7 @@ func (r receiptFS) check(name string) error {
 		}
 		return errors.Join(r.checkNoRecordIsStranded(name, 0), r.checkIsNewestOrClosed(name))
 	}
-	wanted, mayLackEnd, found := saved.receipt, saved.mayLackEnd, receipt{}
+	wanted, mayLackEnd, found := saved.syncRecord, saved.mayLackEnd, syncRecord{}
 	if err := r.read(name, wanted.length, &found); err != nil {
 		return err
 	} else if found != wanted && !(mayLackEnd && found.lacksEndOf(wanted)) {
@@ -222,7 +222,7 @@ func (r receiptFS) check(name string) error {
 	return nil
 }
 
-func (r receiptFS) read(name string, mostBytes uint64, into io.Writer) error {
+func (r syncRecordFS) read(name string, mostBytes uint64, into io.Writer) error {
 	file, err := r.FS.Open(name)
 	if err != nil {
 		return err
@@ -233,7 +233,7 @@ func (r receiptFS) read(name string, mostBytes uint64, into io.Writer) error {
 }
 
 // checkNothingIsMissing looks for the files, and parts of files, whose absence Pebble would not notice.
-func (r receiptFS) checkNothingIsMissing() error {
+func (r syncRecordFS) checkNothingIsMissing() error {
 	names, err := r.List(r.folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -248,45 +248,45 @@ func (r receiptFS) checkNothingIsMissing() error {
 		if manifest == "" && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, logSuffix)) {
 			return fmt.Errorf("there is data in %s, but nothing says which is its manifest", name)
 		}
-		if of, isReceipt := strings.CutPrefix(name, receiptPrefix); isReceipt && !r.isManifest(of) && !slices.Contains(names, of+logSuffix) {
+		if of, isSyncRecord := strings.CutPrefix(name, syncRecordPrefix); isSyncRecord && !r.isManifest(of) && !slices.Contains(names, of+logSuffix) {
 			return fmt.Errorf("%s is missing", of+logSuffix)
 		}
 	}
 	return r.checkInventories(names, manifest)
 }
 
-func (r receiptFS) Unwrap() vfs.FS { return r.FS }
+func (r syncRecordFS) Unwrap() vfs.FS { return r.FS }
 
-// receiptedFile is written from its start, in order.
-type receiptedFile struct {
+// recordedFile is written from its start, in order.
+type recordedFile struct {
 	vfs.File
 	number     uint64
 	isManifest bool
-	receipt    vfs.File
-	written    receipt
+	syncRecord vfs.File
+	written    syncRecord
 	stock      *stock
 }
 
-func (f *receiptedFile) Write(content []byte) (int, error) {
+func (f *recordedFile) Write(content []byte) (int, error) {
 	f.written.Write(content)
 	return f.File.Write(content)
 }
 
-func (f *receiptedFile) Sync() error     { return f.renewAfter(f.File.Sync, f.isManifest) }
-func (f *receiptedFile) SyncData() error { return f.renewAfter(f.File.SyncData, f.isManifest) }
+func (f *recordedFile) Sync() error     { return f.renewAfter(f.File.Sync, f.isManifest) }
+func (f *recordedFile) SyncData() error { return f.renewAfter(f.File.SyncData, f.isManifest) }
 
-func (f *receiptedFile) renewAfter(syncFile func() error, durably bool) error {
+func (f *recordedFile) renewAfter(syncFile func() error, durably bool) error {
 	if err := syncFile(); err != nil {
 		return err
 	}
 	f.stock.noteSynced(extent{f.number, f.written.length, f.written.checksum}, f.isManifest)
-	if err := f.written.save(f.receipt, !durably, f.stock.take(f.number)); err != nil || !durably {
+	if err := f.written.save(f.syncRecord, !durably, f.stock.take(f.number)); err != nil || !durably {
 		return err
 	}
-	return f.receipt.Sync()
+	return f.syncRecord.Sync()
 }
 
-func (f *receiptedFile) Close() error {
+func (f *recordedFile) Close() error {
 	err := f.renewAfter(f.File.SyncData, true)
-	return errors.Join(err, f.File.Close(), f.receipt.Close())
+	return errors.Join(err, f.File.Close(), f.syncRecord.Close())
 }

@@ -8,27 +8,27 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
-var errNoFence = command.Errorf(command.NoQuorum, "a shard's replicas in this region have no working majority, or are being repaired")
+var errNotDrained = command.Errorf(command.NoQuorum, "a shard's replicas in this region have no working majority, or are being repaired")
 
-// Fence answers c once all that this replica has submitted to the regional log
+// DrainWrites answers c once all that this replica has submitted to the regional log
 // has been applied here, or never will be.
 //
 // A submission that is still awaited could be sent again, so those must end
 // first. One that ended in doubt may yet be on its way, but the leader drops
 // one that has been overtaken: if it ever enters the log, it is ahead of the next one.
-func (r *Replica) Fence(c *Call) {
+func (r *Replica) DrainWrites(c *Call) {
 	earlier := r.regionalLog.Submitted()
 	r.waitlist.Await(&c.Call, func() *command.Error {
 		if r.regionalLog.Awaits(earlier) {
-			return errNoFence
+			return errNotDrained
 		}
 		return nil
 	}, func() {
-		r.regionalLog.Submit(regional.Cover(r.Clock.Now(), hlc.Vector{}), c.Deadline, func(fate consensus.Fate) {
-			if fate == consensus.Applied && r.Serving() {
+		r.regionalLog.Submit(regional.Cover(r.Clock.Now(), hlc.Vector{}), c.Deadline, func(result consensus.ProposalResult) {
+			if result == consensus.Applied && r.Serving() {
 				c.Done(command.Response{})
 			} else {
-				c.Fail(errNoFence)
+				c.Fail(errNotDrained)
 			}
 		})
 	})

@@ -17,29 +17,29 @@ import (
 //     loses them only the time since the last save, and the time for which they were down, in which others reckon.
 //   - Any other node is heard only in its region, which may be down while the strong log goes on. So it passes
 //     an attempt only to a process that knew it before that began.
-//   - A process that nobody has yet heard has no witness at all, so what it took before then is refused.
+//   - A process that nobody has yet heard has no clock record at all, so what it took before then is refused.
 
-var errUnwitnessed = command.Errorf(command.Overloaded, "this node has met a new process of a peer since the write began, and cannot tell how long that took; retry it")
+var errAgeUnknown = command.Errorf(command.Overloaded, "this node has met a new process of a peer since the write began, and cannot tell how long that took; retry it")
 
 // reckoningsRow is in the log's store, beyond every shard's prefix.
 var reckoningsRow = []byte("\xffreckonings")
 
 const saveReckoningsEvery = 10 * time.Second
 
-// witness says when the reckonings were last saved.
-type witness struct {
+// clockRecord says when the reckonings were last saved.
+type clockRecord struct {
 	savedAt time.Duration
 	boots   uint64 // that had been heard by then
 }
 
 func (n *Node) reckoningsDue() bool {
-	return n.witness.boots != n.Peers.BootsHeard() || n.Clock.Since(n.witness.savedAt) >= saveReckoningsEvery
+	return n.clockRecord.boots != n.Peers.BootsHeard() || n.Clock.Since(n.clockRecord.savedAt) >= saveReckoningsEvery
 }
 
 // saveReckonings adds them to a write that the log is making anyway. One of their own would hold up commits on a slow disk.
 func (n *Node) saveReckonings(batch *disk.Batch) {
 	if n.reckoningsDue() {
-		n.witness = witness{n.Clock.Elapsed(), n.Peers.BootsHeard()}
+		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
 	}
 }
@@ -52,8 +52,8 @@ func (n *Node) tickReckonings() {
 	}
 }
 
-// unwitnessed reports whether a call is a write with an id that may be too old to give to a node, which may be this one.
-func (n *Node) unwitnessed(c *replica.Call, shard topology.ShardID, to topology.NodeID) bool {
+// ageUnknown reports whether a call is a write with an id that may be too old to give to a node, which may be this one.
+func (n *Node) ageUnknown(c *replica.Call, shard topology.ShardID, to topology.NodeID) bool {
 	if len(c.Once) == 0 || !c.Operation.Writes() {
 		return false
 	}

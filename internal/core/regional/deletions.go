@@ -1,0 +1,118 @@
+package regional
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// mostInDeletion keeps a drop and a collection small, however wide the deletion was.
+const mostInDeletion = 1024
+
+// Deletion is the tombstones that one write left, or some of them. They may be dropped once every
+// region has settled past QueuedAt and the agreed state is rid of what they delete.
+type Deletion struct {
+	Place    hlc.Timestamp // in the queue
+	QueuedAt hlc.Timestamp
+	Vector   hlc.Vector // the key's
+	Delta    cell.Delta
+}
+
+// Settled returns the time up to which every write of every origin is visible here.
+func (m *Machine) Settled() hlc.Timestamp {
+	if !m.Serving() || m.Copying() || m.standIn.active {
+		return 0
+	}
+	return revealed(m.streams).Earliest()
+}
+
+// HasRevealed reports whether every origin's writes up to a time are in the table, even if that does not serve.
+func (m *Machine) HasRevealed(through hlc.Timestamp) bool {
+	return through <= revealed(m.streams).Earliest()
+}
+
+// queueDeletion queues the tombstones that a write left in the table with this number.
+func (m *Machine) queueDeletion(tableNumber uint64, record *table.Record, written cell.Delta) {
+	deletion := cell.Delta{Key: written.Key, Parts: make([]cell.Part, 0, 4)}
+	for index, part := range written.Parts {
+		if merged := record.Cell(part.Name); merged.Tombstone() {
+			deletion.Parts = slices.Grow(deletion.Parts, len(written.Parts)-index)
+			deletion.Parts = append(deletion.Parts, cell.Part{Name: part.Name, Cell: merged})
+		}
+	}
+	for tombstones := range slices.Chunk(deletion.Parts, mostInDeletion) {
+		w := &m.scratch
+		w.Bytes = w.Bytes[:0]
+		w.Stamp(m.visible.Latest())
+		w.Vector(record.Vector())
+		w.Uint(tableNumber)
+		cell.Delta{Key: deletion.Key, Parts: tombstones}.Encode(w)
+		m.deletions.Append(m.deletions.Last()+1, w.Bytes)
+	}
+}
+
+// HasDeletionBy reports whether the oldest deletion was queued no later than a time.
+func (m *Machine) HasDeletionBy(horizon hlc.Timestamp) (has bool) {
+	m.deletions.Read(0, func(_ hlc.Timestamp, record []byte) bool {
+		has = wire.NewReader(record).Stamp() <= horizon
+		return false
+	})
+	return has
+}
+
+// Deletions visits the deletions, oldest first, until visit returns false.
+//
+// A deletion of a table that has been replaced or given up has no parts. Its deletion may have been lost with that
+// table, or made again later, and the table that took its place has deletions of its own.
+func (m *Machine) Deletions(visit func(Deletion) bool) { m.DeletionsAfter(0, visit) }
+
+// DeletionsAfter is Deletions for those after a place in the queue.
+func (m *Machine) DeletionsAfter(after hlc.Timestamp, visit func(Deletion) bool) {
+	m.deletions.Read(after, func(place hlc.Timestamp, record []byte) bool {
+		r := wire.NewReader(record)
+		deletion := Deletion{Place: place, QueuedAt: r.Stamp(), Vector: r.Vector()}
+		tableNumber := r.Uint()
+		if deletion.Delta.Decode(r); tableNumber != m.tableNumber {
+			deletion.Delta.Parts = nil
+		}
+		r.Must()
+		return visit(deletion)
+	})
+}
+
+// Collect encodes the command that drops the deletions up to place. They were queued
+// no later than horizon, and the strong log at gcClock was rid of them.
+func Collect(place, horizon, gcClock hlc.Timestamp) []byte {
+	var w wire.Writer
+	w.Byte(collectCommand)
+	w.Stamp(place)
+	w.Stamp(horizon)
+	w.Stamp(gcClock)
+	return w.Bytes
+}
+
+func (m *Machine) applyCollect(r *wire.Reader) {
+	place, horizon, gcClock := r.Stamp(), r.Stamp(), r.Stamp()
+	// A fence has told the region that reconciles how far tombstones are gone.
+	_, fenced := m.Gaps()
+	if m.outcome.Refused = fenced || m.Settled() < horizon; m.outcome.Refused {
+		return
+	}
+	m.horizon, m.gcClock = max(m.horizon, horizon), max(m.gcClock, gcClock)
+	m.Deletions(func(deletion Deletion) bool {
+		if deletion.Place > place || m.effort.Spent() { // a later round takes the rest
+			place = min(place, deletion.Place-1)
+			return false
+		}
+		if len(deletion.Delta.Parts) > 0 {
+			record := m.table.Record(deletion.Delta.Key)
+			record.Drop(deletion.Delta.Parts...)
+			m.effort.Add(record)
+		}
+		return true
+	})
+	m.deletions.Trim(place)
+}
