@@ -17,7 +17,8 @@ func (c cluster) testBadInput(t *testing.T) {
 	address := c.addresses["us-1"]
 	send := plain(t, address)
 	expect(t, send, "SET guarded 5", "OK")
-	forged := []byte(send("SESSION"))
+	own := send("SESSION")
+	forged := []byte(own)
 	if forged[8] == 'z' {
 		forged[8] = 'y'
 	} else {
@@ -30,6 +31,8 @@ func (c cluster) testBadInput(t *testing.T) {
 		{"EVENTUAL " + string(forged) + " SET guarded 6", "(error) BADTOKEN …"},
 		{"STRONG " + strings.Repeat("-,", 16) + "- SET guarded 6", "(error) BADTOKEN …"},
 		{"SESSION " + foreign, "(error) BADTOKEN …"},
+		{"SET guarded 6", "(error) ERR not run…"},
+		{"SESSION " + own, "OK"},
 		{"CAUSAL - SET guarded 6 XX", "(error) LEVEL …"},
 		{"SET guarded 6 EX 60", "(error) ERR SET option 'EX' is not supported…"},
 		{"APPEND guarded 6", "(error) ERR unknown command…"},
