@@ -446,7 +446,7 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	if !g.adrift() {
 		return report
 	}
-	decision := recovery.Decide(g.poll())
+	decision := recovery.Explain(g.poll())
 	if decision.MayLose() && g.censusComplete() {
 		decision = g.amongOutsiders(decision)
 	} else if decision.MayLose() && len(g.config.Outsiders) > 0 {

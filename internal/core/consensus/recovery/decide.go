@@ -92,14 +92,13 @@ type Decision struct {
 	GivenUp []topology.NodeID
 }
 
-// Decide says what the group should do. Safety does not depend on the answers being recent, since each
-// participant checks its own again when it promises.
-func Decide(poll Poll) Decision {
-	decision := decide(poll)
+// Explain is Decide for an operator: it also works out Trustable and MayBeRunning, at three times the cost.
+func Explain(poll Poll) Decision {
+	decision := Decide(poll)
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
 		striking := poll.with(func(m *Member) { m.Struck = !m.Present })
-		decision.Trustable, decision.MayBeRunning = decide(trusting).Action == Bootstrap, decide(striking).MayBeRunning
+		decision.Trustable, decision.MayBeRunning = Decide(trusting).Action == Bootstrap, Decide(striking).MayBeRunning
 	}
 	return decision
 }
@@ -113,7 +112,9 @@ func (p Poll) with(change func(*Member)) Poll {
 	return p
 }
 
-func decide(poll Poll) Decision {
+// Decide says what the group should do. Safety does not depend on the answers being recent, since each
+// participant checks its own again when it promises.
+func Decide(poll Poll) Decision {
 	poll = poll.withoutStaleProofs()
 	present := poll.those(func(m Member) bool { return m.Present })
 	working := poll.those(func(m Member) bool { return m.Present && !m.Hung })
@@ -165,7 +166,13 @@ func (p Poll) withoutStaleProofs() Poll {
 }
 
 func (p Poll) those(wanted func(Member) bool) []Member {
-	return slices.DeleteFunc(slices.Clone(p.Members), func(m Member) bool { return !wanted(m) })
+	chosen := make([]Member, 0, count(p.Members, wanted))
+	for _, m := range p.Members {
+		if wanted(m) {
+			chosen = append(chosen, m)
+		}
+	}
+	return chosen
 }
 
 func count(members []Member, counts func(Member) bool) (total int) {

@@ -134,7 +134,7 @@ func describe(d Decision) string {
 func expectDecisions(t *testing.T, tests [][2]string) {
 	t.Helper()
 	for _, test := range tests {
-		if got := describe(Decide(pollOf(test[0]))); got != test[1] {
+		if got := describe(Explain(pollOf(test[0]))); got != test[1] {
 			t.Errorf("%s: got %q, want %q", test[0], got, test[1])
 		}
 	}
