@@ -145,6 +145,9 @@ func (e *episode) lift(index int) {
 	e.inForce = slices.Delete(e.inForce, index, index+1)
 	e.note("lift the %s", fault.name)
 	fault.lift()
+	if e.has("link cut") && !e.everyCutHasAWayRound() {
+		e.lift(e.find("link cut"))
+	}
 	e.observe()
 }
 
