@@ -29,8 +29,12 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 			if options.NodesPerRegion == 0 || options.Port == 0 {
 				return fmt.Errorf("--nodes and --port cannot be 0")
 			}
-			options.Log = command.ErrOrStderr()
-			return runDev(command.Context(), options, command.OutOrStdout())
+			log, err := new(logFlags).open()
+			if err != nil {
+				return err
+			}
+			options.Log = log.queue
+			return log.conclude(runDev(command.Context(), options, command.OutOrStdout()))
 		},
 	}
 	flags := command.Flags()
@@ -74,7 +78,11 @@ func newDevNodeCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return dev.RunNode(command.Context(), arguments[0], arguments[1])
+			log, err := new(logFlags).open()
+			if err != nil {
+				return err
+			}
+			return log.conclude(dev.RunNode(command.Context(), arguments[0], arguments[1], log.Logger, log.queue))
 		},
 	}
 }

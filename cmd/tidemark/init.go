@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/shell/config"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/sys/names"
 )
 
 func newInitCommand() *cobra.Command {
@@ -31,7 +33,8 @@ func newInitCommand() *cobra.Command {
 				}
 				keyring = certificate.NewKeyring(keys)
 			}
-			founded, err := identity.Found(command.Context(), transport.Dialer(keyring), settings, trial)
+			dial := transport.Resolving(names.NewBook(net.DefaultResolver.LookupNetIP, nil), transport.Dialer(keyring))
+			founded, err := identity.Found(command.Context(), dial, settings, trial)
 			if err != nil {
 				return err
 			}

@@ -37,14 +37,18 @@ Start every node, then run "tidemark init" once. From then on a node with an
 empty folder joins by itself. Without both certificates and users, a node listens
 only on loopback. SIGHUP reloads those two and strong_only.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Logger, err = logs.open(command.ErrOrStderr(), options.Name); err != nil {
+		RunE: func(command *cobra.Command, _ []string) error {
+			log, err := logs.open("node", options.Name)
+			if err != nil {
 				return err
 			}
-			if options.Config, err = config.Load(configPath); err == nil {
+			options.Logger = log.Logger
+			options.LogQueue = log.queue
+			options.Config, err = config.Load(configPath)
+			if err == nil {
 				err = host.Run(command.Context(), options)
 			}
-			return logs.conclude(options.Logger, err)
+			return log.conclude(err)
 		},
 	}
 	requireConfig(command, &configPath)

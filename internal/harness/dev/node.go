@@ -15,6 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/shell/config"
 	"github.com/quayside/tidemark/internal/shell/host"
 	"github.com/quayside/tidemark/internal/shell/identity"
+	"github.com/quayside/tidemark/internal/sys/logqueue"
 )
 
 // What a node inherits from its supervisor, and keeps if it restarts itself.
@@ -25,7 +26,7 @@ const (
 
 // RunNode is a node's side of the supervisor. It refuses to run in a process
 // that a supervisor did not start.
-func RunNode(ctx context.Context, dir, name string) error {
+func RunNode(ctx context.Context, dir, name string, logger *slog.Logger, queue *logqueue.Queue) error {
 	if _, err := syscall.GetsockoptInt(lifelineDescriptor, syscall.SOL_SOCKET, syscall.SO_TYPE); err != nil {
 		return errors.New("only `tidemark dev` can start this kind of node; use `tidemark node`")
 	}
@@ -49,12 +50,12 @@ func RunNode(ctx context.Context, dir, name string) error {
 	} else if cluster == nil {
 		return fmt.Errorf("%s has lost its %s; restart `tidemark dev`", dir, identity.FileName)
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return host.Run(ctx, host.Options{
 		Config:       settings,
 		Name:         name,
 		Folder:       filepath.Join(dir, name),
 		Logger:       logger,
+		LogQueue:     queue,
 		Identity:     cluster,
 		Surroundings: faults.NewInjector(board, cluster.Map.Nodes, cluster.Map.Find(name)),
 		Listening:    func() { lifeline.Write([]byte{1}) },

@@ -26,6 +26,8 @@ type Report struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// StartedAt tells one run of the node's process from the next.
 	StartedAt time.Time `json:"started_at"`
+	// LogLinesDropped counts the lines that the log's destination was too slow for, or refused.
+	LogLinesDropped uint64 `json:"log_lines_dropped,omitempty"`
 	// Rack is the one that the shard map gives, which is the one that placement goes by.
 	Rack string `json:"rack,omitempty"`
 	// Copies is how many nodes of its region hold each shard.

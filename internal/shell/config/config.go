@@ -178,6 +178,12 @@ func validAddress(address string) bool {
 	return err == nil && host != "" && number != 0
 }
 
+// HostOf returns the host of an address that Load has checked.
+func HostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
 // Find returns the node with this name.
 func (c *Config) Find(name string) (Node, error) {
 	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })

@@ -69,18 +69,19 @@ func (h *host) openStores() (err error) {
 			return err
 		}
 	}
-	open := func(name string, use pebblestore.Use, family disk.Family) (*pebblestore.Store, error) {
+	open := func(name string, use pebblestore.Use, family disk.Family, files int) (*pebblestore.Store, error) {
 		store, err := pebblestore.Open(h.inStores(name), pebblestore.Options{
 			Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
-			Fail: func(err error) { h.fail(storeFailure{name, err}) },
+			OpenFiles: files,
+			Fail:      func(err error) { h.fail(storeFailure{name, err}) },
 		})
 		if err != nil {
 			return nil, storeFailure{name, err}
 		}
 		return store, nil
 	}
-	if h.log, err = open(logStore, pebblestore.Log, nil); err == nil {
-		h.state, err = open(stateStore, pebblestore.State, replica.Family)
+	if h.log, err = open(logStore, pebblestore.Log, nil, h.descriptors.logFiles); err == nil {
+		h.state, err = open(stateStore, pebblestore.State, replica.Family, h.descriptors.stateFiles)
 	}
 	if err != nil {
 		return err
@@ -132,6 +133,7 @@ func (h *host) restart(ctx context.Context, failure error) error {
 	if ctx.Err() != nil {
 		return failure
 	}
+	h.LogQueue.Flush()
 	program, err := os.Executable()
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())

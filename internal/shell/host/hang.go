@@ -47,17 +47,16 @@ func (w *diskWatchdog) hungFor() time.Duration { return time.Duration(w.longest.
 
 func (w *diskWatchdog) withdrawn() bool { return w.hungFor() >= hangTimeout }
 
-// watchForHang does nothing that could wait for the disk, which may also hold the log's output.
+// watchForHang does nothing that could wait for the disk.
 func (h *host) watchForHang(ctx context.Context) {
-	logger := unblocking(h.Logger)
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
 		wasWithdrawn := h.watchdog.withdrawn()
 		h.watchdog.tick(h.log.Progress, h.state.Progress)
 		switch withdrawn := h.watchdog.withdrawn(); {
 		case withdrawn && !wasWithdrawn:
-			logger.Error("the disk has hung; withdrawing from peers and clients until it answers", "after", hangTimeout)
+			h.Logger.Error("the disk has hung; withdrawing from peers and clients until it answers", "after", hangTimeout)
 		case wasWithdrawn && !withdrawn:
-			logger.Info("the disk answers again; returning to peers and clients")
+			h.Logger.Info("the disk answers again; returning to peers and clients")
 		}
 	}
 }

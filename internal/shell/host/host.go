@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,9 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/sys/durable"
+	"github.com/quayside/tidemark/internal/sys/logqueue"
 	"github.com/quayside/tidemark/internal/sys/memento"
+	"github.com/quayside/tidemark/internal/sys/names"
 	"github.com/quayside/tidemark/internal/sys/reactor"
 	"github.com/quayside/tidemark/internal/sys/tuning"
 )
@@ -55,7 +56,9 @@ type Options struct {
 	Config *config.Config
 	Name   string
 	Folder string
-	Logger *slog.Logger
+	// Logger must write through LogQueue, since every part of a node logs, and most of all when a disk is slow.
+	Logger   *slog.Logger
+	LogQueue *logqueue.Queue
 	// Insecure lets the node listen beyond loopback without certificates or users.
 	Insecure bool
 
@@ -92,12 +95,15 @@ func (realWorld) Delay(deliver transport.ReceiveFunc) (transport.ReceiveFunc, fu
 
 type host struct {
 	Options
-	addresses config.Node
-	keeper    *identity.Keeper
-	layout    atomic.Pointer[topology.Map]
-	self      topology.NodeID
-	removal   removal
-	tokens    *token.Signer
+	addresses   config.Node
+	bound       config.Node // with the IP addresses to listen on
+	book        *names.Book
+	descriptors descriptorBudget
+	keeper      *identity.Keeper
+	layout      atomic.Pointer[topology.Map]
+	self        topology.NodeID
+	removal     removal
+	tokens      *token.Signer
 
 	guard     access.Guard
 	keyring   *certificate.Keyring // nil without TLS
@@ -146,6 +152,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	h.reloadOnHangup()
+	if err := h.budgetDescriptors(); err != nil {
+		return err
+	}
 
 	// The node lives on another goroutine because a failed store never lets its caller go.
 	ended := make(chan error, 1)
@@ -169,6 +178,12 @@ func Run(ctx context.Context, options Options) error {
 
 // live is a node's life from start to stop.
 func (h *host) live(ctx context.Context) error {
+	if err := h.resolveAddresses(ctx); err != nil {
+		return err
+	}
+	if err := h.checkExposure(); err != nil {
+		return err
+	}
 	stopMonitor, err := h.startMonitor()
 	if err != nil {
 		return err
@@ -193,7 +208,10 @@ func (h *host) live(ctx context.Context) error {
 	}
 	h.tokens.Trust(h.core.Reached)
 	h.backups = service.New(cluster.ID, h.layout.Load, h.self, h.core, h.loop.run)
-	front := server.New(server.Config{Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard, Logger: h.Logger, Meter: &h.meter})
+	front := server.New(server.Config{
+		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
+		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
+	})
 	h.measureDisk()
 	h.started.Store(true)
 	served := make(chan error, 1)
@@ -202,6 +220,7 @@ func (h *host) live(ctx context.Context) error {
 	go h.watchDisk(ctx)
 	go h.watchForHang(ctx)
 	go h.watchMemento(ctx)
+	go h.saveAddresses(ctx)
 	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID)
 	h.Listening()
 
@@ -213,14 +232,6 @@ func (h *host) live(ctx context.Context) error {
 	front.Close()
 	h.loop.stop()
 	return errors.Join(err, h.log.Close(), h.state.Close())
-}
-
-func listen(whom, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen for %s: %w", whom, err)
-	}
-	return listener, nil
 }
 
 func (h *host) startCore(cluster *identity.Identity) error {
@@ -254,7 +265,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.loop.timed(receive))
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: unblocking(h.Logger), Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
 			HostID: hostID(), AskRemoved: h.askRemoved,
 			Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 			CheckWrite: func(request *command.Request) *command.Error {

@@ -47,13 +47,13 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 			return nil, err
 		}
 	}
-	peers, err := listen("peers", h.addresses.Peer)
+	peers, err := listen("peers", h.bound.Peer)
 	if err != nil {
 		return nil, err
 	}
 	h.endpoint = transport.New(peers, transport.Config{
 		Name: h.Name, Dial: h.dialPeers(), Keyring: h.keyring, Answer: h.answer, Removed: h.noteRemoved,
-		Reactor: h.loop.reactor, Logger: h.Logger,
+		Reactor: h.loop.reactor, Logger: h.Logger, Strangers: h.descriptors.peerStrangers,
 	})
 	if h.Identity == nil && stored == nil {
 		const reason = "this node is empty and has not found its cluster; for a new cluster, start every node and run `tidemark init` once; for a new machine, run `tidemark add`; " +

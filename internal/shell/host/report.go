@@ -14,12 +14,12 @@ func (h *host) startMonitor() (stop func() error, err error) {
 	if h.addresses.Admin == "" {
 		return func() error { return nil }, nil
 	}
-	listener, err := listen("metrics and the console", h.addresses.Admin)
+	listener, err := listen("metrics and the console", h.bound.Admin)
 	if err != nil {
 		return nil, err
 	}
 	return monitor.Serve(listener, monitor.Config{
-		Address: h.addresses.Admin, Report: h.report, Logger: h.Logger,
+		Address: h.addresses.Admin, Report: h.report, Logger: h.Logger, Callers: h.descriptors.adminCallers,
 		Gate:    monitor.Gate{Guard: &h.guard, Keyring: h.keyring, Logger: h.Logger.With("port", "admin")},
 		Console: console.New(console.Config{Members: h.members}),
 	}), nil
@@ -59,6 +59,7 @@ func (h *host) report() admin.Report {
 	report.Name, report.Region = h.Name, h.addresses.Region
 	report.Removed = h.removal.removed.Load()
 	report.StartedAt = h.loop.origin
+	report.LogLinesDropped = h.LogQueue.Dropped()
 	report.Local = h.Identity != nil
 	report.CertificateExpires = h.certificateExpires()
 	return report

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
@@ -16,7 +16,6 @@ import (
 	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/shell/config"
-	"github.com/quayside/tidemark/internal/shell/transport"
 	"github.com/quayside/tidemark/internal/sys/reactor"
 )
 
@@ -25,13 +24,6 @@ const fenceTimeout = 2 * time.Second
 
 // secure loads the certificates and the policy, before any port opens.
 func (h *host) secure() error {
-	if missing := missingProtection(h.Config); missing != "" {
-		if exposed := h.exposedAddress(); exposed != "" && !h.Insecure {
-			return fmt.Errorf("%s is not a loopback address, and the configuration sets no %s; see `tidemark certs --help` and `tidemark user --help`, or accept the risk with --insecure", exposed, missing)
-		} else if exposed != "" {
-			h.Logger.Warn("running insecurely, as asked", "address", exposed, "without", missing)
-		}
-	}
 	keys, policy, err := readSecurity(h.Config, h.Name)
 	if err != nil {
 		return err
@@ -55,12 +47,25 @@ func missingProtection(settings *config.Config) string {
 	return ""
 }
 
-// exposedAddress returns one of the node's addresses that other machines might reach, or "".
+// checkExposure keeps a node that strangers could use off any address that other machines might reach.
+func (h *host) checkExposure() error {
+	missing := missingProtection(h.Config)
+	exposed := h.exposedAddress()
+	switch {
+	case missing == "" || exposed == "":
+	case h.Insecure:
+		h.Logger.Warn("running insecurely, as asked", "address", exposed, "without", missing)
+	default:
+		return fmt.Errorf("%s is not a loopback address, and the configuration sets no %s; see "+
+			"`tidemark certs --help` and `tidemark user --help`, or accept the risk with --insecure", exposed, missing)
+	}
+	return nil
+}
+
 func (h *host) exposedAddress() string {
-	for _, address := range h.addresses.Addresses() {
-		name, _, _ := net.SplitHostPort(address)
-		found, err := net.LookupIP(name)
-		if err != nil || slices.ContainsFunc(found, func(ip net.IP) bool { return !ip.IsLoopback() }) {
+	for _, address := range h.bound.Addresses() {
+		ip, err := netip.ParseAddr(config.HostOf(address))
+		if err != nil || !ip.IsLoopback() {
 			return address
 		}
 	}
@@ -159,7 +164,7 @@ func (h *host) fence(ctx context.Context) (string, error) {
 }
 
 func (h *host) listenForClients() (net.Listener, error) {
-	listener, err := listen("clients", h.addresses.Client)
+	listener, err := listen("clients", h.bound.Client)
 	if err != nil {
 		return nil, err
 	}
@@ -168,5 +173,3 @@ func (h *host) listenForClients() (net.Listener, error) {
 	}
 	return listener, nil
 }
-
-func (h *host) dialPeers() transport.DialFunc { return transport.Dialer(h.keyring) }

@@ -3,8 +3,9 @@ package host
 import (
 	"context"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -86,9 +87,11 @@ func (h *host) measureDisk() diskUsage {
 		stateBytes:     h.state.Bytes(),
 		refusing:       h.log.OutOfSpace() || h.state.OutOfSpace(),
 	}
-	var volume syscall.Statfs_t
-	if syscall.Statfs(h.Folder, &volume) == nil {
-		usage.freeBytes, usage.totalBytes = int64(volume.Bavail)*int64(volume.Bsize), int64(volume.Blocks)*int64(volume.Bsize)
+	// Pebble knows in which unit each system counts blocks. On Linux it is Frsize, and not Bsize.
+	volume, err := vfs.Default.GetDiskUsage(h.Folder)
+	if err == nil {
+		usage.freeBytes = int64(volume.AvailBytes)
+		usage.totalBytes = int64(volume.TotalBytes)
 	}
 	h.diskUsage.Store(&usage)
 	return usage

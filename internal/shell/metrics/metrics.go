@@ -53,6 +53,9 @@ func (c collector) Collect(into chan<- prometheus.Metric) {
 	s.gauge("ready", ready, truth(report.Obstacle(command.Causal) == ""), "level", "causal")
 	s.gauge("ready", ready, truth(report.Obstacle(command.Strong) == ""), "level", "strong")
 	s.gauge("stalled", "1 if the node's core has stopped taking events, as on a stuck disk.", truth(report.Phase == admin.Stalled))
+	s.gauge("start_time_seconds", "When the node last started. Unlike the process's, it changes when the node restarts itself.",
+		float64(report.StartedAt.Unix()))
+	s.counter("log_lines_dropped_total", "Lines that the log's destination was too slow for, or refused.", report.LogLinesDropped)
 	s.requests(report.Requests)
 	if expires := report.CertificateExpires; !expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(expires.Unix()))

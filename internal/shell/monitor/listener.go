@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// Connections that have given a password and those that have not are bounded apart,
-	// so that neither kind can keep the other out. One too many closes another of its kind.
-	maxStrangers, maxUsers = 256, 128
+	// MostCallers is the default bound on connections.
+	MostCallers = 384
 	// maxStrangerBytes is for each request, and has room for a TLS handshake and the largest header.
 	maxStrangerBytes = 32 << 10
 )
@@ -25,8 +24,11 @@ type listener struct {
 	strangers, users *stranger.Lobby
 }
 
-func newListener(plain net.Listener) listener {
-	return listener{plain, stranger.NewLobby(maxStrangers), stranger.NewLobby(maxUsers)}
+// newListener bounds connections that have given a password apart from those that have not,
+// so that neither kind can keep the other out. One too many closes another of its kind.
+func newListener(plain net.Listener, callers int) listener {
+	users := callers / 3
+	return listener{plain, stranger.NewLobby(callers - users), stranger.NewLobby(users)}
 }
 
 func (l listener) Accept() (net.Conn, error) {

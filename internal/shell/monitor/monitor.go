@@ -11,6 +11,7 @@
 package monitor
 
 import (
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -37,6 +38,7 @@ type Config struct {
 	Console http.Handler
 	Gate    Gate
 	Logger  *slog.Logger
+	Callers int // bounds the connections; the default is MostCallers
 }
 
 // Serve answers on listener until stop is called.
@@ -47,7 +49,7 @@ func Serve(listener net.Listener, config Config) (stop func() error) {
 		ConnContext: withCaller, ConnState: renewAllowance,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug), // strangers must not fill the log
 	}
-	listener = newListener(listener)
+	listener = newListener(listener, cmp.Or(config.Callers, MostCallers))
 	if keyring := config.Gate.Keyring; keyring != nil {
 		listener = tls.NewListener(listener, keyring.ForClients())
 	}

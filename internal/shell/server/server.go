@@ -111,10 +111,16 @@ type Limits struct {
 	Attempt time.Duration
 }
 
+// The defaults of the limits that take file descriptors.
+const (
+	MostConnections = 8192
+	MostStrangers   = 1024
+)
+
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		Connections:     cmp.Or(l.Connections, 8192),
-		Strangers:       cmp.Or(l.Strangers, 1024),
+		Connections:     cmp.Or(l.Connections, MostConnections),
+		Strangers:       cmp.Or(l.Strangers, MostStrangers),
 		Pending:         cmp.Or(l.Pending, 1024),
 		ConnectionBytes: cmp.Or(l.ConnectionBytes, 8<<20),
 		TotalBytes:      cmp.Or(l.TotalBytes, 256<<20),

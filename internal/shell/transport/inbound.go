@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// maxStrangers bounds the handshakes under way. One more ends another, as a stranger.Lobby
+	// MostStrangers bounds the handshakes under way. One more ends another, as a stranger.Lobby
 	// chooses, so that idle connections and floods cannot keep peers out.
-	maxStrangers = 1024
+	MostStrangers = 1024
 	// maxLargeGreetings bounds, in the same way, those whose greeting is over smallGreetingBytes.
 	maxLargeGreetings  = 16
 	smallGreetingBytes = 4 << 10

@@ -20,7 +20,7 @@ func TestAFloodFromElsewhereDoesNotEndASlowHandshake(t *testing.T) {
 	began := time.Now()
 	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	var first net.Conn
-	for index := range maxStrangers + 1 {
+	for index := range MostStrangers + 1 {
 		socket, err := elsewhere.Dial("tcp", peer.PeerAddress)
 		if err != nil {
 			t.Skip("this machine cannot call from a second loopback address:", err)

@@ -10,6 +10,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -40,6 +41,8 @@ type Config struct {
 	// Reactor reads the peers' connections, once they have said who they are.
 	Reactor *reactor.Reactor
 	Logger  *slog.Logger
+	// Strangers bounds the handshakes under way. The default is MostStrangers.
+	Strangers int
 }
 
 // ReceiveFunc is given the frames that one read brought, and owns them, but
@@ -81,7 +84,8 @@ func New(listener net.Listener, config Config) *Endpoint {
 	}
 	e := &Endpoint{config: config, listener: listener, process: rand.Text(), startedAt: time.Now()}
 	e.inbound, e.answerers = map[topology.NodeID]*accepted{}, map[topology.NodeID]string{}
-	e.strangers, e.largeGreetings = stranger.NewLobby(maxStrangers), stranger.NewLobby(maxLargeGreetings)
+	e.strangers = stranger.NewLobby(cmp.Or(config.Strangers, MostStrangers))
+	e.largeGreetings = stranger.NewLobby(maxLargeGreetings)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	go e.accept()
 	return e

@@ -216,7 +216,7 @@ func TestAReleaseWithOtherFramesIsRefusedBeforeItCanAnswerAQuestion(t *testing.T
 
 func TestStrangersCannotKeepPeersOut(t *testing.T) {
 	p := newPair(t)
-	for index := range 2 * maxStrangers {
+	for index := range 2 * MostStrangers {
 		stranger, err := net.Dial("tcp", p.layout.Nodes[1].PeerAddress)
 		if err != nil {
 			t.Fatal(err)

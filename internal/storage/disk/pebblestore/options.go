@@ -14,7 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// Options is what a store is handed. Only Family and FS may be left out.
+// Options is what a store is handed. Only Family, FS and OpenFiles may be left out.
 type Options struct {
 	Use Use
 	// Complete is given the callbacks of writes that have become durable, to call
@@ -26,7 +26,13 @@ type Options struct {
 	Logger *slog.Logger
 	Family disk.Family
 	FS     vfs.FS
+	// OpenFiles bounds the tables that are kept open. A read of any other opens it again, at three times the cost.
+	// It is at least LeastOpenFiles, or zero for 1,000.
+	OpenFiles int
 }
+
+// LeastOpenFiles is what Pebble uses however few it is given.
+const LeastOpenFiles = 74
 
 // Use is the kind of work that a store is tuned for.
 type Use int
@@ -50,8 +56,9 @@ const (
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:     s.files,
-		Logger: logger{s},
+		FS:           s.files,
+		Logger:       logger{s},
+		MaxOpenFiles: s.options.OpenFiles,
 		// The layout of a write-ahead log depends on this, and records.go must know it.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		MemTableSize:                memtableBytes,
