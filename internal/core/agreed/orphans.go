@@ -13,7 +13,7 @@ import (
 
 // A log that has lost entries can get their writes back, in an offer from a region that had their publications. It cannot
 // get their ONCE ids back. So until those would have been forgotten, such a key takes no write whose id is unknown.
-// This is the mirror of regional/orphans.go.
+// This is the mirror of regional/data_orphans.go.
 type orphanWatch struct {
 	// watchFor is what is left of one window since the last bootstrap that may have lost entries.
 	watchFor time.Duration

@@ -10,7 +10,7 @@ import (
 )
 
 // A weaker write that has been merged here may come to survive nowhere else, and its region will then need its ONCE id
-// (see regional/orphans.go). So an offer brings the receipts of its key's writes, but for any that are here already, and they are kept for a window.
+// (see regional/data_orphans.go). So an offer brings the receipts of its key's writes, but for any that are here already, and they are kept for a window.
 // An offer that cannot leaves a note of that for as long. So for each weaker write that an offer has brought,
 // and whose id may still be in use, the ledger has either the receipt or the note.
 

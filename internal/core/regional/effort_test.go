@@ -25,7 +25,7 @@ var largestValue = strings.Repeat("v", command.MaxValueBytes)
 // saveNow makes a checkpoint durable, and returns its header.
 func (m *Machine) saveNow() []byte {
 	var header wire.Writer
-	batch, store := new(disk.Batch), m.space.Reader.(*memory.Store)
+	batch, store := new(disk.Batch), m.data.space.Reader.(*memory.Store)
 	store.ShowOnlyDurable()
 	store.Write(batch, m.Checkpoint(batch, &header))
 	store.Sync(store.Unsynced())
@@ -35,7 +35,7 @@ func (m *Machine) saveNow() []byte {
 // restarted returns another machine in the same state, with nothing cached. Only one of the two may save again.
 func (m *Machine) restarted(t *testing.T) *Machine {
 	other := New(m.region, table.NewCache(16<<20, table.Secrets{}, nil), time.Minute)
-	if err := other.Restore(m.space, m.saveNow()); err != nil {
+	if err := other.Restore(m.data.space, m.saveNow()); err != nil {
 		t.Fatal(err)
 	}
 	return other

@@ -43,7 +43,7 @@ func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector)
 		l.term, l.inFlight, l.proposedAt = term, nil, l.clock.Elapsed()
 	}
 	l.forgetApplied()
-	l.clock.Observe(max(l.machine.clock, l.clock.Now()) + 1)
+	l.clock.Observe(max(l.machine.streams.clock, l.clock.Now()) + 1)
 	now := l.clock.Now()
 	preamble{
 		clock: now, lease: max(l.clock.Physical().Add(leaseLength), now.Add(leaseMargin)),
@@ -53,8 +53,8 @@ func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector)
 }
 
 func (l *Lease) forgetApplied() {
-	if l.machine.term == l.term && len(l.inFlight) > 0 && l.inFlight[0] <= l.machine.entryClock {
-		applied, _ := slices.BinarySearch(l.inFlight, l.machine.entryClock+1)
+	if l.machine.streams.term == l.term && len(l.inFlight) > 0 && l.inFlight[0] <= l.machine.streams.entryClock {
+		applied, _ := slices.BinarySearch(l.inFlight, l.machine.streams.entryClock+1)
 		l.inFlight = slices.Delete(l.inFlight, 0, applied)
 	}
 }
@@ -64,12 +64,12 @@ func (l *Lease) forgetApplied() {
 // called on any replica; only a leader's goes beyond the log.
 func (l *Lease) Close(wanted hlc.Timestamp) hlc.Timestamp {
 	m := l.machine
-	closed := m.streams[m.region].Closed
-	if wanted <= closed || m.term != l.term || m.Reconciling() {
+	closed := m.streams.positions[m.region].Closed
+	if wanted <= closed || m.streams.term != l.term || m.repair.Reconciling() {
 		return closed
 	}
 	l.forgetApplied()
-	if wanted = min(wanted, m.lease); len(l.inFlight) > 0 {
+	if wanted = min(wanted, m.streams.lease); len(l.inFlight) > 0 {
 		wanted = min(wanted, l.inFlight[0]) // an entry's writes are stamped above its clock
 	}
 	l.clock.Observe(wanted)
@@ -84,5 +84,6 @@ func (l *Lease) Idle() bool {
 
 // Expiring reports whether the lease should be renewed, given that the region wants time closed up to wanted.
 func (l *Lease) Expiring(wanted hlc.Timestamp) bool {
-	return l.machine.lease < wanted.Add(leaseMargin/2) || l.machine.lease < min(wanted, l.clock.Physical()).Add(leaseLength/4)
+	lease := l.machine.streams.lease
+	return lease < wanted.Add(leaseMargin/2) || lease < min(wanted, l.clock.Physical()).Add(leaseLength/4)
 }

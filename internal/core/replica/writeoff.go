@@ -23,7 +23,7 @@ import (
 //  3. It commits the write-off too, after which it publishes nothing.
 //  4. Its leader compares each publication that it may not have sent with the agreed state.
 //  5. If that has them all, it commits that it has been vetted, and writes pass again. That is so unless disks were restored.
-//     Otherwise it sets a copy of its stores aside, and the region purges its stream (see regional/purge.go).
+//     Otherwise it sets a copy of its stores aside, and the region purges its stream (see regional/repair_purge.go).
 //
 // So a strong write that the strike gave up stays given up, and every weaker write comes back.
 // The word of step 5 is in the region's own log, so any disks from before it are vetted again.

@@ -21,7 +21,7 @@ func (e *Exchange) awaitsVetting(region hlc.Region) bool {
 	return e.remotes[region].vetted < numbers[region] || e.Machine.Vetted() < numbers[e.region]
 }
 
-// tickPurge says where a purge must cut the stream (see regional/purge.go). Earlier answers in this term came with no new gap.
+// tickPurge says where a purge must cut the stream (see regional/repair_purge.go). Earlier answers in this term came with no new gap.
 func (e *Exchange) tickPurge() {
 	if awaits := e.Machine.AwaitsVoid(); awaits != e.awaitedVoid {
 		if e.awaitedVoid = awaits; awaits {

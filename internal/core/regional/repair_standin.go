@@ -38,70 +38,81 @@ func decodeStandIn(r *wire.Reader) standIn {
 }
 
 // StandsIn reports whether an old table answers for a copy that cannot yet.
-func (m *Machine) StandsIn() bool { return m.standIn.active }
+func (r *repair) StandsIn() bool { return r.standIn.active }
 
 // Awaited returns what the frontier must include for the latest copy to serve.
-func (m *Machine) Awaited() hlc.Vector { return m.awaited }
+func (r *repair) Awaited() hlc.Vector { return r.awaited }
 
 // Frontier returns a past within which the table that answers shows every write of other regions.
-func (m *Machine) Frontier() hlc.Vector { return m.shownFrontier() }
+func (r *repair) Frontier() hlc.Vector { return r.shownFrontier() }
 
-func (h *header) shownFrontier() hlc.Vector {
-	if h.standIn.active {
-		return h.standIn.frontier
+func (r *repair) shownFrontier() hlc.Vector {
+	if r.standIn.active {
+		return r.standIn.frontier
 	}
-	return h.frontier
+	return r.streams.frontier
 }
 
-func (h *header) shownTable() (number uint64) {
-	if h.standIn.active {
-		return h.standIn.number
+// shownTable returns the number of the table that answers, given that of the newest.
+func (s *standIn) shownTable(newest uint64) uint64 {
+	if s.active {
+		return s.number
 	}
-	return h.tableNumber
+	return newest
 }
 
 // Showable returns the time up to which the table that answers has each other region's writes, or can reveal them.
-func (m *Machine) Showable() hlc.Vector {
-	if m.standIn.active {
-		return m.standIn.frontier
+func (r *repair) Showable() hlc.Vector {
+	if r.standIn.active {
+		return r.standIn.frontier
 	}
-	return m.Closed()
+	return r.streams.Closed()
 }
 
 // setAside takes the table out of use for a copy that has ended. If it was answering requests, it goes on doing so.
-func (m *Machine) setAside(serving bool) {
+func (r *repair) setAside(serving bool) {
 	if !serving {
-		m.dropStandIn()
+		r.dropStandIn()
 	}
-	if !serving || m.standIn.active {
-		m.retire(m.table, m.tableNumber)
+	if !serving || r.standIn.active {
+		r.data.retire(r.data.table, r.data.tableNumber)
 		return
 	}
-	m.old, m.standIn = m.table, standIn{true, m.tableNumber, m.frontier, m.table.Collected}
+	r.old, r.standIn = r.data.table, standIn{true, r.data.tableNumber, r.streams.frontier, r.data.table.Collected}
 }
 
-func (m *Machine) openStandIn() {
-	m.old = m.openTable(m.standIn.number)
-	m.old.Collected = m.standIn.collected
+func (r *repair) openStandIn() {
+	r.old = r.data.openTable(r.standIn.number)
+	r.old.Collected = r.standIn.collected
 }
 
 // mergeLocal makes a local write visible. Record is its key's in the table that answers.
-func (m *Machine) mergeLocal(record *table.Record, delta cell.Delta, vector hlc.Vector) {
-	if m.standIn.active {
+func (r *repair) mergeLocal(record *table.Record, delta cell.Delta, vector hlc.Vector) {
+	if r.standIn.active {
 		if len(delta.Parts) > 0 {
 			record.Merge(delta.Parts, vector)
 		}
-		record = m.table.Record(delta.Key)
+		record = r.data.table.Record(delta.Key)
 	}
-	m.merge(record, delta, vector)
+	r.data.merge(record, delta, vector)
 }
 
 // dropStandIn leaves the new table to answer. Later writes are evaluated on that one, so they depend on all that it has.
-func (m *Machine) dropStandIn() {
-	if !m.standIn.active {
+func (r *repair) dropStandIn() {
+	if !r.standIn.active {
 		return
 	}
-	m.RevokeView()
-	m.retire(m.old, m.standIn.number)
-	m.old, m.standIn, m.written = nil, standIn{}, m.written.Join(m.awaited)
+	r.data.RevokeView()
+	r.data.retire(r.old, r.standIn.number)
+	r.old, r.standIn, r.streams.written = nil, standIn{}, r.streams.written.Join(r.awaited)
+}
+
+// shown leaves out what visible has from the source of a copy that has not finished, and may never.
+func (s *standIn) shown(region hlc.Region, visible, admitted hlc.Vector) hlc.Vector {
+	shown := visible.Meet(admitted)
+	if s.active {
+		shown = visible.Meet(s.frontier)
+	}
+	shown[region] = visible[region]
+	return shown
 }

@@ -21,7 +21,7 @@ func (r Rewinds) encode(w *wire.Writer) {
 func decodeRewinds(r *wire.Reader) Rewinds { return Rewinds{r.Bool(), r.Bool(), r.Bool()} }
 
 // Rewinding returns the streams that the copy under way will replace.
-func (m *Machine) Rewinding() Rewinds { return m.copy.rewinds }
+func (r *repair) Rewinding() Rewinds { return r.copy.rewinds }
 
 // reach is the last write of one origin's that a table's rows may have.
 type reach struct {
@@ -47,36 +47,38 @@ func decodeReach(r *wire.Reader) reach {
 }
 
 // hasEntered reports whether an origin's stream is in the epoch of some rows, or has gone through it.
-func (h *header) hasEntered(origin hlc.Region, rows reach) bool {
-	stream := History{Lineage: h.lineages[origin].value(), epoch: h.streams[origin].Epoch}
+func (h *streamsHeader) hasEntered(origin hlc.Region, rows reach) bool {
+	stream := History{Lineage: h.lineages[origin].value(), epoch: h.positions[origin].Epoch}
 	return rows.lineage == nil || stream.Continues(History{Lineage: rows.lineage.value(), epoch: rows.epoch})
 }
 
-// reachIn returns how far the table goes in an origin's writes, in a form that means the same in any region.
-func (h *header) reachIn(origin hlc.Region) reach {
-	rows := h.reach[origin]
+// reachOf returns how far a table goes in an origin's writes, in a form that means the same in any region.
+// Rows is how far its copied rows do.
+func (h *streamsHeader) reachOf(origin hlc.Region, rows reach) reach {
 	if h.hasEntered(origin, rows) || rows.last < h.lastRevealed[origin] {
-		return reach{max(rows.last, h.lastRevealed[origin]), h.streams[origin].Epoch, h.lineages[origin]}
+		return reach{max(rows.last, h.lastRevealed[origin]), h.positions[origin].Epoch, h.lineages[origin]}
 	}
 	return rows
 }
 
+func (r *repair) reachIn(origin hlc.Region) reach { return r.streams.reachOf(origin, r.reach[origin]) }
+
 // extendReach notes how far a source's rows go. A merge brings them before its stream has entered the source's epoch, and may never end.
-func (m *Machine) extendReach(origin hlc.Region, rows reach) {
-	if m.hasEntered(origin, rows) {
+func (r *repair) extendReach(origin hlc.Region, rows reach) {
+	if r.streams.hasEntered(origin, rows) {
 		rows = reach{last: rows.last}
 	}
-	if rows.last >= m.reach[origin].last {
-		m.reach[origin] = rows
+	if rows.last >= r.reach[origin].last {
+		r.reach[origin] = rows
 	}
 }
 
 // RowsGivenUp reports whether a recovery in another region's history of an origin went on without writes that this table has ahead of
 // that stream. The origin copies such writes before it resumes, and so does whoever follows it. But it hears of them only as
 // strays, from the disks that answer it. So they were kept if they were claimed, and that region has as many strays.
-func (m *Machine) RowsGivenUp(origin hlc.Region, theirs History, source [hlc.Regions]Position) bool {
-	rows, closed := m.reachIn(origin), m.streams[origin].Closed
-	if rows.last <= closed || m.ahead[origin] <= closed && !m.HasStraysBeyond(source) {
+func (r *repair) RowsGivenUp(origin hlc.Region, theirs History, source [hlc.Regions]Position) bool {
+	rows, closed := r.reachIn(origin), r.streams.positions[origin].Closed
+	if rows.last <= closed || r.ahead[origin] <= closed && !r.HasStraysBeyond(source) {
 		return false
 	}
 	return theirs.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
@@ -84,29 +86,29 @@ func (m *Machine) RowsGivenUp(origin hlc.Region, theirs History, source [hlc.Reg
 
 // GivenUpBy reports whether a recovery in a history of an origin's stream went on without something that this machine holds of it.
 // Rows that are ahead of the stream may have been kept as strays, but a history alone does not show that.
-func (m *Machine) GivenUpBy(origin hlc.Region, later History) bool {
-	ours, rows := m.History(origin), m.reachIn(origin)
+func (r *repair) GivenUpBy(origin hlc.Region, later History) bool {
+	ours, rows := r.streams.History(origin), r.reachIn(origin)
 	if ours.Continues(later) {
 		return false
 	}
 	// Rows that the stream has brought are judged with it. Their own epoch may be too old for either history to remember.
-	inStream := rows.last <= ours.closed && m.hasEntered(origin, rows)
+	inStream := rows.last <= ours.closed && r.streams.hasEntered(origin, rows)
 	return later.GaveUp(ours) || !inStream && later.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
 }
 
 // KeepsAllFor reports whether a region at these positions has every write of an origin's that is here, and that a later history kept.
 // It says no if this history has had a recovery of its own since the two parted, for nothing then shows which is the later.
-func (m *Machine) KeepsAllFor(origin hlc.Region, later History, source [hlc.Regions]Position) bool {
-	ours, theirs, queue := m.History(origin), source[origin].Closed, m.queues[origin]
+func (r *repair) KeepsAllFor(origin hlc.Region, later History, source [hlc.Regions]Position) bool {
+	ours, theirs, queue := r.streams.History(origin), source[origin].Closed, r.streams.queues[origin]
 	depth, known := later.shared(ours)
-	if !known || depth == later.depth() || ours.GaveUp(later) || m.HasStraysBeyond(source) {
+	if !known || depth == later.depth() || ours.GaveUp(later) || r.HasStraysBeyond(source) {
 		return false
 	}
 	kept := later.endings[depth-later.forgotten].closed
 	if theirs >= kept {
 		return true
 	}
-	keeps := queue.Trimmed() <= theirs && m.ahead[origin] <= ours.closed
+	keeps := queue.Trimmed() <= theirs && r.ahead[origin] <= ours.closed
 	queue.Read(theirs, func(stamp hlc.Timestamp, _ []byte) bool {
 		keeps = keeps && stamp > kept
 		return false
@@ -116,11 +118,11 @@ func (m *Machine) KeepsAllFor(origin hlc.Region, later History, source [hlc.Regi
 
 // HasStraysBeyond reports whether the table has strays that a region at these positions lacks.
 // It may have those of a merge's source from the first row on, though it counts them only with the last.
-func (m *Machine) HasStraysBeyond(source [hlc.Regions]Position) (has bool) {
+func (r *repair) HasStraysBeyond(source [hlc.Regions]Position) (has bool) {
 	for origin, theirs := range source {
-		strays := m.streams[origin].Strays
-		if m.merging() {
-			strays = max(strays, m.copy.source.streams[origin].Strays)
+		strays := r.streams.positions[origin].Strays
+		if r.merging() {
+			strays = max(strays, r.copy.source.streams[origin].Strays)
 		}
 		has = has || strays > max(0, theirs.Strays)
 	}
@@ -129,10 +131,10 @@ func (m *Machine) HasStraysBeyond(source [hlc.Regions]Position) (has bool) {
 
 // fits reports whether a checkpoint has given up nothing that a machine which is reconciling means to keep.
 // The leader went by a report, which may be older than the checkpoint.
-func (m *Machine) fits(from source, rewinds Rewinds) bool {
+func (r *repair) fits(from source, rewinds Rewinds) bool {
 	for origin := range hlc.Region(hlc.Regions) {
 		theirs := from.streams[origin].History(from.lineages[origin])
-		if m.Reconciling() && !rewinds[origin] && theirs.GaveUp(m.History(origin)) {
+		if r.Reconciling() && !rewinds[origin] && theirs.GaveUp(r.streams.History(origin)) {
 			return false
 		}
 	}
@@ -140,20 +142,23 @@ func (m *Machine) fits(from source, rewinds Rewinds) bool {
 }
 
 // rewind forgets some streams, and all that was known on the strength of them. The table is about to be replaced.
-func (m *Machine) rewind(origins Rewinds) {
+func (r *repair) rewind(origins Rewinds) {
 	if !origins.Any() {
 		return
 	}
 	for origin, marked := range origins {
 		if marked {
-			m.retired = append(m.retired, m.space.Sub(streamSpace, byte(origin)).Span())
-			m.queues[origin] = m.openQueue(hlc.Region(origin))
-			m.streams[origin], m.lineages[origin] = Position{Fenced: m.streams[origin].Fenced}, nil
-			m.frontier[origin], m.admitted[origin], m.lastRevealed[origin] = 0, 0, 0
+			r.data.discard(r.streams.spaceOf(hlc.Region(origin)))
+			r.streams.forget(hlc.Region(origin))
 		}
 	}
-	if origins[m.region] {
-		m.purge.voids = nil
+	if origins[r.region] {
+		r.purge.voids = nil
 	}
-	m.awaited, m.ahead, m.reach, m.kept, m.horizon, m.gcClock = hlc.Vector{}, hlc.Vector{}, [hlc.Regions]reach{}, hlc.Vector{}, 0, 0
+	r.awaited = hlc.Vector{}
+	r.ahead = hlc.Vector{}
+	r.reach = [hlc.Regions]reach{}
+	r.streams.kept = hlc.Vector{}
+	r.data.horizon = 0
+	r.data.gcClock = 0
 }

@@ -24,30 +24,25 @@ type view struct {
 	until time.Duration
 }
 
-// PublishView lets TryRead read the machine, which must be serving and hold every local write up to closed.
-// Readers rely on what it covers only before until, by the monotonic clock.
-func (m *Machine) PublishView(closed hlc.Timestamp, until time.Duration) {
-	covered := m.shownFrontier()
-	covered[m.region] = closed
-	covered = m.beforeGaps(covered)
-	if shared := m.view.Load(); shared == nil || shared.covered != covered || shared.until != until {
-		m.view.Store(&view{m.Table(), m.withdrawals, covered, until})
+func (d *data) publishView(answering *table.Table, covered hlc.Vector, until time.Duration) {
+	if shared := d.view.Load(); shared == nil || shared.covered != covered || shared.until != until {
+		d.view.Store(&view{answering, d.withdrawals, covered, until})
 	}
 }
 
 // RevokeView makes TryRead fail until the next PublishView.
-func (m *Machine) RevokeView() {
-	m.withdrawals++
-	m.view.Store(nil)
+func (d *data) RevokeView() {
+	d.withdrawals++
+	d.view.Store(nil)
 }
 
 // TryRead is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
-func (m *Machine) TryRead(now time.Duration, key []byte, past hlc.Vector, into *table.Record) (seen command.Past, ok bool) {
-	before := m.view.Load()
+func (d *data) TryRead(now time.Duration, key []byte, past hlc.Vector, into *table.Record) (seen command.Past, ok bool) {
+	before := d.view.Load()
 	if before == nil || !past.Within(before.covered) || past != (hlc.Vector{}) && now >= before.until {
 		return seen, false
 	}
 	before.table.TryRead(key, into)
-	after := m.view.Load()
+	after := d.view.Load()
 	return command.Past{Vector: into.Vector()}, after != nil && after.withdrawals == before.withdrawals && !into.Missed()
 }

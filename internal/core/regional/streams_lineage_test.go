@@ -53,9 +53,9 @@ func TestAnOldLastWriteIsNotTakenForOneThatWasGivenUp(t *testing.T) {
 	for epoch := range hlc.Timestamp(epochs) {
 		lineage = lineage.then(ending{epoch: 100*epoch + 1, closed: 100*epoch + 50, final: true})
 	}
-	var m Machine
+	m := New(us, nil, 0)
 	m.lineages[us], m.lastRevealed[us] = lineage, 10
-	m.streams[us].Epoch, m.streams[us].Closed = 100*epochs+1, 100*epochs+50
+	m.positions[us].Epoch, m.positions[us].Closed = 100*epochs+1, 100*epochs+50
 	after := func(kept hlc.Timestamp) History {
 		return Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.History(lineage.then(ending{100*epochs + 1, kept, true}))
 	}
@@ -74,9 +74,9 @@ func TestAnOldTokenDoesNotReplaceALaterHistory(t *testing.T) {
 	for epoch := range hlc.Timestamp(epochs) {
 		lineage = lineage.then(ending{epoch: 100*epoch + 1, closed: 100*epoch + 50, final: true})
 	}
-	var m Machine
+	m := New(us, nil, 0)
 	m.lineages[us] = lineage
-	m.streams[us].Epoch, m.streams[us].Closed = 100*epochs+1, 100*epochs+50
+	m.positions[us].Epoch, m.positions[us].Closed = 100*epochs+1, 100*epochs+50
 	later := Position{Epoch: 100*epochs + 101, Closed: 100*epochs + 150}.History(lineage.then(ending{100*epochs + 1, 100*epochs + 50, true}))
 	if news, isNews := m.NewsFor(later, us, 10); isNews {
 		t.Errorf("the history that came to epoch %d is replaced by one that came to %d", later.Epoch(), news.Epoch())

@@ -66,7 +66,7 @@ func decodeReceipt(r *wire.Reader) receipt {
 type filed struct {
 	stamp hlc.Timestamp // of the write, or of the publication that returned it
 	via   hlc.Region    // the region whose stream has that
-	// until is the value of header.aged at which the id has been kept for a whole window. A copy takes
+	// until is the value of dataHeader.aged at which the id has been kept for a whole window. A copy takes
 	// only ids that have not, or two regions that kept copying each other would never forget any.
 	until time.Duration
 	// reply is empty if the id is doubtful.
@@ -84,8 +84,8 @@ func decodeFiled(row []byte) (filed, error) {
 	return f, r.Err()
 }
 
-func (m *Machine) file(into *once.Ledger, key, scopedID []byte, f filed) {
-	w := &m.filing
+func (d *data) file(into *once.Ledger, key, scopedID []byte, f filed) {
+	w := &d.filing
 	w.Bytes = w.Bytes[:0]
 	w.Stamp(f.stamp)
 	w.Uint(uint64((f.until+time.Second-1)/time.Second)*hlc.Regions + uint64(f.via))
@@ -94,39 +94,40 @@ func (m *Machine) file(into *once.Ledger, key, scopedID []byte, f filed) {
 }
 
 // scoped returns the name of one region's id in a ledger, which is valid until the next call.
-func (m *Machine) scoped(origin hlc.Region, id []byte) []byte {
-	m.scopedID = append(append(m.scopedID[:0], byte(origin)), id...)
-	return m.scopedID
+func (d *data) scoped(origin hlc.Region, id []byte) []byte {
+	d.scopedID = append(append(d.scopedID[:0], byte(origin)), id...)
+	return d.scopedID
 }
 
 // recall returns the reply that an id first got on a key in this region.
-func (m *Machine) recall(key, id []byte) (reply []byte, found bool) {
+func (d *data) recall(key, id []byte, standsIn bool) (reply []byte, found bool) {
 	if len(id) == 0 {
 		return nil, false
 	}
-	row, found := m.ledger.Recall(key, m.scoped(m.region, id))
+	row, found := d.ledger.Recall(key, d.scoped(d.region, id))
 	f, _ := decodeFiled(row) // file wrote it, if it was found
 	// A stand-in may lack a write that another region has published, and could then give no token for it.
-	if found && (f.doubtful() || f.via != m.region && m.standIn.active) {
+	if found && (f.doubtful() || (f.via != d.region && standsIn)) {
 		return replyDoubtful, true
 	}
-	if !found && m.marked(key) {
+	if !found && d.marked(key) {
 		return replyOrphaned, true
 	}
 	return f.reply, found
 }
 
 // remember files the receipt of a write that has just entered the table.
-func (m *Machine) remember(origin hlc.Region, stamp hlc.Timestamp, key []byte, c receipt) {
-	m.markAll(m.ledger, key, c.orphans)
-	m.fileReturned(m.ledger, origin, stamp, key, c.returned)
+// Merging says that a copy is adding rows to that too.
+func (d *data) remember(origin hlc.Region, stamp hlc.Timestamp, key []byte, c receipt, merging bool) {
+	d.markAll(d.ledger, key, c.orphans)
+	d.fileReturned(d.ledger, origin, stamp, key, c.returned)
 	if len(c.id) == 0 {
 		return
 	}
-	id, f := m.scoped(origin, c.id), filed{stamp, origin, m.aged + m.onceWindow, c.reply}
+	id, f := d.scoped(origin, c.id), filed{stamp, origin, d.aged + d.onceWindow, c.reply}
 	// A stream brings the uses of an id in order, but rows that are being merged may be ahead of it.
-	if !m.merging() || addsTo(m.ledger, key, id, f) {
-		m.file(m.ledger, key, id, f)
+	if !merging || addsTo(d.ledger, key, id, f) {
+		d.file(d.ledger, key, id, f)
 	}
 }
 
@@ -138,51 +139,15 @@ func addsTo(ledger *once.Ledger, key, scopedID []byte, f filed) bool {
 	return !found || held.stamp < f.stamp || held.stamp == f.stamp && held.doubtful() && !f.doubtful()
 }
 
-// importReceipt takes a row of the ledger that is being copied, before the table's rows or after them.
-func (m *Machine) importReceipt(name, row []byte, afterRows bool) {
-	key, id := once.SplitName(name)
-	f, err := decodeFiled(row)
-	if err != nil || len(id) == 0 || id[0] >= hlc.Regions || f.until <= m.copy.source.aged {
-		return
-	}
-	f.until += m.aged - m.copy.source.aged
-	into := m.ledger
-	if m.Stages() {
-		into = m.stagedLedger
-	}
-	if isMark(id) { // which answers for no write, and so may come without its own
-		m.mark(into, key, hlc.Region(id[0]), f.until)
-		return
-	}
-	if !m.takes(f.stamp) {
-		return
-	}
-	// The key's rows may be from an earlier checkpoint. If the write is later than that, the stream brings it, and the receipt
-	// with it. If it is in the rows, the receipt must not be left to the stream, which may be destroyed before it comes.
-	later := len(m.copy.legs) > 0 && f.stamp > m.copy.revealedIn(key)[f.via]
-	if afterRows && later && !m.copy.mayExceed(key) && f.stamp > m.copy.source.unstreamed[f.via] {
-		return
-	}
-	if !afterRows || later {
-		f.reply = nil
-	}
-	if addsTo(into, key, id, f) {
-		m.file(into, key, id, f)
-	}
-}
-
 // firstID is where the ids begin among the rows of a copy. They go on to its end.
 func firstID() []byte { return []byte{ledgerRows} }
 
-func (m *Machine) openLedger(number uint64) *once.Ledger {
-	return once.New(m.space.Sub(append(copyName(number), ledgerRows)...), m.onceWindow, m.cache.MemoryKey())
+func (d *data) openLedger(number uint64) *once.Ledger {
+	return once.New(d.space.Sub(append(copyName(number), ledgerRows)...), d.onceWindow, d.cache.MemoryKey())
 }
 
 // age lets time pass for the ids.
-func (m *Machine) age(elapsed time.Duration) {
-	m.aged += elapsed
-	m.ledger.Age(elapsed)
-	if m.Stages() {
-		m.stagedLedger.Age(elapsed)
-	}
+func (d *data) age(elapsed time.Duration) {
+	d.aged += elapsed
+	d.ledger.Age(elapsed)
 }

@@ -1,7 +1,6 @@
 package regional
 
 import (
-	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -32,10 +31,10 @@ func (o WriteOffs) Encode(w *wire.Writer) {
 func DecodeWriteOffs(r *wire.Reader) WriteOffs { return WriteOffs{r.Uint(), r.Uint(), r.Uint()} }
 
 // WrittenOff returns the write-offs that this log has committed.
-func (m *Machine) WrittenOff() WriteOffs { return m.writtenOff }
+func (r *repair) WrittenOff() WriteOffs { return r.writtenOff }
 
 // Vetted returns the latest of this region's own write-offs for which this copy has been vetted.
-func (m *Machine) Vetted() uint64 { return m.vetted }
+func (r *repair) Vetted() uint64 { return r.vetted }
 
 // WriteOff encodes the command that records write-offs. It stops the batches of such a region's stream that are on their way into
 // the log, and any copy, whose source that may be. If the region is this one, it takes no publication until it has been vetted.
@@ -45,17 +44,17 @@ func WriteOff(numbers WriteOffs) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyWriteOff(numbers WriteOffs) {
-	if !numbers.Within(m.writtenOff) && m.Copying() {
-		m.copy.id = interrupted
+func (r *repair) applyWriteOff(numbers WriteOffs) {
+	if !numbers.Within(r.writtenOff) && r.Copying() {
+		r.copy.id = interrupted
 	}
-	m.writtenOff = m.writtenOff.Join(numbers)
+	r.writtenOff = r.writtenOff.Join(numbers)
 }
 
 // admitsPublication is given the write-off that the publisher's agreed state had for this region.
 // A state that lacks the latest may be of the history that was lost, and its writes would never be vetted.
-func (m *Machine) admitsPublication(writtenOff uint64) bool {
-	return m.writtenOff[m.region] <= m.vetted && m.vetted <= writtenOff
+func (r *repair) admitsPublication(writtenOff uint64) bool {
+	return r.writtenOff[r.region] <= r.vetted && r.vetted <= writtenOff
 }
 
 // Vet encodes the command that ends a vetting.
@@ -66,29 +65,6 @@ func Vet(number uint64) []byte {
 }
 
 // HasOnlyStreamed reports whether the table has none of an origin's writes, nor is about to get any, that its stream has not brought.
-func (m *Machine) HasOnlyStreamed(origin hlc.Region) bool {
-	return !m.Copying() && m.ahead[origin] <= m.streams[origin].Closed
-}
-
-// OwnWrite is a record of this region's stream.
-type OwnWrite struct {
-	cell.Delta
-	Stamp hlc.Timestamp
-	Size  int
-	// Published means that it is the publication of a strong outcome.
-	Published bool
-
-	resets bool // as in receipt
-}
-
-// OwnWrites visits, in order, the writes after a time that are still queued in this region's stream, until visit
-// returns false. They include all that no other region has shown. The cells are valid only during the visit.
-func (m *Machine) OwnWrites(after hlc.Timestamp, visit func(OwnWrite) bool) {
-	var written cell.Delta
-	m.queues[m.region].Read(after, func(stamp hlc.Timestamp, record []byte) bool {
-		r := wire.NewReader(cellsIn(record))
-		written.Decode(r)
-		answered := decodeReceipt(r)
-		return visit(OwnWrite{written, stamp, len(record), answered.published, answered.resets})
-	})
+func (r *repair) HasOnlyStreamed(origin hlc.Region) bool {
+	return !r.Copying() && r.ahead[origin] <= r.streams.positions[origin].Closed
 }

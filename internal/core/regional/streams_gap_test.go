@@ -9,7 +9,7 @@ import (
 func TestAGapIsExcusedOnlyForTheQuestionThatAnOperatorsWordEnded(t *testing.T) {
 	const origin = 1
 	m, beyond := servingMachine(t, 0), hlc.Vector{origin: 500}
-	m.streams[origin] = Position{Closed: 100, Epoch: 10}
+	m.positions[origin] = Position{Closed: 100, Epoch: 10}
 	m.Apply(Fence(origin, 200))
 	if !m.MayExcuse(origin, 10) || m.MayExcuse(origin, 201) {
 		t.Error("a gap may be excused if, and only if, its origin has not resumed from a loss since")

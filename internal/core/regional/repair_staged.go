@@ -50,20 +50,20 @@ func decodeStaging(r *wire.Reader) staging {
 }
 
 // Stages reports whether a copy is under way that leaves the table alone until it ends.
-func (m *Machine) Stages() bool { return m.copy.staging.active }
+func (r *repair) Stages() bool { return r.copy.staging.active }
 
 // stage gives the copy that is beginning a table of its own, unless it is a merge into one that serves nobody.
-func (m *Machine) stage(serving bool) {
+func (r *repair) stage(serving bool) {
 	switch {
-	case m.copy.afresh:
-		m.copy.staging = staging{active: true, replayed: revealed(m.copy.source.streams)}
+	case r.copy.afresh:
+		r.copy.staging = staging{active: true, replayed: revealed(r.copy.source.streams)}
 	case serving:
-		m.copy.staging = staging{active: true, replayed: revealed(m.streams), needsOwnRows: true}
+		r.copy.staging = staging{active: true, replayed: revealed(r.streams.positions), needsOwnRows: true}
 	default:
 		return
 	}
-	m.lastTable++
-	m.openStaged()
+	r.data.lastTable++
+	r.openStaged()
 }
 
 // replaysAhead reports whether the streams are replayed before the copy ends. After a rewind they are replayed only
@@ -71,16 +71,16 @@ func (m *Machine) stage(serving bool) {
 func (c *copying) replaysAhead() bool { return c.staging.active && !c.rewinds.Any() }
 
 // replayAhead gives the staged table the writes that the other has revealed, and reports whether the entry had room for all.
-func (m *Machine) replayAhead() (level bool) {
+func (r *repair) replayAhead() (level bool) {
 	level = true
 	for origin := range hlc.Region(hlc.Regions) {
-		replayed, through := &m.copy.staging.replayed[origin], m.streams[origin].Revealed
-		m.queues[origin].Read(*replayed, func(stamp hlc.Timestamp, record []byte) bool {
+		replayed, through := &r.copy.staging.replayed[origin], r.streams.positions[origin].Revealed
+		r.streams.queues[origin].Read(*replayed, func(stamp hlc.Timestamp, record []byte) bool {
 			if stamp > through {
 				return false
 			}
-			if level = !m.effort.Spent(); level {
-				m.stageWrite(origin, stamp, record)
+			if level = !r.data.effort.Spent(); level {
+				r.stageWrite(r.streams.decodeRecord(origin, record))
 				*replayed = stamp
 			}
 			return level
@@ -89,31 +89,32 @@ func (m *Machine) replayAhead() (level bool) {
 	return level
 }
 
-func (m *Machine) stageWrite(origin hlc.Region, stamp hlc.Timestamp, streamedRecord []byte) {
-	write, answered := m.decodeRecord(streamedRecord)
-	record := m.staged.Record(m.delta.Key)
-	if len(m.delta.Parts) > 0 && record.Merge(m.delta.Parts, write.vector) {
-		m.queueDeletion(m.lastTable, record, m.delta)
+func (r *repair) stageWrite(write *queuedWrite) {
+	key, answered := write.delta.Key, write.receipt
+	record := r.staged.Record(key)
+	if len(write.delta.Parts) > 0 && record.Merge(write.delta.Parts, write.vector) {
+		r.data.queueDeletion(r.data.lastTable, record, write.delta)
 	}
-	m.effort.Add(record)
-	m.markAll(m.stagedLedger, m.delta.Key, answered.orphans)
-	m.fileReturned(m.stagedLedger, origin, stamp, m.delta.Key, answered.returned)
+	r.data.effort.Add(record)
+	r.data.markAll(r.stagedLedger, key, answered.orphans)
+	r.data.fileReturned(r.stagedLedger, write.origin, write.stamp(), key, answered.returned)
 	if len(answered.id) > 0 {
-		m.stageReceipt(m.delta.Key, m.scoped(origin, answered.id), filed{stamp, origin, m.aged + m.onceWindow, answered.reply})
+		f := filed{write.stamp(), write.origin, r.data.aged + r.data.onceWindow, answered.reply}
+		r.stageReceipt(key, r.data.scoped(write.origin, answered.id), f)
 	}
 }
 
-func (m *Machine) stageReceipt(key, scopedID []byte, f filed) {
+func (r *repair) stageReceipt(key, scopedID []byte, f filed) {
 	if isMark(scopedID) {
-		m.mark(m.stagedLedger, key, hlc.Region(scopedID[0]), f.until)
-	} else if addsTo(m.stagedLedger, key, scopedID, f) {
-		m.file(m.stagedLedger, key, scopedID, f)
+		r.data.mark(r.stagedLedger, key, hlc.Region(scopedID[0]), f.until)
+	} else if addsTo(r.stagedLedger, key, scopedID, f) {
+		r.data.file(r.stagedLedger, key, scopedID, f)
 	}
 }
 
 // OwnRowsFrom returns the row of this machine's own table from which the copy under way still needs the rest, if it does.
-func (m *Machine) OwnRowsFrom() (from []byte, needed bool) {
-	return m.copy.staging.ownNext, m.copy.staging.needsOwnRows
+func (r *repair) OwnRowsFrom() (from []byte, needed bool) {
+	return r.copy.staging.ownNext, r.copy.staging.needsOwnRows
 }
 
 // CopyOwnRows encodes the command that takes in a page of this machine's
@@ -126,32 +127,36 @@ func CopyOwnRows(id uint64, page transfer.Page) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyCopyOwnRows(id uint64, rows, next []byte) {
-	s := &m.copy.staging
-	if m.outcome.Refused = id != m.copy.id || !s.needsOwnRows; m.outcome.Refused {
-		return
+func (r *repair) applyCopyOwnRows(id uint64, rows, next []byte) Outcome {
+	s := &r.copy.staging
+	if id != r.copy.id || !s.needsOwnRows {
+		return refused
 	}
-	if !m.replayAhead() {
-		m.outcome = deferred
-		return
+	if !r.replayAhead() {
+		return deferred
 	}
+	full := false
 	transfer.EachRow(rows, func(name, row []byte) {
 		switch {
-		case m.outcome.Deferred || bytes.Compare(name, s.ownNext) < 0:
+		case full || bytes.Compare(name, s.ownNext) < 0:
 		case name[0] == ledgerRows:
-			if f, _ := decodeFiled(row); f.until > m.aged { // file wrote it
+			if f, _ := decodeFiled(row); f.until > r.data.aged { // file wrote it
 				key, scopedID := once.SplitName(name[1:])
-				m.stageReceipt(key, scopedID, f)
+				r.stageReceipt(key, scopedID, f)
 			}
-		case m.effort.Spent(): // the page is sent again, and taken up from here
-			s.ownNext, m.outcome = bytes.Clone(name), deferred
+		case r.data.effort.Spent(): // the page is sent again, and taken up from here
+			s.ownNext = bytes.Clone(name)
+			full = true
 		default:
-			record, delta := m.staged.Import(name[1:], row, func(cell.Origin, hlc.Timestamp) bool { return true })
-			m.queueDeletion(m.lastTable, record, delta)
-			m.effort.Add(record)
+			record, delta := r.staged.Import(name[1:], row, func(cell.Origin, hlc.Timestamp) bool { return true })
+			r.data.queueDeletion(r.data.lastTable, record, delta)
+			r.data.effort.Add(record)
 		}
 	})
-	if !m.outcome.Deferred {
-		s.ownNext, s.needsOwnRows = bytes.Clone(next), len(next) > 0
+	if full {
+		return deferred
 	}
+	s.ownNext = bytes.Clone(next)
+	s.needsOwnRows = len(next) > 0
+	return Outcome{}
 }

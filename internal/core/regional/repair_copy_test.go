@@ -15,9 +15,9 @@ import (
 
 // checkpointAt returns the header of a region that has revealed every stream up to a time.
 func checkpointAt(through, horizon hlc.Timestamp) header {
-	h := header{horizon: horizon}
-	for origin := range h.streams {
-		h.streams[origin] = Position{Closed: through, Revealed: through}
+	h := header{dataHeader: dataHeader{horizon: horizon}}
+	for origin := range h.positions {
+		h.positions[origin] = Position{Closed: through, Revealed: through}
 	}
 	return h
 }
@@ -43,7 +43,7 @@ func TestACopyContinuesOnlyFromACheckpointWithEveryTombstoneThatItNeeds(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := servingMachine(t, ap)
-			m.streams, m.clock = checkpointAt(100, 0).streams, 100
+			m.positions, m.clock = checkpointAt(100, 0).positions, 100
 			if !test.afresh {
 				m.claimStrays()
 			}
@@ -66,10 +66,10 @@ func TestACopyDoesNotContinueIntoANewEpoch(t *testing.T) {
 	m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
 	m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
 	later := checkpointAt(300, 0)
-	if len(m.CopyFrom(later.streams, 0)) == 0 {
+	if len(m.CopyFrom(later.positions, 0)) == 0 {
 		t.Fatal("the copy does not continue even in the same epoch")
 	}
-	later.streams[0].Epoch = 250
+	later.positions[0].Epoch = 250
 	m.Apply(ContinueCopy(2, later.encoded(), []byte("next")))
 	if !m.Outcome().Refused {
 		t.Error("the copy continues")
@@ -89,13 +89,13 @@ func TestAMergeContinuesFromASourceThatHasGainedOnlyItsOwnStrays(t *testing.T) {
 		"another region's":     {eu, 1, 100, false},
 	} {
 		m := servingMachine(t, ap)
-		m.streams, m.clock = checkpointAt(100, 0).streams, 100
+		m.positions, m.clock = checkpointAt(100, 0).positions, 100
 		m.claimStrays()
 		m.Bootstrap(1, recovery.Doubt{Needed: 1})
 		m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
 		m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
 		later := checkpointAt(300, 0)
-		later.streams[test.origin].Strays, later.streams[test.origin].StrayedAt = test.strays, test.strayedAt
+		later.positions[test.origin].Strays, later.positions[test.origin].StrayedAt = test.strays, test.strayedAt
 		if m.Apply(ContinueCopy(3, later.encoded(), []byte("next"))); m.Outcome().Refused == test.continues {
 			t.Errorf("with %s, the merge should continue: %v", name, test.continues)
 		}
@@ -130,15 +130,15 @@ func TestAMergeThatIsGivenUpLeadsToNoMergeThatIsForbidden(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := servingMachine(t, ap)
-			m.streams, m.clock = checkpointAt(100, 0).streams, 100
+			m.positions, m.clock = checkpointAt(100, 0).positions, 100
 			m.Bootstrap(1, recovery.Doubt{Needed: 1})
-			m.streams[eu].Strays = 1
+			m.positions[eu].Strays = 1
 			m.Apply(BeginCopy(1, checkpointAt(200, 0).encoded(), Rewinds{}))
 			if !m.merging() {
 				t.Fatal("the first copy is no merge")
 			}
 			second := checkpointAt(300, test.horizon)
-			second.streams[eu].Strays = 1
+			second.positions[eu].Strays = 1
 			m.Apply(BeginCopy(3, second.encoded(), test.rewinds))
 			if m.Copying() || m.Position(ap).Strays != 1 {
 				t.Errorf("Copying is %v, CopiesAfresh %v, and the position %+v", m.Copying(), m.CopiesAfresh(), m.Position(ap))
@@ -150,7 +150,7 @@ func TestAMergeThatIsGivenUpLeadsToNoMergeThatIsForbidden(t *testing.T) {
 // eu has claimed a write of us's that it has only in its rows, and ap is merging those. us then ends that epoch short of the write.
 func TestAMergeUnderWayHasTheStraysOfItsSource(t *testing.T) {
 	source := checkpointAt(200, 0)
-	source.streams[eu].Strays, source.reach[us].last = 1, 250
+	source.positions[eu].Strays, source.reach[us].last = 1, 250
 	m := servingMachine(t, ap)
 	m.claimStrays()                           // so that it merges
 	m.Bootstrap(1, recovery.Doubt{Needed: 1}) // and into the table itself
@@ -182,10 +182,10 @@ func TestACopyContinuesOnlyFromARegionWithEveryWriteInItsRows(t *testing.T) {
 	second := checkpointAt(300, 0)
 	second.lastRevealed[us] = 280
 	m.Apply(ContinueCopy(3, second.encoded(), []byte("next")))
-	if m.Outcome().Refused || len(m.CopyFrom(checkpointAt(280, 0).streams, 0)) == 0 {
+	if m.Outcome().Refused || len(m.CopyFrom(checkpointAt(280, 0).positions, 0)) == 0 {
 		t.Fatal("the copy does not continue even from a region that has the write")
 	}
-	if len(m.CopyFrom(checkpointAt(279, 0).streams, 0)) > 0 {
+	if len(m.CopyFrom(checkpointAt(279, 0).positions, 0)) > 0 {
 		t.Error("the copy continues")
 	}
 }
@@ -230,7 +230,7 @@ func TestATableCannotTellADeletionThatWasGivenUpFromOneThatWasNot(t *testing.T) 
 			t.Fatal("the table lacks a deletion")
 		}
 		disks = m.save()
-		m.space.Scan(disk.Span{Start: []byte{0}, End: []byte{255}}, disk.Ascending, func(name, row []byte) bool {
+		m.data.space.Scan(disk.Span{Start: []byte{0}, End: []byte{255}}, disk.Ascending, func(name, row []byte) bool {
 			disks = slices.Concat(disks, name, row)
 			return true
 		})

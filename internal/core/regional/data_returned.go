@@ -1,9 +1,6 @@
 package regional
 
 import (
-	"slices"
-
-	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/once"
@@ -13,15 +10,14 @@ import (
 // no mark. A list that is whole must have the id of every write in the cells beside it, or a repeat would take effect again.
 // It must have no other, or a repeat of a destroyed write would be answered and not applied. In any doubt it is not whole.
 
-// ListReceipts calls done, at once or in a later event, with the receipts of the writes that a key holds now.
-func (m *Machine) ListReceipts(store disk.Store, key []byte, done func(once.List)) {
-	ofAnotherTable := m.merging() || m.standIn.active
-	if ofAnotherTable || m.ledger.Empty() {
-		done(once.List{Whole: !ofAnotherTable})
+// listReceipts calls done, at once or in a later event, with the receipts that the ledger has for a key.
+func (d *data) listReceipts(store disk.Store, key []byte, done func(once.List)) {
+	if d.ledger.Empty() {
+		done(once.List{Whole: true})
 		return
 	}
-	view, aged := store.Freeze(), m.aged
-	finish := m.ledger.List(view, key, nil)
+	view, aged := store.Freeze(), d.aged
+	finish := d.ledger.List(view, key, nil)
 	var found once.List
 	store.ReadLater(func() { found = finish() }, func() {
 		view.Close()
@@ -36,23 +32,13 @@ func (m *Machine) ListReceipts(store disk.Store, key []byte, done func(once.List
 	})
 }
 
-// MayBringOrphans reports whether publishing some agreed cells could, as far as the table shows now.
-func (m *Machine) MayBringOrphans(agreed cell.Delta) bool {
-	if _, anyOpen := m.Gaps(); !anyOpen {
-		return false
-	}
-	record := m.Record(agreed.Key)
-	record.LookAheadTo(agreed.Parts)
-	return slices.ContainsFunc(agreed.Parts, func(part cell.Part) bool { return m.orphansIn(part.Cell, record.Cell(part.Name)) != 0 })
-}
-
 // fileReturned files the receipts of a publication that has just entered a table. They bear its place in its
 // stream, since a copy must take them with it. An id that the ledger is sure of is left as it is.
-func (m *Machine) fileReturned(in *once.Ledger, via hlc.Region, stamp hlc.Timestamp, key []byte, returned once.List) {
+func (d *data) fileReturned(in *once.Ledger, via hlc.Region, stamp hlc.Timestamp, key []byte, returned once.List) {
 	for _, row := range returned.Rows {
 		held, found := in.Recall(key, row.Name)
 		if f, _ := decodeFiled(held); !found || f.doubtful() {
-			m.file(in, key, row.Name, filed{stamp, via, m.aged + m.onceWindow, row.Value})
+			d.file(in, key, row.Name, filed{stamp, via, d.aged + d.onceWindow, row.Value})
 		}
 	}
 }

@@ -21,21 +21,8 @@ type Deletion struct {
 	Delta    cell.Delta
 }
 
-// Settled returns the time up to which every write of every origin is visible here.
-func (m *Machine) Settled() hlc.Timestamp {
-	if !m.Serving() || m.Copying() || m.standIn.active {
-		return 0
-	}
-	return revealed(m.streams).Earliest()
-}
-
-// HasRevealed reports whether every origin's writes up to a time are in the table, even if that does not serve.
-func (m *Machine) HasRevealed(through hlc.Timestamp) bool {
-	return through <= revealed(m.streams).Earliest()
-}
-
 // queueDeletion queues the tombstones that a write left in the table with this number.
-func (m *Machine) queueDeletion(tableNumber uint64, record *table.Record, written cell.Delta) {
+func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written cell.Delta) {
 	deletion := cell.Delta{Key: written.Key, Parts: make([]cell.Part, 0, 4)}
 	for index, part := range written.Parts {
 		if merged := record.Cell(part.Name); merged.Tombstone() {
@@ -44,19 +31,19 @@ func (m *Machine) queueDeletion(tableNumber uint64, record *table.Record, writte
 		}
 	}
 	for tombstones := range slices.Chunk(deletion.Parts, mostInDeletion) {
-		w := &m.scratch
+		w := &d.scratch
 		w.Bytes = w.Bytes[:0]
-		w.Stamp(m.visible.Latest())
+		w.Stamp(d.visible.Latest())
 		w.Vector(record.Vector())
 		w.Uint(tableNumber)
 		cell.Delta{Key: deletion.Key, Parts: tombstones}.Encode(w)
-		m.deletions.Append(m.deletions.Last()+1, w.Bytes)
+		d.deletions.Append(d.deletions.Last()+1, w.Bytes)
 	}
 }
 
 // HasDeletionBy reports whether the oldest deletion was queued no later than a time.
-func (m *Machine) HasDeletionBy(horizon hlc.Timestamp) (has bool) {
-	m.deletions.Read(0, func(_ hlc.Timestamp, record []byte) bool {
+func (d *data) HasDeletionBy(horizon hlc.Timestamp) (has bool) {
+	d.deletions.Read(0, func(_ hlc.Timestamp, record []byte) bool {
 		has = wire.NewReader(record).Stamp() <= horizon
 		return false
 	})
@@ -67,15 +54,15 @@ func (m *Machine) HasDeletionBy(horizon hlc.Timestamp) (has bool) {
 //
 // A deletion of a table that has been replaced or given up has no parts. Its deletion may have been lost with that
 // table, or made again later, and the table that took its place has deletions of its own.
-func (m *Machine) Deletions(visit func(Deletion) bool) { m.DeletionsAfter(0, visit) }
+func (d *data) Deletions(visit func(Deletion) bool) { d.DeletionsAfter(0, visit) }
 
 // DeletionsAfter is Deletions for those after a place in the queue.
-func (m *Machine) DeletionsAfter(after hlc.Timestamp, visit func(Deletion) bool) {
-	m.deletions.Read(after, func(place hlc.Timestamp, record []byte) bool {
+func (d *data) DeletionsAfter(after hlc.Timestamp, visit func(Deletion) bool) {
+	d.deletions.Read(after, func(place hlc.Timestamp, record []byte) bool {
 		r := wire.NewReader(record)
 		deletion := Deletion{Place: place, QueuedAt: r.Stamp(), Vector: r.Vector()}
 		tableNumber := r.Uint()
-		if deletion.Delta.Decode(r); tableNumber != m.tableNumber {
+		if deletion.Delta.Decode(r); tableNumber != d.tableNumber {
 			deletion.Delta.Parts = nil
 		}
 		r.Must()
@@ -94,25 +81,24 @@ func Collect(place, horizon, gcClock hlc.Timestamp) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyCollect(r *wire.Reader) {
-	place, horizon, gcClock := r.Stamp(), r.Stamp(), r.Stamp()
-	// A fence has told the region that reconciles how far tombstones are gone.
-	_, fenced := m.Gaps()
-	if m.outcome.Refused = fenced || m.Settled() < horizon; m.outcome.Refused {
-		return
-	}
-	m.horizon, m.gcClock = max(m.horizon, horizon), max(m.gcClock, gcClock)
-	m.Deletions(func(deletion Deletion) bool {
-		if deletion.Place > place || m.effort.Spent() { // a later round takes the rest
+// Horizon returns the time up to which tombstones may be gone.
+func (d *data) Horizon() hlc.Timestamp { return d.horizon }
+
+// collect drops the deletions up to place, or as many as the entry has room for.
+func (d *data) collect(place, horizon, gcClock hlc.Timestamp) {
+	d.horizon = max(d.horizon, horizon)
+	d.gcClock = max(d.gcClock, gcClock)
+	d.Deletions(func(deletion Deletion) bool {
+		if deletion.Place > place || d.effort.Spent() { // a later round takes the rest
 			place = min(place, deletion.Place-1)
 			return false
 		}
 		if len(deletion.Delta.Parts) > 0 {
-			record := m.table.Record(deletion.Delta.Key)
+			record := d.table.Record(deletion.Delta.Key)
 			record.Drop(deletion.Delta.Parts...)
-			m.effort.Add(record)
+			d.effort.Add(record)
 		}
 		return true
 	})
-	m.deletions.Trim(place)
+	d.deletions.Trim(place)
 }

@@ -65,9 +65,9 @@ func (f *foresight) advance(next []byte) {
 }
 
 // ForeseeFrom returns the name from which the copy under way needs ids before it may take any more rows, if it does.
-func (m *Machine) ForeseeFrom() (from []byte, needed bool) {
-	from = m.copy.foresight.next
-	return from, m.merging() && !m.copy.hasAllKeys() && len(from) > 0
+func (r *repair) ForeseeFrom() (from []byte, needed bool) {
+	from = r.copy.foresight.next
+	return from, r.merging() && !r.copy.hasAllKeys() && len(from) > 0
 }
 
 // ForeseeIDs encodes the command that takes, as doubtful, the page of ids that begins where ForeseeFrom says.
@@ -80,18 +80,19 @@ func ForeseeIDs(id uint64, page transfer.Page) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyForeseeIDs(id uint64, from, rows, next []byte) {
-	due, needed := m.ForeseeFrom()
-	if m.outcome.Refused = id != m.copy.id || !needed || !bytes.Equal(from, due); m.outcome.Refused {
-		return
+func (r *repair) applyForeseeIDs(id uint64, from, rows, next []byte) Outcome {
+	due, needed := r.ForeseeFrom()
+	if id != r.copy.id || !needed || !bytes.Equal(from, due) {
+		return refused
 	}
 	transfer.EachRow(rows, func(name, row []byte) {
 		_, id := splitIDsAfter(name)
-		m.importReceipt(id, row, false)
+		r.importReceipt(id, row, false)
 	})
-	if m.copy.foresight.advance(next); len(m.copy.next) == 0 {
-		m.copy.next = []byte{keyRows} // no row has come, but there is now something that another transfer should continue
+	if r.copy.foresight.advance(next); len(r.copy.next) == 0 {
+		r.copy.next = []byte{keyRows} // no row has come, but there is now something that another transfer should continue
 	}
+	return Outcome{}
 }
 
 // idsAfter returns the prefix under which a source lists the ids that a ledger may lack if it has those of the writes up to taken.

@@ -38,7 +38,7 @@ func (m *Machine) holdsID(origin hlc.Region, key, id string) bool {
 
 // save makes a checkpoint durable, and returns its header.
 func (m *Machine) save() []byte {
-	store, batch, header := m.space.Reader.(*memory.Store), new(disk.Batch), new(wire.Writer)
+	store, batch, header := m.data.space.Reader.(*memory.Store), new(disk.Batch), new(wire.Writer)
 	store.Write(batch, m.Checkpoint(batch, header))
 	store.Sync(store.Unsynced())
 	return header.Bytes
@@ -48,7 +48,7 @@ func (m *Machine) save() []byte {
 func (m *Machine) frozen() transfer.Frozen { return m.frozenAt(m.save()) }
 
 func (m *Machine) frozenAt(saved []byte) transfer.Frozen {
-	return ForCopy(transfer.Frozen{View: m.space.Reader.(*memory.Store).Freeze(), Prefix: m.space.Prefix, Header: saved})
+	return ForCopy(transfer.Frozen{View: m.data.space.Reader.(*memory.Store).Freeze(), Prefix: m.data.space.Prefix, Header: saved})
 }
 
 // pageOf returns up to so many rows of a checkpoint, from a name on.
@@ -124,7 +124,7 @@ func TestAContinuedCopyTakesTheIDsOfTheWritesInItsRows(t *testing.T) {
 	for range 2 * maxLegs { // transfers that bring nothing, and are not remembered
 		m.Apply(ContinueCopy(5, saved, []byte{ledgerRows}))
 	}
-	if err := m.Restore(m.space, m.save()); err != nil {
+	if err := m.Restore(m.data.space, m.save()); err != nil {
 		t.Fatal(err)
 	}
 	m.Apply(CopyRows(5, ids))
@@ -188,7 +188,7 @@ func TestIDsThatACopyHasStagedShareTheFateOfItsTable(t *testing.T) {
 		m.Apply(BeginCopy(1, saved, Rewinds{}))
 		m.Apply(CopyRows(1, keys))
 		m.Apply(CopyRows(1, ids))
-		if err := m.Restore(m.space, m.save()); err != nil || !m.CopiesAfresh() || m.holdsID(us, "n", "a") {
+		if err := m.Restore(m.data.space, m.save()); err != nil || !m.CopiesAfresh() || m.holdsID(us, "n", "a") {
 			t.Fatalf("after a restart (%v) the copy should be under way, and its ids not yet in use", err)
 		}
 		if finishes {
@@ -353,7 +353,7 @@ func TestAnOrphansMarkReachesItsRegionInAnothersStream(t *testing.T) {
 	publisher.publish("n", lost.Record([]byte("n")).Cell(""))
 	recovered.Apply(Receive(publisher.batchFor(recovered)))
 	recovered.Apply(Cover(0, recovered.Closed()))
-	if err := recovered.Restore(recovered.space, recovered.save()); err != nil {
+	if err := recovered.Restore(recovered.data.space, recovered.save()); err != nil {
 		t.Fatal(err)
 	}
 	if reply := recovered.incrementOnce("n", "a"); !strings.HasPrefix(reply, "-UNKNOWN") {
@@ -366,7 +366,7 @@ func TestAnOrphansMarkReachesItsRegionInAnothersStream(t *testing.T) {
 
 // receiptsOf returns what an offer of a key would carry.
 func (m *Machine) receiptsOf(key string, meanwhile func()) (list once.List) {
-	store := m.space.Reader.(*memory.Store)
+	store := m.data.space.Reader.(*memory.Store)
 	m.ListReceipts(store, []byte(key), func(found once.List) { list = found })
 	meanwhile()
 	store.Sync(store.Unsynced())
@@ -439,7 +439,7 @@ func TestAPublicationCarriesNoWeakerWriteWithoutItsID(t *testing.T) {
 	held := publisher.Record([]byte("n")).Cell("").Clone()
 	publisher.publish("n", held.Merge(held.Add(cell.Author{Origin: cell.Strong, Stamp: lost.clock + 1}, 10)))
 
-	recovered.Apply(Receive(Batch{Origin: us, Closed: publisher.clock, Epoch: lost.streams[us].Epoch, Lineage: new(Lineage).then(ending{})}))
+	recovered.Apply(Receive(Batch{Origin: us, Closed: publisher.clock, Epoch: lost.positions[us].Epoch, Lineage: new(Lineage).then(ending{})}))
 	recovered.Apply(Receive(publisher.batchFor(recovered)))
 	recovered.Apply(Cover(0, recovered.Closed()))
 	if count := string(recovered.Record([]byte("n")).Cell("").Value()); count != "10" {

@@ -93,25 +93,25 @@ func (p Position) History(lineage *Lineage) History {
 }
 
 // Lineage returns that of an origin's stream here.
-func (m *Machine) Lineage(origin hlc.Region) *Lineage { return m.lineages[origin] }
+func (s *streams) Lineage(origin hlc.Region) *Lineage { return s.lineages[origin] }
 
 // History returns that of an origin's stream here.
-func (m *Machine) History(origin hlc.Region) History {
-	return m.streams[origin].History(m.lineages[origin])
+func (s *streams) History(origin hlc.Region) History {
+	return s.positions[origin].History(s.lineages[origin])
 }
 
 // HistoryAt returns that of an origin's stream here, as far as a time in it.
-func (m *Machine) HistoryAt(origin hlc.Region, through hlc.Timestamp) History {
-	return Position{Epoch: m.streams[origin].Epoch, Closed: through}.History(m.lineages[origin])
+func (s *streams) HistoryAt(origin hlc.Region, through hlc.Timestamp) History {
+	return Position{Epoch: s.positions[origin].Epoch, Closed: through}.History(s.lineages[origin])
 }
 
 // NewsFor returns the history of an origin's stream as far as a time in it, unless one that is known already covers that.
 //
 // A time in the oldest epoch that is remembered here may be in one that a later history has forgotten. So the known
 // history is also compared with the whole stream, lest it be replaced by its own distant past.
-func (m *Machine) NewsFor(known History, origin hlc.Region, through hlc.Timestamp) (news History, isNews bool) {
-	news = m.HistoryAt(origin, through)
-	return news, through != 0 && !known.Continues(news) && !known.Continues(m.History(origin))
+func (s *streams) NewsFor(known History, origin hlc.Region, through hlc.Timestamp) (news History, isNews bool) {
+	news = s.HistoryAt(origin, through)
+	return news, through != 0 && !known.Continues(news) && !known.Continues(s.History(origin))
 }
 
 // Epoch returns the one that the history has come to.
@@ -178,8 +178,8 @@ func (h History) RecoveredSince(other History) bool {
 // Contradicts reports whether a copy of an origin's stream, which is at a position and whose last write is last, is
 // known to be no prefix of the one here. A deposed leader's last entries can make it so within one epoch, if its disk is the
 // best that is left. As in Raft, two streams are the same up to a time if they have the same last write by then.
-func (m *Machine) Contradicts(origin hlc.Region, theirs Position, last hlc.Timestamp) bool {
-	ours, queue := &m.streams[origin], m.queues[origin]
+func (s *streams) Contradicts(origin hlc.Region, theirs Position, last hlc.Timestamp) bool {
+	ours, queue := &s.positions[origin], s.queues[origin]
 	if theirs.Closed > ours.Closed || theirs.Closed < queue.Trimmed() {
 		return false
 	}

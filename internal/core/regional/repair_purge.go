@@ -8,7 +8,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
-	"github.com/quayside/tidemark/internal/storage/backlog"
 )
 
 // A struck region can return with publications of strong writes that the strong log has lost. No merge can undo those, but no
@@ -97,23 +96,23 @@ func decodePurge(r *wire.Reader) purge {
 }
 
 // Purging reports whether a purge is under way. The region's own stream must not leave it meanwhile.
-func (m *Machine) Purging() bool { return m.purge.step != notPurging }
+func (r *repair) Purging() bool { return r.purge.step != notPurging }
 
 // AwaitsVetting reports whether there is a write-off of this region that no vetting or purge has dealt with.
-func (m *Machine) AwaitsVetting() bool { return m.writtenOff[m.region] > max(m.vetted, m.purge.number) }
+func (r *repair) AwaitsVetting() bool { return r.writtenOff[r.region] > max(r.vetted, r.purge.number) }
 
 // AwaitsVoid reports whether a purge needs to know how much of the stream has left the region.
-func (m *Machine) AwaitsVoid() bool { return m.purge.step == awaitingAnswers }
+func (r *repair) AwaitsVoid() bool { return r.purge.step == awaitingAnswers }
 
 // Tainted reports whether the table may still have lost writes in it. It must not be copied then.
-func (m *Machine) Tainted() bool {
-	return m.purge.step == awaitingAnswers || m.purge.step == awaitingTable
+func (r *repair) Tainted() bool {
+	return r.purge.step == awaitingAnswers || r.purge.step == awaitingTable
 }
 
 // Purifies reports whether a copy from a region at these positions would end that.
 // Its rows must have every publication that had left, since the stream here may not have it as the others do.
-func (m *Machine) Purifies(source [hlc.Regions]Position) bool {
-	return m.purge.step == awaitingTable && source[m.region].Revealed >= m.purge.voids[len(m.purge.voids)-1].after
+func (r *repair) Purifies(source [hlc.Regions]Position) bool {
+	return r.purge.step == awaitingTable && source[r.region].Revealed >= r.purge.voids[len(r.purge.voids)-1].after
 }
 
 // Purge encodes the command that begins one, for a write-off.
@@ -124,15 +123,16 @@ func Purge(number uint64, resets []Reset) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyPurge(number uint64, resets []Reset) {
-	if m.outcome.Refused = number <= max(m.vetted, m.purge.number); m.outcome.Refused {
-		return
+func (r *repair) applyPurge(number uint64, resets []Reset) Outcome {
+	if number <= max(r.vetted, r.purge.number) {
+		return refused
 	}
-	m.Bootstrap(m.term, recovery.Doubt{Needed: 1})
-	m.abandonCopy()
-	trimmed := m.queues[m.region].Trimmed()
-	voids := slices.DeleteFunc(slices.Clone(m.purge.voids), func(v void) bool { return v.through <= trimmed })
-	m.purge = purge{awaitingAnswers, number, append(voids, void{resets: resets})}
+	r.Bootstrap(r.streams.term, recovery.Doubt{Needed: 1})
+	r.abandonCopy()
+	trimmed := r.streams.queues[r.region].Trimmed()
+	voids := slices.DeleteFunc(slices.Clone(r.purge.voids), func(v void) bool { return v.through <= trimmed })
+	r.purge = purge{awaitingAnswers, number, append(voids, void{resets: resets})}
+	return Outcome{}
 }
 
 // Void encodes the second step. Sent is the last write of this region's that either answer has. It holds only in the term of the answers.
@@ -143,28 +143,21 @@ func Void(term uint64, sent hlc.Timestamp) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyVoid(term uint64, sent hlc.Timestamp) {
-	if m.outcome.Refused = term != m.term || !m.AwaitsVoid(); m.outcome.Refused {
-		return
+func (r *repair) applyVoid(term uint64, sent hlc.Timestamp) Outcome {
+	if term != r.streams.term || !r.AwaitsVoid() {
+		return refused
 	}
-	m.abandonCopy()
-	latest := &m.purge.voids[len(m.purge.voids)-1]
-	latest.after, latest.through = sent, m.LastWrite(m.region)
-	m.kept[m.region] = min(m.kept[m.region], sent)
-	m.purge.step, m.vetted = awaitingTable, max(m.vetted, m.purge.number)
+	r.abandonCopy()
+	latest := &r.purge.voids[len(r.purge.voids)-1]
+	latest.after, latest.through = sent, r.streams.LastWrite(r.region)
+	r.streams.kept[r.region] = min(r.streams.kept[r.region], sent)
+	r.purge.step, r.vetted = awaitingTable, max(r.vetted, r.purge.number)
+	return Outcome{}
 }
 
-// openQueue returns an empty queue for a stream. Whoever reads this region's own sees the void records as such.
-func (m *Machine) openQueue(origin hlc.Region) *backlog.Queue {
-	queue := backlog.New(m.space.Sub(streamSpace, byte(origin)))
-	if origin == m.region {
-		queue.Amend = m.voided
-	}
-	return queue
-}
-
-func (m *Machine) voided(stamp hlc.Timestamp, record []byte) []byte {
-	for _, v := range m.purge.voids {
+// voided returns a record of the region's own stream as its readers must see it.
+func (r *repair) voided(stamp hlc.Timestamp, record []byte) []byte {
+	for _, v := range r.purge.voids {
 		if v.after < stamp && stamp <= v.through {
 			record = v.amend(stamp, record)
 		}

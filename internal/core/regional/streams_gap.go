@@ -29,11 +29,11 @@ type gaps struct {
 const excused = hlc.Max
 
 // openGap starts a gap where an origin's stream now ends, unless an earlier one is open.
-func (m *Machine) openGap(origin hlc.Region) {
-	if !m.HasGap(origin) || m.Excused(origin) {
-		m.gapFrom[origin], m.gapEpoch[origin] = m.streams[origin].Closed+1, m.streams[origin].Epoch
+func (s *streams) openGap(origin hlc.Region) {
+	if !s.HasGap(origin) || s.Excused(origin) {
+		s.gapFrom[origin], s.gapEpoch[origin] = s.positions[origin].Closed+1, s.positions[origin].Epoch
 	}
-	m.gapsOpened++
+	s.gapsOpened++
 }
 
 // openAllGaps is for a region that has lost history of its own, which may have had gaps open in any stream.
@@ -45,9 +45,9 @@ func (g *gaps) openAllGaps() {
 }
 
 // narrowGap must be called when an origin's stream has been closed further.
-func (m *Machine) narrowGap(origin hlc.Region) {
-	if position := &m.streams[origin]; m.HasGap(origin) && !m.Excused(origin) && position.Epoch == m.gapEpoch[origin] {
-		m.gapFrom[origin] = position.Closed + 1
+func (s *streams) narrowGap(origin hlc.Region) {
+	if position := &s.positions[origin]; s.HasGap(origin) && !s.Excused(origin) && position.Epoch == s.gapEpoch[origin] {
+		s.gapFrom[origin] = position.Closed + 1
 	}
 }
 
@@ -62,60 +62,60 @@ func (g *gaps) beforeGaps(past hlc.Vector) hlc.Vector {
 }
 
 // Whole returns a past within which no stream has lost a write.
-func (m *Machine) Whole() hlc.Vector {
-	whole := m.beforeGaps(hlc.Vector{hlc.Never, hlc.Never, hlc.Never})
+func (s *streams) Whole() hlc.Vector {
+	whole := s.beforeGaps(hlc.Vector{hlc.Never, hlc.Never, hlc.Never})
 	for origin := range hlc.Region(hlc.Regions) {
-		if m.HasGap(origin) && m.gapEpoch[origin] == hlc.Max {
-			whole[origin] = m.kept[origin]
-		} else if m.Excused(origin) { // the sweep does not rely on the word
-			whole[origin] = m.fencedAt[origin]
+		if s.HasGap(origin) && s.gapEpoch[origin] == hlc.Max {
+			whole[origin] = s.kept[origin]
+		} else if s.Excused(origin) { // the sweep does not rely on the word
+			whole[origin] = s.fencedAt[origin]
 		}
 	}
 	return whole
 }
 
 // SpansGap reports whether a past may name a strong write that the table lacks, though its streams have passed it.
-func (m *Machine) SpansGap(past hlc.Vector) bool { return m.beforeGaps(past) != past }
+func (s *streams) SpansGap(past hlc.Vector) bool { return s.beforeGaps(past) != past }
 
 // HasGap reports whether a gap is open in an origin's stream.
-func (m *Machine) HasGap(origin hlc.Region) bool { return m.gapFrom[origin] != 0 }
+func (s *streams) HasGap(origin hlc.Region) bool { return s.gapFrom[origin] != 0 }
 
 // Gaps returns how many gaps have been opened, and whether any still is.
-func (m *Machine) Gaps() (opened uint64, anyOpen bool) {
-	return m.gapsOpened, m.gapFrom != hlc.Vector{}
+func (s *streams) Gaps() (opened uint64, anyOpen bool) {
+	return s.gapsOpened, s.gapFrom != hlc.Vector{}
 }
 
 // Fenced returns, for each origin, the latest epoch that this region has fenced off.
-func (m *Machine) Fenced() hlc.Vector {
-	return hlc.Vector{m.streams[0].Fenced, m.streams[1].Fenced, m.streams[2].Fenced}
+func (s *streams) Fenced() hlc.Vector {
+	return hlc.Vector{s.positions[0].Fenced, s.positions[1].Fenced, s.positions[2].Fenced}
 }
 
 // noteFence must be called just before an origin's stream is fenced.
-func (m *Machine) noteFence(origin hlc.Region) {
-	if position := &m.streams[origin]; position.Closed != m.fencedAt[origin] {
-		m.fencedAt[origin], m.fencePassed[origin] = position.Closed, position.Fenced
+func (s *streams) noteFence(origin hlc.Region) {
+	if position := &s.positions[origin]; position.Closed != s.fencedAt[origin] {
+		s.fencedAt[origin], s.fencePassed[origin] = position.Closed, position.Fenced
 	}
 }
 
 // FencesFor returns the fences of the histories whose destroyed writes a past may name. The latest
 // fence of another region's stream is not among them unless the past reaches beyond it.
-func (m *Machine) FencesFor(past hlc.Vector) hlc.Vector {
-	fences := m.Fenced()
-	for _, origin := range m.region.Others() {
-		if past[origin] <= m.fencedAt[origin] || m.Excused(origin) {
-			fences[origin] = m.fencePassed[origin]
+func (s *streams) FencesFor(past hlc.Vector) hlc.Vector {
+	fences := s.Fenced()
+	for _, origin := range s.region.Others() {
+		if past[origin] <= s.fencedAt[origin] || s.Excused(origin) {
+			fences[origin] = s.fencePassed[origin]
 		}
 	}
 	return fences
 }
 
 // ResumedIn returns the last epoch that may have begun after a loss. Every later one began by an operator's word, or with no doubt.
-func (m *Machine) ResumedIn() hlc.Timestamp { return m.resumedIn }
+func (s *streams) ResumedIn() hlc.Timestamp { return s.resumedIn }
 
 // MayExcuse reports whether nothing was lost in an origin's gap, given what ResumedIn returns there now that it serves.
 // The gaps that this region opened for its own recovery say nothing of what they follow.
-func (m *Machine) MayExcuse(origin hlc.Region, resumedIn hlc.Timestamp) bool {
-	return m.gapEpoch[origin] != hlc.Max && resumedIn <= m.gapEpoch[origin]
+func (s *streams) MayExcuse(origin hlc.Region, resumedIn hlc.Timestamp) bool {
+	return s.gapEpoch[origin] != hlc.Max && resumedIn <= s.gapEpoch[origin]
 }
 
 // Excuse encodes the command that lets tokens span an origin's gap, unless there has been a later fence than this one.
@@ -125,14 +125,14 @@ func Excuse(origin hlc.Region, fenced hlc.Timestamp) []byte {
 	return w.Bytes
 }
 
-func (m *Machine) applyExcuse(origin hlc.Region, fenced hlc.Timestamp) {
-	if m.HasGap(origin) && m.gapEpoch[origin] != hlc.Max && m.streams[origin].Fenced == fenced {
-		m.gapFrom[origin] = excused
+func (s *streams) applyExcuse(origin hlc.Region, fenced hlc.Timestamp) {
+	if s.HasGap(origin) && s.gapEpoch[origin] != hlc.Max && s.positions[origin].Fenced == fenced {
+		s.gapFrom[origin] = excused
 	}
 }
 
 // Excused reports whether an origin's gap holds up no token.
-func (m *Machine) Excused(origin hlc.Region) bool { return m.gapFrom[origin] == excused }
+func (s *streams) Excused(origin hlc.Region) bool { return s.gapFrom[origin] == excused }
 
 // AcrossGaps wraps a command from Write whose key lacked no strong write when so many gaps had been opened.
 // A write with an id needs that while the region's own gap is open, whatever its token, and its key must have lacked no orphan.
@@ -150,10 +150,4 @@ func CloseGaps(opened uint64, past hlc.Vector) []byte {
 	w.Uint(opened)
 	w.Vector(past)
 	return w.Bytes
-}
-
-func (m *Machine) applyCloseGaps(opened uint64, past hlc.Vector) {
-	if opened == m.gapsOpened && m.admit(0, past) {
-		m.gapFrom = hlc.Vector{}
-	}
 }

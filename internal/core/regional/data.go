@@ -1,0 +1,154 @@
+package regional
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/backlog"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/once"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// The parts of one table's space, in the order in which a copy takes them. No ONCE id is confirmed before its write has come.
+const (
+	keyRows    = 'k'
+	ledgerRows = 'o'
+	// foreseenRows is not stored. It begins the names under which a merge asks for ids ahead of their writes.
+	foreseenRows = 'p'
+)
+
+// data is what the region holds of the shard: its keys, the ids of their writes, and their tombstones.
+type data struct {
+	region     hlc.Region
+	cache      *table.Cache
+	onceWindow time.Duration
+
+	dataHeader
+	space     disk.Space
+	table     *table.Table
+	ledger    *once.Ledger   // the receipts of the table's writes
+	deletions *backlog.Queue // in the order in which they may be collected
+	retired   []disk.Span    // rows to delete at the next checkpoint
+
+	view        atomic.Pointer[view]
+	withdrawals uint64
+
+	// effort is what the present entry's commands have cost.
+	effort table.Effort
+
+	// Reused from one call to the next.
+	scratch  wire.Writer
+	filing   wire.Writer
+	scopedID []byte
+}
+
+// dataHeader is data's share of the header.
+type dataHeader struct {
+	// tableNumber names the table and its ledger, and lastTable the latest pair that a copy has begun to fill.
+	tableNumber, lastTable uint64
+	// visible is the join of all revealed writes' vectors, and of those in any table that it began to copy.
+	visible hlc.Vector
+	// collected is the table's, as of the checkpoint that was restored.
+	collected hlc.Vector
+	// Tombstones up to horizon may be gone, as checked against the strong log at gcClock.
+	horizon, gcClock hlc.Timestamp
+	// aged is all the time that the log has said has passed.
+	aged time.Duration
+	// markedUntil is the value of aged by which all marks for this region's orphans have ended.
+	// It spares looking for one.
+	markedUntil time.Duration
+}
+
+// open starts from a header. If that is a checkpoint's, restore must follow.
+func (d *data) open(space disk.Space, h dataHeader) {
+	d.dataHeader = h
+	d.space = space
+	d.retired = nil
+	d.deletions = backlog.New(space.Sub(deletionsSpace))
+	d.ledger = d.openLedger(d.tableNumber)
+	d.table = d.openTable(d.tableNumber)
+	d.table.Collected = d.collected
+}
+
+func (d *data) restore(r *wire.Reader) {
+	d.ledger.Restore(r)
+	d.deletions.Restore(r)
+}
+
+func (d *data) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
+	for _, span := range d.retired {
+		batch.DeleteSpan(span)
+	}
+	d.retired = nil
+	tableSaved := d.table.Checkpoint(batch)
+	ledgerSaved := d.ledger.Checkpoint(batch, w)
+	d.deletions.Checkpoint(batch, w)
+	return func() {
+		tableSaved()
+		ledgerSaved()
+	}
+}
+
+func (d *data) summarize(w *wire.Writer) {
+	d.ledger.Summarize(w)
+	d.deletions.Summarize(w)
+}
+
+// Remembers reports whether there are ONCE ids that need time to pass.
+func (d *data) Remembers() bool { return !d.ledger.Empty() }
+
+// copyName is the prefix of what another region copies: a table and its ledger.
+func copyName(number uint64) []byte { return binary.AppendUvarint([]byte{tableSpace}, number) }
+
+func tableName(number uint64) []byte { return append(copyName(number), keyRows) }
+
+func heavyName(number uint64) []byte { return binary.AppendUvarint([]byte{heavySpace}, number) }
+
+func (d *data) openTable(number uint64) *table.Table {
+	return table.OpenListed(d.space.Sub(tableName(number)...), d.space.Sub(heavyName(number)...), d.cache)
+}
+
+// TableRow returns a row's name in its table, given that in the machine's space, or nil.
+func TableRow(name []byte) []byte {
+	if len(name) > 0 && name[0] == tableSpace {
+		if _, size := binary.Uvarint(name[1:]); size > 0 && len(name) > 1+size && name[1+size] == keyRows {
+			return name[2+size:]
+		}
+	}
+	return nil
+}
+
+func (d *data) merge(record *table.Record, delta cell.Delta, vector hlc.Vector) {
+	d.visible = d.visible.Join(vector)
+	if len(delta.Parts) > 0 && record.Merge(delta.Parts, vector) {
+		d.queueDeletion(d.tableNumber, record, delta)
+	}
+}
+
+// retire closes a table, and has the next checkpoint delete it and its ledger.
+func (d *data) retire(old *table.Table, number uint64) {
+	old.Close()
+	d.discard(d.space.Sub(copyName(number)...))
+	d.discard(d.space.Sub(heavyName(number)...))
+}
+
+// discard has the next checkpoint delete some rows, before it writes any.
+func (d *data) discard(rows disk.Space) { d.retired = append(d.retired, rows.Span()) }
+
+// touch and touched implement revealer.
+func (d *data) touch(key []byte) { d.table.Touch(key) }
+
+func (d *data) touched() { d.cache.Advance() }
+
+// show implements revealer.
+func (d *data) show(write *queuedWrite, merging bool, effort *table.Effort) {
+	record := d.table.Record(write.delta.Key)
+	d.merge(record, write.delta, write.vector)
+	effort.Add(record)
+	d.remember(write.origin, write.stamp(), write.delta.Key, write.receipt, merging)
+}

@@ -1,0 +1,93 @@
+package regional
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// header is the part of the state that a checkpoint writes whole. The stored form mixes the three parts' fields.
+type header struct {
+	dataHeader
+	streamsHeader
+	repairHeader
+}
+
+// header returns the present one, with what the tables leave to their owner to save.
+func (m *Machine) header() *header {
+	h := &header{m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader}
+	h.collected = m.data.table.Collected
+	if m.repair.Stages() {
+		h.copy.staging.collected = m.repair.staged.Collected
+	}
+	return h
+}
+
+func (h *header) stamps() []*hlc.Timestamp {
+	return []*hlc.Timestamp{&h.entryClock, &h.clock, &h.lease, &h.horizon, &h.gcClock, &h.resumedIn}
+}
+
+func (h *header) vectors() []*hlc.Vector {
+	return []*hlc.Vector{
+		&h.frontier, &h.admitted, &h.visible, &h.written, &h.collected, &h.awaited, &h.kept, &h.lastRevealed, &h.ahead,
+		&h.fencedAt, &h.fencePassed,
+	}
+}
+
+func (h *header) encode(w *wire.Writer) {
+	w.Uint(h.term)
+	w.Uint(h.tableNumber)
+	w.Uint(h.lastTable)
+	h.copy.encode(w)
+	h.standIn.encode(w)
+	h.doubt.Encode(w)
+	w.Bool(h.forked)
+	w.Int(int64(h.aged))
+	w.Int(int64(h.markedUntil))
+	w.Bool(h.replaying)
+	w.Uint(h.seenFounding)
+	h.writtenOff.Encode(w)
+	w.Uint(h.vetted)
+	h.purge.encode(w)
+	w.Uint(h.gapsOpened)
+	w.Vector(h.gapFrom)
+	w.Vector(h.gapEpoch)
+	for _, stamp := range h.stamps() {
+		w.Stamp(*stamp)
+	}
+	for _, vector := range h.vectors() {
+		w.Vector(*vector)
+	}
+	for origin, position := range h.positions {
+		position.Encode(w)
+		h.lineages[origin].Encode(w)
+		h.reach[origin].encode(w)
+	}
+}
+
+func (h *header) decode(r *wire.Reader) {
+	h.term, h.tableNumber, h.lastTable, h.copy = r.Uint(), r.Uint(), r.Uint(), decodeCopying(r)
+	h.standIn = decodeStandIn(r)
+	h.doubt, h.forked = recovery.DecodeDoubt(r), r.Bool()
+	h.aged, h.markedUntil = time.Duration(r.Int()), time.Duration(r.Int())
+	h.replaying, h.seenFounding = r.Bool(), r.Uint()
+	h.writtenOff, h.vetted, h.purge = DecodeWriteOffs(r), r.Uint(), decodePurge(r)
+	h.gapsOpened, h.gapFrom, h.gapEpoch = r.Uint(), r.Vector(), r.Vector()
+	for _, stamp := range h.stamps() {
+		*stamp = r.Stamp()
+	}
+	for _, vector := range h.vectors() {
+		*vector = r.Vector()
+	}
+	for origin := range h.positions {
+		h.positions[origin], h.lineages[origin], h.reach[origin] = DecodePosition(r), DecodeLineage(r), decodeReach(r)
+	}
+}
+
+func decodeHeader(saved []byte) (h header, err error) {
+	r := wire.NewReader(saved)
+	h.decode(r)
+	return h, r.Err()
+}

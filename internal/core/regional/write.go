@@ -1,0 +1,163 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/once"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// Write encodes a causal or eventual write. Both are stamped above their token.
+// Only one that needs its past depends on that, which must then be within the frontier.
+func Write(request *command.Request) []byte {
+	w := wire.Writer{Bytes: make([]byte, 0, 40+len(request.Once)+request.Size())}
+	w.Byte(writeCommand)
+	w.Stamp(request.Past.Vector.Latest())
+	if w.Bool(request.NeedsPast()); request.NeedsPast() {
+		w.Vector(request.Past.Vector)
+	}
+	w.Blob(request.Once)
+	request.Command.Encode(&w)
+	return w.Bytes
+}
+
+func decodeWrite(r *wire.Reader, c *command.Command) (above hlc.Timestamp, dependencies hlc.Vector, id []byte) {
+	if above = r.Stamp(); r.Bool() {
+		dependencies = r.Vector()
+	}
+	id = r.Blob()
+	c.Decode(r)
+	return above, dependencies, id
+}
+
+func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) {
+	c := &m.command
+	above, dependencies, id := decodeWrite(r, c)
+	if !m.admit(above, dependencies) {
+		return
+	}
+	spansGap := m.streams.SpansGap(dependencies) || (len(id) > 0 && m.streams.HasGap(m.region))
+	if spansGap && !acrossGaps {
+		m.outcome = refused
+		return
+	}
+	if c.Operation == command.Import && m.data.horizon > hlc.Timestamp(c.Number) {
+		m.outcome.Reply = evaluate.ReplyLateImport
+		return
+	}
+	record := m.Record(c.Key)
+	defer m.data.effort.Add(record)
+	m.name = once.AppendName(m.name[:0], id, c.Operation)
+	reply, repeated := m.data.recall(c.Key, m.name, m.repair.standIn.active)
+	if !repeated {
+		author := m.streams.author(record.Vector())
+		var parts []cell.Part
+		if parts, reply = m.writer.Write(record, c, author); evaluate.Crowded(reply) {
+			m.outcome = Outcome{Refused: true, Crowded: true}
+			return
+		}
+		answered := receipt{id: m.name, reply: reply}
+		m.commit(record, cell.Delta{Key: c.Key, Parts: parts}, answered, author.Stamp, dependencies)
+		if m.OnWrite != nil && len(parts) > 0 {
+			m.OnWrite(encoded, author)
+		}
+	}
+	m.outcome = Outcome{Reply: reply, Vector: record.Vector()}
+}
+
+// admit brings the state up to what a local write depends on, or refuses the write.
+func (m *Machine) admit(above hlc.Timestamp, dependencies hlc.Vector) bool {
+	m.repair.advance(above, dependencies)
+	m.outcome.Refused = !m.repair.Serving() || !dependencies.Without(m.region).Within(m.repair.shownFrontier())
+	if m.repair.Serving() && (m.data.effort.Spent() || m.outcome.Refused && m.streams.Revealing()) {
+		m.outcome = deferred
+	}
+	return !m.outcome.Refused
+}
+
+// commit adds a local write to the region's stream, and makes it visible.
+// One that changes nothing, as when its reply is an error, is streamed only for its receipt.
+func (m *Machine) commit(record *table.Record, delta cell.Delta, answered receipt, stamp hlc.Timestamp, dependencies hlc.Vector) {
+	if len(delta.Parts) == 0 && len(answered.id) == 0 {
+		return
+	}
+	vector := m.streams.appendOwn(stamp, dependencies.Join(record.Vector()), delta, answered)
+	m.repair.mergeLocal(record, delta, vector)
+	m.data.remember(m.region, stamp, delta.Key, answered, m.repair.merging())
+}
+
+// Publication is the part of a strong outcome that the region lacked.
+type Publication struct {
+	Delta cell.Delta
+	// Vector is the agreed state's, and must be within the frontier.
+	Vector hlc.Vector
+	// How far the two states had come when they were compared.
+	Settled, StrongClock hlc.Timestamp
+	// WrittenOff is this region's latest write-off in the agreed state.
+	WrittenOff uint64
+	// Receipts are the agreed state's for the key. Without them, an orphan is marked.
+	Receipts once.List
+}
+
+// Encode encodes the command that commits the publication as a local write.
+func (p Publication) Encode() []byte {
+	var w wire.Writer
+	w.Byte(publishCommand)
+	w.Vector(p.Vector)
+	w.Stamp(p.Settled)
+	w.Stamp(p.StrongClock)
+	w.Uint(p.WrittenOff)
+	p.Delta.Encode(&w)
+	p.Receipts.Encode(&w)
+	return w.Bytes
+}
+
+func (m *Machine) applyPublish(r *wire.Reader) {
+	vector, settled, strongClock, writtenOff := r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
+	var offered cell.Delta
+	offered.Decode(r)
+	receipts := once.DecodeList(r)
+	if settled < m.data.horizon || strongClock < m.data.gcClock {
+		m.outcome.Refused = true // it may hold a value whose tombstone is gone
+		return
+	}
+	if m.outcome.Refused = !m.repair.admitsPublication(writtenOff); m.outcome.Refused {
+		return
+	}
+	if !m.admit(max(strongClock, vector.Latest()), vector) {
+		return
+	}
+	record := m.Record(offered.Key)
+	defer m.data.effort.Add(record)
+	news := cell.Delta{Key: offered.Key, Parts: offered.Parts[:0]}
+	spare := command.MaxDeltaBytes - table.SizeOf(offered.Parts...)
+	record.LookAheadTo(offered.Parts)
+	var orphans cell.Origins
+	resets := false
+	for _, part := range offered.Parts {
+		held := record.Cell(part.Name)
+		if held.Includes(part.Cell) {
+			continue
+		}
+		orphans |= m.data.orphansIn(part.Cell, held)
+		resets = resets || part.Cell.Resets(held, cell.Origin(m.region))
+		// Stream the merged cell: another region may have collected what this one still knows of it.
+		// But the outcome can no longer be refused, and must fit in one record or other regions would show it in part.
+		merged := held.Merge(part.Cell)
+		if merged.Size()-part.Cell.Size() > spare {
+			merged = merged.NarrowedTo(part.Cell)
+		}
+		spare -= merged.Size() - part.Cell.Size()
+		news.Parts = append(news.Parts, cell.Part{Name: part.Name, Cell: merged.LessWeakerWritesOf(held)})
+	}
+	answered := receipt{orphans: orphans}
+	if orphans != 0 && receipts.Whole {
+		answered = receipt{returned: receipts}
+	}
+	answered.published, answered.resets = true, resets
+	m.commit(record, news, answered, m.streams.author(record.Vector()).Stamp, vector)
+	m.outcome.Vector = record.Vector()
+}
