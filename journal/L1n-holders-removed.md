@@ -1,4 +1,4 @@
-# L1n: A shard map that had been given up has removed the machines with the data (mended for one disk, open for more)
+# L1n: A shard map that had been given up has removed the machines with the data
 
 **Found by** the developer who mended [L1m](L1m-map-given-up.md), by reading. A tester of the first attempt found three more cases.
 
@@ -32,7 +32,7 @@ So for such a map it does matter which one wins, and one disk's word decided tha
 | Take the map, and have the shard wait | No map can be taken back, so the machines with the data stay shut out until the first shard's log, which may be waiting too, adds them again |
 | Count the disks that have the map (built) | Needs no leader, no clock and nothing new on disk |
 
-**What is left, and why no rule can mend it.** If most machines of a region return with the map, or are empty and hear only from one that did, the rest of that region takes it. If most of two regions do, everyone does.
+**What that left.** If most machines of a region return with the map, or are empty and hear only from one that did, the rest of that region takes it. If most of two regions do, everyone does.
 Two disks are enough for a region whose own machines the map leaves in place.
 All that such a node hears is then as if it alone had been put on an old snapshot, or had been away, before a power cut. If all of a shard's successors return, they hear only each other, and every input is as after a power cut just after the removal.
 To tell these apart takes hearing removed machines, or an operator at every such power cut.
@@ -42,7 +42,7 @@ Two disks are also believed if their map has removed only a minority of a shard'
 One disk was still enough if its map had [only drained the machines](L1t-drained-and-silent.md), or had [removed only one](L1u-one-holder-removed.md). Both are now mended, and the second has widened what it means to abandon a machine: point 1 above has the first form.
 
 **Tests.** Those of `internal/harness/sim/abandoning_map_test.go`, `TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing`, `TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion` and `TestOnePeersMapDoesNotMakeANodeTurnClientsAway`.
-The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`. `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing` shows what is left, and is expected to fail.
+The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `refused-map-agreed`.
 
 **Cost.**
 
@@ -52,3 +52,26 @@ The mutants are `abandoning-map`, `abandoning-dead`, `abandoning-at-start` and `
 - Such a machine asks every other at its start, which takes up to a second more.
 - A removed machine that can reach only one member goes on answering as if it were cut off.
 - The message that carries a map has one more byte.
+
+## Two or more disks
+
+Let O be the old machines and S the rest. In one run O is removed and scrapped, and S has a power cut. In another O is removed, all go back to earlier snapshots,
+O takes a write and is switched off, and S is put on its later disks. S has the same disks, no mementos and no word from O in both, so it acts alike.
+A rule that is safe in the second run must therefore stop a plain power cut in the first.
+
+| option | verdict |
+| --- | --- |
+| Removed machines may object (built) | A bootstrap that may lose entries asks each what it holds, outside the frames, and takes nothing from it. A stolen machine can only delay a recovery. It mends the case in which O runs. On twelve processes 8e9f96d answered a strong read with the old value, and this refuses |
+| A silent removed machine counts as struck | Free, but the second run still loses an acknowledged write, with no word from anyone |
+| A strong log with no proof waits for silent former holders (built) | Exact. After a move, a power cut of two regions needs `trust-disks` or strikes if some machine stays silent. An operator then is cheaper than a lost payment |
+| The map lists each shard's former holders | Fewer waits, but a new field that old maps lack, and the history that went on may have used machines that the returning map never did. A silent machine that is no former holder mostly holds other shards, whose logs need the operator anyway. So a log that has moved waits for every silent outsider |
+| Regional logs wait in the same way | One region's power cut would need a word for ever after a removal. The register is not on the region's disks and names the log's last voters, so they wait only for those (built) |
+| One word outside the cluster that never goes back | Exact, but every such recovery would depend on it |
+
+A wrong guess: that a script could show the register's part by bringing one region back on the given-up map. `TestARegionThatReturnsWithAMapThatWasGivenUpWaitsForItsSilentVoters`
+passes without that rule too. The rule is kept for clusters in which one shard's strong log stays up while the first shard's goes back, and only a unit test catches its mutant.
+
+**Cost.** One more question in such a recovery, or up to three seconds if a removed address hangs. Restarts, one region's power cut and `tidemark dev`, which runs its removed nodes, need no word.
+Three scripts that cut all power after a removal, with the removed machines off, now give the word when `status` asks for it.
+
+**Tests.** Those of `former_holders_test.go`, and `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing`. The mutants are `removed-objects`, `former-holder` and `registered-voter`.

@@ -1,11 +1,11 @@
-# L3a: Old machines that are all put back in a cut serve their old data (open)
+# L3a: Old machines that are all put back in a cut serve their old data
 
 **Found by** a developer who was making or attacking a related fix.
 
 **How it shows.** Most of a shard's machines in a region are replaced at once, and the new ones take writes. Then the old ones, which were never rebooted, are put back while the region is cut off,
 and none that met their successors is present. They serve their old data until the heal, when the strong log stops them.
 
-**Why no fix keeps the promises.** Take two runs. In both, the region's processes are killed at one moment and started at a later one, in a cut.
+**Why the old machines cannot tell.** Take two runs. In both, the region's processes are killed at one moment and started at a later one, in a cut.
 
 1. Nothing happens in between. Causal requests must then work, since the region is reachable and nothing is lost.
 2. In between, empty machines take their names, recover from the other regions, acknowledge a write, and are switched off.
@@ -21,7 +21,27 @@ A token does not tell them either, for its time may be that of a write to any ot
 
 The same holds of one machine that was struck and one that was replaced, and of such machines after a reboot if an operator then trusts them. So `trust-disks` now says that its word covers this too.
 
-**What is done.** Outside a cut the old machines are refuted before they serve, and in one they are stopped at the heal, with their disks kept. See [L3](L3-replaced-machine.md).
+## The fix: the successors wait
 
-**Test.** `TestARegionThatGoesBackToAllItsOldMachinesRecovers`, whose case in a cut is expected to fail, as are `TestAStruckMachineAndAReplacedOneDoNotGoOnTogether`,
-`TestAPairThatWasStruckDoesNotGoOnByTrust` and `TestATrustedWitnessWhoseDiskHadHungVouchesForNobody`.
+That proof assumes that the successors may start unasked. They no longer do. Each log, and its register, records the host on which each name last voted.
+A bootstrap waits while the replaced, struck and hung machines together could be a quorum, until `strike NAME --powered-off` says that the earlier host is off.
+The same host needs no word, on any disk: it keeps one memento for a name, so a new life there has ended the old one. No clock is used.
+Trust now overrules silent outsiders only if most of the region answers.
+
+| where the host's identity goes | verdict |
+| --- | --- |
+| 22 bits of the life (the first form) | No new encoding in the log, but one pair of hosts in four million is taken for one. And the random lives of data folder 10 would all have named other hosts, so its first power cut would have waited |
+| A 64-bit field in the history, the swap and the register (built) | Old entries name no host, and make nobody wait. A marker byte that no count of foundings can be tells the two encodings apart |
+
+| how clones are found | verdict |
+| --- | --- |
+| One identity at two addresses | It refuses nodes in containers or network namespaces of one computer, which are legal |
+| One identity under two running kernels, by `boot_id` (built) | They refuse each other's connections, and `status` names them. Virtual machines that are resumed from one memory image share that too, and are missed |
+| Mix the network card's address into the identity | Clones would work unasked. But containers and some boards get a new one at each start, and would learn that from a blocked shard after a power cut |
+| Fall back on the host name | A pod keeps its name when it moves, which is the very case to catch |
+
+**Cost.** One command, when most of a shard's machines in a region move to other hosts at once. Pods that are all rescheduled elsewhere are such a case. A false `--powered-off` or `trust-disks` is still false.
+A shard whose nine holders are all replaced at once by empty ones has no record of the earlier hosts.
+
+**Tests.** `TestSuccessorsWaitForAQuorumThatMayBePutBack` is the bug's sequence, and `TestAPairThatWasStruckDoesNotGoOnByTrust` passes unchanged. Three others staged a takeover that is now refused:
+they expect that refusal, or power the old machines off. The mutants are `replaced-quorum` and `clone`.

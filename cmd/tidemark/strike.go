@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,9 @@ func newStrikeCommand() *cobra.Command {
 		Long: `Let blocked groups go on without a dead machine. Acknowledged writes that only
 that machine still holds are lost. Without --accept-loss this changes nothing,
 and tells what is at stake. A strike lasts until the machine is heard from.
-For a running machine whose data is damaged, it gives up only that data.`,
+For a running machine whose data is damaged, it gives up only that data.
+For a name that now runs on another host, it is of the host that had it before.
+A machine that was removed can be struck while a group waits for it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			members, err := cluster.members(command.Context())
@@ -40,7 +43,8 @@ For a running machine whose data is damaged, it gives up only that data.`,
 				}
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%d of the %d other nodes have struck %s.\n", told, len(members)-1, arguments[0])
+			others := slices.DeleteFunc(members, func(member admin.Member) bool { return member.Name == arguments[0] })
+			fmt.Fprintf(command.OutOrStdout(), "%d of the %d other nodes have struck %s.\n", min(told, len(others)), len(others), arguments[0])
 			return err
 		},
 	}

@@ -22,7 +22,7 @@ var encodingsOf = map[string]string{
 	"[8 6 12 10 10 2 1]":  "86e506d7831b",
 	"[9 7 13 11 11 2 1]":  "13cf9ba99b9b",
 	"[10 8 14 12 12 2 1]": "c4a19bae422b",
-	"[11 9 15 13 13 2 1]": "9a6a76a47433",
+	"[11 9 15 13 13 2 1]": "2fd520d33338",
 }
 
 // A node takes a folder or a frame with its own versions for its own, so an encoding must not change under them.

@@ -32,6 +32,8 @@ type census struct {
 type heardCopy struct {
 	recovery.Copy
 	at time.Duration
+	// silent means that a question to a removed machine has ended with no answer.
+	silent bool
 }
 
 // heardOutsiders reports whether nothing outside the roster stands in the way of this member's bootstrap, and if not works towards that.
@@ -68,15 +70,20 @@ func (g *Group) heardOutsiders(decision recovery.Decision) bool {
 
 const askRemovedEvery = 2 * time.Second
 
-// askRemoved takes silence for an empty disk. A late answer goes to the census that asked for it.
+// askRemoved gives a late answer to the census that asked for it.
 func (g *Group) askRemoved(machine topology.NodeID) {
 	copies, asking := g.member.census.copies, g.member.census.asking
 	if asking[machine] {
 		return
 	}
 	asking[machine] = true
-	g.AskRemoved(machine, g.config.Address, func(theirs recovery.Copy) {
-		copies[machine], asking[machine] = heardCopy{theirs, g.Clock.Elapsed()}, false
+	g.AskRemoved(machine, g.config.Address, func(theirs *recovery.Copy) {
+		heard := heardCopy{at: g.Clock.Elapsed(), silent: theirs == nil}
+		if theirs != nil {
+			heard.Copy = *theirs
+		}
+		copies[machine] = heard
+		asking[machine] = false
 	})
 }
 
@@ -106,7 +113,9 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 	for _, outsider := range g.config.Outsiders {
 		heard, answered := g.member.census.copies[outsider.Machine]
 		if outsider.Removed {
-			outsiders = append(outsiders, recovery.Outsider{Machine: outsider.Machine, Copy: heard.Copy, Struck: g.Struck[outsider.Machine], Removed: true})
+			outsiders = append(outsiders, recovery.Outsider{
+				Machine: outsider.Machine, Answered: !heard.silent, Copy: heard.Copy, Struck: g.Struck[outsider.Machine], Removed: true,
+			})
 			continue
 		}
 		running := g.Peers.Alive(outsider.Machine) || answered && g.Clock.Since(heard.at) < g.censusPatience()
@@ -119,12 +128,12 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 			Struck: g.Struck[outsider.Machine] && !running, Dead: outsider.Dead,
 		})
 	}
-	return decision.Among(outsiders, g.config.Seats, g.config.Version != 0)
+	return decision.Among(outsiders, recovery.Place{Slots: g.config.Seats, Moved: g.config.Version != 0, Strong: !g.regional()})
 }
 
 func (g *Group) onCopy(from topology.NodeID, theirs recovery.Copy) {
 	if copies := g.member.census.copies; copies != nil {
-		copies[from] = heardCopy{theirs, g.Clock.Elapsed()}
+		copies[from] = heardCopy{Copy: theirs, at: g.Clock.Elapsed()}
 	}
 }
 

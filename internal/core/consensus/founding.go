@@ -99,7 +99,9 @@ func (g *Group) pressForRegistration() {
 	case g.Clock.Elapsed() >= b.registerAt:
 		b.registerAt = g.Clock.Elapsed() + 2*g.config.Heartbeat
 		history := b.decision.History(b.term)
-		g.askRegistrar(registration{after, recovery.Register{Foundings: history.Foundings, Founders: b.decision.Lives(), Lives: history.Lives, Reserved: b.term}})
+		hosts := history.Hosts.Only(func(machine topology.NodeID) bool { return slices.Contains(g.config.Roster, machine) })
+		next := recovery.Register{Foundings: history.Foundings, Founders: b.decision.Lives(), Hosts: hosts, Reserved: b.term}
+		g.askRegistrar(registration{after, next})
 	}
 }
 
@@ -137,8 +139,13 @@ func (g *Group) registerHosts() {
 	if !g.Leads() {
 		return
 	}
-	if known, open := g.register(); open && known.Latest() == g.history.Founding() && !known.HasHosts(g.history.Lives) {
-		g.config.Registry.Enter(known.Latest(), recovery.Register{Lives: g.history.Lives})
+	known, open := g.register()
+	if !open || known.Latest() != g.history.Founding() {
+		return
+	}
+	hosts := g.history.Hosts.Only(votersOf(g.voters).Names)
+	if len(hosts) > 0 && !known.Hosts.Equal(hosts) {
+		g.config.Registry.Enter(known.Latest(), recovery.Register{Hosts: hosts})
 	}
 }
 

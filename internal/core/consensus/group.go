@@ -16,6 +16,7 @@ package consensus
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -77,8 +78,7 @@ type Host struct {
 	Struck, PoweredOff map[topology.NodeID]bool
 	// PredecessorOffUntil is when that word runs out for the hosts that have had a name before the one that runs with it.
 	PredecessorOffUntil map[topology.NodeID]time.Duration
-	// HostID is as in recovery.NewLife.
-	HostID uint64
+	HostID              recovery.HostID
 	// RefusedMap, unless zero, is the version of a later map that this node refuses, and that gives its region's logs the members they have.
 	RefusedMap uint64
 	// TrustedUntil is when an operator's word that this machine's disk was not restored runs out, for regional logs and
@@ -88,8 +88,8 @@ type Host struct {
 	CopyStores func(done func())
 	asides     asides
 	// AskRemoved asks a machine that the map has removed what it has of a log. It calls done once, as a later event of the core,
-	// and within a few seconds: with the zero Copy if there was no answer.
-	AskRemoved func(machine topology.NodeID, log peers.Address, done func(recovery.Copy))
+	// and within a few seconds: with nil if there was no answer.
+	AskRemoved func(machine topology.NodeID, log peers.Address, done func(*recovery.Copy))
 
 	LogBytes           int // kept for a lagging member, which past this gets a snapshot
 	ChunkBytes         int // of entries or rows in one message
@@ -253,7 +253,7 @@ func Prefix(address peers.Address) []byte {
 func (g *Group) takeNewID() {
 	id := recovery.NewID(g.self, g.Random.Uint64())
 	if g.memento.life == 0 {
-		g.memento.life = recovery.NewLife(id, g.HostID) // it is saved before the machine first promises or votes
+		g.memento.life = id // it is saved before the machine first promises or votes
 	}
 	if g.member != nil && g.CaughtUp() {
 		g.committed = g.applied
@@ -456,6 +456,9 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	if decision.Action == recovery.AwaitMachines {
 		for _, absent := range decision.Absent {
 			report.WaitingFor = append(report.WaitingFor, cluster.Name(absent))
+			if !slices.Contains(g.config.Roster, absent) {
+				report.Outsiders = append(report.Outsiders, cluster.Name(absent))
+			}
 		}
 		for _, name := range decision.Replaced {
 			report.Replaced = append(report.Replaced, cluster.Name(name))

@@ -184,15 +184,21 @@ func decodeSighting(r *wire.Reader) sighting {
 }
 
 // join asks the leader to replace a machine's voter.
-type join struct{ old, new, life uint64 }
+type join struct {
+	old, new, life uint64
+	host           recovery.HostID
+}
 
 func (j join) encode(w *wire.Writer) {
 	w.Fixed(j.old)
 	w.Fixed(j.new)
 	w.Fixed(j.life)
+	w.Fixed(uint64(j.host))
 }
 
-func decodeJoin(r *wire.Reader) join { return join{r.Fixed(), r.Fixed(), r.Fixed()} }
+func decodeJoin(r *wire.Reader) join {
+	return join{r.Fixed(), r.Fixed(), r.Fixed(), recovery.HostID(r.Fixed())}
+}
 
 // fetch asks for the entries that a newcomer lacks.
 type fetch struct {

@@ -89,6 +89,7 @@ func (g *Group) answer() recovery.Answer {
 		Disk: g.ownDisk(), Damaged: g.damaged(), Trusted: g.Trusted(), Lapsed: !g.upToDate, Copying: g.download != nil || g.stranded, Logged: g.loggedVoters(),
 	}
 	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
+	a.Host = g.HostID
 	a.Register, a.Registers = g.register()
 	if g.config.SeenFounding != nil {
 		a.SeenFounding = g.config.SeenFounding()
@@ -145,7 +146,7 @@ func (g *Group) askToJoin(leader topology.NodeID, seat uint64) {
 	case machineOf(seat) != g.self && g.log.Last() == raftlog.Genesis && slices.ContainsFunc(g.neighbours, g.unheard):
 	case machineOf(seat) != g.self && g.config.Spares != nil && g.config.Spares(machineOf(seat)):
 	default:
-		g.send(leader, joinMessage, join{old: seat, new: g.member.id, life: g.memento.life}.encode)
+		g.send(leader, joinMessage, join{old: seat, new: g.member.id, life: g.memento.life, host: g.HostID}.encode)
 	}
 }
 
@@ -176,6 +177,7 @@ func (g *Group) swapVoters() {
 	}
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
 	var lives []uint64
+	var hosts recovery.Hosts
 	replaced, restarted := map[uint64]bool{}, map[uint64]bool{}
 	for _, j := range l.joins {
 		if g.allows(j) && !replaced[j.old] {
@@ -184,11 +186,13 @@ func (g *Group) swapVoters() {
 			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 			if !recovery.IsVacant(j.new) {
 				lives = append(lives, j.life)
+				hosts = append(hosts, recovery.Hosting{Machine: machineOf(j.new), Host: j.host})
 			}
 		}
 	}
 	var context wire.Writer
 	recovery.EncodeIDs(&context, lives)
+	hosts.Encode(&context)
 	l.joins, change.Context = nil, context.Bytes
 	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
 	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }

@@ -83,12 +83,19 @@ func (g *Group) loggedHistory() recovery.History {
 	return history
 }
 
-// historyAfter amends a history for a change that leaves these voters. The change's context lists its newcomers' lives.
+// historyAfter amends a history for a change that leaves these voters. The change's context lists its newcomers' lives,
+// and then their hosts, but for one from data folder 10.
 func historyAfter(history recovery.History, change *raftpb.ConfChangeV2, voters recovery.Voters) recovery.History {
 	if len(change.Changes) == 0 { // the end of a joint change
 		return history
 	}
-	return history.Swapping(recovery.DecodeIDs(wire.NewReader(change.Context)), voters)
+	context := wire.NewReader(change.Context)
+	lives := recovery.DecodeIDs(context)
+	var hosts recovery.Hosts
+	if context.More() {
+		hosts = recovery.DecodeHosts(context)
+	}
+	return history.Swapping(lives, hosts, voters)
 }
 
 func afterChange(voters recovery.Voters, entry *raftpb.Entry) recovery.Voters {

@@ -66,12 +66,12 @@ type Config struct {
 	// SaveMemento, if not nil, is what makes Mementos outlast the process. It is given each part as it changes.
 	SaveMemento func(offset int, part []byte)
 	// HostID is the same after a reboot, whatever has become of the disks, and differs on any other host.
-	HostID uint64
+	HostID recovery.HostID
 	// CopyStores keeps a copy of both stores where an operator can find it, and then calls done as an event of the core.
 	// A node that was struck waits for that before it gives up any of its logs.
 	CopyStores func(done func())
 	// AskRemoved is as in consensus.Host. The other machine answers with Node.CopyOf.
-	AskRemoved func(machine topology.NodeID, log peers.Address, done func(recovery.Copy))
+	AskRemoved func(machine topology.NodeID, log peers.Address, done func(*recovery.Copy))
 	// CheckWrite, unless nil, may refuse a causal or eventual write at the last
 	// moment before this node submits it. DrainWrites waits out those that it let pass.
 	CheckWrite func(*command.Request) *command.Error

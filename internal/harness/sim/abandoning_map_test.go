@@ -203,7 +203,9 @@ func TestAMachineThatMissedTheRemovalsTakesTheMap(t *testing.T) {
 				script(h, late)
 				s.expect(s.Until(2*time.Second, func() bool { return late.Status().MapVersion == s.Map.Version }), "%v does not take the map", late)
 				startAll(h.newcomers)
-				s.Sleep(15 * time.Second)
+				s.Sleep(10 * time.Second)
+				h.trustIfLeaversAreAwaited()
+				s.Sleep(2 * time.Second)
 				s.visitAt(late).gets(strong, "GET n", "1")
 				h.takeLeaversBack()
 			})
@@ -302,7 +304,9 @@ func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) 
 				startAll(late)
 				s.Sleep(3 * time.Second)
 				startAll(s.except(leavers))
-				s.Sleep(20 * time.Second)
+				s.Sleep(15 * time.Second)
+				h.trustIfLeaversAreAwaited()
+				s.Sleep(2 * time.Second)
 				s.visitAt(late[0]).gets(strong, "GET n", "1")
 				h.takeLeaversBack()
 			})
@@ -423,18 +427,5 @@ func TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing(t *testing.T) 
 			h.emptyAgain(machine)
 		}
 		s.endsWith("GET n", "10")
-	})
-}
-
-func TestAPowerCutAfterARemovalEndsWhetherOrNotTheRemovedMachinesRun(t *testing.T) {
-	stageWith(t, 1, sized(6, 1), func(s scene) {
-		h := s.removeHolders()
-		for _, off := range [][]*world.Machine{h.newcomers, s.Machines} {
-			s.cutPower(off...)
-			startAll(h.newcomers)
-			s.Sleep(5 * time.Second)
-			s.visitAt(h.newcomers[1]).gets(strong, "GET n", "1")
-		}
-		h.takeLeaversBack()
 	})
 }

@@ -20,10 +20,10 @@ type Blockage struct {
 	Trustable []string `json:"trustable,omitempty"`
 	// MayBeRunning means that a strike would end the wait only with the word that the machines are powered off.
 	MayBeRunning bool `json:"may_be_running,omitempty"`
-	// Unrelated is as in status.Group.
+	// These are as in status.Group.
 	Unrelated []string `json:"unrelated,omitempty"`
-	// So is Replaced.
-	Replaced []string `json:"replaced,omitempty"`
+	Replaced  []string `json:"replaced,omitempty"`
+	Outsiders []string `json:"outsiders,omitempty"`
 }
 
 // problem explains the wait, and gives the remedies from the safest down.
@@ -42,7 +42,8 @@ func (b Blockage) problem() Problem {
 		return Problem{
 			fmt.Sprintf("BLOCKED, since other hosts have taken the names %s: %s. The earlier hosts could still serve a history of their own.",
 				strings.Join(b.Replaced, ", "), b.subject()),
-			fmt.Sprintf("Put them back, or power them off and run `tidemark strike NODE --%s` for each of %s.", PoweredOffFlag, absent),
+			fmt.Sprintf("Put the earlier hosts back, or power them off and run %s. If the hosts are the same and only their identity has changed, run that too.",
+				b.strikes()),
 		}
 	}
 	var what string
@@ -50,6 +51,9 @@ func (b Blockage) problem() Problem {
 	if len(b.WaitingFor) > 0 {
 		what = fmt.Sprintf("BLOCKED, waiting for %s: %s. No majority is both within reach and sure of its disks, "+
 			"and any absent member may hold the only copy of a write.", absent, b.subject())
+		if len(b.Outsiders) > 0 {
+			what += fmt.Sprintf(" The shard map does not count %s among them, but it could be an outdated map.", strings.Join(b.Outsiders, ", "))
+		}
 		if away := slices.DeleteFunc(slices.Clone(b.WaitingFor), b.isDamaged); len(away) > 0 {
 			remedies = []string{"Start " + strings.Join(away, ", ") + " or mend the network; an empty disk will do if its own is gone."}
 		}
@@ -73,18 +77,27 @@ func (b Blockage) problem() Problem {
 			"`tidemark trust-disks %s` ends the wait and loses nothing.", words))
 	}
 	if len(b.WaitingFor) > 0 {
-		var strikes []string
-		first, flag := "", ""
+		first := ""
 		if b.MayBeRunning {
-			first, flag = "make sure that it is powered off, and ", " --"+PoweredOffFlag
-		}
-		for _, name := range b.WaitingFor {
-			strikes = append(strikes, "`tidemark strike "+name+flag+"`")
+			first = "make sure that it is powered off, and "
 		}
 		remedies = append(remedies, fmt.Sprintf("To go on without what cannot return, %srun %s. "+
-			"That could lose %s, if they are only on %s.", first, strings.Join(strikes, ", "), b.writes(), absent))
+			"That could lose %s, if they are only on %s.", first, b.strikes(), b.writes(), absent))
 	}
 	return Problem{what, strings.Join(remedies, "\n")}
+}
+
+// strikes lists the commands that would end the wait.
+func (b Blockage) strikes() string {
+	flag := ""
+	if b.MayBeRunning {
+		flag = " --" + PoweredOffFlag
+	}
+	var commands []string
+	for _, name := range b.WaitingFor {
+		commands = append(commands, "`tidemark strike "+name+flag+"`")
+	}
+	return strings.Join(commands, ", ")
 }
 
 func (b Blockage) isDamaged(name string) bool { return slices.Contains(b.Damaged, name) }

@@ -54,7 +54,6 @@ type groupName struct {
 
 // groupState is what a group's members say of it, taken together.
 type groupState struct {
-	replaced      []string
 	leader        string
 	leaderApplied uint64
 	waitingFor    []string
@@ -62,6 +61,8 @@ type groupState struct {
 	awaitsRegions bool
 	mayBeRunning  bool
 	unrelated     []string
+	replaced      []string
+	outsiders     []string
 	trustable     []string // the regions of the members that an operator's word would set going
 }
 
@@ -89,6 +90,7 @@ func Summarize(answers []Answer) *Overview {
 			groups[strong] = groups[strong].with(answer.Member, replica.Strong)
 		}
 	}
+	o.findClones()
 	o.findUnbackedMaps()
 	o.describeGroups(groups)
 	o.findStoppedCopies()
@@ -138,7 +140,9 @@ func (g groupState) with(node Member, member status.Group) groupState {
 	// Across a cut each side waits for the other. The larger side's word is the one to act on.
 	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor)) {
 		g.waitingFor = slices.Sorted(slices.Values(member.WaitingFor))
-		g.mayBeRunning, g.replaced = member.MayBeRunning, member.Replaced
+		g.mayBeRunning = member.MayBeRunning
+		g.replaced = member.Replaced
+		g.outsiders = member.Outsiders
 	}
 	if len(member.Unrelated) > 0 {
 		g.unrelated = member.Unrelated
@@ -188,12 +192,17 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 	for index, known := range o.Blocked {
 		sameWait := slices.Equal(known.WaitingFor, group.waitingFor) && known.AwaitsRegions == group.awaitsRegions && slices.Equal(known.Damaged, damaged)
 		sameWait = sameWait && known.MayBeRunning == group.mayBeRunning && slices.Equal(known.Unrelated, group.unrelated)
+		sameWait = sameWait && slices.Equal(known.Replaced, group.replaced) && slices.Equal(known.Outsiders, group.outsiders)
 		if known.Region == region && sameWait && slices.Equal(known.Trustable, group.trustable) {
 			o.Blocked[index].Shards = append(known.Shards, shard)
 			return
 		}
 	}
-	o.Blocked = append(o.Blocked, Blockage{region, []int{shard}, group.waitingFor, damaged, group.awaitsRegions, group.trustable, group.mayBeRunning, group.unrelated, group.replaced})
+	o.Blocked = append(o.Blocked, Blockage{
+		Region: region, Shards: []int{shard}, WaitingFor: group.waitingFor, Damaged: damaged, AwaitsRegions: group.awaitsRegions,
+		Trustable: group.trustable, MayBeRunning: group.mayBeRunning,
+		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders,
+	})
 }
 
 // findUnbackedMaps comes before the groups that wait, since those who have different maps each wait for the others, which are running.

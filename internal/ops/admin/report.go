@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 )
 
 // Report is the reply to TIDEMARK STATUS, and the source of a node's metrics.
@@ -28,6 +29,8 @@ type Report struct {
 	StartedAt time.Time `json:"started_at"`
 	// LogLinesDropped counts the lines that the log's destination was too slow for, or refused.
 	LogLinesDropped uint64 `json:"log_lines_dropped,omitempty"`
+	// Host identifies the computer that the node runs on.
+	Host hostid.Host `json:"host,omitzero"`
 	// Rack is the one that the shard map gives, which is the one that placement goes by.
 	Rack string `json:"rack,omitempty"`
 	// Copies is how many nodes of its region hold each shard.

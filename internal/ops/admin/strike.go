@@ -21,24 +21,32 @@ type Strike struct {
 	reachable []Member
 	// damaged means that the machine runs, and that it is only its damaged data which is given up.
 	damaged bool
+	// predecessor means that the name runs on another host, and that the strike is of the host that had it before.
+	predecessor bool
 }
 
-// PlanStrike checks that the named node is a member and takes no part in the cluster.
+// PlanStrike checks that the named node takes no part in the cluster, and is a member or is waited for.
 func PlanStrike(answers []Answer, dead string) (*Strike, error) {
+	strike := &Strike{dead: dead}
+	for _, blockage := range Summarize(answers).Blocked {
+		if slices.Contains(blockage.WaitingFor, dead) {
+			strike.blocked = append(strike.blocked, blockage)
+			strike.predecessor = strike.predecessor || slices.Contains(blockage.Replaced, dead)
+		}
+	}
 	switch index := slices.IndexFunc(answers, func(answer Answer) bool { return answer.Name == dead }); {
+	case index < 0 && len(strike.blocked) > 0: // it was removed
 	case index < 0:
 		return nil, fmt.Errorf("the cluster has no node called %q", dead)
 	case answers[index].turnedAway():
 		return nil, fmt.Errorf("%s is running, and turned you away: %s", dead, answers[index].Error)
-	case slices.ContainsFunc(Summarize(answers).Blocked, func(b Blockage) bool { return slices.Contains(b.Replaced, dead) }):
-		// The strike is of the host that had the name before.
+	case strike.predecessor:
 	case answers[index].takesPart():
-		if blocked := slices.DeleteFunc(Summarize(answers).Blocked, func(b Blockage) bool { return !b.isDamaged(dead) }); len(blocked) > 0 {
+		if blocked := slices.DeleteFunc(strike.blocked, func(b Blockage) bool { return !b.isDamaged(dead) }); len(blocked) > 0 {
 			return &Strike{dead: dead, blocked: blocked, reachable: []Member{answers[index].Member}, damaged: true}, nil
 		}
 		return nil, fmt.Errorf("%s is running; if other nodes cannot reach it, mend the network or stop it first", dead)
 	}
-	strike := &Strike{dead: dead}
 	for _, answer := range answers {
 		if answer.takesPart() {
 			strike.reachable = append(strike.reachable, answer.Member)
@@ -46,11 +54,6 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	}
 	if len(strike.reachable) == 0 {
 		return nil, errors.New("no node answered; is the cluster running?")
-	}
-	for _, blockage := range Summarize(answers).Blocked {
-		if slices.Contains(blockage.WaitingFor, dead) {
-			strike.blocked = append(strike.blocked, blockage)
-		}
 	}
 	return strike, nil
 }
@@ -68,6 +71,14 @@ func (s *Strike) Stakes() string {
 		if blockage.MayBeRunning && !s.PoweredOff {
 			fmt.Fprintf(&text, "    which will go on waiting without --%s: if only cut off, the absent could be taking writes too\n", PoweredOffFlag)
 		}
+	}
+	if s.predecessor {
+		fmt.Fprintf(&text, `%[1]s now runs on another host. This strike is of the host that had the name before.
+You are vouching that that one is powered off, or has been since it last ran %[1]s.
+Writes that only it holds are given up. If it has stayed on and is ever put back,
+it can serve old data, and writes that are acknowledged from now on can be lost.
+`, s.dead)
+		return text.String()
 	}
 	if s.damaged {
 		fmt.Fprintf(&text, `%[1]s is running, and its data is damaged. An acknowledged write is lost if
@@ -94,6 +105,9 @@ func (s *Strike) Damaged() bool { return s.damaged }
 
 // Carry tells every reachable node, and returns how many took the strike.
 func (s *Strike) Carry(ctx context.Context) (told int, err error) {
+	if s.predecessor && !s.PoweredOff {
+		return 0, fmt.Errorf("nothing was changed; a strike of the host that %s had before takes --%s", s.dead, PoweredOffFlag)
+	}
 	words := []string{"TIDEMARK", "STRIKE", s.dead}
 	if s.PoweredOff {
 		words = append(words, "POWERED-OFF")

@@ -108,10 +108,10 @@ The word would also count in the strong logs, which all regions share. If it is
 false, acknowledged strong writes can be lost in EVERY region, even those that
 sound disks elsewhere still hold: stock or a hold can be sold twice.
 
-A strong log that starts with no proof of its disks holds back writes with ONCE ids
+A strong log that starts with no proof of its disks holds back strong requests
 until every region has given an account of what it holds. The word ends that wait
-too, or spares it. So it also speaks for these disks as they were at such a start
-in the last 20 minutes. If it is false, a write that is repeated can count twice.
+too, or spares it. So it also speaks for these disks as they were at that start.
+If it is false, a strong read can be stale, and a repeated write can count twice.
 `)
 	}
 	return text.String()

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
@@ -37,6 +38,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/sys/durable"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 	"github.com/quayside/tidemark/internal/sys/logqueue"
 	"github.com/quayside/tidemark/internal/sys/memento"
 	"github.com/quayside/tidemark/internal/sys/names"
@@ -109,6 +111,7 @@ type host struct {
 	keyring   *certificate.Keyring // nil without TLS
 	reloading sync.Mutex
 
+	computer  hostid.Host
 	loop      *loop
 	intake    intake
 	coreRuns  atomic.Bool
@@ -147,6 +150,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Listening = sync.OnceFunc(options.Listening)
 	h := &host{Options: options, addresses: addresses, loop: newLoop(reactor.New(), options.Surroundings.Skew), failed: make(chan error, 1)}
+	h.computer = hostid.Local()
 	h.intake = intake{loop: h.loop, start: h.startCall}
 	if err := h.secure(); err != nil {
 		return err
@@ -266,7 +270,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 		h.core, err = node.New(node.Config{
 			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
-			HostID: hostID(), AskRemoved: h.askRemoved,
+			HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved,
 			Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 			CheckWrite: func(request *command.Request) *command.Error {
 				return h.guard.Policy().CheckLevel(request, request.Key)

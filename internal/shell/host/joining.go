@@ -52,7 +52,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 		return nil, err
 	}
 	h.endpoint = transport.New(peers, transport.Config{
-		Name: h.Name, Dial: h.dialPeers(), Keyring: h.keyring, Answer: h.answer, Removed: h.noteRemoved,
+		Name: h.Name, Host: h.computer, Dial: h.dialPeers(), Keyring: h.keyring, Answer: h.answer, Removed: h.noteRemoved,
 		Reactor: h.loop.reactor, Logger: h.Logger, Strangers: h.descriptors.peerStrangers,
 	})
 	if h.Identity == nil && stored == nil {

@@ -19,15 +19,15 @@ type copyQuestion struct {
 }
 
 // askRemoved implements node.Config.AskRemoved. The transport's timeouts bound it.
-func (h *host) askRemoved(machine topology.NodeID, log peers.Address, done func(recovery.Copy)) {
+func (h *host) askRemoved(machine topology.NodeID, log peers.Address, done func(*recovery.Copy)) {
 	go func() {
 		layout := h.layout.Load()
 		asked := layout.Nodes[machine]
 		question, _ := json.Marshal(copyQuestion{h.keeper.Current().ID, &log}) // plain data cannot fail
-		var theirs recovery.Copy
+		var theirs *recovery.Copy
 		answer, err := transport.Ask(context.Background(), h.dialReachable(layout), asked.Name, asked.PeerAddress, question)
 		if err != nil || json.Unmarshal(answer, &theirs) != nil {
-			theirs = recovery.Copy{}
+			theirs = nil
 		}
 		h.complete([]func(){func() { done(theirs) }})
 	}()

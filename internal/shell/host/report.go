@@ -58,6 +58,7 @@ func (h *host) report() admin.Report {
 	}
 	report.Name, report.Region = h.Name, h.addresses.Region
 	report.Removed = h.removal.removed.Load()
+	report.Host = h.computer
 	report.StartedAt = h.loop.origin
 	report.LogLinesDropped = h.LogQueue.Dropped()
 	report.Local = h.Identity != nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 )
 
 const (
@@ -37,7 +38,8 @@ type hello struct {
 	From     string          `json:"from,omitempty"`
 	Cluster  string          `json:"cluster,omitempty"`
 	// Process differs at every start, here and in a welcome.
-	Process string `json:"process,omitempty"`
+	Process string      `json:"process,omitempty"`
+	Host    hostid.Host `json:"host,omitzero"`
 }
 
 // welcome answers a hello.

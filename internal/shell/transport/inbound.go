@@ -166,6 +166,9 @@ func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.Node
 	if err := e.checkNotRemoved(greeting.From); err != nil {
 		return topology.Nobody, err
 	}
+	if greeting.Host.IsCloneOf(e.config.Host) {
+		return topology.Nobody, errClone
+	}
 	if err := e.checkNoNamesake(from, greeting.Process); err != nil {
 		return topology.Nobody, err
 	}

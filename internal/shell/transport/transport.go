@@ -23,6 +23,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 	"github.com/quayside/tidemark/internal/sys/reactor"
 	"github.com/quayside/tidemark/internal/sys/stranger"
 )
@@ -30,6 +31,7 @@ import (
 // Config is what an endpoint needs before it belongs to a cluster.
 type Config struct {
 	Name string
+	Host hostid.Host
 	Dial DialFunc
 	// Keyring, unless nil, makes every caller show a certificate. For frames it must be the named sender's.
 	Keyring *certificate.Keyring
@@ -136,7 +138,8 @@ func (e *Endpoint) startOutbox(to topology.NodeID, name string) *outbox {
 func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, error) {
 	joined := e.membership.Load()
 	peer := joined.layout.Nodes[to]
-	connection, reply, err := greet(ctx, e.config.Dial, peer.PeerAddress, hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process})
+	greeting := hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process, Host: e.config.Host}
+	connection, reply, err := greet(ctx, e.config.Dial, peer.PeerAddress, greeting)
 	if err == nil {
 		e.noteAnswerer(to, reply.Process)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/certificate"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 	"github.com/quayside/tidemark/internal/sys/reactor"
 )
 
@@ -189,6 +190,7 @@ func TestOnlyTheRightPeersAreLetIn(t *testing.T) {
 		{address, hello{To: "b", From: "a", Cluster: "theirs"}, "belongs to cluster ours"},
 		{address, hello{To: "c", From: "a", Cluster: "ours"}, "is b's, not c's"},
 		{address, hello{To: "b", From: "z", Cluster: "ours"}, `no node called "z"`},
+		{address, hello{To: "b", From: "a", Cluster: "ours", Host: hostid.Host{Boot: 1}}, "one host identity"},
 		{unjoined, hello{To: "b", From: "a"}, "still starting"},
 	} {
 		_, _, err := greet(t.Context(), DialTCP, attempt.address, attempt.greeting)

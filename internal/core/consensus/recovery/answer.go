@@ -28,6 +28,7 @@ type Answer struct {
 	ID, Appends uint64
 	// Life is the first ID that the machine took with its present memento. It tells the machine from another that has had its name.
 	Life uint64
+	Host HostID
 	// Term is the least that a bootstrap must exceed, and Promised the latest that the member has promised.
 	Term, Promised uint64
 	// MapVersion is that of the map which gave the member its list of the group's machines.
@@ -120,6 +121,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	a.Logged.Encode(w)
 	w.Fixed(a.Filled)
 	w.Fixed(a.Life)
+	w.Fixed(uint64(a.Host))
 	a.History.Encode(w)
 	w.Uint(a.SeenFounding)
 	EncodeIDs(w, a.PromisedWith)
@@ -137,7 +139,7 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		Last: raftlog.DecodePoint(r), Applied: raftlog.DecodePoint(r), Leads: r.Bool(), Led: r.Bool(),
 		Disk: Disk(r.Byte()), Damaged: r.Bool(), Trusted: r.Bool(), Lapsed: r.Bool(), Copying: r.Bool(), Backlog: r.Uint(), Near: r.Uint(),
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
-		Life: r.Fixed(), History: DecodeHistory(r), SeenFounding: r.Uint(),
+		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenFounding: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
 		Register: DecodeRegister(r), Registers: r.Bool(),
 	}

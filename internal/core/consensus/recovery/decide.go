@@ -350,11 +350,8 @@ func (p Poll) replaced(participants []Member) (machines []topology.NodeID) {
 		logged = History{}
 	}
 	for _, m := range participants {
-		elsewhere := func(lives []uint64) bool {
-			last := VoterOn(lives, m.Machine)
-			return last != 0 && !sameHost(last, m.Life)
-		}
-		if (elsewhere(logged.Lives) || elsewhere(p.Register.Lives)) && !m.PredecessorOff {
+		elsewhere := logged.Hosts.differ(m.Machine, m.Host) || p.Register.Hosts.differ(m.Machine, m.Host)
+		if elsewhere && !m.PredecessorOff {
 			machines = append(machines, m.Machine)
 		}
 	}

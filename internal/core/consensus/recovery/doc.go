@@ -69,6 +69,10 @@
 // Under rule 1, a machine that the sound disks still give a vote, and that the map does not list, counts as one more that is absent.
 //
 // Machines that the map has removed are asked too, outside the frames that members exchange. If one has served in a history that
-// the best log never heard of, the group waits. But a silent one is not waited for. So nodes refuse a map that would put a copy out of reach in that way, unless several have it
-// (topology.Map.Abandoned), and the log that agrees on the map makes no such bootstrap until all its participants have the proposer's.
+// the best log never heard of, the group waits. A silent one may be scrapped or may have the only copy of a write, and the participants'
+// disks cannot say which. So a regional log waits for each silent outsider that its register names as a voter, and a strong log that has
+// ever moved waits for every silent outsider, until an operator trusts the disks or strikes it.
+//
+// Nodes also refuse a map that would put a copy out of reach, unless several have it (topology.Map.Abandoned), and the log that
+// agrees on the map makes no such bootstrap until all its participants have the proposer's.
 package recovery

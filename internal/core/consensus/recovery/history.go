@@ -29,6 +29,8 @@ type History struct {
 	Foundings []uint64
 	// Lives has the life of the machine that last took a vote under each name.
 	Lives []uint64
+	// Hosts has the host of each of those lives.
+	Hosts Hosts
 	// Struck lists the machines whose copies a founding gave up, and that have not been swapped back in since.
 	Struck []topology.NodeID
 	// At is the term of the latest bootstrap's entry, and Led the latest founding under which the log had had a leader by then.
@@ -53,8 +55,9 @@ func first(terms []uint64) uint64 {
 	return terms[0]
 }
 
-// Swapping returns the history after a change that gives votes to machines with these lives, and leaves these voters.
-func (h History) Swapping(lives []uint64, voters Voters) History {
+// Swapping returns the history after a change that gives votes to machines with these lives and hosts, and leaves these voters.
+func (h History) Swapping(lives []uint64, hosts Hosts, voters Voters) History {
+	h.Hosts = h.Hosts.With(hosts).Only(voters.Names)
 	h.Lives = slices.DeleteFunc(WithLives(h.Lives, lives), func(life uint64) bool { return !voters.Names(MachineOf(life)) })
 	h.Struck = slices.DeleteFunc(slices.Clone(h.Struck), func(id topology.NodeID) bool { return VoterOn(lives, id) != 0 })
 	return h
@@ -86,21 +89,22 @@ type Register struct {
 	Foundings []uint64
 	// Founders has the lives of the machines that promised it.
 	Founders []uint64
-	// Lives is as in the History of the log, as far as their hosts go. It outlasts the disks of machines that have joined since.
-	Lives []uint64
+	// Hosts has the machines that vote in the log, and their hosts. The log's leader keeps it current, so it outlasts both
+	// the disks of machines that have joined since the founding, and a shard map that has been given up.
+	Hosts Hosts
 	// Reserved is a term of the latest generation that has been given out.
 	Reserved uint64
 }
 
 func generationOf(term uint64) uint64 { return term >> generationShift }
 
-// With returns the register after a request. One that lists no founding gives the present lives, or reserves a generation if that is a new one.
+// With returns the register after a request. One that lists no founding gives the present hosts, or reserves a generation if that is a new one.
 // Any other enters a founding, if the latest is still after and no later generation has been given out.
 func (r Register) With(after uint64, request Register) Register {
 	asked, given := generationOf(request.Reserved), generationOf(r.Reserved)
 	switch {
-	case len(request.Foundings) == 0 && len(request.Lives) > 0 && after == r.Latest():
-		r.Lives = request.Lives
+	case len(request.Foundings) == 0 && len(request.Hosts) > 0 && after == r.Latest():
+		r.Hosts = request.Hosts
 	case len(request.Foundings) == 0 && asked > given:
 		r.Reserved = request.Reserved
 	case len(request.Foundings) > 0 && asked >= given && r.Latest() <= after:
@@ -112,14 +116,6 @@ func (r Register) With(after uint64, request Register) Register {
 // Precedes reports whether another is a later state of the register.
 func (r Register) Precedes(other Register) bool {
 	return cmp.Or(cmp.Compare(r.Latest(), other.Latest()), cmp.Compare(r.Reserved, other.Reserved)) < 0
-}
-
-// HasHosts reports whether the register has each of these lives, or another on the same host.
-func (r Register) HasHosts(lives []uint64) bool {
-	return !slices.ContainsFunc(lives, func(life uint64) bool {
-		known := VoterOn(r.Lives, MachineOf(life))
-		return known == 0 || !sameHost(known, life)
-	})
 }
 
 // Latest returns the term of the latest founding, or zero.
@@ -179,6 +175,13 @@ func (d Decision) Lives() (lives []uint64) {
 	return lives
 }
 
+func (d Decision) hosts() (hosts Hosts) {
+	for _, m := range d.Participants {
+		hosts = append(hosts, Hosting{m.Machine, m.Host})
+	}
+	return hosts
+}
+
 // History returns what the entry of a bootstrap with this term must record.
 func (d Decision) History(term uint64) History {
 	own := d.proposer().History
@@ -194,7 +197,7 @@ func (d Decision) History(term uint64) History {
 	rest = append(rest, d.Register.Foundings...)
 	slices.SortFunc(rest, func(a, b uint64) int { return cmp.Compare(b, a) })
 
-	next := History{Lives: WithLives(own.Lives, d.Lives()), At: term, Led: d.proposer().led()}
+	next := History{Lives: WithLives(own.Lives, d.Lives()), Hosts: own.Hosts.With(d.hosts()), At: term, Led: d.proposer().led()}
 	for _, founding := range slices.Concat(nearest, rest) {
 		if founding != 0 && len(next.Foundings) < mostFoundings && !slices.Contains(next.Foundings, founding) {
 			next.Foundings = append(next.Foundings, founding)
@@ -226,6 +229,7 @@ func (d Decision) unrelated(sound, seenFoundings bool) (machines []topology.Node
 
 // Encode writes the history.
 func (h History) Encode(w *wire.Writer) {
+	encodeOpening(w, h.Hosts)
 	EncodeIDs(w, h.Foundings)
 	EncodeIDs(w, h.Lives)
 	topology.EncodeIDs(w, h.Struck)
@@ -235,18 +239,21 @@ func (h History) Encode(w *wire.Writer) {
 
 // DecodeHistory reads what Encode wrote.
 func DecodeHistory(r *wire.Reader) History {
-	return History{Foundings: DecodeIDs(r), Lives: DecodeIDs(r), Struck: topology.DecodeIDs[topology.NodeID](r), At: r.Fixed(), Led: r.Fixed()}
+	return History{
+		Hosts: decodeOpening(r), Foundings: DecodeIDs(r), Lives: DecodeIDs(r),
+		Struck: topology.DecodeIDs[topology.NodeID](r), At: r.Fixed(), Led: r.Fixed(),
+	}
 }
 
 // Encode writes the register.
 func (r Register) Encode(w *wire.Writer) {
+	encodeOpening(w, r.Hosts)
 	EncodeIDs(w, r.Foundings)
 	EncodeIDs(w, r.Founders)
-	EncodeIDs(w, r.Lives)
 	w.Fixed(r.Reserved)
 }
 
 // DecodeRegister reads what Encode wrote.
 func DecodeRegister(r *wire.Reader) Register {
-	return Register{Foundings: DecodeIDs(r), Founders: DecodeIDs(r), Lives: DecodeIDs(r), Reserved: r.Fixed()}
+	return Register{Hosts: decodeOpening(r), Foundings: DecodeIDs(r), Founders: DecodeIDs(r), Reserved: r.Fixed()}
 }

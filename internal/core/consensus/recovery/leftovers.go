@@ -35,7 +35,7 @@ type Outsider struct {
 	Copy
 	// Struck means that an operator has given up on it, and Dead that the map has.
 	Struck, Dead bool
-	// Removed means that the map has removed it. It may then object, but is never waited for, and nothing is taken from it.
+	// Removed means that the map has removed it. It may then object, but nothing is taken from it.
 	Removed bool
 }
 
@@ -53,15 +53,33 @@ func (d Decision) mayHaveVoted(outsider topology.NodeID, moved bool) bool {
 	return d.proposer().Logged.Names(outsider) || moved && count(d.Participants, bearsOut) < 2
 }
 
+// Place is what the map says of a group.
+type Place struct {
+	Slots int
+	// Moved means that the group is not where the cluster was founded with it.
+	Moved bool
+	// Strong means that the group is a strong log, and so has no register.
+	Strong bool
+}
+
+// mayHaveServed reports whether an outsider may have had the log since the map took it away, whatever the participants' disks say.
+// They may all have returned with a map that was given up. A regional log's register is not on those disks, and names its last voters.
+// A strong log has nothing of the kind, and the map does not list former holders, so once it has moved any outsider may be one.
+func (d Decision) mayHaveServed(outsider topology.NodeID, place Place) bool {
+	_, registered := d.Register.Hosts.Of(outsider)
+	return registered || (place.Strong && place.Moved)
+}
+
 // Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.
-// Moved means that the map does not have the group where the cluster was founded with it.
-func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
+func (d Decision) Among(outsiders []Outsider, place Place) Decision {
 	var awaited, silent, away []topology.NodeID
 	var removed []Outsider
 	all := Decision{Participants: slices.Clone(d.Participants)}
 	for _, o := range outsiders {
 		switch {
 		case o.Struck:
+		case !o.Answered && d.mayHaveServed(o.Machine, place):
+			awaited = append(awaited, o.Machine)
 		case o.Removed:
 			removed = append(removed, o)
 		case o.InUse, o.Running && !o.Answered:
@@ -71,7 +89,7 @@ func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
 			if !o.Running {
 				away = append(away, o.Machine)
 			}
-		case !o.Answered && d.mayHaveVoted(o.Machine, moved):
+		case !o.Answered && d.mayHaveVoted(o.Machine, place.Moved):
 			// It is waited for as an absent member is, whether or not the map calls it dead.
 			awaited = append(awaited, o.Machine)
 		case !o.Answered && !o.Dead:
@@ -79,7 +97,7 @@ func (d Decision) Among(outsiders []Outsider, slots int, moved bool) Decision {
 		}
 	}
 	// Fewer cannot have committed anything without a machine that is heard.
-	if len(silent) > slots/2 {
+	if len(silent) > place.Slots/2 {
 		awaited = append(awaited, silent...)
 	}
 	if len(awaited) > 0 {

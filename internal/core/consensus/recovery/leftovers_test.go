@@ -39,7 +39,7 @@ func TestALeftoverIsRankedWithTheMembers(t *testing.T) {
 		for index := range example.outsiders {
 			example.outsiders[index].Machine = topology.NodeID(index + 1)
 		}
-		got := decision.Among(example.outsiders, 3, false)
+		got := decision.Among(example.outsiders, Place{Slots: 3})
 		named := slices.Concat(got.Absent, got.Unrelated)
 		if got.Action == TakeLeftover {
 			named = append(named, got.Proposer)
@@ -71,7 +71,40 @@ func TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut(t *testing.T) {
 		"an operator has given it up": {[]Member{logged(0, moving), empty(1), empty(2)}, true, true, Bootstrap},
 	} {
 		decision := Decision{Action: Bootstrap, Doubt: Doubt{Needed: 2}, Participants: example.participants}
-		if got := decision.Among([]Outsider{{Machine: outsider, Dead: true, Struck: example.struck}}, 3, example.moved); got.Action != example.want {
+		if got := decision.Among([]Outsider{{Machine: outsider, Dead: true, Struck: example.struck}}, Place{Slots: 3, Moved: example.moved}); got.Action != example.want {
+			t.Errorf("%s: got action %d; want %d", name, got.Action, example.want)
+		}
+	}
+}
+
+func TestASilentOutsiderIsAwaitedIfItMayHaveServedSinceTheMap(t *testing.T) {
+	const outsider = 3
+	var participants []Member
+	for machine := range topology.NodeID(3) {
+		participants = append(participants, Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: full}})
+	}
+	regional, strong := Place{Slots: 3, Moved: true}, Place{Slots: 3, Moved: true, Strong: true}
+	for name, example := range map[string]struct {
+		outsider   Outsider
+		place      Place
+		registered bool
+		want       Action
+	}{
+		"removed from a strong log":       {Outsider{Removed: true}, strong, false, AwaitMachines},
+		"dead beside a strong log":        {Outsider{Dead: true}, strong, false, AwaitMachines},
+		"drained from a strong log":       {Outsider{}, strong, false, AwaitMachines},
+		"it answers":                      {Outsider{Removed: true, Answered: true}, strong, false, Bootstrap},
+		"it is struck":                    {Outsider{Removed: true, Struck: true}, strong, false, Bootstrap},
+		"the strong log has never moved":  {Outsider{Removed: true}, Place{Slots: 3, Strong: true}, false, Bootstrap},
+		"the register has seen it leave":  {Outsider{Removed: true}, regional, false, Bootstrap},
+		"the register says that it votes": {Outsider{Removed: true}, regional, true, AwaitMachines},
+	} {
+		decision := Decision{Action: Bootstrap, Doubt: Doubt{Needed: 2}, Participants: participants}
+		if example.registered {
+			decision.Register.Hosts = Hosts{{Machine: outsider}}
+		}
+		example.outsider.Machine = outsider
+		if got := decision.Among([]Outsider{example.outsider}, example.place); got.Action != example.want {
 			t.Errorf("%s: got action %d; want %d", name, got.Action, example.want)
 		}
 	}

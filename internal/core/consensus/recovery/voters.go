@@ -26,15 +26,6 @@ func VacantID(machine topology.NodeID, random uint64) uint64 {
 	return nonzeroBit | random>>(64-randomBits)<<machineBits | uint64(machine)
 }
 
-// A life is a voter ID in which these bits name the host that it is on.
-const hostMask = (1<<22 - 1) << 39
-
-// NewLife makes a life from a machine's first ID, and a number that its host keeps through reboots and that no other host has.
-func NewLife(id, host uint64) uint64 { return id&^hostMask | host<<39&hostMask }
-
-// sameHost reports whether two lives of one name were on one host. It has one memento for that name, so the earlier life has then ended.
-func sameHost(life, other uint64) bool { return life&hostMask == other&hostMask }
-
 // MachineOf returns the machine whose slot an ID holds.
 func MachineOf(id uint64) topology.NodeID { return topology.NodeID(id) }
 

@@ -107,7 +107,7 @@ func (m *Machine) Start() {
 	var err error
 	b.node, err = node.New(node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
-		AskRemoved: b.askRemoved, HostID: m.host,
+		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host),
 		LogLost:   m.image.logLost,
 		Send:      func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
 		DigestKey: w.digestKey, CopyStores: b.copyStores,
@@ -250,13 +250,13 @@ func (b *boot) copyStores(done func()) {
 }
 
 // askRemoved passes where only the transport's refusal of a removed node stops frames.
-func (b *boot) askRemoved(id topology.NodeID, log peers.Address, done func(recovery.Copy)) {
+func (b *boot) askRemoved(id topology.NodeID, log peers.Address, done func(*recovery.Copy)) {
 	const takes = 250 * time.Millisecond
 	w, from, to := b.machine.world, b.machine, b.machine.world.Machines[id]
 	w.agenda.add(w.now+takes, func() {
-		var theirs recovery.Copy
+		var theirs *recovery.Copy
 		if out, back := w.Network.link(from, to), w.Network.link(to, from); out.cuts == out.shut && back.cuts == back.shut {
-			to.Visit(func(n *node.Node) { theirs = n.CopyOf(log) })
+			to.Visit(func(n *node.Node) { theirs = new(n.CopyOf(log)) })
 		}
 		b.run(func() { done(theirs) })
 	})
