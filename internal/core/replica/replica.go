@@ -327,6 +327,10 @@ func (r *Replica) Flush() {
 			r.Frontier.Learn(r.regional.Frontier())
 			r.Frontier.LeapTo(r.regional.Awaited())
 		}
+		if r.regionalLog.CaughtUp() && !r.regional.Serving() {
+			// The frontier passes a stopped shard only as far as is needed, and a copied table needs its past as a request does.
+			r.Frontier.Await(r.regional.Awaited())
+		}
 		r.Frontier.Note(r.shard, r.regional.Closed(), r.regional.Latest())
 		if now := r.progress(); now != r.polled {
 			r.polled = now

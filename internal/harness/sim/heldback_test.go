@@ -163,7 +163,6 @@ func TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut(t *testing.T) {
 
 // ap's part of the stopped shard cannot recover without us's, and the table that it copies for a healthy one may depend on that.
 func TestARegionThatIsRestoredBesideAStoppedShardServesItsOthers(t *testing.T) {
-	known.Bug(t, "A72", `x gave "NOQUORUM"`)
 	stageWith(t, 1, sized(5, 5), func(s scene) {
 		const stopped, healthy = 0, 2
 		s.Sleep(4 * time.Second)
