@@ -47,10 +47,10 @@ groups:
 
       # A shard keeps at most 4 GiB for a region that is away.
       - alert: TidemarkBacklogLarge
-        expr: max by (region) (tidemark_backlog_bytes / tidemark_replicas) > 2 * 1024 ^ 3
+        expr: max by (region) (tidemark_largest_backlog_bytes) > 2 * 1024 ^ 3
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.region }} has used half of its room for undelivered writes" }
+        annotations: { summary: "A shard in {{ $labels.region }} has used half of its room for undelivered writes" }
 
       - alert: TidemarkRequestsFailing
         expr: |
@@ -114,4 +114,4 @@ groups:
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: { severity: ticket }
-        annotations: { summary: "The certificate of {{ $labels.node }} expires within 30 days" }
+        annotations: { summary: "The certificate of {{ $labels.node }}, or its authority, expires within 30 days" }

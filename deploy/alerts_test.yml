@@ -75,8 +75,10 @@ tests:
       - { series: 'tidemark_logs_blocked{region="eu",node="c",log="strong"}', values: "0x20" }
       - { series: 'tidemark_replicas{region="ap",node="a"}', values: "12x20" }
       - { series: 'tidemark_replicas{region="eu",node="c"}', values: "12x20" }
-      - { series: 'tidemark_backlog_bytes{region="ap",node="a"}', values: "3e10x20" }
+      - { series: 'tidemark_backlog_bytes{region="ap",node="a"}', values: "3e9x20" }
       - { series: 'tidemark_backlog_bytes{region="eu",node="c"}', values: "2e10x20" }
+      - { series: 'tidemark_largest_backlog_bytes{region="ap",node="a"}', values: "3e9x20" }
+      - { series: 'tidemark_largest_backlog_bytes{region="eu",node="c"}', values: "2e9x20" }
     promql_expr_test:
       - expr: *firing
         eval_time: 10m

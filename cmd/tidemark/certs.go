@@ -19,7 +19,8 @@ func newCertsCommand() *cobra.Command {
 		Short: "Make the certificates that a cluster lacks",
 		Long: `Make the certificates that a cluster lacks, in the folder that its configuration
 names with a line such as: certificates = "certs". Run it again after adding a
-node or changing an address.
+node or changing an address. For a name that is not a node's address, such as a load
+balancer's, add a line such as: certificate_names = ["us.tidemark.example"].
 
   ca.pem          copy to every node, and give to clients
   revoked.toml    copy to every node
@@ -52,6 +53,9 @@ Running nodes take new files at "tidemark reload", or on SIGHUP.`,
 			}
 			if len(written) == 0 && err == nil {
 				fmt.Fprintln(command.OutOrStdout(), "every certificate is there already, and valid")
+			}
+			if warning := certificate.Warning(settings.Locate(settings.Certificates), order.Hosts); warning != "" {
+				fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
 			}
 			return err
 		},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/security/login"
 	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/sys/textfile"
 )
 
 // passwordVariable takes the place of a flag, which anyone could read in the list of processes.
@@ -52,11 +54,10 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 		entry.User, entry.Password = f.user, ""
 	}
 	if f.passwordPath != "" {
-		content, err := os.ReadFile(f.passwordPath)
+		entry.Password, err = readPassword(f.passwordPath)
 		if err != nil {
 			return err
 		}
-		entry.Password = strings.TrimSpace(string(content))
 	}
 	if f.trustPath != "" {
 		entry.TLS, err = certificate.ClientSettings(f.trustPath)
@@ -69,6 +70,18 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 		return errClearPassword
 	}
 	return err
+}
+
+func readPassword(path string) (string, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return "", err
+	}
+	password := strings.TrimSpace(string(text))
+	if strings.ContainsAny(password, "\r\n") {
+		return "", fmt.Errorf("%s has several lines, and must hold only the password", path)
+	}
+	return password, nil
 }
 
 func noLogin() (login.Login, error) { return login.Login{}, nil }

@@ -83,6 +83,9 @@ func addNodes(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, na
 		if err != nil {
 			return err
 		}
+		if err := node.CheckAnnounced(); err != nil {
+			return err
+		}
 		nodes = append(nodes, settings.Describe(node))
 	}
 	return mover.Add(ctx, nodes)

@@ -33,6 +33,10 @@ func newNodeCommand() *cobra.Command {
 The admin address is optional. It serves /metrics, /healthz, /readyz, the console
 and /debug/pprof/. Give each node a rack too, and a shard's copies avoid sharing one.
 
+A node's addresses are those that others dial. If its machine does not have them, as
+behind NAT, give it listen = "0.0.0.0". If the ports differ too, give it listen_client,
+listen_peer and listen_admin, each as host:port.
+
 Start every node, then run "tidemark init" once. From then on a node with an
 empty folder joins by itself. Without both certificates and users, a node listens
 only on loopback. SIGHUP reloads those two and strong_only.`,

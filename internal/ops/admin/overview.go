@@ -99,7 +99,7 @@ func Summarize(answers []Answer) *Overview {
 	o.findWaitingMoves()
 	o.findNodeProblems()
 	o.findLag()
-	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), linkWarnings(answers))...)
+	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), linkWarnings(answers), expiryWarnings(answers))...)
 	o.Healthy = len(o.Problems) == 0
 	return o
 }

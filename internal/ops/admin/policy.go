@@ -17,9 +17,22 @@ const policyPollInterval = 200 * time.Millisecond
 // Reload has every member read its certificates, users and strong-only prefixes again.
 func Reload(ctx context.Context, members []Member) error {
 	return withEach(members, func(index int) error {
-		_, err := Call(ctx, members[index].Address, "TIDEMARK", "RELOAD")
-		return err
+		return reload(ctx, members[index].Address)
 	})
+}
+
+// reload gives a node whose certificate has expired the time to find the new one by itself.
+func reload(ctx context.Context, address string) error {
+	const patience = 2 * time.Second
+	for began := time.Now(); ; time.Sleep(policyPollInterval) {
+		_, err := Call(ctx, address, "TIDEMARK", "RELOAD")
+		if !distrusted(err) {
+			return err
+		}
+		if time.Since(began) > patience {
+			return fmt.Errorf("%w; %s", err, distrustRemedy)
+		}
+	}
 }
 
 // AwaitStrongOnly returns the cluster's strong-only prefixes once they are in

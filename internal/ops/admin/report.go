@@ -23,6 +23,8 @@ type Report struct {
 	Removed            bool            `json:"removed,omitempty"`   // from its cluster, though still running
 	Requests           []meter.Reading `json:"requests"`
 	CertificateExpires time.Time       `json:"certificate_expires,omitzero"` // zero without TLS
+	// AuthorityExpiresFirst means that CertificateExpires is the end of an authority above the node's certificate.
+	AuthorityExpiresFirst bool `json:"authority_expires_first,omitempty"`
 	// Withdrawn means that the disk has hung for so long that the node has stopped talking to its peers.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// StartedAt tells one run of the node's process from the next.

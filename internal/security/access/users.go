@@ -11,6 +11,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"github.com/quayside/tidemark/internal/sys/durable"
+	"github.com/quayside/tidemark/internal/sys/textfile"
 )
 
 // DefaultUser is who a client that gives only a password logs in as, as in Redis.
@@ -81,11 +82,16 @@ func (u *User) check() error {
 
 // LoadUsers reads and checks a users file. Its errors are fit for a log.
 func LoadUsers(path string) (Users, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, fmt.Errorf("users file: %w", err)
+	}
 	users := Users{}
-	metadata, err := toml.DecodeFile(path, &users)
+	metadata, err := toml.Decode(string(text), &users)
 	if syntax, is := errors.AsType[toml.ParseError](err); is {
 		// The parser's own message may quote the file.
-		return nil, fmt.Errorf("users file %s is not valid at line %d", path, syntax.Position.Line)
+		return nil, fmt.Errorf("users file %s is not valid at line %d, column %d; it must be TOML, with straight quotes "+
+			"and each name once", path, syntax.Position.Line, syntax.Position.Col)
 	} else if err != nil {
 		return nil, fmt.Errorf("users file: %w", err)
 	} else if unknown := metadata.Undecoded(); len(unknown) > 0 {
@@ -100,8 +106,12 @@ func LoadUsers(path string) (Users, error) {
 	return users, nil
 }
 
-// Save replaces a users file, which only its owner may read.
+// Save replaces a users file, which only its owner may read. It keeps the file's comments where it can.
 func (u Users) Save(path string) error {
+	earlier, _ := textfile.Read(path) // one that cannot be read has nothing to keep
+	if content, ok := u.edited(earlier); ok {
+		return durable.WriteFile(path, content)
+	}
 	content, err := toml.Marshal(u)
 	if err != nil {
 		return err

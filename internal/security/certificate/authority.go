@@ -12,6 +12,7 @@
 package certificate
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -109,15 +110,28 @@ func Make(folder string, order Order) (written []string, err error) {
 }
 
 func fill(folder string, order Order) (written []string, err error) {
-	if _, err := os.Stat(TrustPath(folder)); order.NewAuthority || errors.Is(err, os.ErrNotExist) {
-		if err := makeAuthority(folder); err != nil {
+	// All that may have been edited by hand is read before anything is written.
+	trusted, _, err := readAuthorities(TrustPath(folder))
+	isNew := errors.Is(err, os.ErrNotExist)
+	if err != nil && !isNew {
+		return nil, err
+	}
+	if _, err := loadRevocations(folder); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(signerPath(folder)); err == nil && isNew && !order.NewAuthority {
+		return nil, fmt.Errorf("%s is missing, though its key is there; put it back, or start again with --new-authority",
+			TrustPath(folder))
+	}
+	if isNew || order.NewAuthority {
+		if err := makeAuthority(folder, trusted); err != nil {
 			return nil, err
 		}
 		written = []string{TrustPath(folder), signerPath(folder)}
 	}
-	signer, err := tls.LoadX509KeyPair(signerPath(folder), signerPath(folder))
+	signer, err := loadSigner(folder)
 	if err != nil {
-		return written, fmt.Errorf("cannot sign certificates; do this where the authority's key is kept: %w", err)
+		return written, err
 	}
 	revoked, listed, err := revoke(folder, order)
 	if err != nil {
@@ -148,10 +162,33 @@ func serves(folder string, holder Holder, hosts []string) bool {
 	return err == nil && !slices.ContainsFunc(hosts, func(host string) bool { return keys.own.Leaf.VerifyHostname(host) != nil })
 }
 
-func makeAuthority(folder string) error {
-	trusted, err := os.ReadFile(TrustPath(folder))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+// loadSigner fails unless what the authority signed would be trusted, since that would replace certificates that work.
+func loadSigner(folder string) (tls.Certificate, error) {
+	signer, err := readKeyPair(signerPath(folder))
+	if err != nil {
+		return signer, fmt.Errorf("cannot sign certificates; do this where the authority's key is kept: %w", err)
+	}
+	_, authorities, err := readAuthorities(TrustPath(folder))
+	if err != nil {
+		return signer, err
+	}
+	sameKey := func(authority *x509.Certificate) bool {
+		return bytes.Equal(authority.RawSubjectPublicKeyInfo, signer.Leaf.RawSubjectPublicKeyInfo)
+	}
+	authorities = slices.DeleteFunc(authorities, func(authority *x509.Certificate) bool {
+		return time.Now().After(authority.NotAfter)
+	})
+	if !slices.ContainsFunc(authorities, sameKey) {
+		return signer, fmt.Errorf("the authority of %s has expired, or is not in %s; put it back there, or make "+
+			"another with --new-authority", signerPath(folder), TrustPath(folder))
+	}
+	return signer, nil
+}
+
+// makeAuthority adds an authority after the text of those that are trusted already.
+func makeAuthority(folder string, trusted []byte) error {
+	if len(trusted) > 0 && !bytes.HasSuffix(trusted, []byte("\n")) {
+		trusted = append(trusted, '\n')
 	}
 	public, err := issue(signerPath(folder), &x509.Certificate{
 		Subject:  pkix.Name{CommonName: "Tidemark authority " + rand.Text()[:8]},
@@ -204,6 +241,6 @@ func issue(path string, template *x509.Certificate, signer *tls.Certificate) (pu
 	if err != nil {
 		return nil, err
 	}
-	public = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed})
+	public = pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: signed})
 	return public, durable.WriteFile(path, slices.Concat(public, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})))
 }

@@ -5,9 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"time"
 )
 
 // Keys is one holder's certificate, the authorities that it trusts, and the certificates that it does not.
@@ -15,11 +13,12 @@ type Keys struct {
 	own     tls.Certificate
 	trusted *x509.CertPool
 	revoked revocations
+	expiry  Expiry
 }
 
 // Load reads a holder's keys, and fails unless its peers would accept them.
 func Load(folder string, holder Holder) (*Keys, error) {
-	trusted, err := LoadTrust(TrustPath(folder))
+	_, authorities, err := readAuthorities(TrustPath(folder))
 	if err != nil {
 		return nil, err
 	}
@@ -28,28 +27,33 @@ func Load(folder string, holder Holder) (*Keys, error) {
 		return nil, err
 	}
 	path := holder.path(folder)
-	own, err := tls.LoadX509KeyPair(path, path)
-	keys := &Keys{own, trusted, revoked}
+	own, err := readKeyPair(path)
+	keys := &Keys{own: own, trusted: poolOf(authorities), revoked: revoked}
 	if err == nil {
 		err = keys.verify([]*x509.Certificate{own.Leaf}, holder)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be used; `tidemark certs` makes it: %w", path, err)
 	}
+	// Clients may need the further certificates in the holder's own file.
+	for _, encoded := range own.Certificate[1:] {
+		further, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("%s has a damaged certificate: %w", path, err)
+		}
+		authorities = append(authorities, further)
+	}
+	keys.expiry = expiryOf(own.Leaf, authorities)
 	return keys, nil
 }
 
 // LoadTrust reads a file of authorities.
 func LoadTrust(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
+	_, authorities, err := readAuthorities(path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the trusted authorities, which `tidemark certs` makes: %w", err)
+		return nil, err
 	}
-	trusted := x509.NewCertPool()
-	if !trusted.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s holds no certificate", path)
-	}
-	return trusted, nil
+	return poolOf(authorities), nil
 }
 
 // ClientSettings returns the TLS settings with which to reach the client ports of
@@ -77,8 +81,8 @@ func clientSettings(trusted *x509.CertPool, revoked revocations) *tls.Config {
 // Revocations counts the revocations that these keys know of.
 func (k *Keys) Revocations() uint64 { return k.revoked.total() }
 
-// Expires returns when the holder's certificate runs out.
-func (k *Keys) Expires() time.Time { return k.own.Leaf.NotAfter }
+// Expiry says when the holder's certificate, or an authority above it, runs out.
+func (k *Keys) Expiry() Expiry { return k.expiry }
 
 // anyHolder stands for every node and the operator.
 var anyHolder Holder

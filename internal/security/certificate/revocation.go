@@ -11,6 +11,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"github.com/quayside/tidemark/internal/sys/durable"
+	"github.com/quayside/tidemark/internal/sys/textfile"
 )
 
 const revocationsFile = "revoked.toml"
@@ -31,7 +32,11 @@ type revocations struct {
 func loadRevocations(folder string) (revocations, error) {
 	path := filepath.Join(folder, revocationsFile)
 	revoked := revocations{Nodes: map[string]uint64{}}
-	metadata, err := toml.DecodeFile(path, &revoked)
+	var metadata toml.MetaData
+	text, err := textfile.Read(path)
+	if err == nil {
+		metadata, err = toml.Decode(string(text), &revoked)
+	}
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return revoked, nil

@@ -21,11 +21,9 @@ package config
 import (
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -34,6 +32,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/slot"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/access"
+	"github.com/quayside/tidemark/internal/sys/textfile"
 )
 
 const (
@@ -59,6 +58,8 @@ type Config struct {
 	// any other cluster; a node refuses to start there without them. See journal/security.md.
 	Certificates string `toml:"certificates,omitempty"`
 	Users        string `toml:"users,omitempty"`
+	// CertificateNames are further names for every node's certificate, such as those of load balancers.
+	CertificateNames []string `toml:"certificate_names,omitempty"`
 	// StrongOnly keeps a weaker write from going round a strong check, such as a bound on stock; that gain was not
 	// measured. It is empty by default because only the application knows its prefixes, and such keys take no writes on
 	// the minority side of a cut. Turn it on for stock and holds. See journal/strong-only.md.
@@ -69,7 +70,7 @@ type Config struct {
 	Path string `toml:"-"`
 }
 
-// Node describes one machine, which listens on each of its addresses.
+// Node describes one machine. Its addresses are those at which others reach it.
 type Node struct {
 	Name   string `toml:"name"`
 	Region string `toml:"region"`
@@ -81,20 +82,24 @@ type Node struct {
 	// Its gain was not measured, and it is off because it opens another port, whose address the operator must choose. Turn
 	// it on wherever the cluster is monitored. See journal/seeing.md.
 	Admin string `toml:"admin,omitempty"`
-}
-
-// Addresses lists all that the node listens on.
-func (n Node) Addresses() []string {
-	if n.Admin == "" {
-		return []string{n.Client, n.Peer}
-	}
-	return []string{n.Client, n.Peer, n.Admin}
+	// Listen is the host to listen on, if the machine does not have that of its addresses, as behind NAT.
+	Listen string `toml:"listen,omitempty"`
+	// These come before Listen, and give the port too.
+	ListenClient string `toml:"listen_client,omitempty"`
+	ListenPeer   string `toml:"listen_peer,omitempty"`
+	ListenAdmin  string `toml:"listen_admin,omitempty"`
+	// CertificateNames are further names for this node's certificate alone.
+	CertificateNames []string `toml:"certificate_names,omitempty"`
 }
 
 // Load reads and checks a configuration file.
 func Load(path string) (*Config, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, fmt.Errorf("configuration: %w", err)
+	}
 	config := Config{Path: path}
-	metadata, err := toml.DecodeFile(path, &config)
+	metadata, err := toml.Decode(string(text), &config)
 	if err == nil {
 		if unknown := metadata.Undecoded(); len(unknown) > 0 {
 			err = fmt.Errorf("there is no setting called %q", unknown[0].String())
@@ -134,7 +139,7 @@ func (c *Config) checkSettings() error {
 	case c.CacheMiB < 0 || c.CacheMiB > maxCacheMiB:
 		return fmt.Errorf("cache_mib must be from 1 to %d, not %d", maxCacheMiB, c.CacheMiB)
 	}
-	return nil
+	return checkCertificateNames(c.CertificateNames)
 }
 
 func (c *Config) checkNodes() error {
@@ -153,6 +158,9 @@ func (c *Config) checkNodes() error {
 			return fmt.Errorf("node %s is in region %q, which is not one of %v", node.Name, node.Region, c.Regions)
 		}
 		named[node.Name] = true
+		if err := node.checkListening(); err != nil {
+			return err
+		}
 		if node.Admin != "" && !validAddress(node.Admin) {
 			return fmt.Errorf("node %s needs an admin address of the form host:port, or none, and has %q", node.Name, node.Admin)
 		}
@@ -167,21 +175,6 @@ func (c *Config) checkNodes() error {
 		}
 	}
 	return nil
-}
-
-func validAddress(address string) bool {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return false
-	}
-	number, err := strconv.ParseUint(port, 10, 16)
-	return err == nil && host != "" && number != 0
-}
-
-// HostOf returns the host of an address that Load has checked.
-func HostOf(address string) string {
-	host, _, _ := net.SplitHostPort(address)
-	return host
 }
 
 // Find returns the node with this name.
@@ -199,19 +192,6 @@ func (c *Config) Locate(path string) string {
 		return path
 	}
 	return filepath.Join(filepath.Dir(c.Path), path)
-}
-
-// Hosts returns, for each node, the names and IP addresses that it is reached by.
-func (c *Config) Hosts() map[string][]string {
-	hosts := map[string][]string{}
-	for _, node := range c.Nodes {
-		for _, address := range node.Addresses() {
-			if host, _, _ := net.SplitHostPort(address); !slices.Contains(hosts[node.Name], host) {
-				hosts[node.Name] = append(hosts[node.Name], host)
-			}
-		}
-	}
-	return hosts
 }
 
 // NewMap lays out a new cluster.
@@ -258,7 +238,9 @@ func (c *Config) Readdress(agreed *topology.Map) *topology.Map {
 	current := agreed.Clone()
 	for _, node := range c.Nodes {
 		if id := current.Find(node.Name); id != topology.Nobody {
-			current.Nodes[id].ClientAddress, current.Nodes[id].PeerAddress = node.Client, node.Peer
+			member := &current.Nodes[id]
+			member.ClientAddress = announced(node.Client, member.ClientAddress)
+			member.PeerAddress = announced(node.Peer, member.PeerAddress)
 		}
 	}
 	return current

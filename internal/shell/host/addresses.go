@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/quayside/tidemark/internal/shell/config"
 	"github.com/quayside/tidemark/internal/shell/transport"
@@ -22,14 +24,14 @@ const addressesFile = "addresses.json"
 func (h *host) resolveAddresses(ctx context.Context) (err error) {
 	saved, _ := os.ReadFile(filepath.Join(h.Folder, addressesFile))
 	h.book = names.NewBook(net.DefaultResolver.LookupNetIP, saved)
-	needed := h.addresses.Addresses()
+	h.bound = h.addresses.Listening()
+	needed := append(h.bound.Addresses(), h.addresses.Addresses()...)
 	for _, node := range h.Config.Nodes {
 		needed = append(needed, node.Peer)
 	}
 	for _, address := range needed {
 		go h.book.Resolve(ctx, config.HostOf(address))
 	}
-	h.bound = h.addresses
 	for _, address := range []*string{&h.bound.Client, &h.bound.Peer, &h.bound.Admin} {
 		if *address == "" {
 			continue
@@ -84,7 +86,10 @@ func (h *host) dialPeers() transport.DialFunc {
 
 func listen(whom, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
-	if err != nil {
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return nil, fmt.Errorf("cannot listen for %s: %w; if this machine is reached at an address that it does not "+
+			`have, as behind NAT, give its node listen = "0.0.0.0"`, whom, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("cannot listen for %s: %w", whom, err)
 	}
 	return listener, nil

@@ -185,9 +185,10 @@ func (h *host) live(ctx context.Context) error {
 	if err := h.resolveAddresses(ctx); err != nil {
 		return err
 	}
-	if err := h.checkExposure(); err != nil {
+	if err := h.checkExposure(ctx); err != nil {
 		return err
 	}
+	go h.watchExpiry(ctx)
 	stopMonitor, err := h.startMonitor()
 	if err != nil {
 		return err

@@ -62,7 +62,9 @@ func (h *host) report() admin.Report {
 	report.StartedAt = h.loop.origin
 	report.LogLinesDropped = h.LogQueue.Dropped()
 	report.Local = h.Identity != nil
-	report.CertificateExpires = h.certificateExpires()
+	expiry := h.certificateExpiry()
+	report.CertificateExpires = expiry.At
+	report.AuthorityExpiresFirst = expiry.OfAuthority
 	return report
 }
 

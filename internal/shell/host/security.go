@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 
 // fenceTimeout is shorter than an operator's patience, so that the node's own error arrives first.
 const fenceTimeout = 2 * time.Second
+
+// expiryInterval is how often a node whose certificate has expired looks for another.
+const expiryInterval = 500 * time.Millisecond
 
 // secure loads the certificates and the policy, before any port opens.
 func (h *host) secure() error {
@@ -48,11 +52,14 @@ func missingProtection(settings *config.Config) string {
 }
 
 // checkExposure keeps a node that strangers could use off any address that other machines might reach.
-func (h *host) checkExposure() error {
+func (h *host) checkExposure(ctx context.Context) error {
 	missing := missingProtection(h.Config)
-	exposed := h.exposedAddress()
+	if missing == "" {
+		return nil
+	}
+	exposed := h.exposedAddress(ctx)
 	switch {
-	case missing == "" || exposed == "":
+	case exposed == "":
 	case h.Insecure:
 		h.Logger.Warn("running insecurely, as asked", "address", exposed, "without", missing)
 	default:
@@ -62,10 +69,11 @@ func (h *host) checkExposure() error {
 	return nil
 }
 
-func (h *host) exposedAddress() string {
-	for _, address := range h.bound.Addresses() {
-		ip, err := netip.ParseAddr(config.HostOf(address))
-		if err != nil || !ip.IsLoopback() {
+// exposedAddress counts the announced addresses too, since something must pass their traffic on.
+func (h *host) exposedAddress(ctx context.Context) string {
+	for _, address := range slices.Concat(h.addresses.Addresses(), h.bound.Addresses()) {
+		found, err := h.book.Resolve(ctx, config.HostOf(address))
+		if err != nil || slices.ContainsFunc(found, func(ip netip.Addr) bool { return !ip.IsLoopback() }) {
 			return address
 		}
 	}
@@ -112,7 +120,7 @@ func (h *host) reload() (err error) {
 		h.Logger.Info("took new certificates", "revocations", keys.Revocations())
 	}
 	h.guard.Enforce(policy)
-	h.Logger.Info("reloaded", "users", len(policy.Users), "strong_only", policy.StrongOnly, "certificate_expires", h.certificateExpires())
+	h.Logger.Info("reloaded", "users", len(policy.Users), "strong_only", policy.StrongOnly, "certificate_expires", h.certificateExpiry().At)
 	return nil
 }
 
@@ -127,12 +135,41 @@ func (h *host) reloadOnHangup() {
 	}()
 }
 
-// certificateExpires is zero without TLS.
-func (h *host) certificateExpires() time.Time {
+// certificateExpiry is zero without TLS.
+func (h *host) certificateExpiry() certificate.Expiry {
 	if h.keyring == nil {
-		return time.Time{}
+		return certificate.Expiry{}
 	}
-	return h.keyring.Keys().Expires()
+	return h.keyring.Keys().Expiry()
+}
+
+// watchExpiry takes good certificates as soon as they are in place, once those in use have expired.
+// Nobody trusts the node then, so `tidemark reload` cannot reach it.
+func (h *host) watchExpiry(ctx context.Context) {
+	for told := false; ctx.Err() == nil && h.keyring != nil; time.Sleep(expiryInterval) {
+		expiry := h.certificateExpiry()
+		if time.Now().Before(expiry.At) {
+			told = false
+			continue
+		}
+		if !h.takeCertificates() && !told {
+			h.Logger.Error("this node's certificate, or its authority, has expired, so it can make no new connection",
+				"remedy", expiry.Remedy())
+			told = true
+		}
+	}
+}
+
+func (h *host) takeCertificates() (taken bool) {
+	h.reloading.Lock()
+	defer h.reloading.Unlock()
+	keys, err := certificate.Load(h.Config.Locate(h.Config.Certificates), certificate.Node(h.Name))
+	if err != nil || time.Now().After(keys.Expiry().At) {
+		return false
+	}
+	h.keyring.Replace(keys)
+	h.Logger.Info("took new certificates in place of expired ones", "certificate_expires", keys.Expiry().At)
+	return true
 }
 
 // fence waits out every weaker write that an earlier policy let through this node.

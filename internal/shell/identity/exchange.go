@@ -244,6 +244,11 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 	if err := checkCopies(settings.NewMap(), trial); err != nil {
 		return nil, err
 	}
+	for _, node := range settings.Nodes {
+		if err := node.CheckAnnounced(); err != nil {
+			return nil, err
+		}
+	}
 	var obstacles []error
 	chosen := founder(settings.Nodes)
 	for _, answer := range askEach(ctx, dial, settings.Nodes, question{Founder: chosen.Name}) {

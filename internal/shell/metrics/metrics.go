@@ -58,7 +58,7 @@ func (c collector) Collect(into chan<- prometheus.Metric) {
 	s.counter("log_lines_dropped_total", "Lines that the log's destination was too slow for, or refused.", report.LogLinesDropped)
 	s.requests(report.Requests)
 	if expires := report.CertificateExpires; !expires.IsZero() {
-		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(expires.Unix()))
+		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, runs out.", float64(expires.Unix()))
 	}
 	if report.Phase == admin.Starting {
 		return
@@ -119,15 +119,17 @@ func (s scrape) surroundings(node status.Node) {
 
 func (s scrape) replicas(replicas []status.Replica) {
 	var regional, strong []status.Group
-	var backlogBytes, repairing float64
+	var backlogBytes, largestBacklog, repairing float64
 	for _, replica := range replicas {
 		regional, strong = append(regional, replica.Regional), append(strong, replica.Strong)
 		backlogBytes += float64(replica.BacklogBytes)
+		largestBacklog = max(largestBacklog, float64(replica.BacklogBytes))
 		repairing += truth(replica.Repairing)
 	}
 	s.gauge("replicas", "Shards that this node holds.", float64(len(replicas)))
 	s.gauge("replicas_repairing", "Shards that are being checked or rebuilt from other regions.", repairing)
 	s.gauge("backlog_bytes", "Writes kept for regions that lack them.", backlogBytes)
+	s.gauge("largest_backlog_bytes", "The largest backlog of any one shard, which is what backlog_kib limits.", largestBacklog)
 	s.logs("regional", regional)
 	s.logs("strong", strong)
 }

@@ -1,0 +1,41 @@
+// Package textfile reads the files that people edit by hand, as their editors save them.
+package textfile
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns a file's text in UTF-8. The file is in UTF-8, or in UTF-16 if it starts with a byte order mark.
+func Read(path string) ([]byte, error) {
+	text, err := ReadLoosely(path)
+	if err != nil {
+		return nil, err
+	}
+	number := 1
+	for line := range bytes.Lines(text) {
+		if !utf8.Valid(line) {
+			return nil, fmt.Errorf("%s is not UTF-8 text at line %d; save it as UTF-8", path, number)
+		}
+		number++
+	}
+	return text, nil
+}
+
+// ReadLoosely is Read for a format that ignores all but ASCII. It passes on bytes that are not UTF-8.
+func ReadLoosely(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil || bytes.IndexByte(text, 0) >= 0 {
+		return nil, fmt.Errorf("%s is binary, or is UTF-16 with no byte order mark; save it as UTF-8 text", path)
+	}
+	return text, nil
+}
