@@ -1,8 +1,6 @@
 package evaluate
 
 import (
-	"bytes"
-	"strconv"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -44,64 +42,53 @@ func LoadCost(size int) time.Duration { return times(size, storedByte) }
 
 // ReadCost estimates a read before it is done. If it says less than Negligible, that is certain.
 func ReadCost(record *table.Record, c *command.Command) time.Duration {
-	switch c.Operation {
-	case command.Get:
-		return times(record.Size()-record.LiveBytes(), readByte)
-	case command.HashGet, command.HashGetMany:
-		return readCost(record, c, 0, len(c.Arguments)*min(record.LiveBytes(), command.MaxValueBytes))
-	case command.HashGetAll:
-		return ScanCost(record)
-	case command.ThreadRange, command.ThreadRevRange:
-		whole, length := ScanCost(record), record.LiveEntries()
-		if whole < Negligible || c.Number < 0 || c.Number >= int64(length) {
-			return whole
-		}
-		// The entries that it finds may be far larger than the average.
-		return max(readCost(record, c, int(c.Number), int(c.Number)*(record.LiveBytes()/length)), Negligible)
+	estimate := reads[c.Operation].estimate
+	if estimate == nil {
+		return 0
 	}
-	return 0
+	return estimate(record, c)
 }
 
 // ReplyCost is what a read turned out to cost.
 func ReplyCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
-	if reply[0] == '-' && c.Operation == command.HashGetMany {
-		return ReadCost(record, c) // it may have built most of a reply before it gave up
-	}
-	entries := 0
-	if header, _, _ := bytes.Cut(reply, []byte("\r")); header[0] == '*' {
-		entries, _ = strconv.Atoi(string(header[1:]))
-	}
-	return readCost(record, c, entries, len(reply))
-}
-
-func readCost(record *table.Record, c *command.Command, entries, replyBytes int) time.Duration {
-	scanned, lookedUp := elementCosts(record)
-	cost := times(replyBytes, readByte) + times(len(c.Arguments), lookedUp)
-	switch c.Operation {
-	case command.HashGetAll:
-		cost += times(record.Elements(), scanned)
-	case command.ThreadRange, command.ThreadRevRange:
-		cost += times(entries+record.Elements()-record.LiveEntries(), scanned)
+	cost := answerCost(record, c, len(reply))
+	if unseen := reads[c.Operation].unseen; unseen != nil {
+		cost += unseen(record, c, reply)
 	}
 	return cost
 }
 
-// WriteCost estimates a write from the command alone. Add HeldCost.
-func WriteCost(c *command.Command) time.Duration {
-	if c.Operation == command.Import {
-		return 0 // a restore paces itself, and must not be refused
-	}
-	return MergeCost(elementsNamed(c), c.Size())
+// answerCost is that of looking up an element for each argument, and building a reply.
+func answerCost(record *table.Record, c *command.Command, replyBytes int) time.Duration {
+	_, lookedUp := elementCosts(record)
+	return times(replyBytes, readByte) + times(len(c.Arguments), lookedUp)
 }
 
-func elementsNamed(c *command.Command) int {
-	switch c.Operation {
-	case command.HashSet:
-		return len(c.Arguments) / 2
-	case command.HashDelete:
-		return len(c.Arguments)
+// wholeCost is the estimate of a read of a whole collection.
+func wholeCost(record *table.Record, _ *command.Command) time.Duration { return ScanCost(record) }
+
+// visitingCost is what such a read spends beyond building its reply.
+func visitingCost(record *table.Record, _ *command.Command, _ []byte) time.Duration {
+	scanned, _ := elementCosts(record)
+	return times(record.Elements(), scanned)
+}
+
+// bulkyCost is the most that reading some elements can cost beyond finding them.
+func bulkyCost(record *table.Record, elements int) time.Duration {
+	return times(min(record.BulkyBytes(), elements*command.MaxValueBytes), readByte)
+}
+
+// WriteCost estimates a write from the command alone. Add HeldCost.
+func WriteCost(c *command.Command) time.Duration {
+	meaning := &writes[c.Operation]
+	if meaning.free {
+		return 0
 	}
-	return 1
+	cells := 1
+	if meaning.cells != nil {
+		cells = meaning.cells(c)
+	}
+	return MergeCost(cells, c.Size())
 }
 
 // MergeCost is that of writing some cells.
@@ -111,15 +98,13 @@ func MergeCost(cells, size int) time.Duration {
 
 // HeldCost is what a write spends on what its key already holds, even if it then fails.
 func HeldCost(record *table.Record, c *command.Command) time.Duration {
-	cost := times(record.Size()-record.LiveBytes(), readByte)
-	switch c.Operation {
-	case command.Import:
-		return 0 // as in WriteCost
-	case command.Set, command.Delete, command.SetIfPresent:
-		// Tombstones count, since a write that is ahead of this one may put a field among them.
-		cost += ScanCost(record) + MergeCost(record.LiveFields()+record.LiveEntries(), 0)
-	case command.HashSet, command.HashDelete, command.HashIncrement:
-		cost += times(min(record.BulkyBytes(), elementsNamed(c)*command.MaxValueBytes), readByte)
+	meaning := &writes[c.Operation]
+	if meaning.free {
+		return 0
+	}
+	cost := valueCost(record, c)
+	if meaning.held != nil {
+		cost += meaning.held(record, c)
 	}
 	return cost
 }

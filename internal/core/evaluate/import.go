@@ -8,6 +8,11 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
+// A restore paces itself, and must not be refused for its cost.
+var importWrites = meanings[write]{
+	command.Import: {apply: (*Writer).importCells, free: true},
+}
+
 var replyBadName = errorReply(command.Invalid, "this is not the name of a value, a field or an entry")
 
 // ReplyLateImport is for an import that could bring back a key whose tombstone is gone.

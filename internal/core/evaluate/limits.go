@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -32,7 +33,7 @@ func Crowded(reply []byte) bool { return bytes.Equal(reply, replyCrowded) }
 type extent struct{ live, liveBytes, kept, keptBytes int }
 
 func extentOf(record *table.Record) extent {
-	return extent{record.LiveFields() + record.LiveEntries(), record.LiveBytes(), record.Elements(), record.LiveBytes() + record.DeadBytes()}
+	return extent{record.LiveElements(), record.LiveBytes(), record.Elements(), record.LiveBytes() + record.DeadBytes()}
 }
 
 // count adds an element if sign is 1, or takes it out if -1.
@@ -58,8 +59,8 @@ func (e extent) refusal(before extent) []byte {
 	return nil
 }
 
-// admit ends a write that has put elements of one kind. It takes them back if the key would then be past a limit.
-func (w *Writer) admit(written kind, reply []byte) []byte {
+// admit ends a write that has put elements of one type. It takes them back if the key would then be past a limit.
+func (w *Writer) admit(written keytype.Type, reply []byte) []byte {
 	before := extentOf(w.record)
 	// Most keys have room even if nothing is replaced, which spares a second look at their cells.
 	added, size := len(w.parts), table.SizeOf(w.parts...)
@@ -77,10 +78,4 @@ func (w *Writer) admit(written kind, reply []byte) []byte {
 	}
 	w.keepOnly(written)
 	return reply
-}
-
-// hasRoomForTombstones reports whether an HDEL could leave a new one for every field that it names.
-func (w *Writer) hasRoomForTombstones(c *command.Command) bool {
-	held, named := extentOf(w.record), elementsNamed(c)
-	return held.kept+named <= maxKeptElements && held.keptBytes+c.Size()+named*table.ElementFraming <= command.MaxKeptBytes
 }

@@ -279,7 +279,7 @@ func (n *Node) seemsLost(sent forwarded) bool {
 	patience, waited := 250*time.Millisecond, n.Clock.Since(sent.sentAt)
 	const steps = 4 // of a request, each of which may need the replica that lags most
 	lag := steps * n.longestTrip(sent.shard)
-	if sent.call.Level == command.Strong || sent.call.Operation == command.Scan {
+	if sent.call.Level == command.Strong || sent.call.Operation.SpansShard() {
 		patience = time.Second
 	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to {
 		patience, lag = 4*busyTick, n.Peers.RoundTrip(sent.to)

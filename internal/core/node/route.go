@@ -30,7 +30,7 @@ const LongestAttempt = peers.LongestDelay + longestWait + peers.MostSteps*peers.
 // a record of its own to work in. The reply is appended to buffer.
 // Now is the monotonic time, as events are told it, and must have been read after the request arrived.
 func (n *Node) TryRead(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
-	if request.Level == command.Strong || request.Operation.Writes() || request.Operation == command.Scan {
+	if request.Level == command.Strong || request.Operation.Writes() || request.Operation.SpansShard() {
 		return response, false
 	}
 	held := n.Replica(topology.ShardOf(request.Key, len(n.replicas)))

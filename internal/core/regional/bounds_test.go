@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -49,7 +50,7 @@ func TestDeletingACartThatFourLogsFilledDoesNotStopTheStream(t *testing.T) {
 	}
 	origin.Record([]byte("cart")).Merge(parts, hlc.Vector{})
 
-	if reply := origin.do(t, "DEL", "cart").Reply; reply[0] != '-' || origin.Record([]byte("cart")).LiveFields() != len(parts) {
+	if reply := origin.do(t, "DEL", "cart").Reply; reply[0] != '-' || origin.Record([]byte("cart")).Live(keytype.Cart) != len(parts) {
 		t.Fatalf("one field past the bound, DEL got %q", reply)
 	}
 	origin.beginEntry()
@@ -85,12 +86,12 @@ func TestAPublicationTooLargeForOneRecordStopsNoStream(t *testing.T) {
 	origin.Apply(Publication{Delta: published}.Encode())
 	ship(t, origin, other)
 	for other.Apply(Cover(0, origin.Closed())); other.Awaits(origin.Closed()); {
-		if fields := other.Record(published.Key).LiveFields(); 0 < fields && fields < len(published.Parts) {
+		if fields := other.Record(published.Key).Live(keytype.Cart); 0 < fields && fields < len(published.Parts) {
 			t.Errorf("another region shows %d of the %d fields of one publication", fields, len(published.Parts))
 		}
 		other.beginEntry()
 	}
-	if fields := other.Record(published.Key).LiveFields(); fields != len(published.Parts) {
+	if fields := other.Record(published.Key).Live(keytype.Cart); fields != len(published.Parts) {
 		t.Errorf("%d of %d fields arrived", fields, len(published.Parts))
 	}
 }

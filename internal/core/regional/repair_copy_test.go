@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -226,7 +227,7 @@ func TestATableCannotTellADeletionThatWasGivenUpFromOneThatWasNot(t *testing.T) 
 			pass(region, eu)
 		}
 		m := servingMachine(t, us) // which has lost its streams, and takes its writes back in a table
-		if m.copyFrom(t, in[eu]); m.table.Record([]byte("cart")).DeadBytes() == 0 || m.table.Record([]byte("cart")).LiveFields() > 0 {
+		if m.copyFrom(t, in[eu]); m.table.Record([]byte("cart")).DeadBytes() == 0 || m.table.Record([]byte("cart")).Live(keytype.Cart) > 0 {
 			t.Fatal("the table lacks a deletion")
 		}
 		disks = m.save()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -118,8 +119,8 @@ func TestAStagedMergeKeepsACartsPastBetweenTwoOfItsRows(t *testing.T) {
 		m = between(m, saved)
 		m.Apply(CopyOwnRows(1, transfer.Page{Rows: rows[1]}))
 		m.Apply(CopyRows(1, ids))
-		if cart := m.Record([]byte("cart")); m.Copying() || m.StandsIn() || cart.LiveFields() != 1 || !written.Within(cart.Vector()) {
-			t.Errorf("after %s, the cart has %d fields and the past %v, though it was written at %v", name, cart.LiveFields(), cart.Vector(), written)
+		if cart := m.Record([]byte("cart")); m.Copying() || m.StandsIn() || cart.Live(keytype.Cart) != 1 || !written.Within(cart.Vector()) {
+			t.Errorf("after %s, the cart has %d fields and the past %v, though it was written at %v", name, cart.Live(keytype.Cart), cart.Vector(), written)
 		}
 	}
 }

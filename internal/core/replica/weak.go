@@ -36,7 +36,7 @@ func (r *Replica) TryRead(now time.Duration, request *command.Request, record *t
 
 // Read answers a causal or eventual read if it can do so at once, quickly and from memory.
 func (r *Replica) Read(request *command.Request) (response command.Response, answered bool) {
-	if request.Operation == command.Scan || !r.mayRead(request) {
+	if request.Operation.SpansShard() || !r.mayRead(request) {
 		return response, false
 	}
 	record := r.regional.Table().Peek(request.Key)

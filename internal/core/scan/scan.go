@@ -95,7 +95,7 @@ func (s *Step) examine(key []byte, record *table.Record) {
 	if record.Elements() > 0 {
 		s.cost += seekCost
 	}
-	typeName := evaluate.TypeName(record)
+	typeName := evaluate.TypeOf(record).String()
 	if typeName == "none" || (s.typeName != "" && s.typeName != typeName) {
 		return
 	}

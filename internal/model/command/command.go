@@ -2,7 +2,7 @@
 // protocol core: what a client may ask, at which level, and how it can fail.
 //
 // A Command that came from Parse is well formed, so the core never reports a
-// syntax error.
+// syntax error. table.go lists the commands, and says how to add one.
 package command
 
 import "math"
@@ -18,62 +18,14 @@ const (
 	MaxCommandBytes = 4 << 20
 )
 
-// Operation says what a command does. The numbers are stored in logs: add new
-// ones at the end.
-type Operation uint8
-
-// The operations, with the fields of Command that each one uses.
-const (
-	Get Operation = iota + 1
-	Exists
-	Type
-	HashGet     // Arguments: field
-	HashGetMany // Arguments: fields
-	HashGetAll
-	HashLength
-	ThreadRange    // First, Last, Number: most entries, or -1 for all
-	ThreadRevRange // as ThreadRange; First is still the lower bound
-	ThreadLength
-
-	Set // Arguments: value
-	Delete
-	Increment     // Number: the change
-	HashSet       // Arguments: field, value, ...
-	HashDelete    // Arguments: fields
-	HashIncrement // Arguments: field; Number: the change
-	ThreadAdd     // Arguments: field, value, ...
-
-	SetIfAbsent      // Arguments: value
-	SetIfPresent     // Arguments: value
-	SetIfEqual       // Arguments: value, expected
-	DeleteIfEqual    // Arguments: expected
-	IncrementBounded // Number: the change; Lower, Upper: inclusive bounds on the result
-
-	Scan   // Key: any of the shard's; Cursor; Arguments: pattern, type or nothing; Number: keys to examine
-	Import // Arguments: a cell's name, its value, ...; Number: a timestamp between earlier writes and the restore's
-)
-
-// Writes reports whether the operation can change its key.
-func (o Operation) Writes() bool { return o >= Set && o != Scan }
-
-// Replaces reports whether an unconditional write is meant to do away with what was there, and not to add to it.
-func (o Operation) Replaces() bool { return o == Set || o == Delete || o == HashSet || o == HashDelete }
-
-// Reveals reports whether the operation's reply can tell more than whether something existed.
-func (o Operation) Reveals() bool {
-	return !o.Replaces() && o != SetIfAbsent && o != SetIfPresent && o != ThreadAdd
-}
-
-// Conditional reports whether the operation is judged on the agreed state, and
-// so exists only at the strong level.
-func (o Operation) Conditional() bool { return SetIfAbsent <= o && o <= IncrementBounded }
-
 // Command is one operation on one key. Nobody changes its bytes once it is built.
 type Command struct {
 	Operation Operation
-	// Several marks MGET, or DEL or EXISTS of several keys, which the server
-	// splits before the core sees them. The keys are Arguments, and Key is empty.
-	Several      bool
+	// Several marks a command on a list of keys, such as MGET, which the server
+	// splits before the core sees it. The keys are Arguments, and Key is empty.
+	Several bool
+	// Shape is only for the server that parsed the command, and is not encoded.
+	Shape        Shape
 	Key          []byte
 	Arguments    [][]byte
 	Number       int64
@@ -81,6 +33,9 @@ type Command struct {
 	First, Last  EntryID // inclusive
 	Cursor       Cursor
 }
+
+// LeastVersion returns the first version of the formats in which the command can be stored or sent to another node.
+func (c *Command) LeastVersion() int { return int(table[c.Operation].version) }
 
 // Bounded reports whether an IncrementBounded was given a bound on the side towards which it moves.
 func (c *Command) Bounded() bool {

@@ -15,13 +15,15 @@ func (c *Command) Encode(w *wire.Writer) {
 		w.Blob(argument)
 	}
 	w.Int(c.Number)
-	switch c.Operation {
-	case IncrementBounded:
+	used := table[c.Operation].operands
+	if used&bounds != 0 {
 		w.Int(c.Lower)
 		w.Int(c.Upper)
-	case Scan:
+	}
+	if used&cursor != 0 {
 		w.Uint(uint64(c.Cursor))
-	case ThreadRange, ThreadRevRange:
+	}
+	if used&entryRange != 0 {
 		for _, id := range [...]EntryID{c.First, c.Last} {
 			w.Uint(id.Milliseconds)
 			w.Uint(id.Sequence)
@@ -36,35 +38,21 @@ func (c *Command) Decode(r *wire.Reader) {
 		c.Arguments = append(c.Arguments, r.Blob())
 	}
 	c.Number = r.Int()
-	switch c.Operation {
-	case IncrementBounded:
-		c.Lower, c.Upper = r.Int(), r.Int()
-	case Scan:
-		c.Cursor = Cursor(r.Uint())
-	case ThreadRange, ThreadRevRange:
-		c.First, c.Last = EntryID{r.Uint(), r.Uint()}, EntryID{r.Uint(), r.Uint()}
+	used := table[c.Operation].operands
+	if used&bounds != 0 {
+		c.Lower = r.Int()
+		c.Upper = r.Int()
 	}
-	if !c.hasItsArguments() {
+	if used&cursor != 0 {
+		c.Cursor = Cursor(r.Uint())
+	}
+	if used&entryRange != 0 {
+		c.First = EntryID{r.Uint(), r.Uint()}
+		c.Last = EntryID{r.Uint(), r.Uint()}
+	}
+	if !c.Operation.known() || !table[c.Operation].arguments.allows(len(c.Arguments)) {
 		r.Fail()
 	}
-}
-
-func (c *Command) hasItsArguments() bool {
-	count := len(c.Arguments)
-	switch c.Operation {
-	case Get, Exists, Type, HashGetAll, HashLength, ThreadRange, ThreadRevRange, ThreadLength,
-		Delete, Increment, IncrementBounded:
-		return count == 0
-	case HashGet, Set, HashIncrement, SetIfAbsent, SetIfPresent, DeleteIfEqual:
-		return count == 1
-	case SetIfEqual, Scan:
-		return count == 2
-	case HashGetMany, HashDelete:
-		return count > 0
-	case HashSet, ThreadAdd, Import:
-		return count > 0 && count%2 == 0
-	}
-	return false
 }
 
 // Size returns about how many bytes Encode writes.

@@ -21,17 +21,21 @@ func parseThreadAdd(c *Command, words [][]byte) *Error {
 		return Errorf(Invalid, "XADD takes only * as its id, because ids must be unique across regions")
 	}
 	if len(words)%2 != 1 {
-		return WrongArity("XADD")
+		return errArity
 	}
 	c.Arguments = words[1:]
 	return nil
 }
 
-func parseThreadRange(c *Command, words [][]byte) (err *Error) {
-	first, last := words[0], words[1]
-	if c.Operation == ThreadRevRange {
-		first, last = last, first
-	}
+func parseThreadRange(c *Command, words [][]byte) *Error {
+	return c.takeRange(words[0], words[1], words[2:])
+}
+
+func parseThreadRevRange(c *Command, words [][]byte) *Error {
+	return c.takeRange(words[1], words[0], words[2:])
+}
+
+func (c *Command) takeRange(first, last []byte, options [][]byte) (err *Error) {
 	if c.First, err = parseFirst(first); err != nil {
 		return err
 	}
@@ -40,7 +44,7 @@ func parseThreadRange(c *Command, words [][]byte) (err *Error) {
 	}
 	c.Number = -1
 	var upper Keyword
-	for options := words[2:]; len(options) > 0; options = options[2:] {
+	for ; len(options) > 0; options = options[2:] {
 		if len(options) < 2 || string(upper.Of(options[0])) != "COUNT" {
 			return ErrSyntax
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
@@ -17,40 +18,40 @@ type description struct {
 	firstKey, lastKey int64
 	group             string
 	summary           string
+	usage             string // as in command.Syntax
 }
 
 func catalog() []description {
 	var all []description
 	for _, level := range []command.Level{command.Strong, command.Causal, command.Eventual} {
 		all = append(all, description{level.String(), -4, "write", 0, 0, "generic",
-			"Run a command at this level, and return its reply and a new token"})
+			"Run a command at this level, and return its reply and a new token", levelUsage})
 	}
 	for _, syntax := range command.Syntaxes {
 		all = append(all, describeData(syntax))
 	}
 	for _, local := range localCommands {
-		all = append(all, description{local.name, local.arity, "fast", 0, 0, "connection", local.summary})
+		all = append(all, description{local.name, local.arity, "fast", 0, 0, "connection", local.summary, localUsages[local.name]})
 	}
 	return all
 }
 
 func describeData(syntax command.Syntax) description {
-	d := description{syntax.Name, syntax.Arity, "readonly", 1, 1, "string", syntax.Summary}
+	d := description{name: syntax.Name, arity: syntax.Arity, flag: "readonly", group: "generic",
+		summary: syntax.Summary, usage: syntax.Usage}
 	if syntax.Operation.Writes() {
 		d.flag = "write"
 	}
-	if d.name == "MGET" || d.name == "DEL" || d.name == "EXISTS" {
-		d.lastKey = -1
+	if keyType := syntax.Operation.KeyType(); keyType != keytype.None {
+		d.group = keyType.String()
 	}
-	switch {
-	case d.name == "SCAN":
-		d.firstKey, d.lastKey, d.group = 0, 0, "generic"
-	case d.name[0] == 'H':
-		d.group = "hash"
-	case d.name[0] == 'X':
-		d.group = "stream"
-	case d.name == "DEL" || d.name == "EXISTS" || d.name == "TYPE":
-		d.group = "generic"
+	switch syntax.Keys {
+	case command.FirstWord:
+		d.firstKey = 1
+		d.lastKey = 1
+	case command.EveryWord:
+		d.firstKey = 1
+		d.lastKey = -1
 	}
 	return d
 }
@@ -110,30 +111,12 @@ func (c *connection) commandDocs(chosen []description) []byte {
 	for _, d := range chosen {
 		reply = c.appendMap(appendStrings(reply, strings.ToLower(d.name)), 4)
 		reply = appendStrings(reply, "summary", d.summary, "since", "1.0.0", "group", d.group, "arguments")
-		reply = c.appendArguments(reply, usages[d.name])
+		reply = c.appendArguments(reply, d.usage)
 	}
 	return reply
 }
 
-// usages gives the arguments that redis-cli shows as help and hints.
-// Brackets mean that one may be left out, and dots that it may be repeated.
-var usages = map[string]string{
-	"STRONG": levelUsage, "CAUSAL": levelUsage, "EVENTUAL": levelUsage,
-	"CONSISTENCY": "[STRONG|CAUSAL|EVENTUAL]", "SESSION": "[token]", "LOCATE": "key",
-
-	"GET": "key", "MGET": "key...", "SET": "key, value, [NX|XX|IFEQ old]", "DELIFEQ": "key, old",
-	"DEL": "key...", "EXISTS": "key...", "TYPE": "key",
-	"SCAN": "cursor, [MATCH pattern], [COUNT n], [TYPE type]",
-
-	"INCR": "key", "DECR": "key", "INCRBY": "key, increment", "DECRBY": "key, decrement",
-	"INCREX": "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",
-
-	"HSET": "key, field value...", "HGET": "key, field", "HMGET": "key, field...", "HGETALL": "key",
-	"HDEL": "key, field...", "HINCRBY": "key, field, increment", "HLEN": "key",
-
-	"XADD": "key, *, field value...", "XLEN": "key",
-	"XRANGE": "key, first, last, [COUNT n]", "XREVRANGE": "key, last, first, [COUNT n]",
-}
+var localUsages = map[string]string{"CONSISTENCY": "[STRONG|CAUSAL|EVENTUAL]", "SESSION": "[token]", "LOCATE": "key"}
 
 const levelUsage = "token, [ONCE id], [TIMEOUT ms], command, key, [argument]..."
 

@@ -79,7 +79,7 @@ func (p *pipeline) add(c *call) *command.Error {
 		return errNoMemory
 	}
 	c.ownRequest(size)
-	if c.request.Operation == command.Scan {
+	if c.request.Operation.SpansShard() {
 		c.request.CallerGone = p.hasAborted
 	}
 	if p.batch = c.appendTo(p.batch); len(p.batch) >= maxBatch {

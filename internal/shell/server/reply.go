@@ -101,7 +101,7 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 		writer.WriteString("*2\r\n")
 	}
 	if c.resp3 {
-		writeAsRESP3(writer, c.request.Operation, c.response.Reply)
+		writeAsRESP3(writer, c.request.Shape, c.response.Reply)
 	} else {
 		writer.Write(c.response.Reply)
 	}
@@ -116,13 +116,13 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 
 // writeAsRESP3 converts a backend's reply. The two protocols differ only in
 // how they spell a missing value, and in that RESP3 has maps.
-func writeAsRESP3(writer *bufio.Writer, operation command.Operation, reply []byte) {
-	switch operation {
-	case command.HashGetAll:
+func writeAsRESP3(writer *bufio.Writer, shape command.Shape, reply []byte) {
+	switch shape {
+	case command.Map:
 		count, elements := cutHeader(reply)
 		writer.Write(resp.AppendMap(writer.AvailableBuffer(), count/2))
 		writer.Write(elements)
-	case command.HashGetMany:
+	case command.ValueList:
 		count, elements := cutHeader(reply)
 		writer.Write(resp.AppendArray(writer.AvailableBuffer(), count))
 		for range count {
@@ -130,7 +130,7 @@ func writeAsRESP3(writer *bufio.Writer, operation command.Operation, reply []byt
 			if size >= 0 {
 				rest = rest[size+len("\r\n"):]
 			}
-			writeAsRESP3(writer, command.HashGet, elements[:len(elements)-len(rest)])
+			writeAsRESP3(writer, command.Plain, elements[:len(elements)-len(rest)])
 			elements = rest
 		}
 	default:

@@ -33,7 +33,7 @@ func (c *call) appendTo(batch []Call) []Call {
 		return append(batch, Call{&c.request, c.done, c})
 	}
 	keys := c.request.Arguments
-	if c.request.Operation == command.Delete {
+	if c.request.Operation.Writes() {
 		// Under ONCE a repeated key would get the first result, and be counted twice.
 		keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
 	}
@@ -116,13 +116,13 @@ func (g *gathering) finish() {
 	}
 	p.mutex.Unlock()
 	if !g.starved {
-		p.finish(c, combine(&c.request, g.responses, c.resp3))
+		p.finish(c, combine(&c.request, g.responses))
 	}
 	g.responses = nil // they are no longer paid for, and the backend may keep its calls a while
 }
 
 // combine makes one response of those for each key. Its past includes them all.
-func combine(request *command.Request, responses []command.Response, resp3 bool) command.Response {
+func combine(request *command.Request, responses []command.Response) command.Response {
 	past, count := command.Past{}, int64(0)
 	for _, response := range responses {
 		if past == (command.Past{}) { // which it must stay if no key has one, and merging would change it
@@ -141,14 +141,11 @@ func combine(request *command.Request, responses []command.Response, resp3 bool)
 		}
 		return command.Response{Error: err}
 	}
-	if request.Operation != command.Get {
+	if request.Shape != command.ValueList {
 		return command.Response{Reply: resp.AppendInteger(nil, count), Past: past}
 	}
 	pieces := [][]byte{resp.AppendArray(nil, len(responses))}
 	for _, response := range responses {
-		if resp3 && string(response.Reply) == "$-1\r\n" {
-			response.Reply = resp.AppendNull(nil)
-		}
 		pieces = append(pieces, response.Reply)
 	}
 	return command.Response{Reply: bytes.Join(pieces, nil), Past: past}

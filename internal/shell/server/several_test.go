@@ -89,7 +89,7 @@ func TestAClientMayLeaveWhileItsKeysAreGathered(t *testing.T) {
 
 func TestEveryDataCommandHasItsUsage(t *testing.T) {
 	for _, syntax := range command.Syntaxes {
-		if usages[syntax.Name] == "" {
+		if describeData(syntax).usage == "" {
 			t.Errorf("COMMAND DOCS has no arguments for %s", syntax.Name)
 		}
 	}

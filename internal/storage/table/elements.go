@@ -52,7 +52,7 @@ func decodeElement(row []byte) cell.Cell {
 }
 
 func (h *head) small() bool {
-	return h.elementCount <= mostWholeElements && h.liveBytes <= mostWholeCartBytes && (h.liveEntries == 0 || h.liveBytes <= mostWholeThreadBytes)
+	return h.elementCount <= mostWholeElements && h.liveBytes <= mostWholeCartBytes && (!h.hasEntries() || h.liveBytes <= mostWholeThreadBytes)
 }
 
 func (r *Record) search(name string) (index int, found bool) {

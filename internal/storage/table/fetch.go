@@ -104,7 +104,7 @@ func (t *Table) Expect(store disk.Store, key []byte) {
 	}
 	record, cached := t.cached(key, t.cache.packed.Get)
 	lacksHead := !cached && t.mayStore(key)
-	lacksFields := record.lacksElements() && record.liveEntries == 0 // a thread's new entry needs none of the old
+	lacksFields := record.lacksElements() && !record.hasEntries() // a thread's new entry needs none of the old
 	if lacksHead || lacksFields {
 		t.noteWait()
 		t.fetch(store, "", key, false, func() {})
@@ -182,7 +182,7 @@ func (f pendingFetch) start(own *fetcher) {
 
 // read runs in the background.
 func (r *Record) read(space disk.Space, threadsToo bool) (size int) {
-	if r.loadHead(space.Get(appendRowKey(nil, space, r.key, ""))); r.elementCount > 0 && (threadsToo || r.liveEntries == 0) {
+	if r.loadHead(space.Get(appendRowKey(nil, space, r.key, ""))); r.elementCount > 0 && (threadsToo || !r.hasEntries()) {
 		r.elements, r.knownFrom = readElements(space, r.key, &r.head)
 	}
 	for _, read := range r.elements {

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -14,6 +15,24 @@ const (
 	Entries = "e" // of a thread, followed by the entry's id
 	Fields  = "f" // of a cart, followed by the field's name
 )
+
+var prefixes = [keytype.Count]string{keytype.Cart: Fields, keytype.Thread: Entries}
+
+// Names returns the bounds of the names of a collection's elements, as Scan takes them.
+func Names(collection keytype.Type) (start, end string) {
+	start = prefixes[collection]
+	return start, string(start[0] + 1)
+}
+
+// collectionOf returns the type of the collection that an element belongs to, or None for a name that no type has.
+func collectionOf(name string) keytype.Type {
+	for _, collection := range keytype.Collections {
+		if name[0] == prefixes[collection][0] {
+			return collection
+		}
+	}
+	return keytype.None
+}
 
 // ElementFraming is what an element takes, when encoded, beyond its name and value.
 const ElementFraming = 16
@@ -33,9 +52,8 @@ func SizeOf(parts ...cell.Part) (size int) {
 type head struct {
 	vector       hlc.Vector
 	value        cell.Cell
-	elementCount int // tombstones included
-	liveFields   int
-	liveEntries  int
+	elementCount int                  // tombstones included
+	live         [keytype.Count]int32 // each collection's elements that are not tombstones
 	liveBytes    int
 	deadBytes    int
 	bulkyBytes   int // of liveBytes, in elements of over bulkyElement
@@ -52,8 +70,9 @@ func (h *head) encode(w *wire.Writer) {
 	h.value.Encode(w)
 	w.Count(h.elementCount)
 	if h.elementCount > 0 {
-		w.Count(h.liveFields)
-		w.Count(h.liveEntries)
+		// A new collection's count needs a new layout, so these are named and not listed.
+		w.Count(int(h.live[keytype.Cart]))
+		w.Count(int(h.live[keytype.Thread]))
 		w.Count(h.liveBytes)
 		w.Count(h.deadBytes)
 		w.Count(h.bulkyBytes)
@@ -66,7 +85,10 @@ func (h *head) encode(w *wire.Writer) {
 func (h *head) decode(room *cell.Room, r *wire.Reader) {
 	h.vector, h.value, h.elementCount = r.Vector(), cell.DecodeIn(room, r), int(r.Uint())
 	if h.elementCount > 0 {
-		h.liveFields, h.liveEntries, h.liveBytes, h.deadBytes = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Uint())
+		h.live[keytype.Cart] = int32(r.Uint())
+		h.live[keytype.Thread] = int32(r.Uint())
+		h.liveBytes = int(r.Uint())
+		h.deadBytes = int(r.Uint())
 		h.bulkyBytes, h.latestEntry = int(r.Uint()), r.Uint()
 		h.digest = keyed.Digest{r.Fixed(), r.Fixed()}
 	}
@@ -79,6 +101,8 @@ func (h *head) load(row []byte) {
 }
 
 func (h *head) empty() bool { return h.elementCount == 0 && h.value.IsZero() }
+
+func (h *head) hasEntries() bool { return h.live[keytype.Thread] > 0 }
 
 // entryRank returns the start of an entry's id as a number, or zero for another name.
 func entryRank(name string) uint64 {
@@ -106,9 +130,5 @@ func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
 	if h.liveBytes += size; part.Cell.Size() > bulkyElement {
 		h.bulkyBytes += size
 	}
-	if part.Name[:1] == Fields {
-		h.liveFields += sign
-	} else {
-		h.liveEntries += sign
-	}
+	h.live[collectionOf(part.Name)] += int32(sign)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/model/keytype"
 )
 
 // Record is the state of one key.
@@ -40,11 +41,16 @@ func (r *Record) Vector() hlc.Vector { return r.vector }
 // Missed reports whether a record from Peek or TryRead has needed the disk.
 func (r *Record) Missed() bool { return r.missed }
 
-// LiveFields returns the size of the key's cart.
-func (r *Record) LiveFields() int { return r.liveFields }
+// Live returns how many elements one of the key's collections has, without its tombstones.
+func (r *Record) Live(collection keytype.Type) int { return int(r.live[collection]) }
 
-// LiveEntries returns the length of the key's thread.
-func (r *Record) LiveEntries() int { return r.liveEntries }
+// LiveElements returns the same for all its collections together.
+func (r *Record) LiveElements() (count int) {
+	for _, collection := range keytype.Collections {
+		count += r.Live(collection)
+	}
+	return count
+}
 
 // LiveBytes returns the size of the key's collections.
 func (r *Record) LiveBytes() int { return r.liveBytes }

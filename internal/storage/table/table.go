@@ -91,7 +91,7 @@ func (t *Table) Record(key []byte) *Record {
 		record.loadHead(t.space.Get(t.keyOf(key, "")))
 		t.cache.loaded += record.value.Size()
 		record.store()
-	} else if cached && record.liveEntries == 0 { // a thread's new entry needs none of the old
+	} else if cached && !record.hasEntries() { // a thread's new entry needs none of the old
 		t.cache.packed.Use(t.owner, key)
 	}
 	record.inherit()

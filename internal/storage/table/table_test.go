@@ -10,6 +10,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -140,8 +141,8 @@ func (t *trial) compare(key string) {
 	if want = want[:min(len(want), most)]; !slices.EqualFunc(got, want, same) {
 		t.Fatalf("a scan of %q from %q to %q gives %d elements, which are not the %d wanted", key, start, end, len(got), len(want))
 	}
-	if record.LiveFields() != live[true] || record.LiveEntries() != live[false] {
-		t.Fatalf("%q has %d fields and %d entries, want %v", key, record.LiveFields(), record.LiveEntries(), live)
+	if record.Live(keytype.Cart) != live[true] || record.Live(keytype.Thread) != live[false] {
+		t.Fatalf("%q has %d fields and %d entries, want %v", key, record.Live(keytype.Cart), record.Live(keytype.Thread), live)
 	}
 }
 

@@ -1,0 +1,151 @@
+package evaluate
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// This file has the operations on carts, which have an element for each field.
+
+var cartReads = meanings[read]{
+	command.HashGet:     {answer: readField, estimate: fieldsCost},
+	command.HashGetMany: {answer: readFields, estimate: fieldsCost, unseen: abandonedCost},
+	command.HashGetAll:  {answer: readCart, estimate: wholeCost, unseen: visitingCost},
+	command.HashLength:  {answer: readCartLength},
+}
+
+var cartWrites = meanings[write]{
+	command.HashSet:       {apply: (*Writer).setFields, cells: pairsNamed, held: bulkyPairsCost},
+	command.HashDelete:    {apply: (*Writer).deleteFields, cells: argumentsNamed, held: bulkyFieldsCost},
+	command.HashIncrement: {apply: (*Writer).incrementField, held: bulkyFieldsCost},
+}
+
+var replyNotCount = errorReply(command.Invalid, "hash value is not an integer")
+
+func fieldName(field []byte) string { return table.Fields + string(field) }
+
+func readField(buffer []byte, record *table.Record, c *command.Command) []byte {
+	return appendCell(buffer, record.Cell(fieldName(c.Arguments[0])))
+}
+
+func readFields(_ []byte, record *table.Record, c *command.Command) []byte {
+	fields := c.Arguments
+	reply := resp.AppendArray(nil, len(fields))
+	record.LookAhead(len(fields), func(index int) string { return fieldName(fields[index]) })
+	for _, field := range fields {
+		// Naming one large field many times must not exhaust memory.
+		if reply = appendCell(reply, record.Cell(fieldName(field))); len(reply) > 2*command.MaxCollectionBytes {
+			return errorReply(command.Invalid, "the reply would be too large; ask for fewer fields")
+		}
+	}
+	return reply
+}
+
+func readCart(buffer []byte, record *table.Record, _ *command.Command) []byte {
+	count := record.Live(keytype.Cart)
+	reply := resp.AppendArray(slices.Grow(buffer, record.LiveBytes()+(count+1)*bulkFraming), 2*count)
+	scanLive(record, keytype.Cart, func(field cell.Part) {
+		reply = resp.AppendBulk(reply, []byte(field.Name[len(table.Fields):]))
+		reply = resp.AppendBulk(reply, field.Cell.Value())
+	})
+	return reply
+}
+
+func readCartLength(_ []byte, record *table.Record, _ *command.Command) []byte {
+	return integerReply(record.Live(keytype.Cart))
+}
+
+// namedField is a cell's name, and its place among a command's arguments.
+type namedField struct {
+	name  string
+	index int
+}
+
+// fieldsNamed returns the fields that every step-th argument names, and readies the record for them. Of one that is named twice
+// the last counts. They are in the table's order, so every region finds, merges and at last collects them as neighbours.
+func (w *Writer) fieldsNamed(c *command.Command, step int) []namedField {
+	fields := make([]namedField, 0, len(c.Arguments)/step)
+	for index := 0; index < len(c.Arguments); index += step {
+		fields = append(fields, namedField{fieldName(c.Arguments[index]), index})
+	}
+	slices.SortFunc(fields, func(a, b namedField) int { return cmp.Or(strings.Compare(a.name, b.name), b.index-a.index) })
+	fields = slices.CompactFunc(fields, func(a, b namedField) bool { return a.name == b.name })
+	w.record.LookAhead(len(fields), func(index int) string { return fields[index].name })
+	w.parts = slices.Grow(w.parts, len(fields))
+	return fields
+}
+
+func (w *Writer) setFields(c *command.Command) []byte {
+	added := 0
+	for _, field := range w.fieldsNamed(c, 2) {
+		old := w.record.Cell(field.name)
+		if !old.Live() {
+			added++
+		}
+		w.put(field.name, old.Set(w.by, c.Arguments[field.index+1]))
+	}
+	return w.admit(keytype.Cart, integerReply(added))
+}
+
+// deleteFields leaves tombstones for missing fields too, as delete does, while there is room.
+func (w *Writer) deleteFields(c *command.Command) []byte {
+	w.keepOnly(keytype.Cart)
+	removed, roomy := 0, w.hasRoomForTombstones(c)
+	for _, field := range w.fieldsNamed(c, 1) {
+		old := w.record.Cell(field.name)
+		if old.Live() {
+			removed++
+		}
+		if old.Live() || roomy {
+			w.put(field.name, old.Delete(w.by))
+		}
+	}
+	return integerReply(removed)
+}
+
+// hasRoomForTombstones reports whether an HDEL could leave a new one for every field that it names.
+func (w *Writer) hasRoomForTombstones(c *command.Command) bool {
+	held, named := extentOf(w.record), len(c.Arguments)
+	return held.kept+named <= maxKeptElements && held.keptBytes+c.Size()+named*table.ElementFraming <= command.MaxKeptBytes
+}
+
+func (w *Writer) incrementField(c *command.Command) []byte {
+	reply := w.increment(fieldName(c.Arguments[0]), c.Number, replyNotCount)
+	if len(w.parts) == 0 {
+		return reply
+	}
+	return w.admit(keytype.Cart, reply)
+}
+
+// fieldsCost takes each field that a read names to be as large as it could be.
+func fieldsCost(record *table.Record, c *command.Command) time.Duration {
+	return answerCost(record, c, len(c.Arguments)*min(record.LiveBytes(), command.MaxValueBytes))
+}
+
+// abandonedCost is for a read that may have built most of a reply before it gave up. It brings the whole to the estimate.
+func abandonedCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
+	if reply[0] != '-' {
+		return 0
+	}
+	return fieldsCost(record, c) - answerCost(record, c, len(reply))
+}
+
+func pairsNamed(c *command.Command) int { return len(c.Arguments) / 2 }
+
+func argumentsNamed(c *command.Command) int { return len(c.Arguments) }
+
+func bulkyPairsCost(record *table.Record, c *command.Command) time.Duration {
+	return bulkyCost(record, pairsNamed(c))
+}
+
+func bulkyFieldsCost(record *table.Record, c *command.Command) time.Duration {
+	return bulkyCost(record, argumentsNamed(c))
+}

@@ -1,0 +1,99 @@
+// Package evaluate owns what commands mean. Given a key's state it gives a
+// command's Redis reply and, for a write, the cells to merge.
+//
+// All three levels use it, on different copies of the key, so they cannot
+// disagree about a command. It changes nothing itself.
+//
+// Each type has one file, which begins with its reads and writes and what they cost: value.go, cart.go and
+// thread.go, and key.go for what acts on any type. Every replica evaluates a log's writes for itself, so a change
+// to what a write does is a change of format.
+package evaluate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// read is the meaning of an operation that does not write.
+type read struct {
+	// answer gives the reply, in buffer if that is large enough. The key is missing, or has a type that it accepts.
+	answer func(buffer []byte, record *table.Record, c *command.Command) []byte
+	// estimate is for ReadCost. Leave it out if the cost does not grow with what the key holds.
+	estimate func(record *table.Record, c *command.Command) time.Duration
+	// unseen is for ReplyCost: the work that the reply's size and the number of arguments do not show. It is optional.
+	unseen func(record *table.Record, c *command.Command, reply []byte) time.Duration
+}
+
+// write is the meaning of an operation that writes.
+type write struct {
+	// apply puts cells in the Writer, and gives the reply. The key is missing, or has a type that it accepts.
+	apply func(w *Writer, c *command.Command) []byte
+	// cells is for WriteCost: how many the command names. Leave it out for one.
+	cells func(c *command.Command) int
+	// held is for HeldCost: what it spends on the key's elements. Leave it out if that is nothing.
+	held func(record *table.Record, c *command.Command) time.Duration
+	// free exempts it from every cost.
+	free bool
+}
+
+// meanings is what one file gives. Its keys are the operations.
+type meanings[Meaning read | write] map[command.Operation]Meaning
+
+var (
+	reads  = index(keyReads, valueReads, cartReads, threadReads)
+	writes = index(keyWrites, valueWrites, cartWrites, threadWrites, importWrites)
+)
+
+// index makes an array, since a map would slow every request.
+func index[Meaning read | write](files ...meanings[Meaning]) (all [1 << 8]Meaning) {
+	for _, file := range files {
+		for operation, meaning := range file {
+			all[operation] = meaning
+		}
+	}
+	return all
+}
+
+// Read answers a command that does not write, using buffer if it is large enough.
+// The reply may be a RESP error.
+func Read(buffer []byte, record *table.Record, c *command.Command) []byte {
+	if !c.Operation.Accepts(TypeOf(record)) {
+		return replyWrongType
+	}
+	return reads[c.Operation].answer(buffer, record, c)
+}
+
+// TypeOf settles concurrent writes of different types, by the order of keytype.Collections.
+// The next write clears what is hidden.
+func TypeOf(record *table.Record) keytype.Type {
+	if record.Elements() > 0 {
+		for _, collection := range slices.Backward(keytype.Collections[:]) {
+			if record.Live(collection) > 0 {
+				return collection
+			}
+		}
+	}
+	if record.Cell("").Live() {
+		return keytype.Value
+	}
+	return keytype.None
+}
+
+func exists(record *table.Record) bool { return TypeOf(record) != keytype.None }
+
+// scanLive visits a collection's elements that are not tombstones.
+func scanLive(record *table.Record, collection keytype.Type, visit func(cell.Part)) {
+	start, end := table.Names(collection)
+	record.Scan(start, end, disk.Ascending, func(part cell.Part) bool {
+		if part.Cell.Live() {
+			visit(part)
+		}
+		return true
+	})
+}

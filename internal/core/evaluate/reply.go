@@ -1,0 +1,51 @@
+package evaluate
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+var (
+	replyOK        = resp.AppendSimple(nil, "OK")
+	replyNil       = resp.AppendNil(nil)
+	replyWrongType = errorReply(command.WrongType, "Operation against a key holding the wrong kind of value")
+)
+
+// bulkFraming is room for the bytes that RESP puts around a value.
+const bulkFraming = 16
+
+func errorReply(class command.Class, message string) []byte {
+	return []byte("-" + string(class) + " " + message + "\r\n")
+}
+
+func integerReply[Number int | int64](number Number) []byte {
+	return resp.AppendInteger(make([]byte, 0, 16), int64(number))
+}
+
+func booleanReply(truth bool) []byte {
+	if truth {
+		return integerReply(1)
+	}
+	return integerReply(0)
+}
+
+func appendCell(reply []byte, found cell.Cell) []byte {
+	if !found.Live() {
+		return resp.AppendNil(reply)
+	}
+	return resp.AppendBulk(reply, found.Value())
+}
+
+// arrayLength returns how many items a reply has, or zero if it is no array.
+func arrayLength(reply []byte) int {
+	if reply[0] != '*' {
+		return 0
+	}
+	header, _, _ := bytes.Cut(reply[1:], []byte("\r"))
+	length, _ := strconv.Atoi(string(header))
+	return length
+}

@@ -1,0 +1,99 @@
+package command
+
+import "github.com/quayside/tidemark/internal/model/keytype"
+
+// Operation says what a command does. All that is known of one, but for its meaning, is in its row in table.go.
+type Operation uint8
+
+// row describes an operation.
+type row struct {
+	// version is the least version of the formats that has the operation. It is zero for a number that is not in use.
+	version   uint8
+	keyType   keytype.Type // None if it acts on any
+	flags     flags
+	arguments argumentCount
+	operands  operands
+	// syntaxes are the commands that clients send for it.
+	syntaxes []Syntax
+}
+
+// flags are an operation's properties. With none it is a read of one key, which takes the right to read.
+type flags uint16
+
+const (
+	writes      flags = 1 << iota // see Writes
+	conditional                   // see Conditional
+	replaces                      // see Replaces
+	blind                         // the opposite of Reveals
+	anyType                       // see Accepts
+	spansShard                    // see SpansShard
+)
+
+// operands are the fields of a Command that are encoded only for the operations that use them.
+type operands uint8
+
+const (
+	bounds     operands = 1 << iota // Lower and Upper
+	cursor                          // Cursor
+	entryRange                      // First and Last
+)
+
+// argumentCount says how many Arguments a Command has: so many groups of a size, or if they repeat, one or more.
+type argumentCount struct {
+	size    uint8
+	repeats bool
+}
+
+var (
+	one   = argumentCount{size: 1}
+	two   = argumentCount{size: 2}
+	some  = argumentCount{size: 1, repeats: true}
+	pairs = argumentCount{size: 2, repeats: true}
+)
+
+func (a argumentCount) allows(count int) bool {
+	if a.repeats {
+		return count > 0 && count%int(a.size) == 0
+	}
+	return count == int(a.size)
+}
+
+// Operations lists every operation.
+func Operations() []Operation {
+	var all []Operation
+	for number := range table {
+		if operation := Operation(number); operation.known() {
+			all = append(all, operation)
+		}
+	}
+	return all
+}
+
+func (o Operation) known() bool { return table[o].version != 0 }
+
+func (o Operation) has(flag flags) bool { return table[o].flags&flag != 0 }
+
+// Writes reports whether the operation can change its key.
+func (o Operation) Writes() bool { return o.has(writes) }
+
+// Replaces reports whether an unconditional write is meant to do away with what was there, and not to add to it.
+func (o Operation) Replaces() bool { return o.has(replaces) }
+
+// Reveals reports whether the operation's reply can tell more than whether something existed.
+func (o Operation) Reveals() bool { return !o.has(blind) }
+
+// Conditional reports whether the operation is judged on the agreed state, and
+// so exists only at the strong level.
+func (o Operation) Conditional() bool { return o.has(conditional) }
+
+// SpansShard reports whether the operation reads a shard's keys. Its own key only chooses the shard.
+func (o Operation) SpansShard() bool { return o.has(spansShard) }
+
+// KeyType returns the type that the operation belongs to, or None if it belongs to them all.
+func (o Operation) KeyType() keytype.Type { return table[o].keyType }
+
+// Accepts reports whether the operation may act on a key that now has this type. If not, it gets WRONGTYPE.
+func (o Operation) Accepts(held keytype.Type) bool {
+	own := o.KeyType()
+	return held == own || held == keytype.None || own == keytype.None || o.has(anyType)
+}

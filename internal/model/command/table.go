@@ -1,0 +1,130 @@
+package command
+
+import "github.com/quayside/tidemark/internal/model/keytype"
+
+// This file lists every data command.
+//
+// To add another name for an operation, add a Syntax to its row. To add an operation, give it the next number and a
+// row here, and a function in its type's file in package evaluate. Its row's version is one that no release has had,
+// since even a read is sent to other nodes, which must know its number.
+
+// The operations, with the fields of Command that each one uses. The numbers are stored in logs and sent between
+// nodes, so none is ever changed or used again. Their order means nothing.
+const (
+	Get              Operation = 1
+	Exists           Operation = 2
+	Type             Operation = 3
+	HashGet          Operation = 4 // Arguments: field
+	HashGetMany      Operation = 5 // Arguments: fields
+	HashGetAll       Operation = 6
+	HashLength       Operation = 7
+	ThreadRange      Operation = 8 // First, Last, Number: most entries, or -1 for all
+	ThreadRevRange   Operation = 9 // as ThreadRange; First is still the lower bound
+	ThreadLength     Operation = 10
+	Set              Operation = 11 // Arguments: value
+	Delete           Operation = 12
+	Increment        Operation = 13 // Number: the change
+	HashSet          Operation = 14 // Arguments: field, value, ...
+	HashDelete       Operation = 15 // Arguments: fields
+	HashIncrement    Operation = 16 // Arguments: field; Number: the change
+	ThreadAdd        Operation = 17 // Arguments: field, value, ...
+	SetIfAbsent      Operation = 18 // Arguments: value
+	SetIfPresent     Operation = 19 // Arguments: value
+	SetIfEqual       Operation = 20 // Arguments: value, expected
+	DeleteIfEqual    Operation = 21 // Arguments: expected
+	IncrementBounded Operation = 22 // Number: the change; Lower, Upper: inclusive bounds on the result
+	// Key: any of the shard's; Cursor; Arguments: pattern, type or nothing; Number: keys to examine
+	Scan Operation = 23
+	// Arguments: a cell's name, its value, ...; Number: a timestamp between earlier writes and the restore's
+	Import Operation = 24
+)
+
+// table has a place for every byte, so that looking up an operation needs no check.
+var table = [1 << 8]row{
+	// Keys of any type.
+	Exists: {version: 1, syntaxes: []Syntax{
+		{Name: "EXISTS", Arity: -2, Keys: EveryWord, Usage: "key...", Summary: "Count the keys that exist"},
+	}},
+	Type: {version: 1, syntaxes: []Syntax{
+		{Name: "TYPE", Arity: 2, Usage: "key", Summary: "Name a key's type"},
+	}},
+	Delete: {version: 1, flags: writes | replaces | blind, syntaxes: []Syntax{
+		{Name: "DEL", Arity: -2, Keys: EveryWord, Usage: "key...",
+			Summary: "Delete keys, each by itself, and count those that existed"},
+	}},
+	Scan: {version: 1, flags: spansShard, arguments: two, operands: cursor, syntaxes: []Syntax{
+		{Name: "SCAN", Arity: -2, Keys: NoWord, parse: parseScan,
+			Usage: "cursor, [MATCH pattern], [COUNT n], [TYPE type]", Summary: "List the region's keys, a few at a time"},
+	}},
+	Import: {version: 1, flags: writes, arguments: pairs}, // only a restore sends it
+
+	// Values and counts.
+	Get: {version: 1, keyType: keytype.Value, syntaxes: []Syntax{
+		{Name: "GET", Arity: 2, Usage: "key", Summary: "Read a value or a count"},
+		{Name: "MGET", Arity: -2, Keys: EveryWord, Shape: ValueList, Usage: "key...",
+			Summary: "Read several values, each by itself"},
+	}},
+	Set: {version: 1, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one, syntaxes: []Syntax{
+		{Name: "SET", Arity: -3, parse: parseSet, Usage: "key, value, [NX|XX|IFEQ old]",
+			Summary: "Write a value; with NX, XX or IFEQ, only on that condition"},
+	}},
+	// SET's options lead to these three.
+	SetIfAbsent:  {version: 1, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one},
+	SetIfPresent: {version: 1, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one},
+	SetIfEqual:   {version: 1, keyType: keytype.Value, flags: writes | conditional, arguments: two},
+	DeleteIfEqual: {version: 1, keyType: keytype.Value, flags: writes | conditional, arguments: one, syntaxes: []Syntax{
+		{Name: "DELIFEQ", Arity: 3, parse: parseValue, Usage: "key, old", Summary: "Delete a key if it has this value"},
+	}},
+	Increment: {version: 1, keyType: keytype.Value, flags: writes, syntaxes: []Syntax{
+		{Name: "INCR", Arity: 2, parse: parseStep(1), Usage: "key", Summary: "Add one to a count"},
+		{Name: "DECR", Arity: 2, parse: parseStep(-1), Usage: "key", Summary: "Take one from a count"},
+		{Name: "INCRBY", Arity: 3, parse: parseIncrement, Usage: "key, increment", Summary: "Add to a count"},
+		{Name: "DECRBY", Arity: 3, parse: parseDecrement, Usage: "key, decrement", Summary: "Take from a count"},
+	}},
+	IncrementBounded: {version: 1, keyType: keytype.Value, flags: writes | conditional, operands: bounds, syntaxes: []Syntax{
+		{Name: "INCREX", Arity: -2, parse: parseBounded, Usage: "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",
+			Summary: "Change a count if it stays within bounds"},
+	}},
+
+	// Carts.
+	HashGet: {version: 1, keyType: keytype.Cart, arguments: one, syntaxes: []Syntax{
+		{Name: "HGET", Arity: 3, parse: parseFields, Usage: "key, field", Summary: "Read a field of a hash"},
+	}},
+	HashGetMany: {version: 1, keyType: keytype.Cart, arguments: some, syntaxes: []Syntax{
+		{Name: "HMGET", Arity: -3, Shape: ValueList, parse: parseFields, Usage: "key, field...",
+			Summary: "Read several fields of a hash"},
+	}},
+	HashGetAll: {version: 1, keyType: keytype.Cart, syntaxes: []Syntax{
+		{Name: "HGETALL", Arity: 2, Shape: Map, Usage: "key", Summary: "Read a whole hash"},
+	}},
+	HashLength: {version: 1, keyType: keytype.Cart, syntaxes: []Syntax{
+		{Name: "HLEN", Arity: 2, Usage: "key", Summary: "Count the fields of a hash"},
+	}},
+	HashSet: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: pairs, syntaxes: []Syntax{
+		{Name: "HSET", Arity: -4, parse: parseHashSet, Usage: "key, field value...", Summary: "Write fields of a hash"},
+	}},
+	HashDelete: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: some, syntaxes: []Syntax{
+		{Name: "HDEL", Arity: -3, parse: parseFields, Usage: "key, field...", Summary: "Delete fields of a hash"},
+	}},
+	HashIncrement: {version: 1, keyType: keytype.Cart, flags: writes, arguments: one, syntaxes: []Syntax{
+		{Name: "HINCRBY", Arity: 4, parse: parseHashIncrement, Usage: "key, field, increment",
+			Summary: "Add to a count in a hash"},
+	}},
+
+	// Threads.
+	ThreadRange: {version: 1, keyType: keytype.Thread, operands: entryRange, syntaxes: []Syntax{
+		{Name: "XRANGE", Arity: -4, parse: parseThreadRange, Usage: "key, first, last, [COUNT n]",
+			Summary: "Read a thread's entries, oldest first"},
+	}},
+	ThreadRevRange: {version: 1, keyType: keytype.Thread, operands: entryRange, syntaxes: []Syntax{
+		{Name: "XREVRANGE", Arity: -4, parse: parseThreadRevRange, Usage: "key, last, first, [COUNT n]",
+			Summary: "Read a thread's entries, newest first"},
+	}},
+	ThreadLength: {version: 1, keyType: keytype.Thread, syntaxes: []Syntax{
+		{Name: "XLEN", Arity: 2, Usage: "key", Summary: "Count a thread's entries"},
+	}},
+	ThreadAdd: {version: 1, keyType: keytype.Thread, flags: writes | blind, arguments: pairs, syntaxes: []Syntax{
+		{Name: "XADD", Arity: -5, parse: parseThreadAdd, Usage: "key, *, field value...",
+			Summary: "Add an entry to a thread"},
+	}},
+}
