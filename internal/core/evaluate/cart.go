@@ -19,6 +19,9 @@ var cartReads = meanings[read]{
 	command.HashGet:     {answer: readField, estimate: fieldsCost},
 	command.HashGetMany: {answer: readFields, estimate: fieldsCost, unseen: abandonedCost},
 	command.HashGetAll:  {answer: readCart, estimate: wholeCost, unseen: visitingCost},
+	command.HashExists:  {answer: readFieldExists, estimate: lookupCost, unseen: unsentFieldCost},
+	command.HashFields:  {answer: readFieldNames, estimate: wholeCost, unseen: scanningCost},
+	command.HashValues:  {answer: readFieldValues, estimate: wholeCost, unseen: scanningCost},
 	command.HashLength:  {answer: readCartLength},
 }
 
@@ -59,6 +62,26 @@ func readCart(buffer []byte, record *table.Record, _ *command.Command) []byte {
 	return reply
 }
 
+func readFieldExists(_ []byte, record *table.Record, c *command.Command) []byte {
+	return booleanReply(record.Cell(fieldName(c.Arguments[0])).Live())
+}
+
+func readFieldNames(buffer []byte, record *table.Record, _ *command.Command) []byte {
+	reply := resp.AppendArray(buffer, record.Live(keytype.Cart))
+	scanLive(record, keytype.Cart, func(field cell.Part) {
+		reply = resp.AppendBulkString(reply, field.Name[len(table.Fields):])
+	})
+	return reply
+}
+
+func readFieldValues(buffer []byte, record *table.Record, _ *command.Command) []byte {
+	reply := resp.AppendArray(slices.Grow(buffer, record.LiveBytes()+bulkFraming), record.Live(keytype.Cart))
+	scanLive(record, keytype.Cart, func(field cell.Part) {
+		reply = resp.AppendBulk(reply, field.Cell.Value())
+	})
+	return reply
+}
+
 func readCartLength(_ []byte, record *table.Record, _ *command.Command) []byte {
 	return integerReply(record.Live(keytype.Cart))
 }
@@ -69,14 +92,17 @@ type namedField struct {
 	index int
 }
 
-// fieldsNamed returns the fields that every step-th argument names, and readies the record for them. Of one that is named twice
-// the last counts. They are in the table's order, so every region finds, merges and at last collects them as neighbours.
+// fieldsNamed returns the fields that every step-th argument names, and readies the record for them. Of one that is
+// named twice the last counts. They are in the table's order, so every region finds, merges and at last collects them
+// as neighbours.
 func (w *Writer) fieldsNamed(c *command.Command, step int) []namedField {
 	fields := make([]namedField, 0, len(c.Arguments)/step)
 	for index := 0; index < len(c.Arguments); index += step {
 		fields = append(fields, namedField{fieldName(c.Arguments[index]), index})
 	}
-	slices.SortFunc(fields, func(a, b namedField) int { return cmp.Or(strings.Compare(a.name, b.name), b.index-a.index) })
+	slices.SortFunc(fields, func(a, b namedField) int {
+		return cmp.Or(strings.Compare(a.name, b.name), b.index-a.index)
+	})
 	fields = slices.CompactFunc(fields, func(a, b namedField) bool { return a.name == b.name })
 	w.record.LookAhead(len(fields), func(index int) string { return fields[index].name })
 	w.parts = slices.Grow(w.parts, len(fields))
@@ -114,7 +140,8 @@ func (w *Writer) deleteFields(c *command.Command) []byte {
 // hasRoomForTombstones reports whether an HDEL could leave a new one for every field that it names.
 func (w *Writer) hasRoomForTombstones(c *command.Command) bool {
 	held, named := extentOf(w.record), len(c.Arguments)
-	return held.kept+named <= maxKeptElements && held.keptBytes+c.Size()+named*table.ElementFraming <= command.MaxKeptBytes
+	return held.kept+named <= maxKeptElements &&
+		held.keptBytes+c.Size()+named*table.ElementFraming <= command.MaxKeptBytes
 }
 
 func (w *Writer) incrementField(c *command.Command) []byte {
@@ -130,12 +157,27 @@ func fieldsCost(record *table.Record, c *command.Command) time.Duration {
 	return answerCost(record, c, len(c.Arguments)*min(record.LiveBytes(), command.MaxValueBytes))
 }
 
-// abandonedCost is for a read that may have built most of a reply before it gave up. It brings the whole to the estimate.
+// abandonedCost is for a read that may have built most of a reply before it gave up.
+// It brings the whole to the estimate.
 func abandonedCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
 	if reply[0] != '-' {
 		return 0
 	}
 	return fieldsCost(record, c) - answerCost(record, c, len(reply))
+}
+
+// lookupCost is for a read that finds a field, which may be large, and does not send it.
+func lookupCost(record *table.Record, c *command.Command) time.Duration {
+	return answerCost(record, c, 0) + bulkyCost(record, 1)
+}
+
+func unsentFieldCost(record *table.Record, _ *command.Command, _ []byte) time.Duration {
+	return bulkyCost(record, 1)
+}
+
+// scanningCost is for a read that goes through a whole cart, and sends only a part of each field.
+func scanningCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
+	return max(ScanCost(record)-answerCost(record, c, len(reply)), 0)
 }
 
 func pairsNamed(c *command.Command) int { return len(c.Arguments) / 2 }

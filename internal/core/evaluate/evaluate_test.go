@@ -77,6 +77,30 @@ var scripts = map[string]string{
 		HLEN k -> 2
 		HDEL k b c -> 2
 		TYPE k -> none`,
+	"lengths": `
+		STRLEN k -> 0
+		SET k lamp -> OK
+		STRLEN k -> 4
+		SET k 7 -> OK
+		DECRBY k 107 -> -100
+		STRLEN k -> 4
+		HKEYS k -> (error) WRONGTYPE
+		HVALS k -> (error) WRONGTYPE
+		HEXISTS k f -> (error) WRONGTYPE
+		DEL k -> 1
+		STRLEN k -> 0`,
+	"parts of a cart": `
+		HKEYS k -> []
+		HVALS k -> []
+		HEXISTS k a -> 0
+		HSET k c 1 a x b y -> 3
+		HINCRBY k c 9 -> 10
+		HDEL k b -> 1
+		HKEYS k -> [a c]
+		HVALS k -> [x 10]
+		HEXISTS k a -> 1
+		HEXISTS k b -> 0
+		STRLEN k -> (error) WRONGTYPE`,
 	"threads": `
 		XADD k * n 1 -> 1-0
 		eu: XADD k * n 2 m 3 -> 2-1
@@ -191,6 +215,20 @@ func TestAFullCartRefusesToGrowUntilItShrinks(t *testing.T) {
 	}
 	if do("HDEL k 0") != "1" || do("HSET k other "+large) != "1" {
 		t.Error("removing a field made no room")
+	}
+}
+
+// Otherwise a flood of them would pass the rations.
+func TestAReadWithASmallReplyPaysForTheLargeFieldsThatItPasses(t *testing.T) {
+	record := newRecord()
+	run(t, record, cell.Author{Stamp: 1}, "HSET k f "+strings.Repeat("x", command.MaxValueBytes))
+	for _, line := range []string{"HEXISTS k f", "HKEYS k"} {
+		read, _ := command.Parse(bytes.Fields([]byte(line)))
+		estimate := evaluate.ReadCost(record, &read)
+		spent := evaluate.ReplyCost(record, &read, evaluate.Read(nil, record, &read))
+		if min(estimate, spent) < evaluate.Negligible {
+			t.Errorf("%s is estimated at %v, and charged %v", line, estimate, spent)
+		}
 	}
 }
 

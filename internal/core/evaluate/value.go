@@ -14,7 +14,8 @@ import (
 // This file has the operations on values and counts, which are in a key's cell with no name.
 
 var valueReads = meanings[read]{
-	command.Get: {answer: readValue, estimate: valueCost},
+	command.Get:         {answer: readValue, estimate: valueCost},
+	command.ValueLength: {answer: readValueLength},
 }
 
 var valueWrites = meanings[write]{
@@ -35,6 +36,14 @@ var (
 func readValue(buffer []byte, record *table.Record, _ *command.Command) []byte {
 	found := record.Cell("")
 	return appendCell(slices.Grow(buffer, found.Size()+bulkFraming), found)
+}
+
+func readValueLength(_ []byte, record *table.Record, _ *command.Command) []byte {
+	found := record.Cell("")
+	if !found.Live() {
+		return integerReply(0)
+	}
+	return integerReply(len(found.Value()))
 }
 
 func valueCost(record *table.Record, _ *command.Command) time.Duration {

@@ -40,7 +40,8 @@ func (c *Command) Parse(words [][]byte) *Error {
 	if err := checkSizes(words[1], words[2:]); err != nil {
 		return err
 	}
-	*c = Command{Operation: syntax.Operation, Shape: syntax.Shape, Key: words[1], Lower: math.MinInt64, Upper: math.MaxInt64}
+	*c = Command{Operation: syntax.Operation, Shape: syntax.Shape, Key: words[1],
+		Lower: math.MinInt64, Upper: math.MaxInt64}
 	if syntax.Keys == EveryWord {
 		return c.takeKeys(words[1:])
 	}

@@ -65,6 +65,7 @@ func TestParseErrors(t *testing.T) {
 		{"HSET k a 1 f" + key + " 2", "field name is too large"},
 		{"HSET k" + strings.Repeat(" f "+value, 4), "command is too large"},
 		{"HSET k a 1 b", "wrong number of arguments"},
+		{"HMSET k a 1 b", "wrong number of arguments for 'hmset' command"},
 		{"INCRBY k 9223372036854775808", "not an integer or out of range"},
 		{"INCRBY k +1", "not an integer"},
 		{"HINCRBY k f 01", "not an integer"},
@@ -101,7 +102,7 @@ func FuzzParse(f *testing.F) {
 		count := len(c.Arguments)
 		sound := count == 0
 		switch c.Operation {
-		case Set, SetIfAbsent, SetIfPresent, DeleteIfEqual, HashGet, HashIncrement:
+		case Set, SetIfAbsent, SetIfPresent, DeleteIfEqual, HashGet, HashExists, HashIncrement:
 			sound = count == 1
 		case SetIfEqual:
 			sound = count == 2

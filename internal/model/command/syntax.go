@@ -38,6 +38,8 @@ const (
 	ValueList
 	// Map is an array of names and values, and a map in RESP3.
 	Map
+	// OK is that word, whatever the core said.
+	OK
 )
 
 // Syntaxes lists every data command. It is read-only.

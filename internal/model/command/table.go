@@ -36,7 +36,11 @@ const (
 	// Key: any of the shard's; Cursor; Arguments: pattern, type or nothing; Number: keys to examine
 	Scan Operation = 23
 	// Arguments: a cell's name, its value, ...; Number: a timestamp between earlier writes and the restore's
-	Import Operation = 24
+	Import      Operation = 24
+	ValueLength Operation = 25
+	HashExists  Operation = 26 // Arguments: field
+	HashFields  Operation = 27
+	HashValues  Operation = 28
 )
 
 // table has a place for every byte, so that looking up an operation needs no check.
@@ -51,10 +55,12 @@ var table = [1 << 8]row{
 	Delete: {version: 1, flags: writes | replaces | blind, syntaxes: []Syntax{
 		{Name: "DEL", Arity: -2, Keys: EveryWord, Usage: "key...",
 			Summary: "Delete keys, each by itself, and count those that existed"},
+		{Name: "UNLINK", Arity: -2, Keys: EveryWord, Usage: "key...", Summary: "The same as DEL"},
 	}},
 	Scan: {version: 1, flags: spansShard, arguments: two, operands: cursor, syntaxes: []Syntax{
 		{Name: "SCAN", Arity: -2, Keys: NoWord, parse: parseScan,
-			Usage: "cursor, [MATCH pattern], [COUNT n], [TYPE type]", Summary: "List the region's keys, a few at a time"},
+			Usage:   "cursor, [MATCH pattern], [COUNT n], [TYPE type]",
+			Summary: "List the region's keys, a few at a time"},
 	}},
 	Import: {version: 1, flags: writes, arguments: pairs}, // only a restore sends it
 
@@ -64,10 +70,14 @@ var table = [1 << 8]row{
 		{Name: "MGET", Arity: -2, Keys: EveryWord, Shape: ValueList, Usage: "key...",
 			Summary: "Read several values, each by itself"},
 	}},
-	Set: {version: 1, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one, syntaxes: []Syntax{
-		{Name: "SET", Arity: -3, parse: parseSet, Usage: "key, value, [NX|XX|IFEQ old]",
-			Summary: "Write a value; with NX, XX or IFEQ, only on that condition"},
+	ValueLength: {version: 2, keyType: keytype.Value, syntaxes: []Syntax{
+		{Name: "STRLEN", Arity: 2, Usage: "key", Summary: "Count the bytes of a value"},
 	}},
+	Set: {version: 1, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one,
+		syntaxes: []Syntax{
+			{Name: "SET", Arity: -3, parse: parseSet, Usage: "key, value, [NX|XX|IFEQ old]",
+				Summary: "Write a value; with NX, XX or IFEQ, only on that condition"},
+		}},
 	// SET's options lead to these three.
 	SetIfAbsent:  {version: 1, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one},
 	SetIfPresent: {version: 1, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one},
@@ -81,10 +91,11 @@ var table = [1 << 8]row{
 		{Name: "INCRBY", Arity: 3, parse: parseIncrement, Usage: "key, increment", Summary: "Add to a count"},
 		{Name: "DECRBY", Arity: 3, parse: parseDecrement, Usage: "key, decrement", Summary: "Take from a count"},
 	}},
-	IncrementBounded: {version: 1, keyType: keytype.Value, flags: writes | conditional, operands: bounds, syntaxes: []Syntax{
-		{Name: "INCREX", Arity: -2, parse: parseBounded, Usage: "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",
-			Summary: "Change a count if it stays within bounds"},
-	}},
+	IncrementBounded: {version: 1, keyType: keytype.Value, flags: writes | conditional, operands: bounds,
+		syntaxes: []Syntax{
+			{Name: "INCREX", Arity: -2, parse: parseBounded, Usage: "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",
+				Summary: "Change a count if it stays within bounds"},
+		}},
 
 	// Carts.
 	HashGet: {version: 1, keyType: keytype.Cart, arguments: one, syntaxes: []Syntax{
@@ -97,15 +108,27 @@ var table = [1 << 8]row{
 	HashGetAll: {version: 1, keyType: keytype.Cart, syntaxes: []Syntax{
 		{Name: "HGETALL", Arity: 2, Shape: Map, Usage: "key", Summary: "Read a whole hash"},
 	}},
+	HashExists: {version: 2, keyType: keytype.Cart, arguments: one, syntaxes: []Syntax{
+		{Name: "HEXISTS", Arity: 3, parse: parseFields, Usage: "key, field", Summary: "Say whether a hash has a field"},
+	}},
+	HashFields: {version: 2, keyType: keytype.Cart, syntaxes: []Syntax{
+		{Name: "HKEYS", Arity: 2, Usage: "key", Summary: "List the fields of a hash"},
+	}},
+	HashValues: {version: 2, keyType: keytype.Cart, syntaxes: []Syntax{
+		{Name: "HVALS", Arity: 2, Usage: "key", Summary: "List the values of a hash"},
+	}},
 	HashLength: {version: 1, keyType: keytype.Cart, syntaxes: []Syntax{
 		{Name: "HLEN", Arity: 2, Usage: "key", Summary: "Count the fields of a hash"},
 	}},
 	HashSet: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: pairs, syntaxes: []Syntax{
 		{Name: "HSET", Arity: -4, parse: parseHashSet, Usage: "key, field value...", Summary: "Write fields of a hash"},
+		{Name: "HMSET", Arity: -4, Shape: OK, parse: parseHashSet, Usage: "key, field value...",
+			Summary: "The same as HSET, but answers OK"},
 	}},
-	HashDelete: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: some, syntaxes: []Syntax{
-		{Name: "HDEL", Arity: -3, parse: parseFields, Usage: "key, field...", Summary: "Delete fields of a hash"},
-	}},
+	HashDelete: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: some,
+		syntaxes: []Syntax{
+			{Name: "HDEL", Arity: -3, parse: parseFields, Usage: "key, field...", Summary: "Delete fields of a hash"},
+		}},
 	HashIncrement: {version: 1, keyType: keytype.Cart, flags: writes, arguments: one, syntaxes: []Syntax{
 		{Name: "HINCRBY", Arity: 4, parse: parseHashIncrement, Usage: "key, field, increment",
 			Summary: "Add to a count in a hash"},

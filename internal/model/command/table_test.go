@@ -90,7 +90,8 @@ func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 			r := wire.NewReader(w.Bytes)
 			decoded.Decode(r)
 			if r.Err() != nil || describe(decoded) != describe(parsed) {
-				t.Errorf("%s %s:\n got %s, %v\nwant %s", syntax.Name, rest, describe(decoded), r.Err(), describe(parsed))
+				t.Errorf("%s %s:\n got %s, %v\nwant %s",
+					syntax.Name, rest, describe(decoded), r.Err(), describe(parsed))
 			}
 		}
 	}

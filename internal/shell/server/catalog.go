@@ -24,7 +24,7 @@ type description struct {
 func catalog() []description {
 	var all []description
 	for _, level := range []command.Level{command.Strong, command.Causal, command.Eventual} {
-		all = append(all, description{level.String(), -4, "write", 0, 0, "generic",
+		all = append(all, description{level.String(), -3, "write", 0, 0, "generic",
 			"Run a command at this level, and return its reply and a new token", levelUsage})
 	}
 	for _, syntax := range command.Syntaxes {

@@ -100,7 +100,9 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 	if c.prefixed {
 		writer.WriteString("*2\r\n")
 	}
-	if c.resp3 {
+	if c.request.Shape == command.OK {
+		writer.Write(replyOK)
+	} else if c.resp3 {
 		writeAsRESP3(writer, c.request.Shape, c.response.Reply)
 	} else {
 		writer.Write(c.response.Reply)

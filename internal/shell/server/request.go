@@ -71,6 +71,9 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 		return err
 	}
 	if err = request.Parse(words); err != nil {
+		if keyword(words[0]) == "TIME" {
+			return c.timeAfterLevel(call, words)
+		}
 		return err
 	}
 	if request.Operation.Conditional() && level != command.Strong {

@@ -84,6 +84,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Meter   *meter.Meter // optional
 	Limits  Limits
+	// Now is the wall clock that TIME shows. The default is time.Now.
+	Now func() time.Time
 }
 
 // Limits bounds what clients can make a server hold. A zero field takes its default.
@@ -158,6 +160,9 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Guard = cmp.Or(config.Guard, new(access.Guard))
 	config.Meter = cmp.Or(config.Meter, new(meter.Meter))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	s := &Server{config: config, started: time.Now(), pipelines: map[*pipeline]struct{}{}}
 	s.strangers = stranger.NewLobby(config.Limits.Strangers)
 	s.reactor = reactor.New()
