@@ -95,6 +95,7 @@ func (s scene) expectRefusal(machine, holder *world.Machine) {
 }
 
 func TestAMapThatAbandonsTheHoldersDoesNotSpreadFromOneDisk(t *testing.T) {
+	t.Parallel()
 	play := func(script func(*lostHistory)) func(*testing.T) {
 		return func(t *testing.T) { stageWith(t, 2, sized(6, 1), func(s scene) { script(s.removeHolders()) }) }
 	}
@@ -192,6 +193,7 @@ func TestAMapThatWasGivenUpAndCallsTheHoldersDeadLosesNothing(t *testing.T) {
 }
 
 func TestAMachineThatMissedTheRemovalsTakesTheMap(t *testing.T) {
+	t.Parallel()
 	// The machine holds the first shard throughout, and is away while two of its fellow holders in another region are removed.
 	play := func(script func(h *lostHistory, late *world.Machine)) func(*testing.T) {
 		return func(t *testing.T) {
@@ -241,6 +243,7 @@ func TestAMachineThatMissedTheRemovalsTakesTheMap(t *testing.T) {
 
 // No disk goes back. The region is away while others' machines are given up, and returns when not all the rest can vouch for that.
 func TestARegionThatMissedTheRemovalsServesWhenItReturns(t *testing.T) {
+	t.Parallel()
 	killAll := func(machines []*world.Machine) {
 		for _, machine := range machines {
 			machine.Kill()
@@ -291,6 +294,7 @@ func (s scene) addSuccessors(replaced []*world.Machine) {
 
 // A running node hears no machine that was added after its own map, and so none of a region whose machines were all replaced.
 func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) {
+	t.Parallel()
 	play := func(cast func(s scene) (late, replaced []*world.Machine)) func(*testing.T) {
 		return func(t *testing.T) {
 			stageWith(t, 2, func(shape *Shape) { sized(3, 1)(shape); shape.Limits.DeadAfter = 20 * time.Second }, func(s scene) {
@@ -319,6 +323,7 @@ func TestAPowerCutEndsThoughThoseThatMissedAReplacementStartFirst(t *testing.T) 
 }
 
 func TestARegionThatMissedTheReplacementOfAllOtherMachinesRejoins(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A70", `GET n gave "NOQUORUM"`)
 	stageWith(t, 1, sized(3, 1), func(s scene) {
 		late := s.in(ap)

@@ -168,6 +168,7 @@ func TestASweepEndsThroughACutAndARestart(t *testing.T) {
 
 // ap's checkouts depend on its carts, which reach us more slowly than the strong log does. The README says why this must wait.
 func TestAKeyWhoseStrongWriteDependsOnWritesBeyondACutIsServedAfterARecovery(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A7a", `EXISTS sold gave "NOQUORUM"`)
 	stageWith(t, 3, sized(3, 1), func(s scene) {
 		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
@@ -305,6 +306,7 @@ func TestAHealthyRegionKeepsServingWhenAnotherIsTrustedInACut(t *testing.T) {
 
 // ap reboots in a cut, and at the heal has a backlog that takes it over ten seconds. The stock's latest strong write depends on the end of that.
 func TestARegionThatRebootedInALongCutServesWhileItDrains(t *testing.T) {
+	t.Parallel()
 	play := func(t *testing.T, line string, allowed ...string) {
 		stageWith(t, 1, func(shape *Shape) { sized(3, 2)(shape); shape.Limits.ChunkBytes = 200 }, func(s scene) {
 			s.Sleep(4 * time.Second)

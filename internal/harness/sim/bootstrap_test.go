@@ -105,6 +105,7 @@ func TestAMemberWithoutAVoteCannotStandInForOneThatHasIt(t *testing.T) {
 
 // Only the machine that reboots, and the one that stays away, could otherwise be suspected of sharing a write.
 func TestEitherMachineMayRebootBesideOneThatHasLongBeenDead(t *testing.T) {
+	t.Parallel()
 	for name, disk := range map[string]func(*world.Machine) world.Image{"its own disk": (*world.Machine).Backup, "an empty disk": emptyDisks} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {
@@ -130,6 +131,7 @@ func TestEitherMachineMayRebootBesideOneThatHasLongBeenDead(t *testing.T) {
 
 // To the voter that stays up, this looks just like having been cut off and left out. Only the strong log could tell it otherwise.
 func TestARebootBesideALongDeadMachineInACut(t *testing.T) {
+	t.Parallel()
 	play := func(t *testing.T, remedy func(scene)) {
 		stageWith(t, 2, fullSize, func(s scene) {
 			stayer, rebooted, dead := s.cast(us)
@@ -162,6 +164,7 @@ func TestARebootBesideALongDeadMachineInACut(t *testing.T) {
 
 // The snapshot is of a history that had fast clocks and many generations, and that ended when the region lost all its disks.
 func TestASnapshotOfAnAbandonedHistoryIsNotTakenForTheBestLog(t *testing.T) {
+	t.Parallel()
 	t.Run("with the register kept", func(t *testing.T) { stageAbandonedSnapshot(t, us) })
 	// Only then does the history that follows have the lower terms.
 	t.Run("with the register lost", func(t *testing.T) { stageAbandonedSnapshot(t, us, eu, ap) })

@@ -9,6 +9,7 @@ import "testing"
 const collidingFields = "sku-000ooDAAAAAYBoWa46x 1 sku-000fecAAAAAE7RtS5X0 2"
 
 func TestChosenFieldNamesHideNoWrite(t *testing.T) {
+	t.Parallel()
 	t.Run("from the region", func(t *testing.T) {
 		stage(t, func(s scene) {
 			writer := s.visit(us)

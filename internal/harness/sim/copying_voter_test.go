@@ -44,6 +44,7 @@ func withASlowCopy(t *testing.T, fallBehind func(s scene, copier *world.Machine)
 
 // Two of the three machines are up, and both have every write. Beside a dead machine they would serve within a second.
 func TestARestartBesideAMachineThatIsCopyingDoesNotBlock(t *testing.T) {
+	t.Parallel()
 	for cause, fallBehind := range map[string]func(scene, *world.Machine) func(){
 		"a new disk": func(_ scene, copier *world.Machine) func() {
 			copier.ReplaceDisk(world.EmptyImage())

@@ -44,6 +44,7 @@ func (s scene) giveUpDamaged(machine *world.Machine) {
 }
 
 func TestADamagedStateCostsNoWriteInTheLog(t *testing.T) {
+	t.Parallel()
 	for name, reboots := range map[string]bool{"restart": false, "reboot": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 5, briefCheckpoints, func(s scene) {

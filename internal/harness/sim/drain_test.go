@@ -60,6 +60,7 @@ func TestADrainWaitsForASlowFollower(t *testing.T) {
 }
 
 func TestADrainDoesNotWaitForAFollowerThatIsOutOfUse(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(follower *world.Machine){
 		"paused":  func(follower *world.Machine) { follower.Pause(10 * time.Second) },
 		"lagging": func(follower *world.Machine) { follower.Lag = 2 * time.Second },
@@ -77,6 +78,7 @@ func TestADrainDoesNotWaitForAFollowerThatIsOutOfUse(t *testing.T) {
 
 // What a drain has taken in must be revealed, so a node cannot wait to see its clients suffer before it slows down.
 func TestADrainBeginsGentlyOnlyWhereClientsWrite(t *testing.T) {
+	t.Parallel()
 	for _, writing := range []bool{true, false} {
 		t.Run(fmt.Sprint("writing ", writing), func(t *testing.T) {
 			stageWith(t, 2, func(shape *Shape) {

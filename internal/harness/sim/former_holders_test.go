@@ -56,6 +56,7 @@ func TestSuccessorsWaitForRemovedMachinesThatHaveServedSinceAndAreSilent(t *test
 }
 
 func TestAPowerCutAfterARemoval(t *testing.T) {
+	t.Parallel()
 	play := func(script func(*lostHistory)) func(*testing.T) {
 		return func(t *testing.T) {
 			stageWith(t, 1, sized(6, 1), func(s scene) {

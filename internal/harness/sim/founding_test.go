@@ -136,6 +136,7 @@ func TestDisksOfTwoHistoriesWaitForAnOperator(t *testing.T) {
 }
 
 func TestAStruckCopyIsSetAsideBeforeItIsGivenUp(t *testing.T) {
+	t.Parallel()
 	for name, example := range map[string]struct {
 		shape func(*Shape)
 		start func(*world.Machine)
@@ -257,6 +258,7 @@ func TestAMachineThatIsStruckTwiceSetsBothCopiesAside(t *testing.T) {
 // The first machine is only stopped, and keeps its memento. Its successor gets its vote by a swap, or by
 // a bootstrap whose entry the third machine promises and never receives.
 func TestAMachineThatWasReplacedProvesNothing(t *testing.T) {
+	t.Parallel()
 	for name, byBootstrap := range map[string]bool{"by a swap": false, "by a bootstrap": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {
@@ -328,6 +330,7 @@ func TestARebootedMachineStillShowsThatAnotherWasReplaced(t *testing.T) {
 
 // All three machines are replaced at once, so none of the old ones can know of it. The strong log does.
 func TestARegionThatGoesBackToAllItsOldMachinesRecovers(t *testing.T) {
+	t.Parallel()
 	t.Run("in reach of the others", func(t *testing.T) { stageOldMachines(t, false) })
 	t.Run("in a cut", func(t *testing.T) { stageOldMachines(t, true) })
 }
@@ -667,6 +670,7 @@ func TestOldMachinesWithHighTermsProveNothing(t *testing.T) {
 
 // The founding that follows must outrank the snapshot, though the register has no founding of its generation.
 func TestASnapshotThatSkippedAGenerationLoses(t *testing.T) {
+	t.Parallel()
 	t.Run("that the register never gave out", func(t *testing.T) { stageSkippedGenerations(t, scene.skipAGeneration) })
 	t.Run("that was given out and never entered", func(t *testing.T) { stageSkippedGenerations(t, scene.abandonAGeneration) })
 }

@@ -108,6 +108,7 @@ func manyPhotos(number int) string { return fmt.Sprint("photo", number) }
 func storedBy(machine *world.Machine) int { return machine.LogBytes() + machine.StateBytes() }
 
 func TestAFollowerThatABacklogFilledFreesItAfterTheHeal(t *testing.T) {
+	t.Parallel()
 	for name, example := range map[string]struct {
 		room     peers.Room
 		restarts bool
@@ -139,6 +140,7 @@ func TestAFollowerThatABacklogFilledFreesItAfterTheHeal(t *testing.T) {
 
 // The group then stops its writes instead, and still logs what lets its backlog go.
 func TestAFollowerWithNoRoomGoesOnIfItIsNeeded(t *testing.T) {
+	t.Parallel()
 	for name, takeAway := range map[string]func(third *world.Machine){
 		"beside another":        func(third *world.Machine) { giveRoom(peers.Exhausted, third) },
 		"beside a dead machine": (*world.Machine).Crash,
@@ -184,6 +186,7 @@ func TestAFollowerThatSitsOutHelpsAnotherToRejoin(t *testing.T) {
 
 // It has far more to catch up on than it has room for.
 func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(follower, third *world.Machine){
 		"for a moment's silence":            func(_, third *world.Machine) { third.Pause(time.Second) },
 		"for another that is ahead of it":   func(_, third *world.Machine) { giveRoom(peers.Exhausted, third) },
@@ -207,6 +210,7 @@ func TestAFollowerThatSitsOutDoesNotComeBackInVain(t *testing.T) {
 
 // The follower can help to commit no swap, so the two that have room must bootstrap the group.
 func TestAMachineRejoinsBesideAFollowerThatHasNoRoomToCatchUp(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"which runs Raft": false, "which has restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, briefCheckpoints, func(s scene) {
@@ -249,6 +253,7 @@ func (s scene) freesItsBacklog(trouble func(machines []*world.Machine)) {
 
 // Each lacks only the entries that let it back in.
 func TestARegionWhoseDisksAreSpentFreesThemAfterRestarts(t *testing.T) {
+	t.Parallel()
 	for name, pause := range map[string]time.Duration{"together": 0, "in turn": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, briefCheckpoints, func(s scene) {
@@ -284,6 +289,7 @@ func powerCut(machines []*world.Machine) {
 }
 
 func TestASpentRegionCatchesUpWithTheStrongLogOnlyUntilItHasRecovered(t *testing.T) {
+	t.Parallel()
 	for name, logBytes := range map[string]int{"by entries": 64 << 20, "by a snapshot": 128 << 10} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, func(shape *Shape) {
@@ -324,6 +330,7 @@ func TestARegionThatAwaitsTheStrongLogKeepsTheLastOfItsRoom(t *testing.T) {
 }
 
 func TestARegionWhoseDisksAreBareFreesThemAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "C5h", "the region has not freed its backlog")
 	stageWith(t, 1, briefCheckpoints, func(s scene) {
 		s.freesItsBacklog(func(machines []*world.Machine) {
@@ -549,6 +556,7 @@ func TestExhaustedRegionsThatAreOutOfStepFreeTheirBacklogs(t *testing.T) {
 }
 
 func TestExhaustedRegionsWithNoRoomToCompactFreeTheirBacklogs(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "C5h", "some backlog has not gone")
 	backlogsEverywhere(t, func(s scene, heal func()) {
 		s.cramp()
@@ -560,6 +568,7 @@ func TestExhaustedRegionsWithNoRoomToCompactFreeTheirBacklogs(t *testing.T) {
 }
 
 func TestAStrongLogDoesNotFillAnExhaustedDisk(t *testing.T) {
+	t.Parallel()
 	for name, example := range map[string]struct {
 		room     peers.Room
 		machines int

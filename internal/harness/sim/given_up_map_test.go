@@ -90,6 +90,7 @@ func (s scene) reports(wanted func(status.Group) bool) bool {
 
 // The cluster has recovered and serves when one disk returns with the later map. Nothing moves, whichever map has the higher number.
 func TestAMapThatWasGivenUpErasesNothing(t *testing.T) {
+	t.Parallel()
 	play := func(recoveries int, skew time.Duration) func(*testing.T) {
 		return func(t *testing.T) {
 			stageWith(t, 2, sized(6, 1), func(s scene) {
@@ -133,6 +134,7 @@ func TestAMapThatReturnsAtOnceTakesTheDataAlong(t *testing.T) {
 
 // The first shard's strong log waits for a machine, so no map can be agreed, while the second shard has recovered and takes writes.
 func TestAMapThatReturnsBeforeTheFirstShardHasRecoveredLosesNothing(t *testing.T) {
+	t.Parallel()
 	for name, fromNewcomer := range map[string]bool{"on a disk with no copy": false, "on a disk with an older copy": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, sized(7, 2), func(s scene) {
@@ -162,6 +164,7 @@ func TestAMapThatReturnsBeforeTheFirstShardHasRecoveredLosesNothing(t *testing.T
 
 // A cluster whose disks were all empty takes itself for a new one, and so believes any later map.
 func TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing(t *testing.T) {
+	t.Parallel()
 	play := func(script func(*lostHistory)) func(*testing.T) {
 		return func(t *testing.T) {
 			stageWith(t, 2, sized(6, 1), func(s scene) {
@@ -307,6 +310,7 @@ func TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing(t *testing.T) {
 
 // The map has only drained the machine, and is believed. That machine is down, and has the last copy of a write.
 func TestAMapThatWasGivenUpAndHasDrainedOneHolderLosesNothing(t *testing.T) {
+	t.Parallel()
 	play := func(emptied int) func(*testing.T) {
 		return func(t *testing.T) {
 			stageWith(t, 2, sized(4, 2), func(s scene) {

@@ -55,6 +55,7 @@ func TestWritesThatWereGivenUpReachNoRegionThatIsBehind(t *testing.T) {
 
 // Each history has one write that the other lacks, so their counts agree. With ap's shard stopped, eu keeps the stream.
 func TestWritesThatWereGivenUpDoNotReplaceThoseThatFollowed(t *testing.T) {
+	t.Parallel()
 	for name, skew := range fastOrRight {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {
@@ -105,6 +106,7 @@ func (s scene) giveUpSharedHistory(skew time.Duration) (snapshots diskSupply) {
 
 // The snapshot has closed times of us's present epoch, which us must not take for a sign that it has itself forked.
 func TestAnotherRegionsSnapshotBringsBackNoWriteThatWasGivenUp(t *testing.T) {
+	t.Parallel()
 	for name, skew := range fastOrRight {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {
@@ -159,6 +161,7 @@ func TestRegionsOfRivalHistoriesWaitAndKeepBoth(t *testing.T) {
 // and that never heard of its second. Both are kept, since whichever the operator spares goes on.
 // But if a strong read has seen the 10, which may be the repeat of the 100, the strong log does not let us go on.
 func TestRivalStreamsWaitUntilEitherIsEmptied(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		emptied    hlc.Region
 		strongRead bool
@@ -221,6 +224,7 @@ func TestRivalStreamsWaitUntilEitherIsEmptied(t *testing.T) {
 // The old leader goes on writing for a while after it is cut off, and so closes the time of its successor's write.
 // Each has one write that the other lacks, so their counts agree. Only the old leader's disk survives.
 func TestADeposedLeadersLastEntriesDoNotHideItsSuccessors(t *testing.T) {
+	t.Parallel()
 	for name, later := range map[string]bool{"and nothing later": false, "and later writes": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {

@@ -12,6 +12,7 @@ import (
 // While ap is cut off, us and eu take turns on one key. After the heal ap reveals many turns of both
 // in one event, and the checker judges each state that a reader outside the core could find meanwhile.
 func TestReadInsideAnEventShowsNoEffectWithoutItsCause(t *testing.T) {
+	t.Parallel()
 	for name, conversation := range map[string]struct {
 		read  []string
 		write func(turn int) []string

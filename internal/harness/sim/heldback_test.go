@@ -65,6 +65,7 @@ func TestARecoveryElsewherePassesNoShardThatHasStoppedInAThirdRegion(t *testing.
 }
 
 func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A1a", "hold mine gave")
 	stageWith(t, 2, sized(6, 12), func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -84,6 +85,7 @@ func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
 }
 
 func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A1a", "unavailable: ")
 	stageWith(t, 1, sized(6, 12), func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -98,6 +100,7 @@ func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {
 
 // eu is to pass the stopped shard while ap is away, and then loses the rest of us. Its writes depend on what lies beyond.
 func TestARegionThatWasAwayPassesAShardThatTheOtherHasPassed(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A1a", `gave "BEHIND"`)
 	stageWith(t, 1, sized(5, 5), func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -121,6 +124,7 @@ func TestARegionThatWasAwayPassesAShardThatTheOtherHasPassed(t *testing.T) {
 
 // eu passes the shard that holds us back, since it has stopped there too. That lets the checkout through the barrier, and ap cannot show its past.
 func TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A1a", `stock gave "BEHIND"`)
 	stageWith(t, 1, sized(5, 5), func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -138,6 +142,7 @@ func TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird(t *testing.
 
 // A visitor has us pass its stopped shard. The client that stays reads only another shard, and its token then names writes that the first can get only after the heal.
 func TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A64", `cart gave "NOQUORUM"`)
 	stageWith(t, 1, sized(5, 5), func(s scene) {
 		s.Sleep(6 * time.Second)

@@ -45,6 +45,7 @@ func (s scene) strongLeadIsHome() bool {
 // Catching up is hard work, and it begins only after the first frames have come. Here eu's disks are slow
 // meanwhile, and one of its machines stands still now and then: the strong leader, if that is there.
 func TestAReturningHomeRegionHoldsUpNoStrongWriteElsewhere(t *testing.T) {
+	t.Parallel()
 	for name, backlogBytes := range map[string]int{"it copies": 10 << 10, "it drains": 1 << 30} {
 		t.Run(name, func(t *testing.T) {
 			stageHomecoming(t, backlogBytes, func(s scene, catchingUp func() bool) {

@@ -10,6 +10,7 @@ import (
 var everyLag = []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second}
 
 func TestALogThatNeedsItsLaggardServes(t *testing.T) {
+	t.Parallel()
 	for _, lag := range everyLag {
 		t.Run(lag.String(), func(t *testing.T) {
 			t.Parallel()
@@ -28,6 +29,7 @@ func TestALogThatNeedsItsLaggardServes(t *testing.T) {
 }
 
 func TestAStrongLogThatNeedsItsLaggardServes(t *testing.T) {
+	t.Parallel()
 	for _, lag := range everyLag {
 		t.Run(lag.String(), func(t *testing.T) {
 			t.Parallel()
@@ -62,6 +64,7 @@ func TestTwoSlowCampaignsDoNotSplitTheVoteForEver(t *testing.T) {
 
 // A bootstrap cannot give a vacant slot back, so the member that returns is no reason for one.
 func TestAReturningMemberDoesNotSpoilASlowElection(t *testing.T) {
+	t.Parallel()
 	for _, lag := range []time.Duration{330 * time.Millisecond, time.Second} {
 		t.Run(lag.String(), func(t *testing.T) {
 			t.Parallel()

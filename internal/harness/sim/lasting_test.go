@@ -52,6 +52,7 @@ func TestSeedsWithPartialFaults(t *testing.T) {
 
 // A region stops, and the oracle is told of only some of its machines. So it takes the rest for the core's failing.
 func TestTheLivenessOracleCanFail(t *testing.T) {
+	t.Parallel()
 	shape := Shape{NodesPerRegion: 3, Shards: 1, SyncTime: time.Millisecond}
 	fullSize(&shape)
 	for want, known := range map[string]int{"unavailable": 0, "status does not say": 2} {
@@ -148,6 +149,7 @@ func TestAHungProposerDoesNotStopTheNextBootstrap(t *testing.T) {
 // The leader's disk hangs just after it has synced an entry that the others have not, and they lose power. Nothing
 // shows that their disks never had it, so the shard must wait. The oracle may excuse that, and only while the entry is there.
 func TestAHungDiskIsWaitedForOnlyIfItHasTheBestLog(t *testing.T) {
+	t.Parallel()
 	for name, ahead := range map[string]bool{"ahead": true, "level": false} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, fullSize, func(s scene) {

@@ -16,6 +16,7 @@ import (
 
 // The first attempt waits in a frozen machine's socket. The client repeats it elsewhere at once, as the Go client does.
 func TestAMachineThatWasFrozenDoesNotRepeatAWrite(t *testing.T) {
+	t.Parallel()
 	for _, level := range []command.Level{causal, strong} {
 		t.Run(level.String(), func(t *testing.T) {
 			stageWith(t, 2, func(shape *Shape) {

@@ -272,6 +272,7 @@ func TestALeaverThatOnlyPromisedSecondsNoVacancy(t *testing.T) {
 // Beside a vacant slot, the leaver's vote is on its way to the newcomer. One of the two is cut off with a log that says that it
 // is in every quorum, and the group goes on with the other. No disk is lost, no machine reboots, and no operator says anything.
 func TestAVoterThatIsLeftOutAsItsPairChangesLearnsOfIt(t *testing.T) {
+	t.Parallel()
 	for name, leavesOutLeaver := range map[string]bool{"the leaver": true, "the newcomer": false} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, func(shape *Shape) { fullSize(shape); withASpare(shape) }, func(s scene) {
@@ -373,6 +374,7 @@ func TestAVoucherThatIsPoweredOffMayHaveMovedItsGroup(t *testing.T) {
 // The struck machine closed the region's time an hour ahead, and no machine that is left has heard of that. So
 // its copy seems to cover the tokens of all the writes that follow.
 func TestAStruckMachineThatStillRunsAnswersNoLaterToken(t *testing.T) {
+	t.Parallel()
 	alone := func(s scene, struck *world.Machine) func() { return s.isolate(struck) }
 	withCompany := func(s scene, struck *world.Machine) func() { return s.isolate(struck, s.in(ap)[0]) }
 	mute := func(s scene, struck *world.Machine) func() {
@@ -475,6 +477,7 @@ func stageStruckAndRunning(t *testing.T, afterStrike time.Duration, cutOff func(
 
 // While ap is cut off, five fast clocks take the strong log and both streams an hour ahead. Only the struck machine is left of the five.
 func TestAStruckMachineThatTheStrongLogGaveUpTooAnswersNoLaterToken(t *testing.T) {
+	t.Parallel()
 	for name, writer := range map[string]int{"of its own region": 0, "of another region": 1} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {
@@ -590,6 +593,7 @@ func TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding(t *testing.T) {
 
 // The operator stops the pair's processes, and truly says that they are not running. They are started again before the cut heals.
 func TestAPairThatWasStoppedAndStruckDoesNotGoOnWhenItIsStarted(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*world.Machine){"stopped": (*world.Machine).Kill, "switched off": (*world.Machine).Crash} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, quickToDrop(5, 1), func(s scene) {

@@ -30,6 +30,7 @@ func eachPair(t *testing.T, firsts, seconds []command.Level, script func(s scene
 
 // The reader's region hears late, so a read that did not wait would miss the write.
 func TestReadWithTheToken(t *testing.T) {
+	t.Parallel()
 	eachPair(t, everyLevel, everyLevel, func(s scene, write, read command.Level) {
 		writer := s.visit(us)
 		writer.gets(write, "SET k old", "OK")
@@ -48,6 +49,7 @@ func TestReadWithTheToken(t *testing.T) {
 }
 
 func TestReadWithoutTheToken(t *testing.T) {
+	t.Parallel()
 	t.Run("of a weaker write", func(t *testing.T) {
 		eachPair(t, weakerLevels, everyLevel, func(s scene, write, read command.Level) {
 			heal := s.cutOff(ap)
@@ -76,6 +78,7 @@ func TestReadWithoutTheToken(t *testing.T) {
 
 // The first writer's clocks are fast, so by wall clocks alone it would win.
 func TestWriteWithTheTokenWins(t *testing.T) {
+	t.Parallel()
 	eachPair(t, everyLevel, everyLevel, func(s scene, first, second command.Level) {
 		for _, machine := range s.in(us) {
 			machine.Skew = 200 * time.Millisecond
@@ -88,6 +91,7 @@ func TestWriteWithTheTokenWins(t *testing.T) {
 }
 
 func TestWriteActsOnItsToken(t *testing.T) {
+	t.Parallel()
 	eachPair(t, everyLevel, []command.Level{causal, strong}, func(s scene, first, second command.Level) {
 		writer := s.visit(us)
 		writer.gets(first, "INCRBY n 5", "5")
@@ -99,6 +103,7 @@ func TestWriteActsOnItsToken(t *testing.T) {
 }
 
 func TestEventualWriteWaitsForItsTokenOnlyIfItReplaces(t *testing.T) {
+	t.Parallel()
 	eachPair(t, everyLevel, []command.Level{eventual}, func(s scene, first, second command.Level) {
 		heal := s.cutOff(ap)
 		writer := s.visit(us)
@@ -125,6 +130,7 @@ func TestEventualWriteWaitsForItsTokenOnlyIfItReplaces(t *testing.T) {
 
 // This is the last sentence of promise P29, which gave way to P8.
 func TestAnEventualSetWithATokenFromAcrossACutIsServed(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A17", `gave "BEHIND"`)
 	stage(t, func(s scene) {
 		s.cutOff(ap)
@@ -136,6 +142,7 @@ func TestAnEventualSetWithATokenFromAcrossACutIsServed(t *testing.T) {
 
 // No level outranks another: each key is written last, a second later, by one side.
 func TestConcurrentWritesMerge(t *testing.T) {
+	t.Parallel()
 	eachPair(t, weakerLevels, everyLevel, func(s scene, nearLevel, farLevel command.Level) {
 		heal := s.cutOff(ap)
 		near, far := s.visit(ap), s.visit(us)
@@ -161,6 +168,7 @@ func TestConcurrentWritesMerge(t *testing.T) {
 }
 
 func TestDeletionSparesWhatItDidNotSee(t *testing.T) {
+	t.Parallel()
 	eachPair(t, weakerLevels, everyLevel, func(s scene, nearLevel, farLevel command.Level) {
 		far := s.visit(us)
 		far.gets(farLevel, "INCRBY n 100", "100")
@@ -219,6 +227,7 @@ func TestStrongWriteOutlivesItsRegion(t *testing.T) {
 }
 
 func TestStrongReadMakesAWeakerWriteStick(t *testing.T) {
+	t.Parallel()
 	eachPair(t, weakerLevels, []command.Level{strong}, func(s scene, write, read command.Level) {
 		writer := s.visit(ap)
 		writer.gets(write, "SET k mine", "OK")
@@ -266,6 +275,7 @@ func TestCutOffRegionRefusesOnlyStrongRequests(t *testing.T) {
 
 // Processes that restart have proof of their disks. Machines that reboot need an operator's word.
 func TestCutOffRegionRestartsAlone(t *testing.T) {
+	t.Parallel()
 	for name, restartRegion := range map[string]func(scene){
 		"processes": func(s scene) { s.cycle(s.kill, s.in(ap)...) },
 		"machines": func(s scene) {

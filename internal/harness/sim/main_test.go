@@ -2,14 +2,17 @@ package sim
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"testing"
 )
 
-// A run keeps little and throws away much, so collecting less often saves much time for some memory. GOGC overrides it.
+// A run keeps little and throws away much, so collecting less often saves much time for some memory.
+// The limit is for the few scripts that keep gigabytes. GOGC overrides both.
 func TestMain(m *testing.M) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(max(6<<30, int64(runtime.GOMAXPROCS(0))<<29))
 	}
 	m.Run()
 }

@@ -46,6 +46,7 @@ func TestEffectIsHiddenUntilItsCauseArrives(t *testing.T) {
 }
 
 func TestDeposedRegionalLeaderIsNotStale(t *testing.T) {
+	t.Parallel()
 	t.Run("after its standing has run out", func(t *testing.T) { stageDeposedRegionalLeader(t, 5*time.Second) })
 	t.Run("while it has standing", func(t *testing.T) { stageDeposedRegionalLeader(t, 2*time.Second) })
 }
@@ -186,6 +187,7 @@ func TestNoAcknowledgementBeforeTheDisks(t *testing.T) {
 // In plain Raft the rolled-back leader and the member that missed the write
 // would elect one of themselves, and overwrite the only copy.
 func TestWriteSurvivesOnOneCopy(t *testing.T) {
+	t.Parallel()
 	for name, disk := range map[string]func(*world.Machine) world.Image{
 		"old":   (*world.Machine).Backup,
 		"empty": func(*world.Machine) world.Image { return world.EmptyImage() },

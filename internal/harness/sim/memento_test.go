@@ -18,6 +18,7 @@ func restart(machines ...*world.Machine) {
 }
 
 func TestARestartBesideADeadMachineDoesNotBlock(t *testing.T) {
+	t.Parallel()
 	for name, restartsLeader := range map[string]bool{"leader": true, "follower": false} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(s scene) {
@@ -121,6 +122,7 @@ func TestARollbackWithNoLossOfPowerIsNoticed(t *testing.T) {
 }
 
 func TestARestartJustAfterADeathDoesNotBlock(t *testing.T) {
+	t.Parallel()
 	for name, idle := range map[string]time.Duration{"busy": 0, "resting": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(s scene) {
@@ -181,6 +183,7 @@ func TestAFounderWithAnOldViewLosesNothing(t *testing.T) {
 }
 
 func TestStruckMachinesDoNotFormARivalGroup(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*world.Machine){
 		"both killed": (*world.Machine).Kill,
 		"one paused":  func(machine *world.Machine) { machine.Pause(12 * time.Second) },

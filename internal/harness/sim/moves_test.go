@@ -77,6 +77,7 @@ func TestALeaderThatIsLeavingHandsOverEvenToTheUnwell(t *testing.T) {
 // The leader dies as the drain begins. If the laggard came to lead, let the newcomer in and handed over to it, the log would
 // stand still for most of six lags, by when service is owed. The move must still end once the faults are lifted.
 func TestAMoveBesideADeadMachineAndALaggardStallsNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, lag := range promisedLags {
 		t.Run(lag.String(), func(t *testing.T) {
 			stageWith(t, 2, sized(4, 1), func(s scene) {
@@ -107,6 +108,7 @@ func TestAMoveBesideADeadMachineAndALaggardStallsNoWrite(t *testing.T) {
 // While the move waits for the dead machine, only the leaver can serve without waiting for the laggard at every step. So it must
 // keep or get back the lead, keep its vote in the strong log, and take strong requests. One then costs a lag or two, and not five.
 func TestALeaverLeadsInPlaceOfALaggardWhileItsMoveWaits(t *testing.T) {
+	t.Parallel()
 	const lag = 2 * time.Second
 	for name, script := range map[string]func(s scene, leaver, laggard *world.Machine){
 		"the lag comes first": func(s scene, leaver, laggard *world.Machine) {
@@ -404,6 +406,7 @@ func quickToDrop(nodes, shards int) func(*Shape) {
 
 // Of the old roster one is rolled back unnoticed, one is empty, and one was dead through the move.
 func TestAnOldRosterWaitsForTheRestOfItsRegion(t *testing.T) {
+	t.Parallel()
 	for name, staysCut := range map[string]bool{"cut": true, "healed": false} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, quickToDrop(4, 1), func(s scene) {
@@ -565,6 +568,7 @@ func TestAMoveDoesNotWaitForAMachineThatIsItselfDrained(t *testing.T) {
 
 // A leaver's vote cannot move while another member's slot is vacant. Each thing that gives that slot an heir lets both moves end.
 func TestADrainBesideAVacantSlotEndsOnceTheSlotHasAnHeir(t *testing.T) {
+	t.Parallel()
 	for name, example := range map[string]struct {
 		nodes     int
 		deadAfter time.Duration

@@ -45,6 +45,7 @@ func TestMachinesSayWhenTheyHearEachOtherOnlyByARelay(t *testing.T) {
 // Each of the two sends to the other by way of the third, and its pings of the direct link arrive first. Those must not
 // make a leader drop the commands behind them as overtaken.
 func TestAOneWayCutWithinARegionFailsNoWrite(t *testing.T) {
+	t.Parallel()
 	for name, fromLeader := range map[string]bool{"from the leader": true, "to the leader": false} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, sized(3, 1), func(s scene) {

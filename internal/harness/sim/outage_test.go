@@ -37,6 +37,7 @@ func (s scene) writesWithin(bound time.Duration, machine *world.Machine, level c
 }
 
 func TestAReplicaThatLagsDoesNotKeepTheOthersFromElecting(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	stops := map[string]func(*world.Machine){
 		"restarts":   func(m *world.Machine) { restart(m) },
@@ -69,6 +70,7 @@ func TestAReplicaThatLagsDoesNotKeepTheOthersFromElecting(t *testing.T) {
 }
 
 func TestAHungDiskDoesNotKeepANeighbourFromRestarting(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*world.Machine){"process": (*world.Machine).Kill, "machine": (*world.Machine).Crash} {
 		for _, after := range []time.Duration{0, 10 * time.Second, 30 * time.Second} {
 			t.Run(fmt.Sprint(name, " after ", after), func(t *testing.T) {
@@ -104,6 +106,7 @@ func TestAHungDiskAndARestartDoNotStopTheStrongLogWhileARegionIsAway(t *testing.
 }
 
 func TestARegionThatLosesPowerAndOneMachineNeedsOnlyTrust(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]bool{"in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, sized(3, 1), func(s scene) {
@@ -273,6 +276,7 @@ func TestAStoppedShardRefusesTokensThatMayNameItsLastWrites(t *testing.T) {
 
 // us comes back soon after a cut of ap's has healed, and its shards resume one after another. None may be taken for stopped meanwhile.
 func TestARegionThatReturnsAfterAnothersHealFailsNoCheckoutInTheThird(t *testing.T) {
+	t.Parallel()
 	const shards = 6
 	for name, goAway := range map[string]func(scene) (comeBack func()){
 		"from a cut":       func(s scene) func() { return s.isolate(s.in(us)...) },
@@ -326,6 +330,7 @@ func TestARegionThatStopsWholeLeavesEveryShardWorkingElsewhere(t *testing.T) {
 
 // A checkout waits until its cart has reached another region, which waits for every shard.
 func TestAFailoverDelaysOtherShardsBriefly(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"nothing", "crash", "kill", "retire"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()

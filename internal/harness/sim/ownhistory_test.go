@@ -59,6 +59,7 @@ func TestEveryErrorThatTellsOfAKeyAdvancesTheToken(t *testing.T) {
 
 // One client, no fault, and each request has the token of the one before.
 func TestAnEventualSetReplacesWhatItsTokenNames(t *testing.T) {
+	t.Parallel()
 	for _, first := range []string{"INCRBY k 10", "HSET k hat 1", "XADD k * text hello"} {
 		t.Run(first, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {

@@ -49,6 +49,7 @@ func (s scene) flood(machine *world.Machine, count int, request func(index int) 
 
 // The simulator's events take no time, so all of a flood would be served at one instant.
 func TestCostlyRequestsAreRationed(t *testing.T) {
+	t.Parallel()
 	const fields, carts = 10000, 12
 	large := strings.Repeat("v", command.MaxValueBytes)
 	names := strings.Fields(strings.Repeat("1 ", 2000))

@@ -223,6 +223,7 @@ func TestARepeatOfAWriteThatSurvivesOnlyInTheAgreedStateGetsTheFirstReply(t *tes
 }
 
 func TestARepeatOnABusyKeyThatSurvivesOnlyInTheAgreedStateGetsTheFirstReply(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "L18f", `gave "UNKNOWN"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.crowd("n")
@@ -349,6 +350,7 @@ func TestARepeatDoesNotOvertakeAStrongWriteInTheStreamOfARegionThatDidNotRecover
 }
 
 func TestARepeatOfAStrongWriteThatSurvivesOnlyInAStreamGetsTheFirstReply(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "L18f", `gave "UNKNOWN"`)
 	stageUnsentStrongOrphan(t, func(s scene) func() {
 		return func() {
@@ -746,6 +748,7 @@ func TestAMergeOfManyIDsEndsThoughItsLeadersRestart(t *testing.T) {
 
 // Each checkpoint has ids that the one before lacked, all over the order in which they are copied. Then ap has the only disks.
 func TestACopyOfManyIDsEndsWithAllOfThemThoughBothEndsRestartUnderLoad(t *testing.T) {
+	t.Parallel()
 	for name, beforehand := range map[string]func(scene){"afresh": func(scene) {}, "merged": mustMerge} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 1, smallBacklog(1), func(s scene) {

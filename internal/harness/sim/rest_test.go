@@ -116,6 +116,7 @@ func TestRestingLeadersAreReplaced(t *testing.T) {
 
 // Every kind of fault, begun while the cluster rests.
 func TestFaultsDuringARest(t *testing.T) {
+	t.Parallel()
 	for _, name := range FaultNames() {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, func(*Shape) {}, func(s scene) {

@@ -95,6 +95,7 @@ func (s scene) comesToGet(next func() *visitor, line, want string) {
 
 // Neither a merge nor an eventual write, which both give a token a later entry, gets it a stale answer.
 func TestALaterTokenDoesNotHideALostWrite(t *testing.T) {
+	t.Parallel()
 	stageRollback(t, func(s scene, shopper *visitor, heal func()) {
 		readLost, elsewhere := "GET "+s.probeKeys[0], s.visit(us)
 		elsewhere.gets(causal, "SET new meanwhile", "OK")
@@ -203,6 +204,7 @@ func TestADeposedLeaderDoesNotAnswerForItsRegion(t *testing.T) {
 
 // eu answers without the write, and then has it from ap. ap goes back in its turn, and so also answers without it.
 func TestAnAnswerFromBeforeTheThirdRegionWentBackIsNotEnough(t *testing.T) {
+	t.Parallel()
 	cutOffRegion := func(s scene, region hlc.Region) (heal func()) { return s.isolate(s.in(region)...) }
 	cutOffMajority := func(s scene, region hlc.Region) (heal func()) {
 		leader, second, _ := s.cast(region)
@@ -312,6 +314,7 @@ func TestAWriteOfWhichEveryCopyWasDestroyedIsGoneEverywhere(t *testing.T) {
 
 // Nothing is written after the heal, so nothing but the restart makes ap close its streams.
 func TestATokenWorksEverywhereAfterATrustedRestart(t *testing.T) {
+	t.Parallel()
 	for name, skew := range everySkew {
 		t.Run(name, func(t *testing.T) {
 			stageAtFullSize(t, nil, func(s scene) {
@@ -429,6 +432,7 @@ func (s scene) expectStatus(region hlc.Region, what string, says func(status.Rep
 }
 
 func TestTrustDoesNothingForDisksThatAreKnownToBeBehind(t *testing.T) {
+	t.Parallel()
 	for name, empty := range map[string]bool{"empty": true, "older than their mementos": false} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(s scene) {
@@ -511,6 +515,7 @@ func TestAnOldTokenGetsNoStaleAnswerFromAnUnevenSnapshot(t *testing.T) {
 
 // By the region's own slow clocks, the new write would bear a time that the others have long since passed.
 func TestARolledBackRegionsNewWritesAreNotTakenForOldOnes(t *testing.T) {
+	t.Parallel()
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
 		s.trust(ap)
 		newcomer := s.visit(ap)
@@ -527,6 +532,7 @@ func TestARolledBackRegionsNewWritesAreNotTakenForOldOnes(t *testing.T) {
 
 // One shard in us has the new writes while the other has yet to hear that anything is amiss.
 func TestARolledBackRegionsEffectDoesNotOutrunItsCause(t *testing.T) {
+	t.Parallel()
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
 		s.trust(ap)
 		effect, cause, writer := "{"+s.probeKeys[0]+"}effect", s.probeKeys[1], s.visit(ap)
@@ -549,6 +555,7 @@ func TestARolledBackRegionsEffectDoesNotOutrunItsCause(t *testing.T) {
 
 // us has the new write, and eu is away.
 func TestANewWriteIsNotTakenForAnOldOneInTheThirdRegion(t *testing.T) {
+	t.Parallel()
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
 		s.trust(ap)
 		s.visit(ap).gets(causal, "SET new meanwhile", "OK")
@@ -563,6 +570,7 @@ func TestANewWriteIsNotTakenForAnOldOneInTheThirdRegion(t *testing.T) {
 }
 
 func TestARolledBackRegionThatRestartsAgainLosesNothing(t *testing.T) {
+	t.Parallel()
 	stageRollback(t, func(s scene, _ *visitor, heal func()) {
 		s.trust(ap)
 		key := "{" + s.probeKeys[0] + "}new"
@@ -578,6 +586,7 @@ func TestARolledBackRegionThatRestartsAgainLosesNothing(t *testing.T) {
 
 // When the snapshot was taken, ap had yet to send the value. It has since been sent, deleted and collected.
 func TestASnapshotFromAnEarlierCutBringsNoDeletedValueBack(t *testing.T) {
+	t.Parallel()
 	for name, skew := range everySkew {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -25,6 +25,7 @@ const (
 type scene struct{ *run }
 
 // stage plays a script under several seeds, beside other tests. TRACE=1 prints all that happens.
+// A test that calls it in subtests, or after known.Bug, must begin with t.Parallel, or it holds up every other test.
 func stage(t *testing.T, script func(scene)) { stageWith(t, 5, func(*Shape) {}, script) }
 
 // stageWith is stage for a script that is costly, or needs a shape of its own.

@@ -278,6 +278,7 @@ func TestAWriteThatCameOnlyInACopysRowsIsKeptEverywhereOrNowhere(t *testing.T) {
 
 // As TestAVoterThatWasCutOffDoesNotOverruleALaterLog, but the machine with the later log is away for a few seconds.
 func TestAVoterThatWasTrustedAroundWaitsForTheThirdMachine(t *testing.T) {
+	t.Parallel()
 	t.Run("empty disk", func(t *testing.T) { stageTrustedAround(t, func([]*world.Machine) diskSupply { return emptyDisks }) })
 	t.Run("snapshot", func(t *testing.T) { stageTrustedAround(t, backUp) })
 }

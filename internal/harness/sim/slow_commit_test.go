@@ -12,6 +12,7 @@ import (
 // Two of a shard's three disks are slow, so a commit takes about 0.8 s. A write with no id is answered
 // in that time. One with an id, as the Go client's all have, must be answered too.
 func TestAWriteWithAnIDOutlastsASlowCommit(t *testing.T) {
+	t.Parallel()
 	for name, place := range map[string]int{"at a holder": 0, "forwarded": 3} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, sized(4, 1), func(s scene) {
@@ -41,6 +42,7 @@ func TestAWriteWithAnIDOutlastsASlowCommit(t *testing.T) {
 // A commit takes about half of the timeout. That leaves no time for an attempt to be given up and another to succeed,
 // so the node must know from the start that the disks are slow.
 func TestASlowDiskCostsAWriteWithAnIDNoAttempt(t *testing.T) {
+	t.Parallel()
 	for name, place := range map[string]int{"at a holder": 0, "forwarded": 3} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 3, sized(4, 1), func(s scene) {

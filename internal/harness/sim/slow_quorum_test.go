@@ -53,6 +53,7 @@ func (v *visitor) askPatiently(level command.Level, words ...string) string {
 
 // us reboots with nothing wrong in it. eu can commit, but only in a round trip to its laggard.
 func TestARegionRecoversWhileAnothersQuorumIsSlow(t *testing.T) {
+	t.Parallel()
 	stageSlowQuorums(t, nil, func(s scene, lag time.Duration) {
 		_, mend := s.slowDown(eu, lag)
 		defer mend()
@@ -89,6 +90,7 @@ func TestARegionRecoversWhileAnothersDisksAreSlow(t *testing.T) {
 
 // With ap away, only eu can say that it has the write in the token, and that takes it a round trip to its laggard.
 func TestTheBarrierWaitsForASlowQuorum(t *testing.T) {
+	t.Parallel()
 	stageSlowQuorums(t, nil, func(s scene, lag time.Duration) {
 		defer s.isolate(s.in(ap)...)()
 		_, mend := s.slowDown(eu, lag)
@@ -136,6 +138,7 @@ func TestWhatWaitsAtTheBarrierKeepsOutNoOtherRegion(t *testing.T) {
 
 // The cut outlasts the backlog, so eu must copy a table, and commit each page by a round trip to its laggard.
 func TestARegionWithASlowQuorumCanCopyATable(t *testing.T) {
+	t.Parallel()
 	stageSlowQuorums(t, func(limits *node.Limits) { limits.BacklogBytes = 1 << 10 }, func(s scene, lag time.Duration) {
 		reader, mend := s.slowDown(eu, lag)
 		defer mend()
@@ -158,6 +161,7 @@ func TestARegionWithASlowQuorumCanCopyATable(t *testing.T) {
 // The group must be bootstrapped with the laggard, and then elect a leader with it. A probe, a prepare and a campaign
 // take four round trips. Fetching the log must add none.
 func TestABootstrapWithALaggardWastesNoCampaign(t *testing.T) {
+	t.Parallel()
 	stageSlowQuorums(t, nil, func(s scene, lag time.Duration) {
 		restarted, laggard, dead := s.cast(eu)
 		laggard.Lag = lag
@@ -174,6 +178,7 @@ func TestABootstrapWithALaggardWastesNoCampaign(t *testing.T) {
 
 // us stands still while it elects a leader with its laggard. More is written meanwhile than is kept for a region that has stalled.
 func TestARegionThatIsOnlySlowNeedsNoCopyOfATable(t *testing.T) {
+	t.Parallel()
 	stageSlowQuorums(t, func(limits *node.Limits) { limits.BacklogBytes = 1 << 10 }, func(s scene, lag time.Duration) {
 		dead, _, laggard := s.cast(us)
 		laggard.Lag = lag

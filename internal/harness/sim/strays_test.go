@@ -201,6 +201,7 @@ func (s scene) giveUpRowsAhead(key string, claimed bool) (rowsAhead diskSupply, 
 var claimedOrNot = map[string]bool{"before they were claimed": false, "after they were claimed": true}
 
 func TestASnapshotBringsBackNoRowsAheadThatWereGivenUp(t *testing.T) {
+	t.Parallel()
 	for name, claimed := range claimedOrNot {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, smallBacklog(2), func(s scene) {
@@ -238,6 +239,7 @@ func TestASnapshotsStraysAreNotTakenForThoseClaimedSince(t *testing.T) {
 // Here ap gets its own disks back before it has recovered on the empty ones. Nothing has then given up its strays,
 // which might be more than these rows, so with those it waits, as in A6a in the README's known issues.
 func TestDisksThatAreFoundAgainBringBackNoRowsAheadThatWereGivenUp(t *testing.T) {
+	t.Parallel()
 	for name, claimed := range claimedOrNot {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, smallBacklog(2), func(s scene) {

@@ -91,6 +91,7 @@ func (s scene) settled(machine *world.Machine, past hlc.Vector) bool {
 
 // A restore asks this of every running node that believes it holds the shard, and ends only when all have answered.
 func TestANewcomerWhoseMoveWaitsConfirmsARestore(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A66", "cannot confirm")
 	stageWith(t, 1, sized(4, 1), func(s scene) {
 		s.Sleep(4 * time.Second)

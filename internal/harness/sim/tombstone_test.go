@@ -111,6 +111,7 @@ func TestAnOutdatedTombstoneLeavesACountAlone(t *testing.T) {
 
 // Each strong request used to offer the agreed state its key's tombstones again, as soon as they had been buried there.
 func TestStrongRequestsOnDeletedKeysDoNotStopCollection(t *testing.T) {
+	t.Parallel()
 	busily := func(s scene, request func(turn int) command.Request) (stop func()) {
 		stopped, turn := false, 0
 		for _, machine := range slices.Repeat(s.Machines, 20) {
@@ -233,6 +234,7 @@ func (s scene) fillWithTombstones(machine *world.Machine, key string) {
 }
 
 func TestAKeyWithManyDeletionsTakesNewFieldsWhileARegionIsAway(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A42", `HSET online new 1 gave "OVERLOADED"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.cutOff(ap)

@@ -58,6 +58,7 @@ func TestANewLeaderCommitsNoWriteByVotersThatItsLogHasReplaced(t *testing.T) {
 
 // An operator lets the group go on without one of its two voters, whose log goes on saying that it is in every quorum.
 func TestAVoterThatWasLeftOutDoesNotOverruleALaterLog(t *testing.T) {
+	t.Parallel()
 	for name, goOnWithout := range map[string]func(scene, *world.Machine){
 		"struck": func(s scene, voter *world.Machine) { s.strikePoweredOff(voter) },
 		// In a cut the voter must be struck too. But here the other two reboot, so it is the word for their disks that ends the wait.
@@ -131,6 +132,7 @@ func TestAVoterThatWasLeftOutDoesNotOverruleATrustedLog(t *testing.T) {
 // It has lapsed, which is enough beside an empty disk. Beside an old one that an operator wrongly vouches for, only
 // the promise keeps the two from going on without the write.
 func TestAPromiseGivenOnAnEmptyDiskBindsTheOldOne(t *testing.T) {
+	t.Parallel()
 	t.Run("beside an empty disk", func(t *testing.T) { stagePromiseOnAnEmptyDisk(t, false) })
 	t.Run("beside a wrongly trusted disk", func(t *testing.T) { stagePromiseOnAnEmptyDisk(t, true) })
 }

@@ -17,6 +17,7 @@ func (s scene) servesSoon(machine *world.Machine, line string) {
 // us is not the region that is away, and the silent machine has never held the shard. The member that stays up is
 // one of the shard's voters throughout, so the shard cannot have moved without it.
 func TestADeadMachineThatHoldsNothingStopsNoShardWhileAnotherRegionIsAway(t *testing.T) {
+	t.Parallel()
 	for name, hold := range map[string]func(scene, *world.Machine){
 		"a restart beside a machine that has just died": func(s scene, second *world.Machine) {
 			s.Sleep(time.Second)
@@ -50,6 +51,7 @@ func TestADeadMachineThatHoldsNothingStopsNoShardWhileAnotherRegionIsAway(t *tes
 
 // The member that stays up was in every quorum, so the absent one holds nothing that it lacks. No cut, and no disk is lost.
 func TestTwoMachinesThatHoldEveryWriteServe(t *testing.T) {
+	t.Parallel()
 	for name, goAway := range map[string]func(scene, *world.Machine) (comeBack func()){
 		"after a cut":    func(s scene, first *world.Machine) func() { return s.isolate(first) },
 		"after a reboot": func(_ scene, first *world.Machine) func() { first.Crash(); return first.Start },

@@ -554,6 +554,7 @@ func TestALostResetOfACountDoesNotFollowItsRefusedRepeat(t *testing.T) {
 
 // ap stays apart, and so can neither send its account to us nor give one for eu.
 func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A48", `ONCE other INCR n gave "NOQUORUM"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
