@@ -14,14 +14,18 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 )
 
 var (
-	seeds = flag.Int("seeds", 50, "how many of the simulator's random seeds to try as well, stopping at the first that fails")
+	// --seeds shows what random runs can catch: 50 caught 21 mutants of 32. It is off because they can take two minutes
+	// of CPU for each. Turn it on after a change to the simulator's faults or checks. See journal/mutants.md.
+	seeds = flag.Int("seeds", 0, "how many of the simulator's random seeds to try as well, stopping at the first that fails")
 	// --verify shows what runs on real processes can catch: one short run caught 12 mutants of 22. It is off because it
 	// takes a cluster for each. Turn it on after a change to tidemark verify. See journal/mutants.md.
 	verify = flag.Bool("verify", false, "run tidemark verify on real processes instead, one mutant at a time")
@@ -66,18 +70,29 @@ func choose(names []string) (chosen []mutant, err error) {
 	return chosen, nil
 }
 
+// manyRows is the number from which a run pays for a build cache of its own. Each row leaves
+// tens of megabytes in the cache, which nothing will use again.
+const manyRows = 40
+
 func testAll(scratch string, chosen []mutant) error {
-	control := variant{dir: scratch}
-	if err := control.build(simulator); err != nil {
+	cores := runtime.GOMAXPROCS(0)
+	if len(chosen) >= manyRows {
+		os.Setenv("GOCACHE", filepath.Join(scratch, "cache"))
+	}
+	unchanged, err := buildControl(scratch, chosen)
+	if err != nil {
 		return err
 	}
+	// The rows share the cores. Programs that each expect all of them waste much time in their collectors.
+	os.Setenv("GOMAXPROCS", strconv.Itoa(max(2, cores/len(chosen))))
+
 	fmt.Println("| taken out | test that fails | first seed that fails |\n| --- | --- | --- |")
 	problems := make([]error, len(chosen))
 	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
+	workers.SetLimit(cores)
 	for index, m := range chosen {
 		workers.Go(func() error {
-			if err := test(m, control); err != nil {
+			if err := test(m, unchanged); err != nil {
 				problems[index] = fmt.Errorf("%s: %w", m.name, err)
 			}
 			return nil
@@ -86,30 +101,44 @@ func testAll(scratch string, chosen []mutant) error {
 	return errors.Join(workers.Wait(), errors.Join(problems...))
 }
 
-// test prints a mutant's row. A failure counts only if the control, which is the tree as it is, passes.
-func test(m mutant, control variant) error {
-	mutated, err := m.prepare(control.dir)
-	if err == nil {
-		err = mutated.build(simulator)
-	}
+// test prints a mutant's row. A failure counts only if the control passes.
+func test(m mutant, unchanged control) error {
+	pkg := unchanged.testPackages[m.name]
+	mutated, err := m.prepare(unchanged.dir)
 	if err != nil {
 		return err
 	}
-	switch {
-	case control.fails(m.test, m.pkg()):
-		return fmt.Errorf("%s fails with nothing taken out; fix that first", m.test)
-	case !mutated.fails(m.test, m.pkg()):
+	defer os.RemoveAll(mutated.dir)
+	if err := mutated.buildTests(pkg); err != nil {
+		return err
+	}
+	if !mutated.fails(m.test, pkg) {
 		return fmt.Errorf("%s does not catch it", m.test)
 	}
-	random := fmt.Sprint("none of ", *seeds)
+	if err := unchanged.passes(m); err != nil {
+		return err
+	}
+	seed, err := firstSeedThatFails(mutated, unchanged.variant)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("| %s | `%s` | %s |\n", m.name, m.test, seed)
+	return nil
+}
+
+func firstSeedThatFails(mutated, unchanged variant) (string, error) {
+	if *seeds == 0 {
+		return "not tried", nil
+	}
+	if err := mutated.build(simulator); err != nil {
+		return "", err
+	}
 	for seed := 1; seed <= *seeds; seed++ {
-		if failure := mutated.simulate(seed); failure != "" && control.simulate(seed) == "" {
-			random = fmt.Sprintf("%d: %s", seed, failure)
-			break
+		if failure := mutated.simulate(seed); failure != "" && unchanged.simulate(seed) == "" {
+			return fmt.Sprintf("%d: %s", seed, failure), nil
 		}
 	}
-	fmt.Printf("| %s | `%s` | %s |\n", m.name, m.test, random)
-	return nil
+	return fmt.Sprint("none of ", *seeds), nil
 }
 
 // verifyAll only reports: real processes do not replay, so a miss proves little.

@@ -15,35 +15,23 @@ import (
 )
 
 const (
+	scripts   = "./internal/harness/sim"
 	simulator = "./internal/harness/sim/simulate"
 	program   = "./cmd/tidemark"
 )
-
-func (m mutant) pkg() string { return "./internal/" + path.Dir(m.file) }
-
-// source returns the mutant's version of its file.
-func (m mutant) source() (string, error) {
-	original, err := os.ReadFile(filepath.Join("internal", m.file))
-	if err != nil {
-		return "", err
-	}
-	if count := strings.Count(string(original), m.old); count != 1 {
-		return "", fmt.Errorf("%q is in %s %d times, not once; update test/mutants/table.go", m.old, m.file, count)
-	}
-	return strings.Replace(string(original), m.old, m.new, 1), nil
-}
 
 // A variant is a version of the tree, and a folder for what is built from it.
 type variant struct{ dir, overlay string }
 
 func (m mutant) prepare(scratch string) (variant, error) {
-	source, err := m.source()
+	file, source, err := m.source()
 	if err != nil {
 		return variant{}, err
 	}
 	dir := filepath.Join(scratch, m.name)
-	v, changed := variant{dir, filepath.Join(dir, "overlay.json")}, filepath.Join(dir, path.Base(m.file))
-	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join("internal", m.file): changed}}) // strings cannot fail
+	v := variant{dir, filepath.Join(dir, "overlay.json")}
+	changed := filepath.Join(dir, filepath.Base(file))
+	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: changed}}) // strings cannot fail
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return v, err
 	}
@@ -53,25 +41,40 @@ func (m mutant) prepare(scratch string) (variant, error) {
 	return v, os.WriteFile(v.overlay, overlay, 0o644)
 }
 
-func (v variant) goCommand(verb string, arguments ...string) *exec.Cmd {
-	return exec.Command("go", append([]string{verb, "-overlay=" + v.overlay}, arguments...)...)
-}
-
 func (v variant) binary(pkg string) string { return filepath.Join(v.dir, path.Base(pkg)) }
 
-func (v variant) build(pkg string) error {
-	if output, err := v.goCommand("build", "-o", v.binary(pkg), pkg).CombinedOutput(); err != nil {
+func (v variant) testBinary(pkg string) string {
+	return filepath.Join(v.dir, strings.ReplaceAll(path.Clean(pkg), "/", "-")+".test")
+}
+
+func (v variant) build(pkg string) error { return v.compile("build", "-o", v.binary(pkg), pkg) }
+
+// buildTests leaves the scripts unoptimized. They are most of what has to be compiled, and little of what runs.
+func (v variant) buildTests(pkg string) error {
+	return v.compile("test", "-c", "-vet=off", "-gcflags="+scripts+"=-N -l", "-o", v.testBinary(pkg), pkg)
+}
+
+func (v variant) compile(verb string, arguments ...string) error {
+	command := exec.Command("go", append([]string{verb, "-overlay=" + v.overlay, "-ldflags=-s"}, arguments...)...)
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, output)
 	}
 	return nil
 }
 
+// runTest runs one of the tests that buildTests has built.
+func (v variant) runTest(test, pkg string) (output string, err error) {
+	command := exec.Command(v.testBinary(pkg), "-test.failfast", "-test.timeout=10m", "-test.run=^"+test+"$")
+	command.Dir = pkg
+	printed, err := command.CombinedOutput()
+	return string(printed), err
+}
+
 // The runs below are meant to fail, so they go by what is printed and not by the exit status.
 
-// fails runs a test that is in the simulator or in pkg.
 func (v variant) fails(test, pkg string) bool {
-	output, _ := v.goCommand("test", "-vet=off", "-failfast", "-run=^"+test+"$", "./internal/harness/sim", pkg).Output()
-	return strings.Contains(string(output), "--- FAIL: "+test)
+	output, _ := v.runTest(test, pkg)
+	return strings.Contains(output, "--- FAIL: "+test)
 }
 
 var failedSeed = regexp.MustCompile(`(?m)^=== (.*)`)
