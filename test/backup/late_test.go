@@ -18,6 +18,7 @@ import (
 
 // A node that was paused finds an IMPORT waiting, long after the restore has had another carry it out.
 func TestALateImportBringsNothingBack(t *testing.T) {
+	t.Parallel()
 	source, folder := devtest.Start(t, dev.Options{NodesPerRegion: 1}), t.TempDir()
 	fill(t, members(t, source)[0].Address)
 	tidemark(t, true, "Backed up", "backup", "--dir", source.Dir(), folder)
@@ -79,6 +80,7 @@ func interrupted(t *testing.T, target *dev.Cluster, meanwhile func(), steps ...s
 
 // One restore has found the cluster empty, and stands still while another runs from beginning to end.
 func TestOfTwoRestoresOnlyOneWrites(t *testing.T) {
+	t.Parallel()
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	monday, tuesday := backUp(t, source, "monday", "a"), backUp(t, source, "tuesday", "a", "b")
 	source.Stop()
@@ -105,6 +107,7 @@ func TestOfTwoRestoresOnlyOneWrites(t *testing.T) {
 
 // The program stands still before it imports, and its calls then reach a cluster that has been founded since.
 func TestARestoreWritesNothingToTheNextClusterAtItsAddresses(t *testing.T) {
+	t.Parallel()
 	next := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	folder := backUp(t, next, "old", "deleted")
 	next.Stop()
@@ -136,6 +139,7 @@ func TestARestoreWritesNothingToTheNextClusterAtItsAddresses(t *testing.T) {
 }
 
 func TestABackupThatHasACartByTheClaimsNameIsRestored(t *testing.T) {
+	t.Parallel()
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	patiently(t, members(t, source)[0].Address, "CAUSAL", "HSET", service.ClaimKey, "field", "value")
 	folder := backUp(t, source, "value", "key")
@@ -149,6 +153,7 @@ func TestABackupThatHasACartByTheClaimsNameIsRestored(t *testing.T) {
 }
 
 func TestARestoreDoesNotCountTheKeyThatItLeavesOut(t *testing.T) {
+	t.Parallel()
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	folder := backUp(t, source, "value", "a", "b", service.ClaimKey)
 	source.Stop()

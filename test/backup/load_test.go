@@ -93,6 +93,7 @@ func (b *busy) take(options backup.Options, before func(verb service.Verb, shard
 }
 
 func TestBackupsUnderLoadAreConsistentAndComplete(t *testing.T) {
+	t.Parallel()
 	b, backups := startBusy(t), map[string]taken{}
 	undisturbed := func(service.Verb, int) {}
 

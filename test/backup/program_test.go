@@ -47,6 +47,7 @@ func fill(t *testing.T, address string) (reads [][]string) {
 }
 
 func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
+	t.Parallel()
 	source, folder := devtest.Start(t, dev.Options{NodesPerRegion: 1}), filepath.Join(t.TempDir(), "backup")
 	original := members(t, source)[2].Address
 	reads := fill(t, original)
@@ -101,6 +102,7 @@ func move(t *testing.T, source *dev.Cluster) (address string) {
 
 // The tag puts both keys in one shard, which then takes more than one page.
 func TestTheLargestValueAndEntrySurvive(t *testing.T) {
+	t.Parallel()
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	original, value, entry := members(t, source)[0].Address, strings.Repeat("v", command.MaxValueBytes), []string{"XADD", "{a}thread", "*"}
 	const pairs = 30_000
@@ -117,6 +119,7 @@ func TestTheLargestValueAndEntrySurvive(t *testing.T) {
 }
 
 func TestANewEntryFollowsThoseFromAClusterWithFastClocks(t *testing.T) {
+	t.Parallel()
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	for _, node := range members(t, source) {
 		must(t, source.Fault(t.Context(), "skew", node.Name, "1h"))

@@ -21,6 +21,7 @@ import (
 
 // Clients come to a restored cluster with no tokens, so nothing else keeps a replica that missed the restore from answering them.
 func TestRestoreDoesNotSucceedWhileARunningNodeLacksIt(t *testing.T) {
+	t.Parallel()
 	source, folder := devtest.Start(t, dev.Options{NodesPerRegion: 1}), t.TempDir()
 	const holds = 200
 	var writing sync.WaitGroup
@@ -85,6 +86,7 @@ func TestRestoreDoesNotSucceedWhileARunningNodeLacksIt(t *testing.T) {
 }
 
 func TestARestoreOutlivesTheDisksThatItWroteTo(t *testing.T) {
+	t.Parallel()
 	source, folder := devtest.Start(t, dev.Options{NodesPerRegion: 1}), t.TempDir()
 	const holds = 50
 	for number := range holds {

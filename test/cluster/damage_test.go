@@ -14,6 +14,7 @@ import (
 
 // Each region has one machine, so nobody can refill this one's regional logs.
 func TestStatusSaysThatAShardWaitsForDamagedData(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	expect(t, m.clients["us-1"], "STRONG - SET stock 5", "OK")
 	fails(t, "us-1 is running", "strike", "--config", m.config, "us-1", "--accept-loss")
@@ -33,6 +34,7 @@ func TestStatusSaysThatAShardWaitsForDamagedData(t *testing.T) {
 
 // The write is in no table yet, and so only in the logs that are removed.
 func TestANodeMissesLogsThatWereRemovedWithTheirReceipts(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	expect(t, m.clients["us-1"], "CAUSAL - SET cart teapot", "OK")
 	must(t, m.running["us-1"].Process.Kill())
@@ -52,6 +54,7 @@ func TestANodeMissesLogsThatWereRemovedWithTheirReceipts(t *testing.T) {
 }
 
 func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	m.stop("us-1")
 	folder := m.folder("us-1")

@@ -84,6 +84,7 @@ func awaitGone(t *testing.T, nodes []dev.Node) {
 }
 
 func TestDevKeepsItsDataAcrossRuns(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	first := startDev(t, dir, 3)
 	before := first.nodes()
@@ -112,6 +113,7 @@ func TestDevKeepsItsDataAcrossRuns(t *testing.T) {
 }
 
 func TestNodesDieWithDev(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 1)
 	nodes := cluster.nodes()
 	must(t, syscall.Kill(nodes[1].PID, syscall.SIGSTOP))
@@ -120,6 +122,7 @@ func TestNodesDieWithDev(t *testing.T) {
 }
 
 func TestStartTakesWhateverTheFolderHolds(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 3)
 	victim := cluster.node("eu-2")
 	old := filepath.Join(t.TempDir(), "old")
@@ -175,6 +178,7 @@ func garble(folder, pattern string) error {
 }
 
 func TestEveryNodeCanComeBackEmpty(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 1)
 	for _, node := range cluster.nodes() {
 		cluster.fault("kill " + node.Name)
@@ -188,6 +192,7 @@ func TestEveryNodeCanComeBackEmpty(t *testing.T) {
 }
 
 func TestDevRefusesAForeignFolder(t *testing.T) {
+	t.Parallel()
 	ours, theirs := startDev(t, t.TempDir(), 1), startDev(t, t.TempDir(), 1)
 	must(t, theirs.end(syscall.SIGTERM))
 	ours.fault("kill us-1")
@@ -204,6 +209,7 @@ func TestDevRefusesAForeignFolder(t *testing.T) {
 }
 
 func TestACutOutlastsARestartAndEndsWithHeal(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 3)
 	us, ap := cluster.node("us-1").Addr, cluster.node("ap-1").Addr
 	cluster.fault("cut ap")
@@ -225,6 +231,7 @@ func TestACutOutlastsARestartAndEndsWithHeal(t *testing.T) {
 }
 
 func TestEachFaultIsFelt(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 1, "--rtt", "80,120,160")
 	us, eu := cluster.node("us-1").Addr, cluster.node("eu-1").Addr
 	atLeast := func(least time.Duration, action func()) {
@@ -274,6 +281,7 @@ func TestEachFaultIsFelt(t *testing.T) {
 }
 
 func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 3)
 	us := cluster.node("us-1").Addr
 	expect(t, us, "CAUSAL - SET note kept", "OK")
@@ -311,6 +319,7 @@ func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
 }
 
 func TestOnlyDevCanStartANodeThatTakesFaults(t *testing.T) {
+	t.Parallel()
 	output, err := exec.Command(devtest.Binary(t), dev.NodeCommand, t.TempDir(), "us-1").CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "only `tidemark dev`") {
 		t.Errorf("got %v: %s", err, output)

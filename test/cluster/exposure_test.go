@@ -43,6 +43,7 @@ func TestAPasswordIsNotSentInTheClearUnlessTold(t *testing.T) {
 }
 
 func TestALocalClusterKeepsItsDataPrivate(t *testing.T) {
+	t.Parallel()
 	options := dev.Options{Dir: t.TempDir(), NodesPerRegion: 1, Secure: true, Binary: devtest.Binary(t)}
 	options.Port = devtest.Ports(t, options.PortCount())
 	devtest.Start(t, options).Stop()

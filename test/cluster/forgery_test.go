@@ -48,6 +48,7 @@ func (m *machines) expectUnharmed() {
 }
 
 func TestAForgedTimestampInATokenHarmsNothing(t *testing.T) {
+	t.Parallel()
 	requests := []string{"CAUSAL GET k", "CAUSAL SCAN 0", "EVENTUAL SET k v", "CAUSAL SET k v", "STRONG INCR n"}
 	for what, stamp := range absurdStamps {
 		t.Run(what, func(t *testing.T) {
@@ -72,6 +73,7 @@ func TestAForgedTimestampInATokenHarmsNothing(t *testing.T) {
 }
 
 func TestAForgedTimestampInABackupHarmsNothing(t *testing.T) {
+	t.Parallel()
 	from := foundMachines(t)
 	expect(t, from.clients["us-1"], "SET greeting hello", "OK")
 	folder := from.folder("backup")

@@ -84,6 +84,7 @@ func TestMetricsAndReadinessFollowACut(t *testing.T) {
 }
 
 func TestEveryAlertIsTestedAndHasARemedy(t *testing.T) {
+	t.Parallel()
 	tests, guide := readFile(t, "../../deploy/alerts_test.yml"), readFile(t, "../../docs/operations.md")
 	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile(t, "../../deploy/alerts.yml"), -1) {
 		if name := alert[1]; !strings.Contains(tests, `"`+name+`"`) || !strings.Contains(guide, "### "+name+"\n") {
@@ -93,6 +94,7 @@ func TestEveryAlertIsTestedAndHasARemedy(t *testing.T) {
 }
 
 func TestAJSONLogIsJSONToItsLastLine(t *testing.T) {
+	t.Parallel()
 	output, err := tidemark(t, "node", "--log-format", "json", "--config", "missing.toml", "--name", "us-1", "--data", t.TempDir())
 	var event struct{ Level, Node, Error string }
 	if err == nil || json.Unmarshal([]byte(output), &event) != nil || event.Level != "ERROR" || event.Node != "us-1" || !strings.Contains(event.Error, "missing.toml") {

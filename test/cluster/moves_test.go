@@ -103,6 +103,7 @@ func (m *machines) forwarded(names ...string) (total uint64) {
 }
 
 func TestGrowingAndARollingRestartCostNoError(t *testing.T) {
+	t.Parallel()
 	first, later := numbered(1, 2, 3), numbered(4, 5, 6)
 	m := foundSome(t, "", first, later)
 	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{m.clients["us-1"]}})
@@ -148,6 +149,7 @@ func TestGrowingAndARollingRestartCostNoError(t *testing.T) {
 }
 
 func TestADeadMachineIsRebuiltElsewhereAndCanBeReplaced(t *testing.T) {
+	t.Parallel()
 	m := foundSome(t, "dead_after = '4s'", append(numbered(1, 2, 3), "us-4"), []string{"us-5"})
 	defer m.shop()()
 	fails(t, "add one first", "drain", "--config", m.config, "eu-1")
@@ -172,6 +174,7 @@ func TestADeadMachineIsRebuiltElsewhereAndCanBeReplaced(t *testing.T) {
 
 // The only heir is not running, so the drain is still waiting when the machine is taken back, as `status` advises.
 func TestADrainEndsWhenItsMachineIsTakenBack(t *testing.T) {
+	t.Parallel()
 	m := foundSome(t, "", append(numbered(1, 2, 3), "us-4"), []string{"us-5"})
 	m.running["us-4"].end(syscall.SIGKILL)
 	var draining sync.WaitGroup

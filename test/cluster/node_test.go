@@ -83,6 +83,7 @@ func foundMachines(t *testing.T) *machines {
 }
 
 func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
+	t.Parallel()
 	m := newMachines(t)
 	m.start("us-1", "eu-1")
 	m.awaitUnfounded("us-1", "eu-1")
@@ -104,6 +105,7 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 }
 
 func TestNodesReturnEmptyOrAtNewAddresses(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	expect(t, m.clients["us-1"], "STRONG - SET stock 5", "OK")
 	m.stop("ap-1")
@@ -120,6 +122,7 @@ func TestNodesReturnEmptyOrAtNewAddresses(t *testing.T) {
 }
 
 func TestAWrongFolderOrConfigurationChangesNothing(t *testing.T) {
+	t.Parallel()
 	ours, theirs := foundMachines(t), foundMachines(t)
 	theirs.stop(machineNames...)
 	fails(t, "in use by another", ours.nodeCommand("us-1", ours.folder("us-1"))...)
@@ -139,6 +142,7 @@ func TestAWrongFolderOrConfigurationChangesNothing(t *testing.T) {
 }
 
 func TestAPlainNodeTakesNoFaults(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	fails(t, "not the folder of a local cluster", "fault", "--dir", m.dir, "cut", "us")
 	for _, command := range []string{"TIDEMARK FAULT cut us", "TIDEMARK CUT us", "TIDEMARK SKEW us-1 1h"} {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestVersionNamesTheReleaseAndItsFormats(t *testing.T) {
+	t.Parallel()
 	text := succeeds(t, "version")
 	if !regexp.MustCompile(`(?s)^tidemark \d+\.\d+\.\d+.*checkpoint +\d+.*token +\d+`).MatchString(text) {
 		t.Errorf("version says:\n%s", text)
@@ -19,6 +20,7 @@ func TestVersionNamesTheReleaseAndItsFormats(t *testing.T) {
 }
 
 func TestStatusSucceedsOnlyWhenHealthyAndWarnsOfRacks(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	text := eventuallySucceeds(t, "status", "--config", m.config)
 	if !strings.Contains(text, "Warning: No node has a rack") {
@@ -38,6 +40,7 @@ func hasProblem(text string) func(admin.Overview) bool {
 }
 
 func TestANodeGivesUpItsPlaceWhileItsDiskHangs(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("takes about forty seconds")
 	}
@@ -75,6 +78,7 @@ func (l local) shop() (stop func()) {
 }
 
 func TestARollingRebootCostsNoError(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 3)
 	before := cluster.nodes()
 	defer cluster.shop()()
@@ -89,6 +93,7 @@ func TestARollingRebootCostsNoError(t *testing.T) {
 }
 
 func TestARollingRestartStopsWhereItIsUnsafeAndResumes(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 3)
 	fault := fmt.Sprintf("%q fault --dir %q", devtest.Binary(t), cluster.dir)
 	restart := fmt.Sprintf("%[1]s stop $NODE && %[1]s start $NODE", fault)

@@ -48,6 +48,7 @@ func startPrometheus(t *testing.T, cluster *dev.Cluster, nodes []dev.Node, passw
 }
 
 func TestPrometheusScrapesASecureClusterAndAlerts(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, dev.Options{NodesPerRegion: 1, Secure: true})
 	nodes, err := cluster.Nodes()
 	must(t, err)

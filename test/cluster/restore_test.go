@@ -10,6 +10,7 @@ import (
 const wellPastARestart = 6 * time.Second
 
 func TestARegionRestoredFromCopiesInACutRefuses(t *testing.T) {
+	t.Parallel()
 	cluster, copies := startDev(t, t.TempDir(), 3), t.TempDir()
 	region := []string{"ap-1", "ap-2", "ap-3"}
 	us, ap := cluster.node("us-1").Addr, cluster.node("ap-1").Addr

@@ -30,6 +30,7 @@ func (m *machines) firstAnswerTo(name, token string) string {
 }
 
 func TestRotatingTheTokenKeyCostsNoError(t *testing.T) {
+	t.Parallel()
 	m := foundSome(t, "", numbered(1, 2, 3), []string{"us-4"})
 	cluster := []string{"--addr", m.clients["eu-1"]}
 	idle := m.tokenOf("us-1", "STRONG - SET greeting hello")
@@ -55,6 +56,7 @@ func TestRotatingTheTokenKeyCostsNoError(t *testing.T) {
 }
 
 func TestANodeThatMissedARotationHasTheNewKeyBeforeItServes(t *testing.T) {
+	t.Parallel()
 	m := foundMachines(t)
 	old := m.tokenOf("us-1", "STRONG - SET greeting hello")
 	folder, copied := m.folder("ap-1"), m.folder("copy")
@@ -84,6 +86,7 @@ func TestANodeThatMissedARotationHasTheNewKeyBeforeItServes(t *testing.T) {
 }
 
 func TestOnlyMembersLearnTheTokenKey(t *testing.T) {
+	t.Parallel()
 	m := foundWithASpare(t)
 	forged := string(m.stealSigner("us-4").Append(nil, command.Past{}))
 	m.await(m.login("shop"), "SESSION "+forged, "OK")
@@ -124,6 +127,7 @@ func TestOnlyMembersLearnTheTokenKey(t *testing.T) {
 
 // The supervisor gives an empty node the identity of the founding, whose key is long out of date.
 func TestAnEmptyNodeOfALocalClusterHasTheNewKeyBeforeItServes(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 1)
 	succeeds(t, "token-key", "rotate", "--dir", cluster.dir)
 	renewed := ask(t, cluster.node("us-1").Addr, "SESSION")

@@ -112,6 +112,7 @@ func rewrite(t *testing.T, path, from, to string) {
 }
 
 func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
+	t.Parallel()
 	m := newSecureMachines(t)
 	m.found()
 	if _, err := admin.Call(t.Context(), m.clients["us-1"], "GET", "cart:ann"); err == nil {
@@ -194,6 +195,7 @@ func (m *secureMachines) expectNoSecretInLogs() {
 }
 
 func TestUsersAndCertificatesChangeWithoutARestart(t *testing.T) {
+	t.Parallel()
 	m := newSecureMachines(t)
 	m.found()
 	ctx := t.Context()
@@ -245,6 +247,7 @@ func TestUsersAndCertificatesChangeWithoutARestart(t *testing.T) {
 
 // One id is used for two commands, and the second is sent again once its user may not read.
 func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) {
+	t.Parallel()
 	m := newSecureMachines(t)
 	m.addUser("app", "--read", "cart:app:", "--write", "cart:")
 	m.found()
@@ -271,6 +274,7 @@ func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) 
 }
 
 func TestANodeStaysOnLoopbackUnlessSecuredOrTold(t *testing.T) {
+	t.Parallel()
 	m := newSecureMachines(t)
 	// An address kept for documentation is no machine's, so a node that is allowed it fails to listen.
 	const allowed = "cannot listen"
@@ -344,6 +348,7 @@ func TestTheToolsWorkOnASecureLocalCluster(t *testing.T) {
 }
 
 func TestOnlyAnAdminBacksUpAndARestoreFillsStrongOnlyKeys(t *testing.T) {
+	t.Parallel()
 	from, to := newSecureMachines(t), newSecureMachines(t)
 	from.found()
 	backup := from.folder("backup")
@@ -360,6 +365,7 @@ func TestOnlyAnAdminBacksUpAndARestoreFillsStrongOnlyKeys(t *testing.T) {
 }
 
 func TestAReloadThatWouldLeaveNoAdminChangesNothing(t *testing.T) {
+	t.Parallel()
 	m := newSecureMachines(t)
 	m.found()
 	must(t, os.WriteFile(m.folder("users.toml"), nil, 0o600))
@@ -371,6 +377,7 @@ func TestAReloadThatWouldLeaveNoAdminChangesNothing(t *testing.T) {
 }
 
 func TestCommandsThatEditTheSameFilesAtOnceLoseNoChange(t *testing.T) {
+	t.Parallel()
 	const count = 12
 	m := newSecureMachines(t)
 	var editing sync.WaitGroup

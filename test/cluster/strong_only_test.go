@@ -9,6 +9,7 @@ import (
 )
 
 func TestStrongOnlyIsInForceOnlyOnceEveryNodeHasItAndEarlierWritesHaveArrived(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, dev.Options{})
 	nodes, err := cluster.Nodes()
 	must(t, err)

@@ -32,6 +32,7 @@ func everyShardBlockedIn(region string) func(admin.Overview) bool {
 }
 
 func TestAnOperatorsWordSetsACutOffRegionGoing(t *testing.T) {
+	t.Parallel()
 	region := []string{"ap-1", "ap-2", "ap-3"}
 	for _, returning := range [][]string{region, region[:2]} {
 		t.Run(fmt.Sprint(len(returning), " return"), func(t *testing.T) {
@@ -75,6 +76,7 @@ func TestAnOperatorsWordSetsACutOffRegionGoing(t *testing.T) {
 }
 
 func TestTheWordDoesNothingForEmptyDisksAndSaysSo(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 1)
 	ap := cluster.node("ap-1")
 	cluster.fault("cut ap")
@@ -92,6 +94,7 @@ func TestTheWordDoesNothingForEmptyDisksAndSaysSo(t *testing.T) {
 }
 
 func TestTheWordCountsInStrongLogsOnlyWithItsFlag(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), 1)
 	us := cluster.node("us-1").Addr
 	expect(t, us, "STRONG - SET hold alice", "OK")

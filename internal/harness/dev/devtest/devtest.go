@@ -3,12 +3,15 @@ package devtest
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +25,8 @@ const (
 	// Ports are handed out in blocks, below those that the kernel picks for outgoing connections.
 	blockSize, blockCount = 50, 190
 	logTailLines          = 25
+	// A cluster that is starved misses its deadlines, so each gets two cores, and a package leaves room for others.
+	coresPerCluster, mostClusters = 2, 4
 )
 
 // firstPort is lower on a machine whose outgoing ports start low, or one of
@@ -34,6 +39,16 @@ var firstPort = func() int {
 	const usual, lowest = 23200, 2000
 	return max(lowest, min(usual, outgoing-blockSize*blockCount))
 }()
+
+// Main is TestMain for a package whose parallel tests each start a cluster.
+// It lowers the default of -parallel to as many clusters as the machine can carry.
+func Main(m *testing.M) {
+	clusters := min(max(runtime.GOMAXPROCS(0)/coresPerCluster, 1), mostClusters)
+	if err := flag.Set("test.parallel", strconv.Itoa(clusters)); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // Start starts a cluster that ends with the test. It fills in the binary, the
 // folder and the port unless options has them. If the test fails, the end of
