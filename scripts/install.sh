@@ -16,3 +16,30 @@ install() {
 		exit 1
 	fi
 }
+
+# install_modules FOLDER...
+install_modules() {
+	install node nodejs node
+	install npm npm node
+	local folder
+	for folder; do
+		if ! [ "$folder/node_modules/.package-lock.json" -nt "$folder/package-lock.json" ]; then
+			(cd "$folder" && npm ci --no-audit --no-fund)
+		fi
+	done
+}
+
+install_for_tests() {
+	# The tests run real Redis clients against the cluster.
+	install redis-cli redis-tools redis
+	install redis-benchmark redis-tools redis
+	install_modules test/interop examples/node
+	# The race detector needs a C compiler.
+	install gcc build-essential gcc
+}
+
+install_for_monitoring() {
+	install promtool prometheus prometheus
+	[ -n "${CHROMIUM-}" ] || install chromium chromium chromium
+	install_modules test/console
+}
