@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -125,12 +126,16 @@ func FuzzFrame(f *testing.F) {
 }
 
 func TestNoDamagedBytePanics(t *testing.T) {
+	t.Parallel()
 	for _, sent := range realFrames(t) {
-		for index := range sent.bytes {
-			damaged := bytes.Clone(sent.bytes)
-			damaged[index] ^= 0xff
-			receive(t, frame{sent.to, damaged})
-		}
+		t.Run(fmt.Sprint(len(sent.bytes), " bytes"), func(t *testing.T) {
+			t.Parallel()
+			for index := range sent.bytes {
+				damaged := bytes.Clone(sent.bytes)
+				damaged[index] ^= 0xff
+				receive(t, frame{sent.to, damaged})
+			}
+		})
 	}
 }
 

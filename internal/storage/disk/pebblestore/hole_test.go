@@ -64,6 +64,7 @@ func hasHole(t *testing.T, folder, pattern string, harm func(path string) error)
 }
 
 func TestAFlippedBitInTheManifestLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	folder := checkpointedFolder(t)
 	paths, _ := filepath.Glob(filepath.Join(folder, "MANIFEST-*"))
 	content, _ := os.ReadFile(paths[len(paths)-1])
@@ -80,6 +81,7 @@ func TestAFlippedBitInTheManifestLeavesNoHole(t *testing.T) {
 }
 
 func TestAManifestThatIsHarmedWithItsSyncRecordLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	folder := harmedCopy(t, checkpointedFolder(t), "receipt.MANIFEST-*", flip(3))
 	paths, _ := filepath.Glob(filepath.Join(folder, "MANIFEST-*"))
 	content, _ := os.ReadFile(paths[len(paths)-1])
@@ -96,6 +98,7 @@ func TestAManifestThatIsHarmedWithItsSyncRecordLeavesNoHole(t *testing.T) {
 }
 
 func TestAShortenedOrUnmarkedManifestLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	folder := checkpointedFolder(t)
 	if hasHole(t, folder, "MANIFEST-*", func(path string) error { return os.Truncate(path, 300) }) {
 		t.Error("with its manifest cut short the store opened with its last write, and without earlier ones")

@@ -21,6 +21,7 @@ import (
 )
 
 func TestAnyLogsThatAreRemovedWithTheirSyncRecordsAreMissed(t *testing.T) {
+	t.Parallel()
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
 		for chosen := 1; chosen < 1<<len(logs); chosen++ {
@@ -148,6 +149,7 @@ func newestLog(of image) string {
 
 // A store that opens has every write. Only if its newest log is put back may it lack the last ones, as any disk that has gone back does.
 func TestNoTwoFilesThatAreRemovedOrPutBackLeaveAHole(t *testing.T) {
+	t.Parallel()
 	for name, example := range map[string]struct {
 		use   Use
 		steps string
@@ -208,6 +210,7 @@ func TestNoTwoFilesThatAreRemovedOrPutBackLeaveAHole(t *testing.T) {
 
 // A copier takes each file at a moment of its own. It may miss those that were made after it listed the folder, or removed before it came to them.
 func TestAFolderThatIsCopiedWhileInUseHasNoHole(t *testing.T) {
+	t.Parallel()
 	for _, use := range [...]Use{Log, State} {
 		const steps = "wwwWwwfwwWwfwwwOfww" // O starts a flush, which must not end during a small write
 		moments, random := history(t, use, steps, nil), rand.New(rand.NewPCG(1, 2))
@@ -231,6 +234,7 @@ func TestAFolderThatIsCopiedWhileInUseHasNoHole(t *testing.T) {
 }
 
 func TestNoCrashLeavesAnInventoryThatIsNotMet(t *testing.T) {
+	t.Parallel()
 	for name, use := range map[string]Use{"log": Log, "state": State} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -255,6 +259,7 @@ func TestNoCrashLeavesAnInventoryThatIsNotMet(t *testing.T) {
 
 // The log's sync record is not synced, and so does not name the manifest on which its record builds.
 func TestAManifestThatIsPutBackAfterAPowerCutIsMissed(t *testing.T) {
+	t.Parallel()
 	files := newCrashableFS()
 	store := open(t, files, "store", State)
 	defer store.Close()
@@ -279,6 +284,7 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 
 // The next process reads what the killed one had yet to sync, and removes the log that this says has been flushed.
 func TestAPowerCutAfterAKillDuringAFlushIsNotDamageAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	files, dead := newCrashableFS(), make(chan struct{})
 	var dying atomic.Bool
 	first := open(t, inject(unlockedFS{files}, func(operation errorfs.Op) error {

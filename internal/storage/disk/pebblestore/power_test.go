@@ -57,6 +57,7 @@ func survivors(store fixture) (count int, whole bool) {
 
 // To take a sound store for a damaged one would make its shards wait for an operator.
 func TestAPowerCutAtAnyFileOperationIsNotDamageAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	for name, use := range map[string]Use{"log": Log, "state": State} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -140,6 +141,7 @@ func unflushedFolder(t *testing.T, use Use) (folder string, logs []string) {
 
 // Pebble replays whichever write-ahead logs it finds, and takes an empty one for whole.
 func TestAHarmedWriteAheadLogLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	empty := func(path string) error { return os.Truncate(path, 0) }
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
@@ -185,6 +187,7 @@ func expectDamage(t *testing.T, folder string, use Use) {
 }
 
 func TestALogThatIsEmptiedWithItsSyncRecordLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
 		for _, closed := range logs[:2] {
@@ -207,12 +210,14 @@ func TestALogThatIsEmptiedWithItsSyncRecordLeavesNoHole(t *testing.T) {
 }
 
 func TestALogThatIsRemovedWithItsSyncRecordLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	folder, logs := unflushedFolder(t, State)
 	expectDamage(t, harmedCopy(t, folder, logs[1], alsoItsSyncRecord(os.Remove)), State)
 }
 
 // The first cut may leave a log with no end and no sync record, and the next start begins a later one.
 func TestAPowerCutWhileAStoreRecoversFromAnotherIsNotDamage(t *testing.T) {
+	t.Parallel()
 	for writes := range 2 {
 		first := newCrashableFS()
 		store := open(t, first, "store", State)
@@ -248,6 +253,7 @@ func TestAPowerCutWhileAStoreRecoversFromAnotherIsNotDamage(t *testing.T) {
 
 // Pebble takes a bad record near the end of its newest log for a torn one, and drops the sound ones after it too.
 func TestAHarmedNewestLogIsNotTakenForATornOne(t *testing.T) {
+	t.Parallel()
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
 		harms := map[string]func(string) error{}
@@ -269,6 +275,7 @@ func TestAHarmedNewestLogIsNotTakenForATornOne(t *testing.T) {
 
 // A copy of a folder that is in use can have a later sync record than its newest log. That is an old disk, and not a damaged one.
 func TestANewestLogThatOnlyLacksItsEndHasGoneBack(t *testing.T) {
+	t.Parallel()
 	for _, use := range [...]Use{Log, State} {
 		folder, logs := unflushedFolder(t, use)
 		store, err := tryOpen(nil, harmedCopy(t, folder, logs[2], func(path string) error { return os.Truncate(path, 30) }), use)
@@ -284,6 +291,7 @@ func TestANewestLogThatOnlyLacksItsEndHasGoneBack(t *testing.T) {
 
 // The harm at the end passes for a missing end, and must not excuse the harm before it. The records between the two are sound.
 func TestHarmToTheEndOfTheNewestLogHidesNoOther(t *testing.T) {
+	t.Parallel()
 	live := t.TempDir()
 	store := open(t, vfs.Default, live, Log)
 	defer store.Close()
@@ -347,6 +355,7 @@ func zero(from, before int) func(path string) error {
 
 // Pebble looks only at later blocks, and believes them only about as many bytes as were written in parts of blocks.
 func TestASoundRecordAfterABadOneIsDamageWhateverTheSyncRecordSays(t *testing.T) {
+	t.Parallel()
 	for _, valueBytes := range [...]int{100, 40 << 10} {
 		folder, log, ends, lagging := reusedLogFolder(t, make([]byte, 512<<10), valueBytes)
 		syncRecordOf := syncRecordFS{FS: vfs.Default}.syncRecordOf
@@ -381,6 +390,7 @@ func TestASoundRecordAfterABadOneIsDamageWhateverTheSyncRecordSays(t *testing.T)
 
 // Otherwise a client could have every node that is killed set its log aside.
 func TestAnOldValueThatLooksLikeRecordsIsNotDamage(t *testing.T) {
+	t.Parallel()
 	genuine, log, ends, _ := reusedLogFolder(t, make([]byte, 64<<10), 100)
 	records, err := os.ReadFile(filepath.Join(genuine, log))
 	if err != nil {
@@ -398,6 +408,7 @@ func TestAnOldValueThatLooksLikeRecordsIsNotDamage(t *testing.T) {
 }
 
 func TestAFlippedBitAtTheVeryEndOfTheNewestLogIsNotAMissingEnd(t *testing.T) {
+	t.Parallel()
 	folder, log, ends, _ := reusedLogFolder(t, make([]byte, 64<<10), 100)
 	for offset := ends[5] - endBytes; offset < ends[5]; offset += 5 {
 		store, err := tryOpen(nil, harmedCopy(t, folder, log, flip(offset)), Log)

@@ -99,6 +99,7 @@ func list(reader disk.Reader, span disk.Span, order disk.Order, limit int) (rows
 }
 
 func TestBehavesAsTheMemoryStoreDoes(t *testing.T) {
+	t.Parallel()
 	for _, use := range []Use{Log, State} {
 		random := rand.New(rand.NewPCG(1, uint64(use)))
 		key := func() []byte { return fmt.Append(nil, strings.Repeat("prefix", random.IntN(3)), random.IntN(40)) }
