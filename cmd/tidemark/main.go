@@ -34,6 +34,7 @@ func main() {
 		newStrikeCommand(),
 		newTrustDisksCommand(),
 		newRollingRestartCommand(),
+		newUpgradeCommand(),
 		newAddCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/security/token"
 	"github.com/quayside/tidemark/internal/shell/identity"
@@ -23,11 +24,11 @@ var formats = []struct {
 	name    string
 	version int
 }{
-	{"data folder", identity.Format},
+	{"data folder", identity.Format.In(version.Newest)},
 	{"log", raftlog.Format},
-	{"checkpoint", consensus.Format},
+	{"checkpoint", consensus.Format.In(version.Newest)},
 	{"peer connection", transport.Format},
-	{"peer frame", peers.Format},
+	{"peer frame", peers.Format.In(version.Newest)},
 	{"token", token.Format},
 	{"backup", archive.Format},
 }
@@ -43,6 +44,7 @@ func newVersionCommand() *cobra.Command {
 			for _, format := range formats {
 				fmt.Fprintf(table, "%s\t%d\n", format.name, format.version)
 			}
+			fmt.Fprintf(table, "\nIt runs %v, and opens the folders of versions %d to %d.\n", version.Runs(), version.First, version.Newest)
 			return table.Flush()
 		},
 	}

@@ -14,27 +14,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// encodingsOf has a summary of the encoders for each set of format versions. Add a row; change none that has been released.
-var encodingsOf = map[string]string{
-	"[8 6 12 10 10 2 1]":  "86e506d7831b",
-	"[9 7 13 11 11 2 1]":  "13cf9ba99b9b",
-	"[10 8 14 12 12 2 1]": "c4a19bae422b",
-	"[11 9 15 13 13 2 1]": "2fd520d33338",
+// encodingsOf has a summary of the encoders as of each version.
+var encodingsOf = map[version.Number]string{
+	version.First:  "c4a19bae422b",
+	version.Purges: "332c9fac4286",
 }
 
-// A node takes a folder or a frame with its own versions for its own, so an encoding must not change under them.
-// This notices a field that is added, removed, moved or given another type. It cannot notice a change of meaning.
+// A node takes a folder or a frame of its own version for its own, so an encoding must not change under that.
+// This notices a field that is added, removed, moved or given another type. The logs in test/fixtures notice a change of meaning.
 func TestAChangedEncodingHasANewVersion(t *testing.T) {
-	var versions []int
-	for _, format := range formats {
-		versions = append(versions, format.version)
-	}
-	if summary := summariseEncoders(t); summary != encodingsOf[fmt.Sprint(versions)] {
-		t.Errorf("the encoders (%s) are not those of the versions %v: if any bytes have changed, raise the versions of the formats that hold them, "+
-			"here and in docs/operations.md, and add a row to encodingsOf; if code has only moved, correct the row", summary, versions)
+	if summary := summariseEncoders(t); summary != encodingsOf[version.Newest] {
+		t.Errorf("the encoders (%s) are not those of version %d: if any bytes have changed since that was released, "+
+			"add a version to package version, and a row to encodingsOf; otherwise correct the row", summary, version.Newest)
 	}
 }
 

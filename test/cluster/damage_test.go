@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
@@ -63,12 +64,13 @@ func TestAnEarlierReleasesFolderIsLeftAsItIs(t *testing.T) {
 	must(t, err)
 	_, record, _ := strings.Cut(strings.TrimSuffix(string(current), "}\n"), `"record":`)
 	earlier := func(format int) string {
-		record := strings.Replace(record, fmt.Sprintf(`"version":%d`, identity.Format), fmt.Sprintf(`"version":%d`, format), 1)
+		record := strings.Replace(record, fmt.Sprintf(`"version":%d`, identity.Format.In(version.Newest)), fmt.Sprintf(`"version":%d`, format), 1)
 		return fmt.Sprintf(`{"crc32":%d,"record":%s}`, crc32.ChecksumIEEE([]byte(record)), record)
 	}
 	must(t, os.Remove(filepath.Join(folder, "stores", identity.FileName))) // format 4 had no second copy
 
-	for content, want := range map[string]string{earlier(4): "has format 4", earlier(6): "has format 6", earlier(9): "has format 9", earlier(8): "has format 8", earlier(7): "has format 7", "garbled": "no sound identity.json"} {
+	for content, want := range map[string]string{earlier(4): "has format 4", earlier(6): "has format 6", earlier(9): "has format 9", earlier(8): "has format 8", earlier(7): "has format 7",
+		earlier(identity.Format.In(version.Newest + 1)): "a later release has upgraded it", "garbled": "no sound identity.json"} {
 		must(t, os.WriteFile(path, []byte(content), 0o600))
 		before := contents(t, folder)
 		fails(t, want, m.nodeCommand("us-1", folder)...)

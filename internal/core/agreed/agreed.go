@@ -17,6 +17,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -26,13 +27,14 @@ import (
 
 // The parts of the machine's space.
 const (
-	heavySpace   = 'h'
-	journalSpace = 'j'
-	onceSpace    = 'o'
-	tableSpace   = 't'
+	heavySpace      = 'h'
+	journalSpace    = 'j'
+	onceSpace       = 'o'
+	tableSpace      = 't'
+	repeatableSpace = 'r' // only in version.First
 )
 
-// The first byte of a command.
+// The first byte of a command. A released number keeps its meaning and its encoding, and a new one goes in hasCommand.
 const (
 	executeCommand byte = iota + 1
 	dropDeletedCommand
@@ -44,6 +46,7 @@ const (
 	trustCommand
 	writeOffCommand
 	secondhandCommand
+	settleCommand // only in version.First
 	vettedCommand
 )
 
@@ -51,6 +54,11 @@ const (
 type Machine struct {
 	cache      *table.Cache
 	onceWindow time.Duration
+
+	version version.Number
+	first   firstState
+	space   disk.Space
+	retired []disk.Span // to delete at the next checkpoint
 
 	table  *table.Table
 	ledger *once.Ledger
@@ -153,7 +161,11 @@ func (m *Machine) Begin(_ uint64, preamble []byte) {
 	}
 	elapsed := time.Duration(r.Int())
 	m.ledger.Age(elapsed)
-	m.orphanWatch.age(elapsed)
+	if m.inFirstVersion() {
+		m.orphanWatch.ageAsFirst(elapsed)
+	} else {
+		m.orphanWatch.age(elapsed)
+	}
 	r.Must()
 }
 
@@ -163,17 +175,23 @@ func (m *Machine) Bootstrap(term uint64, doubt recovery.Doubt) {
 	if !doubt.None() {
 		m.epoch, m.doubtedAt = 0, m.clock
 		m.doubtedIn = term
+		m.noteWriteOffs(m.writtenOff)
 		m.watchFor = m.onceWindow
 	}
 }
 
 // Apply implements consensus.Machine.
-func (m *Machine) Apply(encoded []byte) {
+func (m *Machine) Apply(encoded []byte) error {
 	m.outcome = Outcome{}
 	r := wire.NewReader(encoded)
-	switch r.Byte() {
+	kind := r.Byte()
+	if !m.hasCommand(kind) {
+		return m.refuseUnknown(kind)
+	}
+	var err error
+	switch kind {
 	case executeCommand:
-		m.applyExecute(r)
+		err = m.applyExecute(r)
 	case dropDeletedCommand:
 		m.applyDropDeleted(r)
 	case sweptCommand:
@@ -188,6 +206,8 @@ func (m *Machine) Apply(encoded []byte) {
 		m.noteWriteOffs(regional.DecodeWriteOffs(r))
 	case secondhandCommand:
 		m.applySecondhand(r.Uint(), regional.DecodeWriteOffs(r), r.Region(), r.Region(), decodeAccount(r))
+	case settleCommand:
+		m.applySettle(r)
 	case vettedCommand:
 		m.applyVetted(r.Region(), r.Uint())
 	case registerCommand:
@@ -197,7 +217,10 @@ func (m *Machine) Apply(encoded []byte) {
 	default:
 		r.Fail()
 	}
-	r.Must()
+	if err == nil {
+		r.Must()
+	}
+	return err
 }
 
 // Expect implements consensus.Machine.
@@ -273,20 +296,20 @@ func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barri
 	return w.Bytes
 }
 
-func (m *Machine) applyExecute(r *wire.Reader) {
+func (m *Machine) applyExecute(r *wire.Reader) error {
 	barrier, receipts, settled, amendments, vector := decodeBarrier(r), decodeReceipts(r), r.Stamp(), decodeAmendments(r), r.Vector()
 	m.delta.Decode(r)
 	if m.outcome.Deferred = m.effort.Spent(); m.outcome.Deferred {
-		return
+		return nil
 	}
 	if m.AwaitsVetting(barrier.Region) || settled < m.floor || barrier.Epoch <= m.fenced[barrier.Region] || !m.amend(amendments) {
 		m.outcome.Refused = true
-		return
+		return nil
 	}
 	record := m.table.Record(m.delta.Key)
 	defer m.effort.Add(record)
 	if m.outcome.TooLarge = record.Outgrows(m.delta.Parts, command.MaxMergedBytes); m.outcome.TooLarge {
-		return
+		return nil
 	}
 	if len(m.delta.Parts) > 0 {
 		m.markOrphans(record, m.delta)
@@ -298,17 +321,29 @@ func (m *Machine) applyExecute(r *wire.Reader) {
 		m.journal.Append(m.clock, m.delta.Key)
 	}
 	if !r.More() {
-		return
+		return nil
 	}
 	token, c := r.Vector(), &m.command
 	id := r.Blob()
-	if r.Uint() != m.founding.term && m.founding.term != 0 {
+	namesFounding := len(id) > 0 || !m.inFirstVersion()
+	if namesFounding && r.Uint() != m.founding.term && m.founding.term != 0 {
 		m.outcome.Refused = true // it was submitted before the founding; the merge alone does no harm
-		return
+		return nil
 	}
+	partial := m.inFirstVersion() && len(id) > 0 && r.Bool()
 	c.Decode(r)
+	if err := c.CheckVersion(m.version); err != nil {
+		m.outcome.Refused = true
+		return err
+	}
 	m.name = once.AppendName(m.name[:0], id, c.Operation)
-	reply, repeated := m.recall(c.Key, m.name)
+	var reply []byte
+	var repeated bool
+	if m.inFirstVersion() {
+		reply, repeated = m.recallAsFirst(c.Key, m.name, partial)
+	} else {
+		reply, repeated = m.recall(c.Key, m.name)
+	}
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
 		var parts []cell.Part
@@ -317,11 +352,12 @@ func (m *Machine) applyExecute(r *wire.Reader) {
 			m.journal.Append(m.clock, c.Key)
 		}
 		if m.outcome.Crowded = evaluate.Crowded(reply); m.outcome.Crowded {
-			return
+			return nil
 		}
 		m.ledger.Remember(c.Key, m.name, reply)
 	}
 	m.outcome.Reply = reply
+	return nil
 }
 
 // HoldsDeleted reports whether the agreed state holds something that these
@@ -463,16 +499,20 @@ func (m *Machine) Close() {
 func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.Close()
 	*m = Machine{
-		cache: m.cache, onceWindow: m.onceWindow,
+		cache: m.cache, onceWindow: m.onceWindow, space: space, version: version.Newest,
 		table:   table.OpenListed(space.Sub(tableSpace), space.Sub(heavySpace), m.cache),
 		ledger:  once.New(space.Sub(onceSpace), m.onceWindow, m.cache.MemoryKey()),
 		journal: backlog.New(space.Sub(journalSpace)),
 	}
-	if saved == nil {
+	if len(saved) == 0 {
 		return nil
 	}
-	r := wire.NewReader(saved)
-	m.doubtedAt, m.orphanWatch, m.writeOffs = r.Stamp(), decodeOrphanWatch(r), decodeWriteOffs(r)
+	number, r := decodeVersion(saved)
+	m.UseVersion(number)
+	m.doubtedAt, m.orphanWatch, m.writeOffs = r.Stamp(), decodeOrphanWatch(r, number), decodeWriteOffs(r)
+	if m.inFirstVersion() {
+		m.first.listInDoubt = r.Bool()
+	}
 	m.clock, m.epoch, m.floor, m.swept, m.table.Collected = r.Stamp(), r.Stamp(), r.Stamp(), r.Vector(), r.Vector()
 	m.sweptPast, m.fenced, m.sweptIn = r.Vector(), r.Vector(), r.Vector()
 	m.sweptAmong = [...]hlc.Vector{r.Vector(), r.Vector(), r.Vector()}
@@ -481,6 +521,9 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	}
 	m.doubtedIn, m.mapVersion, m.layout = r.Uint(), r.Uint(), bytes.Clone(r.Blob())
 	m.ledger.Restore(r)
+	if m.inFirstVersion() {
+		m.first.repeatable.Restore(r)
+	}
 	m.journal.Restore(r)
 	return r.Err()
 }
@@ -505,13 +548,21 @@ func (m *Machine) Unsaved() int {
 func (m *Machine) Summarize(w *wire.Writer) {
 	m.encodeOwn(w)
 	m.ledger.Summarize(w)
+	if m.inFirstVersion() {
+		m.first.repeatable.Summarize(w)
+	}
 	m.journal.Summarize(w)
 }
 
 func (m *Machine) encodeOwn(w *wire.Writer) {
+	w.Byte(versionMarker)
+	w.Byte(byte(m.version))
 	w.Stamp(m.doubtedAt)
-	m.orphanWatch.encode(w)
+	m.orphanWatch.encode(w, m.version)
 	m.writeOffs.encode(w)
+	if m.inFirstVersion() {
+		w.Bool(m.first.listInDoubt)
+	}
 	w.Stamp(m.clock)
 	w.Stamp(m.epoch)
 	w.Stamp(m.floor)
@@ -534,11 +585,20 @@ func (m *Machine) encodeOwn(w *wire.Writer) {
 
 // Checkpoint implements consensus.Machine.
 func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
+	for _, span := range m.retired {
+		batch.DeleteSpan(span)
+	}
+	m.retired = nil
 	m.encodeOwn(w)
 	tableSaved, ledgerSaved := m.table.Checkpoint(batch), m.ledger.Checkpoint(batch, w)
+	repeatableSaved := func() {}
+	if m.inFirstVersion() {
+		repeatableSaved = m.first.repeatable.Checkpoint(batch, w)
+	}
 	m.journal.Checkpoint(batch, w)
 	return func() {
 		tableSaved()
 		ledgerSaved()
+		repeatableSaved()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -30,6 +31,8 @@ type orphanWatch struct {
 // founding is the wait that follows one. The zero founding is none.
 type founding struct {
 	term uint64 // compared only for equality
+	// left is what remains of the wait in version.First.
+	left time.Duration
 	// accounts has what each region has said since.
 	accounts [hlc.Regions]Account
 	// secondhand has, for each region that has been written off since, what each of the others has said in its place.
@@ -46,21 +49,24 @@ var markID = []byte{0}
 var replyOrphaned = []byte("-UNKNOWN two regions lost their disks, and a strong write to this key came back without its ONCE id; this attempt did nothing, " +
 	"but may be a repeat of that one; read the key to find out, and for the next 20 minutes write it with no id\r\n")
 
-func (o *orphanWatch) encode(w *wire.Writer) {
+func (o *orphanWatch) encode(w *wire.Writer, in version.Number) {
 	w.Int(int64(o.watchFor))
 	w.Bool(o.anyMarked)
-	o.founding.encode(w)
-	o.replaced.encode(w)
+	o.founding.encode(w, in)
+	o.replaced.encode(w, in)
 	o.doubt.Encode(w)
 	recovery.EncodeIDs(w, o.lives)
 }
 
-func decodeOrphanWatch(r *wire.Reader) orphanWatch {
-	return orphanWatch{time.Duration(r.Int()), r.Bool(), decodeFounding(r), decodeFounding(r), recovery.DecodeDoubt(r), recovery.DecodeIDs(r)}
+func decodeOrphanWatch(r *wire.Reader, in version.Number) orphanWatch {
+	return orphanWatch{time.Duration(r.Int()), r.Bool(), decodeFounding(r, in), decodeFounding(r, in), recovery.DecodeDoubt(r), recovery.DecodeIDs(r)}
 }
 
-func (f founding) encode(w *wire.Writer) {
+func (f founding) encode(w *wire.Writer, in version.Number) {
 	w.Uint(f.term)
+	if in == version.First {
+		w.Int(int64(f.left))
+	}
 	for origin, account := range f.accounts {
 		account.encode(w)
 		for _, said := range f.secondhand[origin] {
@@ -71,8 +77,11 @@ func (f founding) encode(w *wire.Writer) {
 	}
 }
 
-func decodeFounding(r *wire.Reader) founding {
+func decodeFounding(r *wire.Reader, in version.Number) founding {
 	f := founding{term: r.Uint()}
+	if in == version.First {
+		f.left = time.Duration(r.Int())
+	}
 	for origin := range f.accounts {
 		f.accounts[origin] = decodeAccount(r)
 		for holder := range f.secondhand[origin] {
@@ -102,6 +111,9 @@ func (o *orphanWatch) age(elapsed time.Duration) {
 func (m *Machine) Found(term uint64, doubt recovery.Doubt, lives []uint64) {
 	m.founding, m.replaced = founding{term: term}, m.founding
 	m.doubt, m.lives = doubt, lives
+	if m.inFirstVersion() {
+		m.founding.left = m.onceWindow
+	}
 }
 
 // AwaitsTrust reports whether an operator's word for the disk of the machine with this life would lessen the founding's doubt.

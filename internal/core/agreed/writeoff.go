@@ -68,6 +68,9 @@ func (m *Machine) applySecondhand(founding uint64, numbers regional.WriteOffs, o
 
 func (m *Machine) noteWriteOffs(numbers regional.WriteOffs) {
 	m.writtenOff = m.writtenOff.Join(numbers)
+	if m.inFirstVersion() {
+		m.doubtList(numbers)
+	}
 }
 
 // Vetted encodes a region's word that it has been vetted for a write-off, and serves. Any other disks that it
@@ -80,4 +83,7 @@ func Vetted(region hlc.Region, number uint64) []byte {
 
 func (m *Machine) applyVetted(region hlc.Region, number uint64) {
 	m.vetted[region] = max(m.vetted[region], number)
+	if m.inFirstVersion() {
+		m.endList()
+	}
 }

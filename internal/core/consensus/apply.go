@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -83,7 +84,9 @@ func (g *Group) apply(entry *raftpb.Entry) {
 	if g.Leads() {
 		g.member.leading.unappliedBytes -= len(entry.Data)
 	}
-	switch r.Byte() {
+	number, kind := openEntry(r)
+	g.raiseVersion(number)
+	switch kind {
 	case bootstrapEntry:
 		g.applyBootstrap(r)
 	case placedEntry:
@@ -92,9 +95,11 @@ func (g *Group) apply(entry *raftpb.Entry) {
 		g.applyPiece(r.Rest())
 	case lastPieceEntry:
 		g.applyLastPiece(r)
-	default:
+	case commandsEntry:
 		g.beginApplying(r)
 		g.applyCommands(r)
+	default:
+		g.noteRefusal(fmt.Errorf("there is no entry of kind %d", kind))
 	}
 	r.Must()
 }

@@ -12,11 +12,10 @@ import (
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
-
-const stateFormatVersion = 15
 
 // A checkpoint starts early once this much has changed, to bound memory.
 // At twice as much, applying waits for the disk.
@@ -62,6 +61,7 @@ func (g *Group) noteSaving() {
 
 // mark is the row that says what a generation holds.
 type mark struct {
+	version  version.Number
 	applied  raftlog.Point
 	voters   *raftpb.ConfState
 	history  recovery.History
@@ -72,7 +72,7 @@ type mark struct {
 }
 
 func (m mark) encode(w *wire.Writer) {
-	w.Byte(stateFormatVersion)
+	w.Byte(byte(Format.In(m.version)))
 	m.applied.Encode(w)
 	votersOf(m.voters).Encode(w)
 	w.Bool(m.voters.GetAutoLeave())
@@ -82,12 +82,13 @@ func (m mark) encode(w *wire.Writer) {
 	w.Raw(m.machine)
 }
 
-func decodeMark(row []byte) (mark, error) {
+func (h *Host) decodeMark(row []byte) (mark, error) {
 	r := wire.NewReader(row)
-	if version := r.Byte(); version != stateFormatVersion {
-		return mark{}, fmt.Errorf("the state has format %d, not %d: %w", version, stateFormatVersion, disk.ErrFormat)
+	number, err := h.versionOfMark(r.Byte())
+	if err != nil {
+		return mark{}, err
 	}
-	m := mark{applied: raftlog.DecodePoint(r)}
+	m := mark{version: number, applied: raftlog.DecodePoint(r)}
 	voters := recovery.DecodeVoters(r)
 	m.voters = &raftpb.ConfState{Voters: voters.Incoming, VotersOutgoing: voters.Outgoing, AutoLeave: new(r.Bool())}
 	m.history, m.placedBy, m.committed, m.machine = recovery.DecodeHistory(r), r.Uint(), r.Bool(), r.Rest()
@@ -116,11 +117,11 @@ func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
 func (g *Group) restore() error {
 	space := g.generation(g.log.Generation())
 	// Before its first bootstrap a group has one voter, which is nobody.
-	current := mark{applied: raftlog.Genesis, voters: &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}}
+	current := mark{version: version.First, applied: raftlog.Genesis, voters: &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}}
 	if row, found := g.State.Get(space.Sub(markRow).Prefix); found {
 		var err error
-		if current, err = decodeMark(row); err != nil {
-			return fmt.Errorf("%w: %w", ErrState, err)
+		if current, err = g.decodeMark(row); err != nil {
+			return unreadable(err)
 		}
 	}
 	if !g.log.Holds(current.applied) && !g.damage.lostState {
@@ -137,7 +138,12 @@ func (g *Group) restore() error {
 	g.restorePieces(space.Sub(piecesSpace))
 	g.checkpoints.saved, g.checkpoints.unsavedBytes = current.applied.Index, 0
 	if err := g.config.Machine.Restore(space.Sub(machineSpace), current.machine); err != nil {
-		return fmt.Errorf("%w: %w", ErrState, err)
+		return unreadable(err)
+	}
+	g.version = current.version
+	g.Peers.RaiseVersion(g.version)
+	if current.machine == nil {
+		g.config.Machine.UseVersion(g.version)
 	}
 	return nil
 }
@@ -173,7 +179,7 @@ func (g *Group) checkpoint() {
 	batch := new(disk.Batch)
 	var header, row wire.Writer
 	saved := g.config.Machine.Checkpoint(batch, &header)
-	mark{applied, g.voters, g.history, g.placedBy, g.Committed(), header.Bytes}.encode(&row)
+	mark{g.version, applied, g.voters, g.history, g.placedBy, g.Committed(), header.Bytes}.encode(&row)
 	batch.Put(g.generation(generation).Sub(markRow).Prefix, row.Bytes)
 	g.savePieces(batch, g.generation(generation).Sub(piecesSpace))
 
@@ -240,7 +246,7 @@ func (g *Group) freeze(ready func(view disk.View, generation uint64, mark []byte
 // Freeze calls back with the machine's space and header as of now or later.
 func (g *Group) Freeze(ready func(transfer.Frozen)) {
 	g.freeze(func(view disk.View, generation uint64, row []byte) {
-		written, _ := decodeMark(row) // checkpoint has just encoded it
+		written, _ := g.decodeMark(row) // checkpoint has just encoded it
 		ready(transfer.Frozen{View: view, Prefix: g.generation(generation).Sub(machineSpace).Prefix, Header: written.machine})
 	})
 }

@@ -80,23 +80,28 @@ func (g *Group) noteLostLog(now lostLog) {
 // savedAt returns where a generation stands, if it has a mark. One that is unreadable is left for restore to report.
 func (g *Group) savedAt(generation uint64) (applied raftlog.Point, found bool) {
 	row, found := g.State.Get(g.generation(generation).Sub(markRow).Prefix)
-	saved, _ := decodeMark(row)
+	saved, _ := g.decodeMark(row)
 	return saved.applied, found
 }
 
 // continueCheckpoint starts the log from the latest generation that has a mark, which a download writes last.
 func (g *Group) continueCheckpoint() {
-	var latest uint64
-	g.State.Scan(disk.Prefixed(g.prefix()), disk.Descending, func(key, _ []byte) bool {
-		latest = uint64(binary.BigEndian.Uint32(key[len(g.prefix()):]))
-		return false
-	})
-	for _, generation := range [...]uint64{latest, max(latest, 1) - 1} {
+	for _, generation := range g.latestGenerations() {
 		if applied, found := g.savedAt(generation); found {
 			g.log.Reset(applied, generation, g.writes.start(g.Clock.Elapsed()))
 			return
 		}
 	}
+}
+
+// latestGenerations returns the last generation that has any rows, and the one before it.
+func (g *Group) latestGenerations() []uint64 {
+	var latest uint64
+	g.State.Scan(disk.Prefixed(g.prefix()), disk.Descending, func(key, _ []byte) bool {
+		latest = uint64(binary.BigEndian.Uint32(key[len(g.prefix()):]))
+		return false
+	})
+	return []uint64{latest, max(latest, 1) - 1}
 }
 
 // GiveUpDamaged lets a damaged member be heard from, with whatever it can still use.

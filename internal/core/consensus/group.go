@@ -29,6 +29,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -38,6 +39,10 @@ type Machine interface {
 	// Restore discards the state and takes up the one in space, as of the
 	// checkpoint that wrote header. A nil header means the empty state.
 	Restore(space disk.Space, header []byte) error
+	// Check returns the error that Restore would, and changes nothing.
+	Check(space disk.Space, header []byte) error
+	// UseVersion is called when the log's version rises, and for an empty state. A header must keep it.
+	UseVersion(version.Number)
 	// Bootstrap starts a term in which the group was bootstrapped. Unless doubt is None,
 	// entries that were committed before it may be missing.
 	Bootstrap(term uint64, doubt recovery.Doubt)
@@ -48,8 +53,8 @@ type Machine interface {
 	Expect(store disk.Store, command []byte)
 	// Begin starts an entry, with the preamble that its leader gave it.
 	Begin(term uint64, preamble []byte)
-	// Apply applies the entry's next command.
-	Apply(command []byte)
+	// Apply applies the entry's next command. It fails if the log's version has no such command.
+	Apply(command []byte) error
 	// Waits counts the reads that have held up the core. It only paces Apply, and is no part of the state.
 	Waits() int
 	// Unsaved returns about how many bytes a checkpoint would write.
@@ -144,6 +149,7 @@ type Group struct {
 	log         *raftlog.Log
 	writes      writeQueue
 	applied     raftlog.Point
+	version     version.Number    // as of applied
 	committed   raftlog.Point     // where applied stood when an earlier ID, or process, last knew it to be committed
 	pieces      [][]byte          // applied, of a command that is not yet whole
 	voters      *raftpb.ConfState // as of applied
@@ -230,8 +236,14 @@ func Open(host *Host, config Config) (*Group, error) {
 	if g.log, err = raftlog.Open(host.Log, g.prefix()); err != nil {
 		return nil, err
 	}
+	if err := g.checkSavedFormat(); err != nil {
+		return nil, err
+	}
 	g.findDamage()
 	if err := g.restore(); err != nil {
+		return nil, err
+	}
+	if err := g.takeUpEntries(g.entriesAfter(max(g.applied.Index, g.log.Base().Index))); err != nil {
 		return nil, err
 	}
 	g.findChanges()
@@ -432,6 +444,7 @@ func (g *Group) Dispatch() {
 // Status describes the member.
 func (g *Group) Status(cluster *topology.Map) status.Group {
 	report := status.Group{Role: "follower", Leader: cluster.Name(g.Leader()), Applied: g.applied.Index, Damaged: g.damaged()}
+	report.Version = g.version
 	switch {
 	case g.member.raft == nil || !g.Rejoined():
 		report.Role = "joining"

@@ -142,6 +142,9 @@ func (g *Group) tickLeader() {
 		if len(g.voters.VotersOutgoing) > 0 {
 			g.Nudge() // Raft leaves a joint configuration only on applying something
 		}
+		if g.Leads() && g.version < g.Peers.Version() {
+			g.Nudge() // so that a quiet log is raised too
+		}
 		g.vacateAbsentSlot()
 		g.swapVoters()
 		g.confirmPlacement()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
@@ -8,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -28,14 +30,16 @@ type Leftover struct {
 }
 
 // OpenLeftover takes up whatever the stores hold of a log. No write to it may be under way.
-// Former is the member that had it open in this process, or nil.
-func OpenLeftover(host *Host, address peers.Address, former *Group) *Leftover {
+// Former is the member that had it open in this process, or nil. It fails only with disk.ErrFormat.
+func OpenLeftover(host *Host, address peers.Address, former *Group) (*Leftover, error) {
 	s := &Leftover{host: host, address: address, copy: recovery.Copy{Last: raftlog.Genesis}}
 	if former != nil {
 		s.asides = former.asidesAtChange
 	}
 	stored, err := Open(host, Config{Address: address, Machine: unread{}})
 	switch {
+	case errors.Is(err, disk.ErrFormat):
+		return nil, err
 	case err != nil || stored.damage.lostState:
 		host.Logger.Warn("a copy that has moved away is damaged, and will be set aside", "shard", address.Shard, "error", err)
 	case stored.log.Last() == raftlog.Genesis:
@@ -44,13 +48,14 @@ func OpenLeftover(host *Host, address peers.Address, former *Group) *Leftover {
 		s.stored, s.copy = stored, recovery.Copy{Last: stored.log.Last(), History: stored.loggedHistory()}
 		stored.snapshots.Freeze = s.freeze
 	}
-	return s
+	return s, nil
 }
 
 // unread stands in for the state machine of a leftover, which loads and applies nothing.
 type unread struct{ Machine }
 
 func (unread) Restore(disk.Space, []byte) error { return nil }
+func (unread) UseVersion(version.Number)        {}
 
 // freeze gives the last checkpoint as it is.
 func (s *Leftover) freeze(ready func(transfer.Frozen)) {
@@ -59,7 +64,7 @@ func (s *Leftover) freeze(ready func(transfer.Frozen)) {
 	row, found := g.State.Get(space.Sub(markRow).Prefix)
 	if !found {
 		var w wire.Writer
-		mark{applied: g.applied, voters: g.voters}.encode(&w)
+		mark{version: g.version, applied: g.applied, voters: g.voters}.encode(&w)
 		row = w.Bytes
 	}
 	ready(transfer.Frozen{View: g.State.Freeze(), Prefix: space.Prefix, Header: row})

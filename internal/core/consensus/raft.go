@@ -39,6 +39,8 @@ const (
 	placedEntry
 	pieceEntry
 	lastPieceEntry
+	// versionedEntry is followed by a version, and then by one of the others (version.go).
+	versionedEntry
 )
 
 // startRaft lets the member's ID speak, once its log is durable.

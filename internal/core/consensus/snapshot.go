@@ -127,8 +127,12 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 	if d == nil || !d.pull.Accept(&page) {
 		return
 	}
-	snapshot, err := decodeMark(page.Header)
-	if err != nil || !g.needs(snapshot) {
+	snapshot, err := g.decodeMark(page.Header)
+	if err != nil {
+		g.refuseSnapshot(err)
+		return
+	}
+	if !g.needs(snapshot) {
 		g.abandonDownload()
 		return
 	}
@@ -170,12 +174,30 @@ func (g *Group) writeStaged(d *download) {
 			g.writeStaged(d)
 		case d.whole == nil:
 		case g.needs(*d.whole):
-			g.download = nil
-			g.install(*d.whole, d)
+			g.checkAndInstall(d)
 		default:
 			g.abandonDownload()
 		}
 	})
+}
+
+// checkAndInstall reads the snapshot while the member can still go on without it.
+func (g *Group) checkAndInstall(d *download) {
+	staging := g.generation(g.log.Generation() + 1)
+	if err := g.config.Machine.Check(staging.Sub(machineSpace), d.whole.machine); err != nil {
+		g.refuseSnapshot(err)
+		return
+	}
+	g.download = nil
+	g.install(*d.whole, d)
+}
+
+func (g *Group) refuseSnapshot(cause error) {
+	const pause = time.Second
+	g.logger.Error("refused a snapshot that this release cannot read", "from", g.Peers.Name(g.download.from), "cause", cause)
+	g.Counters["snapshots refused"]++
+	g.downloadAt = max(g.downloadAt, g.Clock.Elapsed()+pause)
+	g.abandonDownload()
 }
 
 // needs reports whether a snapshot may and must replace this member's log.

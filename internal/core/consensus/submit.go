@@ -303,6 +303,8 @@ func (g *Group) proposeEntry() {
 }
 
 func (g *Group) beginEntry(w *wire.Writer, kind byte) {
+	w.Byte(versionedEntry)
+	w.Byte(byte(g.Peers.Version()))
 	w.Byte(kind)
 	w.Uint(g.leastMatch())
 	preamble := wire.Writer{Bytes: make([]byte, 0, 96)}
@@ -332,7 +334,8 @@ func (g *Group) leastMatch() uint64 {
 // expect passes over commands in pieces, whose own size dwarfs the fetch of a key.
 func (g *Group) expect(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		if r := wire.NewReader(entry.Data); entry.GetType() == raftpb.EntryNormal && r.Byte() == commandsEntry {
+		r := wire.NewReader(entry.Data)
+		if _, kind := openEntry(r); entry.GetType() == raftpb.EntryNormal && kind == commandsEntry {
 			_, _ = r.Uint(), r.Blob()
 			eachCommand(r.Rest(), func(_, command []byte) { g.config.Machine.Expect(g.State, command) })
 		}
@@ -348,7 +351,9 @@ func (g *Group) beginApplying(r *wire.Reader) {
 func (g *Group) applyCommands(r *wire.Reader) {
 	for r.More() {
 		boot, ticket := r.Fixed(), r.Uint()
-		g.config.Machine.Apply(r.Blob())
+		if err := g.config.Machine.Apply(r.Blob()); err != nil {
+			g.noteRefusal(err)
+		}
 		if boot != g.Peers.Boot() {
 			continue
 		}

@@ -32,10 +32,14 @@ func changesVoters(entry *raftpb.Entry) bool {
 
 // findChanges looks through the entries that the last process left unapplied.
 func (g *Group) findChanges() {
-	entries, _ := g.log.Entries(g.applied.Index+1, g.log.Last().Index+1, math.MaxUint64) // the log holds both ends
-	if len(entries) > 0 {
+	if entries := g.entriesAfter(g.applied.Index); len(entries) > 0 {
 		g.noteChanges(entries)
 	}
+}
+
+func (g *Group) entriesAfter(index uint64) []*raftpb.Entry {
+	entries, _ := g.log.Entries(index+1, g.log.Last().Index+1, math.MaxUint64) // there are none if the log has lost its state
+	return entries
 }
 
 // noteChanges is shown entries as they replace those from the first one's index on.

@@ -16,6 +16,7 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -71,6 +73,7 @@ type Directory struct {
 	deadAfter time.Duration
 
 	changing            bool
+	refusedFloor        version.Number
 	askedAt, reportedAt time.Duration
 	planner             planner
 	rival               rival
@@ -92,9 +95,12 @@ type rival struct {
 // rivalPatience is how long a rival is held back. The first shard's leader needs a fraction of it, if there is one.
 const rivalPatience = 3 * time.Second
 
-// Load returns the later of the map in a store and the one given.
-func Load(store disk.Reader, given *topology.Map) (*topology.Map, error) {
+// Load returns the later of the map in a store and the one given. It fails if either needs a version after newest.
+func Load(store disk.Reader, given *topology.Map, newest version.Number) (*topology.Map, error) {
 	row, found := store.Get(rowKey)
+	if floor := max(given.Gate.Floor, topology.GateOf(row).Floor); floor > newest {
+		return nil, fmt.Errorf("the shard map needs version %d, and this release runs up to %d: %w", floor, newest, disk.ErrFormat)
+	}
 	if !found {
 		return given.Clone(), nil
 	}
@@ -124,6 +130,7 @@ func decode(encoded []byte, known *topology.Map) *topology.Map {
 func New(host *consensus.Host, layout *topology.Map, node Node, deadAfter time.Duration) *Directory {
 	d := &Directory{Host: host, layout: layout, node: node, deadAfter: deadAfter, changing: true}
 	d.planner.reports = map[topology.NodeID]report{}
+	host.Peers.RaiseVersion(layout.Gate.Active)
 	node.Follow(func() { d.changing = false })
 	return d
 }
@@ -220,9 +227,21 @@ func (d *Directory) BetweenMaps(work func(done func())) {
 	}
 }
 
+// refuseFloor is for a node that was put back on an earlier release just as the floor rose. No version becomes active without it.
+func (d *Directory) refuseFloor(floor version.Number) {
+	if d.refusedFloor != floor {
+		d.refusedFloor = floor
+		d.Logger.Error("the cluster is being upgraded beyond this release; install the others' release", "floor", floor, "newest", d.Peers.Newest())
+	}
+}
+
 // adopt takes one map at a time. Any that it passes over is found again.
 func (d *Directory) adopt(next *topology.Map) {
 	if d.changing || next == nil || next.Version <= d.layout.Version {
+		return
+	}
+	if next.Gate.Floor > d.Peers.Newest() {
+		d.refuseFloor(next.Gate.Floor)
 		return
 	}
 	d.changing = true
@@ -230,6 +249,7 @@ func (d *Directory) adopt(next *topology.Map) {
 	batch.Put(rowKey, next.Encode())
 	d.Log.Write(batch, func() {
 		*d.layout, d.RefusedMap = *next, 0
+		d.Peers.RaiseVersion(next.Gate.Active)
 		d.Logger.Info("took a new shard map", "version", next.Version)
 		d.Counters["maps adopted"]++
 		d.node.Follow(func() { d.changing = false })

@@ -201,7 +201,7 @@ func (n *Node) Retire() bool {
 func (n *Node) Status() status.Node {
 	report := status.Node{
 		Name: n.Cluster.Name(n.self), Region: n.Cluster.Regions[n.region],
-		MapVersion: n.Cluster.Version, Ready: true, Unwell: n.Peers.Complaint(),
+		ActiveVersion: n.Peers.Version(), MapVersion: n.Cluster.Version, Ready: true, Unwell: n.Peers.Complaint(),
 		EstrangedFrom:      n.Cluster.Name(n.directory.Estranged()),
 		BehindMilliseconds: map[string]int64{}, ClockErrorMilliseconds: n.Peers.ClockError().Milliseconds(),
 		InProgress: n.inProgress, SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),

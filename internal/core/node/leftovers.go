@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/consensus"
@@ -16,28 +17,38 @@ type leftover struct {
 	logs  []*consensus.Leftover // by channel; none while the last writes of its replica are under way
 }
 
-func (s *leftover) open(host *consensus.Host, former [2]*consensus.Group) {
+func (s *leftover) open(host *consensus.Host, former [2]*consensus.Group) error {
 	for channel, member := range former {
-		s.logs = append(s.logs, consensus.OpenLeftover(host, peers.Address{Channel: peers.Channel(channel), Shard: s.shard}, member))
+		log, err := consensus.OpenLeftover(host, peers.Address{Channel: peers.Channel(channel), Shard: s.shard}, member)
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", s.shard, err)
+		}
+		s.logs = append(s.logs, log)
 	}
+	return nil
 }
 
 // findLeftovers is for the start. A shard may have moved away while the node was down, or a crash may have interrupted its erasure.
-func (n *Node) findLeftovers() {
+func (n *Node) findLeftovers() error {
 	for shard := range topology.ShardID(len(n.replicas)) {
 		if !n.Cluster.Holds(n.self, shard) && n.Stores(shard) {
 			found := &leftover{shard: shard}
-			found.open(n.Host.Host, [2]*consensus.Group{})
+			if err := found.open(n.Host.Host, [2]*consensus.Group{}); err != nil {
+				return err
+			}
 			n.leftovers = append(n.leftovers, found)
 		}
 	}
+	return nil
 }
 
 func (n *Node) keepAsLeftover(shard topology.ShardID, closed *replica.Replica, done func()) {
 	kept := &leftover{shard: shard}
 	n.leftovers = append(n.leftovers, kept)
 	n.AfterWrites(func() {
-		kept.open(n.Host.Host, closed.Logs())
+		if err := kept.open(n.Host.Host, closed.Logs()); err != nil {
+			panic(fmt.Sprintf("node: what this process has just written is in another format: %v", err))
+		}
 		done()
 	})
 }

@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -67,6 +69,8 @@ type Config struct {
 	SaveMemento func(offset int, part []byte)
 	// HostID is the same after a reboot, whatever has become of the disks, and differs on any other host.
 	HostID recovery.HostID
+	// Newest, unless zero, stands in for version.Newest, so that a simulated machine can run another release.
+	Newest version.Number
 	// CopyStores keeps a copy of both stores where an operator can find it, and then calls done as an event of the core.
 	// A node that was struck waits for that before it gives up any of its logs.
 	CopyStores func(done func())
@@ -137,10 +141,11 @@ type Node struct {
 	lulls      [hlc.Regions]lull
 	catchUp    catchUp
 
-	running     bool // it has been told the time since New, which may itself take long
-	lapse       error
-	clockRecord clockRecord
-	reached     atomic.Uint64 // an hlc.Timestamp
+	running      bool // it has been told the time since New, which may itself take long
+	lapse        error
+	clockRecord  clockRecord
+	reached      atomic.Uint64 // an hlc.Timestamp
+	shownVersion atomic.Uint32 // a version.Number that is known to be active
 
 	tickedAt, busyAt, flushAt, retiringSince     time.Duration
 	diskFull, diskExhausted, diskSpent, diskBare bool
@@ -151,7 +156,8 @@ func New(config Config, now Time) (*Node, error) {
 	if config.DigestKey == (keyed.Key{}) {
 		panic("node: the configuration has no digest key")
 	}
-	layout, err := directory.Load(config.Log, config.Map)
+	newest := cmp.Or(config.Newest, version.Newest)
+	layout, err := directory.Load(config.Log, config.Map, newest)
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +167,10 @@ func New(config Config, now Time) (*Node, error) {
 	clock := new(hlc.Clock)
 	clock.Advance(now.Monotonic)
 	others := peers.New(config.Self, layout, clock, config.Random.Uint64()|1, config.Send)
+	others.SetNewest(newest)
 	reckonings, _ := config.Log.Get(reckoningsRow)
 	if err := others.Recall(reckonings); err != nil {
-		return nil, fmt.Errorf("the stored reckonings of the peers' clocks are unreadable: %w", err)
+		return nil, fmt.Errorf("the stored reckonings of the peers' clocks are unreadable (%w): %w", err, disk.ErrFormat)
 	}
 	n := &Node{self: config.Self, region: layout.Nodes[config.Self].Region, limits: config.Limits, onMap: config.OnMap, busyAt: now.Monotonic}
 	n.disks = [...]*watchedStore{
@@ -191,7 +198,9 @@ func New(config Config, now Time) (*Node, error) {
 	if err := n.openReplicas(); err != nil {
 		return nil, err
 	}
-	n.findLeftovers()
+	if err := n.findLeftovers(); err != nil {
+		return nil, err
+	}
 	n.LogLost = false // a replica that moves here later has lost nothing
 	n.directory = directory.New(n.Host.Host, layout, holdings{n}, n.limits.DeadAfter)
 	return n, nil

@@ -34,7 +34,7 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 		return response, false
 	}
 	held := n.Replica(topology.ShardOf(request.Key, len(n.replicas)))
-	if held == nil {
+	if held == nil || !n.knownActive(request.LeastVersion()) {
 		return response, false
 	}
 	return held.TryRead(now, request, record, buffer)
@@ -44,6 +44,10 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
+	if refusal := n.checkVersion(request); refusal != nil {
+		done(command.Response{Error: refusal})
+		return
+	}
 	n.serveSince(n.Clock.Elapsed(), request, done)
 }
 

@@ -2,17 +2,14 @@ package peers
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
-
-// formatVersion covers frames and every message in them.
-const formatVersion = 13
 
 // Channel says which part of a node a message is for.
 type Channel uint8
@@ -35,6 +32,7 @@ type Address struct {
 
 // header starts every frame, but for its links, which end it. A frame with no messages between is a ping.
 type header struct {
+	version              version.Number
 	from, to             topology.NodeID
 	fromBoot, toBoot     uint64 // random at each start, so that no message outlives a restart
 	sequence, mapVersion uint64
@@ -61,7 +59,7 @@ const headerSize = 1 + 4*2 + 5*8 + 9 + 4*8 + 2 + 2*8
 // seal writes the header over the start of frame, and returns that with the links added.
 func (h *header) seal(frame []byte) []byte {
 	w := wire.Writer{Bytes: frame[:0]}
-	w.Byte(formatVersion)
+	w.Byte(byte(Format.In(h.version)))
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(h.from))
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(h.to))
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(min(h.diskDelay.Milliseconds(), math.MaxUint16)))
@@ -95,16 +93,18 @@ func Ends(frame []byte) (from, to topology.NodeID) {
 	return topology.NodeID(binary.BigEndian.Uint16(frame[1:])), topology.NodeID(binary.BigEndian.Uint16(frame[3:]))
 }
 
-func parseFrame(frame []byte) (h header, messages []byte, err error) {
+func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) {
 	if len(frame) < headerSize {
 		return header{}, nil, wire.ErrMalformed
 	}
-	if frame[0] != formatVersion {
-		return header{}, nil, fmt.Errorf("a peer speaks format %d and this node %d; run one release on all nodes", frame[0], formatVersion)
+	number, err := p.versionOf(frame)
+	if err != nil {
+		return header{}, nil, err
 	}
 	r := wire.NewReader(frame[9:])
 	end := len(frame) - int(binary.BigEndian.Uint16(frame[7:]))
 	h = header{
+		version:   number,
 		diskDelay: time.Duration(binary.BigEndian.Uint16(frame[5:])) * time.Millisecond,
 		fromBoot:  r.Fixed(), toBoot: r.Fixed(), sequence: r.Fixed(), mapVersion: r.Fixed(), heard: r.Fixed(),
 		detoured: r.Bool(), hearsYou: r.Bool(), deaf: r.Bool(), abroad: r.Bool(), hung: r.Bool(), catchingUp: r.Bool(),

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -60,6 +61,9 @@ type Peers struct {
 	vitals vitals
 	rest   rest
 	lapse  error
+
+	version version.Number
+	newest  version.Number
 
 	bootsHeard   uint64
 	firstKnownAt time.Duration
@@ -111,7 +115,7 @@ const never = -time.Hour
 
 // New returns the peers of self. Boot must differ at every start, and send must not keep its frame.
 func New(self topology.NodeID, cluster *topology.Map, clock *hlc.Clock, boot uint64, send func(topology.NodeID, []byte)) *Peers {
-	p := &Peers{self: self, cluster: cluster, clock: clock, send: send, boot: boot}
+	p := &Peers{self: self, cluster: cluster, clock: clock, send: send, boot: boot, version: version.Oldest, newest: version.Newest}
 	p.FollowMap()
 	now := clock.Elapsed()
 	p.vitals = vitals{startedAt: now, promptAt: now, inTouchAt: now, unwellAt: now}
@@ -259,6 +263,8 @@ func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {
 	other, now := &p.all[to], p.clock.Elapsed()
 	other.sequence++
 	h := header{
+		version: p.Version(),
+
 		from: p.self, to: to, fromBoot: p.boot, toBoot: other.boot, sequence: other.sequence, mapVersion: p.cluster.Version,
 		detoured: via != to, hearsYou: now-other.directAt < other.linkTimeout() || p.linkDozes(to), deaf: other.unheard, links: p.links,
 		abroad: p.vitals.abroad, hung: p.vitals.hung, room: p.vitals.room, diskDelay: p.vitals.diskDelay, health: p.health, activity: p.rest.activity,
@@ -288,7 +294,7 @@ func (p *Peers) ping(to topology.NodeID) {
 
 // Receive takes a frame and passes on the messages in it that are due here.
 func (p *Peers) Receive(frame []byte, deliver func(from topology.NodeID, address Address, body []byte) error) error {
-	h, messages, err := parseFrame(frame)
+	h, messages, err := p.parseFrame(frame)
 	if err != nil || int(max(h.from, h.to)) >= len(p.all) { // a later map may have more nodes
 		return err
 	}
@@ -312,6 +318,7 @@ func (p *Peers) Receive(frame []byte, deliver func(from topology.NodeID, address
 		p.open(h.from) // so that it learns of this boot, of its time, and that it is heard
 		return nil
 	}
+	p.RaiseVersion(h.version)
 	if h.mapVersion < p.cluster.Version {
 		p.open(h.from) // so that it learns of the map, even if it is no neighbour in it
 	}

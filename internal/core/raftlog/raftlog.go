@@ -21,7 +21,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-const formatVersion = 9
+// formatVersion covers the rows. The entries in them name their own versions.
+const formatVersion = 8
 
 // cachedBytes bounds the applied entries kept in memory for members a little behind.
 const cachedBytes = 2 << 20

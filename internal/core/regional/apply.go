@@ -13,6 +13,7 @@ import (
 )
 
 // The first byte of a command. Each kind's encoder sits with the part that it changes.
+// A released number keeps its meaning and its encoding, and a new one goes in hasCommand.
 const (
 	writeCommand byte = iota + 1
 	publishCommand
@@ -38,6 +39,7 @@ const (
 	vetCommand
 	purgeCommand
 	voidCommand
+	endOfCommands
 )
 
 // preamble is what a leader says at the head of each entry.
@@ -73,16 +75,21 @@ func (m *Machine) Begin(term uint64, encoded []byte) {
 }
 
 // Apply implements consensus.Machine.
-func (m *Machine) Apply(encoded []byte) {
+func (m *Machine) Apply(encoded []byte) error {
 	m.outcome = Outcome{}
 	r := wire.NewReader(encoded)
-	switch r.Byte() {
+	kind := r.Byte()
+	if !m.hasCommand(kind) {
+		return m.refuseUnknown(kind)
+	}
+	var err error
+	switch kind {
 	case writeCommand:
-		m.applyWrite(r, encoded, false)
+		err = m.applyWrite(r, encoded, false)
 	case acrossGapsCommand:
 		opened, write := r.Uint(), r.Rest()
 		r = wire.NewReader(write[1:])
-		m.applyWrite(r, write, opened == m.streams.gapsOpened)
+		err = m.applyWrite(r, write, opened == m.streams.gapsOpened)
 	case publishCommand:
 		m.applyPublish(r)
 	case coverCommand:
@@ -130,7 +137,10 @@ func (m *Machine) Apply(encoded []byte) {
 	default:
 		r.Fail()
 	}
-	r.Must()
+	if err == nil {
+		r.Must()
+	}
+	return err
 }
 
 // Expect implements consensus.Machine.

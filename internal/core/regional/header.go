@@ -5,11 +5,13 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // header is the part of the state that a checkpoint writes whole. The stored form mixes the three parts' fields.
 type header struct {
+	version version.Number
 	dataHeader
 	streamsHeader
 	repairHeader
@@ -17,7 +19,7 @@ type header struct {
 
 // header returns the present one, with what the tables leave to their owner to save.
 func (m *Machine) header() *header {
-	h := &header{m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader}
+	h := &header{m.version, m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader}
 	h.collected = m.data.table.Collected
 	if m.repair.Stages() {
 		h.copy.staging.collected = m.repair.staged.Collected
@@ -37,6 +39,7 @@ func (h *header) vectors() []*hlc.Vector {
 }
 
 func (h *header) encode(w *wire.Writer) {
+	h.encodeVersion(w)
 	w.Uint(h.term)
 	w.Uint(h.tableNumber)
 	w.Uint(h.lastTable)
@@ -50,7 +53,10 @@ func (h *header) encode(w *wire.Writer) {
 	w.Uint(h.seenFounding)
 	h.writtenOff.Encode(w)
 	w.Uint(h.vetted)
-	h.purge.encode(w)
+	if h.version >= version.Purges {
+		w.Stamp(h.unmarkedThrough)
+		h.purge.encode(w)
+	}
 	w.Uint(h.gapsOpened)
 	w.Vector(h.gapFrom)
 	w.Vector(h.gapEpoch)
@@ -68,12 +74,17 @@ func (h *header) encode(w *wire.Writer) {
 }
 
 func (h *header) decode(r *wire.Reader) {
-	h.term, h.tableNumber, h.lastTable, h.copy = r.Uint(), r.Uint(), r.Uint(), decodeCopying(r)
+	h.decodeVersion(r)
+	h.tableNumber, h.lastTable, h.copy = r.Uint(), r.Uint(), decodeCopying(r)
 	h.standIn = decodeStandIn(r)
 	h.doubt, h.forked = recovery.DecodeDoubt(r), r.Bool()
 	h.aged, h.markedUntil = time.Duration(r.Int()), time.Duration(r.Int())
 	h.replaying, h.seenFounding = r.Bool(), r.Uint()
-	h.writtenOff, h.vetted, h.purge = DecodeWriteOffs(r), r.Uint(), decodePurge(r)
+	h.writtenOff, h.vetted = DecodeWriteOffs(r), r.Uint()
+	if h.version >= version.Purges {
+		h.unmarkedThrough = r.Stamp()
+		h.purge = decodePurge(r)
+	}
 	h.gapsOpened, h.gapFrom, h.gapEpoch = r.Uint(), r.Vector(), r.Vector()
 	for _, stamp := range h.stamps() {
 		*stamp = r.Stamp()

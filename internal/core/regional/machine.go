@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -27,7 +28,8 @@ type Machine struct {
 	// OnWrite, unless nil, is told of each command from Write that changes a key. It is for the simulator.
 	OnWrite func(command []byte, by cell.Author)
 
-	region hlc.Region
+	region  hlc.Region
+	version version.Number
 	data
 	streams
 	repair
@@ -82,12 +84,13 @@ func (m *Machine) Close() {
 // Restore implements consensus.Machine.
 func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.Close()
-	var h header
+	h := header{version: version.Newest}
 	h.doubt = recovery.Doubt{Needed: 1} // an empty machine cannot know that its region has never written
 	r := wire.NewReader(saved)
 	if saved != nil {
 		h.decode(r)
 	}
+	m.version = h.version
 	m.data.open(space, h.dataHeader)
 	m.streams.open(space, h.streamsHeader)
 	m.repair.open(h.repairHeader)

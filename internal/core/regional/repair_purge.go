@@ -159,18 +159,18 @@ func (r *repair) applyVoid(term uint64, sent hlc.Timestamp) Outcome {
 func (r *repair) voided(stamp hlc.Timestamp, record []byte) []byte {
 	for _, v := range r.purge.voids {
 		if v.after < stamp && stamp <= v.through {
-			record = v.amend(stamp, record)
+			record = v.amend(r.streams, stamp, record)
 		}
 	}
 	return record
 }
 
-func (v void) amend(stamp hlc.Timestamp, record []byte) []byte {
+func (v void) amend(own *streams, stamp hlc.Timestamp, record []byte) []byte {
 	r, delta := wire.NewReader(record), cell.Delta{}
 	write := decodeStreamed(r)
 	delta.Decode(r)
 	answered := decodeReceipt(r)
-	if answered.published {
+	if own.isPublication(stamp, delta, answered) {
 		delta.Parts, answered = nil, receipt{}
 	}
 	for index, part := range delta.Parts {

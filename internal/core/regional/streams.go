@@ -40,6 +40,8 @@ type streamsHeader struct {
 	clock      hlc.Timestamp // later writes are stamped above this
 	lease      hlc.Timestamp // later terms' writes are stamped above this
 	written    hlc.Vector    // of the latest local write
+	// unmarkedThrough is the last local write of version.First, whose publications have no mark (see isPublication).
+	unmarkedThrough hlc.Timestamp
 
 	positions [hlc.Regions]Position
 	lineages  [hlc.Regions]*Lineage

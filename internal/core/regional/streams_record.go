@@ -68,6 +68,8 @@ func (s *streams) OwnWrites(after hlc.Timestamp, visit func(OwnWrite) bool) {
 		r := wire.NewReader(cellsIn(record))
 		written.Decode(r)
 		answered := decodeReceipt(r)
-		return visit(OwnWrite{written, stamp, len(record), answered.published, answered.resets})
+		published := s.isPublication(stamp, written, answered)
+		mayReset := answered.resets || (published && stamp <= s.unmarkedThrough)
+		return visit(OwnWrite{written, stamp, len(record), published, mayReset})
 	})
 }

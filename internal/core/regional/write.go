@@ -5,6 +5,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -33,20 +34,24 @@ func decodeWrite(r *wire.Reader, c *command.Command) (above hlc.Timestamp, depen
 	return above, dependencies, id
 }
 
-func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) {
+func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) error {
 	c := &m.command
 	above, dependencies, id := decodeWrite(r, c)
+	if err := c.CheckVersion(m.version); err != nil {
+		m.outcome = refused
+		return err
+	}
 	if !m.admit(above, dependencies) {
-		return
+		return nil
 	}
 	spansGap := m.streams.SpansGap(dependencies) || (len(id) > 0 && m.streams.HasGap(m.region))
 	if spansGap && !acrossGaps {
 		m.outcome = refused
-		return
+		return nil
 	}
 	if c.Operation == command.Import && m.data.horizon > hlc.Timestamp(c.Number) {
 		m.outcome.Reply = evaluate.ReplyLateImport
-		return
+		return nil
 	}
 	record := m.Record(c.Key)
 	defer m.data.effort.Add(record)
@@ -57,7 +62,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) {
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, author); evaluate.Crowded(reply) {
 			m.outcome = Outcome{Refused: true, Crowded: true}
-			return
+			return nil
 		}
 		answered := receipt{id: m.name, reply: reply}
 		m.commit(record, cell.Delta{Key: c.Key, Parts: parts}, answered, author.Stamp, dependencies)
@@ -66,6 +71,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) {
 		}
 	}
 	m.outcome = Outcome{Reply: reply, Vector: record.Vector()}
+	return nil
 }
 
 // admit brings the state up to what a local write depends on, or refuses the write.
@@ -157,7 +163,8 @@ func (m *Machine) applyPublish(r *wire.Reader) {
 	if orphans != 0 && receipts.Whole {
 		answered = receipt{returned: receipts}
 	}
-	answered.published, answered.resets = true, resets
+	answered.published = m.version >= version.Purges || orphans != 0
+	answered.resets = m.version >= version.Purges && resets
 	m.commit(record, news, answered, m.streams.author(record.Vector()).Stamp, vector)
 	m.outcome.Vector = record.Vector()
 }

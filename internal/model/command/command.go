@@ -5,7 +5,12 @@
 // syntax error. table.go lists the commands, and says how to add one.
 package command
 
-import "math"
+import (
+	"fmt"
+	"math"
+
+	"github.com/quayside/tidemark/internal/model/version"
+)
 
 // Limits on what one request may carry.
 const (
@@ -35,7 +40,15 @@ type Command struct {
 }
 
 // LeastVersion returns the first version of the formats in which the command can be stored or sent to another node.
-func (c *Command) LeastVersion() int { return int(table[c.Operation].version) }
+func (c *Command) LeastVersion() version.Number { return version.Number(table[c.Operation].version) }
+
+// CheckVersion fails unless a version has the command. It may be called after a Decode that failed.
+func (c *Command) CheckVersion(active version.Number) error {
+	if !c.Operation.known() || c.LeastVersion() > active {
+		return fmt.Errorf("version %d has no operation %d", active, c.Operation)
+	}
+	return nil
+}
 
 // Bounded reports whether an IncrementBounded was given a bound on the side towards which it moves.
 func (c *Command) Bounded() bool {

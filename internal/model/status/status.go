@@ -1,13 +1,18 @@
 // Package status owns the report that a node gives of itself.
 package status
 
-import "github.com/quayside/tidemark/internal/model/hlc"
+import (
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
+)
 
 // Node is one node's view of itself and its surroundings.
 type Node struct {
 	Name       string `json:"name"`
 	Region     string `json:"region"`
 	MapVersion uint64 `json:"map_version"`
+	// ActiveVersion is the version of the formats in which the node speaks.
+	ActiveVersion version.Number `json:"active_version"`
 	// EstrangedFrom names a peer whose shard map is of another history and lists other machines, so that this node cannot take it.
 	EstrangedFrom string `json:"estranged_from,omitempty"`
 	// UnbackedFrom names a peer whose later map this node refuses, since too few have it. Abandoned lists the machines which hold
@@ -91,6 +96,8 @@ type Group struct {
 	Role    string `json:"role"`
 	Leader  string `json:"leader"` // empty when unknown
 	Applied uint64 `json:"applied"`
+	// Version is the log's own, as of that entry.
+	Version version.Number `json:"version"`
 	// Damaged means that part of this member's copy has been set aside, and that it has not yet got that back from others.
 	// Its group counts it as absent.
 	Damaged bool `json:"damaged,omitempty"`

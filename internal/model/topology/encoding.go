@@ -5,8 +5,7 @@ import "github.com/quayside/tidemark/internal/model/wire"
 // Encode returns the map as logs, stores and peers have it. That includes its secrets.
 func (m *Map) Encode() []byte {
 	var w wire.Writer
-	w.Uint(m.Version)
-	w.Bool(m.Renumbered)
+	m.encodeOpening(&w)
 	for _, region := range m.Regions {
 		w.String(region)
 	}
@@ -39,7 +38,9 @@ func Decode(encoded []byte) *Map {
 	r := wire.NewReader(encoded)
 	text := func() string { return string(r.Blob()) }
 	ids := func() []NodeID { return DecodeIDs[NodeID](r) }
-	m := &Map{Version: r.Uint(), Renumbered: r.Bool(), Regions: [...]string{text(), text(), text()}, Home: r.Region()}
+	m := decodeOpening(r)
+	m.Regions = [...]string{text(), text(), text()}
+	m.Home = r.Region()
 	m.TokenKeys = decodeTokenKeys(r)
 	for count := r.Count(); count > 0 && r.More(); count-- {
 		m.Recoveries = append(m.Recoveries, r.Uint())

@@ -77,6 +77,7 @@ type Map struct {
 	Shards []Shard    `json:"shards"`
 
 	TokenKeys TokenKeys `json:"token_keys,omitzero"`
+	Gate      Gate      `json:"gate,omitzero"`
 }
 
 // AsFounded reports whether nothing in the map has been changed since the cluster was founded.
@@ -142,7 +143,7 @@ func (m *Map) Clone() *Map {
 
 // WellFormed reports whether every number in a map refers to something in it.
 func (m *Map) WellFormed() bool {
-	if m == nil || m.Home >= hlc.Regions || len(m.Shards) == 0 || len(m.Nodes) > MostNodes ||
+	if m == nil || m.Home >= hlc.Regions || len(m.Shards) == 0 || len(m.Nodes) > MostNodes || m.Gate.Active > m.Gate.Floor ||
 		slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.Region >= hlc.Regions }) {
 		return false
 	}

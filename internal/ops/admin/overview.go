@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // Past these, lag and clock error are reported as problems.
@@ -29,6 +30,8 @@ type Overview struct {
 	BehindMilliseconds map[string]map[string]int64 `json:"behind_ms"`
 	Blocked            []Blockage                  `json:"blocked"`
 	Problems           []Problem                   `json:"problems"`
+	// ActiveVersion is the latest that any node has active.
+	ActiveVersion version.Number `json:"active_version"`
 	// Warnings are risks that do no harm yet, so a cluster that has them may be healthy.
 	Warnings []Problem `json:"warnings"`
 }
@@ -100,6 +103,7 @@ func Summarize(answers []Answer) *Overview {
 	o.findNodeProblems()
 	o.findLag()
 	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), linkWarnings(answers), expiryWarnings(answers))...)
+	o.findVersions()
 	o.Healthy = len(o.Problems) == 0
 	return o
 }

@@ -33,6 +33,9 @@ func (o *Overview) Print(output io.Writer) error {
 	}
 
 	fmt.Fprintln(table)
+	if o.ActiveVersion != 0 {
+		fmt.Fprintf(table, "Version %d is active.\n", o.ActiveVersion)
+	}
 	if o.Healthy {
 		fmt.Fprintf(table, "Healthy: all %d nodes are ready, and all %d shards have their leaders.\n", len(o.Nodes), len(o.Shards))
 	}

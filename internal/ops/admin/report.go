@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/sys/hostid"
 )
 
@@ -37,6 +38,8 @@ type Report struct {
 	Rack string `json:"rack,omitempty"`
 	// Copies is how many nodes of its region hold each shard.
 	Copies int `json:"copies,omitempty"`
+	// Support says which versions the node and its folder allow.
+	Support topology.Support `json:"versions"`
 	// Local means that the node belongs to a local cluster, which has no racks.
 	Local bool `json:"local,omitempty"`
 }

@@ -124,12 +124,14 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.addTokenKey(ctx)
 	case is("TOKEN-KEY", 3):
 		return h.changeTokenKeys(ctx, words[1], words[2])
+	case is("UPGRADE", 2):
+		return h.upgrade(ctx, words[1])
 	case is("FENCE", 1):
 		return h.fence(ctx)
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, " +
+	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, " +
 		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF], and ADD, DRAIN or REMOVE <node>")
 }
 

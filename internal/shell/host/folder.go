@@ -60,6 +60,9 @@ func (h *host) has(name string) bool {
 func (h *host) hasStores() bool { return h.has(logStore) || h.has(stateStore) }
 
 func (h *host) openStores() (err error) {
+	if err := h.keeper.SaveFloor(); err != nil {
+		return err
+	}
 	// Pebble makes its files readable by all, so the folder must keep others out.
 	stores := h.inStores("")
 	_ = durable.MakePrivateFolder(stores) // on a full disk Open waits for room, so only the second try must succeed

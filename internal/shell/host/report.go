@@ -3,6 +3,8 @@ package host
 import (
 	"fmt"
 
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/shell/console"
 	"github.com/quayside/tidemark/internal/shell/monitor"
@@ -53,6 +55,7 @@ func (h *host) report() admin.Report {
 		report.Withdrawn = h.watchdog.withdrawn()
 		report.Rack = h.layout.Load().Nodes[h.self].Rack
 		report.Copies = h.layout.Load().Copies(h.self)
+		report.Support = topology.Support{Newest: version.Newest, Floor: h.keeper.SavedFloor()}
 		report.DiskFull = h.diskFull.Load()
 		report.Phase = h.askCore(&report)
 	}

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/shell/config"
 	"github.com/quayside/tidemark/internal/shell/transport"
@@ -34,6 +36,8 @@ type Keeper struct {
 	name   string
 	folder string
 
+	savedFloor atomic.Uint32 // can be read while the disk hangs
+
 	mutex   sync.Mutex
 	current *Identity
 	mirror  string // the folder of the second copy, once there is one
@@ -41,7 +45,11 @@ type Keeper struct {
 
 // NewKeeper returns the keeper for a node, given what Load found in its folder.
 func NewKeeper(settings *config.Config, name, folder string, stored *Identity) *Keeper {
-	return &Keeper{config: settings, name: name, folder: folder, current: stored}
+	k := &Keeper{config: settings, name: name, folder: folder, current: stored}
+	if stored != nil {
+		k.savedFloor.Store(uint32(stored.loadedFloor()))
+	}
+	return k
 }
 
 // Current returns the node's identity, or nil.
@@ -66,7 +74,7 @@ func (k *Keeper) adopt(offered *Identity) error {
 	if err := k.check(offered); err != nil {
 		return err
 	}
-	if err := offered.Save(k.folder, k.name); err != nil {
+	if err := k.save(offered); err != nil {
 		return err
 	}
 	k.current = offered
@@ -77,6 +85,9 @@ func (k *Keeper) adopt(offered *Identity) error {
 func (k *Keeper) check(offered *Identity) error {
 	if !offered.complete() {
 		return errors.New("the offered identity is incomplete")
+	}
+	if floor := offered.Map.Gate.Floor; floor > version.Newest {
+		return fmt.Errorf("the cluster needs version %d, and this release runs %v; install the others' release", floor, version.Runs())
 	}
 	if err := k.config.Matches(offered.Map); err != nil {
 		return err
@@ -97,24 +108,21 @@ func (k *Keeper) Follow(layout *topology.Map) error {
 	followed := *k.current
 	followed.Map = layout
 	k.current = &followed
-	err := k.current.Save(k.folder, k.name)
-	if k.mirror != "" {
-		err = errors.Join(err, k.current.Save(k.mirror, k.name))
-	}
-	return err
+	return k.save(k.current)
 }
 
 // Mirror keeps a second copy of the file in another folder from now on, and makes both copies sound and current.
-func (k *Keeper) Mirror(folder string) (err error) {
+func (k *Keeper) Mirror(folder string) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.mirror = folder
 	for _, folder := range [...]string{k.folder, k.mirror} {
-		if saved, _ := Load(folder, k.name); saved == nil || saved.Map.Version != k.current.Map.Version {
-			err = errors.Join(err, k.current.Save(folder, k.name))
+		saved, _ := Load(folder, k.name)
+		if saved == nil || saved.Map.Version != k.current.Map.Version || saved.loadedFloor() != k.SavedFloor() {
+			return k.save(k.current)
 		}
 	}
-	return err
+	return nil
 }
 
 // Answer is the node's transport.Config.Answer.

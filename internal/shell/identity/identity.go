@@ -17,14 +17,12 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
 // FileName is the name of the file that marks a folder as a cluster's.
 const FileName = "identity.json"
-
-// version numbers the format of the file and of the folder around it.
-const version = 11
 
 // ErrDamaged means that a stored identity cannot be trusted.
 var ErrDamaged = errors.New("the identity file is damaged")
@@ -36,12 +34,16 @@ type Identity struct {
 	Map *topology.Map `json:"map,omitempty"`
 	// DigestKey keys the digests in stored rows. It is a secret, and unlike the tokens' it can never change.
 	DigestKey keyed.Key `json:"digest_key,omitzero"`
+
+	// savedFloor is that of the folder from which it was loaded, if that is not the one that the map needs.
+	savedFloor version.Number
 }
 
 // New makes the identity of a new cluster.
 func New(layout *topology.Map) *Identity {
 	made := &Identity{ID: rand.Text(), Map: layout.Clone()}
 	made.Map.TokenKeys = topology.FirstTokenKeys(NewTokenSecret())
+	made.Map.Gate = topology.Gate{Floor: version.Newest, Active: version.Newest}
 	rand.Read(made.DigestKey[:])
 	return made
 }
@@ -121,7 +123,7 @@ type record struct {
 
 // Save durably marks folder as belonging to this cluster and to owner.
 func (i *Identity) Save(folder, owner string) error {
-	encoded, err := json.Marshal(record{version, owner, i})
+	encoded, err := json.Marshal(record{Format.In(i.neededFloor()), owner, i})
 	if err != nil {
 		return err
 	}
@@ -146,8 +148,16 @@ func Load(folder, owner string) (*Identity, error) {
 		return nil, fmt.Errorf("%w: %s", ErrDamaged, path)
 	}
 	var stored record
-	if json.Unmarshal(file.Record, &stored) != nil || stored.Version != version {
-		return nil, fmt.Errorf("%s has format %d, and this tidemark reads format %d; nothing was changed; run the release that wrote it, or restore its backup into a new cluster", folder, stored.Version, version)
+	unreadable := json.Unmarshal(file.Record, &stored) // which still gives the version, if only other fields have changed
+	floor, err := floorOf(folder, stored.Version)
+	if err != nil {
+		return nil, err
+	}
+	if unreadable != nil || stored.Cluster == nil {
+		return nil, fmt.Errorf("%s says that it has format %d, but does not; nothing was changed", path, stored.Version)
+	}
+	if floor != stored.Cluster.neededFloor() {
+		stored.Cluster.savedFloor = floor
 	}
 	if stored.Owner != owner {
 		return nil, fmt.Errorf("%s is the folder of %s, not of %s; give this node its own folder or an empty one", folder, stored.Owner, owner)

@@ -1,4 +1,67 @@
 package identity
 
-// Format numbers the format of the data folder and its identity file.
-const Format = version
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+// Format numbers the identity file and the folder around it. A folder is in the version of its floor, which never goes down.
+const Format version.Format = 10
+
+// neededFloor returns the floor with which this release must save the identity.
+func (i *Identity) neededFloor() version.Number {
+	floor := max(i.savedFloor, version.Oldest)
+	if i.Map != nil {
+		floor = max(floor, i.Map.Gate.Floor)
+	}
+	return floor
+}
+
+// loadedFloor returns the floor that Load found.
+func (i *Identity) loadedFloor() version.Number { return cmp.Or(i.savedFloor, i.neededFloor()) }
+
+func floorOf(folder string, format int) (version.Number, error) {
+	floor, known := Format.Version(format, version.Newest)
+	if known {
+		return floor, nil
+	}
+	remedy := "run the release that wrote it, or restore its backup into a new cluster"
+	if format > int(Format) {
+		remedy = "a later release has upgraded it, so install that one"
+	}
+	return 0, fmt.Errorf("%s has format %d, and this tidemark reads formats %d to %d; nothing was changed; %s",
+		folder, format, Format, Format.In(version.Newest), remedy)
+}
+
+// SavedFloor returns the floor that the node's folder durably has.
+func (k *Keeper) SavedFloor() version.Number { return version.Number(k.savedFloor.Load()) }
+
+// SaveFloor must succeed before the stores are opened. An earlier release then refuses the folder, rather than misread it.
+func (k *Keeper) SaveFloor() error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.SavedFloor() >= k.current.neededFloor() {
+		return nil
+	}
+	if err := k.save(k.current); err != nil {
+		return fmt.Errorf("cannot mark %s as upgraded, so its stores were left as they are: %w", k.folder, err)
+	}
+	return nil
+}
+
+// save must be called with the mutex held. Either copy of the file is enough to keep an earlier release out.
+func (k *Keeper) save(next *Identity) error {
+	floored := *next
+	floored.savedFloor = max(next.neededFloor(), k.SavedFloor())
+	err := floored.Save(k.folder, k.name)
+	if err == nil {
+		k.savedFloor.Store(uint32(floored.savedFloor))
+	}
+	if k.mirror != "" {
+		err = errors.Join(err, floored.Save(k.mirror, k.name))
+	}
+	return err
+}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -11,15 +12,14 @@ import (
 	"net"
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/sys/hostid"
 )
 
 const (
-	// Both ends open with the magic word and a version byte. All else may change with the version.
-	// It must rise with that of frames, or an empty node would join a cluster whose frames it cannot read, and start that afresh.
-	magic   = "TIDEMARK"
-	version = 13
+	// Both ends open with the magic word and the byte Format. All else may change with that.
+	magic = "TIDEMARK"
 
 	maxGreetingBytes = 2 << 20
 	// connectTimeout is short because the kernel's own retries back off, and
@@ -37,6 +37,8 @@ type hello struct {
 	Question json.RawMessage `json:"question,omitempty"`
 	From     string          `json:"from,omitempty"`
 	Cluster  string          `json:"cluster,omitempty"`
+	// Versions is those that the caller can run.
+	Versions version.Range `json:"versions"`
 	// Process differs at every start, here and in a welcome.
 	Process string      `json:"process,omitempty"`
 	Host    hostid.Host `json:"host,omitzero"`
@@ -85,6 +87,7 @@ func Ask(ctx context.Context, dial DialFunc, name, address string, question json
 }
 
 func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (net.Conn, welcome, error) {
+	greeting.Versions = cmp.Or(greeting.Versions, version.Runs())
 	connection, err := dial(ctx, greeting.To, address)
 	if err != nil {
 		return nil, welcome{}, err
@@ -117,7 +120,7 @@ func writeGreeting(connection net.Conn, greeting any) error {
 	}
 	writer := bufio.NewWriter(connection)
 	writer.WriteString(magic)
-	writer.WriteByte(version)
+	writer.WriteByte(Format)
 	writeFrame(writer, encoded)
 	return writer.Flush()
 }
@@ -127,7 +130,7 @@ func writeGreeting(connection net.Conn, greeting any) error {
 func greetingIsLarge(reader *bufio.Reader) bool {
 	const openingBytes = len(magic) + 1
 	opening, err := reader.Peek(openingBytes)
-	if err != nil || string(opening[:len(magic)]) != magic || opening[len(magic)] != version {
+	if err != nil || string(opening[:len(magic)]) != magic || opening[len(magic)] != Format {
 		return false
 	}
 	opening, err = reader.Peek(openingBytes + headerBytes)
@@ -142,8 +145,9 @@ func readGreeting(reader *bufio.Reader, greeting any) error {
 	if string(opening[:len(magic)]) != magic {
 		return fmt.Errorf("%w: the other end does not speak Tidemark's peer protocol", ErrRefused)
 	}
-	if theirs := opening[len(magic)]; theirs != version {
-		return fmt.Errorf("%w: peer protocol versions %d and %d cannot work together", ErrRefused, theirs, version)
+	if theirs := opening[len(magic)]; theirs != Format {
+		return fmt.Errorf("%w: peer protocol versions %d and %d cannot work together; stop every node, and start them all on the later release",
+			ErrRefused, theirs, Format)
 	}
 	encoded, err := readFrame(reader, maxGreetingBytes)
 	if err != nil {

@@ -110,6 +110,9 @@ func (e *Endpoint) handshake(caller *accepted, reader *bufio.Reader) topology.No
 		defer e.largeGreetings.Enter(connection).Leave()
 	}
 	err := readGreeting(reader, &greeting)
+	if err == nil {
+		err = e.checkVersions(greeting)
+	}
 	switch {
 	case err != nil:
 	case greeting.To != e.config.Name:

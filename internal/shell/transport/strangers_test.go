@@ -45,7 +45,7 @@ func TestAFloodFromElsewhereDoesNotEndASlowHandshake(t *testing.T) {
 func TestFewCallersMaySendLargeGreetingsAtOnce(t *testing.T) {
 	p := newPair(t)
 	const callers = 4 * maxLargeGreetings
-	opening := binary.BigEndian.AppendUint32(append([]byte(magic), version), maxGreetingBytes)
+	opening := binary.BigEndian.AppendUint32(append([]byte(magic), Format), maxGreetingBytes)
 	evicted := make(chan bool, callers)
 	for range callers {
 		socket, err := net.Dial("tcp", p.layout.Nodes[1].PeerAddress)

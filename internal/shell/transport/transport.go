@@ -138,7 +138,7 @@ func (e *Endpoint) startOutbox(to topology.NodeID, name string) *outbox {
 func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, error) {
 	joined := e.membership.Load()
 	peer := joined.layout.Nodes[to]
-	greeting := hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process, Host: e.config.Host}
+	greeting := hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process, Versions: runsIn(joined), Host: e.config.Host}
 	connection, reply, err := greet(ctx, e.config.Dial, peer.PeerAddress, greeting)
 	if err == nil {
 		e.noteAnswerer(to, reply.Process)

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/sys/hostid"
 	"github.com/quayside/tidemark/internal/sys/reactor"
@@ -204,15 +204,20 @@ func TestOnlyTheRightPeersAreLetIn(t *testing.T) {
 }
 
 func TestAnotherVersionIsRefused(t *testing.T) {
-	err := readGreeting(bufio.NewReader(strings.NewReader(magic+string(rune(version+1))+" and a new format")), new(hello))
+	err := readGreeting(bufio.NewReader(strings.NewReader(magic+string(rune(Format-1))+" and a new format")), new(hello))
 	if !errors.Is(err, ErrRefused) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestAReleaseWithOtherFramesIsRefusedBeforeItCanAnswerAQuestion(t *testing.T) {
-	if Format != peers.Format {
-		t.Errorf("connections have version %d and frames %d; raise both together", Format, peers.Format)
+	p := newPair(t)
+	for _, theirs := range []version.Number{version.Oldest - 1, version.Newest + 1} {
+		greeting := hello{To: "b", Question: []byte("42"), Versions: version.Range{Oldest: theirs, Newest: theirs}}
+		_, _, err := greet(t.Context(), DialTCP, p.layout.Nodes[1].PeerAddress, greeting)
+		if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), greeting.Versions.String()) {
+			t.Errorf("a caller of %v got %v", greeting.Versions, err)
+		}
 	}
 }
 
