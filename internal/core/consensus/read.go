@@ -42,6 +42,13 @@ func (g *Group) Read(deadline time.Duration, done func(ok bool)) {
 	g.reads.next = append(g.reads.next, read{deadline, done})
 }
 
+// ReadNow is Read that does not wait for the node's next round of proposals, nor for a leader to be known.
+func (g *Group) ReadNow(deadline time.Duration, done func(ok bool)) {
+	g.Read(deadline, done)
+	g.startReadRound()
+	g.dirty = true
+}
+
 func (g *Group) startReadRound() {
 	r, now := &g.reads, g.Clock.Elapsed()
 	if len(r.next) == 0 {

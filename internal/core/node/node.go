@@ -116,7 +116,7 @@ type Time struct {
 }
 
 // Node is not safe for concurrent use: its methods, and the callbacks that it
-// gives to its stores, are its events and must run one at a time. Only TryRead and Reached are not.
+// gives to its stores, are its events and must run one at a time. Only TryRead, Ticket and Reached are not.
 type Node struct {
 	replica.Host
 	self   topology.NodeID

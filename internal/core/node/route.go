@@ -40,6 +40,9 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 	return held.TryRead(now, request, record, buffer)
 }
 
+// Ticket returns the ticket of the bare requests that have arrived by now. Any goroutine may call it at any time.
+func (n *Node) Ticket() uint64 { return n.Tickets.Next() }
+
 // Serve starts a request, and calls done exactly once: perhaps before it
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.
@@ -63,6 +66,9 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 	}
 	c := n.begin(request, done)
 	c.Reroute, c.BeganAt = n.reroute, beganAt
+	if request.Pipelined && request.SeesRegion() && !request.Operation.Writes() {
+		n.confirmAll(c)
+	}
 	if !request.NeedsPast() || n.Frontier.Includes(request.Past.Vector) || request.Past.CompleteIn(n.region) {
 		n.route(c, shard, topology.Nobody)
 		return
@@ -79,6 +85,14 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 		}
 		return nil
 	}, func() { n.route(c, shard, topology.Nobody) })
+}
+
+// confirmAll readies every shard for the reads that came along with a call. They run
+// one after another, and would otherwise wait for a round trip in each shard.
+func (n *Node) confirmAll(c *replica.Call) {
+	for _, held := range n.held {
+		held.WantConfirmation(c.Ticket, c.Deadline)
+	}
 }
 
 // answerAtOnce serves most reads, and refuses what the node has no room for.

@@ -37,6 +37,7 @@ type data struct {
 
 	view        atomic.Pointer[view]
 	withdrawals uint64
+	confirmed   uint64 // the number of the latest confirmation since the last of those
 
 	// effort is what the present entry's commands have cost.
 	effort table.Effort

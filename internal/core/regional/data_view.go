@@ -22,24 +22,40 @@ type view struct {
 	covered hlc.Vector
 	// until ends that, for any past but the empty one. A core that stands still cannot withdraw its view, so readers must look.
 	until time.Duration
+	// confirmed is the greatest ticket whose reads the table may answer, whatever their key.
+	confirmed uint64
 }
 
-func (d *data) publishView(answering *table.Table, covered hlc.Vector, until time.Duration) {
-	if shared := d.view.Load(); shared == nil || shared.covered != covered || shared.until != until {
-		d.view.Store(&view{answering, d.withdrawals, covered, until})
+func (d *data) publishView(answering *table.Table, covered hlc.Vector, until time.Duration, confirmed uint64) {
+	shared := d.view.Load()
+	if shared == nil || shared.covered != covered || shared.until != until || shared.confirmed != confirmed {
+		d.view.Store(&view{answering, d.withdrawals, covered, until, confirmed})
 	}
 }
+
+// Confirm notes that the machine has applied all that any replica had when the confirmation with this number began.
+func (d *data) Confirm(number uint64) { d.confirmed = max(d.confirmed, number) }
+
+// Confirms reports whether a confirmation that serves a ticket has ended, with no repair since. None serves zero.
+func (d *data) Confirms(ticket uint64) bool { return ticket != 0 && ticket <= d.confirmed }
 
 // RevokeView makes TryRead fail until the next PublishView.
 func (d *data) RevokeView() {
 	d.withdrawals++
+	d.confirmed = 0
 	d.view.Store(nil)
 }
 
 // TryRead is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
-func (d *data) TryRead(now time.Duration, key []byte, past hlc.Vector, into *table.Record) (seen command.Past, ok bool) {
+// A ticket other than zero must have been confirmed.
+func (d *data) TryRead(
+	now time.Duration, key []byte, past hlc.Vector, ticket uint64, into *table.Record,
+) (seen command.Past, ok bool) {
 	before := d.view.Load()
-	if before == nil || !past.Within(before.covered) || past != (hlc.Vector{}) && now >= before.until {
+	if before == nil || ticket > before.confirmed {
+		return seen, false
+	}
+	if !past.Within(before.covered) || past != (hlc.Vector{}) && now >= before.until {
 		return seen, false
 	}
 	before.table.TryRead(key, into)

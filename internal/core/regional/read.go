@@ -34,7 +34,11 @@ func (m *Machine) Latest() hlc.Timestamp {
 func (m *Machine) PublishView(closed hlc.Timestamp, until time.Duration) {
 	covered := m.repair.shownFrontier()
 	covered[m.region] = closed
-	m.data.publishView(m.Table(), m.streams.beforeGaps(covered), until)
+	var confirmed uint64
+	if m.Regained() && !m.HasGap(m.region) { // or else each bare read must be looked at in the core
+		confirmed = m.confirmed
+	}
+	m.data.publishView(m.Table(), m.streams.beforeGaps(covered), until, confirmed)
 }
 
 // Settled returns the time up to which every write of every origin is visible here.
@@ -137,3 +141,12 @@ func (m *Machine) MayHide(origin hlc.Region, through hlc.Timestamp, key []byte, 
 func (m *Machine) MayHideAnyKey(origin hlc.Region, through hlc.Timestamp) bool {
 	return m.MayHide(origin, through, nil, func(cell.Delta) bool { return false })
 }
+
+// ShownBeforeLoss returns a past that includes all that the region can have shown of the others' writes, in any history
+// that it may have lost. Both answered before it resumed, and its epoch is stamped above all that they had written by then.
+func (m *Machine) ShownBeforeLoss() hlc.Vector {
+	return hlc.Vector{m.resumedIn, m.resumedIn, m.resumedIn}.Without(m.region)
+}
+
+// Regained reports whether the table that answers shows all of that again.
+func (m *Machine) Regained() bool { return m.ShownBeforeLoss().Within(m.shownFrontier()) }

@@ -86,7 +86,7 @@ func TestGlanceFailsAsSoonAsAStreamLacksWrites(t *testing.T) {
 	origin, m := servingMachine(t, us), servingMachine(t, ap)
 	m.increment(t, "key", hlc.Vector{})
 	m.PublishView(m.Closed()[ap], time.Second)
-	if _, ok := m.TryRead(0, []byte("key"), hlc.Vector{}, new(table.Record)); !ok {
+	if _, ok := m.TryRead(0, []byte("key"), hlc.Vector{}, 0, new(table.Record)); !ok {
 		t.Fatal("a serving machine was not read")
 	}
 
@@ -94,7 +94,7 @@ func TestGlanceFailsAsSoonAsAStreamLacksWrites(t *testing.T) {
 	batch := origin.batchFor(m)
 	batch.Records = nil
 	m.Apply(Receive(batch))
-	if _, ok := m.TryRead(0, []byte("key"), hlc.Vector{}, new(table.Record)); ok || m.Serving() {
+	if _, ok := m.TryRead(0, []byte("key"), hlc.Vector{}, 0, new(table.Record)); ok || m.Serving() {
 		t.Errorf("with a write lacking, Glance gives %v and Serving %v", ok, m.Serving())
 	}
 }

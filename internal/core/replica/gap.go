@@ -47,9 +47,14 @@ func (r *Replica) mayRepeatAnOrphan(request *command.Request) bool {
 	return len(request.Once) > 0 && request.Level != command.Strong && request.Operation.Writes() && r.regional.HasGap(r.region)
 }
 
+// seesAcrossGap reports whether a request must include strong writes that the region showed in a history that it has lost.
+func (r *Replica) seesAcrossGap(request *command.Request) bool {
+	return request.SeesRegion() && r.regional.HasGap(r.region)
+}
+
 // pastAtStake returns the past that a request must be sure of. Any region's lost history may have offered an orphan.
 func (r *Replica) pastAtStake(request *command.Request) hlc.Vector {
-	if r.mayRepeatAnOrphan(request) {
+	if r.mayRepeatAnOrphan(request) || r.seesAcrossGap(request) {
 		return hlc.Vector{hlc.Never, hlc.Never, hlc.Never}
 	}
 	return request.Past.Vector
@@ -58,6 +63,7 @@ func (r *Replica) pastAtStake(request *command.Request) hlc.Vector {
 // gapMayHide reports whether the region may lack a strong write to the request's key that its token names, or an orphan that it repeats.
 func (r *Replica) gapMayHide(request *command.Request) bool {
 	spansGap := request.NeedsPast() && r.regional.SpansGap(request.Past.Vector)
+	spansGap = spansGap || r.seesAcrossGap(request)
 	if !spansGap && !r.mayRepeatAnOrphan(request) {
 		return false
 	}

@@ -50,6 +50,7 @@ type Host struct {
 	Pace        stream.Pace
 	Rations     Rations
 	ScanReaders ScanReaders
+	Tickets     Tickets
 	carried     int // by strong calls in progress
 }
 
@@ -93,6 +94,8 @@ type Replica struct {
 	strongLog *consensus.Group
 	agreed    *agreed.Machine
 	histories [hlc.Regions]regional.History // as agreedHistory last decoded them
+
+	confirmations confirmations
 
 	waitlist call.Waitlist
 	fetches  uint64 // finished
@@ -310,6 +313,9 @@ func (r *Replica) CatchingUp() bool {
 
 // Dirty reports whether Flush has work to do.
 func (r *Replica) Dirty() bool {
+	if r.confirmations.wantedUntil != 0 {
+		return true
+	}
 	return r.regionalLog.Dirty() || r.strongLog.Dirty() || len(r.publications) > 0 || (!r.waitlist.Empty() || r.strongLog.Holding()) && r.progress() != r.polled
 }
 
@@ -321,6 +327,7 @@ func (r *Replica) progress() progress {
 // and proposes what they submit.
 func (r *Replica) Flush() {
 	for r.Dirty() {
+		r.beginConfirmation()
 		r.strongLog.Flush()
 		r.regionalLog.Flush()
 		if r.regional.StandsIn() { // which nobody else may know, after a restart
@@ -364,6 +371,7 @@ func (r *Replica) Tick() {
 	r.passOnTrust()
 	r.trustFounding()
 	r.keepStanding()
+	r.regain()
 	if !r.regionalLog.Leads() {
 		return
 	}
@@ -464,6 +472,6 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 	report.Repairing = report.Repairing || report.Regional.AwaitsRegions
 	report.BacklogBytes = r.backlogBytes()
 	ready = r.Serving() && !report.Repairing && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()
-	ready = ready && !r.agreed.AwaitsVetting(r.region)
+	ready = ready && !r.agreed.AwaitsVetting(r.region) && r.regional.Regained()
 	return report, ready && len(r.unaccounted()) == 0 && report.Regional.Leader != "" && report.Strong.Leader != ""
 }

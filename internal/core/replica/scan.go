@@ -138,6 +138,9 @@ func (r *Replica) startScan(c *Call) {
 		past = c.Past.Vector
 		r.Clock.Observe(past[r.region])
 	}
+	if c.SeesRegion() {
+		past = past.Join(r.regional.ShownBeforeLoss())
+	}
 	settling := r.ownCall(c.Deadline-r.Clock.Elapsed(), func(failed command.Response) { c.Reroute(c, failed.Error) })
 	r.settle(settling, past, func() {
 		var start scan.Bookmark

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/call"
@@ -27,7 +29,11 @@ func (r *Replica) TryRead(now time.Duration, request *command.Request, record *t
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
 	}
-	seen, ok := r.regional.TryRead(now, request.Key, needed, record)
+	var ticket uint64
+	if request.SeesRegion() {
+		ticket = cmp.Or(request.Ticket, math.MaxUint64)
+	}
+	seen, ok := r.regional.TryRead(now, request.Key, needed, ticket, record)
 	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
@@ -63,7 +69,7 @@ func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
-	return r.Serving() && (request.Level == command.Eventual || r.covers(request))
+	return r.Serving() && r.confirmed(request) && (request.Level == command.Eventual || r.covers(request))
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.
@@ -78,6 +84,8 @@ func (r *Replica) serveRead(c *Call) bool {
 	switch {
 	case r.mayRead(c.Request):
 		r.fetchAndRead(c)
+	case !r.confirmed(c.Request):
+		return r.serveUnconfirmed(c)
 	case r.regionalLog.Leads():
 		r.Counters["reads that waited at the leader"]++
 		r.whenCovered(c, func() { r.fetchAndRead(c) })
@@ -182,7 +190,7 @@ func (r *Replica) lacks(request *command.Request) *command.Error {
 	case r.gapMayHide(request):
 		return errResweeping
 	}
-	return nil
+	return r.unregained(request)
 }
 
 // cover gets an entry into the log that covers every token seen here so far.

@@ -57,6 +57,9 @@ func (r *run) work(step func()) {
 func (r *run) operate(client int) {
 	for first := true; first || r.traffic.Repeating(client); first = false {
 		operation := r.traffic.Next(client, r.Now())
+		// Half of those that a stock client could send are sent as it would.
+		operation.Bare = operation.Once == "" && operation.ID%2 == 0
+		r.traffic.History().Operations[operation.ID].Bare = operation.Bare
 		machine := r.Machines[r.Map.Find(operation.Node)]
 		outcome := history.Outcome{Error: history.Unsent}
 		if region := &r.regions[machine.Region]; !region.closed && !r.onceWasDestroyed(operation) {
@@ -73,6 +76,8 @@ func (r *run) operate(client int) {
 func (r *run) send(machine *world.Machine, operation history.Operation) history.Outcome {
 	request := parse(operation.Level, operation.Words...)
 	request.Once, request.Timeout = []byte(operation.Once), operation.Timeout
+	request.Bare = operation.Bare
+	request.Pipelined = operation.Bare && operation.ID%4 == 0
 	shownBy := uint8(everyRegion)
 	for index, id := range operation.Carries {
 		carried := r.tokens[id]

@@ -52,14 +52,17 @@ func (r *run) recordGlance(machine *world.Machine, words []string, response comm
 	}
 }
 
-// followUp repeats a read with the token that it got, which must not then show less.
+// followUp repeats a read with the token that it got, or else bare and with none. It must not then show less.
 func (r *run) followUp(machine *world.Machine, first history.Operation) {
 	region := &r.regions[machine.Region]
 	region.operations++
 	r.working++
 	r.Go(func() {
 		read := r.ownOperation(machine, command.Causal, first.Words)
-		read.Carries = []int{first.ID}
+		read.Bare = first.ID%2 == 0
+		if !read.Bare {
+			read.Carries = []int{first.ID}
+		}
 		read.Return, read.Outcome = r.Now(), history.Outcome{Error: history.Lost}
 		read = r.traffic.Record(read)
 		read.Outcome = r.send(machine, read)

@@ -72,6 +72,7 @@ func (q *Request) Encode(w *wire.Writer) {
 	q.Past.encode(w)
 	w.Blob(q.Once)
 	w.Int(int64(q.Timeout))
+	w.Bool(q.Bare)
 	w.String(q.User)
 }
 
@@ -81,6 +82,7 @@ func (q *Request) Decode(r *wire.Reader) {
 	q.Level, q.Past = Level(r.Byte()), decodePast(r)
 	q.Once = r.Blob()
 	q.Timeout = time.Duration(r.Int())
+	q.Bare = r.Bool()
 	if q.User = string(r.Blob()); q.Level > Strong {
 		r.Fail()
 	}

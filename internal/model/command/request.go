@@ -28,7 +28,19 @@ type Request struct {
 	User string
 	// CallerGone, if not nil, reports whether nobody will read the answer. It does not travel to other nodes.
 	CallerGone func() bool
+
+	// Bare means that the client named no level and no token.
+	Bare bool
+	// Pipelined means that more commands came along with a bare one. It is a hint, and does not travel to other nodes.
+	Pipelined bool
+	// Ticket is what Node.Ticket returned at some time after a bare request had arrived, or zero.
+	// It means nothing at another node, and does not travel.
+	Ticket uint64
 }
+
+// SeesRegion reports whether the request must include every write to its key that
+// the region had acknowledged or shown before it was sent.
+func (q *Request) SeesRegion() bool { return q.Bare && q.Level == Causal }
 
 // NeedsPast reports whether the request must act on a state that includes all of its past.
 //

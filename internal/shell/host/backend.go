@@ -38,6 +38,9 @@ func (h *host) TryRead(request *command.Request, buffer []byte) (command.Respons
 	return h.core.TryRead(h.loop.sleep.atLatest(h.loop.now()), request, record, buffer)
 }
 
+// Ticket implements server.Backend.
+func (h *host) Ticket() uint64 { return h.core.Ticket() }
+
 // Serve implements server.Backend.
 func (h *host) Serve(calls []server.Call) { h.intake.offer(slices.Clone(calls)) }
 

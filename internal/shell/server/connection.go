@@ -62,6 +62,8 @@ type connection struct {
 	due time.Time
 	// readAt is when the input in hand came. Its requests share this one reading of the clock.
 	readAt time.Duration
+	// ticket is the backend's for the input in hand, so that one confirmation can serve all the reads in it.
+	ticket uint64
 	// The connection's turn began at turnAt, and has had this many commands.
 	turn         uint64
 	turnAt       time.Duration
@@ -95,6 +97,7 @@ func (c *connection) converse() {
 		switch {
 		case err == nil:
 			c.stopClock()
+			c.drained = parser.Drained()
 			c.execute(words)
 			c.shareRound()
 		case err == resp.ErrTooLarge:
@@ -183,6 +186,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.socket.Read(buffer)
 	c.drained = false
 	c.readAt = time.Since(c.server.started)
+	c.ticket = c.server.config.Backend.Ticket()
 	// TLS yields one record at a time, and may work long for each. So a turn goes on over any number of reads.
 	if turn := c.pipeline.beneath.Turns(); turn != c.turn {
 		c.turn, c.turnAt, c.turnCommands = turn, c.readAt, 0

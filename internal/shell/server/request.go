@@ -150,6 +150,9 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 		return err
 	}
 	request.Past, call.readAt = *session, c.readAt
+	request.Bare = true
+	request.Pipelined = !c.drained
+	request.Ticket = c.ticket
 	return c.pipeline.add(call)
 }
 

@@ -51,6 +51,7 @@ func (m *Machine) Call(request *command.Request) command.Response {
 func (c *call) serve() {
 	w := c.boot.machine.world
 	c.deadline = w.now + c.request.Timeout
+	c.request.Ticket = c.boot.node.Ticket()
 	if response, answered := c.boot.node.TryRead(c.boot.time().Monotonic, c.request, &c.boot.glanced, nil); answered {
 		c.answer(response)
 		return

@@ -86,6 +86,9 @@ func (c *checker) newJudgement(read *attempt) *judgement {
 	} else if read.covers() {
 		j.known = read.actsOn()
 	}
+	if read.seesRegion() {
+		j.promise = Regional
+	}
 	for _, w := range read.view.shown {
 		j.known = j.known.join(w.dependencies())
 	}
@@ -102,7 +105,7 @@ func (c *checker) newJudgement(read *attempt) *judgement {
 func (j *judgement) findRequired() {
 	j.required = j.required[:0]
 	for _, w := range j.read.key.writes {
-		known := w.witness != nil && w.outlasts(j.read) && (j.read.Final || j.known.holds(w))
+		known := w.witness != nil && w.outlasts(j.read) && (j.read.Final || j.known.holds(w) || w.owedTo(j.read))
 		if w != j.read.write && known || slices.Contains(j.deduced, w) {
 			j.required = append(j.required, w)
 		}

@@ -30,6 +30,7 @@ const (
 	Linearizable Promise = "linearizable" // strong operations, also among weaker writes
 	Causal       Promise = "causal"       // a reply includes its token's past, and that of all it shows
 	OneOrder     Promise = "one order"    // everyone agrees which write won, and how a thread runs
+	Regional     Promise = "a bare command sees its region"
 	Written      Promise = "only what was written"
 	Refusal      Promise = "refused means never"
 	Once         Promise = "once"

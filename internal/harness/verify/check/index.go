@@ -43,6 +43,7 @@ type key struct {
 	attempts []*attempt
 	writes   []*write
 	byValue  map[string]*write // by the value, entry or amount that it is the first to add
+	hasBare  bool              // some command on it must see its region
 	totals   []*attempt        // the reads of a count, in order of return
 	wins     map[[2]*write]*attempt
 }
@@ -81,9 +82,11 @@ type write struct {
 	entry   entryID // of a thread entry, once someone has seen it
 	entryBy *attempt
 
-	after  past       // what it carried, whichever attempt took effect
-	seen   []*attempt // the tokens where it enters a past
-	buried []burial
+	after past // what it carried, whichever attempt took effect
+	// shownBy is, for each region, the first reply there to prove it.
+	shownBy map[string]*attempt
+	seen    []*attempt // the tokens where it enters a past
+	buried  []burial
 }
 
 // A burial is a read's finding that a write had been overwritten or removed.
@@ -125,6 +128,7 @@ func (c *checker) index() error {
 		next.key = byName[next.Key()]
 		next.key.attempts = append(next.key.attempts, next)
 		next.key.kind = max(next.key.kind, syntaxes[next.Words[0]].kind)
+		next.key.hasBare = next.key.hasBare || next.seesRegion()
 		c.attempts = append(c.attempts, next)
 		c.settled = c.settled || next.Final
 	}
@@ -151,6 +155,9 @@ func (c *checker) newAttempt(id int) (*attempt, error) {
 	}
 	if next.RedoneAt > 0 && (next.strong() || next.Once == "" || next.Answered() && next.Return < next.RedoneAt) {
 		return nil, fmt.Errorf("operation %d cannot be redone: it is strong, has no ONCE id or was answered first", id)
+	}
+	if next.Bare && next.Once != "" {
+		return nil, fmt.Errorf("operation %d is bare, and so cannot have a ONCE id", id)
 	}
 	for _, giver := range next.Carries {
 		if giver < 0 || giver >= id || !c.attempts[giver].Answered() || c.attempts[giver].Return > next.Call {

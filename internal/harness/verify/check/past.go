@@ -97,8 +97,11 @@ func (w *write) dependencies() past {
 }
 
 // precedes reports whether w is certainly ordered before later: it was in the
-// token, or both are strong and w was over before later began.
+// token, or was owed to a bare write, or both are strong and w was over before later began.
 func (w *write) precedes(later *write) bool {
+	if w.owedTo(later.attempt) && w.destroyedAt == forever {
+		return true
+	}
 	return later.after.holds(w) || w.strong() && later.strong() && w.witness != nil && w.witness.Return < later.earliest
 }
 
@@ -108,6 +111,7 @@ func (a *attempt) learn(w *write) {
 	if w.witness == nil {
 		w.witness = a
 	}
+	w.noteShown(a)
 	a.learnt = append(a.learnt, w)
 }
 
@@ -182,6 +186,9 @@ func (a *attempt) stepTowards(origin *attempt) *attempt {
 // there, it is known by its first witness alone.
 func (a *attempt) why(w *write, known past) []*attempt {
 	steps := append(trail(a, known.find(w.seen)), w.attempts...)
+	if w.owedTo(a) {
+		steps = append(steps, w.shownBy[a.Region])
+	}
 	if w.witness != nil && !known.holds(w) {
 		steps = append(steps, w.witness)
 	}

@@ -21,6 +21,7 @@ import (
 // final read, and "destroyed=2.7" a write that had no copy left from then on. "eu=2.7" says that
 // eu had a copy of it until then, and "redone=3" that its ONCE id took effect anew. A result in
 // capitals, other than OK, is an error. A cart reads as "field value ...", and a thread as "id=text ...".
+// "unnamed" marks a command that was sent with no level and token, and carries only its session's.
 func script(t *testing.T, text string) *history.History {
 	t.Helper()
 	record := &history.History{}
@@ -56,6 +57,8 @@ func modify(t *testing.T, operation *history.Operation, word string, tokens map[
 	switch {
 	case word == "bare":
 		operation.Carries = nil
+	case word == "unnamed":
+		operation.Bare = true
 	case word == "final":
 		operation.Final, operation.Carries = true, nil
 	case word[0] == '+':

@@ -59,7 +59,7 @@ func (j *judgement) checkTotal() {
 	case onlyGrows:
 		j.checkTotalHasNotFallen(total)
 	}
-	if read.carried {
+	if read.carried || read.key.hasBare {
 		read.key.totals = append(read.key.totals, read)
 	}
 }
@@ -67,7 +67,8 @@ func (j *judgement) checkTotal() {
 // checkTotalHasNotFallen holds a total that only grows to the earlier ones in the reader's past.
 func (j *judgement) checkTotalHasNotFallen(total int64) {
 	for _, earlier := range j.read.key.totals {
-		if !j.read.Final && !j.known.has(earlier) {
+		inPast := earlier.carried && (j.read.Final || j.known.has(earlier))
+		if !inPast && !j.read.follows(earlier) {
 			continue
 		}
 		if rest := total - j.addedSince(earlier); rest < earlier.view.total-j.destroyedSince(earlier) {

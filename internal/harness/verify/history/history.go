@@ -37,6 +37,9 @@ type Operation struct {
 	// Words are the command, in capitals, then its key and arguments.
 	Words []string `json:"words"`
 	Once  string   `json:"once,omitempty"`
+	// Bare marks a command sent with no level and token. A causal one must include every write
+	// to its key that its region had acknowledged or shown before it was sent.
+	Bare bool `json:"bare,omitempty"`
 	// Carries lists the earlier, answered operations whose tokens were sent.
 	Carries []int         `json:"carries,omitempty"`
 	Timeout time.Duration `json:"timeout"`
@@ -95,6 +98,9 @@ func (o Operation) Key() string { return o.Words[1] }
 func (o Operation) String() string {
 	var line strings.Builder
 	fmt.Fprintf(&line, "#%d %.3f-%.3fs client %d at %s: %s", o.ID, o.Call.Seconds(), o.Return.Seconds(), o.Client, o.Node, o.Level)
+	if o.Bare {
+		line.WriteString(" bare")
+	}
 	if len(o.Carries) > 0 {
 		fmt.Fprintf(&line, " token of %v", o.Carries)
 	}

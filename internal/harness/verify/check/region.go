@@ -1,0 +1,36 @@
+package check
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+)
+
+// A bare causal command is owed more than its token: every write to its key
+// that a reply in its region had acknowledged or shown before it was sent.
+
+func (a *attempt) seesRegion() bool { return a.Bare && a.Level == command.Causal }
+
+// noteShown records that a reply proved the write. Replies must be given in the order in which they came.
+func (w *write) noteShown(by *attempt) {
+	if w.shownBy == nil {
+		w.shownBy = map[string]*attempt{}
+	}
+	if w.shownBy[by.Region] == nil {
+		w.shownBy[by.Region] = by
+	}
+}
+
+// shownBefore reports whether a region had acknowledged or shown the write before a time.
+func (w *write) shownBefore(region string, then time.Duration) bool {
+	first := w.shownBy[region]
+	return first != nil && first.Return < then
+}
+
+// owedTo reports whether an operation must include the write, whatever its token.
+func (w *write) owedTo(a *attempt) bool { return a.seesRegion() && w.shownBefore(a.Region, a.Call) }
+
+// follows reports whether an operation must include all that an earlier reply on its key did, whatever its token.
+func (a *attempt) follows(earlier *attempt) bool {
+	return a.seesRegion() && earlier.Region == a.Region && earlier.Return < a.Call
+}
