@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,7 @@ func newUserCommand() *cobra.Command {
 		Use:   "user",
 		Short: "Add and remove the users who may log in",
 		Long: `Add and remove users, in the file that the configuration names with a line such
-as: users = "users.toml". To change someone's rights, edit that file. Then copy it
+as: users = "users.toml". To change someone's rights or level, edit that file. Then copy it
 to every node, and run "tidemark reload" or send SIGHUP.`,
 	}
 	command.AddCommand(newUserAddCommand(), newUserRemoveCommand())
@@ -25,21 +26,30 @@ to every node, and run "tidemark reload" or send SIGHUP.`,
 }
 
 func newUserAddCommand() *cobra.Command {
-	var configPath string
+	var configPath, level string
 	var rights access.Rights
 	command := &cobra.Command{
 		Use:   "add NAME --config FILE",
 		Short: "Add a user, and print their password, which is kept nowhere",
 		Example: `  tidemark user add checkout --config tidemark.toml --read '*' --write cart: --write stock:
+  tidemark user add billing --config tidemark.toml --read pay: --write pay: --level strong
   tidemark user add ann --config tidemark.toml --admin > ann.password`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("level") {
+				if _, err := access.ParseLevel(level); err != nil {
+					return fmt.Errorf("--level: %w", err)
+				}
+			}
 			var password string
 			err := changeUsers(configPath, func(users access.Users) (err error) {
 				if users[arguments[0]] != nil {
 					return fmt.Errorf("%s exists; for a new password, remove them first", arguments[0])
 				}
 				password, err = users.Add(arguments[0], rights)
+				if err == nil {
+					users[arguments[0]].Level = strings.ToLower(level)
+				}
 				return err
 			})
 			if err == nil {
@@ -51,6 +61,8 @@ func newUserAddCommand() *cobra.Command {
 	requireConfig(command, &configPath)
 	command.Flags().StringArrayVar((*[]string)(&rights.Read), "read", nil, "may read keys with this `prefix`, or * for all; can be repeated")
 	command.Flags().StringArrayVar((*[]string)(&rights.Write), "write", nil, "may write keys with this `prefix`, or * for all; can be repeated")
+	command.Flags().StringVar(&level, "level", "",
+		"the `level` of bare commands after a login that names none: strong, causal (the default) or eventual")
 	// --admin lets the user run the operator's commands; there is no gain to measure. It is off so that a service's
 	// password cannot strike machines or take a backup. Turn it on for operators only. See journal/security.md.
 	command.Flags().BoolVar(&rights.Admin, "admin", false, "may administer the cluster")

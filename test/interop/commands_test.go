@@ -160,7 +160,7 @@ func playEveryLevel(t *testing.T, send driver) {
 			}
 		})
 		t.Run("bare-"+level, func(t *testing.T) {
-			expect(t, send, "CONSISTENCY "+level, "OK")
+			expect(t, send, "AUTH default+"+level+" any", "OK")
 			play(t, send, everyLevel, level == "EVENTUAL")
 			play(t, send, strongOnly, false)
 		})

@@ -66,6 +66,6 @@ func (c cluster) testBadInput(t *testing.T) {
 	// The very largest key and value do work.
 	expect(t, send, "SET "+key+" "+value, "OK")
 	expect(t, plain(t, c.addresses["ap-1"]), "STRONG "+send("SESSION")+" TIMEOUT 20000 GET "+key, "["+value+" …")
-	expect(t, send, "CONSISTENCY STRONG", "OK")
+	expect(t, send, "AUTH default+strong any", "OK")
 	expect(t, send, "GET guarded", "5")
 }

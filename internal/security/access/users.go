@@ -10,6 +10,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/sys/durable"
 	"github.com/quayside/tidemark/internal/sys/textfile"
 )
@@ -28,11 +29,25 @@ var (
 type User struct {
 	name         string
 	PasswordHash string `toml:"password_sha256"`
+	// Level names the level of a login that names none. It is causal if empty.
+	Level string `toml:"level,omitempty"`
 	Rights
 }
 
 // Name is empty where no password is needed.
 func (u *User) Name() string { return u.name }
+
+// DefaultLevel returns the level that Level names.
+func (u *User) DefaultLevel() command.Level {
+	if u.Level == "" {
+		return command.Causal
+	}
+	level, err := ParseLevel(u.Level)
+	if err != nil {
+		panic("access: a user's level was not checked")
+	}
+	return level
+}
 
 // Users is the users file, by name.
 type Users map[string]*User
@@ -73,6 +88,9 @@ func (u *User) check() error {
 	}
 	if !validDigest.MatchString(u.PasswordHash) {
 		return fmt.Errorf("user %s has no valid password_sha256; run `tidemark user add` for them", u.name)
+	}
+	if _, err := ParseLevel(u.Level); err != nil && u.Level != "" {
+		return fmt.Errorf("user %s: %w", u.name, err)
 	}
 	if err := errors.Join(u.Read.Check(), u.Write.Check()); err != nil {
 		return fmt.Errorf("user %s: %w", u.name, err)

@@ -116,7 +116,7 @@ func (c *connection) commandDocs(chosen []description) []byte {
 	return reply
 }
 
-var localUsages = map[string]string{"CONSISTENCY": "[STRONG|CAUSAL|EVENTUAL]", "SESSION": "[token]", "LOCATE": "key"}
+var localUsages = map[string]string{"CONSISTENCY": "[STRONG|CAUSAL|EVENTUAL]", "SESSION": "[REPLACE], [token]", "LOCATE": "key"}
 
 const levelUsage = "token, [ONCE id], [TIMEOUT ms], command, key, [argument]..."
 

@@ -51,8 +51,9 @@ type connection struct {
 	atDesk           bool
 
 	name     string
-	level    command.Level // of bare commands
-	origin   token.Origin  // of the tokens that were merged into the session
+	named    askedLevel   // by the login
+	chosen   askedLevel   // by CONSISTENCY, since the login
+	origin   token.Origin // of the tokens that were merged into the session
 	resp3    bool
 	quitting bool
 	refusals refusals
@@ -73,7 +74,7 @@ type connection struct {
 }
 
 func newConnection(s *Server, socket net.Conn, id int64) *connection {
-	c := &connection{server: s, socket: socket, pipeline: newPipeline(s, socket), id: id, level: command.Causal}
+	c := &connection{server: s, socket: socket, pipeline: newPipeline(s, socket), id: id}
 	c.pipeline.beforeWaiting = c.leaveDesk
 	c.pipeline.beneath.BeforeRead = func() { c.rest() }
 	return c

@@ -96,7 +96,8 @@ func (c *connection) refuseHTTP([][]byte) ([]byte, *command.Error) {
 
 func (c *connection) reset([][]byte) ([]byte, *command.Error) {
 	*c.pipeline.awaitSession(), c.origin = command.Past{}, token.Origin{}
-	c.level, c.resp3, c.name = command.Causal, false, ""
+	c.resp3, c.name = false, ""
+	c.named, c.chosen = askedLevel{}, askedLevel{}
 	c.refusals = refusals{}
 	c.become(c.policy.Renew(nil))
 	return resp.AppendSimple(nil, "RESET"), nil

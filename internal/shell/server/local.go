@@ -25,14 +25,14 @@ var (
 // The table is filled here because COMMAND, which is in it, also reads it.
 func init() {
 	localCommands = []localCommand{
-		{"CONSISTENCY", -1, "Set or show the level of this connection's bare commands", (*connection).consistency},
-		{"SESSION", -1, "Show this connection's token, or merge one into it", (*connection).session},
+		{"CONSISTENCY", -1, "Show or weaken the level of this connection's bare commands", (*connection).consistency},
+		{"SESSION", -1, "Show this connection's token, merge one into it, or replace it", (*connection).session},
 		{"MERGETOKENS", -2, "Return one token that includes all of these", (*connection).mergeTokens},
 		{"LOCATE", 2, "Say which nodes hold and lead a key", (*connection).locate},
 		{"TIDEMARK", -2, "Administer this node", (*connection).admin},
 		{"CLUSTER", -2, "Describe this region's nodes and slots", (*connection).cluster},
 		{"HELLO", -1, "Choose RESP2 or RESP3, and log in", (*connection).hello},
-		{"AUTH", -2, "Log in: [user] password", (*connection).auth},
+		{"AUTH", -2, "Log in: [user[+level]] password", (*connection).auth},
 		{"PING", -1, "Check the connection", (*connection).ping},
 		{"ECHO", 2, "Repeat a message", (*connection).ping},
 		{"TIME", 1, "Show this node's clock, in seconds and microseconds", (*connection).time},
@@ -72,38 +72,44 @@ func (c *connection) runLocal(local *localCommand, words [][]byte) *command.Erro
 	return err
 }
 
-func (c *connection) consistency(arguments [][]byte) ([]byte, *command.Error) {
-	if len(arguments) == 0 {
-		return resp.AppendSimple(nil, c.level.String()), nil
-	}
-	level, known := levelNamed([]byte(keyword(arguments[0])))
-	if !known || len(arguments) > 1 {
-		return nil, command.Errorf(command.Invalid, "write CONSISTENCY STRONG, CAUSAL or EVENTUAL")
-	}
-	c.level, c.refusals.level = level, false
-	return replyOK, nil
-}
-
 func (c *connection) session(arguments [][]byte) ([]byte, *command.Error) {
-	tokens := c.server.config.Tokens
-	switch len(arguments) {
-	case 0:
-		return resp.AppendBulk(nil, tokens.Reissue(nil, *c.pipeline.awaitSession(), c.origin)), nil
-	case 1:
-		past, origin, err := tokens.Open(arguments[0])
-		if err != nil {
-			return nil, err
-		}
-		// Renewed first, or a key that has been retired since would be blamed for this token's timestamps.
-		session, err := c.renewSession()
-		if err != nil {
-			return nil, err
-		}
-		*session, c.origin = tokens.Merge(*session, c.origin, past, origin)
-		c.refusals.session = false
-		return replyOK, nil
+	replaces := len(arguments) > 0 && keyword(arguments[0]) == "REPLACE"
+	switch {
+	case len(arguments) == 0:
+		return resp.AppendBulk(nil, c.server.config.Tokens.Reissue(nil, *c.pipeline.awaitSession(), c.origin)), nil
+	case len(arguments) == 1 && !replaces:
+		return replyOK, c.mergeSession(arguments[0])
+	case len(arguments) == 2 && replaces:
+		return replyOK, c.replaceSession(arguments[1])
 	}
 	return nil, command.WrongArity("SESSION")
+}
+
+func (c *connection) mergeSession(list []byte) *command.Error {
+	tokens := c.server.config.Tokens
+	past, origin, err := tokens.Open(list)
+	if err != nil {
+		return err
+	}
+	// Renewed first, or a key that has been retired since would be blamed for this token's timestamps.
+	session, err := c.renewSession()
+	if err != nil {
+		return err
+	}
+	*session, c.origin = tokens.Merge(*session, c.origin, past, origin)
+	c.refusals.session = false
+	return nil
+}
+
+func (c *connection) replaceSession(list []byte) *command.Error {
+	past, origin, err := c.server.config.Tokens.Open(list)
+	if err != nil {
+		return err
+	}
+	*c.pipeline.awaitSession() = past
+	c.origin = origin
+	c.refusals.session = false
+	return nil
 }
 
 // maxMergedLists bounds the arguments of MERGETOKENS, and so the signatures that it checks.

@@ -96,23 +96,40 @@ func (c *connection) auth(arguments [][]byte) ([]byte, *command.Error) {
 	return nil, command.WrongArity("AUTH")
 }
 
-// logIn leaves the connection as it was if it fails.
-func (c *connection) logIn(name, password []byte) *command.Error {
-	if c.policy.Users == nil {
-		return errNoPasswords
+// logIn leaves the connection as it was if it fails. Otherwise bare commands have the login's level, whatever they had before.
+func (c *connection) logIn(login, password []byte) *command.Error {
+	name, level, err := splitLogin(string(login))
+	switch {
+	case err != nil:
+	case c.policy.Users != nil:
+		err = c.logInAs(name, string(password))
+	case !level.asked:
+		err = errNoPasswords
+	case name != access.DefaultUser:
+		err = command.Errorf(command.Invalid, "this cluster has no users; log in as %s", c.loginFor(level.level))
 	}
-	user := c.policy.Login(string(name), string(password))
-	if user != nil {
-		capacity := c.server.config.Limits.Connections
-		c.server.seats.sweep(c.server.config.Guard.Policy(), capacity)
-		joined := c.server.seats.take(c.pipeline, user, capacity)
-		if joined == nil {
-			return errNoSeat
-		}
-		c.party, c.refusals.login = joined, false
-		c.become(user)
-		return nil
+	if err != nil {
+		return err
 	}
-	c.server.failedLogins.Note(c.server.config.Logger, c.socket.RemoteAddr().String())
-	return errWrongLogin
+	c.named = level
+	c.chosen = askedLevel{}
+	c.refusals.login = false
+	return nil
+}
+
+func (c *connection) logInAs(name, password string) *command.Error {
+	user := c.policy.Login(name, password)
+	if user == nil {
+		c.server.failedLogins.Note(c.server.config.Logger, c.socket.RemoteAddr().String())
+		return errWrongLogin
+	}
+	capacity := c.server.config.Limits.Connections
+	c.server.seats.sweep(c.server.config.Guard.Policy(), capacity)
+	joined := c.server.seats.take(c.pipeline, user, capacity)
+	if joined == nil {
+		return errNoSeat
+	}
+	c.party = joined
+	c.become(user)
+	return nil
 }

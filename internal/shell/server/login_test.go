@@ -207,7 +207,7 @@ func TestStrongOnlyKeysRefuseWeakerWrites(t *testing.T) {
 		"GET stock:1", "CAUSAL stock:1…",
 		"SET stocking 5", "CAUSAL stocking…",
 		"SET stock:1 5 NX", "STRONG stock:1…",
-		"CONSISTENCY STRONG", "OK",
+		"AUTH default+strong any", "OK",
 		"SET stock:1 5", "STRONG stock:1…",
 	)
 }

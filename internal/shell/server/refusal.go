@@ -47,8 +47,8 @@ type refusals struct {
 // noteFailure records that a command was refused. The reason makes no difference, since the client may never read it.
 func (c *connection) noteFailure(words [][]byte) {
 	words = withoutPrefix(words)
-	// Only a user who stays logged in could be mistaken for the one that was asked for.
-	loggedIn := c.user != nil && c.policy.Users != nil
+	// Only a login that stays in force could be mistaken for the one that was asked for.
+	loggedIn := c.user != nil && (c.policy.Users != nil || c.named.asked)
 	switch r := &c.refusals; keyword(words[0]) {
 	case "CONSISTENCY":
 		r.level = true
@@ -57,14 +57,27 @@ func (c *connection) noteFailure(words [][]byte) {
 	case "RESET":
 		r.level, r.session, r.login = true, true, r.login || loggedIn
 	case "AUTH":
-		r.login = r.login || loggedIn
+		r.login = r.login || loggedIn || mayNameLevel(words[1:])
 	case "HELLO":
 		// Libraries probe with HELLO for a protocol, and go on without it. Of one that was too large only the name is known.
-		asksToLogIn := len(words) == 1 || slices.ContainsFunc(words, func(word []byte) bool { return keyword(word) == "AUTH" })
-		r.login = r.login || loggedIn && asksToLogIn
+		auth := slices.IndexFunc(words, func(word []byte) bool { return keyword(word) == "AUTH" })
+		if auth >= 0 || len(words) == 1 {
+			r.login = r.login || loggedIn || mayNameLevel(words[max(auth, 0)+1:])
+		}
 	case "SELECT":
 		r.database = r.database || len(words) != 2 || string(words[1]) != "0" // the connection has that database anyway
 	}
+}
+
+// mayNameLevel reports whether the words after a refused AUTH may have asked for a level. Where no password
+// is needed, a library that only logs the refusal would otherwise go on at a weaker one.
+func mayNameLevel(login [][]byte) bool {
+	if len(login) == 0 { // the command may have been too large to read
+		return true
+	}
+	_, level, err := splitLogin(string(login[0]))
+	// A word that stands alone is a password, unless it looks just like a login.
+	return level.asked || (err != nil && len(login) > 1)
 }
 
 // admit returns the reason not to run a data command, if there is one.

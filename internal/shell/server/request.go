@@ -135,7 +135,7 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	if err := request.Parse(words); err != nil {
 		return err
 	}
-	request.Level, request.Timeout = c.level, defaultTimeout
+	request.Level, request.Timeout = c.bareLevel(), defaultTimeout
 	if request.Operation.Conditional() {
 		request.Level = command.Strong
 	}
