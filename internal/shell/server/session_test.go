@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,4 +55,25 @@ func TestASessionOutlivesACallThatIsSentAtOnce(t *testing.T) {
 			pending = p.pending
 		}
 	}
+}
+
+// ticketer gives out whatever ticket it is told to.
+type ticketer struct {
+	backend
+	ticket *atomic.Uint64
+}
+
+func (b ticketer) Ticket() uint64 { return b.ticket.Load() }
+
+func TestABareCommandHasTheTicketOfItsArrival(t *testing.T) {
+	var ticket atomic.Uint64
+	ticket.Store(7)
+	client := startOn(t, Limits{}, ticketer{ticket: &ticket, backend: func(call Call) {
+		ticket.Add(1)
+		r := call.Request
+		call.Done(command.Response{Reply: fmt.Appendf(nil, "+%v %v %v\r\n", r.Bare, r.Pipelined, r.Ticket)})
+	}}).dial()
+	client.script("GET a", "true true 7", "GET b", "true false 7")
+	client.script("GET c", "true false 9")
+	client.script("CAUSAL - GET d", "[false false 0 …")
 }
