@@ -1,14 +1,18 @@
 # Sourced by the test scripts.
 
+install_debian() {
+	local as_root=()
+	[ "$(id -u)" = 0 ] || as_root=(sudo)
+	"${as_root[@]}" apt-get update -qq
+	"${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$1" >/dev/null
+}
+
 # install COMMAND DEBIAN-PACKAGE HOMEBREW-FORMULA
 install() {
 	command -v "$1" >/dev/null && return
 	echo "installing $1"
 	if command -v apt-get >/dev/null; then
-		local as_root=()
-		[ "$(id -u)" = 0 ] || as_root=(sudo)
-		"${as_root[@]}" apt-get update -qq
-		"${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$2" >/dev/null
+		install_debian "$2"
 	elif command -v brew >/dev/null; then
 		brew install "$3"
 	else
@@ -34,6 +38,7 @@ install_for_tests() {
 	install redis-cli redis-tools redis
 	install redis-benchmark redis-tools redis
 	install_modules test/interop examples/node
+	install_redis_py
 	# The race detector needs a C compiler.
 	install gcc build-essential gcc
 }
@@ -42,4 +47,17 @@ install_for_monitoring() {
 	install promtool prometheus prometheus
 	[ -n "${CHROMIUM-}" ] || install chromium chromium chromium
 	install_modules test/console
+}
+
+install_redis_py() {
+	for python in /usr/bin/python3 python3; do
+		"$python" -c 'import redis' 2>/dev/null && return
+	done
+	echo "installing redis-py"
+	if command -v apt-get >/dev/null; then
+		install_debian python3-redis
+	else
+		install python3 python3 python
+		python3 -m pip install --quiet --user --break-system-packages redis
+	fi
 }

@@ -62,6 +62,8 @@ func TestAHealthyCluster(t *testing.T) {
 	t.Run("redis-benchmark", c.testRedisBenchmark)
 	t.Run("bad-input", c.testBadInput)
 	t.Run("refused-transactions", c.testRefusedTransactions)
+	t.Run("lasting-refusals", c.testLastingRefusals)
+	t.Run("two-connections", c.testConnectionsInARegionSeeEachOthersWrites)
 	t.Run("go-client", c.testGoClientCommands)
 }
 
