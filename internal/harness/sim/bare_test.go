@@ -45,6 +45,7 @@ func TestABareReadIncludesWhatAnotherNodeHasJustAcknowledged(t *testing.T) {
 
 // Each of the two has answered a bare read before, and must not count that confirmation for a later one.
 func TestAReplicaThatIsLeftBehindAnswersNoBareRead(t *testing.T) {
+	t.Parallel()
 	for name, leads := range map[string]bool{"a deposed leader": true, "a follower": false} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(s scene) {
@@ -59,6 +60,11 @@ func TestAReplicaThatIsLeftBehindAnswersNoBareRead(t *testing.T) {
 					s.awaitSuccessor(left, witness, false)
 				}
 				s.must(other, command.Causal, nil, "SET", "key", "new")
+				// This one's confirmation runs out of time before the machine can suspect anything.
+				hasty := s.ownOperation(left, command.Causal, []string{"GET", "key"})
+				hasty.Bare = true
+				hasty.Timeout = 20 * time.Millisecond
+				s.attempt(left, hasty)
 				s.expectValue(s.try(left, command.Causal, nil, "GET", "key"), "old")
 				read := s.tryBare(left, "GET", "key")
 				s.expect(read.Class() == string(command.NoQuorum), "want NOQUORUM: %v", read)

@@ -42,16 +42,30 @@ func (m *Machine) Call(request *command.Request) command.Response {
 	if m.boot.frozenUntil > w.now {
 		c.giveUpLater()
 	}
-	w.After(0, func() { c.boot.run(c.serve) })
+	w.After(0, func() { c.boot.run(c.arrive) })
 	w.suspend()
 	c.boot.calls = slices.DeleteFunc(c.boot.calls, func(other *call) bool { return other == c })
 	return c.response
 }
 
+// arrive has a pipelined read wait behind another, as on a connection. It may then find its ticket confirmed already.
+func (c *call) arrive() {
+	const waitsBehind = 2 * time.Millisecond
+	c.request.Ticket = c.boot.node.Ticket()
+	if !c.request.Pipelined || !c.request.SeesRegion() || c.request.Operation.Writes() {
+		c.serve()
+		return
+	}
+	ahead := *c.request
+	ahead.Command = command.Command{Operation: command.Exists, Key: []byte("pipelined")}
+	ahead.Past = command.Past{}
+	c.boot.node.Serve(&ahead, func(command.Response) {})
+	c.boot.machine.world.After(waitsBehind, func() { c.boot.run(c.serve) })
+}
+
 func (c *call) serve() {
 	w := c.boot.machine.world
 	c.deadline = w.now + c.request.Timeout
-	c.request.Ticket = c.boot.node.Ticket()
 	if response, answered := c.boot.node.TryRead(c.boot.time().Monotonic, c.request, &c.boot.glanced, nil); answered {
 		c.answer(response)
 		return
