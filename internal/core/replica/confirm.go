@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -19,12 +18,6 @@ import (
 
 var errNotRegained = command.Errorf(command.NoQuorum,
 	"this region has restarted and may not yet have all that it showed before; retry, or name a level and token")
-
-// Tickets numbers a node's confirmations in the order in which they begin.
-type Tickets struct{ begun atomic.Uint64 }
-
-// Next returns the least number that a confirmation can have which has yet to begin. Any goroutine may call it.
-func (t *Tickets) Next() uint64 { return t.begun.Load() + 1 }
 
 // confirmations is a replica's part in them. They overlap, so that a read waits for one round trip and not two.
 type confirmations struct {
@@ -106,7 +99,7 @@ func (r *Replica) beginConfirmation() {
 		return
 	}
 	// The number is taken first, so the log's ends are looked at after every read that it serves has arrived.
-	number := r.Tickets.begun.Add(1)
+	number := r.Tickets.Begin()
 	r.confirmations = confirmations{latest: number}
 	r.Counters["confirmations"]++
 	r.regionalLog.ReadNow(deadline, func(ok bool) {

@@ -50,7 +50,7 @@ type Host struct {
 	Pace        stream.Pace
 	Rations     Rations
 	ScanReaders ScanReaders
-	Tickets     Tickets
+	Tickets     regional.Tickets
 	carried     int // by strong calls in progress
 }
 
