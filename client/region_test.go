@@ -134,3 +134,5 @@ func succeed(node int, call server.Call) {
 func refuse(call server.Call, class command.Class) {
 	call.Done(command.Response{Error: command.Errorf(class, "as scripted")})
 }
+
+func (backend) Ticket() uint64 { return 1 }

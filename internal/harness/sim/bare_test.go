@@ -64,7 +64,8 @@ func TestAReplicaThatIsLeftBehindAnswersNoBareRead(t *testing.T) {
 				hasty := s.ownOperation(left, command.Causal, []string{"GET", "key"})
 				hasty.Bare = true
 				hasty.Timeout = 20 * time.Millisecond
-				s.attempt(left, hasty)
+				refused := s.attempt(left, hasty)
+				s.expect(!refused.Answered(), "want no answer: %v", refused)
 				s.expectValue(s.try(left, command.Causal, nil, "GET", "key"), "old")
 				read := s.tryBare(left, "GET", "key")
 				s.expect(read.Class() == string(command.NoQuorum), "want NOQUORUM: %v", read)
