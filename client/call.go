@@ -3,9 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -14,59 +12,23 @@ import (
 const (
 	// maxInFlight bounds one call's attempts at any moment: one for each holder.
 	maxInFlight = 3
-	// maxAttemptTimeout is the longest TIMEOUT that an attempt carries.
-	maxAttemptTimeout = 2 * time.Second
-	maxPause          = 200 * time.Millisecond
-	// lateLimit is how long after its call's deadline an attempt may still be sent.
-	lateLimit = 10 * time.Second
+	// An attempt gets timeoutGrowth times as long as its call has taken so far. It is large because
+	// an attempt that expires is wasted: its repeat must go through the log again.
+	timeoutGrowth = 8
+	// maxAttemptTimeout is the longest that a node lets a request wait.
+	maxAttemptTimeout = time.Minute
+	// These bound the mean wait before a call tries again.
+	leastPause, maxPause = 4 * time.Millisecond, 200 * time.Millisecond
+	// maxBudgetWait is longer, since a whole outage's calls may be waking to ask the budget.
+	maxBudgetWait = 500 * time.Millisecond
 )
-
-// tooLate reports whether a deadline is so long past that this process must have stood still. A write's id may have been forgotten
-// meanwhile, and no node can tell how long an attempt has waited here. The wall clock counts too, since a suspension stops the other.
-func tooLate(deadline time.Time) bool {
-	return time.Since(deadline) > lateLimit || time.Since(deadline.Round(0)) > lateLimit
-}
-
-// request is what a call sends, the same at every attempt but for its TIMEOUT.
-type request struct {
-	level Level   // empty for a command that is about the cluster and not a key
-	among *routes // has the nodes to ask, for such a command
-	token string
-	once  string // set on every write, and only on writes
-	words []string
-}
-
-func (r *request) appendTo(dst []byte, timeout time.Duration) []byte {
-	if r.level == "" {
-		return resp.AppendCommand(dst, r.words...)
-	}
-	words := append(make([]string, 0, 16), string(r.level), r.token, "TIMEOUT", strconv.FormatInt(max(timeout.Milliseconds(), 1), 10))
-	if r.once != "" {
-		words = append(words, "ONCE", r.once)
-	}
-	return resp.AppendCommand(dst, append(words, r.words...)...)
-}
-
-// attempt is one sending of a request. Its connection fills in the outcome and
-// delivers it to done, exactly once.
-type attempt struct {
-	node *node
-	lane lane
-	sent time.Time
-	// deadline is the call's.
-	deadline time.Time
-	done     chan<- *attempt
-
-	reply resp.Value
-	err   *Error
-	lost  bool // the node may have got the request, but its answer will never come
-}
 
 // call sees one request through all its attempts.
 type call struct {
 	request
 	client   *Client
-	lane     lane
+	flow     *flow
+	began    time.Time
 	deadline time.Time
 	// margin is kept back from each TIMEOUT so that a refusal arrives before
 	// the deadline. Otherwise a write that was refused would end in doubt.
@@ -77,6 +39,13 @@ type call struct {
 	tried    []*node // oldest first
 	failure  *Error  // the best explanation so far
 	doubt    bool    // a finished attempt may have taken effect
+	// cutOff has the holders that have said that they cannot reach a majority, since any said something else.
+	cutOff []*node
+	// free is set if the next attempt adds no load to speak of, and so needs nothing from the budget.
+	free bool
+	// refusedAtOnce is set if a node's latest error was a refusal for which it did not wait.
+	refusedAtOnce bool
+	probe         bool // it was let through to find out whether a cut has healed
 }
 
 // execute returns the first successful reply to a request.
@@ -84,16 +53,26 @@ func (c *Client) execute(ctx context.Context, r request) (resp.Value, error) {
 	if err := ctx.Err(); err != nil {
 		return resp.Value{}, err
 	}
+	if c.ctx.Err() != nil {
+		return resp.Value{}, ErrClosed
+	}
+	k := call{request: r, client: c, flow: c.flowOf(&r), began: time.Now(), free: true}
+	probe, refusal := k.flow.admit(k.began)
+	if refusal != nil {
+		return resp.Value{}, refusal
+	}
+	defer k.flow.leave()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	k := call{request: r, client: c, lane: laneOf(&r), done: make(chan *attempt, maxInFlight)}
+	k.probe = probe
+	k.done = make(chan *attempt, maxInFlight)
 	k.deadline, _ = ctx.Deadline()
 	k.margin = min(time.Until(k.deadline)/8, 250*time.Millisecond)
 	return k.run(ctx)
 }
 
 func (k *call) run(ctx context.Context) (resp.Value, error) {
-	next := time.NewTimer(k.launch())
+	next := time.NewTimer(k.launch(k.choose(k.began), k.began))
 	defer next.Stop()
 	for {
 		select {
@@ -105,17 +84,22 @@ func (k *call) run(ctx context.Context) (resp.Value, error) {
 			}
 			k.noteFailure(finished)
 			// A read has no outcome to settle, so it need not wait for its other attempts.
-			if !k.mayRetry() && (len(k.inFlight) == 0 || k.once == "" && !k.failure.passing()) {
+			if !k.mayRetry() && (len(k.inFlight) == 0 || (k.once == "" && !k.failure.passing())) {
 				return resp.Value{}, k.verdict(nil)
 			}
 			next.Reset(k.pause())
 		case <-next.C:
-			if k.mayRetry() {
-				k.client.suspectRoutes()
-				next.Reset(k.launch())
-			} else if len(k.inFlight) == 0 {
-				return resp.Value{}, k.verdict(nil)
+			if !k.mayRetry() {
+				if len(k.inFlight) == 0 {
+					return resp.Value{}, k.verdict(nil)
+				}
+				continue
 			}
+			wait, refusal := k.retry(time.Now())
+			if refusal != nil {
+				return resp.Value{}, refusal
+			}
+			next.Reset(wait)
 		case <-ctx.Done():
 			return resp.Value{}, k.verdict(ctx.Err())
 		case <-k.client.ctx.Done():
@@ -128,22 +112,52 @@ func (k *call) mayRetry() bool {
 	return (k.failure == nil || k.failure.passing()) && time.Until(k.deadline) > 2*k.margin && !tooLate(k.deadline)
 }
 
-// launch sends an attempt if a node is free for one, and returns how long to
-// wait before sending another beside it.
-func (k *call) launch() time.Duration {
-	now := time.Now()
-	hedge := k.client.hedgeDelay(k.lane)
+// retry sends another attempt if the flow allows one, and returns when to look again. A call that is not allowed one
+// waits, since its trouble may be a failover. Only in a cut or an overload that has lasted does it get a refusal.
+func (k *call) retry(now time.Time) (wait time.Duration, refusal *Error) {
+	wait = jittered(min(max(now.Sub(k.began)/2, leastPause), maxBudgetWait))
+	if !k.free && k.flow.isCutOff(now) {
+		return wait, k.ifNothingApplied(errCutOff())
+	}
 	target := k.choose(now)
 	if target == nil {
-		return maxAttemptTimeout
+		return k.deadline.Sub(now), nil // every holder has an attempt, and the next to end brings the call back
 	}
-	// The first round is brief, since a waiting request holds up its connection.
-	round := min(len(k.tried)/maxInFlight, 4)
-	timeout := min(lanes[k.lane].timeout<<round, maxAttemptTimeout, k.deadline.Sub(now)-k.margin)
-	a := &attempt{node: target, lane: k.lane, sent: now, deadline: k.deadline, done: k.done}
-	k.inFlight, k.tried = append(k.inFlight, a), append(k.tried, target)
-	target.connection(k.client, queue{k.lane, k.atHomeIn()}, now.Add(-hedge/4)).send(a, &k.request, timeout)
-	return min(hedge*time.Duration(len(k.inFlight)), k.deadline.Sub(now)/3)
+	if k.free || k.flow.payForRetry(now) {
+		k.client.suspectRoutes()
+		return k.launch(target, now), nil
+	}
+	if k.failure != nil && k.failure.Is(ErrOverloaded) && k.flow.overloaded(now) {
+		return wait, k.ifNothingApplied(k.failure)
+	}
+	return wait, nil
+}
+
+// ifNothingApplied returns nil if an attempt may have taken effect, or may yet. Such a call
+// uses the rest of its time, in which it may still learn its outcome.
+func (k *call) ifNothingApplied(refusal *Error) *Error {
+	if len(k.inFlight) > 0 || (k.once != "" && k.doubt) {
+		return nil
+	}
+	return refusal
+}
+
+// launch sends an attempt, and returns how long to wait before sending another beside it.
+func (k *call) launch(target *node, now time.Time) time.Duration {
+	patience := k.flow.patience(now)
+	brief := lanes[k.flow.lane].timeout
+	timeout := brief
+	if k.level != "" { // other requests wait for nothing, and carry no TIMEOUT
+		timeout = max(brief, patience, timeoutGrowth*now.Sub(k.began))
+	}
+	timeout = min(timeout, maxAttemptTimeout, k.deadline.Sub(now)-k.margin)
+	a := &attempt{node: target, sent: now, timeout: timeout, paid: !k.free, deadline: k.deadline, done: k.done}
+	k.inFlight = append(k.inFlight, a)
+	k.tried = append(k.tried, target)
+	k.free = false
+	line := queue{lane: k.flow.lane, atHomeIn: k.flow.atHomeIn, patient: timeout > brief}
+	target.connection(k.client, line, now.Add(-min(patience/4, brief))).send(a, &k.request)
+	return min(patience*time.Duration(len(k.inFlight)), k.deadline.Sub(now)/3)
 }
 
 // choose picks the holder that this call has tried least, then one that is not
@@ -173,41 +187,70 @@ func (k *call) choose(now time.Time) (best *node) {
 	return best
 }
 
-// pause is the wait after a failure: none until each holder has had a turn,
-// then longer each time, with jitter so that clients do not return together.
+// pause is the wait after a failure: none until each holder has had a turn, then longer each time.
 func (k *call) pause() time.Duration {
 	if len(k.tried) < maxInFlight && !k.failure.Is(ErrOverloaded) {
 		return 0
 	}
-	longest := min(2*time.Millisecond<<min(len(k.tried), 10), maxPause)
-	return longest/2 + rand.N(longest/2)
+	return jittered(min(leastPause<<min(len(k.tried)-1, 10), maxPause))
 }
 
 func (k *call) noteSuccess(winner *attempt) {
 	now := time.Now()
-	took := now.Sub(winner.sent)
-	k.client.usual[winner.lane].observe(took, k.client.hedgeDelay(winner.lane))
+	k.flow.noteSuccess(winner, now)
 	for _, loser := range k.inFlight {
 		// Slowness is a node's own fault only if another did the same job much faster.
-		if now.Sub(loser.sent) > 2*took {
+		if now.Sub(loser.sent) > 2*now.Sub(winner.sent) {
 			loser.node.avoid(now)
 		}
+	}
+	// So is a refusal, if the very next node did the job. Calls that went on asking it first would each need a retry.
+	if len(k.tried) == 2 && k.refusedAtOnce && winner.node != k.tried[0] {
+		k.tried[0].avoid(now)
 	}
 }
 
 func (k *call) noteFailure(failed *attempt) {
+	now := time.Now()
 	k.doubt = k.doubt || failed.lost || failed.err.Is(ErrUnknown)
-	switch {
-	case failed.err.Is(ErrUnavailable):
-		failed.node.avoid(time.Now())
+	unsent := failed.err.Is(ErrUnavailable) && !failed.lost
+	k.free = (unsent || k.probe) && len(k.tried) < maxInFlight
+	if failed.err.Is(ErrUnavailable) {
+		failed.node.avoid(now)
 		if k.failure != nil {
 			return // what a node said explains more than a broken connection
 		}
-	case failed.err.Is(ErrBehind):
-		k.lane = patientLane
+	} else {
+		k.noteRefusal(failed, now)
 	}
 	if k.failure == nil || k.failure.passing() {
 		k.failure = failed.err
+	}
+}
+
+// noteRefusal tells the flow what a node's error shows about the other calls.
+func (k *call) noteRefusal(failed *attempt, now time.Time) {
+	holders := len(k.client.routes.Load().candidates(&k.request))
+	expired := failed.expired(now)
+	if expired {
+		k.flow.noteExpiry(failed, now)
+	}
+	if failed.err.Is(ErrOverloaded) {
+		k.flow.noteOverload(failed.node, holders, now)
+	}
+	k.refusedAtOnce = !expired && (failed.err.Is(ErrNoQuorum) || failed.err.Is(ErrOverloaded))
+	// A node that waited first was hoping for an election. One that is cut off knows at once.
+	if expired || !failed.err.saysCutOff() {
+		k.cutOff = nil
+		return
+	}
+	if !slices.Contains(k.cutOff, failed.node) {
+		k.cutOff = append(k.cutOff, failed.node)
+	}
+	// One holder's word is not enough, since it may be that machine alone which is cut off.
+	if len(k.cutOff) > holders/2 {
+		k.flow.noteCutOff(now)
+		k.free = false
 	}
 }
 

@@ -17,8 +17,9 @@ import (
 
 const (
 	dialTimeout = time.Second
-	// silenceLimit is how long a node may owe a reply before its connection is given up.
-	silenceLimit = maxAttemptTimeout + time.Second
+	// A connection is given up when its node has owed a reply for silenceLimit,
+	// and that attempt's TIMEOUT has been over for replyGrace.
+	silenceLimit, replyGrace = 3 * time.Second, time.Second
 	// Past either of these a connection refuses attempts with ErrOverloaded.
 	maxWaiting     = 4096
 	maxUnsentBytes = 16 << 20
@@ -95,16 +96,17 @@ func connect(ctx context.Context, dial dialer, address string) *connection {
 
 func (c *connection) ended() bool { return c.ctx.Err() != nil }
 
-func (c *connection) waitingSince() (since time.Time, waiting bool) {
+// backlog returns how many attempts are waiting, and when the first was sent.
+func (c *connection) backlog() (count int, since time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.waiting) == 0 {
-		return since, false
+		return 0, since
 	}
-	return c.waiting[0].sent, true
+	return len(c.waiting), c.waiting[0].sent
 }
 
-func (c *connection) send(a *attempt, r *request, timeout time.Duration) {
+func (c *connection) send(a *attempt, r *request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -118,7 +120,7 @@ func (c *connection) send(a *attempt, r *request, timeout time.Duration) {
 		if len(c.unsent) == 0 || a.deadline.Before(c.unsentBy) {
 			c.unsentBy = a.deadline
 		}
-		c.unsent = r.appendTo(c.unsent, timeout)
+		c.unsent = r.appendTo(c.unsent, a.timeout)
 		if c.waiting = append(c.waiting, waiter{a, r.level != ""}); len(c.waiting) == 1 {
 			c.expectReply()
 		}
@@ -136,7 +138,9 @@ func (c *connection) expectReply() {
 	case len(c.waiting) == 0:
 		c.socket.SetReadDeadline(time.Time{})
 	default:
-		c.socket.SetReadDeadline(time.Now().Add(silenceLimit))
+		first := c.waiting[0]
+		left := first.timeout - time.Since(first.sent)
+		c.socket.SetReadDeadline(time.Now().Add(max(silenceLimit, left+replyGrace)))
 	}
 }
 

@@ -20,7 +20,7 @@ func TestAConnectionThatIsGivenUpSendsNothingMore(t *testing.T) {
 	}
 	defer listener.Close()
 	c := connect(t.Context(), login.Login{}.Dial, listener.Addr().String())
-	c.send(&attempt{deadline: time.Now().Add(time.Hour), done: make(chan *attempt, 1)}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}}, time.Second)
+	c.send(&attempt{deadline: time.Now().Add(time.Hour), done: make(chan *attempt, 1)}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}})
 	far, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
@@ -46,7 +46,7 @@ func TestAnAttemptThatWaitedInAPausedClientIsNotSent(t *testing.T) {
 		return near, nil
 	}, "node")
 	for _, left := range []time.Duration{time.Hour, -30 * time.Minute} {
-		c.send(&attempt{deadline: time.Now().Add(left), done: done}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}}, time.Second)
+		c.send(&attempt{deadline: time.Now().Add(left), done: done}, &request{level: Causal, token: "-", once: "a", words: []string{"INCR", "k"}})
 	}
 	close(awake)
 	if sent, _ := io.ReadAll(far); len(sent) > 0 {

@@ -61,6 +61,15 @@ func (e *Error) Is(target error) bool {
 
 func (e *Error) saying(message string) *Error { return &Error{Class: e.Class, Message: message} }
 
+func errCutOff() *Error {
+	return ErrNoQuorum.saying(
+		"this region is cut off from the majority, and the call did nothing; retry later, or use a weaker level")
+}
+
+func errShed() *Error {
+	return ErrOverloaded.saying("the nodes are shedding load, so the call was not sent; retry later")
+}
+
 func parseError(reply []byte) *Error {
 	class, message, _ := strings.Cut(string(reply), " ")
 	// An error that quotes a caller's words closes the quotation, so those never pass for a token.
@@ -73,6 +82,12 @@ func parseError(reply []byte) *Error {
 }
 
 const tokenAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
+
+// saysCutOff reports whether a node has refused a strong request for want of the other regions, and not of its own.
+// The wire has one class for both, so this goes by the message. A test on real nodes holds it to theirs.
+func (e *Error) saysCutOff() bool {
+	return e.Is(ErrNoQuorum) && strings.Contains(e.Message, "across regions cannot be reached")
+}
 
 // passing reports whether another attempt might succeed.
 func (e *Error) passing() bool {

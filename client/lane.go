@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/security/token"
@@ -16,18 +15,16 @@ const (
 	readLane lane = iota
 	writeLane
 	strongLane
-	patientLane // requests that are waiting for another region's writes
 	laneCount
 )
 
 var lanes = [laneCount]struct {
 	leastHedge time.Duration // the soonest that a second node is asked
-	timeout    time.Duration // the TIMEOUT of early attempts
+	timeout    time.Duration // the TIMEOUT of a brief attempt
 }{
-	readLane:    {20 * time.Millisecond, 250 * time.Millisecond},
-	writeLane:   {50 * time.Millisecond, 500 * time.Millisecond},
-	strongLane:  {400 * time.Millisecond, maxAttemptTimeout},
-	patientLane: {time.Second, maxAttemptTimeout},
+	readLane:   {20 * time.Millisecond, 250 * time.Millisecond},
+	writeLane:  {50 * time.Millisecond, 500 * time.Millisecond},
+	strongLane: {400 * time.Millisecond, 2 * time.Second},
 }
 
 func laneOf(r *request) lane {
@@ -45,6 +42,8 @@ func laneOf(r *request) lane {
 type queue struct {
 	lane     lane
 	atHomeIn uint8
+	// patient attempts have more than their lane's timeout. They keep apart, so that no brief one waits that long.
+	patient bool
 }
 
 // atHomeIn returns the regions in which a request does not wait for its token.
@@ -53,19 +52,4 @@ func (r *request) atHomeIn() uint8 {
 		return token.Everywhere
 	}
 	return token.AtHomeIn(r.token)
-}
-
-// hedgeDelay is how long an attempt may take before another node is asked. It
-// grows when every node is slow, so that hedging does not feed an overload.
-func (c *Client) hedgeDelay(l lane) time.Duration {
-	return min(max(lanes[l].leastHedge, 4*time.Duration(c.usual[l].mean.Load())), maxAttemptTimeout)
-}
-
-// latency is a moving average. Racing updates may lose a sample, which does no harm.
-type latency struct{ mean atomic.Int64 }
-
-// observe counts a sample as at most ceiling, so that one stall does not put off hedging.
-func (l *latency) observe(took, ceiling time.Duration) {
-	mean := l.mean.Load()
-	l.mean.Store(mean + (int64(min(took, ceiling))-mean)/32)
 }

@@ -47,8 +47,12 @@ func (r *routes) candidates(request *request) []*node {
 		start := rand.N(len(nodes))
 		return slices.Concat(nodes[start:], nodes[:start])
 	}
-	wanted := slot.Of([]byte(request.words[1]))
-	return r.shards[sort.Search(len(r.shards)-1, func(index int) bool { return r.shards[index].lastSlot >= wanted })].holders
+	return r.shardOf(request.words[1]).holders
+}
+
+func (r *routes) shardOf(key string) *shard {
+	wanted := slot.Of([]byte(key))
+	return &r.shards[sort.Search(len(r.shards)-1, func(index int) bool { return r.shards[index].lastSlot >= wanted })]
 }
 
 // next builds routes from a reply to CLUSTER SLOTS, keeping what is known of each node.

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/resp"
+)
+
+// lateLimit is how long after its call's deadline an attempt may still be sent.
+const lateLimit = 10 * time.Second
+
+// tooLate reports whether a deadline is so long past that this process must have stood still. A write's id may have
+// been forgotten meanwhile, and no node can tell how long an attempt has waited here. The wall clock counts too,
+// since a suspension stops the other.
+func tooLate(deadline time.Time) bool {
+	return time.Since(deadline) > lateLimit || time.Since(deadline.Round(0)) > lateLimit
+}
+
+// request is what a call sends, the same at every attempt but for its TIMEOUT.
+type request struct {
+	level Level   // empty for a command that is about the cluster and not a key
+	among *routes // has the nodes to ask, for such a command
+	token string
+	once  string // set on every write, and only on writes
+	words []string
+}
+
+func (r *request) appendTo(dst []byte, timeout time.Duration) []byte {
+	if r.level == "" {
+		return resp.AppendCommand(dst, r.words...)
+	}
+	milliseconds := strconv.FormatInt(max(timeout.Milliseconds(), 1), 10)
+	words := append(make([]string, 0, 16), string(r.level), r.token, "TIMEOUT", milliseconds)
+	if r.once != "" {
+		words = append(words, "ONCE", r.once)
+	}
+	return resp.AppendCommand(dst, append(words, r.words...)...)
+}
+
+func (r *request) namesSeveralKeys() bool {
+	return len(r.words) > 2 && slices.Contains([]string{"MGET", "DEL", "EXISTS"}, r.words[0])
+}
+
+// attempt is one sending of a request. Its connection fills in the outcome and
+// delivers it to done, exactly once.
+type attempt struct {
+	node    *node
+	sent    time.Time
+	timeout time.Duration
+	paid    bool // the budget was charged for it
+	// deadline is the call's.
+	deadline time.Time
+	done     chan<- *attempt
+
+	reply resp.Value
+	err   *Error
+	lost  bool // the node may have got the request, but its answer will never come
+}
+
+// expired reports whether a node spent most of an attempt's time before it gave up, rather than refuse it at once.
+func (a *attempt) expired(now time.Time) bool {
+	return !a.err.Is(ErrUnavailable) && now.Sub(a.sent) > a.timeout/2
+}
