@@ -23,23 +23,27 @@ type shopTraffic struct {
 	mutex   sync.Mutex // for samples
 }
 
-func startShop(s *stage, items int) *shopTraffic {
+// openShop loads the data, and sends no traffic yet.
+func openShop(s *stage, options shop.Options) *shopTraffic {
 	cluster := &driver.Cluster{Regions: s.layout.Regions, Tick: time.Millisecond, Connections: 1}
 	for _, node := range s.layout.Nodes {
 		cluster.Addresses[node.Region] = append(cluster.Addresses[node.Region], node.ClientAddress)
 	}
-	options := shop.DefaultOptions()
 	options.Seed = 1
-	options.Items = items
-	options.Users = 10_000
 	store, err := shop.New(options, cluster)
 	s.must(err)
 	s.must(cluster.RouteByShard(s.Context()))
 	s.must(store.Load(s.Context(), new(shop.Progress)))
 	s.must(store.Open(s.Context()))
+	return &shopTraffic{stage: s, shop: store, cluster: cluster}
+}
 
-	traffic := &shopTraffic{stage: s, shop: store, cluster: cluster}
-	recorder := report.NewRecorder(&report.Report{Regions: cluster.Regions, Start: time.Now()}, time.Second)
+func startShop(s *stage, items int) *shopTraffic {
+	options := shop.DefaultOptions()
+	options.Items = items
+	options.Users = 10_000
+	traffic := openShop(s, options)
+	recorder := report.NewRecorder(&report.Report{Regions: s.layout.Regions, Start: time.Now()}, time.Second)
 	recorder.Observe = func(sample report.Sample) {
 		traffic.mutex.Lock()
 		defer traffic.mutex.Unlock()
@@ -49,7 +53,7 @@ func startShop(s *stage, items int) *shopTraffic {
 	var running sync.WaitGroup
 	running.Go(func() {
 		const longerThanAnyTest = time.Hour
-		err := store.Run(ctx, *rate, time.Now().Add(longerThanAnyTest), recorder)
+		err := traffic.shop.Run(ctx, *rate, time.Now().Add(longerThanAnyTest), recorder)
 		if !errors.Is(err, context.Canceled) {
 			s.Errorf("the shop stopped early: %v", err)
 		}

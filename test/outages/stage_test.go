@@ -94,8 +94,8 @@ type setup struct {
 	roundTrips                        [3]time.Duration
 }
 
-// play runs a scenario, then ends every fault and checks that nothing was wrong or lost.
-func play(t *testing.T, needs setup, scenario func(*stage)) {
+// newStage starts a cluster, as yet with no traffic.
+func newStage(t *testing.T, needs setup) *stage {
 	s := &stage{T: t, program: *binary}
 	if s.program == "" {
 		s.program = devtest.Binary(t)
@@ -105,14 +105,19 @@ func play(t *testing.T, needs setup, scenario func(*stage)) {
 		BacklogKiB: needs.backlogKiB, RoundTrips: needs.roundTrips,
 	}
 	s.cluster = devtest.Start(t, options)
-	defer s.expectNoPanic()
 	members, err := s.cluster.Members()
 	s.must(err)
 	s.members = members
 	reply, err := admin.Call(t.Context(), members[0].Address, "TIDEMARK", "MAP")
 	s.must(err)
 	s.must(json.Unmarshal(reply.Bytes, &s.layout))
+	return s
+}
 
+// play runs a scenario, then ends every fault and checks that nothing was wrong or lost.
+func play(t *testing.T, needs setup, scenario func(*stage)) {
+	s := newStage(t, needs)
+	defer s.expectNoPanic()
 	s.shop = startShop(s, cmp.Or(needs.items, usualItems))
 	defer s.shop.expectNoWrongAnswer()
 	s.probes = startProbes(s)
@@ -121,7 +126,7 @@ func play(t *testing.T, needs setup, scenario func(*stage)) {
 	scenario(s)
 
 	s.fault("heal")
-	for _, member := range members {
+	for _, member := range s.members {
 		s.fault("start", member.Name)
 	}
 	s.awaitHealthy()

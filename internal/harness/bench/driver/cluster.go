@@ -23,6 +23,8 @@ type Cluster struct {
 	Tick time.Duration
 	// Connections is how many a loop keeps to a node for each fast lane.
 	Connections int
+	// Carrier, unless nil, takes every call. It may be changed only while no loop runs.
+	Carrier Carrier
 
 	owners [hlc.Regions]atomic.Pointer[[slot.Count]string]
 }

@@ -45,6 +45,11 @@ type Loop struct {
 	dialing sync.WaitGroup
 	dialed  chan dialResult
 
+	// These are for a Carrier. carried has the calls that have ended since the last tick.
+	carrying     sync.WaitGroup
+	carriedMutex sync.Mutex
+	carried      []carried
+
 	// Scratch space, kept from tick to tick.
 	polls   []unix.PollFd
 	polled  []*connection
@@ -101,6 +106,7 @@ func (l *Loop) Run(ctx context.Context, tick func() bool) error {
 			inspectAt = started.Add(inspectEvery)
 		}
 		l.now = time.Now()
+		l.deliverCarried()
 		l.ringAlarms()
 		if !tick() {
 			return nil
@@ -259,6 +265,7 @@ func (l *Loop) remove(c *connection, cause error) []*Call {
 
 func (l *Loop) close() {
 	l.dialing.Wait()
+	l.carrying.Wait()
 	for _, c := range l.connections {
 		c.socket.release()
 	}

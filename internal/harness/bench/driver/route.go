@@ -23,6 +23,10 @@ type node struct {
 // Send queues a call for the end of this tick.
 func (l *Loop) Send(call *Call) {
 	call.sent = l.now
+	if l.cluster.Carrier != nil {
+		l.carry(call)
+		return
+	}
 	if target := l.chooseNode(call); target != nil {
 		l.chooseConnection(target, call.Lane).push(call)
 		return

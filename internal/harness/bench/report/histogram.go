@@ -21,7 +21,8 @@ func (h *Histogram) ready() *hdrhistogram.Histogram {
 	return h.counts
 }
 
-func (h *Histogram) record(latency time.Duration) {
+// Record counts one latency.
+func (h *Histogram) Record(latency time.Duration) {
 	_ = h.ready().RecordValue(min(max(latency, 0), longest).Microseconds()) // always in range
 }
 
@@ -51,7 +52,8 @@ type Latency struct {
 	Max   float64 `json:"max_ms"`
 }
 
-func (h Histogram) latency() Latency {
+// Latency sums the histogram up.
+func (h Histogram) Latency() Latency {
 	if h.counts == nil {
 		return Latency{}
 	}

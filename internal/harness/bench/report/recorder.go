@@ -12,7 +12,8 @@ import (
 type Sample struct {
 	Class   Class
 	Region  hlc.Region
-	Slot    int // of the request's key, if it was sent
+	From    hlc.Region // the shopper's region, if the request was sent. It is Region unless the class is Crossed
+	Slot    int        // of the request's key, if it was sent
 	Due     time.Time
 	Latency time.Duration
 	Error   *command.Error // nil on success
@@ -71,12 +72,12 @@ func (r *Recorder) Add(samples []Sample) {
 			}
 			continue
 		}
-		r.latencies[sample.Class].record(sample.Latency)
+		r.latencies[sample.Class].Record(sample.Latency)
 		if sample.Class != Visibility {
 			r.point.Answered[sample.Region]++
 		}
 		if measured {
-			r.report.Histograms[sample.Region][sample.Class].record(sample.Latency)
+			r.report.Histograms[sample.Region][sample.Class].Record(sample.Latency)
 		}
 	}
 }
@@ -86,7 +87,7 @@ func (r *Recorder) closePoint() {
 	r.point.Latency = map[string]Latency{}
 	for class, histogram := range r.latencies {
 		if histogram.counts != nil && histogram.counts.TotalCount() > 0 {
-			r.point.Latency[Class(class).String()] = histogram.latency()
+			r.point.Latency[Class(class).String()] = histogram.Latency()
 			histogram.counts.Reset()
 		}
 	}

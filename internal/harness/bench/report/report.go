@@ -133,7 +133,7 @@ func (r *Report) Judge() {
 	}
 	for _, histograms := range r.Histograms {
 		for _, histogram := range histograms[:Visibility] {
-			r.Answered += histogram.latency().Count
+			r.Answered += histogram.Latency().Count
 		}
 	}
 	r.Achieved = ratio(float64(r.Answered), r.Seconds)
@@ -151,10 +151,10 @@ func (r *Report) summarize(each row) Row {
 		for _, class := range each.classes {
 			here.merge(histograms[class])
 		}
-		summary.ByRegion[region] = here.latency()
+		summary.ByRegion[region] = here.Latency()
 		everywhere.merge(here)
 	}
-	summary.Latency = everywhere.latency()
+	summary.Latency = everywhere.Latency()
 	return summary
 }
 

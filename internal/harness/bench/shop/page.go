@@ -139,7 +139,7 @@ func (p *page) classify(r request) (report.Class, driver.Lane) {
 func (p *page) answered(reply *driver.Reply) {
 	now := p.loop.Now()
 	p.samples = append(p.samples, report.Sample{
-		Class: p.class, Region: p.call.Region, Slot: slot.Of(p.key),
+		Class: p.class, Region: p.call.Region, From: p.region, Slot: slot.Of(p.key),
 		Due: p.due, Latency: now.Sub(p.due), Error: reply.Error,
 	})
 	p.due = now
