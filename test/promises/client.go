@@ -14,6 +14,17 @@ func init() {
 	watch(map[string]scenario{"long-pause": {play: (*run).longPause, dur: 150 * second}})
 }
 
+// dial returns a Go client of a region, or nil if the run has been aborted. A timeout of zero is the default.
+func (r *run) dial(reg string, timeout time.Duration) *client.Client {
+	var addrs []string
+	for _, n := range r.in(reg) {
+		addrs = append(addrs, r.nodes()[n].Addr)
+	}
+	c, err := client.Dial(r.ctx, client.Options{Addresses: addrs, Timeout: timeout})
+	r.must(err)
+	return c
+}
+
 // longPause freezes one leader for less than the two minutes after which a node must restart, and one for more, under
 // the Go client. It does not outlast a ONCE id, so it also leaves writes without one in the sockets of the second.
 func (r *run) longPause() {
@@ -21,12 +32,8 @@ func (r *run) longPause() {
 	var clients sync.WaitGroup
 	stop := make(chan bool)
 	for _, reg := range regions {
-		var addrs []string
-		for _, n := range r.in(reg) {
-			addrs = append(addrs, r.nodes()[n].Addr)
-		}
-		c, err := client.Dial(r.ctx, client.Options{Addresses: addrs})
-		if r.must(err); err != nil {
+		c := r.dial(reg, 0)
+		if c == nil {
 			continue
 		}
 		defer c.Close()
