@@ -45,6 +45,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.region }} is behind {{ $labels.origin }}" }
 
+      - alert: TidemarkLinkDown
+        expr: max by (region, to) (tidemark_region_linked) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.region }} has no direct link with {{ $labels.to }}" }
+
       # A shard keeps at most 4 GiB for a region that is away.
       - alert: TidemarkBacklogLarge
         expr: max by (region) (tidemark_largest_backlog_bytes) > 2 * 1024 ^ 3

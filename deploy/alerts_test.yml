@@ -88,6 +88,20 @@ tests:
           - { value: 1, labels: '{alertname="TidemarkLogBlocked",region="ap"}' }
           - { value: 1, labels: '{alertname="TidemarkBacklogLarge",region="ap"}' }
 
+  - name: a link between regions is down only if no node has it
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'tidemark_region_linked{region="us",node="a",to="ap"}', values: "0x20" }
+      - { series: 'tidemark_region_linked{region="us",node="b",to="ap"}', values: "0x20" }
+      - { series: 'tidemark_region_linked{region="eu",node="c",to="ap"}', values: "0x20" }
+      - { series: 'tidemark_region_linked{region="eu",node="d",to="ap"}', values: "1x20" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { value: 1, labels: '{alertname="TidemarkLinkDown",region="us"}' }
+
   - name: failures and latency are judged by level
     interval: 1m
     input_series:

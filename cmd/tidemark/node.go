@@ -11,6 +11,7 @@ func newNodeCommand() *cobra.Command {
 	var configPath string
 	var options host.Options
 	var logs logFlags
+	var onlyCheck bool
 	command := &cobra.Command{
 		Use:   "node --config FILE --name NAME --data DIR",
 		Short: "Run one node of a cluster",
@@ -49,7 +50,9 @@ only on loopback. SIGHUP reloads those two and strong_only.`,
 			options.Logger = log.Logger
 			options.LogQueue = log.queue
 			options.Config, err = config.Load(configPath)
-			if err == nil {
+			if err == nil && onlyCheck {
+				err = host.Check(command.Context(), options)
+			} else if err == nil {
 				err = host.Run(command.Context(), options)
 			}
 			return log.conclude(err)
@@ -60,6 +63,9 @@ only on loopback. SIGHUP reloads those two and strong_only.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "this node's name in that file")
 	flags.StringVar(&options.Folder, "data", "", "this node's data folder")
+	// --check finds out before a restart that it would fail; there is no gain to measure. It is off because it runs no
+	// node. Turn it on with a new program or configuration, beside the running node. See journal/surroundings.md.
+	flags.BoolVar(&onlyCheck, "check", false, "only check that this program could start on these files, and change nothing")
 	// --insecure lets a node on a network do without certificates and users. That gave 23,627 operations per CPU-second
 	// against 21,653, at 320,000 a second (docs/performance.md). It is off because whoever reaches the node can then read,
 	// write and administer. Turn it on only for a test on a closed network. See journal/security.md.

@@ -31,6 +31,9 @@ every shard on the machine can do without it, in the regional and the strong log
 Afterwards it waits until the machine is back with its votes. If either wait is
 too long it stops, and says why and how to resume. Run only one at a time.
 
+Each node first has the program that is installed in its place check the node's data,
+configuration and certificates. If it would not start, the node is left running.
+
 --command is run here by sh, with NODE set to the machine's name and HOST to the
 host of its client address. It may restart the node or reboot the machine:
 
@@ -68,6 +71,9 @@ A local cluster's nodes need no command.`,
 	// measure. It is off because a plain restart disturbs less. Turn it on to rehearse a wave of reboots in a local
 	// cluster. See journal/rolling-restart.md.
 	flags.BoolVar(&reboot, "reboot", false, "in a local cluster, make each node lose what a reboot would")
+	// --no-check lets a restart go ahead whose own command mends what the check would find; there is no gain to measure.
+	// It is off because a node that cannot start then stays down. See journal/surroundings.md.
+	flags.BoolVar(&rolling.Unchecked, "no-check", false, "do not first check that each node would start again")
 	command.MarkFlagsMutuallyExclusive("command", "reboot")
 	return command
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -39,7 +40,7 @@ is 0 only if the cluster is healthy. A warning does not count against that.`,
 			switch {
 			case err != nil:
 				return err
-			case overview.Answered() == 0:
+			case overview.Answered() == 0 && !slices.ContainsFunc(overview.Nodes, isRunning):
 				return errors.New("no node answered; is the cluster running?")
 			case !overview.Healthy:
 				return errors.New("the cluster is not healthy")
@@ -53,3 +54,5 @@ is 0 only if the cluster is healthy. A warning does not count against that.`,
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON, with each node's full report")
 	return command
 }
+
+func isRunning(answer admin.Answer) bool { return answer.Running }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -16,9 +15,8 @@ import (
 	"github.com/quayside/tidemark/internal/security/token"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/sys/release"
 )
-
-const release = "1.0.0-dev"
 
 var formats = []struct {
 	name    string
@@ -40,7 +38,8 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintf(table, "tidemark %s (commit %s, %s)\n\nFORMAT\tVERSION\n", release, commit(), runtime.Version())
+			build := release.Current()
+			fmt.Fprintf(table, "tidemark %s (commit %s, %s)\n\nFORMAT\tVERSION\n", build.Release, build.Commit, runtime.Version())
 			for _, format := range formats {
 				fmt.Fprintf(table, "%s\t%d\n", format.name, format.version)
 			}
@@ -48,19 +47,4 @@ func newVersionCommand() *cobra.Command {
 			return table.Flush()
 		},
 	}
-}
-
-// commit names the source that the program was built from, if the build recorded it.
-func commit() string {
-	revision, suffix := "unknown", ""
-	if build, recorded := debug.ReadBuildInfo(); recorded {
-		for _, setting := range build.Settings {
-			if setting.Key == "vcs.revision" {
-				revision = fmt.Sprintf("%.12s", setting.Value)
-			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
-				suffix = " with changes"
-			}
-		}
-	}
-	return revision + suffix
 }

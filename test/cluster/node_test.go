@@ -88,7 +88,7 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	m.start("us-1", "eu-1")
 	m.awaitUnfounded("us-1", "eu-1")
 	fails(t, "tidemark init", "status", "--config", m.config)
-	fails(t, "ap-1:", "init", "--trial", "--config", m.config)
+	fails(t, "ap-1:", "init", "--wait=0", "--trial", "--config", m.config)
 	m.start("ap-1")
 	m.awaitUnfounded(machineNames...)
 	fails(t, "--trial", "init", "--config", m.config)

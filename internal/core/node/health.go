@@ -214,13 +214,7 @@ func (n *Node) Status() status.Node {
 	for _, store := range n.disks {
 		report.SyncMicroseconds[store.name] = store.typical.Microseconds()
 	}
-	for _, id := range n.Peers.Neighbours() {
-		if !n.hears(id) {
-			report.Silent = append(report.Silent, n.Cluster.Name(id))
-		} else if n.Peers.Near(id) && n.Peers.Detours(id) {
-			report.Relayed = append(report.Relayed, n.Cluster.Name(id))
-		}
-	}
+	n.describeLinks(&report)
 	for _, other := range n.region.Others() {
 		report.BehindMilliseconds[n.Cluster.Regions[other]] = n.behind(other).Milliseconds()
 	}
@@ -232,6 +226,25 @@ func (n *Node) Status() status.Node {
 		report.Replicas, report.Ready = append(report.Replicas, replica), report.Ready && ready
 	}
 	return report
+}
+
+func (n *Node) describeLinks(report *status.Node) {
+	report.Linked = map[string]bool{}
+	for _, id := range n.Peers.Neighbours() {
+		name := n.Cluster.Name(id)
+		switch {
+		case !n.hears(id):
+			report.Silent = append(report.Silent, name)
+		case n.Peers.Detours(id) && n.Peers.Near(id):
+			report.Relayed = append(report.Relayed, name)
+		case n.Peers.Detours(id):
+			report.RelayedAbroad = append(report.RelayedAbroad, name)
+		}
+		if !n.Peers.Near(id) {
+			region := n.Cluster.Regions[n.Cluster.Nodes[id].Region]
+			report.Linked[region] = report.Linked[region] || n.Peers.LinkedDirectly(id)
+		}
+	}
 }
 
 // Locate says where a shard lives and who leads it.

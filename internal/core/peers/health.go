@@ -41,7 +41,7 @@ type vitals struct {
 	catchingUp bool
 	room       Room
 	diskDelay  time.Duration
-	clockError time.Duration
+	wallOrigin hlc.Timestamp // this machine's wall clock when its monotonic clock was zero, as of the latest tick
 }
 
 // SetWall gives a reading of this machine's wall clock, to pass on to peers.
@@ -151,6 +151,7 @@ func (p *Peers) longStranded() bool {
 // pulled forward by the others, but nothing takes back a fast one's timestamps.
 func (p *Peers) calibrate() {
 	own := p.wall.Add(-p.clock.Elapsed())
+	p.vitals.wallOrigin = own
 	origins := append(make([]hlc.Timestamp, 0, 128), own)
 	for _, id := range p.neighbours {
 		if origin := p.all[id].wallOrigin; origin != 0 {
@@ -162,14 +163,11 @@ func (p *Peers) calibrate() {
 	}
 	slices.Sort(origins)
 	median := origins[(len(origins)-1)/2]
-	if p.vitals.clockError = own.Sub(median); p.vitals.clockError.Abs() > clockTolerance {
+	if own.Sub(median).Abs() > clockTolerance {
 		own = median
 	}
 	p.clock.Calibrate(own)
 }
-
-// ClockError returns how far this machine's wall clock is ahead of the median.
-func (p *Peers) ClockError() time.Duration { return p.vitals.clockError }
 
 // Complaint says why this node is Unwell, or is empty.
 func (p *Peers) Complaint() string { return p.vitals.complaint }

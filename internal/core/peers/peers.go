@@ -100,6 +100,7 @@ type peer struct {
 	hung       bool
 	hungAt     time.Duration // when it first said so
 	wallOrigin hlc.Timestamp // its wall clock when our monotonic clock was zero
+	wallTimed  bool          // the frame that gave wallOrigin gave roundTrip too
 	roundTrip  time.Duration
 	diskDelay  time.Duration
 	spare      []byte // the last frame's storage
@@ -384,6 +385,7 @@ func (p *Peers) hear(h *header) {
 	}
 	other.hung, other.disconnected, other.unheard = h.hung, false, false
 	other.wallOrigin, other.abroad, other.catchingUp = h.wall.Add(-now), h.abroad, h.catchingUp
+	other.wallTimed = h.toBoot == p.boot
 	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
 	if other.mapVersion = h.mapVersion; h.mapVersion > p.cluster.Version && !slices.Contains(p.ahead, h.from) {
 		p.ahead = append(p.ahead, h.from)

@@ -44,6 +44,9 @@ func (p *Peers) linkDozes(id topology.NodeID) bool { return p.all[id].spokeDirec
 // Reaches reports whether a node's link with this one works both ways, or there is a way round it.
 func (p *Peers) Reaches(id topology.NodeID) bool { return p.linked(id) || p.route(id) != id }
 
+// LinkedDirectly reports whether frames pass both ways between this node and another, with none between.
+func (p *Peers) LinkedDirectly(id topology.NodeID) bool { return p.linked(id) }
+
 // Detours reports whether frames for a node go by way of another.
 func (p *Peers) Detours(id topology.NodeID) bool { return p.route(id) != id }
 

@@ -28,11 +28,15 @@ type Node struct {
 	Silent []string `json:"silent,omitempty"`
 	// Relayed lists the nodes of its own region that it hears only by way of another.
 	Relayed []string `json:"relayed,omitempty"`
+	// RelayedAbroad lists those of other regions.
+	RelayedAbroad []string `json:"relayed_abroad,omitempty"`
+	// Linked says, for each other region in which it has peers, whether it has a working direct link with any.
+	Linked map[string]bool `json:"linked,omitempty"`
 	// BehindMilliseconds gives, for each other region, how far this region's
 	// frontier trails the latest write known of there, or how long that region
 	// has been silent. A time in which that wrote nothing before then does not count. It is zero when there is nothing to wait for.
 	BehindMilliseconds map[string]int64 `json:"behind_ms"`
-	// ClockErrorMilliseconds is how far the wall clock is ahead of the peers' clocks.
+	// ClockErrorMilliseconds is how far the wall clock is ahead of the peers' clocks, beyond what the network's delay can explain.
 	ClockErrorMilliseconds int64     `json:"clock_error_ms"`
 	Replicas               []Replica `json:"replicas"`
 	// Leftovers lists the shards that have moved away, and whose copies are kept until their leaders let them go.

@@ -52,6 +52,10 @@ type Answer struct {
 	Member
 	Report *Report `json:"status,omitempty"`
 	Error  string  `json:"error,omitempty"`
+	// Running means that the error is the member's own refusal, or is about its certificate.
+	Running bool `json:"running,omitempty"`
+
+	distrusted bool
 }
 
 // turnedAway reports whether the member is running, but would not let the operator in.
@@ -83,7 +87,7 @@ func CallWithin(ctx context.Context, timeout time.Duration, address string, word
 	}
 	reply, err := resp.NewReader(connection).Read()
 	if err == nil && reply.Kind == resp.Error {
-		err = errors.New(string(reply.Bytes))
+		err = Refusal(reply.Bytes)
 	} else if (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) && login.From(ctx).TLS == nil {
 		err = fmt.Errorf("%w; if the cluster uses TLS, give --ca", err)
 	}
@@ -112,7 +116,7 @@ func Survey(ctx context.Context, members []Member) []Answer {
 		asking.Go(func() {
 			var report Report
 			if err := ask(ctx, member.Address, "STATUS", &report); err != nil {
-				answers[index] = Answer{Member: member, Error: err.Error()}
+				answers[index] = failedAnswer(member, err)
 			} else if report.Name != member.Name {
 				answers[index] = Answer{Member: member, Error: "the node at this address is " + report.Name}
 			} else {

@@ -28,8 +28,10 @@ type Overview struct {
 	Shards  []Shard  `json:"shards"`
 	// BehindMilliseconds gives, for each region, how far it trails each other one, by its worst node's account.
 	BehindMilliseconds map[string]map[string]int64 `json:"behind_ms"`
-	Blocked            []Blockage                  `json:"blocked"`
-	Problems           []Problem                   `json:"problems"`
+	// DeadLinks lists the pairs of regions between which no frame passes directly.
+	DeadLinks [][2]string `json:"dead_links,omitempty"`
+	Blocked   []Blockage  `json:"blocked"`
+	Problems  []Problem   `json:"problems"`
 	// ActiveVersion is the latest that any node has active.
 	ActiveVersion version.Number `json:"active_version"`
 	// Warnings are risks that do no harm yet, so a cluster that has them may be healthy.
@@ -100,25 +102,14 @@ func Summarize(answers []Answer) *Overview {
 	o.findUnaccounted()
 	o.findRepairs()
 	o.findWaitingMoves()
+	o.findAbsences()
 	o.findNodeProblems()
+	o.findDeadLinks()
 	o.findLag()
-	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), linkWarnings(answers), expiryWarnings(answers))...)
+	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), o.linkWarnings(), expiryWarnings(answers))...)
 	o.findVersions()
 	o.Healthy = len(o.Problems) == 0
 	return o
-}
-
-// linkWarnings names the broken links within a region. Another machine passes their frames on, so they do no harm until that stops.
-func linkWarnings(answers []Answer) (warnings []Problem) {
-	for _, answer := range answers {
-		if answer.takesPart() && len(answer.Report.Relayed) > 0 {
-			warnings = append(warnings, Problem{
-				fmt.Sprintf("%s hears %s only by way of another machine.", answer.Name, strings.Join(answer.Report.Relayed, ", ")),
-				"Check the network between them. Restart no other machine of their region until that is mended.",
-			})
-		}
-	}
-	return warnings
 }
 
 // copyWarnings says what a cluster gave up if it was founded with fewer than three nodes to a region.
@@ -366,11 +357,7 @@ func (o *Overview) findNodeProblems() {
 	hearers := map[string][]string{} // those who cannot hear the same running nodes
 	for _, answer := range o.Nodes {
 		report := answer.Report
-		if answer.turnedAway() {
-			o.addProblem(fmt.Sprintf("%s turned you away: %s.", answer.Name, answer.Error), "Log in as an admin, with --user and --password-file.")
-			continue
-		} else if report == nil {
-			o.addProblem(fmt.Sprintf("%s does not answer: %s.", answer.Name, answer.Error), "Start it, or see its log. Restart no other node until it is back.")
+		if report == nil {
 			continue
 		}
 		if report.Withdrawn {

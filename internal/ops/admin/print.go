@@ -16,7 +16,7 @@ func (o *Overview) Print(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tSHARDS\tLEADS REGIONAL\tLEADS STRONG\tBACKLOG\tMEMORY")
 	for _, answer := range o.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", answer.Name, answer.Address, describe(answer.Report))
+		fmt.Fprintf(table, "%s\t%s\t%s\n", answer.Name, answer.Address, describe(answer))
 	}
 
 	fmt.Fprintln(table, "\nREGION\tBEHIND "+strings.Join(o.Regions, "\tBEHIND "))
@@ -49,9 +49,10 @@ func (o *Overview) Print(output io.Writer) error {
 }
 
 // describe returns a node's cells from STATE on.
-func describe(report *Report) string {
+func describe(answer Answer) string {
+	report := answer.Report
 	if report == nil {
-		return "no answer\t-\t-\t-\t-\t-"
+		return answer.absence() + "\t-\t-\t-\t-\t-"
 	}
 	var regional, strong []int
 	var backlogBytes uint64

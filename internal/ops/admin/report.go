@@ -10,12 +10,14 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/sys/hostid"
+	"github.com/quayside/tidemark/internal/sys/release"
 )
 
 // Report is the reply to TIDEMARK STATUS, and the source of a node's metrics.
 // Unless the phase is Running, its Node has only a name and a region.
 type Report struct {
 	status.Node
+	release.Build
 	Phase              Phase           `json:"phase"`
 	CPUSeconds         float64         `json:"cpu_seconds"`
 	ResidentBytes      uint64          `json:"resident_bytes"`

@@ -17,6 +17,8 @@ const (
 	// steadyPeriod is how long a step must have been safe before it is taken. It outlasts the time
 	// that nodes take to notice a silent peer, so no report that it rests on is from before a failure.
 	steadyPeriod = 2 * time.Second
+	// CheckTimeout bounds a node's check of the program that is to take its place.
+	CheckTimeout = 20 * time.Second
 )
 
 // RollingRestart restarts machines one at a time, each only once its shards can do without it.
@@ -28,6 +30,8 @@ type RollingRestart struct {
 	// Timeout bounds each wait, and each call of Restart.
 	Timeout  time.Duration
 	Progress io.Writer
+	// Unchecked leaves out asking each node whether the program that is installed there would start.
+	Unchecked bool
 }
 
 // Plan returns the machines to restart: those named, or else all in the shard map.
@@ -61,9 +65,15 @@ func (r *RollingRestart) Plan(ctx context.Context, names []string, from string) 
 
 // Run restarts the named machines in order. If it stops early, its error says why and how to resume.
 func (r *RollingRestart) Run(ctx context.Context, names []string) error {
+	if err := r.checkAll(ctx, names); err != nil {
+		return fmt.Errorf("no node was restarted:\n%w", err)
+	}
 	for index, name := range names {
 		say := func(news string) { fmt.Fprintf(r.Progress, "[%d/%d] %s: %s\n", index+1, len(names), name, news) }
 		before, err := r.awaitSafe(ctx, name, say)
+		if err == nil {
+			err = r.checkRestart(ctx, before)
+		}
 		if err != nil {
 			return fmt.Errorf("%s was not restarted: %w\n%s", name, err, howToResume(names[index:]))
 		}
@@ -79,6 +89,33 @@ func (r *RollingRestart) Run(ctx context.Context, names []string) error {
 	}
 	fmt.Fprintf(r.Progress, "Restarted %s.\n", strings.Join(names, ", "))
 	return nil
+}
+
+// checkAll keeps an upgrade from ending half way. Each node is checked again at its turn, by when it must answer.
+func (r *RollingRestart) checkAll(ctx context.Context, names []string) error {
+	members := slices.DeleteFunc(slices.Clone(r.Members), func(member Member) bool {
+		return !slices.Contains(names, member.Name)
+	})
+	answers := Survey(ctx, members)
+	return withEach(members, func(index int) error {
+		if answers[index].Report == nil {
+			return nil
+		}
+		return r.checkRestart(ctx, answers[index])
+	})
+}
+
+// checkRestart fails unless the program that is installed on a machine could start on its files, and rejoin.
+func (r *RollingRestart) checkRestart(ctx context.Context, node Answer) error {
+	if r.Unchecked {
+		return nil
+	}
+	if node.Report.Release == "" {
+		return errors.New("its release is too old to run beside this one, so upgrade by stopping every node first; " +
+			"to restart it without an upgrade, use its own release's rolling-restart")
+	}
+	_, err := CallWithin(ctx, CheckTimeout+callTimeout, node.Address, "TIDEMARK", "CHECK-RESTART")
+	return err
 }
 
 func howToResume(left []string) string {

@@ -51,20 +51,12 @@ type Cluster struct {
 
 // Open gets a cluster's layout from the first member that answers.
 func Open(ctx context.Context, members []admin.Member) (*Cluster, error) {
-	c := &Cluster{Progress: func(string, ...any) {}}
-	c.Call = func(ctx context.Context, address string, words ...string) (resp.Value, error) {
-		return admin.CallWithin(ctx, 3*service.StepTimeout, address, words...)
+	reply, err := firstLayout(ctx, members)
+	if err != nil {
+		return nil, fmt.Errorf("no node answered; is the cluster running? (%w)", err)
 	}
-	var failure error
-	for _, member := range members {
-		reply, err := c.send(ctx, member.Address, service.Layout, service.Message{})
-		if err == nil {
-			c.id = reply.Cluster
-			return c, json.Unmarshal(reply.Data, &c.layout)
-		}
-		failure = fmt.Errorf("%s: %w", member.Name, err)
-	}
-	return nil, fmt.Errorf("no node answered; is the cluster running? (%w)", failure)
+	c := &Cluster{Call: call, Progress: func(string, ...any) {}, id: reply.Cluster}
+	return c, json.Unmarshal(reply.Data, &c.layout)
 }
 
 func (c *Cluster) send(ctx context.Context, address string, verb service.Verb, request service.Message) (service.Message, error) {

@@ -11,14 +11,16 @@ import (
 
 // view is all that the page shows. It leaves out shards, of which there may be thousands.
 type view struct {
-	At       int64           `json:"at"` // Unix milliseconds
-	Shards   int             `json:"shards"`
-	Regions  []regionView    `json:"regions"`
-	Nodes    []nodeView      `json:"nodes"`
-	Traffic  []traffic       `json:"traffic"`
-	Problems []admin.Problem `json:"problems"`
-	Sandbox  bool            `json:"sandbox"`
-	Cuts     [][2]string     `json:"cuts,omitempty"`
+	At        int64           `json:"at"` // Unix milliseconds
+	Shards    int             `json:"shards"`
+	Regions   []regionView    `json:"regions"`
+	Nodes     []nodeView      `json:"nodes"`
+	Traffic   []traffic       `json:"traffic"`
+	Problems  []admin.Problem `json:"problems"`
+	Warnings  []admin.Problem `json:"warnings,omitempty"`
+	DeadLinks [][2]string     `json:"dead_links,omitempty"`
+	Sandbox   bool            `json:"sandbox"`
+	Cuts      [][2]string     `json:"cuts,omitempty"`
 }
 
 type regionView struct {
@@ -56,6 +58,8 @@ type traffic struct {
 func describe(earlier, now survey) view {
 	overview := admin.Summarize(now.answers)
 	seen := view{At: now.at.UnixMilli(), Shards: len(overview.Shards), Problems: overview.Problems}
+	seen.Warnings = overview.Warnings
+	seen.DeadLinks = overview.DeadLinks
 	seconds := max(now.at.Sub(earlier.at), time.Millisecond).Seconds()
 	everywhere, byRegion := newTotals(), map[string]totals{}
 	for _, region := range overview.Regions {

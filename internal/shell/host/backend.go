@@ -107,6 +107,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.status()
 	case is("RELOAD", 1):
 		return "OK", h.reload()
+	case is("CHECK-RESTART", 1):
+		return h.checkRestart(ctx)
 	case h.removal.removed.Load():
 		return "", errRemoved // what it knows of the cluster is out of date
 	case is("NODES", 1):
@@ -134,7 +136,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, " +
+	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, CHECK-RESTART, " +
 		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF], and ADD, DRAIN or REMOVE <node>")
 }
 

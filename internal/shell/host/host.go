@@ -110,6 +110,7 @@ type host struct {
 	guard     access.Guard
 	keyring   *certificate.Keyring // nil without TLS
 	reloading sync.Mutex
+	checking  sync.Mutex
 
 	computer  hostid.Host
 	loop      *loop

@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/shell/transport"
 )
@@ -56,7 +57,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 		Reactor: h.loop.reactor, Logger: h.Logger, Strangers: h.descriptors.peerStrangers,
 	})
 	if h.Identity == nil && stored == nil {
-		const reason = "this node is empty and has not found its cluster; for a new cluster, start every node and run `tidemark init` once; for a new machine, run `tidemark add`; " +
+		const reason = admin.NotFounded + "; for a new cluster, start every node and run `tidemark init` once; for a new machine, run `tidemark add`; " +
 			"and stop any machine that was removed, since the old shard map on it can keep this one from joining"
 		err = h.apologizeDuring(slowJoin, reason, func() error { return keeper.Await(ctx, h.dialPeers()) })
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/shell/console"
 	"github.com/quayside/tidemark/internal/shell/monitor"
+	"github.com/quayside/tidemark/internal/sys/release"
 )
 
 // startMonitor opens the admin address, if there is one. It comes before all
@@ -60,6 +61,7 @@ func (h *host) report() admin.Report {
 		report.Phase = h.askCore(&report)
 	}
 	report.Name, report.Region = h.Name, h.addresses.Region
+	report.Build = release.Current()
 	report.Removed = h.removal.removed.Load()
 	report.Host = h.computer
 	report.StartedAt = h.loop.origin

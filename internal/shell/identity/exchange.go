@@ -267,7 +267,7 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 		}
 	}
 	if len(obstacles) > 0 {
-		return nil, fmt.Errorf("every node must be running first, with this configuration, since one that cannot be reached might hold a cluster already:\n%w", errors.Join(obstacles...))
+		return nil, describeObstacles(errors.Join(obstacles...))
 	}
 	layout := settings.NewMap()
 	first := ask(ctx, dial, chosen, question{Found: layout, Trial: trial})
@@ -275,6 +275,16 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 		return nil, fmt.Errorf("%s did not confirm the new cluster: %w", first.name, first.err)
 	}
 	return &Identity{ID: first.identity.ID, Map: layout}, awaitSpread(ctx, dial, settings.Nodes)
+}
+
+// ErrUnreachable means that Found changed nothing, and may succeed once every node has started.
+var ErrUnreachable = errors.New("every node must be running first, since one that cannot be reached might hold a cluster already")
+
+func describeObstacles(obstacles error) error {
+	if errors.Is(obstacles, transport.ErrRefused) {
+		return fmt.Errorf("every node must be running first, with this configuration:\n%w", obstacles)
+	}
+	return fmt.Errorf("%w:\n%w", ErrUnreachable, obstacles)
 }
 
 // checkCopies fails unless every region has as many copies of a shard as the others. Otherwise a majority of

@@ -53,6 +53,7 @@ func (c collector) Collect(into chan<- prometheus.Metric) {
 	s.gauge("ready", ready, truth(report.Obstacle(command.Causal) == ""), "level", "causal")
 	s.gauge("ready", ready, truth(report.Obstacle(command.Strong) == ""), "level", "strong")
 	s.gauge("stalled", "1 if the node's core has stopped taking events, as on a stuck disk.", truth(report.Phase == admin.Stalled))
+	s.gauge("build_info", "Always 1. Its labels say which program the node runs.", 1, "release", report.Release, "commit", report.Commit)
 	s.gauge("start_time_seconds", "When the node last started. Unlike the process's, it changes when the node restarts itself.",
 		float64(report.StartedAt.Unix()))
 	s.counter("log_lines_dropped_total", "Lines that the log's destination was too slow for, or refused.", report.LogLinesDropped)
@@ -106,7 +107,12 @@ func (s scrape) disk(report admin.Report) {
 func (s scrape) surroundings(node status.Node) {
 	s.gauge("unwell", "1 if the node is avoiding leadership.", truth(node.Unwell != ""))
 	s.gauge("silent_peers", "Nodes that this one expects to hear from and does not.", float64(len(node.Silent)))
-	s.gauge("clock_error_seconds", "How far the wall clock is ahead of the peers' clocks.", float64(node.ClockErrorMilliseconds)/1e3)
+	s.gauge("relayed_peers", "Nodes that this one hears only by way of another.", float64(len(node.Relayed)+len(node.RelayedAbroad)))
+	for region, linked := range node.Linked {
+		s.gauge("region_linked", "1 if this node has a working direct link with any node of that region.", truth(linked), "to", region)
+	}
+	s.gauge("clock_error_seconds", "How far the wall clock is ahead of the peers' clocks, beyond what delay can explain.",
+		float64(node.ClockErrorMilliseconds)/1e3)
 	s.gauge("requests_in_progress", "Requests that are waiting for something. A large one counts as several.", float64(node.InProgress))
 	for store, microseconds := range node.SyncMicroseconds {
 		s.gauge("disk_sync_seconds", "Moving average of the time for a write to become durable.", float64(microseconds)/1e6, "store", store)

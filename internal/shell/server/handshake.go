@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/security/token"
+	"github.com/quayside/tidemark/internal/sys/release"
 )
 
 // This file holds what stock Redis clients say before and between data commands.
@@ -182,6 +183,7 @@ func (c *connection) info(arguments [][]byte) ([]byte, *command.Error) {
 	s.mutex.Unlock()
 	sections := [][]string{
 		{"Server", "redis_version:" + redisVersion, "redis_mode:standalone", "server_name:tidemark",
+			"tidemark_version:" + release.Current().Release, "tidemark_commit:" + release.Current().Commit,
 			"node:" + self.Name, "region:" + s.config.Map().Regions[self.Region],
 			fmt.Sprint("process_id:", os.Getpid()), fmt.Sprint("uptime_in_seconds:", int(time.Since(s.started).Seconds()))},
 		{"Clients", fmt.Sprint("connected_clients:", connections), fmt.Sprint("maxclients:", s.config.Limits.Connections),

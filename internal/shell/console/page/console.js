@@ -17,13 +17,14 @@ async function fetchView() {
   }
 }
 
-function showVerdict({ nodes, shards, traffic, problems }) {
+function showVerdict({ nodes, shards, traffic, problems, warnings = [] }) {
   const answering = nodes.filter((node) => node.state !== "down").length;
   find("#summary").textContent = `${answering} of ${nodes.length} nodes · ${shards} shards · ${count(sum(traffic, "rate"))} requests/s`;
   if (problems.length === 0) setPill(find("#verdict"), "good", "Healthy");
   else setPill(find("#verdict"), "warn", problems.length === 1 ? "1 problem" : `${problems.length} problems`);
-  find("#problems").hidden = problems.length === 0;
-  find("#problems ul").replaceChildren(...problems.map(({ what, remedy }) => html("li", {}, what, " ", html("span", { class: "quiet" }, remedy))));
+  find("#problems").hidden = problems.length + warnings.length === 0;
+  const notices = [...problems, ...warnings.map(({ what, remedy }) => ({ what: `Warning: ${what}`, remedy }))];
+  find("#problems ul").replaceChildren(...notices.map(({ what, remedy }) => html("li", {}, what, " ", html("span", { class: "quiet" }, remedy))));
 }
 
 repeat(500, async () => {

@@ -29,11 +29,11 @@ function circle(centre, name, nodes) {
     svg("text", { x: centre.x, y: centre.y + 14, class: "serving" }, `${serving}/${nodes.length} up`));
 }
 
-export function showMap({ regions, nodes, cuts = [] }) {
+export function showMap({ regions, nodes, cuts = [], dead_links: deadLinks = [] }) {
   find("#map").replaceChildren(...regions.flatMap((region, place) => [
     circle(centres[place], region.name, nodes.filter((node) => node.region === region.name)),
     ...regions.flatMap((origin, originPlace) => origin === region ? [] : arrow(
       centres[originPlace], centres[place], region.behind_ms[origin.name],
-      cuts.some((link) => link.includes(origin.name) && link.includes(region.name)))),
+      [...cuts, ...deadLinks].some((link) => link.includes(origin.name) && link.includes(region.name)))),
   ]));
 }

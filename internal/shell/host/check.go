@@ -1,0 +1,66 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+
+	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/shell/identity"
+)
+
+// Check fails if this program could not take the place of a node's process. It changes nothing, and
+// neither takes the folder's lock nor opens the ports, so the node may be running.
+func Check(ctx context.Context, options Options) error {
+	addresses, err := options.Config.Find(options.Name)
+	if err != nil {
+		return err
+	}
+	h := &host{Options: options, addresses: addresses}
+	for _, folder := range []string{h.Folder, h.inStores("")} {
+		if err := h.checkFolder(folder); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(h.secure(), h.budgetDescriptors()); err != nil {
+		return err
+	}
+	if err := h.resolveAddresses(ctx); err != nil {
+		return err
+	}
+	return h.checkExposure(ctx)
+}
+
+// checkFolder goes by an identity file, whose format stands for that of the whole data folder.
+func (h *host) checkFolder(folder string) error {
+	stored, err := identity.Load(folder, h.Name)
+	switch {
+	case errors.Is(err, identity.ErrDamaged):
+		return nil // a start goes by the other copy
+	case err != nil || stored == nil:
+		return err
+	}
+	return h.Config.Matches(stored.Map)
+}
+
+// checkRestart answers TIDEMARK CHECK-RESTART. It has the program that is now installed in this
+// one's place run Check, since only that program knows what it can read.
+func (h *host) checkRestart(ctx context.Context) (string, error) {
+	if !h.checking.TryLock() {
+		return "", errors.New("another check is running")
+	}
+	defer h.checking.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, admin.CheckTimeout)
+	defer cancel()
+	// Every later release must keep these flags. Unlike os.Executable, os.Args follows a link that has been moved.
+	check := exec.CommandContext(ctx, os.Args[0], "node", "--check", "--log-level=error", "--config="+h.Config.Path,
+		"--name="+h.Name, "--data="+h.Folder, fmt.Sprint("--insecure=", h.Insecure))
+	output, err := check.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%s would not start (%w): %.1000s", os.Args[0], err, strings.Join(strings.Fields(string(output)), " "))
+	}
+	return "OK", nil
+}
