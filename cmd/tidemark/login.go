@@ -61,6 +61,9 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 	}
 	if f.trustPath != "" {
 		entry.TLS, err = certificate.ClientSettings(f.trustPath)
+		if err != nil {
+			return err
+		}
 	}
 	// A variable that was set for a secure cluster must not go to another in the clear, unless a user is named.
 	if entry.Password == "" && (entry.TLS != nil || f.user != "") {
@@ -69,7 +72,7 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 	if entry.Password != "" && entry.TLS == nil && !f.insecure {
 		return errClearPassword
 	}
-	return err
+	return nil
 }
 
 func readPassword(path string) (string, error) {
@@ -78,8 +81,8 @@ func readPassword(path string) (string, error) {
 		return "", err
 	}
 	password := strings.TrimSpace(string(text))
-	if strings.ContainsAny(password, "\r\n") {
-		return "", fmt.Errorf("%s has several lines, and must hold only the password", path)
+	if password == "" || strings.ContainsAny(password, "\r\n") {
+		return "", fmt.Errorf("%s is empty or has several lines, and must hold just the password", path)
 	}
 	return password, nil
 }

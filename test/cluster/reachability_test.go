@@ -59,6 +59,10 @@ func TestASecureNodeIsReachedThroughNATAndByABalancersName(t *testing.T) {
 	m.found()
 	succeeds(t, m.as("ann", "reload")...)
 
+	must(t, os.WriteFile(m.folder("empty"), nil, 0o600))
+	fails(t, "holds no certificate", "status", m.clients["us-1"], "--ca", m.folder("empty"), "--password-file", m.folder("ann.password"))
+	fails(t, "is empty", "status", "--config", m.config, "--password-file", m.folder("empty"))
+
 	entry := m.login("shop")
 	entry.TLS.ServerName = balancer
 	_, announced, _ := net.SplitHostPort(m.clients["us-1"])

@@ -108,8 +108,8 @@ func LoadUsers(path string) (Users, error) {
 	metadata, err := toml.Decode(string(text), &users)
 	if syntax, is := errors.AsType[toml.ParseError](err); is {
 		// The parser's own message may quote the file.
-		return nil, fmt.Errorf("users file %s is not valid at line %d, column %d; it must be TOML, with straight quotes "+
-			"and each name once", path, syntax.Position.Line, syntax.Position.Col)
+		return nil, fmt.Errorf("users file %s is not valid at line %d, column %d; it must be TOML, with straight quotes, "+
+			"plain spaces and line ends, and each name once", path, syntax.Position.Line, syntax.Position.Col)
 	} else if err != nil {
 		return nil, fmt.Errorf("users file: %w", err)
 	} else if unknown := metadata.Undecoded(); len(unknown) > 0 {
