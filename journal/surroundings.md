@@ -42,7 +42,7 @@ Making a store wait for a descriptor was rejected: the leak would then stop writ
 | limit, with nine nodes | clients | state store's tables |
 | ---: | ---: | ---: |
 | 600 | 183 | 123 |
-| 1,024 | 397 | 266 |
+| 1,024 | 397 | 265 |
 | 65,536 | 8,192 | 48,792 |
 
 ## Certificates that have expired

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/shell/identity"
 )
@@ -20,18 +22,16 @@ func Check(ctx context.Context, options Options) error {
 		return err
 	}
 	h := &host{Options: options, addresses: addresses}
-	for _, folder := range []string{h.Folder, h.inStores("")} {
-		if err := h.checkFolder(folder); err != nil {
-			return err
-		}
-	}
 	if err := errors.Join(h.secure(), h.budgetDescriptors()); err != nil {
 		return err
 	}
 	if err := h.resolveAddresses(ctx); err != nil {
 		return err
 	}
-	return h.checkExposure(ctx)
+	if err := h.checkExposure(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(h.checkFolder(h.Folder), h.checkFolder(h.inStores("")))
 }
 
 // checkFolder goes by an identity file, whose format stands for that of the whole data folder.
@@ -43,7 +43,16 @@ func (h *host) checkFolder(folder string) error {
 	case err != nil || stored == nil:
 		return err
 	}
-	return h.Config.Matches(stored.Map)
+	if err := h.Config.Matches(stored.Map); err != nil {
+		return err
+	}
+	floor := identity.NewKeeper(h.Config, h.Name, folder, stored).SavedFloor()
+	if floor < version.Oldest {
+		return fmt.Errorf("this release can open %s, but runs %v and so cannot rejoin a cluster at version %d; "+
+			"run the present release's `tidemark upgrade` if it has one, or else stop every node before starting any on this",
+			h.Folder, version.Runs(), floor)
+	}
+	return nil
 }
 
 // checkRestart answers TIDEMARK CHECK-RESTART. It has the program that is now installed in this
