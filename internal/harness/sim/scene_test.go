@@ -48,6 +48,9 @@ func runInParallel(t *testing.T) {
 // stageAlone is stageWith for a script that measures the whole process, such as its memory: no other test runs meanwhile.
 func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene)) {
 	const ms = time.Millisecond
+	if testing.Short() {
+		seeds = 1
+	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			var options Options
