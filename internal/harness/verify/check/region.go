@@ -21,16 +21,17 @@ func (w *write) noteShown(by *attempt) {
 	}
 }
 
-// shownBefore reports whether a region had acknowledged or shown the write before a time.
-func (w *write) shownBefore(region string, then time.Duration) bool {
+// shownByThen reports whether a region had acknowledged or shown the write by a time. A request
+// that is sent at the very moment when a reply comes still reaches the store after that reply has left it.
+func (w *write) shownByThen(region string, then time.Duration) bool {
 	first := w.shownBy[region]
-	return first != nil && first.Return < then
+	return first != nil && first.Return <= then
 }
 
 // owedTo reports whether an operation must include the write, whatever its token.
-func (w *write) owedTo(a *attempt) bool { return a.seesRegion() && w.shownBefore(a.Region, a.Call) }
+func (w *write) owedTo(a *attempt) bool { return a.seesRegion() && w.shownByThen(a.Region, a.Call) }
 
 // follows reports whether an operation must include all that an earlier reply on its key did, whatever its token.
 func (a *attempt) follows(earlier *attempt) bool {
-	return a.seesRegion() && earlier.Region == a.Region && earlier.Return < a.Call
+	return a.seesRegion() && earlier.Region == a.Region && earlier.Return <= a.Call
 }
