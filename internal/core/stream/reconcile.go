@@ -82,7 +82,7 @@ func (e *Exchange) answer(region hlc.Region) {
 	}
 	question, term := r.question, e.term
 	r.fencing = true
-	e.repair.pull = nil // its first page may be on its way from a history that is lost
+	e.repair.copier = nil // its first page may be on its way from a history that is lost
 	e.Group.Submit(regional.Fence(region, e.Clock.Now()), e.commitDeadline(), func(result consensus.ProposalResult) {
 		if e.term != term {
 			return

@@ -15,9 +15,6 @@ import (
 // A new leader needs some of that time to hear from the other regions at all.
 const abandonCopyAfter = 3 * time.Second
 
-// leapNotice is how long the region is given to hear that its frontier must leap, before the last page of a copy goes in.
-const leapNotice = 200 * time.Millisecond
-
 // repair is the state of bringing this region's copy back.
 type repair struct {
 	submitting bool
@@ -27,17 +24,7 @@ type repair struct {
 	wantedAt time.Duration
 	// usefulAt is when it was last possible that the copy under way would be continued.
 	usefulAt time.Duration
-	id       uint64
-	pull     *transfer.Pull
-	rewinds  regional.Rewinds
-	// afterIDs, unless nil, commits the pull's first page, which waits while a merge fetches its ids.
-	afterIDs func()
-	// own, unless nil, is a pull of this region's own table, for which the last page of a merge waits. Its pages go to onOwnPage.
-	own       *transfer.Pull
-	onOwnPage func(transfer.Page)
-	// finish, unless nil, commits the pull's last page, and is due at finishAt.
-	finish   func()
-	finishAt time.Duration
+	copier   *copier // nil unless a transfer is under way
 }
 
 func (e *Exchange) tickRepair() {
@@ -45,14 +32,9 @@ func (e *Exchange) tickRepair() {
 		e.Group.Nudge()
 	}
 	now := e.Clock.Elapsed()
-	if e.repair.pull != nil {
+	if e.repair.copier != nil {
 		e.repair.usefulAt = now
-		if finish := e.repair.finish; finish != nil && now >= e.repair.finishAt {
-			e.repair.finish = nil
-			finish()
-		} else if !e.repair.pull.Tick() || e.repair.own != nil && !e.repair.own.Tick() {
-			e.repair.pull = nil
-		}
+		e.repair.copier.tick()
 		return
 	}
 	source, needed := e.copySource()
@@ -88,8 +70,9 @@ func (e *Exchange) tickLeap() {
 
 func (e *Exchange) startCopy(region hlc.Region) {
 	source := &e.remotes[region]
-	from, node := e.Machine.CopyFrom(source.positions(), source.horizon), source.node
-	if e.repair.rewinds, _ = e.rewindsFrom(source); e.repair.rewinds != e.Machine.Rewinding() {
+	from := e.Machine.CopyFrom(source.positions(), source.horizon)
+	rewinds, _ := e.rewindsFrom(source)
+	if rewinds != e.Machine.Rewinding() {
 		from = nil
 	}
 	if len(from) == 0 {
@@ -99,10 +82,7 @@ func (e *Exchange) startCopy(region hlc.Region) {
 		e.Logger.Info("continuing to copy another region's table", "shard", e.Shard, "from", e.Cluster.Regions[region])
 		e.Counters["table copies continued"]++
 	}
-	e.repair.id, e.repair.finish, e.repair.afterIDs, e.repair.own = e.Random.Uint64()|1, nil, nil, nil
-	e.repair.pull = transfer.StartAt(from, e.repair.id, e.Clock, func(request transfer.Request) {
-		e.send(node, pageRequestMessage, request.Encode)
-	})
+	e.repair.copier = newCopier(e, source.node, from, rewinds)
 }
 
 // submitOnce submits a command, unless another is on its way.
@@ -193,109 +173,9 @@ func (e *Exchange) lacks(origin hlc.Region, theirs holding) bool {
 }
 
 func (e *Exchange) onPage(page transfer.Page) {
-	pull, id := e.repair.pull, e.repair.id
-	if pull == nil || !pull.Accept(&page) {
-		return
+	if e.repair.copier != nil {
+		e.repair.copier.onPage(page)
 	}
-	e.Frontier.Stride()
-	var commit func(command []byte, next func())
-	commit = func(command []byte, next func()) {
-		e.Group.Submit(command, e.commitDeadline(), func(result consensus.ProposalResult) {
-			switch {
-			case e.repair.pull != pull:
-			case result == consensus.Applied && e.Machine.Outcome().Deferred:
-				commit(command, next)
-			case result != consensus.Applied || e.Machine.Outcome().Refused:
-				e.repair.pull = nil
-			default:
-				next()
-			}
-		})
-	}
-	commitRows := func() {
-		inParts(id, page, regional.CopyRows, commit, func(lastPart []byte) {
-			if len(page.Next) > 0 {
-				commit(lastPart, func() { pull.ContinueAt(page.Next) })
-				return
-			}
-			e.copyOwnRows(commit, func() {
-				e.finishCopy(func() { commit(lastPart, func() { e.repair.pull = nil }) })
-			})
-		})
-	}
-	// foresee fetches a page of the ids that must come before any row. If none must, it goes on to the pull's first page.
-	foresee := func() {
-		if from, needed := e.Machine.ForeseeFrom(); needed {
-			pull.ContinueAt(from)
-			return
-		}
-		afterIDs := e.repair.afterIDs
-		e.repair.afterIDs = nil
-		afterIDs()
-	}
-	open := func() {
-		e.repair.afterIDs = commitRows
-		foresee()
-	}
-	switch {
-	case e.repair.afterIDs != nil:
-		commit(regional.ForeseeIDs(id, page), foresee)
-	case !page.Opens:
-		commitRows()
-	case len(page.From) == 0:
-		commit(regional.BeginCopy(id, page.Header, e.repair.rewinds), open)
-	default:
-		commit(regional.ContinueCopy(id, page.Header, page.From), open)
-	}
-}
-
-// mostRowsAtOnce is as many of a copy's rows as one command brings. A page is sized for the distance between regions. Its
-// small rows can number tens of thousands, each of which may read the disk, and all of a node's shards may be copying at once.
-const mostRowsAtOnce = 1024
-
-// inParts commits a page as if it had come as several small ones, but leaves the command for the last of them to finish.
-func inParts(id uint64, page transfer.Page, encode func(uint64, transfer.Page) []byte, commit func([]byte, func()), finish func(lastPart []byte)) {
-	first, rest, cut := page.Cut(mostRowsAtOnce)
-	if !cut {
-		finish(encode(id, page))
-		return
-	}
-	commit(encode(id, first), func() { inParts(id, rest, encode, commit, finish) })
-}
-
-// copyOwnRows runs next once the copy under way has all that it needs of this region's own table. Only a checkpoint
-// can be read row by row, and each replica's is of another time, so the leader's rows go through the log.
-func (e *Exchange) copyOwnRows(commit func(command []byte, next func()), next func()) {
-	from, needed := e.Machine.OwnRowsFrom()
-	if !needed {
-		next()
-		return
-	}
-	e.Counters["merges beside a table that serves"]++
-	id := e.repair.id
-	own := transfer.StartAt(from, e.Random.Uint64(), e.Clock, func(request transfer.Request) { e.source.Serve(e.Peers.Self(), request) })
-	e.repair.own, e.repair.onOwnPage = own, func(page transfer.Page) {
-		e.Frontier.Stride()
-		inParts(id, page, regional.CopyOwnRows, commit, func(lastPart []byte) {
-			if len(page.Next) > 0 {
-				commit(lastPart, own.Continue)
-			} else {
-				commit(lastPart, next)
-			}
-		})
-	}
-}
-
-// finishCopy commits a copy's last page. The old table will then stand in only for tokens
-// up to the frontier that it has, so the frontier is first stopped, all over the region.
-func (e *Exchange) finishCopy(commit func()) {
-	awaits := e.Machine.CopyAwaits()
-	if !e.Machine.Serving() || e.Frontier.Includes(awaits) {
-		commit()
-		return
-	}
-	e.Frontier.LeapTo(awaits)
-	e.repair.finish, e.repair.finishAt = commit, e.Clock.Elapsed()+leapNotice
 }
 
 func (e *Exchange) freezeTable(ready func(transfer.Frozen)) {
@@ -305,7 +185,7 @@ func (e *Exchange) freezeTable(ready func(transfer.Frozen)) {
 func (e *Exchange) sendPage(to topology.NodeID, page transfer.Page) {
 	if to != e.Peers.Self() {
 		e.send(to, pageMessage, page.Encode)
-	} else if e.active() && e.repair.pull != nil && e.repair.own != nil && e.repair.own.Accept(&page) {
-		e.repair.onOwnPage(page)
+	} else if e.active() && e.repair.copier != nil {
+		e.repair.copier.onOwnPage(page)
 	}
 }
