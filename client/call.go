@@ -232,13 +232,18 @@ func (k *call) noteFailure(failed *attempt) {
 func (k *call) noteRefusal(failed *attempt, now time.Time) {
 	holders := len(k.client.routes.Load().candidates(&k.request))
 	expired := failed.expired(now)
-	if expired {
+	// A node sheds a write whose log takes over a third of its TIMEOUT. A strong log does that with no overload
+	// once its majority needs a machine that lags. So until attempts have most of a call's time, they ask for more.
+	shed := failed.err.Is(ErrOverloaded)
+	fullTime := min(k.deadline.Sub(k.began), maxAttemptTimeout)
+	tooBrief := shed && k.flow.lane == strongLane && failed.timeout < fullTime*3/4
+	if expired || tooBrief {
 		k.flow.noteExpiry(failed, now)
 	}
-	if failed.err.Is(ErrOverloaded) {
+	if shed && !tooBrief {
 		k.flow.noteOverload(failed.node, holders, now)
 	}
-	k.refusedAtOnce = !expired && (failed.err.Is(ErrNoQuorum) || failed.err.Is(ErrOverloaded))
+	k.refusedAtOnce = !expired && (failed.err.Is(ErrNoQuorum) || shed)
 	// A node that waited first was hoping for an election. One that is cut off knows at once.
 	if expired || !failed.err.saysCutOff() {
 		k.cutOff = nil

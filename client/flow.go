@@ -121,7 +121,7 @@ func (f *flow) noteSuccess(a *attempt, now time.Time) {
 	f.cutOff = streak{}
 }
 
-// noteExpiry takes an attempt on which a node spent its time in vain. The job takes at least that long.
+// noteExpiry takes an attempt whose time was not enough.
 func (f *flow) noteExpiry(a *attempt, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

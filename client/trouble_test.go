@@ -230,3 +230,24 @@ func TestAnOverloadShedsCallsEarlyAndOnlyWhileItLasts(t *testing.T) {
 		return errors.Join(later.errors...) == nil
 	})
 }
+
+// The commits take longer than an overload would take to be believed, and the calls keep coming meanwhile.
+func TestStrongCallsThatAreShedForTheirBriefTimeoutsAskForMore(t *testing.T) {
+	t.Parallel()
+	const commit = 2 * time.Second
+	c := startRegion(t, func(node int, call server.Call) {
+		if call.Request.Timeout < 3*commit {
+			refuse(call, command.Overloaded)
+		} else {
+			commitIn(commit, node, call)
+		}
+	}).dial(t)
+	var calls []*crowd
+	for range 30 {
+		calls = append(calls, startWrites(t, c, 10, client.Strong, "key"))
+		time.Sleep(50 * time.Millisecond)
+	}
+	for _, call := range calls {
+		call.expectSuccess(t)
+	}
+}
