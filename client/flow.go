@@ -70,8 +70,8 @@ func (f *flow) admit(now time.Time) (probe bool, refusal *Error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// A node cannot refuse what it has yet to read, and the long timeouts of a slow flow let its queues grow. A write
-	// that runs out of time there is in doubt. So in an overload a flow keeps no more than a second's work open.
-	if f.overload.lasts(now) && f.open >= max(leastOpenCalls, f.answered.inLastSecond(now)) {
+	// that runs out of time there is in doubt. So in an overload a flow keeps open only what it can soon finish.
+	if f.overload.lasts(now) && f.open >= max(leastOpenCalls, lanes[f.lane].openSeconds*f.answered.inLastSecond(now)) {
 		return false, errShed()
 	}
 	if f.cutOff.lasts(now) {

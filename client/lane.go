@@ -21,10 +21,13 @@ const (
 var lanes = [laneCount]struct {
 	leastHedge time.Duration // the soonest that a second node is asked
 	timeout    time.Duration // the TIMEOUT of a brief attempt
+	// openSeconds is how many seconds' work stays open in an overload. Less than a call takes would idle the nodes,
+	// and a strong call takes over two when its majority needs a machine that lags.
+	openSeconds int
 }{
-	readLane:   {20 * time.Millisecond, 250 * time.Millisecond},
-	writeLane:  {50 * time.Millisecond, 500 * time.Millisecond},
-	strongLane: {400 * time.Millisecond, 2 * time.Second},
+	readLane:   {20 * time.Millisecond, 250 * time.Millisecond, 1},
+	writeLane:  {50 * time.Millisecond, 500 * time.Millisecond, 1},
+	strongLane: {400 * time.Millisecond, 2 * time.Second, 4},
 }
 
 func laneOf(r *request) lane {
