@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -114,11 +115,15 @@ func (b backend) Serve(calls []server.Call) {
 	}
 }
 
-func (b backend) Locate(topology.ShardID) status.Location {
+func (backend) Locate(topology.ShardID) status.Location { return status.Location{} }
+
+func (b backend) RegionView() topology.RegionView {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return status.Location{RegionalLeader: fmt.Sprint(b.leader)}
+	return topology.RegionView{Leaders: slices.Repeat([]topology.NodeID{topology.NodeID(b.leader)}, len(b.layout.Shards))}
 }
+
+func (backend) Elsewhere() []topology.NodeID { return nil }
 
 func (backend) Admin(context.Context, []string) (string, error) { return "", nil }
 

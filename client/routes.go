@@ -55,16 +55,18 @@ func (r *routes) shardOf(key string) *shard {
 	return &r.shards[sort.Search(len(r.shards)-1, func(index int) bool { return r.shards[index].lastSlot >= wanted })]
 }
 
-// next builds routes from a reply to CLUSTER SLOTS, keeping what is known of each node.
+// next builds routes from a reply to CLUSTER SHARDS, keeping what is known of each node.
 func (r *routes) next(reply resp.Value, seeds *routes) (*routes, error) {
 	next := new(routes)
 	for _, entry := range reply.Elements {
-		if len(entry.Elements) < 3 {
+		holders := valueNamed(entry, "nodes").Elements
+		if len(holders) == 0 {
 			break
 		}
-		s := shard{lastSlot: int(entry.Elements[1].Integer)}
-		for _, holder := range entry.Elements[2:] {
-			address := net.JoinHostPort(string(element(holder, 0).Bytes), decimal(element(holder, 1).Integer))
+		s := shard{lastSlot: int(element(valueNamed(entry, "slots"), 1).Integer)}
+		for _, holder := range holders {
+			host := string(valueNamed(holder, "endpoint").Bytes)
+			address := net.JoinHostPort(host, decimal(valueNamed(holder, "port").Integer))
 			n := next.find(address)
 			if n == nil {
 				n = cmp.Or(r.find(address), seeds.find(address), &node{address: address})
@@ -75,9 +77,19 @@ func (r *routes) next(reply resp.Value, seeds *routes) (*routes, error) {
 		next.shards = append(next.shards, s)
 	}
 	if len(next.shards) == 0 || len(next.shards) != len(reply.Elements) {
-		return nil, ErrInvalid.saying("the node's reply to CLUSTER SLOTS is malformed")
+		return nil, ErrInvalid.saying("the node's reply to CLUSTER SHARDS is malformed")
 	}
 	return next, nil
+}
+
+// valueNamed looks in an array of names and values. It returns the zero Value for a name that is not there.
+func valueNamed(pairs resp.Value, name string) resp.Value {
+	for index := 0; index < len(pairs.Elements); index += 2 {
+		if string(pairs.Elements[index].Bytes) == name {
+			return element(pairs, index+1)
+		}
+	}
+	return resp.Value{}
 }
 
 func (r *routes) find(address string) *node {
@@ -89,7 +101,7 @@ func (r *routes) find(address string) *node {
 
 // refresh replaces the routes with those that one of some nodes gives.
 func (c *Client) refresh(ctx context.Context, among *routes) error {
-	reply, err := c.execute(ctx, request{among: among, words: []string{"CLUSTER", "SLOTS"}})
+	reply, err := c.execute(ctx, request{among: among, words: []string{"CLUSTER", "SHARDS"}})
 	if err != nil {
 		return err
 	}

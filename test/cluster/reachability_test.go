@@ -66,7 +66,7 @@ func TestASecureNodeIsReachedThroughNATAndByABalancersName(t *testing.T) {
 	entry := m.login("shop")
 	entry.TLS.ServerName = balancer
 	_, announced, _ := net.SplitHostPort(m.clients["us-1"])
-	m.await(entry, "CLUSTER SLOTS", announced)
+	m.await(entry, "CLUSTER SHARDS", announced)
 }
 
 // shorten signs a file's certificate again, unchanged but for when it runs out.

@@ -255,11 +255,10 @@ func (n *Node) Locate(shard topology.ShardID) status.Location {
 			location.Replicas = append(location.Replicas, n.Cluster.Name(id))
 		}
 	}
+	location.RegionalLeader = n.Cluster.Name(n.regionalLeader(shard))
 	if held := n.Replica(shard); held != nil {
-		regional, strong := held.Leaders()
-		location.RegionalLeader, location.StrongLeader = n.Cluster.Name(regional), n.Cluster.Name(strong)
-	} else if leader := n.leader(shard); leader != topology.Nobody && n.Peers.Health(leader) != peers.Unwell {
-		location.RegionalLeader = n.Cluster.Name(leader)
+		_, strong := held.Leaders()
+		location.StrongLeader = n.Cluster.Name(strong)
 	}
 	return location
 }

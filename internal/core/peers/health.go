@@ -60,6 +60,7 @@ func (p *Peers) Tick(complaint string) {
 	p.tickRest()
 	p.noteLinks()
 	p.noteSilent()
+	p.noteIsolation()
 	if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.all[id].pingEvery == regionalPing }) {
 		p.vitals.promptAt = now // there is nobody to be slower than
 	}

@@ -13,6 +13,7 @@ package peers
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -43,6 +44,8 @@ const reusedFrameBytes = 128 << 10
 
 // Peers is one node's view of all the others.
 type Peers struct {
+	elsewhere atomic.Pointer[[]topology.NodeID] // see Elsewhere
+
 	self    topology.NodeID
 	cluster *topology.Map
 	clock   *hlc.Clock

@@ -78,6 +78,9 @@ const (
 	WrongType  Class = "WRONGTYPE"
 	Invalid    Class = "ERR"
 
+	// Moved stands for a refusal by a node that clients should leave. Its message is a slot and another node's address.
+	Moved Class = "MOVED"
+
 	NoAuth        Class = "NOAUTH"
 	WrongPassword Class = "WRONGPASS"
 	NoPermission  Class = "NOPERM"

@@ -124,6 +124,7 @@ type host struct {
 	endpoint   *transport.Endpoint
 	log, state *pebblestore.Store
 	diskFull   atomic.Bool
+	stuck      atomic.Bool               // the core has been stalled for some seconds
 	diskUsage  atomic.Pointer[diskUsage] // the latest reading, since taking one can hang
 	watchdog   diskWatchdog
 	started    atomic.Bool // all of the above are set

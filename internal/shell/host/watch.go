@@ -24,10 +24,16 @@ const (
 
 // watchCore has a goroutine of its own, since a stuck disk can hold up any other.
 func (h *host) watchCore(ctx context.Context, stalled func()) {
+	const stuckAfter = 2 * time.Second
+	var stalledFor time.Duration
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
 		if h.loop.watch() {
 			stalled()
+			stalledFor += watchInterval
+		} else {
+			stalledFor = 0
 		}
+		h.stuck.Store(stalledFor > stuckAfter)
 	}
 }
 

@@ -33,6 +33,8 @@ type call struct {
 	response command.Response
 	progress progress
 	prefixed bool
+	// followsMoved is the connection's, when a prefixed call began.
+	followsMoved bool
 	// abandoned means that the client has its answer, and the backend still has the request.
 	abandoned bool
 	// repeated means that the call was dropped, and has had its turn.

@@ -13,7 +13,7 @@ import (
 type description struct {
 	name  string
 	arity int
-	flag  string
+	flags string // separated by spaces
 	// The places of the keys: zero when they are not fixed, and -1 for the last word.
 	firstKey, lastKey int64
 	group             string
@@ -24,7 +24,7 @@ type description struct {
 func catalog() []description {
 	var all []description
 	for _, level := range []command.Level{command.Strong, command.Causal, command.Eventual} {
-		all = append(all, description{level.String(), -3, "write", 0, 0, "generic",
+		all = append(all, description{level.String(), -3, "write movablekeys", 0, 0, "generic",
 			"Run a command at this level, and return its reply and a new token", levelUsage})
 	}
 	for _, syntax := range command.Syntaxes {
@@ -37,10 +37,10 @@ func catalog() []description {
 }
 
 func describeData(syntax command.Syntax) description {
-	d := description{name: syntax.Name, arity: syntax.Arity, flag: "readonly", group: "generic",
+	d := description{name: syntax.Name, arity: syntax.Arity, flags: "readonly", group: "generic",
 		summary: syntax.Summary, usage: syntax.Usage}
 	if syntax.Operation.Writes() {
-		d.flag = "write"
+		d.flags = "write"
 	}
 	if keyType := syntax.Operation.KeyType(); keyType != keytype.None {
 		d.group = keyType.String()
@@ -57,6 +57,9 @@ func describeData(syntax command.Syntax) description {
 }
 
 func (c *connection) describeCommands(arguments [][]byte) ([]byte, *command.Error) {
+	if len(arguments) > 1 && keyword(arguments[0]) == "GETKEYS" {
+		return commandKeys(arguments[1:])
+	}
 	all := catalog()
 	subcommand, names := "INFO", arguments
 	if len(arguments) > 0 {
@@ -82,7 +85,31 @@ func (c *connection) describeCommands(arguments [][]byte) ([]byte, *command.Erro
 	case "DOCS":
 		return c.commandDocs(slices.DeleteFunc(chosen, func(d description) bool { return d.name == "" })), nil
 	}
-	return nil, unknownSubcommand("COMMAND", arguments[0], "COUNT, DOCS and INFO")
+	return nil, unknownSubcommand("COMMAND", arguments[0], "COUNT, DOCS, GETKEYS and INFO")
+}
+
+// commandKeys tells a cluster client where to send a request, which may name a level.
+// Its errors are worded as in Redis, since clients look for those words.
+func commandKeys(words [][]byte) ([]byte, *command.Error) {
+	words = withoutPrefix(words)
+	syntax := command.SyntaxNamed(words[0])
+	switch {
+	case syntax == nil && localByName[keyword(words[0])] == nil:
+		return nil, command.Errorf(command.Invalid, "Invalid command specified")
+	case syntax == nil || syntax.Keys == command.NoWord:
+		return nil, command.Errorf(command.Invalid, "The command has no key arguments")
+	case !command.FitsArity(len(words), syntax.Arity):
+		return nil, command.Errorf(command.Invalid, "Invalid number of arguments specified for command")
+	}
+	keys := words[1:]
+	if syntax.Keys == command.FirstWord {
+		keys = keys[:1]
+	}
+	reply := resp.AppendArray(nil, len(keys))
+	for _, key := range keys {
+		reply = resp.AppendBulk(reply, key)
+	}
+	return reply, nil
 }
 
 func (c *connection) commandInfo(chosen []description) []byte {
@@ -94,7 +121,7 @@ func (c *connection) commandInfo(chosen []description) []byte {
 		}
 		reply = appendStrings(resp.AppendArray(reply, 10), strings.ToLower(d.name))
 		reply = resp.AppendInteger(reply, int64(d.arity))
-		reply = resp.AppendSimple(resp.AppendArray(reply, 1), d.flag)
+		reply = appendFlags(reply, strings.Fields(d.flags))
 		step := min(d.firstKey, 1)
 		for _, number := range []int64{d.firstKey, d.lastKey, step} {
 			reply = resp.AppendInteger(reply, number)
@@ -132,10 +159,15 @@ func (c *connection) appendArguments(reply []byte, usage string) []byte {
 			flags = append(flags, "multiple")
 		}
 		reply = appendStrings(c.appendMap(reply, 3), "name", strings.Trim(argument, " []."), "type", "string", "flags")
-		reply = resp.AppendArray(reply, len(flags))
-		for _, flag := range flags {
-			reply = resp.AppendSimple(reply, flag)
-		}
+		reply = appendFlags(reply, flags)
+	}
+	return reply
+}
+
+func appendFlags(reply []byte, flags []string) []byte {
+	reply = resp.AppendArray(reply, len(flags))
+	for _, flag := range flags {
+		reply = resp.AppendSimple(reply, flag)
 	}
 	return reply
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"net"
-	"slices"
 	"strconv"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -13,93 +12,129 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// cluster shows this node's region as if it were a Redis Cluster, with each
-// shard's regional leader as its primary. It is only advice: any node takes
-// any key, so no client is ever redirected.
+// cluster shows this node's region as if it were a Redis Cluster, with the primaries that routes.go chooses.
 func (c *connection) cluster(arguments [][]byte) ([]byte, *command.Error) {
-	config := &c.server.config
+	s := c.server
 	switch subcommand, count := keyword(arguments[0]), len(arguments); {
 	case subcommand == "SLOTS" && count == 1:
-		return c.clusterSlots(), nil
+		return clusterSlots(s.routes()), nil
 	case subcommand == "SHARDS" && count == 1:
-		return c.clusterShards(), nil
+		return c.clusterShards(s.routes()), nil
+	case subcommand == "NODES" && count == 1:
+		return resp.AppendBulk(nil, clusterNodes(s.routes(), s.config.Self)), nil
+	case subcommand == "INFO" && count == 1:
+		return resp.AppendBulk(nil, clusterInfo(s.routes(), s.config.Self)), nil
 	case subcommand == "KEYSLOT" && count == 2:
 		return resp.AppendInteger(nil, int64(slot.Of(arguments[1]))), nil
 	case subcommand == "MYID" && count == 1:
-		return resp.AppendBulkString(nil, c.endpoint(config.Self).id), nil
-	case subcommand == "INFO" && count == 1:
-		nodes := len(config.Map().NodesIn(config.Map().Nodes[config.Self].Region))
-		return resp.AppendBulk(nil, fmt.Appendf(nil,
-			"cluster_state:ok\r\ncluster_slots_assigned:%d\r\ncluster_known_nodes:%d\r\n", slot.Count, nodes)), nil
+		return resp.AppendBulkString(nil, clusterID(s.config.Map().Name(s.config.Self))), nil
 	}
-	return nil, unknownSubcommand("CLUSTER", arguments[0], "SLOTS, SHARDS, KEYSLOT, MYID and INFO")
+	return nil, unknownSubcommand("CLUSTER", arguments[0], "SLOTS, SHARDS, NODES, KEYSLOT, MYID and INFO")
 }
 
-// endpoint is a node as Redis Cluster describes one.
+// readOnly changes nothing in how requests are served. But only cluster clients send it, and they can follow MOVED.
+func (c *connection) readOnly([][]byte) ([]byte, *command.Error) {
+	c.followsMoved = true
+	return replyOK, nil
+}
+
+// endpoint is a node as Redis Cluster describes one. It never puts an IPv6 host in brackets.
 type endpoint struct {
 	id, host string
 	port     int64
 }
 
-func (c *connection) endpoint(id topology.NodeID) endpoint {
-	node := c.server.config.Map().Nodes[id]
+func (r routes) endpoint(id topology.NodeID) endpoint {
+	node := r.layout.Nodes[id]
 	host, portText, _ := net.SplitHostPort(node.ClientAddress)
 	port, _ := strconv.ParseInt(portText, 10, 64)
-	// Clients expect an id of forty hexadecimal digits.
-	return endpoint{fmt.Sprintf("%x", sha1.Sum([]byte(node.Name))), host, port}
+	return endpoint{clusterID(node.Name), host, port}
 }
 
-// holders lists a shard's nodes in this region, the leader first if it is known.
-func (c *connection) holders(shard topology.ShardID) []endpoint {
-	config := &c.server.config
-	roster := config.Map().HoldersIn(shard, config.Map().Nodes[config.Self].Region)
-	leader := config.Backend.Locate(shard).RegionalLeader
-	var holders []endpoint
-	for _, id := range roster {
-		place := len(holders)
-		if config.Map().Name(id) == leader {
-			place = 0
-		}
-		holders = slices.Insert(holders, place, c.endpoint(id))
-	}
-	return holders
-}
+// clusterID returns the forty hexadecimal digits that clients expect.
+func clusterID(name string) string { return fmt.Sprintf("%x", sha1.Sum([]byte(name))) }
 
-func (c *connection) appendSlotRange(dst []byte, shard topology.ShardID) []byte {
-	first, last := c.server.config.Map().Slots(shard)
+func (r routes) appendSlotRange(dst []byte, shard topology.ShardID) []byte {
+	first, last := r.layout.Slots(shard)
 	return resp.AppendInteger(resp.AppendInteger(dst, int64(first)), int64(last))
 }
 
-func (c *connection) clusterSlots() []byte {
-	count := len(c.server.config.Map().Shards)
+// clusterSlots lists no replicas. Each is the primary of other shards, which in Redis no replica
+// is, and clients of this reply keep one role for each node. node-redis fails on seeing both.
+func clusterSlots(r routes) []byte {
+	count := len(r.layout.Shards)
 	reply := resp.AppendArray(nil, count)
 	for shard := range topology.ShardID(count) {
-		holders := c.holders(shard)
-		reply = c.appendSlotRange(resp.AppendArray(reply, 2+len(holders)), shard)
-		for _, holder := range holders {
-			reply = appendStrings(resp.AppendArray(reply, 3), holder.host)
-			reply = appendStrings(resp.AppendInteger(reply, holder.port), holder.id)
-		}
+		primary := r.endpoint(r.primary(shard))
+		reply = r.appendSlotRange(resp.AppendArray(reply, 3), shard)
+		reply = appendStrings(resp.AppendArray(reply, 3), primary.host)
+		reply = appendStrings(resp.AppendInteger(reply, primary.port), primary.id)
 	}
 	return reply
 }
 
-func (c *connection) clusterShards() []byte {
-	count := len(c.server.config.Map().Shards)
+func (c *connection) clusterShards(r routes) []byte {
+	count := len(r.layout.Shards)
 	reply := resp.AppendArray(nil, count)
 	for shard := range topology.ShardID(count) {
-		holders := c.holders(shard)
+		ranked := r.ranked(shard)
 		reply = appendStrings(c.appendMap(reply, 2), "slots")
-		reply = c.appendSlotRange(resp.AppendArray(reply, 2), shard)
-		reply = resp.AppendArray(appendStrings(reply, "nodes"), len(holders))
+		reply = r.appendSlotRange(resp.AppendArray(reply, 2), shard)
+		reply = resp.AppendArray(appendStrings(reply, "nodes"), len(ranked))
 		role := "master"
-		for _, holder := range holders {
-			reply = appendStrings(c.appendMap(reply, 7), "id", holder.id, "endpoint", holder.host, "ip", holder.host)
-			reply = resp.AppendInteger(appendStrings(reply, "port"), holder.port)
+		for _, id := range ranked {
+			node := r.endpoint(id)
+			health := "online"
+			if !r.serves(id) {
+				health = "fail"
+			}
+			reply = appendStrings(c.appendMap(reply, 7), "id", node.id, "endpoint", node.host, "ip", node.host)
+			reply = resp.AppendInteger(appendStrings(reply, "port"), node.port)
 			reply = resp.AppendInteger(appendStrings(reply, "replication-offset"), 0)
-			reply = appendStrings(reply, "role", role, "health", "online")
+			reply = appendStrings(reply, "role", role, "health", health)
 			role = "replica"
 		}
 	}
 	return reply
+}
+
+// slotsByPrimary returns the ranges of each node that has any, as CLUSTER NODES writes them.
+func (r routes) slotsByPrimary() map[topology.NodeID][]byte {
+	ranges := make(map[topology.NodeID][]byte)
+	for shard := range topology.ShardID(len(r.layout.Shards)) {
+		first, last := r.layout.Slots(shard)
+		primary := r.primary(shard)
+		ranges[primary] = fmt.Appendf(ranges[primary], " %d-%d", first, last)
+	}
+	return ranges
+}
+
+// clusterNodes gives every node as a primary, of no slots if need be. There is no cluster bus, so its port is zero.
+func clusterNodes(r routes, self topology.NodeID) (text []byte) {
+	ranges := r.slotsByPrimary()
+	for _, id := range r.nodes {
+		flags := "master"
+		link := "connected"
+		if id == self {
+			flags = "myself,master"
+		}
+		if !r.serves(id) {
+			flags += ",fail"
+			link = "disconnected"
+		}
+		node := r.endpoint(id)
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d %s%s\n",
+			node.id, node.host, node.port, flags, id, link, ranges[id])
+	}
+	return text
+}
+
+func clusterInfo(r routes, self topology.NodeID) []byte {
+	state := "ok"
+	if !r.serves(self) {
+		state = "fail"
+	}
+	return fmt.Appendf(nil,
+		"cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\n",
+		state, slot.Count, len(r.nodes), len(r.slotsByPrimary()))
 }

@@ -57,6 +57,8 @@ type connection struct {
 	resp3    bool
 	quitting bool
 	refusals refusals
+	// followsMoved means that the client has shown itself to be a cluster client.
+	followsMoved bool
 	// drained means that the parser had nothing in hand after the latest command, and has read nothing since.
 	drained bool
 	// due, unless it is zero, is when the large command that is arriving must have done so.

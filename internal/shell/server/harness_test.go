@@ -56,6 +56,12 @@ func (backend) Locate(shard topology.ShardID) status.Location {
 	return status.Location{Shard: int(shard), RegionalLeader: "us-2"}
 }
 
+func (backend) RegionView() topology.RegionView {
+	return topology.RegionView{Leaders: []topology.NodeID{1, 1}}
+}
+
+func (backend) Elsewhere() []topology.NodeID { return nil }
+
 func (backend) Admin(_ context.Context, words []string) (string, error) {
 	if words[0] == "FAIL" {
 		return "", errors.New("as asked")

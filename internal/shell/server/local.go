@@ -42,7 +42,7 @@ func init() {
 		{"MULTI", 1, "Not supported: every command is refused until EXEC or DISCARD", (*connection).multi},
 		{"EXEC", 1, "End the refusals that follow MULTI, with EXECABORT", (*connection).exec},
 		{"DISCARD", 1, "End the refusals that follow MULTI", (*connection).discard},
-		{"READONLY", 1, "Does nothing: every node takes every request", (*connection).accept},
+		{"READONLY", 1, "Say that this is a cluster client, which can follow MOVED", (*connection).readOnly},
 		{"READWRITE", 1, "Does nothing: every node takes every request", (*connection).accept},
 		{"CLIENT", -2, "Name or identify this connection", (*connection).client},
 		{"COMMAND", -1, "Describe the supported commands", (*connection).describeCommands},

@@ -72,6 +72,10 @@ type Backend interface {
 	// Serve starts the calls. It must not keep the slice.
 	Serve(calls []Call)
 	Locate(shard topology.ShardID) status.Location
+	RegionView() topology.RegionView
+	// Elsewhere lists the nodes that clients should use in place of this one,
+	// and is empty while this one is in service. It must not wait.
+	Elsewhere() []topology.NodeID
 	// Admin runs "TIDEMARK words...".
 	Admin(ctx context.Context, words []string) (string, error)
 }

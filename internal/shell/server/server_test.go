@@ -203,12 +203,8 @@ func TestRESP3(t *testing.T) {
 
 func TestLocalCommands(t *testing.T) {
 	h := start(t, Limits{}, describe)
-	c := &connection{server: h.Server}
-	holders := fmt.Sprintf("[host 2 %s] [host 1 %s]", c.endpoint(1).id, c.endpoint(0).id)
 	merged, _ := signer.Parse([]byte(tokenAt(3) + "," + tokenAt(9)))
 	h.dial().script(
-		"CLUSTER SLOTS", "[[0 8191 "+holders+"] [8192 16383 "+holders+"]]",
-		"CLUSTER SHARDS", "[[slots [0 8191] nodes [[id "+c.endpoint(1).id+" endpoint host ip host port 2 replication-offset 0 role master…",
 		"CLUSTER KEYSLOT foo", "12182",
 		"LOCATE foo", `{"shard":1,…`,
 		"MERGETOKENS "+tokenAt(3)+" - "+tokenAt(9)+","+tokenAt(4), string(signer.Append(nil, merged)),

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/slot"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// This file decides where cluster clients should send each key. Any node takes any key, so that is only advice.
+
+// routes is this node's advice at one moment.
+type routes struct {
+	layout  *topology.Map
+	nodes   []topology.NodeID // of this region
+	serving []topology.NodeID // those of them that clients should use, of which there is at least one
+	leaders []topology.NodeID // by shard; nil if they are not known
+}
+
+// routes may wait for the core.
+func (s *Server) routes() routes {
+	if elsewhere := s.config.Backend.Elsewhere(); len(elsewhere) > 0 {
+		return s.routesTo(elsewhere)
+	}
+	view := s.config.Backend.RegionView()
+	r := s.routesTo(nil)
+	r.leaders = view.Leaders
+	for _, id := range r.nodes {
+		if !slices.Contains(view.Lost, id) {
+			r.serving = append(r.serving, id)
+		}
+	}
+	if len(r.serving) == 0 { // this node has just been removed, and has lost the rest
+		r.serving = append(r.serving, s.config.Self)
+	}
+	return r
+}
+
+func (s *Server) routesTo(serving []topology.NodeID) routes {
+	layout := s.config.Map()
+	return routes{layout: layout, nodes: layout.NodesIn(layout.Nodes[s.config.Self].Region), serving: serving}
+}
+
+func (r routes) serves(id topology.NodeID) bool { return slices.Contains(r.serving, id) }
+
+func (r routes) holders(shard topology.ShardID) []topology.NodeID {
+	return r.layout.HoldersIn(shard, r.layout.Nodes[r.serving[0]].Region)
+}
+
+// primary returns the node to send a shard's keys to. Clients need one for every shard, even
+// if it has no leader. If no holder serves, another node at least refuses at once.
+func (r routes) primary(shard topology.ShardID) topology.NodeID {
+	if r.leaders != nil && r.serves(r.leaders[shard]) {
+		return r.leaders[shard]
+	}
+	for _, id := range r.holders(shard) {
+		if r.serves(id) {
+			return id
+		}
+	}
+	return r.serving[int(shard)%len(r.serving)]
+}
+
+// ranked returns a shard's primary and then its other holders, with those that do not serve last.
+func (r routes) ranked(shard topology.ShardID) []topology.NodeID {
+	ranked := []topology.NodeID{r.primary(shard)}
+	for _, serving := range [...]bool{true, false} {
+		for _, id := range r.holders(shard) {
+			if id != ranked[0] && r.serves(id) == serving {
+				ranked = append(ranked, id)
+			}
+		}
+	}
+	return ranked
+}
+
+// redirect turns a refusal into MOVED, if clients should leave this node. No other reply makes
+// every cluster client look for new routes. What the node can still answer, it does.
+//
+// Clients send the command again by themselves, so only an error that means "not applied" may become this one.
+func (s *Server) redirect(request *command.Request, err *command.Error) *command.Error {
+	if err.Class != command.NoQuorum && err.Class != command.Behind && err.Class != command.Overloaded {
+		return err
+	}
+	elsewhere := s.config.Backend.Elsewhere()
+	if len(elsewhere) == 0 {
+		return err
+	}
+	key := request.Key
+	if request.Several {
+		key = request.Arguments[0]
+	}
+	r := s.routesTo(elsewhere)
+	target := r.endpoint(r.primary(r.layout.ShardOf(key)))
+	return command.Errorf(command.Moved, "%d %s:%d", slot.Of(key), target.host, target.port)
+}
