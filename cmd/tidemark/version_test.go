@@ -37,7 +37,7 @@ func TestAChangedEncodingHasANewVersion(t *testing.T) {
 func summariseEncoders(t *testing.T) string {
 	var encoders []string
 	err := filepath.WalkDir("../../internal", func(path string, _ fs.DirEntry, err error) error {
-		if filepath.Base(path) == "sim" {
+		if filepath.Base(path) == "harness" {
 			return fs.SkipDir
 		} else if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err

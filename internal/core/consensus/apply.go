@@ -63,12 +63,20 @@ type budget struct {
 // Applying reports whether committed entries wait for a later Flush.
 func (g *Group) Applying() bool { return len(g.member.unapplied) > 0 }
 
-func (g *Group) apply(entry *raftpb.Entry) {
-	if entry.GetTerm() != g.applied.Term {
-		g.submissions.resendBefore(entry.GetTerm())
+// moveTo comes before the entry at a point is applied.
+func (g *Group) moveTo(next raftlog.Point) {
+	if next.Term != g.applied.Term {
+		g.submissions.resendBefore(next.Term)
 		g.dropPieces()
 	}
-	g.applied = raftlog.Point{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	g.applied = next
+}
+
+func (g *Group) apply(entry *raftpb.Entry) {
+	if g.OnApply != nil {
+		g.OnApply(g.config.Address, g.applied, entry)
+	}
+	g.moveTo(pointOf(entry))
 	g.checkpoints.unsavedBytes += len(entry.Data)
 	if changesVoters(entry) {
 		g.changes = g.changes[1:]

@@ -325,12 +325,16 @@ func (g *Group) applyBootstrap(r *wire.Reader) {
 		Changes:    replaceVoters(g.voters.Voters, voters.Incoming),
 	})
 	g.voters = m.raft.ApplyConfChange(leaveJoint)
-	g.config.Machine.Bootstrap(g.applied.Term, doubt)
-	if !doubt.None() && history.Founding() == g.applied.Term {
-		g.config.Machine.Found(g.applied.Term, doubt, history.Lives)
-	}
+	g.bootstrapMachine(doubt, history)
 	if g.applied == m.rejoin.since {
 		g.answerForeseenFetches()
 		g.announce()
+	}
+}
+
+func (g *Group) bootstrapMachine(doubt recovery.Doubt, history recovery.History) {
+	g.config.Machine.Bootstrap(g.applied.Term, doubt)
+	if !doubt.None() && history.Founding() == g.applied.Term {
+		g.config.Machine.Found(g.applied.Term, doubt, history.Lives)
 	}
 }

@@ -75,6 +75,8 @@ type Host struct {
 	Mementos []byte
 	// SaveMemento, if not nil, is given each part of Mementos as it changes, to keep for the next process.
 	SaveMemento func(offset int, part []byte)
+	// OnApply, unless nil, is shown each entry that a member applies, and the point that it follows. It is for the simulator.
+	OnApply func(log peers.Address, before raftlog.Point, entry *raftpb.Entry)
 	// LogLost means that the groups which are opened now had their logs in a store that has been set aside.
 	LogLost bool
 	// Retiring means that the process is about to stop, and waits to lead nothing.

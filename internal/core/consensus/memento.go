@@ -38,7 +38,14 @@ type memento struct {
 	unlistedThrough uint64
 }
 
-const mementoBytes = 320
+// Each log has a slot: a checksum, the number of the layout, and the fields.
+//
+// An upgrade would count as a reboot of each machine unless both releases read what the other leaves. So no field may move, and
+// new ones go in a second area, after the last slot. A slot with another number is passed over, as if the power had been cut.
+const (
+	mementoBytes  = 320
+	mementoLayout = 0
+)
 
 // MementoBytes returns the size of Host.Mementos for a cluster with this many shards.
 func MementoBytes(shards int) int { return shards * 2 * mementoBytes }
@@ -54,10 +61,10 @@ func (m *memento) fields() [39]*uint64 {
 	return fields
 }
 
-// mementoSlot returns this group's part of Host.Mementos: a checksum, and what it covers.
-func (g *Group) mementoSlot() (checksum, body []byte) {
+// mementoSlot returns this group's part of Host.Mementos. The checksum covers the body.
+func (g *Group) mementoSlot() (checksum, layout, body []byte) {
 	slot := g.Mementos[g.mementoOffset():]
-	return slot[:4], slot[8:mementoBytes]
+	return slot[:4], slot[4:8], slot[8:mementoBytes]
 }
 
 func (g *Group) mementoOffset() int {
@@ -67,7 +74,8 @@ func (g *Group) mementoOffset() int {
 // examineDisk loads the memento and holds the disk against it. There is no
 // memento after a loss of power, or if the last process was killed in the middle of saving it.
 func (g *Group) examineDisk() recovery.Disk {
-	if checksum, body := g.mementoSlot(); binary.LittleEndian.Uint32(checksum) == crc32.ChecksumIEEE(body) {
+	checksum, layout, body := g.mementoSlot()
+	if binary.LittleEndian.Uint32(layout) == mementoLayout && binary.LittleEndian.Uint32(checksum) == crc32.ChecksumIEEE(body) {
 		for index, field := range g.memento.fields() {
 			*field = binary.LittleEndian.Uint64(body[8*index:])
 		}
@@ -88,7 +96,8 @@ func (g *Group) examineDisk() recovery.Disk {
 }
 
 func (g *Group) saveMemento() {
-	checksum, body := g.mementoSlot()
+	checksum, layout, body := g.mementoSlot()
+	binary.LittleEndian.PutUint32(layout, mementoLayout)
 	for index, field := range g.memento.fields() {
 		binary.LittleEndian.PutUint64(body[8*index:], *field)
 	}

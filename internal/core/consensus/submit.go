@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -61,6 +62,7 @@ type submission struct {
 	madeAt, deadline time.Duration
 	term             uint64 // of the leader that it was sent to, the only one that may propose it
 	done             func(ProposalResult)
+	version          version.Number // that was active when it was made
 }
 
 // Submit gets a command into the log, through whoever leads, at most once.
@@ -70,6 +72,7 @@ func (g *Group) Submit(command []byte, deadline time.Duration, done func(Proposa
 	s := &g.submissions
 	g.lastTicket, s.dueAt = g.lastTicket+1, min(s.dueAt, deadline)
 	next := &submission{ticket: g.lastTicket, command: command, madeAt: g.Clock.Elapsed(), deadline: deadline, done: done}
+	next.version = g.Peers.Version()
 	if len(command) > MaxCommandBytes {
 		g.Logger.Error("a command is too large for the log, and whatever needs it is stuck; please report this",
 			"shard", g.config.Address.Shard, "bytes", len(command))
@@ -360,6 +363,7 @@ func (g *Group) applyCommands(r *wire.Reader) {
 		if own := g.submissions.sent[ticket]; own != nil {
 			delete(g.submissions.sent, ticket)
 			g.submissions.latency = g.Clock.Since(own.madeAt)
+			g.assertVersion(own.version)
 			own.done(Applied)
 		}
 	}

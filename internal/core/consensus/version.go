@@ -42,6 +42,12 @@ func (g *Group) raiseVersion(number version.Number) {
 	}
 }
 
+func (g *Group) assertVersion(madeIn version.Number) {
+	if madeIn > g.version {
+		panic(fmt.Sprintf("consensus: a command of version %d was applied to a log of version %d", madeIn, g.version))
+	}
+}
+
 // checkSavedFormat comes before anything is judged to be damaged, or is written.
 func (g *Group) checkSavedFormat() error {
 	// A lost log continues the latest generation that has a mark, whichever that is.

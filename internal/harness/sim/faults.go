@@ -61,6 +61,13 @@ func (r *run) injectFaults() {
 			moving = false
 		})
 	}
+	upgrading := r.result.Options.Upgrades
+	if upgrading {
+		r.Go(func() {
+			r.keepUpgrading(end)
+			upgrading = false
+		})
+	}
 	if len(r.shape.Faults) > 0 {
 		r.Together(r.shape.Overlap, func(int) {
 			for r.rest(); r.Now() < end; r.rest() {
@@ -69,7 +76,7 @@ func (r *run) injectFaults() {
 		})
 	}
 	r.Sleep(max(end-r.Now(), 0))
-	r.Until(time.Minute, func() bool { return !moving })
+	r.Until(time.Minute, func() bool { return !moving && !upgrading })
 }
 
 func (r *run) rest() { r.Sleep(spread(r.Random, 20*time.Millisecond, 1500*time.Millisecond)) }

@@ -67,6 +67,9 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		s.NodesPerRegion, s.FaultTime = pick(random, 4, 4, 5, 6), s.FaultTime+3*time.Second
 		s.Limits.DeadAfter = spread(random, 700*ms, 10*time.Second)
 	}
+	if options.Upgrades {
+		s.FaultTime += 3 * time.Second
+	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion
 	}

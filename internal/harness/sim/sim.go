@@ -28,6 +28,8 @@ type Options struct {
 	Faults         []string // from FaultNames, if not nil
 	// Moves has shards move between machines all through the run.
 	Moves bool
+	// Upgrades has machines go back and forth between two releases all through the run, and the gate raised.
+	Upgrades bool
 	// Lasting has the run go on to faults that stay, and checks what is served meanwhile.
 	Lasting bool
 	// Partial adds to those the faults that leave a machine or a link half working, and moves.
@@ -81,6 +83,9 @@ func (r Result) Replay() string {
 	if r.Options.Moves {
 		line += " --moves"
 	}
+	if r.Options.Upgrades {
+		line += " --upgrades"
+	}
 	if r.Options.Lasting {
 		line += " --lasting"
 		if !r.Options.Partial {
@@ -120,6 +125,7 @@ type run struct {
 
 	keptOff      map[topology.NodeID]int // how many faults want the machine off
 	losingCopies bool
+	gateInDoubt  bool                // a change of the gate has been offered, and may yet be agreed
 	attempts     map[sentWrite][]int // the operations that sent each causal or eventual write
 	backups      []backup
 	// abandonedHistory means that a whole group has been lost since the cluster was last known to be healthy.
@@ -160,6 +166,9 @@ func newRun(seed uint64, options Options, shape Shape) *run {
 // play runs the whole of a simulation, with trouble as its second part.
 func (r *run) play(trouble func(*run)) Result {
 	r.Run(func() {
+		if r.result.Options.Upgrades {
+			r.mixReleases()
+		}
 		if !r.startCluster() {
 			return
 		}
@@ -171,12 +180,16 @@ func (r *run) play(trouble func(*run)) Result {
 		if !r.recover() || !r.converge(deadline) || !r.awaitOneHistory() {
 			return
 		}
+		if r.result.Options.Upgrades {
+			r.awaitOneVersion()
+		}
 		r.repeatSurvivors()
 		if r.shape.DeletesAll || r.shape.patient() {
 			r.deleteEverything()
 		}
 	})
 	r.judge()
+	r.SaveLogs()
 	r.Counters["simulator: frames"], r.Counters["simulator: frame bytes"] = r.Network.Frames, r.Network.Bytes
 	r.result.Failures, r.result.Counters = r.Failures, r.Counters
 	r.result.Simulated, r.result.Digest = r.Now(), r.Network.Digest

@@ -267,3 +267,15 @@ func startReactor(t testing.TB) *reactor.Reactor {
 	t.Cleanup(rounds.Start(0))
 	return rounds
 }
+
+func TestTheFloorKeepsAnEarlierReleasesFramesOutButNotItsQuestions(t *testing.T) {
+	raised := &topology.Map{Gate: topology.Gate{Floor: version.Newest + 1}}
+	var e Endpoint
+	e.membership.Store(&membership{layout: raised})
+	if err := e.checkVersions(hello{Versions: version.Runs()}); err == nil {
+		t.Error("a release below the floor may send frames")
+	}
+	if err := e.checkVersions(hello{Versions: version.Runs(), Question: []byte("42")}); err != nil {
+		t.Errorf("it cannot ask for the map: %v", err)
+	}
+}

@@ -31,6 +31,9 @@ var (
 	// --moves puts every fault beside a move; how much more that finds was not measured. It is off so that most seeds try
 	// a cluster as it usually is. Turn it on after a change to moves or recovery. See journal/moves.md.
 	moves = flag.Bool("moves", false, "move shards between machines all through each run")
+	// --upgrades puts every fault beside a rolling upgrade; how much more that finds was not measured. It is off so that most
+	// seeds try a cluster as it usually is. Turn it on after adding a version. See journal/versions.md.
+	upgrades = flag.Bool("upgrades", false, "move machines between two releases all through each run, and raise the gate")
 	// --lasting checks availability too, which faults that pass cannot; how much more that finds was not measured. It is
 	// off because such a run takes longer. Turn it on after a change to elections, recovery or timeouts. See
 	// journal/liveness.md.
@@ -56,6 +59,7 @@ func simulate() (passed bool) {
 	// A seed's live memory is small and its garbage is not.
 	debug.SetGCPercent(400)
 	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting, Partial: *lasting && *partial}
+	options.Upgrades = *upgrades
 	if *lasting && *moves {
 		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")
 	}

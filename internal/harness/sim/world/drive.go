@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 )
@@ -19,6 +20,7 @@ type Image struct {
 	logLost    bool
 	// besideIdentity is the map that a host keeps outside its stores. Nil stands for the founding one.
 	besideIdentity *topology.Map
+	floor          version.Number // which it keeps there too
 }
 
 // EmptyImage returns a new disk.
@@ -136,7 +138,7 @@ func (m *Machine) Backup() Image {
 	if m.boot == nil {
 		return m.image
 	}
-	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost, m.boot.besideIdentity}
+	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost, m.boot.besideIdentity, m.boot.floor}
 }
 
 // ReplaceDisk gives the machine another disk, after cutting its power if its node is running.

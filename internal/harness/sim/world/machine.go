@@ -17,6 +17,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -36,6 +37,7 @@ type Machine struct {
 	DiskDelay time.Duration
 	// StateDelay is added to those of the state store alone.
 	StateDelay time.Duration
+	release
 
 	world    *World
 	boot     *boot  // nil while switched off
@@ -70,6 +72,7 @@ type boot struct {
 	logLost        bool // until the node has noted that in its log store
 	calls          []*call
 	besideIdentity *topology.Map
+	floor          version.Number
 	glanced        table.Record // reused, as a connection's is
 }
 
@@ -96,7 +99,10 @@ func (m *Machine) Start() {
 		return
 	}
 	w := m.world
-	b := &boot{machine: m, flushAt: never, origin: w.now}
+	b := &boot{machine: m, flushAt: never, origin: w.now, floor: m.image.floor}
+	if b.floor > m.installed() {
+		m.replaceRelease(disk.ErrFormat)
+	}
 	if b.lateReads = w.Chance(0.5); w.Chance(0.5) {
 		b.origin -= w.Between(0, time.Hour)
 	}
@@ -108,11 +114,15 @@ func (m *Machine) Start() {
 	b.node, err = node.New(node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
 		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host),
-		LogLost:   m.image.logLost,
+		LogLost: m.image.logLost, Newest: m.installed(),
 		Send:      func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
 		DigestKey: w.digestKey, CopyStores: b.copyStores,
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 	}, b.time())
+	if m.replaceRelease(err) {
+		m.Start()
+		return
+	}
 	if err != nil {
 		w.Failf("node cannot start", "%s: %v", m, err)
 		w.halted = true
@@ -122,6 +132,7 @@ func (m *Machine) Start() {
 		b.log.Write(new(disk.Batch), func() { b.logLost = false })
 	}
 	b.node.SetTime(b.time())
+	b.recordLogs()
 	m.boot = b
 	m.history.Starts++
 	b.node.Cache.OnChange = m.noteChange
@@ -146,6 +157,7 @@ func (m *Machine) StartWithMapOf(image Image) {
 
 func (b *boot) noteMap(taken *topology.Map) {
 	b.besideIdentity = taken
+	b.noteGate(taken)
 	b.machine.world.noteMap(taken)
 }
 
@@ -276,7 +288,7 @@ func (m *Machine) Status() (report status.Node) {
 }
 
 func (m *Machine) receive(from *Machine, frame []byte) {
-	if b := m.boot; b != nil && !m.withdrawn() {
+	if b := m.boot; b != nil && !m.withdrawn() && !b.shutOutBy(from, frame) {
 		b.run(func() {
 			if err := b.node.Receive(frame); err != nil {
 				m.world.Failf("frame refused", "%s refused a frame from %s: %v", m, from, err)
@@ -342,6 +354,7 @@ func (b *boot) flush() {
 	next := b.node.Flush()
 	b.noteCopies()
 	b.compareWithTwins()
+	b.checkVersion()
 	if !b.node.NeedsFlush() {
 		b.flushBy(b.origin + min(next, b.time().Monotonic+longestSleep))
 	}

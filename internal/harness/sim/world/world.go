@@ -15,9 +15,11 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/replay"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // Config describes a run.
@@ -48,6 +50,8 @@ type World struct {
 	Config
 	Machines []*Machine // by NodeID
 	Network  Network
+	// Newest, unless zero, is that of the release which machines run unless they are given another.
+	Newest version.Number
 	// Failures holds the first failure of each kind.
 	Failures []Failure
 	// Counters sums those of every node that has stopped.
@@ -57,12 +61,14 @@ type World struct {
 	OnChange func(machine *Machine, key string)
 
 	founded   *topology.Map
+	gate      topology.Gate // as in GateEver
 	digestKey keyed.Key
 	now       time.Duration
 	agenda    agenda
 	halted    bool
 	twins     twins
 	copies    copies
+	recorders map[logName]*replay.Recorder
 	processes []*process
 	running   *process
 }

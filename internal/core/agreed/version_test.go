@@ -1,0 +1,35 @@
+package agreed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+func TestWhatTheLogsVersionLacksIsRefused(t *testing.T) {
+	m, space := New(table.NewCache(1<<20, table.Secrets{}, nil), time.Minute), disk.Space{Reader: memory.New()}
+	if err := m.Restore(space, nil); err != nil {
+		t.Fatal(err)
+	}
+	request := &command.Request{Command: command.Command{Operation: command.Delete, Key: []byte("k")}}
+	var own wire.Writer
+	request.Command.Encode(&own)
+	unknownOperation := Execute(request, Offer{}, 0, Barrier{Epoch: 1})
+	unknownOperation[len(unknownOperation)-len(own.Bytes)] = 0xf0
+	for _, encoded := range [][]byte{nil, {settleCommand}, {0xf0, 1}, unknownOperation} {
+		if err := m.Apply(encoded); err == nil || !m.Outcome().Refused {
+			t.Errorf("%v gave %v and %+v", encoded, err, m.Outcome())
+		}
+	}
+
+	var header wire.Writer
+	m.Summarize(&header)
+	if m.Check(space, header.Bytes) != nil || m.Check(space, header.Bytes[:len(header.Bytes)-1]) == nil {
+		t.Error("Check does not tell a whole header from one that is cut short")
+	}
+}

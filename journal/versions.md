@@ -1,0 +1,57 @@
+# Versions: formats that move forward
+
+## The problem
+
+Every format was checked for equality, so each release stranded its users' data. The six commits after 8e9f96d did it once more: they
+changed two headers, a stream record's trailer, the strong log's command numbers and one command's encoding, and raised five numbers.
+
+Reading their diff showed a second problem, which no number covered. The logs hold commands, and each member evaluates them. The commits
+changed what `Begin` and `Apply` do: the wait for accounts no longer aged, a write with no id was held to it, and `Settle` was gone. Members
+replay from different checkpoints, so with new rules on old entries they would have ended differently, and nothing would have said so.
+
+## Where the version lives
+
+| option | what was wrong with it, or right |
+| --- | --- |
+| Branch on the release | Members differ during a rolling restart, and a replay differs from the first run |
+| Branch on the shard map | A map reaches each member at another index, and can go back after a restore |
+| An upgrade command in each log, and a version field in each batch, offer, publication and copy | The first design. Correct, but four fields and four checks, and each new kind of message must remember a fifth. Not built |
+| **Each frame and each entry names its maker's version, and raises whoever takes it** | Chosen |
+
+The version is carried like a logical clock. A node's is the latest that its map, its logs or any frame has named. A leader puts its
+node's at the head of each entry, and the log is raised before the entry's commands. Whatever was made in a later version reached that leader
+in a frame or from its own node, so the log is at that version first. That covers batches, offers, publications, copies and forwarded
+requests with one rule. It costs two bytes an entry, and nothing in a frame, whose format byte already existed.
+
+The price is that a command made in one version may be applied in a later one. So a released command number never changes its encoding.
+The step from 1 to 2 breaks that rule for one command, which is safe only because that step stops the whole cluster.
+
+## Replaying the first version
+
+| option | |
+| --- | --- |
+| Convert each checkpoint on opening, and replay with the new rules | Members differ, as above |
+| Have the old release drain its logs first | Impossible after a kill in a cut, which is when it matters |
+| **Keep the old rules, behind the log's version** | About 110 lines, in `agreed/first_version.go` |
+
+Half keeping them does not work. The list of repeated keys decides whether `Settle` leaves a mark, and its reads count towards an entry's effort,
+which decides whether later commands of the entry are deferred.
+
+The first version did not mark publications, and the purge must find them. A mark cannot be added afterwards, since other regions hold the same
+records. But a weaker write always puts the record's own stamp on some cell, and a publication never does. The header keeps the last stamp
+to which that test applies, so later kinds of write need not obey it. One write is misjudged: an `HDEL` with no id that deletes nothing, on a cart too full
+for tombstones, which only retracts a value that the cart hides. A purge would drop that retraction.
+
+## What the tests found
+
+- The first run on 8e9f96d's folders set every state store aside as damaged, because the register's encoding had changed under the same
+  number. A checkpoint that passes the store's checksums and does not decode is now a refusal to start, and changes nothing.
+- Logs recorded from 8e9f96d's own simulator replay to the same outcome and header after every entry, also with a restart after each.
+  The digests were computed by 8e9f96d's code, with only a recorder patched in.
+- The test of the folders first took a client's timeout for a failure, and so failed with 45 processes on four busy cores. It now
+  sends the request again, as it does after `UNKNOWN`, and runs fewer clusters at once. A wrong answer still fails it at once.
+
+## What was not done
+
+Control data is still encoded by hand, and not as protobuf. No row has changed yet, so there is no lazy migration of rows. The simulator's
+later release differs only in its number, so it tests the gate and the spread of a version, and not two behaviours side by side.
