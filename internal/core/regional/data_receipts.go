@@ -28,24 +28,17 @@ type receipt struct {
 	orphans cell.Origins
 	// returned is only for a publication too. It has the receipts of those writes instead, if the agreed state had them all.
 	returned once.List
-	// published marks a publication, and resets one that has reset increments of its own region's. A purge needs both.
-	published, resets bool
+	// published marks a publication, for a purge.
+	published bool
 }
-
-// resetsBit is stored with the orphans, which leave it free.
-const resetsBit = 1 << 7
 
 func (c receipt) encode(w *wire.Writer) {
 	if len(c.id) > 0 {
 		w.Blob(c.id)
 		w.Blob(c.reply)
 	} else if c.published {
-		flags := byte(c.orphans)
-		if c.resets {
-			flags |= resetsBit
-		}
 		w.Blob(nil)
-		w.Byte(flags)
+		w.Byte(byte(c.orphans))
 		c.returned.Encode(w)
 	}
 }
@@ -58,8 +51,7 @@ func decodeReceipt(r *wire.Reader) receipt {
 	if id := r.Blob(); len(id) > 0 {
 		return receipt{id: id, reply: r.Blob()}
 	}
-	flags := r.Byte()
-	return receipt{orphans: cell.Origins(flags &^ resetsBit), returned: once.DecodeList(r), published: true, resets: flags&resetsBit != 0}
+	return receipt{orphans: cell.Origins(r.Byte()), returned: once.DecodeList(r), published: true}
 }
 
 // filed is what the ledger holds for an id.

@@ -56,6 +56,7 @@ func (h *header) encode(w *wire.Writer) {
 	if h.version >= version.Purges {
 		w.Stamp(h.unmarkedThrough)
 		h.purge.encode(w)
+		w.Bool(h.ownMoved)
 	}
 	w.Uint(h.gapsOpened)
 	w.Vector(h.gapFrom)
@@ -84,6 +85,7 @@ func (h *header) decode(r *wire.Reader) {
 	if h.version >= version.Purges {
 		h.unmarkedThrough = r.Stamp()
 		h.purge = decodePurge(r)
+		h.ownMoved = r.Bool()
 	}
 	h.gapsOpened, h.gapFrom, h.gapEpoch = r.Uint(), r.Vector(), r.Vector()
 	for _, stamp := range h.stamps() {

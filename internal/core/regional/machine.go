@@ -62,7 +62,7 @@ var (
 func New(region hlc.Region, cache *table.Cache, onceWindow time.Duration) *Machine {
 	m := &Machine{region: region}
 	m.data = data{region: region, cache: cache, onceWindow: onceWindow}
-	m.streams = streams{region: region, into: &m.data, amendOwn: m.repair.voided}
+	m.streams = streams{region: region, into: &m.data}
 	m.repair = repair{region: region, data: &m.data, streams: &m.streams}
 	return m
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -20,6 +21,7 @@ type repair struct {
 	// These fill while a copy is staged.
 	staged       *table.Table
 	stagedLedger *once.Ledger
+	rewritten    *backlog.Queue // only in a purge
 }
 
 // repairHeader is repair's share of the header.
@@ -62,6 +64,9 @@ func (r *repair) restore(saved *wire.Reader) {
 	if r.Stages() {
 		r.stagedLedger.Restore(saved)
 	}
+	if r.rewrites() {
+		r.rewritten.Restore(saved)
+	}
 }
 
 func (r *repair) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
@@ -70,6 +75,9 @@ func (r *repair) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	if r.Stages() {
 		stagedSaved = r.staged.Checkpoint(batch)
 		stagedLedgerSaved = r.stagedLedger.Checkpoint(batch, w)
+	}
+	if r.rewrites() {
+		r.rewritten.Checkpoint(batch, w)
 	}
 	if r.standIn.active {
 		oldSaved = r.old.Checkpoint(batch)
@@ -84,6 +92,9 @@ func (r *repair) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 func (r *repair) summarize(w *wire.Writer) {
 	if r.Stages() {
 		r.stagedLedger.Summarize(w)
+	}
+	if r.rewrites() {
+		r.rewritten.Summarize(w)
 	}
 }
 

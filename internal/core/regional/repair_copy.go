@@ -210,6 +210,9 @@ func (r *repair) openStaged() {
 	r.staged = r.data.openTable(r.data.lastTable)
 	r.stagedLedger = r.data.openLedger(r.data.lastTable)
 	r.staged.Collected = r.copy.staging.collected
+	if r.rewrites() {
+		r.openRewritten()
+	}
 }
 
 // dependOn keeps the table from serving until the region has the past of what it takes from a source.
@@ -227,6 +230,7 @@ func (r *repair) dependOn(from source) {
 }
 
 func (r *repair) abandonCopy() {
+	r.dropRewritten()
 	if r.staged != nil {
 		r.data.retire(r.staged, r.data.lastTable)
 	} else if r.Copying() {
@@ -278,6 +282,9 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte) Outcome {
 	if full {
 		return deferred
 	}
+	if len(next) == 0 && r.rewrites() && !r.rewriteOwn() {
+		return deferred
+	}
 	r.copy.next = bytes.Clone(next)
 	if len(next) == 0 {
 		r.finishCopy(r.copy.source)
@@ -298,7 +305,11 @@ func (r *repair) finishCopy(source source) {
 		r.abandonCopy()
 		return
 	}
-	if r.data.RevokeView(); r.Tainted() {
+	r.data.RevokeView()
+	if r.rewrites() {
+		r.adoptRewritten()
+	}
+	if r.Tainted() {
 		r.purge.step = awaitingEpoch
 	}
 	if source.streams[r.region].RevealedNumber > r.streams.positions[r.region].Number {

@@ -152,9 +152,6 @@ func (r *repair) rewind(origins Rewinds) {
 			r.streams.forget(hlc.Region(origin))
 		}
 	}
-	if origins[r.region] {
-		r.purge.voids = nil
-	}
 	r.awaited = hlc.Vector{}
 	r.ahead = hlc.Vector{}
 	r.reach = [hlc.Regions]reach{}

@@ -75,7 +75,11 @@ func (r *repair) replayAhead() (level bool) {
 	level = true
 	for origin := range hlc.Region(hlc.Regions) {
 		replayed, through := &r.copy.staging.replayed[origin], r.streams.positions[origin].Revealed
-		r.streams.queues[origin].Read(*replayed, func(stamp hlc.Timestamp, record []byte) bool {
+		queue := r.streams.queues[origin]
+		if origin == r.region && r.rewrites() {
+			queue = r.rewritten
+		}
+		queue.Read(*replayed, func(stamp hlc.Timestamp, record []byte) bool {
 			if stamp > through {
 				return false
 			}

@@ -13,8 +13,6 @@ import (
 type streams struct {
 	region hlc.Region
 	into   revealer
-	// amendOwn changes records of this region's stream as they are read, as in backlog.Queue.
-	amendOwn func(stamp hlc.Timestamp, record []byte) []byte
 
 	streamsHeader
 	space  disk.Space
@@ -56,6 +54,8 @@ type streamsHeader struct {
 	// replaying means that writes within the frontier are hidden, as after a copy that rewinds,
 	// until later entries have revealed them.
 	replaying bool
+	// ownMoved says which of two places holds this region's own stream. Each purge moves it to the other.
+	ownMoved bool
 
 	gaps
 }
@@ -65,21 +65,29 @@ func (s *streams) open(space disk.Space, h streamsHeader) {
 	s.streamsHeader = h
 	s.space = space
 	for origin := range hlc.Region(hlc.Regions) {
-		s.queues[origin] = s.openQueue(origin)
+		s.queues[origin] = backlog.New(s.spaceOf(origin))
 	}
 }
 
 func (s *streams) spaceOf(origin hlc.Region) disk.Space {
+	if origin == s.region && s.ownMoved {
+		return s.space.Sub(streamSpace, hlc.Regions)
+	}
 	return s.space.Sub(streamSpace, byte(origin))
 }
 
-// openQueue returns an empty queue for a stream.
-func (s *streams) openQueue(origin hlc.Region) *backlog.Queue {
-	queue := backlog.New(s.spaceOf(origin))
-	if origin == s.region {
-		queue.Amend = s.amendOwn
+// spareSpace returns the one of the two places for this region's own stream that is not in use.
+func (s *streams) spareSpace() disk.Space {
+	if s.ownMoved {
+		return s.space.Sub(streamSpace, byte(s.region))
 	}
-	return queue
+	return s.space.Sub(streamSpace, hlc.Regions)
+}
+
+// replaceOwn takes a queue in the spare space for this region's own stream. The caller must delete the old one's rows.
+func (s *streams) replaceOwn(queue *backlog.Queue) {
+	s.queues[s.region] = queue
+	s.ownMoved = !s.ownMoved
 }
 
 func (s *streams) restore(r *wire.Reader) {
@@ -172,7 +180,7 @@ func (s *streams) trim(through hlc.Vector) {
 
 // forget starts an origin's stream again from nothing, but for its fence. The caller must delete the queue's rows.
 func (s *streams) forget(origin hlc.Region) {
-	s.queues[origin] = s.openQueue(origin)
+	s.queues[origin] = backlog.New(s.spaceOf(origin))
 	s.positions[origin] = Position{Fenced: s.positions[origin].Fenced}
 	s.lineages[origin] = nil
 	s.frontier[origin] = 0

@@ -56,8 +56,6 @@ type OwnWrite struct {
 	Size  int
 	// Published means that it is the publication of a strong outcome.
 	Published bool
-
-	resets bool // as in receipt
 }
 
 // OwnWrites visits, in order, the writes after a time that are still queued in this region's stream, until visit
@@ -68,8 +66,6 @@ func (s *streams) OwnWrites(after hlc.Timestamp, visit func(OwnWrite) bool) {
 		r := wire.NewReader(cellsIn(record))
 		written.Decode(r)
 		answered := decodeReceipt(r)
-		published := s.isPublication(stamp, written, answered)
-		mayReset := answered.resets || (published && stamp <= s.unmarkedThrough)
-		return visit(OwnWrite{written, stamp, len(record), published, mayReset})
+		return visit(OwnWrite{written, stamp, len(record), s.isPublication(stamp, written, answered)})
 	})
 }

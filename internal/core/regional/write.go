@@ -142,14 +142,12 @@ func (m *Machine) applyPublish(r *wire.Reader) {
 	spare := command.MaxDeltaBytes - table.SizeOf(offered.Parts...)
 	record.LookAheadTo(offered.Parts)
 	var orphans cell.Origins
-	resets := false
 	for _, part := range offered.Parts {
 		held := record.Cell(part.Name)
 		if held.Includes(part.Cell) {
 			continue
 		}
 		orphans |= m.data.orphansIn(part.Cell, held)
-		resets = resets || part.Cell.Resets(held, cell.Origin(m.region))
 		// Stream the merged cell: another region may have collected what this one still knows of it.
 		// But the outcome can no longer be refused, and must fit in one record or other regions would show it in part.
 		merged := held.Merge(part.Cell)
@@ -164,7 +162,6 @@ func (m *Machine) applyPublish(r *wire.Reader) {
 		answered = receipt{returned: receipts}
 	}
 	answered.published = m.version >= version.Purges || orphans != 0
-	answered.resets = m.version >= version.Purges && resets
 	m.commit(record, news, answered, m.streams.author(record.Vector()).Stamp, vector)
 	m.outcome.Vector = record.Vector()
 }

@@ -424,6 +424,8 @@ func (r *Replica) need() status.Need {
 	case m.Forked():
 	case r.unvetted() && !m.Purging():
 		return status.NeedsVetting
+	case r.exchange.CannotPurge():
+		return status.NeedsEmptying
 	case m.NeedsTable():
 		return status.NeedsTable
 	case m.Reconciling():
@@ -451,6 +453,7 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 	if r.regionalLog.CaughtUp() {
 		report.Serving, report.Awaits = r.regional.Serving(), r.need()
 		report.Repairing = !report.Serving || report.Awaits != "" || r.regional.HasGap(r.region)
+		report.LostPublications = r.regional.LostPublications()
 		report.Forked, report.Outdated = r.regional.Forked(), r.exchange.Outdated()
 		if rival, found := r.exchange.Rival(); found {
 			report.Rival = r.Cluster.Regions[rival]

@@ -36,9 +36,8 @@ type vetting struct {
 	// It holds for one term, one write-off, and while the strong log cannot have lost what was settled.
 	term, number, doubtedIn uint64
 	checked, through        hlc.Timestamp
-	// lost counts the publications that the agreed state lacks, and resets is as in regional.Purge.
-	lost   int
-	resets []regional.Reset
+	// lost counts the publications that the agreed state lacks.
+	lost uint64
 	// asides is how many copies of the stores had been begun when the vetting did.
 	asides int
 }
@@ -129,12 +128,19 @@ func (r *Replica) vet() {
 	case v.lost == 0:
 		r.writeOffStep(r.regionalLog, regional.Vet(v.number), nil)
 	case r.SetAsideAfter(v.asides):
-		r.writeOffStep(r.regionalLog, regional.Purge(v.number, v.resets), func() {
-			r.Counters["lost publications given up"] += uint64(v.lost)
-			r.Logger.Warn("this region was struck, and holds strong writes that the strong log went on without; they stay given up, "+
-				"and its other writes will be sent", "shard", r.shard, "publications", v.lost)
-		})
+		r.writeOffStep(r.regionalLog, regional.Purge(v.number, v.lost), r.notePurge)
 	}
+}
+
+func (r *Replica) notePurge() {
+	if r.regional.Outcome().Refused {
+		return
+	}
+	r.Counters["purges"]++
+	r.Counters["lost publications given up"] += r.vetting.lost
+	r.Logger.Warn("this region was struck, and holds strong writes that the strong log went on without; they stay given up, "+
+		"and its other writes will be sent; to list them, run tidemark compare on this node's latest struck-N folder",
+		"shard", r.shard, "publications", r.vetting.lost)
 }
 
 // findLostWrites takes one round of the stream.
@@ -156,7 +162,7 @@ func (r *Replica) findLostWrites() {
 			record := r.agreed.Record(write.Key)
 			record.LookAheadTo(write.Parts)
 			if slices.ContainsFunc(write.Parts, func(part cell.Part) bool { return !record.Cell(part.Name).Includes(part.Cell) }) {
-				v.lost, v.resets = v.lost+1, append(v.resets, write.Resets()...)
+				v.lost++
 			}
 		}
 		return write.Stamp < v.through

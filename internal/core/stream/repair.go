@@ -110,7 +110,7 @@ func (e *Exchange) copySource() (source hlc.Region, needed bool) {
 	bestRank := 0
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
-		if e.awaitsVetting(region) || !e.heard(region) || !r.vouches || !e.gainsFrom(r) {
+		if e.awaitsVetting(region) || !e.heard(region) || !r.vouches || r.tainted || !e.gainsFrom(r) {
 			continue
 		}
 		rank := 1

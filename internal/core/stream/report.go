@@ -43,6 +43,7 @@ type report struct {
 	// These are as in regional.Machine.
 	writtenOff regional.WriteOffs
 	vetted     uint64
+	tainted    bool
 }
 
 func (r *report) reconciling() bool { return r.question != 0 }
@@ -79,6 +80,7 @@ func (e *Exchange) ownReport() report {
 	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), resumedIn: m.ResumedIn()}
 	own.vouches = e.vouches()
 	own.writtenOff, own.vetted = m.WrittenOff(), m.Vetted()
+	own.tainted = m.Tainted()
 	own.wantsCopy, own.heldBack = e.repair.wanted || m.Copying() || e.Frontier.Striding(), e.Frontier.HeldBack()
 	if m.Reconciling() {
 		own.question = e.question
@@ -155,6 +157,7 @@ func (r *report) encode(w *wire.Writer) {
 	w.Stamp(r.resumedIn)
 	r.writtenOff.Encode(w)
 	w.Uint(r.vetted)
+	w.Bool(r.tainted)
 	for origin, held := range r.streams {
 		w.Uint(r.answers[origin])
 		held.Position.Encode(w)
@@ -171,6 +174,7 @@ func decodeReport(r *wire.Reader) report {
 	decoded := report{term: r.Fixed(), settled: r.Stamp(), horizon: r.Stamp(), question: r.Uint(), wantsCopy: r.Bool(), vouches: r.Bool()}
 	decoded.heldBack, decoded.resumedIn = r.Bool(), r.Stamp()
 	decoded.writtenOff, decoded.vetted = regional.DecodeWriteOffs(r), r.Uint()
+	decoded.tainted = r.Bool()
 	for origin := range decoded.streams {
 		decoded.answers[origin] = r.Uint()
 		decoded.streams[origin] = holding{

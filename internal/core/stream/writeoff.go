@@ -21,20 +21,54 @@ func (e *Exchange) awaitsVetting(region hlc.Region) bool {
 	return e.remotes[region].vetted < numbers[region] || e.Machine.Vetted() < numbers[e.region]
 }
 
-// tickPurge says where a purge must cut the stream (see regional/repair_purge.go). Earlier answers in this term came with no new gap.
+// tickPurge tells a purge how much of the stream has left the region (see regional/repair_purge.go).
 func (e *Exchange) tickPurge() {
-	if awaits := e.Machine.AwaitsVoid(); awaits != e.awaitedVoid {
-		if e.awaitedVoid = awaits; awaits {
-			e.askAgain()
-		}
+	awaits := e.Machine.AwaitsVoid()
+	if awaits && !e.awaitedVoid {
+		e.askAgain() // earlier answers in this term came with no new gap
 	}
-	var sent hlc.Timestamp
+	e.awaitedVoid = awaits
+	if !e.Machine.Tainted() {
+		return
+	}
+	held, answered := e.heldAbroad()
+	if answered && !e.Machine.VoidsAfter(held[e.region].last) {
+		e.submitOnce(regional.Void(e.term, held[e.region].last))
+	}
+}
+
+// heldAbroad returns the most that either other region has of each stream, if both have answered and vouch for that.
+func (e *Exchange) heldAbroad() (held [hlc.Regions]holding, answered bool) {
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
-		if !e.awaitedVoid || !e.hasAnswered(r) || !r.vouches {
-			return
+		if !e.hasAnswered(r) || !r.vouches {
+			return held, false
 		}
-		sent = max(sent, r.streams[e.region].last)
+		for origin, theirs := range r.streams {
+			most := &held[origin]
+			most.last = max(most.last, theirs.last)
+			most.Closed = max(most.Closed, theirs.Closed)
+			most.Strays = max(most.Strays, theirs.Strays)
+		}
 	}
-	e.submitOnce(regional.Void(e.term, sent))
+	return held, true
+}
+
+// CannotPurge reports whether this replica leads a purge that no table will ever do for. The region has writes that are
+// in no stream, and that both others have lost. It can neither give those up nor part them from the lost strong writes.
+func (e *Exchange) CannotPurge() bool {
+	if !e.active() || !e.Machine.Tainted() || e.Machine.Copying() || e.repair.wanted {
+		return false
+	}
+	held, answered := e.heldAbroad()
+	if !answered || e.yields() {
+		return false
+	}
+	for origin := range hlc.Region(hlc.Regions) {
+		trimmed, _, _ := e.Machine.Retained(origin)
+		if trimmed > held[origin].Closed || e.Machine.Position(origin).Strays > held[origin].Strays {
+			return true
+		}
+	}
+	return false
 }

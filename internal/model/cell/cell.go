@@ -188,20 +188,44 @@ func (c Cell) Add(by Author, change int64) Cell {
 	return Cell{tallies: []tally{own}}
 }
 
-// Resets reports whether the cell resets increments of an origin's that still count in held.
-func (c Cell) Resets(held Cell, origin Origin) bool {
-	return slices.ContainsFunc(c.tallies, func(t tally) bool {
-		index, found := slices.BinarySearchFunc(held.tallies, t, compareIdentity)
-		return found && t.origin == origin && t.reset.stamp > held.tallies[index].reset.stamp
-	})
+// WithoutResetUnknownTo returns a write from Add without the reset that it carries, if held lacks that. Any other write
+// is returned as it is. Held has every increment up to a time, unless it was deleted and its tombstone collected.
+// The reset is then all that is left of that deletion, and stays.
+func (c Cell) WithoutResetUnknownTo(held Cell, through hlc.Timestamp) Cell {
+	if c.stamp != 0 || len(c.tallies) != 1 || !c.counted() {
+		return c
+	}
+	own := c.tallies[0]
+	index, found := slices.BinarySearchFunc(held.tallies, own, compareIdentity)
+	if found {
+		through = held.tallies[index].reset.stamp
+	}
+	if own.reset.stamp > through {
+		own.reset = sum{}
+	}
+	return Cell{tallies: []tally{own}}
 }
 
-// WithoutReset returns a write from Add without the reset that it had seen, and any other write as it is.
-func (c Cell) WithoutReset() Cell {
-	if c.stamp == 0 && len(c.tallies) == 1 && c.counted() {
-		c.tallies = []tally{{born: c.tallies[0].born, origin: c.tallies[0].origin, total: c.tallies[0].total}}
+// RemovedIn returns the write that removes those of the cell's writes which other has overwritten or reset, and which
+// accept accepts. It is zero if there are none.
+func (c Cell) RemovedIn(other Cell, accept func(Origin, hlc.Timestamp) bool) (tombstone Cell) {
+	if c.present && other.supersedes(c) && accept(c.origin, c.stamp) {
+		tombstone = Cell{stamp: c.stamp, origin: c.origin}
 	}
-	return c
+	for _, t := range c.tallies {
+		index, found := slices.BinarySearchFunc(other.tallies, t, compareIdentity)
+		if !found {
+			continue
+		}
+		removed := other.tallies[index].reset
+		if t.total.stamp < removed.stamp {
+			removed = t.total
+		}
+		if removed.stamp > t.reset.stamp && accept(t.origin, removed.stamp) {
+			tombstone.tallies = append(tombstone.tallies, tally{t.born, t.origin, removed, removed})
+		}
+	}
+	return tombstone
 }
 
 // Only returns the cell without the value and the increments that keep rejects. Deletions stay.

@@ -148,3 +148,30 @@ func BenchmarkFingerprint(b *testing.B) {
 		field.Fingerprint(&key, "fsku-00012345")
 	}
 }
+
+func TestWhatAPurgeTakesFromACellOrAddsToIt(t *testing.T) {
+	anyWrite := func(cell.Origin, hlc.Timestamp) bool { return true }
+	noWrite := func(cell.Origin, hlc.Timestamp) bool { return false }
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		cells := history(random)
+		for range 200 {
+			a, b := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
+			removal, deleted := a.RemovedIn(b, anyWrite), a.Delete(cell.Author{Stamp: 1000})
+			for law, holds := range map[string]bool{
+				"a removal adds no write":             !removal.Live(),
+				"it removes no more than a merge":     a.Merge(b).Includes(removal),
+				"it removes all that was deleted":     !a.Merge(a.RemovedIn(deleted, anyWrite)).Live(),
+				"it removes only what is accepted":    a.RemovedIn(b, noWrite).IsZero(),
+				"a cell removes nothing from itself":  a.RemovedIn(a, anyWrite).IsZero(),
+				"to drop a reset adds nothing":        a.Includes(a.WithoutResetUnknownTo(b, 0)),
+				"it keeps a reset that is known":      equal(a.WithoutResetUnknownTo(a.Merge(b), 0), a),
+				"and one whose tombstone may be gone": equal(a.WithoutResetUnknownTo(cell.Cell{}, 1000), a),
+			} {
+				if !holds {
+					t.Fatalf("seed %d: not so that %s:\n%+v\n%+v", seed, law, a, b)
+				}
+			}
+		}
+	}
+}

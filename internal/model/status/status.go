@@ -76,6 +76,8 @@ type Replica struct {
 	// Outdated means that the strong log has writes from after a recovery which went on without what this region's disks hold,
 	// and that no region has just the part that was kept. The shard waits, and keeps it all, until this region's copies are emptied.
 	Outdated bool `json:"outdated,omitempty"`
+	// LostPublications is how many strong outcomes the region gave up when it last returned from a strike with some.
+	LostPublications uint64 `json:"lost_publications,omitempty"`
 	// Unaccounted names the regions that may hold a strong write which the strong log has lost, and have yet to send it here.
 	// Strong requests wait for them.
 	Unaccounted []string `json:"unaccounted,omitempty"`
@@ -92,6 +94,8 @@ const (
 	NeedsAnswers Need = "answers" // both other regions' word on what they hold, and the strong log
 	NeedsTable   Need = "table"   // a copy of another region's
 	NeedsPast    Need = "past"    // the writes, mostly in other shards, on which what it has taken in depends
+	// NeedsEmptying means that a purge has no table to copy, since both other regions have lost what this one has only in its own.
+	NeedsEmptying Need = "emptying"
 )
 
 // Group is a node's part in one Raft group.

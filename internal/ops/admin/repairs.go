@@ -28,6 +28,12 @@ var needs = []struct {
 		status.NeedsPast, "the region has all the writes on which its repaired table depends",
 		"It needs the region's other copies to end, and then both other regions' streams. Mend any cut, and any shard that has stopped there.",
 	},
+	{
+		status.NeedsEmptying,
+		"its disks are emptied: it holds strong writes that were given up, and both other regions have lost the table that it would copy",
+		"Bring back the others' latest disks if you can. Otherwise move this region's data folders aside and start it on " +
+			"empty ones, which gives up what only it has. tidemark compare on its struck-N folders then lists that.",
+	},
 }
 
 // findRepairs says why each shard that has a leader in a region is not yet whole there, and what ends that.

@@ -22,9 +22,6 @@ const (
 
 // Queue holds records in the order of their timestamps, which only grow.
 type Queue struct {
-	// Amend, unless nil, returns what Read gives in place of a record. That must be no larger.
-	Amend func(stamp hlc.Timestamp, content []byte) []byte
-
 	space disk.Space
 
 	trimmed hlc.Timestamp // the latest record that has been removed
@@ -112,11 +109,7 @@ func (q *Queue) Read(after hlc.Timestamp, visit func(stamp hlc.Timestamp, conten
 			return int(r.stamp - stamp)
 		})
 		for _, r := range next.records[first:] {
-			content := next.packed[r.start:r.end:r.end]
-			if q.Amend != nil {
-				content = q.Amend(r.stamp, content)
-			}
-			if after = r.stamp; !visit(r.stamp, content) {
+			if after = r.stamp; !visit(r.stamp, next.packed[r.start:r.end:r.end]) {
 				return
 			}
 		}

@@ -232,3 +232,11 @@ func (r *Record) Beyond(other *Record) []cell.Part {
 	}
 	return parts
 }
+
+// CopyElements returns copies of all the key's elements, tombstones included.
+func (r *Record) CopyElements() (parts []cell.Part) {
+	for _, part := range r.allElements() {
+		parts = append(parts, cell.Part{Name: strings.Clone(part.Name), Cell: part.Cell.Clone()})
+	}
+	return parts
+}

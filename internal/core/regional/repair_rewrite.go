@@ -1,0 +1,131 @@
+package regional
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/backlog"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// A purge rewrites the region's unsent stream into a second queue, as if the publications in it had never been made.
+// It does so once the staged table has all of the source's rows, and replays each record before it looks at the next.
+// That table then shows what each write would have found, so no list is kept of what the publications did:
+//
+//   - A publication becomes void. It keeps its place, stamp and vector, and has no cells.
+//   - An increment carries the last reset of its tally, which may be half of a lost SET or DEL. It loses one that the
+//     staged table lacks.
+//   - A SET or DEL removes only the elements that it finds. It gains those that a lost write had removed before it.
+//
+// The second queue begins where the source's stream is revealed. Whoever lacks an earlier record must get it from
+// another region, since these disks may be from before an earlier purge, and have it as it was before that.
+
+// rewrites reports whether the copy under way will replace the region's own stream with a rewritten one.
+func (r *repair) rewrites() bool { return r.Tainted() && r.Stages() && !r.copy.rewinds[r.region] }
+
+func (r *repair) openRewritten() {
+	r.rewritten = backlog.New(r.streams.spareSpace())
+	r.rewritten.SkipTo(r.copy.source.lastRevealed[r.region])
+}
+
+func (r *repair) dropRewritten() {
+	if r.rewritten != nil {
+		r.data.discard(r.streams.spareSpace())
+		r.rewritten = nil
+	}
+}
+
+// adoptRewritten comes as the staged table takes the old one's place.
+func (r *repair) adoptRewritten() {
+	r.data.discard(r.streams.spaceOf(r.region))
+	r.streams.replaceOwn(r.rewritten)
+	r.rewritten = nil
+}
+
+// rewriteOwn rewrites at least one more record, and reports whether the entry had room for all that were left.
+func (r *repair) rewriteOwn() (done bool) {
+	done = true
+	after := max(r.rewritten.Last(), r.copy.source.streams[r.region].Revealed)
+	r.streams.queues[r.region].Read(after, func(stamp hlc.Timestamp, record []byte) bool {
+		r.rewritten.Append(stamp, r.rewrite(r.streams.decodeRecord(r.region, record)))
+		if r.copy.replaysAhead() {
+			done = r.replayAhead()
+		} else {
+			done = !r.data.effort.Spent()
+		}
+		return done
+	})
+	return done
+}
+
+func (r *repair) rewrite(write *queuedWrite) []byte {
+	delta, answered := write.delta, write.receipt
+	record := r.staged.Record(delta.Key)
+	if r.streams.isPublication(write.stamp(), delta, answered) {
+		delta.Parts = nil
+		answered = receipt{}
+	}
+	record.LookAheadTo(delta.Parts)
+	sent := r.copy.source.streams[r.region].Revealed
+	for index, part := range delta.Parts {
+		delta.Parts[index].Cell = part.Cell.WithoutResetUnknownTo(record.Cell(part.Name), sent)
+	}
+	if replacesKey(delta, write.stamp()) {
+		delta.Parts = mergeParts(delta.Parts, r.hiddenFrom(write, record))
+	}
+	r.data.effort.Add(record)
+
+	var w wire.Writer
+	write.streamed.encode(&w)
+	delta.Encode(&w)
+	answered.encode(&w)
+	return w.Bytes
+}
+
+// replacesKey reports whether the cells of a weaker write with this stamp are those of a SET or a DEL.
+func replacesKey(delta cell.Delta, stamp hlc.Timestamp) bool {
+	return slices.ContainsFunc(delta.Parts, func(part cell.Part) bool {
+		return part.Name == "" && part.Cell.Stamp() == stamp
+	})
+}
+
+// hiddenFrom returns tombstones for the elements of a staged record that came before a write, and that the old table
+// no longer shows. A vector names no strong write, but the publication of one is stamped above it.
+func (r *repair) hiddenFrom(write *queuedWrite, staged *table.Record) (tombstones []cell.Part) {
+	cameBefore := func(origin cell.Origin, stamp hlc.Timestamp) bool {
+		if origin == cell.Strong {
+			return stamp < write.stamp()
+		}
+		return stamp <= write.vector[origin]
+	}
+	live := slices.DeleteFunc(staged.CopyElements(), func(part cell.Part) bool { return !part.Cell.Live() })
+	old := r.data.table.Record(write.delta.Key)
+	old.LookAheadTo(live)
+	for _, part := range live {
+		tombstone := part.Cell.RemovedIn(old.Cell(part.Name), cameBefore)
+		if !tombstone.IsZero() {
+			tombstones = append(tombstones, cell.Part{Name: part.Name, Cell: tombstone})
+		}
+	}
+	r.data.effort.Add(old)
+	return tombstones
+}
+
+// mergeParts returns one part for each name in either list.
+func mergeParts(parts, more []cell.Part) []cell.Part {
+	places := make(map[string]int, len(parts))
+	for index, part := range parts {
+		places[part.Name] = index
+	}
+	for _, part := range more {
+		index, found := places[part.Name]
+		if found {
+			parts[index].Cell = parts[index].Cell.Merge(part.Cell)
+		} else {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
