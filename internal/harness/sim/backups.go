@@ -54,6 +54,13 @@ func (r *run) compareBackups(*world.Machine) {
 	if slices.ContainsFunc(r.Writes(), destroyedMeanwhile) {
 		return
 	}
+	// Likewise that of a struck region has its lost writes, until it has purged them.
+	for _, f := range frozen {
+		lost := r.mayShowLostWrites[f.machine.Region]
+		if lost.from <= r.Now() && began < lost.until {
+			return
+		}
+	}
 	r.Counters["simulator: backups compared"]++
 	if !maps.Equal(contents[0], contents[1]) {
 		r.Failf("backups differ", "shard %d at %v:\n  only %v has %.600q\n  only %v has %.600q", shard, cut,

@@ -62,7 +62,9 @@ func (r *run) operate(client int) {
 		r.traffic.History().Operations[operation.ID].Bare = operation.Bare
 		machine := r.Machines[r.Map.Find(operation.Node)]
 		outcome := history.Outcome{Error: history.Unsent}
-		if region := &r.regions[machine.Region]; !region.closed && !r.onceWasDestroyed(operation) {
+		region := &r.regions[machine.Region]
+		closed := region.closed || (r.strongClosed && operation.Level == command.Strong)
+		if !closed && !r.onceWasDestroyed(operation) {
 			region.operations++
 			defer func() { region.operations-- }()
 			outcome = r.send(machine, operation)
@@ -91,6 +93,10 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 	r.noteAttempt(operation.ID, machine.Region, &request)
 
 	r.Tracef("client", "#%d to %v: %v %v with %v", operation.ID, machine, operation.Level, operation.Words, request.Past)
+	if operation.Level == command.Strong {
+		r.strongRequests++
+		defer func() { r.strongRequests-- }()
+	}
 	response := machine.Call(&request)
 	operation.Return, operation.Outcome = r.Now(), outcomeOf(response)
 	r.Tracef("client", "%v %v", operation, response.Past)

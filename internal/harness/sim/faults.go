@@ -40,6 +40,7 @@ var faults = map[string]func(*run){
 	"maroon":      (*run).maroonRegion,
 	"rollback":    alone((*run).rollBackMarooned),
 
+	"purge":          alone((*run).loseStrongWrites),
 	"old-snapshot":   alone((*run).restoreAbandonedHistory),
 	"fast-strike":    alone((*run).strikeAfterFastClocks),
 	"strike-running": alone((*run).strikeRunning),

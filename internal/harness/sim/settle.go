@@ -223,7 +223,7 @@ func (r *run) deleteEverything() {
 	for _, read := range recorded {
 		reads = append(reads, []string{"EXISTS", read[1]})
 	}
-	for _, key := range scribbledKeys {
+	for _, key := range slices.Concat(scribbledKeys, r.bookKeys) {
 		reads = append(reads, []string{"EXISTS", key})
 	}
 	deleted := true

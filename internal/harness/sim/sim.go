@@ -131,6 +131,14 @@ type run struct {
 	// abandonedHistory means that a whole group has been lost since the cluster was last known to be healthy.
 	abandonedHistory bool
 	restored         map[topology.NodeID]bool // the machine's disk was replaced, and the cluster has not been healthy since
+
+	// strongClosed keeps the recorded clients from sending strong requests, of which strongRequests are in progress.
+	strongClosed   bool
+	strongRequests int
+	bookKeys       []string
+	bookWrites     int
+	// mayShowLostWrites is, for each region, the latest time in which it had strong writes that the others went on without.
+	mayShowLostWrites [hlc.Regions]span
 }
 
 // region is what the simulator knows of one region's clients.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
 )
 
@@ -81,5 +82,28 @@ func TestSeedReplaysExactly(t *testing.T) {
 			t.Errorf("seed %d has the digest of another", seed)
 		}
 		seen[first.Digest] = true
+	}
+}
+
+func TestSeedsWithPurges(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(12)
+	if testing.Short() {
+		seeds = 3
+	}
+	var purges, closed atomic.Uint64
+	t.Cleanup(func() {
+		if purges.Load() == 0 || closed.Load() == 0 {
+			t.Errorf("the seeds made %d purges, and checked %d books after them", purges.Load(), closed.Load())
+		}
+	})
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := Run(seed, Options{NodesPerRegion: 3, Faults: []string{"purge"}})
+			expectPass(t, result)
+			purges.Add(result.Counters["purges"])
+			closed.Add(result.Counters["simulator: books closed"])
+		})
 	}
 }
