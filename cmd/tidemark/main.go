@@ -46,6 +46,7 @@ func main() {
 		newStrongOnlyCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newCompareCommand(),
 		newVersionCommand(),
 	)
 

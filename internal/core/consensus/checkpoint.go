@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -82,9 +83,9 @@ func (m mark) encode(w *wire.Writer) {
 	w.Raw(m.machine)
 }
 
-func (h *Host) decodeMark(row []byte) (mark, error) {
+func decodeMark(row []byte, newest version.Number) (mark, error) {
 	r := wire.NewReader(row)
-	number, err := h.versionOfMark(r.Byte())
+	number, err := versionOfMark(r.Byte(), newest)
 	if err != nil {
 		return mark{}, err
 	}
@@ -99,9 +100,22 @@ func (h *Host) decodeMark(row []byte) (mark, error) {
 }
 
 func (g *Group) generation(number uint64) disk.Space {
-	w := wire.Writer{Bytes: g.prefix()}
-	w.Bytes = append(w.Bytes, byte(number>>24), byte(number>>16), byte(number>>8), byte(number))
-	return disk.Space{Reader: g.State, Prefix: w.Bytes}
+	return generationSpace(g.State, g.config.Address, number)
+}
+
+func generationSpace(state disk.Reader, address peers.Address, number uint64) disk.Space {
+	return disk.Space{Reader: state, Prefix: binary.BigEndian.AppendUint32(Prefix(address), uint32(number))}
+}
+
+// readMark returns that of a generation, which may have had no checkpoint.
+func readMark(generation disk.Space, newest version.Number) (mark, error) {
+	row, found := generation.Get(generation.Sub(markRow).Prefix)
+	if !found {
+		// Before its first bootstrap a group has one voter, which is nobody.
+		nobody := &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}
+		return mark{version: version.First, applied: raftlog.Genesis, voters: nobody}, nil
+	}
+	return decodeMark(row, newest)
 }
 
 // MachineRow returns whose a row of the state store is, and its name in the machine's space, or nil.
@@ -116,13 +130,9 @@ func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
 // restore loads the generation that the log continues.
 func (g *Group) restore() error {
 	space := g.generation(g.log.Generation())
-	// Before its first bootstrap a group has one voter, which is nobody.
-	current := mark{version: version.First, applied: raftlog.Genesis, voters: &raftpb.ConfState{Voters: []uint64{uint64(topology.Nobody)}}}
-	if row, found := g.State.Get(space.Sub(markRow).Prefix); found {
-		var err error
-		if current, err = g.decodeMark(row); err != nil {
-			return unreadable(err)
-		}
+	current, err := readMark(space, g.Peers.Newest())
+	if err != nil {
+		return unreadable(err)
 	}
 	if !g.log.Holds(current.applied) && !g.damage.lostState {
 		err := errors.New("the log and the state are from different times; restore a data folder only as a whole")
@@ -246,7 +256,7 @@ func (g *Group) freeze(ready func(view disk.View, generation uint64, mark []byte
 // Freeze calls back with the machine's space and header as of now or later.
 func (g *Group) Freeze(ready func(transfer.Frozen)) {
 	g.freeze(func(view disk.View, generation uint64, row []byte) {
-		written, _ := g.decodeMark(row) // checkpoint has just encoded it
+		written, _ := decodeMark(row, g.Peers.Newest()) // checkpoint has just encoded it
 		ready(transfer.Frozen{View: view, Prefix: g.generation(generation).Sub(machineSpace).Prefix, Header: written.machine})
 	})
 }

@@ -80,7 +80,7 @@ func (g *Group) noteLostLog(now lostLog) {
 // savedAt returns where a generation stands, if it has a mark. One that is unreadable is left for restore to report.
 func (g *Group) savedAt(generation uint64) (applied raftlog.Point, found bool) {
 	row, found := g.State.Get(g.generation(generation).Sub(markRow).Prefix)
-	saved, _ := g.decodeMark(row)
+	saved, _ := decodeMark(row, g.Peers.Newest())
 	return saved.applied, found
 }
 

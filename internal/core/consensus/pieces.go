@@ -78,10 +78,14 @@ func (g *Group) savePieces(batch *disk.Batch, space disk.Space) {
 }
 
 func (g *Group) restorePieces(space disk.Space) {
-	g.pieces = nil
+	g.pieces = readPieces(space)
+	g.checkpoints.hasPieces, g.checkpoints.savedPieces = len(g.pieces) > 0, len(g.pieces)
+}
+
+func readPieces(space disk.Space) (pieces [][]byte) {
 	space.Scan(space.Span(), disk.Ascending, func(_, piece []byte) bool {
-		g.pieces = append(g.pieces, bytes.Clone(piece))
+		pieces = append(pieces, bytes.Clone(piece))
 		return true
 	})
-	g.checkpoints.hasPieces, g.checkpoints.savedPieces = len(g.pieces) > 0, len(g.pieces)
+	return pieces
 }

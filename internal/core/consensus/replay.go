@@ -17,9 +17,13 @@ type Replayer struct{ group *Group }
 
 // NewReplayer takes a machine in the empty state, and a node's newest version.
 func NewReplayer(machine Machine, newest version.Number) Replayer {
+	machine.UseVersion(version.First)
+	return newReplayer(machine, newest)
+}
+
+func newReplayer(machine Machine, newest version.Number) Replayer {
 	host := &Host{Peers: new(peers.Peers), Counters: status.Counters{}}
 	host.Peers.SetNewest(newest)
-	machine.UseVersion(version.First)
 	return Replayer{&Group{
 		Host: host, config: Config{Machine: machine}, logger: slog.New(slog.DiscardHandler),
 		version: version.First, member: &member{leader: topology.Nobody},

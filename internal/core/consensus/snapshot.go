@@ -127,7 +127,7 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 	if d == nil || !d.pull.Accept(&page) {
 		return
 	}
-	snapshot, err := g.decodeMark(page.Header)
+	snapshot, err := decodeMark(page.Header, g.Peers.Newest())
 	if err != nil {
 		g.refuseSnapshot(err)
 		return

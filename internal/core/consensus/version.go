@@ -56,18 +56,18 @@ func (g *Group) checkSavedFormat() error {
 		if len(row) == 0 {
 			continue
 		}
-		if _, err := g.versionOfMark(row[0]); err != nil {
+		if _, err := versionOfMark(row[0], g.Peers.Newest()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (h *Host) versionOfMark(format byte) (version.Number, error) {
-	number, known := Format.Version(int(format), h.Peers.Newest())
+func versionOfMark(format byte, newest version.Number) (version.Number, error) {
+	number, known := Format.Version(int(format), newest)
 	if !known {
 		return 0, fmt.Errorf("the state has format %d, and this release reads %d to %d: %w",
-			format, Format, Format.In(h.Peers.Newest()), disk.ErrFormat)
+			format, Format, Format.In(newest), disk.ErrFormat)
 	}
 	return number, nil
 }

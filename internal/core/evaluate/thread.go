@@ -34,10 +34,25 @@ func entryName(id command.EntryID) string {
 }
 
 func appendEntryID(reply []byte, name string) []byte {
+	return resp.AppendBulk(reply, appendIDText(make([]byte, 0, 48), name))
+}
+
+func appendIDText(text []byte, name string) []byte {
 	id := []byte(name[len(table.Entries):])
-	text := strconv.AppendUint(make([]byte, 0, 48), binary.BigEndian.Uint64(id), 10)
-	text = strconv.AppendUint(append(text, '-'), binary.BigEndian.Uint64(id[8:]), 10)
-	return resp.AppendBulk(reply, text)
+	text = strconv.AppendUint(text, binary.BigEndian.Uint64(id), 10)
+	return strconv.AppendUint(append(text, '-'), binary.BigEndian.Uint64(id[8:]), 10)
+}
+
+// EntryID returns the id, as clients see it, of the entry whose cell has this name.
+func EntryID(name string) string { return string(appendIDText(nil, name)) }
+
+// EntryWords returns the fields and values of a live entry, in turn.
+func EntryWords(entry cell.Cell) (words [][]byte) {
+	body := wire.NewReader(entry.Value())
+	for count := body.Count(); count > 0 && body.More(); count-- {
+		words = append(words, body.Blob())
+	}
+	return words
 }
 
 func readOldestFirst(buffer []byte, record *table.Record, c *command.Command) []byte {

@@ -3,6 +3,7 @@ package regional
 import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -12,9 +13,31 @@ type Image struct {
 	table.Stored
 	// Visible joins the vectors of all the writes in the image.
 	Visible hlc.Vector
+	Extent  Extent
 
-	view     disk.View
-	revealed hlc.Vector
+	view disk.View
+}
+
+// Extent says which writes a table has had, whatever has become of them since.
+type Extent struct {
+	Revealed  hlc.Vector
+	Histories [hlc.Regions]History
+	// Tombstones up to Horizon may be gone.
+	Horizon hlc.Timestamp
+}
+
+// Encode writes the extent.
+func (e *Extent) Encode(w *wire.Writer) {
+	w.Vector(e.Revealed)
+	for _, history := range e.Histories {
+		history.Encode(w)
+	}
+	w.Stamp(e.Horizon)
+}
+
+// DecodeExtent reads what Encode wrote.
+func DecodeExtent(r *wire.Reader) Extent {
+	return Extent{r.Vector(), [...]History{DecodeHistory(r), DecodeHistory(r), DecodeHistory(r)}, r.Stamp()}
 }
 
 // ImageOf takes over a frozen checkpoint of the machine.
@@ -22,7 +45,11 @@ func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 	h, _ := decodeHeader(frozen.Header) // the caller's own checkpoint wrote it
 	space := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}.Sub(tableName(h.standIn.shownTable(h.tableNumber))...)
 	visible := h.standIn.shown(m.region, h.visible, h.admitted)
-	return &Image{Stored: table.Stored{Space: space}, Visible: visible, view: frozen.View, revealed: revealed(h.positions)}
+	extent := Extent{Revealed: revealed(h.positions), Horizon: h.horizon}
+	for origin, position := range h.positions {
+		extent.Histories[origin] = position.History(h.lineages[origin])
+	}
+	return &Image{Stored: table.Stored{Space: space}, Visible: visible, Extent: extent, view: frozen.View}
 }
 
 // Close gives back the disk space that the image holds.

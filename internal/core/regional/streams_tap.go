@@ -59,7 +59,7 @@ func (open taps) spoil() {
 func (t *Tap) Between(image *Image, cut hlc.Vector) (deltas []cell.Delta, err error) {
 	for _, write := range t.writes {
 		r := wire.NewReader(write.record)
-		if vector := decodeStreamed(r).vector; vector[write.origin] > image.revealed[write.origin] && vector.Within(cut) {
+		if vector := decodeStreamed(r).vector; vector[write.origin] > image.Extent.Revealed[write.origin] && vector.Within(cut) {
 			var delta cell.Delta
 			if delta.Decode(r); len(delta.Parts) > 0 { // or the record is only for a receipt
 				deltas = append(deltas, delta)

@@ -42,6 +42,8 @@ type Report struct {
 	Copies int `json:"copies,omitempty"`
 	// Support says which versions the node and its folder allow.
 	Support topology.Support `json:"versions"`
+	// SetAside lists the folders struck-N in the node's data folder.
+	SetAside []string `json:"set_aside,omitempty"`
 	// Local means that the node belongs to a local cluster, which has no racks.
 	Local bool `json:"local,omitempty"`
 }

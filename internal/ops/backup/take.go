@@ -163,7 +163,12 @@ func (a *attempt) release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, service.StepTimeout)
 	defer cancel()
 	_, _ = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
-		_, _ = a.send(ctx, a.layout.Nodes[a.frozen[shard]].ClientAddress, service.Release, service.Message{Shard: shard, Session: a.session})
+		a.releaseShard(ctx, shard)
 		return hlc.Vector{}, nil
 	})
+}
+
+func (a *attempt) releaseShard(ctx context.Context, shard topology.ShardID) {
+	address := a.layout.Nodes[a.frozen[shard]].ClientAddress
+	_, _ = a.send(ctx, address, service.Release, service.Message{Shard: shard, Session: a.session})
 }

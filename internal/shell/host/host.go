@@ -126,6 +126,7 @@ type host struct {
 	diskFull   atomic.Bool
 	stuck      atomic.Bool               // the core has been stalled for some seconds
 	diskUsage  atomic.Pointer[diskUsage] // the latest reading, since taking one can hang
+	struck     atomic.Pointer[[]string]  // likewise, the folders struck-N
 	watchdog   diskWatchdog
 	started    atomic.Bool // all of the above are set
 	meter      meter.Meter
@@ -226,6 +227,7 @@ func (h *host) live(ctx context.Context) error {
 	go func() { served <- front.Serve(clients) }()
 	go h.watchCore(ctx, front.FailOverdue)
 	go h.watchDisk(ctx)
+	go h.watchStruckFolders(ctx)
 	go h.watchForHang(ctx)
 	go h.watchMemento(ctx)
 	go h.saveAddresses(ctx)

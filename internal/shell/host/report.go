@@ -53,6 +53,9 @@ func (h *host) report() admin.Report {
 		usage := h.diskUsage.Load()
 		report.Disk = admin.Disk{FreeBytes: usage.freeBytes, TotalBytes: usage.totalBytes, UnwrittenBytes: usage.unwrittenBytes}
 		report.Disk.HungMilliseconds = h.watchdog.hungFor().Milliseconds()
+		if struck := h.struck.Load(); struck != nil {
+			report.SetAside = *struck
+		}
 		report.Withdrawn = h.watchdog.withdrawn()
 		report.Rack = h.layout.Load().Nodes[h.self].Rack
 		report.Copies = h.layout.Load().Copies(h.self)

@@ -1,12 +1,14 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/quayside/tidemark/internal/ops/aside"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
@@ -25,7 +27,7 @@ func (h *host) copyStores(done func()) {
 			folder, err := h.copyStoresOnce()
 			if err == nil {
 				h.Logger.Warn("this node was struck, or a shard that has left it was founded again without it, so its data has been set aside; "+
-					"that may hold the only copy of a write", "copied_to", folder)
+					"that may hold the only copy of a write, and tidemark compare lists what the cluster lacks of it", "copied_to", folder)
 				h.complete([]func(){done})
 				return
 			}
@@ -47,12 +49,57 @@ func (h *host) copyStoresOnce() (folder string, err error) {
 		return "", fmt.Errorf("%s already has %d struck-N folders; move one elsewhere", h.Folder, maxStruckFolders)
 	}
 	draft := folder + ".new"
-	if err := errors.Join(os.RemoveAll(draft), durable.MakePrivateFolder(draft)); err != nil {
-		return "", err
+	// A log that is truncated or replaced between the two stores' copies no longer continues its checkpoint.
+	// One that is damaged never does, and must be kept all the same.
+	const mostAttempts = 4
+	for attempt := 1; ; attempt++ {
+		err = h.draftCopy(draft)
+		if err != nil {
+			return "", err
+		}
+		if attempt == mostAttempts || h.checkCopy(draft) == nil {
+			return folder, durable.Rename(draft, folder)
+		}
+	}
+}
+
+func (h *host) draftCopy(draft string) error {
+	err := errors.Join(os.RemoveAll(draft), durable.MakePrivateFolder(draft))
+	if err != nil {
+		return err
 	}
 	// The state comes first, as it may be behind its log but not ahead of it.
-	if err := errors.Join(h.state.Copy(filepath.Join(draft, stateStore)), h.log.Copy(filepath.Join(draft, logStore))); err != nil {
-		return "", err
+	return errors.Join(h.state.Copy(filepath.Join(draft, aside.StateStore)), h.log.Copy(filepath.Join(draft, aside.LogStore)))
+}
+
+// checkCopy reads on a goroutine of its own, since a read that fails never returns.
+func (h *host) checkCopy(draft string) error {
+	ended := make(chan error, 3)
+	go func() {
+		copied, err := aside.Open(draft, func(err error) { ended <- err })
+		if err == nil {
+			err = errors.Join(copied.Check(len(h.layout.Load().Shards)), copied.Close())
+		}
+		ended <- err
+	}()
+	return <-ended
+}
+
+// watchStruckFolders notices copies that are made, and those that an operator moves away.
+func (h *host) watchStruckFolders(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		h.struck.Store(new(h.struckFolders()))
 	}
-	return folder, durable.Rename(draft, folder)
+}
+
+// struckFolders returns the paths of the copies that are in the data folder now.
+func (h *host) struckFolders() (paths []string) {
+	for number := 1; number <= maxStruckFolders; number++ {
+		path := filepath.Join(h.Folder, fmt.Sprintf(struckFolder, number))
+		_, err := os.Stat(path)
+		if err == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }

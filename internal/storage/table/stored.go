@@ -15,17 +15,36 @@ func (t *Table) Stored() Stored { return Stored{t.space} }
 // Place returns where a cell comes in a stored table. Places sort as the rows do.
 func Place(key []byte, name string) string { return string(appendRowKey(nil, disk.Space{}, key, name)) }
 
+// Has reports whether the table has any cell of a key.
+func (s Stored) Has(key []byte) bool {
+	_, found := s.Get(appendRowKey(nil, s.Space, key, ""))
+	return found
+}
+
+// Cell returns one of a key's cells.
+func (s Stored) Cell(key []byte, name string) cell.Cell {
+	row, found := s.Get(appendRowKey(nil, s.Space, key, name))
+	if !found {
+		return cell.Cell{}
+	}
+	return cellIn(name, row)
+}
+
+func cellIn(name string, row []byte) cell.Cell {
+	if name != "" {
+		return decodeElement(row)
+	}
+	var own head
+	own.load(row)
+	return own.value
+}
+
 // Cells visits the cells, tombstones included, from a place on, until visit
 // returns false. What visit gets is valid only during the call.
 func (s Stored) Cells(from string, visit func(key []byte, part cell.Part) bool) {
 	s.Scan(disk.Span{Start: s.Key([]byte(from)), End: s.Span().End}, disk.Ascending, func(rowKey, row []byte) bool {
 		key, name := splitRowName(rowKey[len(s.Prefix):])
-		if name != "" {
-			return visit(key, cell.Part{Name: name, Cell: decodeElement(row)})
-		}
-		var own head
-		own.load(row)
-		return visit(key, cell.Part{Cell: own.value})
+		return visit(key, cell.Part{Name: name, Cell: cellIn(name, row)})
 	})
 }
 

@@ -23,12 +23,12 @@ func (p Page) Append(item Item) Page {
 
 // Items decodes the page. The items share its memory.
 func (p Page) Items() (items []Item, err error) {
-	items, _, err = p.cut(len(p))
+	items, _, err = p.Cut(len(p))
 	return items, err
 }
 
-// cut decodes at most count items, and returns the rest of the page.
-func (p Page) cut(count int) (items []Item, rest Page, err error) {
+// Cut decodes at most count items, and returns the rest of the page.
+func (p Page) Cut(count int) (items []Item, rest Page, err error) {
 	r := wire.NewReader(p)
 	for r.More() && len(items) < count {
 		items = append(items, Item{r.Blob(), r.Blob(), r.Blob()})

@@ -104,7 +104,7 @@ func (p Part) Read(folder string, visit func([]Item) error) error {
 		default:
 			for len(page) > 0 {
 				var items []Item
-				if items, page, err = page.cut(mostItems); err != nil {
+				if items, page, err = page.Cut(mostItems); err != nil {
 					return damaged(path, err)
 				} else if err := visit(items); err != nil {
 					return err

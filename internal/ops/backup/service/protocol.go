@@ -18,6 +18,7 @@ const (
 	Freeze  Verb = "FREEZE"  // Shard, Session, Vector to include → Vector: what the image shows
 	Cut     Verb = "CUT"     // Shard, Session, Vector: the cut
 	Read    Verb = "READ"    // Shard, Session, Place → Data: a page; Place: of the next, or empty
+	LookUp  Verb = "LOOKUP"  // Shard, Session, Data: a page of names → Data: a regional.Extent, and the first of those cells
 	Release Verb = "RELEASE" // Shard, Session
 	Import  Verb = "IMPORT"  // Data: a page; Vector to stamp above → Vector: of the writes
 	Trimmed Verb = "TRIMMED" // Shard, Vector → Vector, as in replica.Trimmed

@@ -73,6 +73,8 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 		err = s.cut(ctx, request)
 	case Read:
 		reply, err = s.read(request)
+	case LookUp:
+		reply, err = s.lookUp(request)
 	case Release:
 		s.release(idOf(request))
 	case Import:

@@ -1,0 +1,54 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// Trace is what one copy of a cell shows of a write that another copy holds.
+type Trace uint8
+
+const (
+	// Kept means that it has the write, or has removed that very write.
+	Kept Trace = iota
+	// Behind means that it has what came before the write, and so has never had that.
+	Behind
+	// Superseded means that it has a later value or deletion, which looks the same whether or not it had the write.
+	Superseded
+	// Absent means that it has nothing: it never had the write, or has collected the tombstone of one that followed.
+	Absent
+)
+
+// TraceIn visits the writes that a reader of the cell would find, with what held shows of each.
+// Of each origin's increments it visits only the last.
+func (c Cell) TraceIn(held Cell, visit func(Origin, hlc.Timestamp, Trace)) {
+	if c.present {
+		visit(c.origin, c.stamp, c.valueIn(held))
+	}
+	for _, t := range c.tallies {
+		if t.total.stamp <= t.reset.stamp {
+			continue
+		}
+		trace := Absent
+		index, found := slices.BinarySearchFunc(held.tallies, t, compareIdentity)
+		if found && held.tallies[index].total.stamp >= t.total.stamp {
+			trace = Kept
+		} else if found {
+			trace = Behind
+		}
+		visit(t.origin, t.total.stamp, trace)
+	}
+}
+
+func (c Cell) valueIn(held Cell) Trace {
+	switch {
+	case held.stamp == 0:
+		return Absent
+	case held.stamp == c.stamp && held.origin == c.origin:
+		return Kept
+	case held.supersedes(c):
+		return Superseded
+	}
+	return Behind
+}

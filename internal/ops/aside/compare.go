@@ -1,0 +1,167 @@
+package aside
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/backup"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+)
+
+// batchBytes is about how much of the copy is held for one request.
+const batchBytes = 256 << 10
+
+// Totals counts what a comparison found.
+type Totals struct{ Shards, Cells, Certain, Uncertain int }
+
+// Compare writes a line of JSON for each value, field and entry in which the copy has a write that the cluster lacks, or may lack.
+func (c *Copy) Compare(ctx context.Context, cluster *backup.Cluster, options backup.Options, out io.Writer) (Totals, error) {
+	lookup, err := cluster.BeginLookup(ctx, options)
+	if err != nil {
+		return Totals{}, err
+	}
+	run := &comparison{lookup: lookup, lines: json.NewEncoder(out)}
+	run.lines.SetEscapeHTML(false)
+	var failures []error
+	for shard := range topology.ShardID(len(cluster.Layout().Shards)) {
+		run.shard = shard
+		run.copy, err = c.replay(cluster.Layout(), shard)
+		if err != nil { // the other shards may still be readable
+			failures = append(failures, fmt.Errorf("shard %d of the copy cannot be read: %w", shard, err))
+		}
+		if run.copy == nil {
+			continue
+		}
+		err = run.compareShard(ctx)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("shard %d: %w", shard, err))
+			break
+		}
+	}
+	if len(failures) > 0 {
+		return run.Totals, fmt.Errorf("%w\nThe list is incomplete", errors.Join(failures...))
+	}
+	return run.Totals, nil
+}
+
+type comparison struct {
+	Totals
+	lookup *backup.Lookup
+	lines  *json.Encoder
+	shard  topology.ShardID
+	copy   *shardCopy
+}
+
+func (c *comparison) compareShard(ctx context.Context) error {
+	c.Shards++
+	defer c.lookup.Release(ctx, c.shard)
+	err := c.lookup.Freeze(ctx, c.shard)
+	if err != nil {
+		return err
+	}
+	var batch []heldCell
+	size := 0
+	for key := range c.copy.keys() {
+		for _, held := range c.copy.cells(key) {
+			batch = append(batch, held)
+			size += len(key) + len(held.Name) + held.Cell.Size()
+			if len(batch) < service.MostLookups && size < batchBytes {
+				continue
+			}
+			err = c.compareBatch(ctx, batch)
+			if err != nil {
+				return err
+			}
+			batch, size = batch[:0], 0
+		}
+	}
+	return c.compareBatch(ctx, batch)
+}
+
+func (c *comparison) compareBatch(ctx context.Context, batch []heldCell) error {
+	items := make([]archive.Item, len(batch))
+	for index, held := range batch {
+		items[index] = archive.Item{Key: held.key, Name: []byte(held.Name)}
+	}
+	theirs, extent, err := c.lookup.Cells(ctx, c.shard, items)
+	if err != nil {
+		return err
+	}
+	for index, held := range batch {
+		c.Cells++
+		found := judge(held.Cell, theirs[index], extent.Horizon, c.copy.arrivals(held, &extent))
+		switch found {
+		case nothingLacking:
+			continue
+		case lacking:
+			c.Certain++
+		default:
+			c.Uncertain++
+		}
+		err = c.lines.Encode(newLine(held, theirs[index], found))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finding is what can be said of one cell. Of those for its several writes, the greatest counts.
+type finding uint8
+
+const (
+	nothingLacking finding = iota
+	lackingOrCollected
+	lackingOrSuperseded
+	lacking
+)
+
+// judge compares a copy's cell with the cluster's, whose tombstones up to horizon may be gone.
+// Arrived tells whether a write is known, by other means than the cells, to have reached the cluster.
+func judge(ours, theirs cell.Cell, horizon hlc.Timestamp, arrived func(cell.Origin, hlc.Timestamp) bool) (found finding) {
+	anyWrite := func(cell.Origin, hlc.Timestamp) bool { return true }
+	if !theirs.RemovedIn(ours, anyWrite).IsZero() {
+		return lacking // the cluster still shows what the copy has overwritten or deleted
+	}
+	ours.TraceIn(theirs, func(origin cell.Origin, stamp hlc.Timestamp, trace cell.Trace) {
+		switch {
+		case trace == cell.Behind, trace == cell.Absent && stamp > horizon:
+			found = lacking
+		case trace == cell.Kept, arrived(origin, stamp):
+		case trace == cell.Superseded:
+			found = max(found, lackingOrSuperseded)
+		default:
+			found = max(found, lackingOrCollected)
+		}
+	})
+	return found
+}
+
+// arrivals returns a test of whether a write in a cell has reached the cluster.
+//
+// A weaker write has if the cluster's history of its stream includes it. A strong one names no stream. It has if it came
+// in a record that the copy had from another region or has trimmed, and the cluster has all such records.
+func (s *shardCopy) arrivals(held heldCell, cluster *regional.Extent) func(cell.Origin, hlc.Timestamp) bool {
+	includes := func(origin hlc.Region, through hlc.Timestamp) bool {
+		return through <= cluster.Revealed[origin] && !cluster.Histories[origin].GaveUp(s.regional.HistoryAt(origin, through))
+	}
+	return func(origin cell.Origin, stamp hlc.Timestamp) bool {
+		if origin != cell.Strong {
+			return includes(hlc.Region(origin), stamp)
+		}
+		trimmed, _, _ := s.regional.Retained(s.region)
+		arrived := !held.mayBeUnsent && includes(s.region, trimmed)
+		for _, other := range s.region.Others() {
+			arrived = arrived && includes(other, s.regional.LastWrite(other))
+		}
+		return arrived
+	}
+}

@@ -1,0 +1,69 @@
+package aside
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+func at(stamp hlc.Timestamp) cell.Author { return cell.Author{Origin: cell.Strong, Stamp: stamp} }
+
+func TestWhatTheClusterLacks(t *testing.T) {
+	const horizon = 100
+	var none cell.Cell
+	early, late := none.Set(at(10), []byte("early")), none.Set(at(200), []byte("late"))
+	one := none.Add(at(10), 1)
+	two := one.Add(at(20), 1)
+	for name, test := range map[string]struct {
+		ours, theirs        cell.Cell
+		ifArrived, ifUnsure finding
+	}{
+		"the same value":                      {early, early, nothingLacking, nothingLacking},
+		"an earlier value":                    {late, early, lacking, lacking},
+		"an earlier deletion":                 {late, early.Delete(at(20)), lacking, lacking},
+		"a later value":                       {early, late, nothingLacking, lackingOrSuperseded},
+		"a later deletion":                    {early, early.Delete(at(20)), nothingLacking, lackingOrSuperseded},
+		"a removal of that very value":        {early, early.Retract(), nothingLacking, nothingLacking},
+		"nothing, with no tombstone gone":     {late, none, lacking, lacking},
+		"nothing, with tombstones gone":       {early, none, nothingLacking, lackingOrCollected},
+		"a value that the copy has deleted":   {early.Delete(at(20)), early, lacking, lacking},
+		"nothing, where the copy has deleted": {late.Delete(at(300)), none, nothingLacking, nothingLacking},
+		"fewer increments":                    {two, one, lacking, lacking},
+		"more increments":                     {one, two, nothingLacking, nothingLacking},
+		"increments that it has reset":        {one, two.Delete(at(30)), nothingLacking, nothingLacking},
+		"increments that the copy has reset":  {two.Delete(at(30)), two, lacking, lacking},
+		"a value that never saw an increment": {none.Add(at(150), 1), late, lacking, lacking},
+	} {
+		for arrived, want := range map[bool]finding{true: test.ifArrived, false: test.ifUnsure} {
+			got := judge(test.ours, test.theirs, horizon, func(cell.Origin, hlc.Timestamp) bool { return arrived })
+			if got != want {
+				t.Errorf("the cluster has %s, and arrived is %v: got %d, want %d", name, arrived, got, want)
+			}
+		}
+	}
+}
+
+func TestALineKeepsEveryByte(t *testing.T) {
+	var body wire.Writer
+	body.Count(2)
+	body.String("a\"\n")
+	body.String("\xfe")
+	name := table.Entries + "\x00\x00\x00\x00\x00\x00\x00\x05\x00\x00\x00\x00\x00\x00\x00\x07"
+	for want, held := range map[string]heldCell{
+		`{"key":{"base64":"/w=="},"type":"stream","id":"5-7","copy":["a\"\n",{"base64":"/g=="}],"cluster":null,"certain":true}`: {
+			key: []byte("\xff"), Part: cell.Part{Name: name, Cell: cell.Cell{}.Set(at(1), body.Bytes)},
+		},
+		`{"key":"k\u0000","type":"hash","field":"","copy":"","cluster":null,"certain":true}`: {
+			key: []byte("k\x00"), Part: cell.Part{Name: table.Fields, Cell: cell.Cell{}.Set(at(1), nil)},
+		},
+	} {
+		got, err := json.Marshal(newLine(held, cell.Cell{}, lacking))
+		if err != nil || string(got) != want {
+			t.Errorf("got %s (%v), want %s", got, err, want)
+		}
+	}
+}

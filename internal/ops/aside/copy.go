@@ -1,0 +1,186 @@
+// Package aside owns the reading of a copy that a node has set aside, a folder struck-N, and its comparison with a running cluster.
+package aside
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// The folders in a copy.
+const (
+	LogStore   = "log"
+	StateStore = "state"
+)
+
+const cacheBytes = 64 << 20
+
+// Copy is a node's two stores, which it only reads.
+type Copy struct {
+	log   disk.Store
+	state disk.Reader
+	close func() error
+}
+
+// Open opens a folder struck-N. Fail is told if a file proves unreadable later, and the read then never returns.
+func Open(folder string, fail func(error)) (*Copy, error) {
+	logFolder, stateFolder := filepath.Join(folder, LogStore), filepath.Join(folder, StateStore)
+	if !pebblestore.Exists(logFolder) || !pebblestore.Exists(stateFolder) {
+		return nil, fmt.Errorf("%s is not a copy that a node has set aside; give a folder struck-N from a node's data folder", folder)
+	}
+	options := pebblestore.Options{Use: pebblestore.Log, Fail: fail, Logger: slog.New(slog.DiscardHandler)}
+	log, err := pebblestore.OpenReadOnly(logFolder, options)
+	if err != nil {
+		return nil, err
+	}
+	options.Use = pebblestore.State
+	options.Family = replica.Family
+	state, err := pebblestore.OpenReadOnly(stateFolder, options)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return &Copy{log, state, func() error { return errors.Join(log.Close(), state.Close()) }}, nil
+}
+
+// Close ends all reading.
+func (c *Copy) Close() error { return c.close() }
+
+// Check reports whether each log of the first so many shards continues its checkpoint.
+func (c *Copy) Check(shards int) error {
+	for shard := range topology.ShardID(shards) {
+		_, _, err := c.openLogs(shard)
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+func (c *Copy) openLogs(shard topology.ShardID) (regionalLog, strongLog *consensus.Saved, err error) {
+	regionalLog, err = consensus.OpenSaved(c.log, c.state, peers.Address{Channel: peers.RegionalLog, Shard: shard})
+	if err != nil {
+		return nil, nil, err
+	}
+	strongLog, err = consensus.OpenSaved(c.log, c.state, peers.Address{Channel: peers.StrongLog, Shard: shard})
+	return regionalLog, strongLog, err
+}
+
+// shardCopy is what a copy holds of one shard, with both logs applied to their ends.
+type shardCopy struct {
+	region   hlc.Region
+	regional *regional.Machine
+	agreed   *agreed.Machine
+	// changed has the keys that the logs have changed since their checkpoints. The logs' bounds are its bound.
+	changed map[string]bool
+	// unconfirmed has the places of the cells in those of the region's publications that another region may lack.
+	unconfirmed map[string]bool
+}
+
+// replay returns nil if the copy has nothing of a shard.
+func (c *Copy) replay(layout *topology.Map, shard topology.ShardID) (*shardCopy, error) {
+	regionalLog, strongLog, err := c.openLogs(shard)
+	if err != nil {
+		return nil, err
+	}
+	s := &shardCopy{changed: map[string]bool{}, unconfirmed: map[string]bool{}}
+	switch member := regionalLog.AnyMember(); {
+	case member == topology.Nobody && strongLog.AnyMember() == topology.Nobody:
+		return nil, nil
+	case member == topology.Nobody: // the regional machine stays empty, and its region does not matter
+	case int(member) >= len(layout.Nodes):
+		return nil, errors.New("the copy names a machine that this cluster has never had")
+	default:
+		s.region = layout.Nodes[member].Region
+	}
+
+	// No stored digest is compared, so the cluster's key for them is not needed.
+	cache := table.NewCache(cacheBytes, table.Secrets{}, nil)
+	cache.OnChange = func(key []byte) { s.changed[string(key)] = true }
+	window := node.DefaultLimits().OnceWindow
+	s.regional = regional.New(s.region, cache, window)
+	s.agreed = agreed.New(cache, window)
+	err = errors.Join(regionalLog.Replay(s.regional), strongLog.Replay(s.agreed))
+	if err != nil {
+		return nil, err
+	}
+	s.regional.OwnWrites(0, func(write regional.OwnWrite) bool {
+		for _, part := range write.Parts {
+			if write.Published {
+				s.unconfirmed[table.Place(write.Key, part.Name)] = true
+			}
+		}
+		return true
+	})
+	return s, nil
+}
+
+// keys yields each key of either table once.
+func (s *shardCopy) keys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		more := true
+		ours, theirs := s.regional.Table().Stored(), s.agreed.Table().Stored()
+		ours.Keys("", func(key []byte, _ *table.Record) bool {
+			more = s.changed[string(key)] || yield(key)
+			return more
+		})
+		if !more {
+			return
+		}
+		theirs.Keys("", func(key []byte, _ *table.Record) bool {
+			more = s.changed[string(key)] || ours.Has(key) || yield(key)
+			return more
+		})
+		for _, key := range slices.Sorted(maps.Keys(s.changed)) {
+			more = more && yield([]byte(key))
+		}
+	}
+}
+
+// heldCell is one cell of a copy.
+type heldCell struct {
+	key []byte
+	cell.Part
+	// mayBeUnsent means that the cell may have a strong write which no other region's table ever had.
+	mayBeUnsent bool
+}
+
+// cells returns those of a key, tombstones included: the region's, and then any that only the agreed state has.
+// The two are not merged, since they may be of different histories.
+func (s *shardCopy) cells(key []byte) (cells []heldCell) {
+	key = slices.Clone(key)
+	published := s.regional.Record(key)
+	for _, part := range partsOf(published) {
+		cells = append(cells, heldCell{key, part, s.unconfirmed[table.Place(key, part.Name)]})
+	}
+	for _, part := range partsOf(s.agreed.Record(key)) {
+		if !published.Cell(part.Name).Includes(part.Cell) {
+			cells = append(cells, heldCell{key, part, true})
+		}
+	}
+	return cells
+}
+
+func partsOf(record *table.Record) (parts []cell.Part) {
+	value := record.Cell("")
+	if !value.IsZero() {
+		parts = append(parts, cell.Part{Cell: value.Clone()})
+	}
+	return append(parts, record.CopyElements()...)
+}

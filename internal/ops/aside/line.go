@@ -1,0 +1,75 @@
+package aside
+
+import (
+	"bytes"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// line is one line of the list. Each any is from text, but for a stream entry's content, which is a list of those.
+type line struct {
+	Key   any    `json:"key"`
+	Type  string `json:"type"`
+	Field any    `json:"field,omitempty"`
+	ID    string `json:"id,omitempty"`
+	// Copy and Cluster are nil where there is no value.
+	Copy    any    `json:"copy"`
+	Cluster any    `json:"cluster"`
+	Certain bool   `json:"certain"`
+	Note    string `json:"note,omitempty"`
+}
+
+var notes = map[finding]string{
+	lackingOrSuperseded: "the cluster has a later write here, and may or may not have had the copy's before that",
+	lackingOrCollected:  "the cluster either never had the copy's write, or has deleted it and kept no trace",
+}
+
+const noteOfEqualValues = "the values are equal, but the cluster's comes from other writes, which may be repeats"
+
+func newLine(held heldCell, theirs cell.Cell, found finding) line {
+	l := line{Key: text(held.key), Type: keytype.Value.String(), Certain: found == lacking, Note: notes[found]}
+	content := valueOf
+	field, isField := strings.CutPrefix(held.Name, table.Fields)
+	switch {
+	case isField:
+		l.Type = keytype.Cart.String()
+		l.Field = text([]byte(field))
+	case held.Name != "":
+		l.Type = keytype.Thread.String()
+		l.ID = evaluate.EntryID(held.Name)
+		content = entryOf
+	}
+	if held.Cell.Live() {
+		l.Copy = content(held.Cell)
+	}
+	if theirs.Live() {
+		l.Cluster = content(theirs)
+	}
+	if l.Certain && held.Cell.Live() && theirs.Live() && bytes.Equal(held.Cell.Value(), theirs.Value()) {
+		l.Note = noteOfEqualValues
+	}
+	return l
+}
+
+func valueOf(live cell.Cell) any { return text(live.Value()) }
+
+func entryOf(live cell.Cell) any {
+	var words []any
+	for _, word := range evaluate.EntryWords(live) {
+		words = append(words, text(word))
+	}
+	return words
+}
+
+// text returns a string if JSON can hold the bytes as one, and otherwise an object with them in base 64.
+func text(raw []byte) any {
+	if utf8.Valid(raw) {
+		return string(raw)
+	}
+	return map[string][]byte{"base64": raw}
+}
