@@ -22,5 +22,10 @@ Accounts are awaited only so that such keys are marked before a repeat comes, so
 It also had to be switched off in a shard that has ever had strays, which no stream holds. That gap was found only by reading, and nobody else had attacked the change.
 A mistake there is a double count, and this is a refusal that takes a real loss and the deaths of two regions in turn.
 
+**Since the purge.** The above was written when a region with a lost write was contested. It now [purges](L34-lost-write-out-of-order.md) that write by itself, and is never emptied for it.
+But a purge needs both other regions' answers, so the bug stays: while `eu` is away, `ap` can neither send its stream nor give a word in `eu`'s place.
+The wait is now wider. All strong requests to the shard are refused, reads too, and no longer for just 20 minutes. `ap` also refuses weaker requests to that shard. It ends when `eu` is back, on any disks.
+To purge on one answer would be wrong: `eu` may hold publications that `ap` would then make void.
+
 **Tests.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting`, which is expected to fail.
 Any fix must also pass `TestTwoRegionsThatAwaitTheirVettingBringBackNoWriteTwice` and `TestARepeatDoesNotOvertakeAContestedRegionsWriteThatAStruckOneHolds`.

@@ -1,4 +1,6 @@
-# L18w, L18x: A contested region acknowledged writes that its emptying destroyed (L18x is open)
+# L18w, L18x: A contested region acknowledged writes that its emptying destroyed (both mended)
+
+Contests are gone: a struck region now [purges](L34-lost-write-out-of-order.md) its lost publications, and sends all its weaker writes. The first fix is kept here for the record.
 
 **Found by** a developer, by reading [A28](A28-struck-region-and-ids.md)'s fix, and then in the simulator.
 
@@ -11,16 +13,16 @@ None of them could show elsewhere, and `status` asked for its disks to be emptie
 | --- | --- |
 | Let the contested write out | Counts it twice |
 | Annul it | Built twice, and [gave wrong answers](L18t-value-put-back.md) |
-| Cut it out of the stream, and rebuild the region's table from another's | Not built. Later records carry its cell too, as a running total, a reset or a merged publication, so each would have to be rewritten alike in every copy and relay. That is an annulment again |
+| Cut it out of the stream, and rebuild the region's table from another's | Judged impossible then, and built later as the purge. The guess was: later records carry its cell too, as a running total, a reset or a merged publication, so each would have to be rewritten alike in every copy and relay. But the write-off keeps those records in one log, so there is no other copy |
 | Refuse weaker writes until the region has been vetted | Refuses them in a cut that comes before the vetting, though nearly always nothing was lost |
-| Refuse them while a write is contested (built) | Mends L18w, and costs nothing unless a write was really lost |
+| Refuse them while a write is contested (built, and since removed) | Mends L18w, and costs nothing unless a write was really lost |
 
-**Fix of L18w.** The leader that finds a contest says so every second, and that spreads through its region with the frontier (`frontier/contested.go`).
+**The first fix, of L18w alone.** The leader that finds a contest says so every second, and that spreads through its region with the frontier (`frontier/contested.go`).
 A node that has heard it within four seconds refuses weaker writes with `NOQUORUM`, and is not ready. The word only ever refuses, so one that is late or stale makes no answer wrong.
 
-**What stays (L18x).** The region cannot know of a contest before it has reached the strong log and read its stream that far. A new leader must find it again, and cannot in a cut.
+**What that left (L18x).** The region cannot know of a contest before it has reached the strong log and read its stream that far. A new leader must find it again, and cannot in a cut.
 Writes that it acknowledges in those times, or before, are given up if it is emptied. They come back if a later strong write ends the contest.
 
-**Tests.** `TestAContestedRegionTakesNoWeakerWriteInAnyShard`, with the mutant `write-off-writes`. `TestAContestedRegionBringsBackItsWeakerWrites` shows L18x, and is expected to fail.
+**Tests.** `TestAContestedRegionBringsBackItsWeakerWrites` showed L18x, and now passes. `TestARegionThatPurgesLosesNoWeakerWriteInAnyShard` writes all through a return.
 
-**Cost.** A contested region serves no weaker write, against P10, until four seconds after the contest has ended. The frontier's message has two more bytes. Neither bug was ever in a release.
+**Cost of the first fix.** A contested region served no weaker write, against P10, until four seconds after the contest had ended. A purge refuses only in its own shard, for one copy of a table.

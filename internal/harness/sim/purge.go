@@ -260,7 +260,11 @@ func (l *loss) followPurge() {
 	}
 	// As in recover, the smallest limits can keep a busy cluster repairing for ever.
 	l.Until(3*time.Second, l.allHealthy)
-	l.resumeAt = l.Now() + recoveryBound
+	l.Go(func() {
+		for ; !over; l.Sleep(100 * time.Millisecond) {
+			l.resumeAt = l.Now() + 200*time.Millisecond
+		}
+	})
 	healthy := l.awaitHealthy("stuck: a region does not end its purge")
 	over = true
 	if healthy {

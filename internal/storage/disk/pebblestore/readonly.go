@@ -18,7 +18,7 @@ type ReadOnly struct {
 
 // OpenReadOnly uses only the options Use, Fail, Logger and Family. No process may be writing the store.
 func OpenReadOnly(folder string, options Options) (*ReadOnly, error) {
-	s := &Store{options: options, files: unlockedFS{vfs.Default}}
+	s := &Store{options: options, files: locklessFS{vfs.Default}}
 	settings := s.pebbleOptions()
 	settings.ReadOnly = true
 	db, err := pebble.Open(folder, settings)
@@ -47,7 +47,7 @@ type unchanging struct{ reader }
 
 func (unchanging) Close() {}
 
-// unlockedFS takes no lock, since Pebble would make a file for that even to read.
-type unlockedFS struct{ vfs.FS }
+// locklessFS takes no lock, since Pebble would make a file for that even to read.
+type locklessFS struct{ vfs.FS }
 
-func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+func (locklessFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
