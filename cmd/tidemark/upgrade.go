@@ -10,7 +10,8 @@ import (
 )
 
 func newUpgradeCommand() *cobra.Command {
-	command := newMoveCommand("upgrade", "Make this release's newest version active, once every node runs it", cobra.NoArgs,
+	command := newMoveCommand("upgrade", "Make this release's newest version active, once every node runs it",
+		cobra.NoArgs,
 		func(ctx context.Context, mover *admin.Mover, _ *clusterFlags, _ []string) error {
 			return mover.Upgrade(ctx, version.Newest)
 		})

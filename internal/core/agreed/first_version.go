@@ -13,11 +13,13 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file has the rules that only version.First had. Nothing makes such entries any more, but a log that was stopped then has some
-// to replay. Its members start from different checkpoints, so each must do exactly what the others have already done.
+// This file has the rules that only version.First had. Nothing makes such entries any more, but a log that was stopped
+// then has some to replay. Its members start from different checkpoints, so each must do exactly what the others have
+// already done.
 //
-// The wait for accounts ended after a window, and only writes with ids were held to it. A struck region's lost strong write was
-// settled here: it came back with a mark, unless its key had meanwhile taken a write with an id, which may have been its repeat.
+// The wait for accounts ended after a window, and only writes with ids were held to it. A struck region's lost strong
+// write was settled here: it came back with a mark, unless its key had meanwhile taken a write with an id, which may
+// have been its repeat.
 
 // firstState is what a log keeps only until it leaves that version.
 type firstState struct {
@@ -27,8 +29,8 @@ type firstState struct {
 	listInDoubt bool
 }
 
-var replyStillAway = []byte("-NOQUORUM a region that was struck may yet bring back a strong write to this key, which this one may repeat; " +
-	"retry, or run tidemark status\r\n")
+var replyStillAway = []byte("-NOQUORUM a region that was struck may yet bring back a strong write to this key, " +
+	"which this one may repeat; retry, or run tidemark status\r\n")
 
 func (m *Machine) inFirstVersion() bool { return m.version == version.First }
 
@@ -59,7 +61,8 @@ func (o *orphanWatch) ageAsFirst(elapsed time.Duration) {
 	}
 }
 
-// doubtList relies on a write-off's number, which is no less than the term of the founding that led to it, and less than any later one's.
+// doubtList relies on a write-off's number, which is no less than the term of the founding that led to it, and less
+// than any later one's.
 func (m *Machine) doubtList(numbers regional.WriteOffs) {
 	for region, number := range numbers {
 		if m.vetted[region] < number && number < m.doubtedIn {
@@ -75,7 +78,8 @@ func (m *Machine) endList() {
 	}
 }
 
-// recallAsFirst is recall. It also lists the key, if the write is new. Partial means that the offer counted on a write-off.
+// recallAsFirst is recall. It also lists the key, if the write is new. Partial means that the offer counted on a
+// write-off.
 func (m *Machine) recallAsFirst(key, id []byte, partial bool) (reply []byte, found bool) {
 	reply, found = m.ledger.Recall(key, id)
 	if found || len(id) == 0 {

@@ -8,7 +8,8 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// versionMarker starts a header, and the version follows. A header of version.First may lack both, and starts with a timestamp's zero.
+// versionMarker starts a header, and the version follows. A header of version.First may lack both, and starts with a
+// timestamp's zero.
 const versionMarker = 0xff
 
 // UseVersion implements consensus.Machine.

@@ -10,11 +10,12 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// A log has a version of its own, which is the latest that any applied entry names. Its machine goes by that alone, never by
-// the release or the map. So all members change their behaviour at one index, and a replay does what was done the first time.
+// A log has a version of its own, which is the latest that any applied entry names. Its machine goes by that alone,
+// never by the release or the map. So all members change their behaviour at one index, and a replay does what was done
+// the first time.
 //
-// A leader names its node's active version in each entry with commands. That is no earlier than the version in which any
-// of them was made, since they came from its own node or in a frame.
+// A leader names its node's active version in each entry with commands. That is no earlier than the version in which
+// any of them was made, since they came from its own node or in a frame.
 
 // Format numbers checkpoints. Each is in its log's version.
 const Format version.Format = 14
@@ -77,7 +78,8 @@ func unreadable(cause error) error {
 	return fmt.Errorf("a checkpoint cannot be read (%w): %w", cause, disk.ErrFormat)
 }
 
-// takeUpEntries checks the entries that the last process left unapplied. The node is raised to their versions, since it may send them.
+// takeUpEntries checks the entries that the last process left unapplied. The node is raised to their versions, since it
+// may send them.
 func (g *Group) takeUpEntries(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {

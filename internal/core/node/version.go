@@ -5,7 +5,8 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
-// knownActive may be called outside the core. It can be wrongly false, until checkVersion has seen a request that needs the version.
+// knownActive may be called outside the core. It can be wrongly false, until checkVersion has seen a request that needs
+// the version.
 func (n *Node) knownActive(number version.Number) bool {
 	return number <= version.Oldest || uint32(number) <= n.shownVersion.Load()
 }
@@ -17,8 +18,8 @@ func (n *Node) checkVersion(request *command.Request) *command.Error {
 		return nil
 	}
 	if needed > n.Peers.Version() {
-		return command.Errorf(command.Invalid,
-			"this command needs version %d, which is not active yet; run `tidemark upgrade` once every node has this release", needed)
+		return command.Errorf(command.Invalid, "this command needs version %d, which is not active yet; "+
+			"run `tidemark upgrade` once every node has this release", needed)
 	}
 	n.shownVersion.Store(uint32(n.Peers.Version()))
 	return nil

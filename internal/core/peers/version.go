@@ -32,7 +32,8 @@ func (p *Peers) versionOf(frame []byte) (version.Number, error) {
 	number, known := Format.Version(int(frame[0]), p.newest)
 	if !known || number < version.Oldest {
 		runs := version.Range{Oldest: version.Oldest, Newest: p.newest}
-		return 0, fmt.Errorf("a peer sent a frame of format %d, and this node runs only %v; install the peers' release", frame[0], runs)
+		return 0, fmt.Errorf("a peer sent a frame of format %d, and this node runs only %v; "+
+			"install the peers' release", frame[0], runs)
 	}
 	return number, nil
 }

@@ -60,8 +60,8 @@ func (m *Machine) Check(space disk.Space, saved []byte) error {
 
 // isPublication reports whether a record of this region's own stream is one.
 //
-// Version.First marked only those that bring orphans, so the cells must tell. A weaker write puts its own stamp on some cell.
-// A publication's cells are all from before its stamp, which is above everything that it depends on.
+// Version.First marked only those that bring orphans, so the cells must tell. A weaker write puts its own stamp on some
+// cell. A publication's cells are all from before its stamp, which is above everything that it depends on.
 func (s *streams) isPublication(stamp hlc.Timestamp, written cell.Delta, answered receipt) bool {
 	if answered.published || stamp > s.unmarkedThrough || len(answered.id) > 0 {
 		return answered.published

@@ -15,7 +15,8 @@ import (
 // FolderVariable names a folder in which every run of the simulator then leaves its logs. See test/fixtures.
 const FolderVariable = "TIDEMARK_RECORD_LOGS"
 
-// Recorder pieces one log together from what its members apply. Any of them may skip entries, or follow a history that is given up.
+// Recorder pieces one log together from what its members apply. Any of them may skip entries, or follow a history that
+// is given up.
 type Recorder struct {
 	Log
 	links map[raftlog.Point]link

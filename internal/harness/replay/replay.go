@@ -87,7 +87,8 @@ func (l *Log) newMachine() *machine {
 	return m
 }
 
-// Replay applies the log to an empty machine. Unless restartEvery is zero, that starts again from a checkpoint after so many entries.
+// Replay applies the log to an empty machine. Unless restartEvery is zero, that starts again from a checkpoint after so
+// many entries.
 func (l *Log) Replay(restartEvery int) (Effects, error) {
 	m, store := l.newMachine(), memory.New()
 	space := disk.Space{Reader: store, Prefix: []byte{'m'}}

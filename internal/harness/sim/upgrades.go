@@ -43,7 +43,8 @@ func (r *run) keepUpgrading(end time.Duration) {
 }
 
 func (r *run) onEarlierRelease() []*world.Machine {
-	return slices.DeleteFunc(slices.Clone(r.Machines), func(m *world.Machine) bool { return m.Newest != version.Newest })
+	onLater := func(m *world.Machine) bool { return m.Newest != version.Newest }
+	return slices.DeleteFunc(slices.Clone(r.Machines), onLater)
 }
 
 // install restarts machines on another release.

@@ -39,14 +39,16 @@ func (s scene) roll(newest version.Number, machines ...*world.Machine) {
 
 // takePhase returns once every machine that is in touch has the map with the gate's next phase.
 func (s scene) takePhase() {
-	s.expect(s.Until(recoveryBound, func() bool { return s.raiseGate(s.askSupport()) }), "the gate stays at %+v", s.Map.Gate)
+	raised := s.Until(recoveryBound, func() bool { return s.raiseGate(s.askSupport()) })
+	s.expect(raised, "the gate stays at %+v", s.Map.Gate)
 	s.Sleep(2 * time.Second)
 }
 
 func (s scene) expectVersion(want version.Number, machines ...*world.Machine) {
 	for _, machine := range machines {
 		got := versionsIn(machine.Status())
-		s.expect(slices.Min(got) == want && slices.Max(got) == want, "%v and its logs are at %v, not %d", machine, got, want)
+		s.expect(slices.Min(got) == want && slices.Max(got) == want, "%v and its logs are at %v, not %d", machine,
+			got, want)
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 
 // Gate says how far the cluster has been upgraded. It is zero in a map of version.First.
 //
-// A map can go back after a restore, so the gate only sets things off. Each folder keeps its floor, and each log its version.
+// A map can go back after a restore, so the gate only sets things off. Each folder keeps its floor, and each log its
+// version.
 type Gate struct {
 	// Floor is the version that a release must be able to run, to use a folder or to join.
 	Floor version.Number `json:"floor"`
@@ -25,7 +26,8 @@ type Support struct {
 	Floor  version.Number `json:"floor"`
 }
 
-// RaiseFloor is the first phase of an upgrade. It fails unless every member, by name, has said that it can run the version.
+// RaiseFloor is the first phase of an upgrade. It fails unless every member, by name, has said that it can run the
+// version.
 func (m *Map) RaiseFloor(to version.Number, said map[string]Support) error {
 	if lacking := m.membersBelow(to, said, func(s Support) version.Number { return s.Newest }); lacking != "" {
 		return fmt.Errorf("these machines have not said that they can run version %d: %s; "+
@@ -41,7 +43,8 @@ func (m *Map) Activate(to version.Number, said map[string]Support) error {
 		return fmt.Errorf("the floor has not been raised to version %d", to)
 	}
 	if lacking := m.membersBelow(to, said, func(s Support) version.Number { return s.Floor }); lacking != "" {
-		return fmt.Errorf("these machines have not said that they have saved version %d as their floor: %s", to, lacking)
+		return fmt.Errorf("these machines have not said that they have saved version %d as their floor: %s", to,
+			lacking)
 	}
 	m.Gate.Active = max(m.Gate.Active, to)
 	return nil

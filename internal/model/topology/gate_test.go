@@ -9,7 +9,8 @@ import (
 )
 
 func threeNodes() *Map {
-	return New([...]string{"us", "eu", "ap"}, 0, []Node{{Name: "us"}, {Name: "eu", Region: 1}, {Name: "ap", Region: 2}}, 2)
+	return New([...]string{"us", "eu", "ap"}, 0,
+		[]Node{{Name: "us"}, {Name: "eu", Region: 1}, {Name: "ap", Region: 2}}, 2)
 }
 
 func TestTheGateSurvivesEncodingAndCanBeReadAlone(t *testing.T) {
@@ -22,7 +23,8 @@ func TestTheGateSurvivesEncodingAndCanBeReadAlone(t *testing.T) {
 		m.Gate.Floor = m.Gate.Active + version.Number(random.IntN(2))
 		encoded := m.Encode()
 		decoded := Decode(encoded)
-		if decoded == nil || decoded.Gate != m.Gate || decoded.Renumbered != m.Renumbered || decoded.Version != m.Version {
+		if decoded == nil || decoded.Gate != m.Gate || decoded.Renumbered != m.Renumbered ||
+			decoded.Version != m.Version {
 			t.Fatalf("%+v became %+v", m, decoded)
 		}
 		if alone := GateOf(encoded[:len(encoded)/2]); alone != m.Gate {
@@ -49,7 +51,8 @@ func TestEachPhaseNeedsTheWordOfEveryMember(t *testing.T) {
 	}
 	refuses(m.Activate(3, said), ": eu")
 	said["eu"] = Support{3, 3}
-	if m.Activate(3, said) != nil || m.RaiseFloor(2, said) != nil || m.Activate(2, said) != nil || m.Gate != (Gate{3, 3}) {
+	if m.Activate(3, said) != nil || m.RaiseFloor(2, said) != nil || m.Activate(2, said) != nil ||
+		m.Gate != (Gate{3, 3}) {
 		t.Errorf("the gate is at %+v", m.Gate)
 	}
 }

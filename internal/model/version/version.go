@@ -1,10 +1,11 @@
 // Package version numbers the steps in which the formats and the logs' behaviour change.
 //
 // One number covers all that nodes store and send, and what a log's commands do. It rises in two phases: first every
-// machine saves a floor, below which no program may use its folder or join, and only then does the version become active.
+// machine saves a floor, below which no program may use its folder or join, and only then does the version become
+// active.
 //
-// The active version travels with cause and effect. Each frame and each log entry names its maker's, and whoever takes one
-// is raised to that first. So nothing reaches a log before the log is at the version in which it was made.
+// The active version travels with cause and effect. Each frame and each log entry names its maker's, and whoever takes
+// one is raised to that first. So nothing reaches a log before the log is at the version in which it was made.
 package version
 
 import "fmt"

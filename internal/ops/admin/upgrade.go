@@ -19,7 +19,8 @@ type UpgradeStep struct {
 	Said     map[string]topology.Support `json:"said"`
 }
 
-// Apply is a placement.Change. It judges the step by the very map that it changes, and so misses no machine that has just been added.
+// Apply is a placement.Change. It judges the step by the very map that it changes, and so misses no machine that has
+// just been added.
 func (s UpgradeStep) Apply(layout *topology.Map) error {
 	if s.Activate {
 		return layout.Activate(s.To, s.Said)
@@ -91,7 +92,8 @@ func (o *Overview) findVersions() {
 	}
 	switch shutOut := o.unableToRun(floor); {
 	case len(shutOut) > 0:
-		o.addProblem(fmt.Sprintf("The cluster needs version %d, which %s cannot run.", floor, strings.Join(shutOut, ", ")),
+		o.addProblem(fmt.Sprintf("The cluster needs version %d, which %s cannot run.", floor,
+			strings.Join(shutOut, ", ")),
 			"Install the others' release there, and restart.")
 	case floor > o.ActiveVersion:
 		o.Warnings = append(o.Warnings, Problem{
@@ -99,7 +101,8 @@ func (o *Overview) findVersions() {
 		})
 	case newest > o.ActiveVersion && len(o.unableToRun(newest)) == 0:
 		o.Warnings = append(o.Warnings, Problem{
-			fmt.Sprintf("Version %d is active, and every node that answers can run version %d.", o.ActiveVersion, newest),
+			fmt.Sprintf("Version %d is active, and every node that answers can run version %d.", o.ActiveVersion,
+				newest),
 			"Run `tidemark upgrade` once you are sure that you will not go back to the earlier release.",
 		})
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
-// Format numbers the identity file and the folder around it. A folder is in the version of its floor, which never goes down.
+// Format numbers the identity file and the folder around it. A folder is in the version of its floor, which never goes
+// down.
 const Format version.Format = 10
 
 // neededFloor returns the floor with which this release must save the identity.
@@ -39,7 +40,8 @@ func floorOf(folder string, format int) (version.Number, error) {
 // SavedFloor returns the floor that the node's folder durably has.
 func (k *Keeper) SavedFloor() version.Number { return version.Number(k.savedFloor.Load()) }
 
-// SaveFloor must succeed before the stores are opened. An earlier release then refuses the folder, rather than misread it.
+// SaveFloor must succeed before the stores are opened. An earlier release then refuses the folder, rather than misread
+// it.
 func (k *Keeper) SaveFloor() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -34,7 +34,8 @@ func (b *boot) recordLogs() {
 		}
 		if w.recorders[name] == nil {
 			w.recorders[name] = &replay.Recorder{Log: replay.Log{
-				Strong: address.Channel == peers.StrongLog, Region: name.region, OnceWindow: w.Limits.OnceWindow, DigestKey: w.digestKey,
+				Strong: address.Channel == peers.StrongLog, Region: name.region, OnceWindow: w.Limits.OnceWindow,
+				DigestKey: w.digestKey,
 			}}
 		}
 		w.recorders[name].Note(before, entry)

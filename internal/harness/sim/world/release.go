@@ -52,7 +52,8 @@ func (b *boot) noteGate(taken *topology.Map) {
 	m.everFloor = max(m.everFloor, b.floor)
 	if taken.Gate.Active > w.gate.Active {
 		for id, node := range taken.Nodes[:min(len(taken.Nodes), len(w.Machines))] {
-			if node.State != topology.Removed && w.Machines[id].everFloor < taken.Gate.Active && !w.Machines[id].cameLate() {
+			if node.State != topology.Removed && w.Machines[id].everFloor < taken.Gate.Active &&
+				!w.Machines[id].cameLate() {
 				w.Failf("a version is active too soon", "%s has never saved the floor %d", node.Name, taken.Gate.Active)
 			}
 		}
@@ -70,8 +71,8 @@ func (b *boot) checkVersion() {
 	}
 }
 
-// shutOutBy reports whether the handshake would keep a sender from this node, or the frame is of a version that it cannot read.
-// Either befalls only an earlier release, once the floor has risen.
+// shutOutBy reports whether the handshake would keep a sender from this node, or the frame is of a version that it
+// cannot read. Either befalls only an earlier release, once the floor has risen.
 func (b *boot) shutOutBy(from *Machine, frame []byte) bool {
 	w := b.machine.world
 	if w.gate.Floor <= version.Oldest {
@@ -85,10 +86,12 @@ func (b *boot) runs() version.Range {
 	return version.Range{Oldest: max(version.Oldest, b.node.Cluster.Gate.Floor), Newest: b.node.Peers.Newest()}
 }
 
-// GateEver returns the highest floor and active version that any node has taken, even in a map that has since been lost.
+// GateEver returns the highest floor and active version that any node has taken, even in a map that has since been
+// lost.
 func (w *World) GateEver() topology.Gate { return w.gate }
 
-// ForgetMaps takes a disk that is switched off back to the founding map, and to no floor. It leaves the logs as they are.
+// ForgetMaps takes a disk that is switched off back to the founding map, and to no floor. It leaves the logs as they
+// are.
 func (m *Machine) ForgetMaps() {
 	batch := new(disk.Batch)
 	batch.Delete([]byte("\xffmap"))
