@@ -112,6 +112,9 @@ func (g *Group) tickBootstrap() {
 		return
 	}
 	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
+	if decision.Alone && waited < aloneAfter {
+		return
+	}
 	if gainsNothing(decision) || g.awaitsRegister(poll) || g.awaitsNewcomers(decision.Participants, waited) {
 		return
 	}
@@ -245,6 +248,10 @@ func (g *Group) appendBootstrap() {
 
 	g.logger.Info("bootstrapping the group", "term", point.Term, "index", point.Index, "proven", b.decision.Doubt.None())
 	g.Counters["foundings"]++
+	if b.decision.Alone {
+		g.logger.Warn("going on as the only voter; causal and eventual writes are refused until another member is back")
+		g.Counters["foundings by a lone voter"]++
+	}
 	g.foreseeFetches()
 	g.endProposal()
 	g.appendToLog([]*raftpb.Entry{{Term: &point.Term, Index: &point.Index, Data: entry.Bytes}})
@@ -255,11 +262,17 @@ func (g *Group) appendBootstrap() {
 // newVoters returns the IDs for a bootstrap's entry. A machine that has not promised gets one that no process has.
 func (g *Group) newVoters() (ids []uint64) {
 	b := &g.member.bootstrap
+	if b.decision.Alone {
+		return []uint64{g.member.id}
+	}
 	for _, machine := range g.votingMachines() {
 		id, promised := b.fresh[machine]
 		switch {
 		case machine == b.decision.Kept.Vacancy():
 			id = recovery.VacantID(machine, g.Random.Uint64())
+			if recovery.AllowsLoneVoter(b.decision.Kept.VacantID()) {
+				id = recovery.AllowingLoneVoter(id)
+			}
 		case !promised:
 			id = recovery.NewID(machine, g.Random.Uint64())
 		}

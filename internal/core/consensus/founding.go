@@ -99,7 +99,9 @@ func (g *Group) pressForRegistration() {
 	case g.Clock.Elapsed() >= b.registerAt:
 		b.registerAt = g.Clock.Elapsed() + 2*g.config.Heartbeat
 		history := b.decision.History(b.term)
-		hosts := history.Hosts.Only(func(machine topology.NodeID) bool { return slices.Contains(g.config.Roster, machine) })
+		hosts := history.Hosts.Only(func(machine topology.NodeID) bool {
+			return machine == g.self || (!b.decision.Alone && slices.Contains(g.config.Roster, machine))
+		})
 		next := recovery.Register{Foundings: history.Foundings, Founders: b.decision.Lives(), Hosts: hosts, Reserved: b.term}
 		g.askRegistrar(registration{after, next})
 	}

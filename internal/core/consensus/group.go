@@ -454,6 +454,10 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 		report.Role = "catching up"
 	case g.Leads():
 		report.Role = "leader"
+		if g.Alone() {
+			report.Alone = true
+			report.WaitingFor = g.namesBesidesOwn(cluster)
+		}
 		for _, absent := range g.moveWaitsFor() {
 			report.MoveWaitsFor = append(report.MoveWaitsFor, cluster.Name(absent))
 		}

@@ -79,6 +79,9 @@ func (g *Group) leaverVotes() bool {
 // seatFor returns the voter whose place this machine should take, or zero. A
 // vacant one is the first to go. A leader's is the last, so that it has someone to hand over to.
 func (g *Group) seatFor(leader recovery.Answer) (seat uint64) {
+	if beside, lone := g.seatBesideLoneVoter(leader); lone {
+		return beside
+	}
 	if own := recovery.VoterOn(leader.Running.Incoming, g.self); own != 0 || g.Leaving() {
 		return own
 	}
@@ -180,7 +183,7 @@ func (g *Group) Outside() bool { return g.Voteless() && g.Leader() == topology.N
 // confirmPlacement is the last step of a move.
 func (g *Group) confirmPlacement() {
 	l := &g.member.leading
-	if !g.config.moving() || max(g.placedBy, l.confirmed) >= g.config.Version || !g.mayReconfigure() || g.leaverVotes() {
+	if !g.config.moving() || max(g.placedBy, l.confirmed) >= g.config.Version || !g.mayReconfigure() || g.leaverVotes() || g.Alone() {
 		return
 	}
 	w := wire.Writer{Bytes: []byte{placedEntry}}

@@ -175,32 +175,48 @@ func (g *Group) swapVoters() {
 	if len(l.joins) == 0 || !g.mayReconfigure() {
 		return
 	}
-	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
-	var lives []uint64
-	var hosts recovery.Hosts
+	joins := l.joins
+	l.joins = nil
+	if g.Alone() {
+		g.admitBeside(joins)
+		return
+	}
+	var changes []*raftpb.ConfChangeSingle
+	var admitted []join
 	replaced, restarted := map[uint64]bool{}, map[uint64]bool{}
-	for _, j := range l.joins {
+	for _, j := range joins {
 		if g.allows(j) && !replaced[j.old] {
 			replaced[j.old] = true
 			restarted[j.old] = machineOf(j.old) == machineOf(j.new)
-			change.Changes = append(change.Changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
+			changes = append(changes, replaceVoters([]uint64{j.old}, []uint64{j.new})...)
 			if !recovery.IsVacant(j.new) {
-				lives = append(lives, j.life)
-				hosts = append(hosts, recovery.Hosting{Machine: machineOf(j.new), Host: j.host})
+				admitted = append(admitted, j)
 			}
 		}
+	}
+	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
+	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
+	if len(changes) > 0 && g.majorityOfVoters(remains) {
+		g.proposeSwap(changes, admitted)
+	}
+}
+
+// proposeSwap proposes a joint change that gives these newcomers votes. If it is refused, their joins come again.
+func (g *Group) proposeSwap(changes []*raftpb.ConfChangeSingle, admitted []join) {
+	var lives []uint64
+	var hosts recovery.Hosts
+	for _, j := range admitted {
+		lives = append(lives, j.life)
+		hosts = append(hosts, recovery.Hosting{Machine: machineOf(j.new), Host: j.host})
 	}
 	var context wire.Writer
 	recovery.EncodeIDs(&context, lives)
 	hosts.Encode(&context)
-	l.joins, change.Context = nil, context.Bytes
-	// A change that cannot commit would only hide, from a bootstrap, which voters the group has.
-	remains := func(id uint64) bool { return !restarted[id] && !recovery.IsVacant(id) }
-	if len(change.Changes) > 0 && g.majorityOfVoters(remains) {
-		l.swappedAt = g.log.Last().Index + 1
-		_ = g.member.raft.ProposeConfChange(change) // if it is refused, the joins come again
-		g.dirty = true
-	}
+	g.member.leading.swappedAt = g.log.Last().Index + 1
+	_ = g.member.raft.ProposeConfChange(&raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointImplicit.Enum(), Changes: changes, Context: context.Bytes,
+	})
+	g.dirty = true
 }
 
 func (g *Group) mayReconfigure() bool {

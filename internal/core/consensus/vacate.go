@@ -33,5 +33,9 @@ func (g *Group) vacateAbsentSlot() {
 	}
 	g.logger.Warn("taking the vote of a member that stays away", "member", g.Peers.Name(machineOf(old)))
 	g.Counters["slots vacated"]++
-	g.member.leading.addJoin(join{old: old, new: recovery.VacantID(machineOf(old), g.Random.Uint64())})
+	vacant := recovery.VacantID(machineOf(old), g.Random.Uint64())
+	if len(g.config.Outsiders) > 0 || g.config.moving() {
+		vacant = recovery.AllowingLoneVoter(vacant)
+	}
+	g.member.leading.addJoin(join{old: old, new: vacant})
 }

@@ -20,6 +20,7 @@ var (
 	errNotReceived      = command.Errorf(command.NoQuorum, "no replica of this key that can be reached has all that the token names; retry")
 	errSlowDisk         = command.Errorf(command.Overloaded, "this node's disk is slow; retry at another node")
 	errCongested        = command.Errorf(command.Overloaded, "this key's shard has more writes than it can take; retry later")
+	errAlone            = command.Errorf(command.NoQuorum, "only one of this key's replicas in the region is left, and a write needs two; retry later, or run tidemark status")
 	errRepairing        = command.Errorf(command.NoQuorum, "this region is checking or repairing its copy of the key; retry, or run tidemark status")
 )
 
@@ -210,6 +211,10 @@ func (r *Replica) serveWrite(c *Call) bool {
 	if !r.fit() {
 		return false
 	}
+	if r.regionalLog.Alone() {
+		c.Fail(errAlone)
+		return true
+	}
 	if r.lacks(c.Request) == nil {
 		r.submitWrite(c)
 		return true
@@ -264,6 +269,8 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		switch outcome := r.regional.Outcome(); {
 		case result != consensus.Applied:
 			retry(c, result, errNoRegionalQuorum)
+		case r.regionalLog.Alone(): // it was submitted before the other voter was lost, and may be on this disk only
+			retry(c, consensus.InDoubt, errAlone)
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.Crowded:

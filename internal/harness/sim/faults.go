@@ -47,6 +47,7 @@ var faults = map[string]func(*run){
 	"replace":        alone((*run).replaceMachines),
 	"add":            alone((*run).addMachine),
 	"freeze":         alone((*run).freezeNode),
+	"lone-voter":     alone((*run).leaveLoneVoter),
 }
 
 // FaultNames lists the kinds of fault.

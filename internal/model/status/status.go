@@ -121,6 +121,8 @@ type Group struct {
 	MayBeRunning bool `json:"may_be_running,omitempty"`
 	// Replaced lists those in WaitingFor that are running on other hosts than before. The word is wanted for the earlier ones.
 	Replaced []string `json:"replaced,omitempty"`
+	// Alone means that the member leads as the only voter, so that causal and eventual writes are refused until one of WaitingFor joins it.
+	Alone bool `json:"alone,omitempty"`
 	// Outsiders lists those in WaitingFor that do not hold the shard by this node's map. They may by a later history than that map's.
 	Outsiders []string `json:"outsiders,omitempty"`
 	// Unrelated means that the group waits because its disks are of histories that know nothing of each other.

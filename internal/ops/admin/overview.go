@@ -98,6 +98,7 @@ func Summarize(answers []Answer) *Overview {
 	o.findClones()
 	o.findUnbackedMaps()
 	o.describeGroups(groups)
+	o.findLoneVoters()
 	o.findStoppedCopies()
 	o.findUnaccounted()
 	o.findRepairs()

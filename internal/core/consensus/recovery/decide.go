@@ -83,7 +83,9 @@ type Decision struct {
 	Proposer     topology.NodeID
 	Participants []Member
 	// Kept, unless it is empty, is a configuration with a vacant slot, whose machines must stay the voters.
-	Kept  Voters
+	Kept Voters
+	// Alone means that the proposer becomes the only voter.
+	Alone bool
 	Doubt Doubt
 	// Founds means that the bootstrap is a founding. It must then be entered in the register, which must still be Register.
 	Founds   bool
@@ -138,6 +140,11 @@ func Decide(poll Poll) Decision {
 	if decision.Action != Bootstrap && electable(working) {
 		return Decision{Action: Elect}
 	}
+	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
+		if alone, possible := poll.goAlone(present); possible {
+			return alone
+		}
+	}
 	return decision
 }
 
@@ -151,7 +158,7 @@ func (p Poll) remembered(writers []Member, voters Voters) bool {
 // only for what its own machine acknowledged. It takes every proof and word if the group has been founded again
 // without any sound member's knowing. That founding had a majority of the names, so these are not the machines or disks that it had.
 func (p Poll) withoutStaleProofs() Poll {
-	sound := p.those(isSound)
+	sound := p.those(func(m Member) bool { return isSound(m) && !m.copiesLoneVoter() })
 	leftBehind := !slices.ContainsFunc(sound, func(m Member) bool { return p.Register.Knows(m.Answer) })
 	return p.with(func(m *Member) {
 		// A disk that may have gone back is still a witness of what it has seen, unless it is of an unrelated history.
@@ -159,7 +166,7 @@ func (p Poll) withoutStaleProofs() Poll {
 			related := other.Present && slices.Contains(other.History.Foundings, m.History.Founding())
 			return (isSound(other) || related) && other.Refutes(m.Life, m.Last)
 		})
-		if replaced || leftBehind && isSound(*m) {
+		if replaced || m.copiesLoneVoter() || (leftBehind && isSound(*m)) {
 			m.Disk, m.Trusted = Behind, false
 		}
 	})
@@ -312,23 +319,25 @@ func (p Poll) check(participants []Member, absent, struck []topology.NodeID) Dec
 	// An operator cannot tell a dead machine from one that is cut off, so a strike alone does not say that it has stopped.
 	running := p.those(func(m Member) bool { return !includes(participants, m.Machine) && !m.PoweredOff })
 	// Beside a vacant slot, a voter believes that it is in every quorum. Only the register can tell it otherwise.
-	vacant := proposer.Logged.Vacancy()
-	if proposer.Filled != 0 && !slices.ContainsFunc(participants, func(m Member) bool { return m.sawCommitted(proposer.Logged) }) {
-		vacant = MachineOf(proposer.Filled)
-	}
+	vacant := vacancyOf(proposer.openVacancy(participants))
 	lacksNeededVoter := vacant != topology.Nobody && slices.ContainsFunc(running, func(m Member) bool {
 		return m.Machine != vacant && proposer.Logged.Names(m.Machine)
 	})
 
+	doubtsLoneVoter := mayHaveGoneAlone(participants)
+
 	// A host whose name another has taken still has its proof, just as one that is struck does. A hung member may forget the successor.
-	replaced, hung := p.replaced(participants), len(participants)-count(participants, canWrite)
+	replaced := p.replaced(participants)
+	hung := machinesOf(slices.DeleteFunc(slices.Clone(participants), canWrite))
 
 	switch {
 	case mayLose && len(absent) > 0:
 		return Decision{Action: AwaitMachines, Absent: absent}
-	case (mayLose || hung > 0) && len(replaced) > 0 && len(replaced)+len(running)+hung > p.Slots/2:
+	case (mayLose || len(hung) > 0) && len(replaced) > 0 && p.couldBeQuorum(slices.Concat(replaced, machinesOf(running), hung)):
 		return Decision{Action: AwaitMachines, Absent: slices.Concat(replaced, machinesOf(running)), Replaced: replaced, MayBeRunning: true}
-	case mayLose && len(running) > p.Slots/2, lacksNeededVoter && p.RegisterClosed && !mayLose:
+	case doubtsLoneVoter && p.RegisterClosed && !mayLose:
+		return Decision{Action: AwaitRegions}
+	case mayLose && p.couldBeQuorum(machinesOf(running)), lacksNeededVoter && p.RegisterClosed && !mayLose:
 		return Decision{Action: AwaitMachines, Absent: machinesOf(running), MayBeRunning: true}
 	case !overruled && mayHaveMoved && len(p.SilentOutsiders) > 0 && !(doubt.None() && p.anchored(participants)):
 		return Decision{Action: AwaitMachines, Absent: slices.Concat(absent, p.SilentOutsiders)}
@@ -336,10 +345,19 @@ func (p Poll) check(participants []Member, absent, struck []topology.NodeID) Dec
 		return Decision{Action: AwaitRegions}
 	}
 	decision := Decision{Action: Bootstrap, Absent: absent, Proposer: proposer.Machine, Participants: participants, Doubt: doubt}
-	if decision.Founds = mayLose || lacksNeededVoter; mayLose {
+	decision.Founds = mayLose || lacksNeededVoter || doubtsLoneVoter
+	if mayLose {
 		decision.GivenUp = struck
 	}
 	return decision
+}
+
+// openVacancy returns the vacant ID that one of the voters may still have in its configuration, by this member's log, or zero.
+func (m Member) openVacancy(participants []Member) uint64 {
+	if m.Filled != 0 && !slices.ContainsFunc(participants, func(other Member) bool { return other.sawCommitted(m.Logged) }) {
+		return m.Filled
+	}
+	return m.Logged.VacantID()
 }
 
 // replaced returns the participants whose names last voted on other hosts, which nobody has said to be powered off.
@@ -365,34 +383,47 @@ func machinesOf(members []Member) (machines []topology.NodeID) {
 	return machines
 }
 
-// provenVacancy returns a configuration with a vacant slot that a proven member, which is one of its voters,
+// vouches returns a configuration with a vacant slot that a proven member, which is one of its voters,
 // has at the end of its log. A leader ends a change only after it is committed, so one that has ended was.
 // While a later change is under way, every quorum is still also one of the configuration that it would replace.
+func (p Poll) vouches(m Member, members []Member) (kept Voters, found bool) {
+	committed := m.Logged.settled()
+	vacant := committed.Vacancy()
+	if m.Disk != Proven || vacant == topology.Nobody || !committed.inPair(m.Machine) {
+		return Voters{}, false
+	}
+	superseded := slices.ContainsFunc(members, func(other Member) bool {
+		dropped := func(id uint64) bool { return !IsVacant(id) && VoterOn(other.Logged.Incoming, MachineOf(id)) == 0 }
+		return m.Last.Before(other.Last) && (other.Logged.Vacancy() != vacant || slices.ContainsFunc(committed.Incoming, dropped))
+	})
+	// In a move, two machines outside the pair can be a quorum of a bootstrap whose entry neither of the pair ever gets.
+	promisedAway := slices.ContainsFunc(members, func(other Member) bool {
+		outsiders := slices.DeleteFunc(slices.Clone(other.PromisedWith), func(life uint64) bool { return IsVacant(life) || committed.inPair(MachineOf(life)) })
+		return committed.inPair(other.Machine) && len(outsiders) > p.Slots/2
+	})
+	if superseded || promisedAway {
+		return Voters{}, false
+	}
+	return committed, true
+}
+
+// inPair reports whether a machine is one of the two voters beside a vacant slot.
+func (v Voters) inPair(machine topology.NodeID) bool {
+	return machine != v.Vacancy() && v.Names(machine)
+}
+
+// provenVacancy returns a configuration that some member vouches for.
 //
 // The group may since have gone on without that member, while it was down or cut off. The other voter's log would show that,
 // but only if its disk is sound. Otherwise the member vouches alone, and it takes the register to rule that out.
 func (p Poll) provenVacancy(members []Member) (kept Voters, alone, found bool) {
 	for _, m := range members {
-		committed := m.Logged
-		if len(committed.Outgoing) > 0 {
-			committed = Voters{Incoming: committed.Outgoing}
-		}
-		vacant := committed.Vacancy()
-		inPair := func(machine topology.NodeID) bool { return machine != vacant && committed.Names(machine) }
-		superseded := slices.ContainsFunc(members, func(other Member) bool {
-			dropped := func(id uint64) bool { return !IsVacant(id) && VoterOn(other.Logged.Incoming, MachineOf(id)) == 0 }
-			return m.Last.Before(other.Last) && (other.Logged.Vacancy() != vacant || slices.ContainsFunc(committed.Incoming, dropped))
-		})
-		// In a move, two machines outside the pair can be a quorum of a bootstrap whose entry neither of the pair ever gets.
-		promisedAway := slices.ContainsFunc(members, func(other Member) bool {
-			outsiders := slices.DeleteFunc(slices.Clone(other.PromisedWith), func(life uint64) bool { return IsVacant(life) || inPair(MachineOf(life)) })
-			return inPair(other.Machine) && len(outsiders) > p.Slots/2
-		})
-		if m.Disk != Proven || vacant == topology.Nobody || superseded || promisedAway || !inPair(m.Machine) {
+		committed, vouches := p.vouches(m, members)
+		if !vouches {
 			continue
 		}
 		seconded := slices.ContainsFunc(members, func(other Member) bool {
-			return other.Machine != m.Machine && inPair(other.Machine) && isSound(other)
+			return other.Machine != m.Machine && committed.inPair(other.Machine) && isSound(other)
 		})
 		// The word that a machine is powered off needs no register, so the member must also have stayed up.
 		if seconded || !m.Lapsed && !p.RegisterClosed && p.Register.Knows(m.Answer) {

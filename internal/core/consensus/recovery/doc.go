@@ -31,6 +31,12 @@
 //     The two voters never change while the slot is vacant, and neither may have promised a bootstrap that needs neither.
 //  3. Every member takes part. The best log is then the best that is left anywhere, but it may lack entries whose
 //     every copy went back. The bootstrap entry carries that Doubt to the state machine.
+//  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
+//     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
+//
+// A lone voter is a quorum that rule 1 does not count on. So a copy of its log proves nothing, and while the best sound log has
+// such a mark and one of its two voters is not sound, any bootstrap is a founding. Only groups that have machines outside their
+// roster use the mark: where every machine has every shard, a lone voter would have no other shard to spare.
 //
 // In a move, rule 1 does not count a newcomer that the best log shows never to have had a vote. A promise of a later bootstrap
 // casts doubt on that, unless its proposer takes part with proof, and so shows that it never wrote the entry.
@@ -48,11 +54,12 @@
 //   - One with a Doubt that no word has ended. It may not have heard of earlier bootstraps, with higher terms.
 //   - One that leaves out a voter beside a vacant slot. That voter goes on believing that it is in every quorum.
 //   - One by rule 2 in which no other disk is sound. The voucher may be such a voter.
+//   - One by rule 4, and one that such a bootstrap may have come before.
 //
 // A founding of a regional log is entered in a Register, which the strong log keeps, and only if no other has been
 // since it was decided. Its term is of a generation that the register gave out to it alone, before anyone promised it. So of two histories the later has the
 // higher terms, whatever any clock said, and a member that has missed a founding can be told so. Only an operator's
-// word that a voter is powered off leaves it out with no founding, and so a voucher must also have stayed up.
+// word that a voter is powered off leaves it out with no founding, and so a voucher by rule 2 must also have stayed up.
 //
 // A strong log has nobody to keep its register, and a register may itself be lost. So each log's History lists the
 // foundings that it comes after. If the best log's does not list another participant's, terms cannot rank the two, and the group waits.

@@ -13,6 +13,8 @@ const (
 	ownedBit = 1 << 61
 	// nonzeroBit keeps an ID from being zero, which Raft takes for nobody.
 	nonzeroBit = 1 << 62
+	// loneBit is set in a vacant ID if either of the other two voters may go on alone.
+	loneBit = 1 << 63
 )
 
 // NewID makes a voter ID for a machine from random bits.
@@ -25,6 +27,12 @@ func VacantID(machine topology.NodeID, random uint64) uint64 {
 	const randomBits, machineBits = 45, 16
 	return nonzeroBit | random>>(64-randomBits)<<machineBits | uint64(machine)
 }
+
+// AllowingLoneVoter marks a vacant ID. Both voters then have it in their logs that the other may apply rule 4.
+func AllowingLoneVoter(vacant uint64) uint64 { return vacant | loneBit }
+
+// AllowsLoneVoter reports whether an ID has that mark.
+func AllowsLoneVoter(id uint64) bool { return id&loneBit != 0 }
 
 // MachineOf returns the machine whose slot an ID holds.
 func MachineOf(id uint64) topology.NodeID { return topology.NodeID(id) }
@@ -72,13 +80,23 @@ func majority(voters []uint64, agrees func(id uint64) bool) bool {
 }
 
 // Vacancy returns the machine whose slot is vacant, is about to be or has only just stopped being, or Nobody.
-func (v Voters) Vacancy() topology.NodeID {
+func (v Voters) Vacancy() topology.NodeID { return vacancyOf(v.VacantID()) }
+
+// VacantID returns the ID that holds that slot, or zero.
+func (v Voters) VacantID() uint64 {
 	for _, id := range slices.Concat(v.Incoming, v.Outgoing) {
 		if IsVacant(id) {
-			return MachineOf(id)
+			return id
 		}
 	}
-	return topology.Nobody
+	return 0
+}
+
+func vacancyOf(vacant uint64) topology.NodeID {
+	if vacant == 0 {
+		return topology.Nobody
+	}
+	return MachineOf(vacant)
 }
 
 // Encode writes the configuration.

@@ -1,0 +1,89 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// Lone returns the machine that is a quorum by itself, or was until a change that may still be under way, or Nobody.
+// In a group of one slot that is the only machine.
+func (v Voters) Lone() topology.NodeID {
+	for _, ids := range [...][]uint64{v.Incoming, v.Outgoing} {
+		if len(ids) == 1 {
+			return MachineOf(ids[0])
+		}
+	}
+	return topology.Nobody
+}
+
+// settled returns the voters of which every quorum includes a majority, even if the end of the log was never committed.
+func (v Voters) settled() Voters {
+	if len(v.Outgoing) > 0 {
+		return Voters{Incoming: v.Outgoing}
+	}
+	return v
+}
+
+// copiesLoneVoter reports whether a member's log ends among entries that another machine committed without it.
+// Its disk may hold all that it ever acknowledged, and that still says nothing of where the log ends.
+func (m Member) copiesLoneVoter() bool {
+	lone := m.Logged.Lone()
+	return lone != topology.Nobody && lone != m.Machine
+}
+
+// goAlone applies rule 4.
+func (p Poll) goAlone(present []Member) (decision Decision, possible bool) {
+	// Of two voters that are cut off from each other, the one that the region's clients can reach goes on.
+	if p.RegisterClosed || !p.HearsMost {
+		return Decision{}, false
+	}
+	for _, m := range present {
+		if m.Hung || !p.mayGoAlone(m, present) {
+			continue
+		}
+		others := p.those(func(other Member) bool { return other.Machine != m.Machine })
+		return Decision{
+			Action: Bootstrap, Proposer: m.Machine, Participants: []Member{m}, Absent: machinesOf(others),
+			Alone: true, Founds: true, Register: p.Register,
+		}, true
+	}
+	return Decision{}, false
+}
+
+// mayGoAlone reports whether a member is in every quorum, unless a founding has left it out.
+func (p Poll) mayGoAlone(m Member, present []Member) bool {
+	// A bootstrap that it has promised, and whose entry it lacks, may have made the other two a quorum with no founding.
+	mayBeSpared := m.Lapsed && m.Promised > m.Last.Term
+	if m.Disk != Proven || mayBeSpared || !p.Register.Knows(m.Answer) {
+		return false
+	}
+	if p.Slots > 1 && m.Logged.settled().Lone() == m.Machine {
+		return true
+	}
+	kept, vouches := p.vouches(m, present)
+	return vouches && AllowsLoneVoter(kept.VacantID())
+}
+
+// mayHaveGoneAlone reports whether the sound participants' logs leave it open that another voter has applied rule 4.
+// It would have committed entries without any of them, so only the register can rule that out.
+func mayHaveGoneAlone(participants []Member) bool {
+	sound := slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return !isSound(m) })
+	if len(sound) == 0 {
+		return false
+	}
+	latest := best(sound)
+	vacant := latest.openVacancy(participants)
+	if !AllowsLoneVoter(vacant) {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(latest.Logged.Incoming, latest.Logged.Outgoing), func(id uint64) bool {
+		return MachineOf(id) != MachineOf(vacant) && !includes(sound, MachineOf(id))
+	})
+}
+
+// couldBeQuorum reports whether some machines that take no part in a bootstrap could go on by themselves.
+func (p Poll) couldBeQuorum(machines []topology.NodeID) bool {
+	hasLoneVoter := len(p.Register.Hosts) == 1 && slices.Contains(machines, p.Register.Hosts[0].Machine)
+	return len(machines) > p.Slots/2 || hasLoneVoter
+}
