@@ -40,4 +40,11 @@ Checkouts and tokens work from then on. Writes resume 0.1 s after a machine retu
 - In a region with spare machines, this now waits for the heal or `trust-disks`: one machine has long been away, a second reboots, the region is cut off, and the first returns. `strike --powered-off` of the second no longer ends such a wait.
 - It needs the strong log, so it cannot begin in a cut. A shard that is slow, and not stopped, still delays its region's exports.
 
-**Tests.** `lone_voter_test.go` in the simulator, `alone_test.go` in recovery, and the seeded fault `lone-voter`. The mutants' names begin with `lone-`.
+**Deaths at the same moment** leave nobody who can prove what was acknowledged, so somebody must be refused. `tidemark release SHARD REGION` lets the operator choose the stopped shard's keys everywhere over the region's checkouts.
+
+| how a release ends | verdict |
+| --- | --- |
+| A second command, or the planner, takes it out of the map | One that is forgotten would pass the shard in every later cut |
+| It carries the time at which it was given, and holds while the stream is closed below that (built) | Nothing to undo, and a region that was away finds it in the map even when the origin has fallen silent |
+
+**Tests.** `release_test.go` and `lone_voter_test.go` in the simulator, `alone_test.go` in recovery, and the seeded fault `lone-voter`. The mutants' names begin with `lone-`.

@@ -32,6 +32,7 @@ func main() {
 		newInitCommand(),
 		newStatusCommand(),
 		newStrikeCommand(),
+		newReleaseCommand(),
 		newTrustDisksCommand(),
 		newRollingRestartCommand(),
 		newUpgradeCommand(),

@@ -127,6 +127,9 @@ func (t *Tracker) HeldBack() bool {
 // follows the latest write, so an idle cluster commits nothing.
 func (t *Tracker) Wanted() hlc.Timestamp { return t.wanted[t.region] }
 
+// WantedOf is Wanted for any region, as far as this node has heard.
+func (t *Tracker) WantedOf(region hlc.Region) hlc.Timestamp { return t.wanted[region] }
+
 // Want asks that a region's streams close up to a time, though it may have no write so late.
 func (t *Tracker) Want(region hlc.Region, through hlc.Timestamp) {
 	t.wanted[region] = max(t.wanted[region], through)

@@ -14,7 +14,7 @@ import (
 // That is safe because no replica takes the frontier's word for its own shard: it answers a token only
 // if it has itself received all that the token may name.
 //
-// A shard that has stopped only in the origin is never left out. Any of its keys may have a write that only the stopped
+// A shard that has stopped only in the origin is left out only on an operator's word (topology.Release). Any of its keys may have a write that only the stopped
 // machines hold, so it would have to refuse here everyone who had seen the origin's later writes, and it
 // would go on refusing for as long as the origin stayed away.
 const (
@@ -96,7 +96,8 @@ func (t *Tracker) findStopped(aggregating bool) {
 			silent := f.flowing.outlasts(one.at)
 			closed := t.shards[shard][origin]
 			trailing := closed.Add(rejoinWithin) < t.frontier[origin]
-			stopped := aggregating && (silent || (one.stopped && trailing))
+			released := closed < t.cluster.ReleasedAt(topology.ShardID(shard), origin)
+			stopped := aggregating && (silent || released || (one.stopped && trailing))
 			t.stale = t.stale || stopped != one.stopped
 			one.stopped = stopped
 		}

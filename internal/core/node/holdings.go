@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/directory"
 	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -20,6 +21,15 @@ func (n *Node) Replica(shard topology.ShardID) *replica.Replica {
 
 // ChangeMap is as in directory.Directory.
 func (n *Node) ChangeMap(change placement.Change, done func(error)) { n.directory.Change(change, done) }
+
+// Release has the other regions go on without a shard's stream from one, until that has passed the present time.
+func (n *Node) Release(shard topology.ShardID, region hlc.Region, done func(error)) {
+	at := max(n.Clock.Now(), n.Frontier.WantedOf(region)+1)
+	n.ChangeMap(func(layout *topology.Map) error {
+		layout.Release(topology.Release{Shard: shard, Region: region, At: at})
+		return nil
+	}, done)
+}
 
 // openReplicas opens those that the map gives this node, and lists all that it holds.
 func (n *Node) openReplicas() error {

@@ -1,7 +1,7 @@
 package sim
 
 // While a shard is stopped in us, nothing that us writes shows elsewhere. That keeps the other regions' own clients served.
-// The tests that are marked ask for what it gives up.
+// The tests that are marked ask for what it gives up, when two machines die at once and no operator releases the shard.
 
 import (
 	"fmt"

@@ -65,6 +65,7 @@ func (m *Map) membersBelow(wanted version.Number, said map[string]Support, field
 const (
 	renumberedFlag = 1 << iota
 	gatedFlag
+	releasesFlag
 )
 
 // encodeOpening writes what no version may change, since the gate says how to read the rest.
@@ -74,13 +75,20 @@ func (m *Map) encodeOpening(w *wire.Writer) {
 	if m.Renumbered {
 		flags = renumberedFlag
 	}
-	if m.Gate == (Gate{}) {
-		w.Byte(flags)
-		return
+	if m.Gate != (Gate{}) {
+		flags |= gatedFlag
 	}
-	w.Byte(flags | gatedFlag)
-	w.Byte(byte(m.Gate.Floor))
-	w.Byte(byte(m.Gate.Active))
+	if len(m.Releases) > 0 {
+		flags |= releasesFlag
+	}
+	w.Byte(flags)
+	if flags&gatedFlag != 0 {
+		w.Byte(byte(m.Gate.Floor))
+		w.Byte(byte(m.Gate.Active))
+	}
+	if flags&releasesFlag != 0 {
+		encodeReleases(w, m.Releases)
+	}
 }
 
 func decodeOpening(r *wire.Reader) *Map {
@@ -89,6 +97,9 @@ func decodeOpening(r *wire.Reader) *Map {
 	m.Renumbered = flags&renumberedFlag != 0
 	if flags&gatedFlag != 0 {
 		m.Gate = Gate{version.Number(r.Byte()), version.Number(r.Byte())}
+	}
+	if flags&releasesFlag != 0 {
+		m.Releases = decodeReleases(r)
 	}
 	return m
 }

@@ -76,6 +76,7 @@ type Map struct {
 	Nodes  []Node     `json:"nodes"`
 	Shards []Shard    `json:"shards"`
 
+	Releases  []Release `json:"releases,omitempty"`
 	TokenKeys TokenKeys `json:"token_keys,omitzero"`
 	Gate      Gate      `json:"gate,omitzero"`
 }
@@ -129,6 +130,7 @@ func (m *Map) ring(region hlc.Region) []NodeID {
 func (m *Map) Clone() *Map {
 	cloned := *m
 	cloned.Nodes, cloned.Shards = slices.Clone(m.Nodes), slices.Clone(m.Shards)
+	cloned.Releases = slices.Clone(m.Releases)
 	cloned.Recoveries = slices.Clone(m.Recoveries)
 	cloned.TokenKeys.Accepted = slices.Clone(m.TokenKeys.Accepted)
 	for index := range cloned.Shards {

@@ -84,6 +84,10 @@ func (b Blockage) problem() Problem {
 		remedies = append(remedies, fmt.Sprintf("To go on without what cannot return, %srun %s. "+
 			"That could lose %s, if they are only on %s.", first, b.strikes(), b.writes(), absent))
 	}
+	if b.Region != "" && len(b.WaitingFor) > 0 {
+		remedies = append(remedies, fmt.Sprintf("Meanwhile %s's new writes show in no other region, and its checkouts fail on every shard. "+
+			"`tidemark release SHARD %[1]s` ends that and loses nothing, but that shard's keys then refuse fresh tokens everywhere.", b.Region))
+	}
 	return Problem{what, strings.Join(remedies, "\n")}
 }
 

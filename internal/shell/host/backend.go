@@ -125,6 +125,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return encode(h.layout.Load())
 	case is("ADD", 2), is("DRAIN", 2), is("REMOVE", 2):
 		return h.changeMap(ctx, words[0], words[1])
+	case is("RELEASE", 3):
+		return h.release(ctx, words[1], words[2])
 	case is("TOKEN-KEY", 2) && strings.EqualFold(words[1], "ADD"):
 		return h.addTokenKey(ctx)
 	case is("TOKEN-KEY", 3):
@@ -137,7 +139,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.backups.Run(ctx, words[1:])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, CHECK-RESTART, " +
-		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF], and ADD, DRAIN or REMOVE <node>")
+		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF], RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
 }
 
 func (h *host) strike(name string, poweredOff bool) (string, error) {

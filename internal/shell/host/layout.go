@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -48,8 +51,29 @@ func (h *host) changeMap(ctx context.Context, verb, argument string) (string, er
 
 // applyChange has a change of the map agreed. It returns only after the core has called change, or never will.
 func (h *host) applyChange(ctx context.Context, change placement.Change) error {
+	return h.awaitCore(ctx, func(done func(error)) { h.core.ChangeMap(change, done) })
+}
+
+// release answers TIDEMARK RELEASE.
+func (h *host) release(ctx context.Context, shardText, regionName string) (string, error) {
+	layout := h.layout.Load()
+	shard, err := strconv.Atoi(shardText)
+	if err != nil || shard < 0 || shard >= len(layout.Shards) {
+		return "", fmt.Errorf("the shards are numbered 0 to %d, so there is no %.64q", len(layout.Shards)-1, shardText)
+	}
+	region := slices.Index(layout.Regions[:], regionName)
+	if region < 0 {
+		return "", fmt.Errorf("there is no region called %.64q", regionName)
+	}
+	err = h.awaitCore(ctx, func(done func(error)) { h.core.Release(topology.ShardID(shard), hlc.Region(region), done) })
+	h.Logger.Warn("an operator asked to release a stopped shard", "shard", shard, "region", regionName, "error", err)
+	return "OK", err
+}
+
+// awaitCore starts some work inside the core, and waits for its outcome.
+func (h *host) awaitCore(ctx context.Context, start func(done func(error))) error {
 	outcome := make(chan error, 1)
-	if !h.loop.try(func() { h.core.ChangeMap(change, func(err error) { outcome <- err }) }) {
+	if !h.loop.try(func() { start(func(err error) { outcome <- err }) }) {
 		return errStalled
 	}
 	select {

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// releaseAllBut releases, in one region, every shard that is not among the healthy.
+func (s scene) releaseAllBut(healthy []int, region hlc.Region) {
+	for shard := range s.shape.Shards {
+		released := slices.Contains(healthy, shard)
+		s.expect(s.Until(recoveryBound, func() bool {
+			if !released {
+				pick(s.Random, s.machines(s.Map.Holders(0))...).Visit(func(n *node.Node) {
+					n.Release(topology.ShardID(shard), region, func(err error) { released = released || err == nil })
+				})
+				s.Sleep(500 * time.Millisecond)
+			}
+			return released
+		}), "shard %d cannot be released", shard)
+	}
+	s.Sleep(time.Second)
+}
+
+func TestAReleasedShardHoldsUpNoCheckoutAndShowsNoEffectWithoutItsCause(t *testing.T) {
+	const stopped = 5
+	stageWith(t, 2, sized(6, 12), func(s scene) {
+		s.Sleep(4 * time.Second)
+		writer, cause := s.visitAt(s.except(s.roster(stopped, us))[0]), s.keyIn(stopped, "cause")
+		_, resume := s.stallStreams(stopped, us)
+		writer.gets(causal, "SET "+cause+" cause", "OK")
+		dead, healthy := s.stopShard(stopped)
+		resume()
+		s.Sleep(3 * time.Second)
+		s.releaseAllBut(healthy, us)
+
+		effect := s.keyIn(healthy[0], "effect")
+		writer.gets(causal, "SET "+effect+" effect", "OK")
+		reader := writer.handTo(eu)
+		reader.gets(causal, "GET "+effect, "effect")
+		reader.gets(causal, "GET "+cause, "BEHIND", "NOQUORUM")
+		reader.gets(strong, "GET "+cause, "BEHIND", "NOQUORUM")
+		running := slices.DeleteFunc(s.in(us), func(m *world.Machine) bool { return !m.Up() })
+		s.Together(10, func(index int) {
+			shopper, cart := s.visitAt(pick(s.Random, running...)), s.keyIn(pick(s.Random, healthy...), fmt.Sprint("cart", index))
+			shopper.gets(causal, "HSET "+cart+" hat 1", "1")
+			shopper.gets(strong, "SET "+s.keyIn(healthy[index%3], "hold")+" mine", "OK")
+			for _, other := range us.Others() {
+				shopper.handTo(other).gets(causal, "HGET "+cart+" hat", "1")
+			}
+		})
+		s.switchOnLater(dead...)
+		s.comesToGet(func() *visitor { return reader }, "GET "+cause, "cause")
+	})
+}
+
+// ap learns of the release only when the region that it concerns has fallen silent.
+func TestARegionThatWasAwayPassesAReleasedShard(t *testing.T) {
+	stageWith(t, 1, sized(5, 5), func(s scene) {
+		s.Sleep(4 * time.Second)
+		const stopped, healthy = 2, 4
+		healAP := s.isolate(s.in(ap)...)
+		dead, serving := s.stopShard(stopped)
+		s.Sleep(4 * time.Second)
+		s.releaseAllBut(serving, us)
+		shopper, key := s.visitAt(s.roster(healthy, us)[0]), s.keyIn(healthy, "cart")
+		shopper.gets(causal, "SET "+key+" us", "OK")
+		shopper = shopper.handTo(eu)
+		shopper.gets(causal, "SET "+key+" eu", "OK")
+		healUS := s.isolate(s.in(us)...)
+		s.Sleep(2 * time.Second)
+		healAP()
+		s.comesToGet(func() *visitor { return shopper.handTo(ap) }, "GET "+key, "eu")
+		healUS()
+		restart(dead...)
+	})
+}
+
+func TestAReleaseEndsWhenItsShardHasCaughtUp(t *testing.T) {
+	const stopped = 5
+	stageWith(t, 1, sized(6, 12), func(s scene) {
+		s.Sleep(4 * time.Second)
+		dead, healthy := s.stopShard(stopped)
+		s.releaseAllBut(healthy, us)
+		restart(dead...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		writer, key := s.visitAt(s.except(dead)[0]), s.keyIn(healthy[0], "k")
+		writer.gets(causal, "SET "+key+" first", "OK")
+		s.Sleep(2 * time.Second)
+
+		dead, _ = s.stopShard(stopped)
+		s.Sleep(3 * time.Second)
+		writer.gets(causal, "SET "+key+" second", "OK")
+		writer.handTo(eu).gets(causal, "GET "+key, "BEHIND")
+		restart(dead...)
+	})
+}
