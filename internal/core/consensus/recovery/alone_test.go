@@ -37,6 +37,7 @@ func TestWhoMayGoAlone(t *testing.T) {
 		"absent, absent, marked; away most":               false,
 		"marked, absent, proven; away most":               false, // the two can take writes
 		"marked, marked back, absent; away most":          false,
+		"marked slow, absent, absent; away most":          false,
 		"marked hung, marked hung, absent; away most":     false,
 	} {
 		poll := pollOf(description)
