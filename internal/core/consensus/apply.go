@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -73,6 +74,7 @@ func (g *Group) moveTo(next raftlog.Point) {
 }
 
 func (g *Group) apply(entry *raftpb.Entry) {
+	invariant.Check(9, entry.GetIndex() == g.applied.Index+1, "an entry was skipped, or applied again")
 	if g.OnApply != nil {
 		g.OnApply(g.config.Address, g.applied, entry)
 	}

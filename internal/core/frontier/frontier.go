@@ -13,6 +13,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -178,6 +179,7 @@ func (t *Tracker) Tick() {
 	if t.exportGoal <= t.abroad[t.region] {
 		t.exportGoal, t.exportSetAt = t.Wanted(), t.clock.Elapsed()
 	}
+	invariant.Check(5, t.told.frontier.Within(t.frontier), "a node's frontier went back")
 	t.tickLeap()
 	draining := t.tickDrains()
 	refresh := t.peers.Beat(refreshEvery) != t.refreshedAt

@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -151,6 +152,8 @@ func (n *Node) begin(request *command.Request, done func(command.Response)) *rep
 	deadline := n.Clock.Elapsed() + min(request.Timeout, longestWait) - min(2*busyTick, request.Timeout/4)
 	c := &replica.Call{Call: call.Call{Request: request, Deadline: deadline}, BeganAt: began}
 	c.Done = func(response command.Response) {
+		invariant.Check(11, !c.Answered, "a call was answered twice")
+		c.Answered = true
 		if n.inProgress -= load; local && response.Error == nil && !c.PutOff {
 			n.strain.note(began, n.Clock.Elapsed())
 			n.Pace.Note(n.Clock.Since(began), n.working() > crowd, n.Clock.Elapsed())

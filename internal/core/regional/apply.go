@@ -72,6 +72,7 @@ func (m *Machine) Begin(term uint64, encoded []byte) {
 	} else {
 		m.streams.trim(p.trim)
 	}
+	m.streams.checkPromises()
 }
 
 // Apply implements consensus.Machine.
@@ -140,6 +141,7 @@ func (m *Machine) Apply(encoded []byte) error {
 	if err == nil {
 		r.Must()
 	}
+	m.streams.checkPromises()
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -133,6 +134,8 @@ func (d *data) merge(record *table.Record, delta cell.Delta, vector hlc.Vector) 
 
 // retire closes a table, and has the next checkpoint delete it and its ledger.
 func (d *data) retire(old *table.Table, number uint64) {
+	shared := d.view.Load()
+	invariant.Check(8, shared == nil || shared.table != old, "a table was given up while readers could use it")
 	old.Close()
 	d.discard(d.space.Sub(copyName(number)...))
 	d.discard(d.space.Sub(heavyName(number)...))

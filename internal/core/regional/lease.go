@@ -73,6 +73,7 @@ func (l *Lease) Close(wanted hlc.Timestamp) hlc.Timestamp {
 		wanted = min(wanted, l.inFlight[0]) // an entry's writes are stamped above its clock
 	}
 	l.clock.Observe(wanted)
+	m.streams.promised.leased = max(m.streams.promised.leased, wanted)
 	return max(closed, wanted)
 }
 

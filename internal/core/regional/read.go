@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -32,6 +33,7 @@ func (m *Machine) Latest() hlc.Timestamp {
 // PublishView lets TryRead read the machine, which must be serving and hold every local write up to closed.
 // Readers rely on what it covers only before until, by the monotonic clock.
 func (m *Machine) PublishView(closed hlc.Timestamp, until time.Duration) {
+	invariant.Check(8, m.repair.Serving(), "a shard that is not serving was shown to readers")
 	covered := m.repair.shownFrontier()
 	covered[m.region] = closed
 	var confirmed uint64

@@ -20,6 +20,8 @@ type streams struct {
 	hidden [hlc.Regions]hiddenIndex
 	taps   taps
 
+	promised promises
+
 	// revealEffort is what the present entry has spent on revealing. That has a share of its own,
 	// so that a drain and the region's clients cannot starve each other.
 	revealEffort table.Effort
@@ -63,6 +65,7 @@ type streamsHeader struct {
 // open starts from a header. If that is a checkpoint's, restore must follow.
 func (s *streams) open(space disk.Space, h streamsHeader) {
 	s.streamsHeader = h
+	s.promised = promises{}
 	s.space = space
 	for origin := range hlc.Region(hlc.Regions) {
 		s.queues[origin] = backlog.New(s.spaceOf(origin))
@@ -186,4 +189,6 @@ func (s *streams) forget(origin hlc.Region) {
 	s.frontier[origin] = 0
 	s.admitted[origin] = 0
 	s.lastRevealed[origin] = 0
+	s.promised.closed[origin] = 0
+	s.promised.frontier[origin] = 0
 }

@@ -42,6 +42,7 @@ func (s *streams) author(keyPast hlc.Vector) cell.Author {
 func (s *streams) appendOwn(stamp hlc.Timestamp, past hlc.Vector, delta cell.Delta, answered receipt) hlc.Vector {
 	vector := s.written.Join(past)
 	vector[s.region] = stamp
+	s.checkOwnWrite(vector, past)
 	s.written = vector
 	s.clock = stamp
 

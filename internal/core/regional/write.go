@@ -5,6 +5,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/once"
@@ -90,6 +91,7 @@ func (m *Machine) commit(record *table.Record, delta cell.Delta, answered receip
 	if len(delta.Parts) == 0 && len(answered.id) == 0 {
 		return
 	}
+	invariant.Check(8, m.repair.Serving(), "a shard that is not serving took a write")
 	vector := m.streams.appendOwn(stamp, dependencies.Join(record.Vector()), delta, answered)
 	m.repair.mergeLocal(record, delta, vector)
 	m.data.remember(m.region, stamp, delta.Key, answered, m.repair.merging())

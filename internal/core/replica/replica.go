@@ -66,6 +66,8 @@ type Call struct {
 	Forwarded bool
 	// PutOff means that it has waited for a ration.
 	PutOff bool
+	// Answered means that Done has been called.
+	Answered bool
 	// LateAnswer, if not nil, has come from another node after this one had given that attempt up.
 	LateAnswer *command.Response
 

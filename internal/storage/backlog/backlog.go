@@ -11,6 +11,7 @@ import (
 	"sort"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -71,9 +72,7 @@ func (q *Queue) Size() uint64 { return q.appendedBytes - q.trimmedBytes }
 
 // Append adds a copy of a record, which must be later than all before it.
 func (q *Queue) Append(stamp hlc.Timestamp, content []byte) {
-	if stamp <= q.last {
-		panic("backlog: a record is out of order")
-	}
+	invariant.Check(2, stamp > q.last, "a queue's record is out of order")
 	if len(q.recent) == q.unsaved || len(q.recent[len(q.recent)-1].packed)+len(content)+framingBytes > chunkBytes {
 		q.recent = append(q.recent, q.newChunk())
 	}

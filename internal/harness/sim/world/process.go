@@ -93,7 +93,7 @@ func (w *World) guard(body func()) {
 	body()
 }
 
-// panicSite names the line that panicked, skipping the runtime and loggers.
+// panicSite names the line that panicked, skipping the runtime, loggers and the helper for assertions.
 func panicSite() string {
 	const ownFrames = 3 // Callers, panicSite and guard's deferred call
 	callers := make([]uintptr, 32)
@@ -101,7 +101,7 @@ func panicSite() string {
 	for {
 		frame, more := frames.Next()
 		skip := strings.HasPrefix(frame.Function, "runtime.") || strings.HasPrefix(frame.Function, "internal/") ||
-			strings.Contains(frame.Function, ".Panic")
+			strings.Contains(frame.Function, ".Panic") || strings.Contains(frame.Function, "/invariant.")
 		if !skip || !more {
 			return fmt.Sprintf("%s/%s:%d", path.Base(path.Dir(frame.File)), path.Base(frame.File), frame.Line)
 		}
