@@ -98,7 +98,8 @@ func TestOnlyMembersLearnTheTokenKey(t *testing.T) {
 	// The removed machine was running throughout, and starts again with its certificate still good.
 	m.stop("us-4")
 	m.start("us-4")
-	m.awaitAt("us-4", m.login("shop"), "GET cart:ann", "was removed")
+	m.awaitAt("us-4", m.login("shop"), "CAUSAL - GET cart:ann", "was removed")
+	m.awaitAt("us-4", m.login("shop"), "GET cart:ann", "MOVED")
 	m.stop("us-4")
 	for _, content := range contents(t, m.folder("us-4")) {
 		shown += content

@@ -18,8 +18,13 @@ var (
 	forbiddenName   = regexp.MustCompile(`^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$|^rand\.(N|Perm|Shuffle|(Int|Uint|Float)\w*)$`)
 )
 
-// TryRead runs beside the core's events, so what it reads needs a guard.
-var sharedWithReaders = map[string][]string{"storage/arena": {"sync", "sync/atomic"}, "core/regional": {"sync/atomic"}, "core/node": {"sync/atomic"}}
+// TryRead and Peers.Elsewhere run beside the core's events, so what they read needs a guard.
+var sharedWithReaders = map[string][]string{
+	"storage/arena": {"sync", "sync/atomic"},
+	"core/regional": {"sync/atomic"},
+	"core/node":     {"sync/atomic"},
+	"core/peers":    {"sync/atomic"},
+}
 
 // The core is this package and all of ours that it imports.
 func TestTheCoreTouchesNothingOutsideItself(t *testing.T) {
