@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md says what to do about each, and alerts_test.yml tests them.
+# Prometheus alert rules. docs/monitoring.md says what to do about each, and alerts_test.yml tests them.
 # They expect one cluster, scraped as the job "tidemark". "page" needs someone now; "ticket" can wait for the morning.
 groups:
   - name: tidemark

@@ -14,7 +14,7 @@ The pages of `ONCE` ids that precede a merge are still applied whole.
 
 **Test.** `TestACopyIsAppliedAFewRowsAtATime`, in which 10,000 rows were applied at once without the fix. 300 seeds passed with parts of three rows.
 
-**Runs after this fix alone.** `backlog` passed in four [whole checks](../docs/fault-runs.md#the-standing-check), at f36b9a3, 361a54c, 63b360f and 87e8d55. At 9f48fb4 it ran three times with each of the two seeds,
+**Runs after this fix alone.** `backlog` passed in four whole checks, at f36b9a3, 361a54c, 63b360f and 87e8d55. At 9f48fb4 it ran three times with each of the two seeds,
 waiting for a core 65 to 78% of the time. Five passed, and one failed by another bug, A64. No reply was late in those six, but strong writes still ended `UNKNOWN` at heals, and in the next whole check enough did to fail it.
 
 **Cost.** A page of small rows takes ten or more commits in its region, where it took one, so such a copy is slower, most of all where commits are slow. That was not measured.

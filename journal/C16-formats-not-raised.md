@@ -13,4 +13,4 @@
 
 The commits from 6112fdc to 753da51 have the present numbers, but refuse a write that [the second name of an id](L18p-id-that-depended-on-rights.md) now lets through, so their logs replay differently. None of them was released, and none should be.
 
-**Cost.** A cluster of f36b9a3 or 756df66 needs [a backup and a restore](../docs/operations.md#a-change-of-format).
+**Cost.** A cluster of f36b9a3 or 756df66 needs [a backup and a restore](../CHANGELOG.md#formats).

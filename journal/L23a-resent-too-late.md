@@ -6,7 +6,7 @@
 
 **Cause.** The example relied on `ONCE` to make that safe, but the library sets no limit on a command's age.
 
-**Fix.** The example turns resending off, and gives up on a command after ten seconds. [The page on commands](../docs/commands.md) tells other users of stock clients.
+**Fix.** The example turns resending off, and gives up on a command after ten seconds. [The page on clients](../docs/clients.md) tells other users of stock clients.
 
 **Test.** `TestTheNodeExampleSendsNoWriteAgain`. The stall of 36 minutes was not run again.
 

@@ -30,7 +30,7 @@ Both seeds fail with `--lasting` at 0b1e928, and pass on the same core with the 
 
 ## What seeds left out
 
-Six [new faults](../docs/testing.md#what-comes-back) bring back what the cluster has gone on without. To see that they can fail, each was run
+Six [new faults](../internal/harness/sim/README.md#what-comes-back) bring back what the cluster has gone on without. To see that they can fail, each was run
 on the core of 0b1e928, with 80 seeds and three nodes a region:
 
 | `old-snapshot` | `fast-strike` | `strike-running` | `replace` | `freeze` | `add` |

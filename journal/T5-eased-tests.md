@@ -92,7 +92,7 @@ Each takes out the second of two guards, and no test fails without it alone.
 
 ## The six from before 0b1e928
 
-A reboot in a cut, a power cut short of a machine, and the oracle's three waits are among [the waits that stay](../README.md#waits-that-stay). Tokens on a shard that is passed or unswept
+A reboot in a cut, a power cut short of a machine, and the oracle's three waits are among [the waits that stay](waits-that-stay.md). Tokens on a shard that is passed or unswept
 are known issues A1a and A7a. The rest wait for a healthy start, or follow from [writes that are destroyed](destroyed-writes.md).
 
 ## Scripts that later fixes had disarmed

@@ -21,7 +21,7 @@ disk a client's read would wait behind them all (reasoned). Checkpoints overtook
 ## Waiting for cold keys
 
 Writes to old, uncached keys waited for the disk in the core when they were applied before their fetch ended. 834d27b has the entry wait instead, for up to a heartbeat.
-[Measured](../docs/scale.md#waiting-for-cold-keys) on nine two-core machines with four times as much data as memory, **it did not help**. Profiles are of one node for 8 s; stacks were sampled 135 times.
+[Measured](scale-runs.md#waiting-for-cold-keys) on nine two-core machines with four times as much data as memory, **it did not help**. Profiles are of one node for 8 s; stacks were sampled 135 times.
 
 | | read in the core (5ee3a88) | the entry waits (834d27b) |
 | --- | --- | --- |

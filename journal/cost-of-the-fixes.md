@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Many of the fixes under [Bugs](README.md#bugs) add work to the common path: `ONCE` ids travel in streams, an entry's work is counted, a cold write fetches its key first,
-logs and manifests have receipts and more fsyncs, and an eventual `SET` waits for its token. Each page gives its own cost. This one gives their sum on [`shop`](../docs/workload.md).
+logs and manifests have receipts and more fsyncs, and an eventual `SET` waits for its token. Each page gives its own cost. This one gives their sum on [`shop`](../internal/harness/bench/README.md).
 
 `0b1e928`, before them, against `8f989e7`, in three alternating runs on a 32-core virtual machine that ran nothing else. Later fixes are not in it.
 

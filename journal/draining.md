@@ -1,6 +1,6 @@
 # Draining a backlog without starving live traffic
 
-**Problem.** The first ten-minute cut on separate machines ([the runs](../docs/fault-runs.md)) took 37 s to drain
+**Problem.** The first ten-minute cut on separate machines took 37 s to drain
 1.2 GB, and meanwhile about 240,000 weaker requests timed out. A one-minute rehearsal had shown none of it.
 
 **What the profile showed.** We had expected revealing to be the cost, and uneven drains to stall strong requests.

@@ -19,7 +19,7 @@ The documents used to admit many faults in passing, or to take a promise back. T
 | One bad block empties a whole node | [L17](L17-damaged-is-not-empty.md) |
 | A struck copy is erased (W16) | [L11](L11-struck-pair.md) |
 
-What is left of these is in the README's [known issues](../README.md#known-issues), as are catching up (W8) and the waits that stay (W9 to W13).
+What is left of these is in the [known issues](../docs/known-issues.md), as is catching up (W8). W9 to W13 are [the waits that stay](waits-that-stay.md).
 
 ## The behaviour that was asked for
 

@@ -5,7 +5,7 @@ took about twice that outside the leader's region, and three times after the cli
 
 All three trade-offs were built both ways. The losers are in `f0e6094`, and were replaced in `f6d9ab0`. Figures are p50 in
 us / eu / ap from `tidemark bench`, one run each on a shared machine, at 150,000 and 100,000 ops/s;
-`docs/performance.md` has repeated runs.
+[Performance](../docs/performance.md) has repeated runs.
 
 | | through the leader | now |
 | --- | --- | --- |

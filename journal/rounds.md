@@ -13,4 +13,4 @@ A strong write waited for about three, and its p50 was 85, 108 and 139 ms on 9, 
 
 Past fifteen nodes, each gathering node also tells only a third of the region, so long as it hears the other two.
 
-[The scale runs](../docs/scale.md) have the result. The first wait, half a round on average, still grows with the region.
+[The scale runs](scale-runs.md) have the result. The first wait, half a round on average, still grows with the region.

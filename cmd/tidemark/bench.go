@@ -46,7 +46,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Offer a marketplace's traffic at a fixed rate, check every answer, and say whether the rate held",
 		Long: `Load fresh data, offer the shop workload at a fixed rate, check every answer, and
 say whether the rate held. With no --dir, --cluster or --addresses, run against a
-temporary cluster on this machine. docs/workload.md explains the traffic and limits.
+temporary cluster on this machine. docs/performance.md explains the traffic and limits.
 
 The exit status is not zero if an answer was wrong.`,
 		Example: `  tidemark bench --rate 50000 --duration 1m
@@ -96,7 +96,7 @@ func (f *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.startAt, "start-at", 0, "begin the warm-up at this Unix time, in `seconds`")
 	// --route-by-shard saves the hop from a node that lacks the shard to one that has it; that gain was not measured. It
 	// is off because most Redis clients do not route, and with three nodes a region each has every shard. Turn it on for a
-	// larger cluster, as docs/scale.md does. It has no journal entry of its own; see journal/load-generator.md.
+	// larger cluster, as journal/scale-runs.md does. It has no journal entry of its own; see journal/load-generator.md.
 	flags.BoolVar(&o.RouteByShard, "route-by-shard", false, "send each request to the node that CLUSTER SLOTS names, not to any")
 	flags.IntVar(&o.Connections, "connections", o.Connections, "connections from a thread to a node for reads, and as many for writes")
 	flags.DurationVar(&o.Tick, "tick", o.Tick, "how often a thread reads and writes its connections")

@@ -60,7 +60,7 @@ func TestMetricsAndReadinessFollowACut(t *testing.T) {
 	shows(ap, "/metrics", `duration_seconds_count{kind="write",level="causal",node="ap-1",region="ap"} 2\n`)
 	// Nothing strong can beat the 60 ms round trip to the nearest region.
 	shows(ap, "/metrics", `(?s){kind="write",level="strong",[^}]*le="0.05"} 0\n.*{kind="write",level="strong",[^}]*le="\+Inf"} 1\n`)
-	documented := readFile(t, "../../deploy/alerts.yml") + readFile(t, "../../docs/operations.md")
+	documented := readFile(t, "../../deploy/alerts.yml") + readFile(t, "../../docs/monitoring.md")
 	for _, name := range regexp.MustCompile(`[^:\w](tidemark_\w+)`).FindAllStringSubmatch(documented, -1) {
 		if !strings.Contains(name[1], "certificate") { // only a secure cluster has one
 			shows(ap, "/metrics", `\n(# TYPE )?`+name[1]+`\b`)
@@ -85,10 +85,10 @@ func TestMetricsAndReadinessFollowACut(t *testing.T) {
 
 func TestEveryAlertIsTestedAndHasARemedy(t *testing.T) {
 	t.Parallel()
-	tests, guide := readFile(t, "../../deploy/alerts_test.yml"), readFile(t, "../../docs/operations.md")
+	tests, guide := readFile(t, "../../deploy/alerts_test.yml"), readFile(t, "../../docs/monitoring.md")
 	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile(t, "../../deploy/alerts.yml"), -1) {
-		if name := alert[1]; !strings.Contains(tests, `"`+name+`"`) || !strings.Contains(guide, "### "+name+"\n") {
-			t.Errorf("%s needs a case in alerts_test.yml and a section in operations.md", name)
+		if name := alert[1]; !strings.Contains(tests, `"`+name+`"`) || !strings.Contains(guide, "\n| "+name+" | ") {
+			t.Errorf("%s needs a case in alerts_test.yml and a row in monitoring.md", name)
 		}
 	}
 }

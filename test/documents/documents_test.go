@@ -15,7 +15,7 @@ func TestEveryTestThatTheDocumentsNameExists(t *testing.T) {
 	t.Chdir("../..")
 	declared := map[string]bool{}
 	eachMatch(t, ".", "_test.go", `(?m)^func (Test\w+)\(`, func(_, name string) { declared[name] = true })
-	for _, root := range []string{"README.md", "CONTRIBUTING.md", "docs"} {
+	for _, root := range []string{"README.md", "CONTRIBUTING.md", "CHANGELOG.md", "docs", "internal/harness", "test/outages"} {
 		eachMatch(t, root, ".md", `\b(Test[A-Z0-9]\w*)`, func(path, name string) {
 			if !declared[name] {
 				t.Errorf("%s names %s, and there is no such test; name the one that took its place", path, name)

@@ -25,7 +25,7 @@ const (
 	failover = 3 * time.Second
 )
 
-// This is the short form of the ten-minute cut in docs/fault-runs.md.
+// This is the short form of the ten-minute cut in docs/performance.md.
 func TestShopSellsThroughACut(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about half a minute")

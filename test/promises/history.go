@@ -69,7 +69,7 @@ type History struct {
 type Violation struct {
 	Check, Key, Text string
 	Promise          string `json:",omitempty"` // beyond those of the check; see promises.go
-	Known            string `json:",omitempty"` // the README's known issue that it shows
+	Known            string `json:",omitempty"` // the known issue that it shows
 	Ops              []*Op  `json:"-"`          // the counterexample
 }
 

@@ -12,7 +12,7 @@ import (
 // showing names the test that this process was started to run in earnest.
 const showing = "TIDEMARK_KNOWN_BUG"
 
-// Bug marks the calling test as expected to fail, because of the bug that the README's known issues list under id.
+// Bug marks the calling test as expected to fail, because of the bug that docs/known-issues.md lists under id.
 // It must come before the test does any work.
 //
 // A test cannot take back its own failure, so the test runs in a process of its own. If it fails there and says symptom,
@@ -33,9 +33,9 @@ func Bug(t *testing.T, id, symptom string) {
 	output, err := run.CombinedOutput()
 	switch {
 	case err == nil:
-		t.Fatalf("known bug %s no longer shows; remove this mark, and the bug's entry in the README's known issues", id)
+		t.Fatalf("known bug %s no longer shows; remove this mark, and the bug's entry in docs/known-issues.md", id)
 	case !strings.Contains(string(output), symptom):
 		t.Fatalf("the test failed (%v), but without %q, which is how known bug %s shows:\n%s", err, symptom, id, output)
 	}
-	t.Skipf("known bug %s is still there: see the README's known issues", id)
+	t.Skipf("known bug %s is still there: see docs/known-issues.md", id)
 }

@@ -166,7 +166,7 @@ func TestASweepEndsThroughACutAndARestart(t *testing.T) {
 	})
 }
 
-// ap's checkouts depend on its carts, which reach us more slowly than the strong log does. The README says why this must wait.
+// ap's checkouts depend on its carts, which reach us more slowly than the strong log does. journal/waits-that-stay.md says why this must wait.
 func TestAKeyWhoseStrongWriteDependsOnWritesBeyondACutIsServedAfterARecovery(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A7a", `EXISTS sold gave "NOQUORUM"`)

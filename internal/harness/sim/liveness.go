@@ -30,7 +30,7 @@ type oracle struct {
 	model  *availability.Model
 	failed bool
 	// owesWhatIsHeldBack also demands the requests that need a region's writes to show elsewhere while one of its shards
-	// is stopped. They are refused: see A1a in the README's known issues.
+	// is stopped. They are refused: see A1a in docs/known-issues.md.
 	owesWhatIsHeldBack bool
 	// stoppedInTwo means that shards have been stopped in two regions at once, and some still is. One of
 	// those may then have passed the shard that holds the other back, and written what depends on that.

@@ -232,7 +232,7 @@ func (s *storm) blow() {
 }
 
 // emptyRivals does what status asks of an operator when disks of two histories wait, which needs old snapshots.
-// Some of those waits are A6a in the README's known issues.
+// Some of those waits are A6a in docs/known-issues.md.
 func (s *storm) emptyRivals() {
 	for range hlc.Regions - 1 {
 		if !s.with("old") || s.Until(30*time.Second, s.allHealthy) {

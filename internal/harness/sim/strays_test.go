@@ -237,7 +237,7 @@ func TestASnapshotsStraysAreNotTakenForThoseClaimedSince(t *testing.T) {
 }
 
 // Here ap gets its own disks back before it has recovered on the empty ones. Nothing has then given up its strays,
-// which might be more than these rows, so with those it waits, as in A6a in the README's known issues.
+// which might be more than these rows, so with those it waits, as in A6a in docs/known-issues.md.
 func TestDisksThatAreFoundAgainBringBackNoRowsAheadThatWereGivenUp(t *testing.T) {
 	t.Parallel()
 	for name, claimed := range claimedOrNot {

@@ -221,7 +221,7 @@ func (o *Overview) findUnbackedMaps() {
 		"If they are lost, `tidemark strike NODE --addr ADDRESS --accept-loss`, with the address of a node that refuses it, gives up on each machine that it does without."
 	if o.outnumberedEverywhere(holders) {
 		remedy = fmt.Sprintf("Most machines of every region have gone back to before that map. If that was a restore which left out %s, stop each such machine, move its data folder aside, and start it empty. "+
-			"If not, it may have the latest data: keep it, and see \"After a power cut\" in docs/operations.md.", list(holders))
+			"If not, it may have the latest data: keep it, and see docs/troubleshooting.md#the-three-overrides.", list(holders))
 	}
 	o.addProblem(
 		fmt.Sprintf("The shard map on %s is refused by %s: it does without %s, which may have the only copies of writes, and too few machines have it. Shards may wait for this.",

@@ -1,7 +1,7 @@
-# Scale
+# Runs on many machines
 
 `shop` on 9, 27, 90 and 180 storage machines. Bold figures are misses. Each figure is from one run.
-[Fault runs](fault-runs.md#on-two-core-machines) has the faults, and [sizing](sizing.md) what follows for 6 TB.
+[Sizing](../docs/sizing.md) says what follows for 6 TB.
 
 ## The machines
 
@@ -42,12 +42,12 @@ with `--tick 2ms` at 90, and from 1,200,000 up with `--users 2000000`. They had 
 | 90 | 3,200,000 | **0.4%** | 55,700 | 40 / **799** | 65 / **1,032** | 146 / **1,114** | 320 / **1,417** | 442 / **1,245** |
 
 - **The ceiling of 90 machines** lies between 2,400,000 and 3,200,000, or 27,000 to 36,000 a machine, much as it did for 27. The generators shed nothing.
-- **A strong write on 27 machines** takes 89 ms where it took 108. [Rounds](../journal/rounds.md) are now aligned, but sockets changed too,
+- **A strong write on 27 machines** takes 89 ms where it took 108. [Rounds](rounds.md) are now aligned, but sockets changed too,
   and the two were not measured apart. It still slows down as a region grows.
 
 ### 180 machines at 834d27b
 
-The only run was [the ten-minute cut](fault-runs.md#the-ten-minute-cut-on-180-and-90-machines), at 410,000 ops/s with its flash sale. Over all of it the median node used 0.39 of a core
+The only run was a ten-minute cut, at 410,000 ops/s with its flash sale. Over all of it the median node used 0.39 of a core
 and the busiest 0.49, which is 6,050 ops per CPU-second. In its last 35 s, after the drain, nothing failed. The median second then had, at its worst generator,
 6 / **21** for causal reads, 9 / **38** for causal writes, 68 / 136 for strong reads, and 144 / 193 for strong writes that follow a client's own write.
 **The ceiling of 180 machines has still not been found**: no higher rate was tried.
@@ -117,7 +117,7 @@ made loading quicker, so this is only 5 million keys. The host may have cached t
   in 63 s and was ready after 76 s, in at most 1,247 MiB. The load was near its end when it woke, so this was the easier case.
   At 27a95e4 a follower that fell behind by itself needed two rounds of snapshots and 14 minutes, under a load that went on.
 - **A node with a slow disk could not keep up with a bulk load after a restart.** Each new key cost a search of the disk, and many of those held up the core.
-  The region of one such node fell **four minutes** behind while 5 GB were loaded; the other two kept up. A node now [lists its keys in the background](../journal/census.md),
+  The region of one such node fell **four minutes** behind while 5 GB were loaded; the other two kept up. A node now [lists its keys in the background](census.md),
   and then searches for few new ones; that was measured only on small data.
 
 ### Waiting for cold keys
@@ -143,4 +143,4 @@ Each row is the last 15 s of a turn, in the worst region. The counts were audite
 | | 834d27b | 1,360 / **2,884** | 412 / **2,064** | **20%** | **274,000** |
 
 Both versions slow down as the load goes on, so compare a row with its two neighbours. With no restarts, 5ee3a88 failed **23%** of 270 s at 50,000.
-The machines are short of CPU, most of which goes on [searching the store](../journal/census.md#waiting-for-cold-keys).
+The machines are short of CPU, most of which goes on [searching the store](census.md#waiting-for-cold-keys).
