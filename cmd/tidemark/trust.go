@@ -25,7 +25,7 @@ that has a majority of such machines then serves again.
 
 The strong logs are shared by all regions, so a false word there can lose strong
 writes everywhere. It counts in them only with --risk-strong-writes. It then also
-ends their wait for the regions' accounts, which holds back writes with ONCE ids.
+ends their wait for the regions' accounts, which holds back all strong requests.
 
 Without --yes this changes nothing, and tells what is at stake. With it, the exit
 status is 0 if every running machine took the word, whether or not all shards serve.`,
