@@ -45,7 +45,8 @@ The rules are in `regional/repair_rewrite.go`. A wrong guess on the way: that th
 
 `purge` loses strong writes, strikes their region, brings it back, and aims up to three more faults at the steps of its purge.
 The checker of histories was not taught to forgive a strong write. The lost writes go to keys of their own, which have an exact sequential model (`sim/books.go`), and the recorded clients send no strong request meanwhile.
-It failed 7 of 40 seeds against the first purge. SEEDS
+It failed 7 of 40 seeds against the first purge. Against the second, none of 800 failed: 696 of them made 803 purges, gave up 6,341 strong writes, and met 704 further faults at their steps.
+With `--moves` it seldom gets as far: 4 of 60 seeds purged.
 
 Its own first version had a flaw, in one of about 130 seeds. A recorded strong write that the cut had caught waited at the barrier, was let in with the writes that were to be lost, and was rightly missed by the checker. Strong requests now end before the cut.
 
@@ -69,6 +70,7 @@ Nine nodes on loopback, one run each.
 | --- | --- | --- |
 | L34, with a strike | `WRONGTYPE` | `later` |
 | L18x | the region must be emptied, and its weaker write is missing | healthy by itself, with the weaker write, and the count is 1 |
-REAL
+| L34, with no strike: two regions go back, and the third is cut off as they resume | serves strong requests | refuses them until the heal |
 
 `TestAStruckRegionGivesUpItsLostStrongWritesAndCompareListsThem` keeps the first two.
+The third shows the wait, but five attempts did not stage the wrong answer. Either the stream had left before the cut, or detours had brought the entry to all of `ap`'s machines, so that the strong log lost nothing.

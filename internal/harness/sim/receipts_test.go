@@ -445,7 +445,7 @@ func TestARepeatDoesNotOvertakeAStrongWriteThatWasStampedByFastClocks(t *testing
 	})
 }
 
-// A region that never returns could hold any strong write. The wait for it ends when that write's id would have been forgotten.
+// A region that never returns could hold any strong write. The wait for it outlasts that write's id.
 func TestTheWaitForARegionsAccountEndsOnlyWithTheHeal(t *testing.T) {
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
@@ -460,6 +460,8 @@ func TestTheWaitForARegionsAccountEndsOnlyWithTheHeal(t *testing.T) {
 		s.atOnceWhen("both resume", func() bool { return s.leaderIs(us, 0, hasResumed) && s.leaderIs(eu, 0, hasResumed) })
 		heal := s.isolate(s.in(ap)...)
 		s.Sleep(75 * time.Second)
+		s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
+		s.visit(us).gets(strong, "GET n", "NOQUORUM")
 		s.visit(us).gets(strong, "INCR n", "NOQUORUM")
 		heal()
 		s.Sleep(5 * time.Second)

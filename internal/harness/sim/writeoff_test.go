@@ -322,6 +322,7 @@ func TestStatusSaysThatAStruckRegionAwaitsItsVetting(t *testing.T) {
 		s.atOnceWhen("ap says that it awaits its vetting", func() bool {
 			return slices.ContainsFunc(s.in(ap), func(m *world.Machine) bool { return m.Status().Replicas[0].Awaits == status.NeedsVetting })
 		})
+		s.visit(ap).gets(strong, "GET n", "NOQUORUM", "1") // and never the 2 of both
 		s.visit(us).gets(strong, "ONCE other INCR n", "2")
 		s.neverShows(func() {}, map[string]string{"GET n": "3"})
 		s.settlesOn("GET n", "2")
