@@ -51,7 +51,12 @@ for tombstones, which only retracts a value that the cart hides. A purge would d
 - The test of the folders first took a client's timeout for a failure, and so failed with 45 processes on four busy cores. It now
   sends the request again, as it does after `UNKNOWN`, and runs fewer clusters at once. A wrong answer still fails it at once.
 
+- The replay catches each of three old rules taken out: the wait's ageing fails 21 of the 70 logs, the list of repeated keys 6, and the unmarked
+  publication 48. Without the test for unmarked publications, the struck cluster's repeated increment counts twice.
+- 300 seeds with `--upgrades` passed. In 246 the upgrade finished, and in 258 an earlier release refused a disk.
+- The killed cluster opens, and the backup restores, with all clocks 400 days early or late, so the fixtures do not age.
+
 ## What was not done
 
-Control data is still encoded by hand, and not as protobuf. No row has changed yet, so there is no lazy migration of rows. The simulator's
+No kept log has a `Halt` command: the region that applies one is then emptied, and the recorder keeps only the last history. Control data is still encoded by hand, and not as protobuf. No row has changed yet, so there is no lazy migration of rows. The simulator's
 later release differs only in its number, so it tests the gate and the spread of a version, and not two behaviours side by side.
