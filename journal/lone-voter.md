@@ -38,7 +38,9 @@ Checkouts and tokens work from then on. Writes resume 0.1 s after a machine retu
 
 - If the lone voter then dies or reboots too, the other two wait for it, though they are a majority. A strike ends that and loses no acknowledged write.
 - In a region with spare machines, this now waits for the heal or `trust-disks`: one machine has long been away, a second reboots, the region is cut off, and the first returns. `strike --powered-off` of the second no longer ends such a wait.
-- A member that is slow or out of room does not go alone. At first it did, and a leaver with a full disk took a shard from a leader whose disk had only stalled for three seconds.
+- A member that is out of room does not go alone. At first it did, and a leaver with a full disk took a shard from a leader whose disk had only stalled for three seconds.
+  To bar every member that is unwell was wrong: a survivor whose neighbours have all died calls itself so, and then never went on.
+- Nor does one go alone beside a member that it hears, until that has answered. A pause of half a second beside a 2 s laggard had been enough. A lag that begins suddenly still looks like a death.
 - It needs the strong log, so it cannot begin in a cut. A shard that is slow, and not stopped, still delays its region's exports.
 
 **Deaths at the same moment** leave nobody who can prove what was acknowledged, so somebody must be refused. `tidemark release SHARD REGION` lets the operator choose the stopped shard's keys everywhere over the region's checkouts.

@@ -60,6 +60,7 @@ func (g *Group) poll() recovery.Poll {
 			Answer:   answer,
 			Degraded: g.Peers.Health(machine) == peers.Unwell || answer.Copying,
 			Hung:     g.Peers.Hung(machine),
+			Full:     g.Peers.Room(machine) != peers.Ample,
 			Struck:   g.Struck[machine] && !g.Peers.Alive(machine),
 
 			PoweredOff:     g.PoweredOff[machine] && !g.Peers.Alive(machine),
@@ -112,7 +113,8 @@ func (g *Group) tickBootstrap() {
 		return
 	}
 	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
-	if decision.Alone && waited < aloneAfter {
+	// A member that is heard but has yet to answer may only be a laggard, with which the group can still take writes.
+	if decision.Alone && (waited < aloneAfter || slices.ContainsFunc(g.config.Roster, g.unheard)) {
 		return
 	}
 	if gainsNothing(decision) || g.awaitsRegister(poll) || g.awaitsNewcomers(decision.Participants, waited) {

@@ -39,8 +39,8 @@ func (p Poll) goAlone(present []Member) (decision Decision, possible bool) {
 		return Decision{}, false
 	}
 	for _, m := range present {
-		// The others could not go on without it afterwards, so one that is slow or out of room does not try.
-		if m.Hung || m.Degraded || !p.mayGoAlone(m, present) {
+		// The others could not go on without it afterwards, so one that is out of room does not try.
+		if m.Hung || m.Full || !p.mayGoAlone(m, present) {
 			continue
 		}
 		others := p.those(func(other Member) bool { return other.Machine != m.Machine })

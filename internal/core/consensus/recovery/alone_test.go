@@ -11,6 +11,7 @@ import (
 func init() {
 	marked := AllowingLoneVoter(VacantID(2, 0))
 	traits["marked"] = func(m *Member) { m.Logged = Voters{Incoming: append(oldVoters(0, 1), marked)} }
+	traits["full"] = func(m *Member) { m.Full = true }
 	traits["lone"] = func(m *Member) { m.Logged = Voters{Incoming: oldVoters(0)} }
 	traits["joined"] = func(m *Member) { m.Logged = Voters{Incoming: append(oldVoters(0, 1), marked), Outgoing: oldVoters(0)} }
 }
@@ -37,7 +38,8 @@ func TestWhoMayGoAlone(t *testing.T) {
 		"absent, absent, marked; away most":               false,
 		"marked, absent, proven; away most":               false, // the two can take writes
 		"marked, marked back, absent; away most":          false,
-		"marked slow, absent, absent; away most":          false,
+		"marked slow, absent, absent; away most":          true,
+		"marked full, absent, absent; away most":          false,
 		"marked hung, marked hung, absent; away most":     false,
 	} {
 		poll := pollOf(description)

@@ -15,6 +15,8 @@ type Member struct {
 	Answer
 	// Degraded means that it is slow, and Hung that its disk takes no writes at all.
 	Degraded, Hung bool
+	// Full means that its disk has no room for clients' writes.
+	Full bool
 	// Struck means that an operator has given up on it, and PoweredOff that the operator has also said that it is not running.
 	Struck, PoweredOff bool
 	// PredecessorOff is that word for the other hosts that have had its name.
