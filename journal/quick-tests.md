@@ -28,3 +28,6 @@ In the second, the stages of real processes took 105 to 332 s each. Half of a ho
 The longest single tests are `TestPromisesHoldUnderFaults`, `TestAnAttemptAtAPausedNodeIsNotAppliedAgain`, which builds the program again, and pebblestore's under the race detector.
 
 **Two cores.** With `-short` each script plays one seed, not five.
+
+**The simulator on every core, at the lowest priority,** was tried to shorten its path, with four packages of clients at once. Steal time rose to 54%, and three tests in real time failed on stalls of over a second:
+a priority means nothing to the host of a virtual machine. So it keeps to half of the cores until those tests have ended, and then takes the rest.
