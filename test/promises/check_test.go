@@ -13,11 +13,11 @@ import (
 
 // parse reads a hand-made history. Steps are joined by ";" and take half a second each, a second apart.
 //
-//	SESSION[+GIVER][@REGION] S|C|E[/ONCE] COMMAND = REPLY or !ERROR    "&" first: overlaps the step before
+//	SESSION[+GIVER][@REGION] S|C|E[/ONCE]|B COMMAND = REPLY or !ERROR    "&" first: overlaps the step before
 //	cut REGION [OTHER], alone REGION (a cut that owes availability), isolate NODE, heal, wait (6 s)
 //	wipe REGION [WITH], barred REGION WHAT (until "heal"), stall (of the checker, for 3 s)
 //
-// A session starts in us. The session "end" is a sweep. "slow" takes 3 s, and "long" gets a long token.
+// B is a bare command. A session starts in us. The session "end" is a sweep. "slow" takes 3 s, and "long" gets a long token.
 func parse(text string) *History {
 	h, last, now := &History{}, map[string]*Op{}, time.Duration(0)
 	for step := range strings.SplitSeq(text, ";") {
@@ -42,6 +42,10 @@ func parse(text string) *History {
 			who, reg, _ := strings.Cut(f[0], "@")
 			o := &Op{ID: len(h.Ops) + 1, Sess: before(who, "+"), Node: before(strings.TrimPrefix(reg+"-us", "-"), "-") + "-1", Level: levels[rune(f[1][0])],
 				Once: f[1][1:], Cmd: f[2 : len(f)-2], Call: now, Ret: now + second/2, NewToken: "t", Home: !strings.HasPrefix(who, "roam")}
+			if f[1] == "B" {
+				o.Level = causal
+				o.Bare = true
+			}
 			for s := range strings.SplitSeq(who, "+") {
 				if last[s] != nil && s != "end" {
 					o.After = append(o.After, last[s].ID)
@@ -103,6 +107,16 @@ var cases = []struct{ check, name, history string }{
 	{"causal", "a reply without its question", "a C XADD thread:1 * m q = 1; {b|a} C XADD thread:1 * m r = 2; c C XRANGE thread:1 - + = 2 m r"},
 	{"causal", "a deleted value returns", "a C SET value:1 x = OK; a C DEL value:1 = 1; b C GET value:1 = x; b C GET value:1 =; b C GET value:1 = {|x}"},
 	{"causal", "a deleted field returns", "a C HSET cart:1 f f = 1; {b|b+a} C HDEL cart:1 f = 1; b C HGETALL cart:1 = f f"},
+	{"bare", "another's write", "a C SET value:1 x = OK; b {C|B} GET value:1 ="},
+	{"bare", "of its own region", "a@{eu|us} E XADD thread:1 * m x = 1; b B XRANGE thread:1 - + ="},
+	{"bare", "that had been answered", "a C SET value:1 x = OK; {&|}b B GET value:1 ="},
+	{"bare", "or shown", "a@eu C HSET cart:1 f f = 1; b E HGETALL cart:1 = {|f f}; c B HGETALL cart:1 ="},
+	{"bare", "a strong write repeated here", "a@eu S/1 INCRBY views:1 4 = 4; a@{eu|us} S/1 INCRBY views:1 4 = 4; b B GET views:1 ="},
+	{"bare", "a write in doubt is not owed", "a C SET value:1 x = {!UNKNOWN|OK}; b B GET value:1 ="},
+	{"bare", "a write follows it too", "a C SET value:1 x = OK; b {C|B} SET value:1 y = OK; b C GET value:1 = x"},
+	{"bare", "a delete takes it", "a C HSET cart:1 f f = 1; b {C|B} DEL cart:1 = 1; b C HGETALL cart:1 = f f"},
+	{"bare", "after a wipe", "a@{us|eu} C SET value:1 x = OK; b E GET value:1 = x; wipe us; c B GET value:1 ="},
+	{"protocol", "only a bare command is redirected", "a {B|C} GET value:1 = !MOVED 1 127.0.0.1:1"},
 	{"order", "two orders", "a C XADD thread:1 * m x = 1; b C XADD thread:1 * m y = 2; c E XRANGE thread:1 - + = 2 m y 1 m x; d E XRANGE thread:1 - + = {2 m y|1 m x 2 m y}"},
 	{"order", "reply first", "a C XADD thread:1 * m q = 2; {b|b+a} C XADD thread:1 * m r = 1; c E XRANGE thread:1 - + = 1 m r 2 m q"},
 	{"phantom", "never written", "a E SET value:1 x = OK; b E GET value:1 = {x|y}"},

@@ -31,6 +31,7 @@ type Op struct {
 	Err               string        `json:",omitempty"` // the server's, or NOCONN (never sent), BROKEN, MALFORMED
 	Timeout           time.Duration `json:",omitempty"` // if not the usual one
 	Home              bool          `json:",omitempty"` // the session and all its tokens stay in one region
+	Bare              bool          `json:",omitempty"` // sent with no level, in a session that holds Token
 	Sweep             int           `json:",omitempty"` // which round of comparing the copies, with writes stopped
 }
 
@@ -40,7 +41,7 @@ type Op struct {
 //	wipe    weaker writes of the region On may have been destroyed. From is when all copies were last
 //	        equal, To is the loss, and Arg lists the regions that lost their disks with it
 //	forget  the ONCE ids of its weaker writes of that span may have gone, and are not repeated
-//	owed    the region On must serve Arg: a level, or "visitors" with the next region's token
+//	owed    the region On must serve Arg: a level, "bare" commands, or "visitors" with the next region's token
 //	barred  the region On must not answer Arg: "anything", "writes" (weaker ones) or STRONG writes
 //	said    a line for the timeline
 //	stall   the checker itself did not run, so it cannot tell how late a reply was
@@ -86,7 +87,7 @@ func (o *Op) value() string { return strings.Join(o.Reply, " ") }
 
 // refused: the error promises that the request was not applied and never will be.
 func (o *Op) refused() bool {
-	return slices.Contains(strings.Fields("NOQUORUM BEHIND OVERLOADED BADTOKEN LEVEL WRONGTYPE NOAUTH NOPERM ERR NOCONN"), o.word())
+	return slices.Contains(strings.Fields("NOQUORUM BEHIND OVERLOADED BADTOKEN LEVEL WRONGTYPE NOAUTH NOPERM ERR MOVED NOCONN"), o.word())
 }
 
 // declined: an answered write that changed nothing, as its condition failed.
@@ -114,6 +115,8 @@ func (o *Op) String() string {
 	}
 	if o.Once != "" {
 		once = " ONCE " + o.Once
+	} else if o.Bare {
+		once = " bare"
 	}
 	return fmt.Sprintf("#%-6d %7.3f..%-7.3f %s at %s: %s%s %s -> %s", o.ID, o.Call.Seconds(), o.Ret.Seconds(),
 		o.Sess, o.Node, o.Level, once, strings.Join(o.Cmd, " "), out)

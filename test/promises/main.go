@@ -162,7 +162,11 @@ func report(w io.Writer, h *History) (verdict string, passed bool) {
 	outcomes, answered, longest, faults := map[string]int{}, 0, 0, 0
 	for _, o := range h.Ops {
 		longest = max(longest, len(o.NewToken))
-		if outcomes[o.Level+"/"+cmp.Or(o.word(), "ok")]++; o.ok() {
+		kind := o.Level
+		if o.Bare {
+			kind = bare
+		}
+		if outcomes[kind+"/"+cmp.Or(o.word(), "ok")]++; o.ok() {
 			answered++
 		}
 	}
@@ -186,7 +190,7 @@ func report(w io.Writer, h *History) (verdict string, passed bool) {
 
 func newRun() *run {
 	return &run{clients: map[string]*redis.Client{}, lanes: map[string]*lane{}, latest: map[string]string{}, mail: map[string]letter{},
-		acks: map[string]int{}, gone: map[string]bool{}, h: History{Audited: map[string]int{}}}
+		acks: map[string]int{}, gone: map[string]bool{}, news: map[string]chan string{}, h: History{Audited: map[string]int{}}}
 }
 
 // play starts the cluster, runs a scenario against it, and stops it, in bounded time.

@@ -30,6 +30,7 @@ var checkPromises = map[string]string{
 	"backup":       "P56",
 	"strong-only":  "P68",
 	"status":       "P71",
+	"bare":         "P1 P79",
 	"bench":        "P1",
 
 	// These name their own: available, barred, operate and wire.

@@ -46,7 +46,8 @@ func (c *checker) requests() {
 		if o.ok() && !tokenForm.MatchString(o.NewToken) {
 			c.fail("token", o.key(), "not 1 to 64 URL-safe characters: "+o.NewToken, o)
 		}
-		if !o.ok() && !slices.Contains(strings.Fields("NOQUORUM BEHIND OVERLOADED UNKNOWN NOCONN BROKEN"), o.word()) {
+		redirected := o.Bare && o.word() == "MOVED"
+		if !o.ok() && !redirected && !slices.Contains(strings.Fields("NOQUORUM BEHIND OVERLOADED UNKNOWN NOCONN BROKEN"), o.word()) {
 			c.fail("protocol", o.key(), "a valid request got a wrong kind of answer", o)
 		}
 		if o.Ret-o.Call > allowed && !stopped {
@@ -68,6 +69,9 @@ func (c *checker) barred(f *Fault, o, first *Op) {
 func (o *Op) owedBy(kind string) bool {
 	if kind == "visitors" {
 		return o.probe() == "visitor-read"
+	}
+	if kind == bare || o.Bare {
+		return kind == bare && o.Bare
 	}
 	return o.Home && (o.Level == kind || o.Level == eventual && kind == causal)
 }
@@ -92,10 +96,14 @@ func (c *checker) served(f *Fault) {
 	}
 	report := func(text string, ops ...*Op) {
 		c.fail("available", "", fmt.Sprintf("%s in %s, %.1f..%.1f", text, f.On, f.From.Seconds(), f.To.Seconds()), ops...)
-		c.found[len(c.found)-1].Promise = f.Promise + " " + map[string]string{strong: "P19", causal: "P10", eventual: "P10", "visitors": "P29"}[f.Arg]
+		c.found[len(c.found)-1].Promise = f.Promise + " " + map[string]string{strong: "P19", causal: "P10", eventual: "P10", bare: "P10 P79", "visitors": "P29"}[f.Arg]
 		c.found[len(c.found)-1].Known = f.Known
 	}
-	if all["probes"] == 0 && c.Scenario != "" && f.To-f.From > 2*timeout && slices.ContainsFunc(c.Ops, func(o *Op) bool { return o.Call > f.To }) {
+	longEnough := 2 * timeout
+	if f.Arg == bare {
+		longEnough = bareTimeout + timeout
+	}
+	if all["probes"] == 0 && c.Scenario != "" && f.To-f.From > longEnough && slices.ContainsFunc(c.Ops, func(o *Op) bool { return o.Call > f.To }) {
 		c.fail("progress", "", fmt.Sprintf("no probe tested the %s service that %s owed, %.1f..%.1f", f.Arg, f.On, f.From.Seconds(), f.To.Seconds()))
 	}
 	for _, g := range slices.SortedFunc(maps.Keys(bad), func(a, b string) int { return len(a) - len(b) }) {
@@ -182,7 +190,7 @@ func (c *checker) progress() {
 			need[l+" in "+r] = minLevel
 		}
 	}
-	for _, kind := range []string{"SET IFEQ applied", "SET IFEQ declined", "DECRBY applied", "DECRBY declined", "ONCE repeated",
+	for _, kind := range []string{"SET IFEQ applied", "SET IFEQ declined", "DECRBY applied", "DECRBY declined", "ONCE repeated", "bare read", "bare write",
 		"CAUSAL with a merged token", "CAUSAL with a token from another region", "CAUSAL read of another region's write"} {
 		need[kind] = minEach
 	}
@@ -202,6 +210,8 @@ func (c *checker) progress() {
 			o.Level + " in " + region(o.Node):                true,
 			o.verb() + outcome:                               true,
 			family(o.key()) + outcome:                        true,
+			"bare read":                                      o.Bare && o.isRead(),
+			"bare write":                                     o.Bare && !o.isRead(),
 			"ONCE repeated":                                  e.ID != o.ID,
 			o.Level + " with a merged token":                 len(o.After) > 1,
 			o.Level + " with a token from another region":    len(o.After) > 0 && region(c.byID[o.After[0]].Node) != region(o.Node),

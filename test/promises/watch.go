@@ -142,6 +142,7 @@ func (r *run) keyPerShard() []string {
 var probeKinds = []struct{ name, level, cmd string }{
 	{"eventual-read", eventual, "GET"}, {"causal-read", causal, "GET"}, {"causal-write", causal, "INCR"},
 	{"strong-read", strong, "GET"}, {"strong-write", strong, "INCR"}, {"visitor-read", causal, "GET"},
+	{"bare-read", causal, "GET"},
 }
 
 func (o *Op) probe() string {
@@ -173,6 +174,7 @@ func (r *run) probes(keys [2][]string, stop chan bool) {
 				mu.Unlock()
 				o := s.op(one(s.rng, r.in(reg)), k.level, k.cmd, key)
 				o.Home = from == reg
+				o.Bare = k.name == "bare-read"
 				wg.Go(func() {
 					if !r.hush.TryRLock() {
 						return
@@ -199,6 +201,7 @@ func (r *run) probes(keys [2][]string, stop chan bool) {
 
 // debts reads a list of what regions must serve. Each is "REGION KIND", or a KIND for all regions, where the
 // kind is a level or "visitors". One that starts with P names the promises at stake, and one with a colon is a key.
+// Where causal requests are owed, so are bare ones.
 func debts(list []string) (faults []*Fault) {
 	var promise string
 	var keys []string
@@ -215,6 +218,9 @@ func debts(list []string) (faults []*Fault) {
 		}
 		for _, reg := range where {
 			faults = append(faults, &Fault{Kind: "owed", On: reg, Arg: words[len(words)-1]})
+			if words[len(words)-1] == causal {
+				faults = append(faults, &Fault{Kind: "owed", On: reg, Arg: bare})
+			}
 		}
 	}
 	for _, f := range faults {
@@ -234,6 +240,9 @@ func (r *run) owed(begun time.Duration, list ...string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, f := range debts(list) {
+		if f.Arg == bare && r.patience.Load() > 0 { // a bare command cannot ask for longer
+			continue
+		}
 		f.From, f.To = begun, r.now()
 		r.h.Faults = append(r.h.Faults, f)
 	}
