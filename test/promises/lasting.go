@@ -10,6 +10,7 @@ import (
 func init() {
 	watch(map[string]scenario{
 		"stopped-shard":            {play: (*run).stoppedShard, nodes: 5},
+		"lone-voter":               {play: (*run).loneVoter, nodes: 5},
 		"dead-and-lagging":         {play: (*run).deadAndLagging, dur: 100 * second},
 		"hung-disk":                {play: (*run).hungDisks, dur: 80 * second},
 		"late-hang":                {play: (*run).lateHang, dur: 30 * second},
@@ -43,6 +44,34 @@ func (r *run) stoppedShard() {
 				r.fault("cut", reg)
 				r.regain(grace, both(rest[0], rest[1])...)
 			}
+		})
+	}
+}
+
+// loneVoter takes two of a shard's machines in turn. In the second round they still run, and still hear each other
+// and their clients, to whom they must give nothing stale while the third goes on publishing strong writes.
+func (r *run) loneVoter() {
+	for _, how := range []string{"die", "are cut off together"} {
+		reg := one(r.rng, regions)
+		h := r.shard(reg)
+		lose := func(name string) {
+			if how == "die" {
+				r.fault("crash", name)
+				return
+			}
+			each(r.names, len(r.names), func(other string) {
+				if !slices.Contains(h[:2], other) {
+					r.fault("sever", name, other)
+				}
+			})
+		}
+		r.round(fmt.Sprintf("%s and then %s %s", h[0], h[1], how), func() {
+			defer r.lasting("one-way", h[:2]...)() // which excuses their refusals, and no answer
+			lose(h[0])
+			r.sleep(remedy + grace)
+			lose(h[1])
+			r.regain(remedy, strong, "visitors", "P86")
+			r.owe(4*second, append(both(others(reg)[0], others(reg)[1]), "P86")...)
 		})
 	}
 }

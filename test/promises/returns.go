@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -40,14 +41,18 @@ func (r *run) dropMementos() {
 }
 
 // putAside plays the replacement of a machine whose process was killed. It keeps its disk and its memento, and an
-// empty machine takes its name. The result swaps them back, once the new one is down.
+// empty machine, with another host identity, takes its name. The result swaps them back, once the new one is down.
 func (r *run) putAside(name string) (putBack func()) {
 	id := fmt.Sprint("old", r.serial.Add(1))
 	data, old, memento := r.nodes()[name].Data, filepath.Join(r.dir, id), r.mementos()+name
 	r.say("%s is put aside as %s, for an empty machine", name, id)
 	r.must(errors.Join(os.Rename(data, old), os.Mkdir(data, 0o755), os.Rename(memento, memento+id)))
+	hostFile := data + ".host"
+	oldHost, _ := os.ReadFile(hostFile) // with none, it had this computer's
+	r.must(os.WriteFile(hostFile, []byte("successor of "+id), 0o644))
 	return func() {
 		r.say("%s is put back as %s", id, name)
+		r.must(os.WriteFile(hostFile, oldHost, 0o644))
 		r.replace(data, old, false)
 		r.must(os.Rename(memento+id, memento))
 	}
@@ -107,16 +112,61 @@ func (r *run) replacedReturns() {
 }
 
 // oldRegionReturns replaces all of a region's machines at one moment, so that no old one has heard of a new one.
+// The new ones must refuse for as long as the old ones could return with their mementos.
 func (r *run) oldRegionReturns() {
 	reg := one(r.rng, regions)
-	var putBack []func()
-	r.round(reg+" moves to new machines, all at once", func() {
-		r.quietly(func() { r.all("kill", r.in(reg)...); r.dropIDs(0, reg) })
+	replaceAll := func() (putBack []func()) {
+		r.quietly(func() { r.all("kill", r.in(reg)...) })
 		for _, n := range r.in(reg) {
 			putBack = append(putBack, r.putAside(n))
 		}
+		r.all("start", r.in(reg)...)
+		r.waits(r.in(reg)...)
+		r.blames(r.in(reg)...)
+		return putBack
+	}
+	r.round(reg+" moves to new machines all at once, and the old ones are put back in a cut", func() {
+		writes := append(r.plant(reg, causal, 24), r.plant(reg, strong, 24)...)
+		putBack := replaceAll()
+		r.all("crash", r.in(reg)...)
+		r.fault("cut", reg)
+		for _, f := range putBack {
+			f()
+		}
+		r.all("start", r.in(reg)...)
+		r.reread(writes, causal, "P33", reg)
+	})
+	var putBack []func()
+	r.round(reg+" moves again, and the old machines are powered off and struck", func() {
+		putBack = replaceAll()
+		r.dropIDs(0, reg)
+		for _, memento := range must(filepath.Glob(r.mementos() + "*old*")) {
+			r.must(os.Truncate(memento, 0))
+		}
+		r.strikeEarlierHosts()
+		r.regain(remedy, causal, strong, "P38")
 	})
 	r.goBack(reg, putBack)
+}
+
+// strikeEarlierHosts does as `status` advises while a shard waits for hosts whose names others have taken.
+// Those must be powered off.
+func (r *run) strikeEarlierHosts() {
+	advice := regexp.MustCompile("`tidemark strike (\\S+)")
+	for begun := r.now(); r.now() < begun+remedy && r.ctx.Err() == nil; r.sleep(second / 2) {
+		out, err := r.admin("status")
+		if err == nil {
+			return
+		}
+		if !strings.Contains(out, "other hosts have taken the names") {
+			continue
+		}
+		for _, advised := range advice.FindAllStringSubmatch(out, -1) {
+			// The wait may end before the last of them, which is then refused. The caller demands service.
+			answer, _ := r.admin("strike", advised[1], "--powered-off", "--accept-loss")
+			r.say("strike %s: %s", advised[1], lastLine(answer))
+		}
+	}
 }
 
 // goBack returns a region to its old machines, with the network whole, once its writes have spread.
@@ -129,6 +179,7 @@ func (r *run) goBack(reg string, putBack []func()) {
 		}
 		r.all("start", r.in(reg)...)
 		r.pester(4*second, reg, writes)
+		r.strikeEarlierHosts()
 		r.reread(writes, causal, "P35", regions...)
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/security/login"
 	"github.com/quayside/tidemark/internal/sys/durable"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 )
 
 // NodeCommand is the hidden subcommand with which the supervisor starts a
@@ -96,6 +97,11 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	// every core. With only its share, it queues behind its own fsyncs.
 	// A setting in the environment comes later, and wins.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(3, 2*runtime.GOMAXPROCS(0)/(len(c.processes)+1)))}, os.Environ()...)
+	// A test writes NAME.host to play the node's move to another computer.
+	hostID, err := os.ReadFile(filepath.Join(c.dir, c.layout.Name(id)+".host"))
+	if err == nil {
+		command.Env = append(command.Env, hostid.Variable+"="+string(hostID))
+	}
 
 	child := &process{lifeline: ours, ended: make(chan struct{})}
 	started := make(chan error)
