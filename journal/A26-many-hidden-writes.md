@@ -7,7 +7,7 @@ Every strong write with an id there then got `NOQUORUM`, on untouched keys too, 
 
 **Cause.** Each such request searched the hidden writes for a [lost one](L18e-hidden-but-not-lost.md) to its key. Past 1,024 it gave up, and took the key to have one.
 
-**Fix.** Each replica reads the hidden writes within the accounts once, up to 1,024 of a stream in each tick, and lists by key those that hold a strong write (`regional/orphans.go`).
+**Fix.** Each replica reads the hidden writes within the accounts once, up to 1,024 of a stream in each tick, and lists by key those that hold a strong write (`regional/streams_hidden.go`).
 A request reads only those listed for its key, and any that have yet to be looked at. The list is in memory alone, and is begun again when its stream is replaced.
 
 **What stays.** The list holds 65,536 writes of each stream. With over 1,024 more beyond it every key waits as before, and `status` now says so, and what ends it.

@@ -15,7 +15,7 @@ If they had 3,000 `ONCE` ids, it had not ended after 20 restarts. It ended 15 to
 
 1. A source reads its two generations as one list, in the order of key and id (`once/scan.go`). A name then means the same in every checkpoint of every region, and ids continue as keys do.
    Each id is still looked for in a checkpoint that has every write in the copy's rows.
-2. The doubtful ids are taken in passes, whose progress is in the log (`regional/foresight.go`). A pass that was interrupted goes on, and so has the ids of the writes that all of its checkpoints had revealed.
+2. The doubtful ids are taken in passes, whose progress is in the log (`regional/repair_foresight.go`). A pass that was interrupted goes on, and so has the ids of the writes that all of its checkpoints had revealed.
    The next asks only for the others, and for whatever is itself doubtful at the source. **No row is taken from a checkpoint until a whole pass has come from that checkpoint alone.** Once only ids remain, no pass is needed.
 3. A merge continues if all that its source has gained is the merging table's own latest claim, by both count and time.
 

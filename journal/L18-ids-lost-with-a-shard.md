@@ -7,7 +7,7 @@ a causal or eventual write, and it took effect again: counts doubled, and thread
 
 **Cause.** The ledger of ids was only in the region's own log. Streams and table copies carried the writes without it.
 
-**Fix.** A write's id and reply, its **receipt**, now go wherever the write does (`regional/receipts.go`).
+**Fix.** A write's id and reply, its **receipt**, now go wherever the write does (`regional/data_receipts.go`).
 
 - The receipt ends the write's record in the stream, so relays and a region that takes its stream back have it too.
   A write whose result changed nothing, such as an error, gets a record for its receipt alone.
@@ -18,7 +18,7 @@ a causal or eventual write, and it took effect again: counts doubled, and thread
 
 Refusing all writes with ids for 15 minutes after a loss would have cost no bytes, but the Go client gives every write an id.
 
-**Tests.** `TestAnIDComesBackWithItsWrite` (by stream, relay, copy, and copy of a copy) and those in `regional/receipts_test.go`.
+**Tests.** `TestAnIDComesBackWithItsWrite` (by stream, relay, copy, and copy of a copy) and those in `regional/data_receipts_test.go`.
 `TestARepeatTakesEffectAgainOnlyIfEveryCopyOfItsIDWasDestroyed` used to expect the second effect. The seeds used to hold back a repeat
 once the write's own region had lost it, and now do so only if no region has it. At the end they also repeat writes that outlived their region's disks.
 

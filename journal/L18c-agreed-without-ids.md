@@ -7,7 +7,7 @@ strong log but not yet the write's stream. The sweep published the key again, an
 
 **Cause.** An offer carries cells, and no receipts. So did a publication, which also streamed whatever weaker writes its cell held.
 
-**Fix.** The id cannot be had back, so the loss is noticed exactly, and the repeat is left in doubt (`regional/orphans.go`).
+**Fix.** The id cannot be had back, so the loss is noticed exactly, and the repeat is left in doubt (`regional/data_orphans.go`).
 
 - A publication is admitted only when the table has all of its past that streams can bring. A weaker write in it that the table still lacks is an **orphan**, and its cell names its region.
 - The publication then carries a **mark** in place of a receipt, which is filed, streamed, copied and aged like one. For one window that region answers `UNKNOWN` to any id that it does not know on that key.

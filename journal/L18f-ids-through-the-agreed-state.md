@@ -8,7 +8,7 @@
 
 **Fix, for keys with few ids.** The receipts go wherever the cells do.
 
-- An offer that has cells also has all of its key's receipts, from a frozen view of the region's ledger (`regional/returned.go`). The agreed state keeps them for a window (`agreed/receipts.go`).
+- An offer that has cells also has all of its key's receipts, from a frozen view of the region's ledger (`regional/data_returned.go`). The agreed state keeps them for a window (`agreed/receipts.go`).
 - An offer that cannot have them all leaves a note instead. That is so if there are over 64, if one is in doubt or the key is marked, during a merge or a stand-in, if 64 other lists are being read for the shard, or if the disk takes over 20 ms.
   Time thus only chooses between two safe outcomes, and no request is refused for a list.
 - A publication that brings an orphan, while its region has a gap open, carries the receipts in place of the mark, unless there is a note. They are filed with the publication's place in its stream, so a copy takes them with it.

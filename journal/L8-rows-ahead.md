@@ -9,6 +9,6 @@
 **Fix.** A machine knows the last write that its rows may hold. If a fence, or its own resuming, finds the stream short of that, it claims strays, so that the others copy its table.
 Neither of them goes on into the new epoch before it has, or it would answer tokens without the write. A copy continues only from a region in the same epochs that has every write in the rows so far.
 
-**Tests.** `TestAWriteThatCameOnlyInACopysRowsIsKeptEverywhereOrNowhere`, `TestRowsAheadOfTheirStreamReachEveryRegion`, `TestARegionThatIsBehindTwoNewEpochsWithStraysCatchesUp` and those in `regional/copy_test.go`.
+**Tests.** `TestAWriteThatCameOnlyInACopysRowsIsKeptEverywhereOrNowhere`, `TestRowsAheadOfTheirStreamReachEveryRegion`, `TestARegionThatIsBehindTwoNewEpochsWithStraysCatchesUp` and those in `regional/repair_copy_test.go`.
 
 **Cost.** A mere power cut in one region, just after another's continued copy, costs two needless copies.

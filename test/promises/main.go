@@ -36,7 +36,7 @@ func main() {
 	flag.IntVar(&r.bulkRate, "bulk", 2000, "writes a second in each region during the cuts of converge and backlog")
 	flag.DurationVar(&grace, "grace", grace, "for strong requests to recover on the majority side of a cut")
 	// -strict-eventual also demands that an eventual write passes its token on to its readers; what that finds was not
-	// measured. It is off because the brief promises only that an eventual read returns what was written. Turn it on after
+	// measured. It is off because P11 promises only that an eventual read returns what was written. Turn it on after
 	// a change to how eventual writes are stamped. It has no journal entry.
 	flag.BoolVar(&strictEventual, "strict-eventual", false, "a reader of an EVENTUAL write inherits the token that it was sent with")
 	flag.IntVar(&r.load, "load", 1000, "requests a second from tidemark bench, beside the recorded ones")
