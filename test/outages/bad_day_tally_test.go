@@ -56,6 +56,8 @@ func kindOf(class report.Class) kind {
 const (
 	// slowQuorumGrace is how long writes may fail once a majority has come to need a machine that lags (P45).
 	slowQuorumGrace = 15 * time.Second
+	// cutGrace is how long strong requests may otherwise fail on the majority side, as in the standing check.
+	cutGrace = 5 * time.Second
 	// healGrace is how long after the heal requests that need ap and another region may still fail.
 	healGrace = 5 * time.Second
 )
@@ -66,6 +68,9 @@ type badDay struct {
 	ends   time.Time
 	// sharesARegion is set if the dead machine and the lagging one are in one region, whose logs then need the latter.
 	sharesARegion bool
+	// laggingRegion is that machine's. cutNeedsLaggard is set if neither machine is in ap, so that the cut leaves five.
+	laggingRegion   hlc.Region
+	cutNeedsLaggard bool
 
 	tallies [phaseCount][kindCount][hlc.Regions]tally
 	// lastFailedPurchase is when the latest purchase to fail was due.
@@ -102,15 +107,22 @@ func (d *badDay) owes(sample report.Sample) bool {
 	meets := func(from, to time.Time) bool { return !ended.Before(from) && sample.Due.Before(to) }
 	of := kindOf(sample.Class)
 	cut, lag := d.begins[cutToo], d.begins[deadAndLagging]
+	// Strong requests and tokens from abroad may depend on any region's writes.
+	weaker := of == eventualKind || of == causalKind
+	needsLaggard := d.sharesARegion && (sample.Region == d.laggingRegion || !weaker)
+	afterCut := cutGrace
+	if d.cutNeedsLaggard {
+		afterCut = slowQuorumGrace
+	}
 	switch {
-	case d.sharesARegion && meets(lag, lag.Add(slowQuorumGrace)):
+	case needsLaggard && meets(lag, lag.Add(slowQuorumGrace)):
 		return false
-	case of == eventualKind || of == causalKind:
+	case weaker:
 		return true
 	case sample.Region == ap || (of == crossedKind && sample.From == ap):
 		return !meets(cut, d.begins[healed].Add(healGrace))
 	}
-	return of == crossedKind || !meets(cut, cut.Add(slowQuorumGrace))
+	return of == crossedKind || !meets(cut, cut.Add(afterCut))
 }
 
 func (d *badDay) observe(sample report.Sample) {

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/bench/goclient"
 	"github.com/quayside/tidemark/internal/harness/bench/report"
 	"github.com/quayside/tidemark/internal/harness/bench/shop"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 var (
@@ -35,7 +37,11 @@ func TestBadDay(t *testing.T) {
 	traffic := openBadDayShop(s)
 
 	day := newBadDay(time.Now(), time.Duration(*cutSeconds)*time.Second)
-	day.sharesARegion = strings.Split(*dead, "-")[0] == strings.Split(*lagging, "-")[0]
+	deadIn, _, _ := strings.Cut(*dead, "-")
+	laggingIn, _, _ := strings.Cut(*lagging, "-")
+	day.sharesARegion = deadIn == laggingIn
+	day.laggingRegion = hlc.Region(slices.Index(s.layout.Regions[:], laggingIn))
+	day.cutNeedsLaggard = deadIn != "ap" && laggingIn != "ap"
 	outcome := &report.Report{Regions: s.layout.Regions, Start: day.begins[calm]}
 	recorder := report.NewRecorder(outcome, time.Second)
 	recorder.Observe = day.observe
