@@ -37,6 +37,8 @@ func (o *Overview) findAbsences() {
 		case answer.Report != nil:
 		case answer.unfounded():
 			unfounded = append(unfounded, answer.Name)
+		case answer.onAClone():
+			o.addProblem(answer.Name+" cannot join: "+answer.Error, "It joins by itself once that is done.")
 		case answer.turnedAway():
 			o.addProblem(fmt.Sprintf("%s turned you away: %s.", answer.Name, answer.Error),
 				"Log in as an admin, with --user and --password-file.")

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/sys/hostid"
@@ -10,19 +9,26 @@ import (
 
 // findClones reports the nodes that refuse each other's connections because their computers have one identity.
 func (o *Overview) findClones() {
-	var names []string
+	var running []hostid.Placed
 	for _, answer := range o.Nodes {
-		isClone := func(other Answer) bool {
-			return other.Report != nil && other.Report.Host.IsCloneOf(answer.Report.Host)
-		}
-		if answer.Report != nil && slices.ContainsFunc(o.Nodes, isClone) {
-			names = append(names, answer.Name)
+		if answer.Report != nil {
+			running = append(running, hostid.Placed{Name: answer.Name, Host: answer.Report.Host})
 		}
 	}
-	if len(names) > 0 {
-		o.addProblem(
-			fmt.Sprintf("%s are on different computers that share a host identity, so they refuse each other.", strings.Join(names, ", ")),
-			"Give each computer its own /etc/machine-id, or set "+hostid.Variable+" to its name, and restart these nodes. "+
-				"In a container, set it to the name of the computer that the container runs on.")
+	if clones := hostid.FindClones(running); len(clones) > 0 {
+		const what = "%s are on different computers that share a host identity, so they refuse each other."
+		o.addProblem(fmt.Sprintf(what, strings.Join(clones, ", ")), hostid.Remedy)
 	}
+}
+
+// onAClone reports whether an empty node says that it stays out of the cluster because of its host's identity.
+func (a *Answer) onAClone() bool { return a.Running && strings.Contains(a.Error, hostid.Shared) }
+
+func checkNoClone(answers []Answer) error {
+	for _, answer := range answers {
+		if answer.onAClone() {
+			return fmt.Errorf("%s cannot join: %s", answer.Name, answer.Error)
+		}
+	}
+	return nil
 }

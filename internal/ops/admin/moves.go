@@ -99,6 +99,13 @@ func isVerdict(err error) bool {
 
 // Add brings in machines, which may be started before or after.
 func (m *Mover) Add(ctx context.Context, nodes []topology.Node) error {
+	var newcomers []Member
+	for _, node := range nodes {
+		newcomers = append(newcomers, Member{Name: node.Name, Address: node.ClientAddress})
+	}
+	if err := checkNoClone(Survey(ctx, newcomers)); err != nil {
+		return fmt.Errorf("nothing was changed; %w", err)
+	}
 	for _, node := range nodes {
 		described, err := json.Marshal(node)
 		if err != nil {
@@ -162,7 +169,7 @@ func (m *Mover) Remove(ctx context.Context, names []string) error {
 	return nil
 }
 
-// checkNotAwaited fails if a log may wait for one of these machines, though the map gives it nothing to hold. No log waits for a machine
+// checkNotAwaited fails if a log may wait for one of these machines, though the map gives it nothing to hold. Nothing is taken from a machine
 // that has been removed, so that would be a strike which nobody had agreed to. A log that waits for a member has yet to ask any others.
 func checkNotAwaited(answers []Answer, names []string) error {
 	for _, blockage := range Summarize(answers).Blocked {
@@ -226,6 +233,11 @@ func (m *Mover) stragglers(ctx context.Context) (silent, behind []string) {
 // AwaitEven returns when the named machines are members and no shard has any further to go.
 func (m *Mover) AwaitEven(ctx context.Context, names []string) error {
 	return m.await(ctx, names, func() (bool, error) {
+		// One that was started only after it was added has yet to be checked.
+		unnamed := func(member Member) bool { return !slices.Contains(names, member.Name) }
+		if err := checkNoClone(Survey(ctx, slices.DeleteFunc(MembersOf(m.layout), unnamed))); err != nil {
+			return false, err
+		}
 		known := !slices.ContainsFunc(names, func(name string) bool { return m.layout.Find(name) == topology.Nobody })
 		return known && m.moving() == 0 && !placement.Improve(m.layout.Clone()), nil
 	})

@@ -36,6 +36,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 		return nil, err
 	}
 	keeper := identity.NewKeeper(h.Config, h.Name, h.Folder, stored)
+	keeper.Host = h.computer
 	h.keeper = keeper
 	if h.Identity != nil {
 		if err := keeper.Adopt(h.Identity); err != nil {
@@ -135,12 +136,20 @@ func (h *host) apologizeDuring(patience time.Duration, reason string, step func(
 	}
 	defer clients.Close()
 	h.Logger.Warn(reason)
-	go apologize(clients, resp.AppendError(nil, string(command.NoQuorum), reason))
+	go h.apologize(clients, reason)
 	h.Listening()
 	return <-outcome
 }
 
-func apologize(clients net.Listener, apology []byte) {
+// apology says why the node is still starting, unless an obstacle keeps it out of its cluster.
+func (h *host) apology(reason string) []byte {
+	if obstacle := h.keeper.Obstacle(); obstacle != nil {
+		reason = "this node stays out of its cluster: " + obstacle.Error()
+	}
+	return resp.AppendError(nil, string(command.NoQuorum), reason)
+}
+
+func (h *host) apologize(clients net.Listener, reason string) {
 	places := make(chan struct{}, maxApologies)
 	for {
 		places <- struct{}{}
@@ -154,7 +163,7 @@ func apologize(clients net.Listener, apology []byte) {
 			// Reading on to the end keeps a reset from overtaking the reply.
 			client.SetDeadline(time.Now().Add(apologyTimeout))
 			if _, err := client.Read(make([]byte, 1)); err == nil {
-				client.Write(apology)
+				client.Write(h.apology(reason))
 				if halves, can := client.(interface{ CloseWrite() error }); can {
 					halves.CloseWrite()
 				}

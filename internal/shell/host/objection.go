@@ -25,8 +25,8 @@ func (h *host) askRemoved(machine topology.NodeID, log peers.Address, done func(
 		asked := layout.Nodes[machine]
 		question, _ := json.Marshal(copyQuestion{h.keeper.Current().ID, &log}) // plain data cannot fail
 		var theirs *recovery.Copy
-		answer, err := transport.Ask(context.Background(), h.dialReachable(layout), asked.Name, asked.PeerAddress, question)
-		if err != nil || json.Unmarshal(answer, &theirs) != nil {
+		reply, err := transport.Ask(context.Background(), h.dialReachable(layout), asked.Name, asked.PeerAddress, question)
+		if err != nil || json.Unmarshal(reply.Answer, &theirs) != nil {
 			theirs = nil
 		}
 		h.complete([]func(){func() { done(theirs) }})

@@ -16,6 +16,7 @@ import (
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/shell/config"
 	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/sys/hostid"
 )
 
 const pollInterval = 200 * time.Millisecond
@@ -32,11 +33,15 @@ type question struct {
 
 // Keeper holds one node's identity, or the lack of one, and answers others' questions about it.
 type Keeper struct {
+	// Host is the node's computer. It must be set before Await.
+	Host hostid.Host
+
 	config *config.Config
 	name   string
 	folder string
 
 	savedFloor atomic.Uint32 // can be read while the disk hangs
+	clones     atomic.Pointer[hostid.Clones]
 
 	mutex   sync.Mutex
 	current *Identity
@@ -193,6 +198,7 @@ func (k *Keeper) found(asker certificate.Holder, layout *topology.Map, trial boo
 }
 
 // Await returns once the node has an identity. It asks its peers until one takes it for a member.
+// It joins no cluster while its computer is a clone of a peer's.
 func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 	for k.Current() == nil {
 		few, rest := k.witnesses()
@@ -203,6 +209,9 @@ func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 		}
 		id, _ := commonest(answers)
 		found := latest(answers, id)
+		if k.noteClones(answers) {
+			found = answer{}
+		}
 		// If it took a map that others refuse, it would count as one more disk that has it.
 		if _, listed := found.identity.stateOf(k.name); listed && k.mayTake(ctx, dial, found, answers) && ctx.Err() == nil {
 			return k.Adopt(found.identity)
@@ -259,7 +268,8 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 	}
 	var obstacles []error
 	chosen := founder(settings.Nodes)
-	for _, answer := range askEach(ctx, dial, settings.Nodes, question{Founder: chosen.Name}) {
+	answers := askEach(ctx, dial, settings.Nodes, question{Founder: chosen.Name})
+	for _, answer := range answers {
 		if answer.identity != nil {
 			return nil, fmt.Errorf("%s already belongs to cluster %s, so there is nothing to found; empty nodes join it by themselves", answer.name, answer.identity.ID)
 		} else if answer.err != nil {
@@ -268,6 +278,9 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 	}
 	if len(obstacles) > 0 {
 		return nil, describeObstacles(errors.Join(obstacles...))
+	}
+	if clones := hostid.FindClones(placesOf(answers)); len(clones) > 0 {
+		return nil, fmt.Errorf("nothing was founded: %w", clones)
 	}
 	layout := settings.NewMap()
 	first := ask(ctx, dial, chosen, question{Found: layout, Trial: trial})
@@ -327,22 +340,24 @@ func awaitSpread(ctx context.Context, dial transport.DialFunc, nodes []config.No
 type answer struct {
 	name     string
 	identity *Identity // nil if the node has none, or did not answer
+	host     hostid.Host
 	err      error
 }
 
 func ask(ctx context.Context, dial transport.DialFunc, node config.Node, asked question) answer {
 	var held *Identity
+	var reply transport.Reply
 	encoded, err := json.Marshal(asked)
 	if err == nil {
-		encoded, err = transport.Ask(ctx, dial, node.Name, node.Peer, encoded)
+		reply, err = transport.Ask(ctx, dial, node.Name, node.Peer, encoded)
 	}
 	if err == nil {
-		err = json.Unmarshal(encoded, &held)
+		err = json.Unmarshal(reply.Answer, &held)
 	}
 	if err != nil {
 		return answer{name: node.Name, err: err}
 	}
-	return answer{name: node.Name, identity: held}
+	return answer{name: node.Name, identity: held, host: reply.Host}
 }
 
 func survey(ctx context.Context, dial transport.DialFunc, nodes []config.Node) []answer {

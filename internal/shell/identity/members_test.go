@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/known"
@@ -83,8 +84,12 @@ func TestAStartingNodeTakesTheLatestKeysButNotFromARemovedOne(t *testing.T) {
 }
 
 func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testing.T) {
+	synctest.Test(t, offerAMapThatAbandonsAShard)
+}
+
+func offerAMapThatAbandonsAShard(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
-		settings, keepers := startNamed(t, "us-1", "us-2", "us-3", "us-4", "us-5", "eu", "ap")
+		settings, keepers, dial := startInMemory(t, nil, "us-1", "us-2", "us-3", "us-4", "us-5", "eu", "ap")
 		founded := New(settings.NewMap())
 		replaced := later(founded, func(layout *topology.Map) {
 			layout.Nodes[0].State, layout.Nodes[1].State = topology.Removed, topology.Removed
@@ -100,13 +105,13 @@ func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testin
 		keepers[3].Adopt(replaced)
 		keepers[4].Adopt(founded)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
-		start(ctx, transport.DialTCP) // an empty node waits
+		start(ctx, dial) // an empty node waits
 		if cancel(); reflect.DeepEqual(starting.Current(), replaced) {
 			t.Errorf("on an %s disk the node took the map from one other", disk)
 		}
 		keepers[5].Adopt(founded)
 		keepers[4].Follow(replaced.Map)
-		if err := start(t.Context(), transport.DialTCP); err != nil || !reflect.DeepEqual(starting.Current(), replaced) {
+		if err := start(t.Context(), dial); err != nil || !reflect.DeepEqual(starting.Current(), replaced) {
 			t.Errorf("on an %s disk the node did not take the map of its region: %v", disk, err)
 		}
 	}
@@ -114,7 +119,11 @@ func TestAStartingNodeTakesAMapThatAbandonsAShardOnlyFromMostOfARegion(t *testin
 
 // The only machine that has the present map, of those that are up, is the one which the other map has removed.
 func TestAnEmptyNodeSecondsNoMapThatAnyMachineRefuses(t *testing.T) {
-	settings, keepers := startNamed(t, "us-1", "us-2", "us-3", "us-4", "eu", "ap")
+	synctest.Test(t, offerAMapThatOneMachineRefuses)
+}
+
+func offerAMapThatOneMachineRefuses(t *testing.T) {
+	settings, keepers, dial := startInMemory(t, nil, "us-1", "us-2", "us-3", "us-4", "eu", "ap")
 	founded := New(settings.NewMap())
 	replaced := later(founded, func(layout *topology.Map) {
 		layout.Nodes[0].State = topology.Removed
@@ -126,23 +135,27 @@ func TestAnEmptyNodeSecondsNoMapThatAnyMachineRefuses(t *testing.T) {
 	keepers[0].Adopt(founded)
 	keepers[3].Adopt(replaced)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
-	empty.Await(ctx, transport.DialTCP)
+	empty.Await(ctx, dial)
 	if cancel(); empty.Current() != nil {
 		t.Fatal("the empty node took the map from one disk")
 	}
 	keepers[2].Adopt(replaced)
-	if err := empty.Await(t.Context(), transport.DialTCP); err != nil || !reflect.DeepEqual(empty.Current(), replaced) {
+	if err := empty.Await(t.Context(), dial); err != nil || !reflect.DeepEqual(empty.Current(), replaced) {
 		t.Errorf("the empty node did not take the map from two: %v", err)
 	}
 }
 
 // Only two machines have any map, and one of those has been removed. Many samples of the others would have that one alone.
 func TestAnEmptyNodeTakesNoMapFromASampleThatMissesTheRemoval(t *testing.T) {
+	synctest.Test(t, offerMapsBesideARemovedMachine)
+}
+
+func offerMapsBesideARemovedMachine(t *testing.T) {
 	var names []string
 	for number := range 6 {
 		names = append(names, fmt.Sprint("us-", number), fmt.Sprint("eu-", number), fmt.Sprint("ap-", number))
 	}
-	settings, keepers := startNamed(t, names...)
+	settings, keepers, dial := startInMemory(t, nil, names...)
 	founded := New(settings.NewMap())
 	present := later(founded, func(layout *topology.Map) {
 		layout.Nodes[0].State = topology.Removed
@@ -154,7 +167,7 @@ func TestAnEmptyNodeTakesNoMapFromASampleThatMissesTheRemoval(t *testing.T) {
 	keepers[1].Adopt(present)
 	for range 20 {
 		ctx, cancel := context.WithTimeout(t.Context(), pollInterval)
-		keepers[2].Await(ctx, transport.DialTCP)
+		keepers[2].Await(ctx, dial)
 		if cancel(); keepers[2].Current() != nil {
 			t.Fatalf("the empty node took version %d", keepers[2].Current().Map.Version)
 		}

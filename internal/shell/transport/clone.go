@@ -8,5 +8,4 @@ import (
 
 // Recovery takes a name that returns with the same host identity to be on the same computer, which a clone's is not.
 // Nothing can show that at the time, since the earlier one is then silent. But clones show while they run side by side.
-var errClone = errors.New("the two nodes are on different computers that have one host identity, as clones of an image do; " +
-	"give each computer its own /etc/machine-id, or set " + hostid.Variable + " on each, and restart them")
+var errClone = errors.New("the two nodes " + hostid.Shared + ". " + hostid.Remedy)

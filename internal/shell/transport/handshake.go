@@ -49,6 +49,7 @@ type welcome struct {
 	Refusal string          `json:"refusal,omitempty"`
 	Answer  json.RawMessage `json:"answer,omitempty"`
 	Process string          `json:"process,omitempty"`
+	Host    hostid.Host     `json:"host,omitzero"`
 	// RemovedIn, unless zero, is the version of a map that has the caller removed.
 	RemovedIn uint64 `json:"removed_in,omitempty"`
 }
@@ -76,14 +77,20 @@ func Dialer(keyring *certificate.Keyring) DialFunc {
 	}
 }
 
+// Reply is a node's answer to a question, and the computer that the node runs on.
+type Reply struct {
+	Answer json.RawMessage
+	Host   hostid.Host
+}
+
 // Ask puts one question to the named node, which need not have joined a cluster.
-func Ask(ctx context.Context, dial DialFunc, name, address string, question json.RawMessage) (json.RawMessage, error) {
+func Ask(ctx context.Context, dial DialFunc, name, address string, question json.RawMessage) (Reply, error) {
 	connection, reply, err := greet(ctx, dial, address, hello{To: name, Question: question})
 	if err != nil {
-		return nil, err
+		return Reply{}, err
 	}
 	connection.Close()
-	return reply.Answer, nil
+	return Reply{reply.Answer, reply.Host}, nil
 }
 
 func greet(ctx context.Context, dial DialFunc, address string, greeting hello) (net.Conn, welcome, error) {

@@ -104,7 +104,7 @@ func (e *Endpoint) handshake(caller *accepted, reader *bufio.Reader) topology.No
 	connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer connection.SetDeadline(time.Time{})
 	var greeting hello
-	reply := welcome{Process: e.process}
+	reply := welcome{Process: e.process, Host: e.config.Host}
 	from := topology.Nobody
 	if greetingIsLarge(reader) {
 		defer e.largeGreetings.Enter(connection).Leave()

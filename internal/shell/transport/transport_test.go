@@ -190,7 +190,7 @@ func TestOnlyTheRightPeersAreLetIn(t *testing.T) {
 		{address, hello{To: "b", From: "a", Cluster: "theirs"}, "belongs to cluster ours"},
 		{address, hello{To: "c", From: "a", Cluster: "ours"}, "is b's, not c's"},
 		{address, hello{To: "b", From: "z", Cluster: "ours"}, `no node called "z"`},
-		{address, hello{To: "b", From: "a", Cluster: "ours", Host: hostid.Host{Boot: 1}}, "one host identity"},
+		{address, hello{To: "b", From: "a", Cluster: "ours", Host: hostid.Host{Boot: 1}}, hostid.Shared},
 		{unjoined, hello{To: "b", From: "a"}, "still starting"},
 	} {
 		_, _, err := greet(t.Context(), DialTCP, attempt.address, attempt.greeting)
@@ -198,8 +198,8 @@ func TestOnlyTheRightPeersAreLetIn(t *testing.T) {
 			t.Errorf("%+v got %v, want a refusal with %q", attempt.greeting, err, attempt.refusal)
 		}
 	}
-	if answer, err := Ask(t.Context(), DialTCP, "b", unjoined, []byte("42")); string(answer) != "42" {
-		t.Errorf("a question got %q, %v", answer, err)
+	if answer, err := Ask(t.Context(), DialTCP, "b", unjoined, []byte("42")); string(answer.Answer) != "42" {
+		t.Errorf("a question got %q, %v", answer.Answer, err)
 	}
 }
 
