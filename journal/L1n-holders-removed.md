@@ -75,3 +75,13 @@ passes without that rule too. The rule is kept for clusters in which one shard's
 Three scripts that cut all power after a removal, with the removed machines off, now give the word when `status` asks for it.
 
 **Tests.** Those of `former_holders_test.go`, and `TestSuccessorsThatAllReturnWithAMapThatWasGivenUpLoseNothing`. The mutants are `removed-objects`, `former-holder` and `registered-voter`.
+
+## What a second look found
+
+- **A struck machine's objection was ignored.** A strike ends when the machine's frames are heard, and a removed one sends none. With eight of nine struck and then started, a strike of the ninth
+  gave a stale strong read. An answer now ends the strike. `TestARemovedMachineThatWasStruckStillObjectsWhenItReturns`, and the mutant `struck-objects`.
+- **`status` advised what did not work.** A removed machine does not start once it is out of the configuration, and under TLS it gives no answer from an empty disk. It now has advice of its own.
+- **Two scripts gave too wide a word.** Trust ends every wait, so it could have hidden one for the map that they are about. They now strike the removed machines.
+- The map may also be an earlier one: [L1v](L1v-earlier-map.md).
+
+`TestARemovedMachineIsAwaitedAndMayObject` plays the bug on real processes.

@@ -45,3 +45,16 @@ A shard whose nine holders are all replaced at once by empty ones has no record 
 
 **Tests.** `TestSuccessorsWaitForAQuorumThatMayBePutBack` is the bug's sequence, and `TestAPairThatWasStruckDoesNotGoOnByTrust` passes unchanged. Three others staged a takeover that is now refused:
 they expect that refusal, or power the old machines off. The mutants are `replaced-quorum` and `clone`.
+
+## What a second look found
+
+**The word covered the successors too.** For two minutes it held for any earlier host of the name. So a pair that was replaced twice in that time went on unasked, and the middle hosts,
+put back in a cut, read an old value. No word was false. The word now names the host that has taken the name, and holds only while that one has it.
+It is a command of its own, so a node that cannot hear the successor no longer takes it for struck and powered off. A strike of a silent machine no longer implies it.
+`TestTheWordForEarlierHostsDoesNotCoverTheirSuccessors`, and the mutant `word-for-successor`. `TestNamesOnOtherHostsWaitUntilTheEarlierHostsAreStruck` plays it on real processes.
+
+**Clones were refused too late.** Only frames were, so `init` founded a cluster on them, and a single clone could be added. A node's answer to any question now gives its host.
+`init` compares all of them first. An empty node stays out while a member is its clone, and tells its clients why, which is how `add` and `status` know. The mutant is `clone-joins`.
+
+**What stays** (reasoned). A successor that is a clone of the very host that it replaces never runs beside it, and looks like a reboot. Hosts that were replaced one by one in a cut are
+known only to that region's disks until the heal.

@@ -66,6 +66,12 @@ type background struct {
 
 func launch(t *testing.T, logPath string, arguments ...string) *background {
 	t.Helper()
+	return launchWith(t, nil, logPath, arguments...)
+}
+
+// launchWith adds to the command's environment.
+func launchWith(t *testing.T, environment []string, logPath string, arguments ...string) *background {
+	t.Helper()
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		t.Fatal(err)
@@ -73,6 +79,7 @@ func launch(t *testing.T, logPath string, arguments ...string) *background {
 	defer log.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
 	command := exec.CommandContext(ctx, devtest.Binary(t), arguments...)
+	command.Env = append(os.Environ(), environment...)
 	command.Stderr = log
 	output, err := command.StdoutPipe()
 	if err == nil {

@@ -54,6 +54,7 @@ func (g *Group) poll() recovery.Poll {
 		if machine == g.self {
 			answer, answered = g.answer(), true
 		}
+		hosting := recovery.Hosting{Machine: machine, Host: answer.Host}
 		poll.Members = append(poll.Members, recovery.Member{
 			Machine:  machine,
 			Present:  answered && g.Peers.Alive(machine) && answer.MapVersion == g.config.Version && !answer.Damaged,
@@ -64,7 +65,7 @@ func (g *Group) poll() recovery.Poll {
 			Struck:   g.Struck[machine] && !g.Peers.Alive(machine),
 
 			PoweredOff:     g.PoweredOff[machine] && !g.Peers.Alive(machine),
-			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[machine],
+			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[hosting],
 		})
 	}
 	if g.config.Registry != nil {

@@ -81,6 +81,9 @@ func (g *Group) askRemoved(machine topology.NodeID) {
 		heard := heardCopy{at: g.Clock.Elapsed(), silent: theirs == nil}
 		if theirs != nil {
 			heard.Copy = *theirs
+			// A strike lasts until the machine is heard from, and this is the only way in which a removed one is.
+			delete(g.Struck, machine)
+			delete(g.PoweredOff, machine)
 		}
 		copies[machine] = heard
 		asking[machine] = false

@@ -83,8 +83,8 @@ type Host struct {
 	Retiring bool
 	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.
 	Struck, PoweredOff map[topology.NodeID]bool
-	// PredecessorOffUntil is when that word runs out for the hosts that have had a name before the one that runs with it.
-	PredecessorOffUntil map[topology.NodeID]time.Duration
+	// PredecessorOffUntil is when that word runs out for the hosts that have had a name before the one that is given.
+	PredecessorOffUntil map[recovery.Hosting]time.Duration
 	HostID              recovery.HostID
 	// RefusedMap, unless zero, is the version of a later map that this node refuses, and that gives its region's logs the members they have.
 	RefusedMap uint64
@@ -477,6 +477,9 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 			report.WaitingFor = append(report.WaitingFor, cluster.Name(absent))
 			if !slices.Contains(g.config.Roster, absent) {
 				report.Outsiders = append(report.Outsiders, cluster.Name(absent))
+			}
+			if cluster.Nodes[absent].State == topology.Removed {
+				report.Removed = append(report.Removed, cluster.Name(absent))
 			}
 		}
 		for _, name := range decision.Replaced {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -157,13 +158,16 @@ func (n *Node) GiveUpDamaged() (waited bool) {
 func (n *Node) StrikePoweredOff(dead topology.NodeID) {
 	n.Strike(dead)
 	n.PoweredOff[dead] = true
-	n.StrikePredecessor(dead)
 }
 
 // StrikePredecessor takes that word for the hosts that had a name before the one that now runs with it.
-// It lapses, so that it does not also cover this one when it is replaced in turn.
-func (n *Node) StrikePredecessor(name topology.NodeID) {
-	n.PredecessorOffUntil[name] = n.Clock.Elapsed() + 2*time.Minute
+// It holds only while the name is on that successor, of which it says nothing. It also lapses, in case
+// the name leaves the successor and comes back.
+func (n *Node) StrikePredecessor(successor recovery.Hosting) {
+	maps.DeleteFunc(n.PredecessorOffUntil, func(earlier recovery.Hosting, _ time.Duration) bool {
+		return earlier.Machine == successor.Machine
+	})
+	n.PredecessorOffUntil[successor] = n.Clock.Elapsed() + 2*time.Minute
 	n.Peers.Work()
 }
 

@@ -325,7 +325,7 @@ func (r *run) strikePredecessors(successors ...*world.Machine) {
 	r.note("strike the predecessors of %v", successors)
 	for _, machine := range r.Machines {
 		for _, successor := range successors {
-			machine.Visit(func(n *node.Node) { n.StrikePredecessor(successor.ID) })
+			machine.Visit(func(n *node.Node) { n.StrikePredecessor(successor.Hosting()) })
 		}
 	}
 }

@@ -16,19 +16,21 @@ func (h *lostHistory) expectWaitForLeavers() {
 	h.expect(h.reports(namesOne), "status does not name the machines that were removed")
 }
 
-// trustIfLeaversAreAwaited gives the word only where status asks for it, and only for a wait that is for removed machines alone.
-func (h *lostHistory) trustIfLeaversAreAwaited() {
+// strikeLeaversIfAwaited does as status asks, but only for a wait that is for removed machines alone.
+// Trust would end that too, and every other wait with it.
+func (h *lostHistory) strikeLeaversIfAwaited() {
 	isNoLeaver := func(name string) bool {
 		return !slices.ContainsFunc(h.leavers, func(m *world.Machine) bool { return m.Name == name })
 	}
 	awaitsOnlyLeavers := func(g status.Group) bool {
-		return g.Trustable && len(g.WaitingFor) > 0 && !slices.ContainsFunc(g.WaitingFor, isNoLeaver)
+		return len(g.WaitingFor) > 0 && !slices.ContainsFunc(g.WaitingFor, isNoLeaver)
 	}
 	if h.reports(awaitsOnlyLeavers) {
-		h.trust(us, eu, ap)
-	} else {
-		h.Sleep(3 * time.Second)
+		for _, leaver := range h.leavers {
+			h.strike(leaver)
+		}
 	}
+	h.Sleep(3 * time.Second)
 }
 
 // To the successors this is just a power cut after the removal.

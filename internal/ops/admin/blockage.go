@@ -24,6 +24,7 @@ type Blockage struct {
 	Unrelated []string `json:"unrelated,omitempty"`
 	Replaced  []string `json:"replaced,omitempty"`
 	Outsiders []string `json:"outsiders,omitempty"`
+	Removed   []string `json:"removed,omitempty"`
 }
 
 // problem explains the wait, and gives the remedies from the safest down.
@@ -42,7 +43,9 @@ func (b Blockage) problem() Problem {
 		return Problem{
 			fmt.Sprintf("BLOCKED, since other hosts have taken the names %s: %s. The earlier hosts could still serve a history of their own.",
 				strings.Join(b.Replaced, ", "), b.subject()),
-			fmt.Sprintf("Put the earlier hosts back, or power them off and run %s. If the hosts are the same and only their identity has changed, run that too.",
+			fmt.Sprintf("Put the earlier hosts back, or power them off and run %s. "+
+				"If the hosts are the same and only their identity has changed, run that too. "+
+				"The wait may end before the last of them, which is then refused.",
 				b.strikes()),
 		}
 	}
@@ -54,8 +57,13 @@ func (b Blockage) problem() Problem {
 		if len(b.Outsiders) > 0 {
 			what += fmt.Sprintf(" The shard map does not count %s among them, but it could be an outdated map.", strings.Join(b.Outsiders, ", "))
 		}
-		if away := slices.DeleteFunc(slices.Clone(b.WaitingFor), b.isDamaged); len(away) > 0 {
+		if away := b.startable(); len(away) > 0 {
 			remedies = []string{"Start " + strings.Join(away, ", ") + " or mend the network; an empty disk will do if its own is gone."}
+		}
+		if len(b.Removed) > 0 {
+			remedies = append(remedies, fmt.Sprintf("If you still have the removed %s, start each on its own disk, at "+
+				"its last address, with a configuration that lists it and any certificate that it needs. "+
+				"It is asked what it holds, and stays removed.", strings.Join(b.Removed, ", ")))
 		}
 		for _, name := range b.Damaged {
 			what += fmt.Sprintf(" %s is running, but counts as absent because its data is damaged.", name)
@@ -102,6 +110,13 @@ func (b Blockage) strikes() string {
 		commands = append(commands, "`tidemark strike "+name+flag+"`")
 	}
 	return strings.Join(commands, ", ")
+}
+
+// startable lists the awaited machines that have only to be started, on any disk.
+func (b Blockage) startable() []string {
+	return slices.DeleteFunc(slices.Clone(b.WaitingFor), func(name string) bool {
+		return b.isDamaged(name) || slices.Contains(b.Removed, name)
+	})
 }
 
 func (b Blockage) isDamaged(name string) bool { return slices.Contains(b.Damaged, name) }

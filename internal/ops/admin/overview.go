@@ -68,6 +68,7 @@ type groupState struct {
 	unrelated     []string
 	replaced      []string
 	outsiders     []string
+	removed       []string
 	trustable     []string // the regions of the members that an operator's word would set going
 }
 
@@ -140,6 +141,7 @@ func (g groupState) with(node Member, member status.Group) groupState {
 		g.mayBeRunning = member.MayBeRunning
 		g.replaced = member.Replaced
 		g.outsiders = member.Outsiders
+		g.removed = member.Removed
 	}
 	if len(member.Unrelated) > 0 {
 		g.unrelated = member.Unrelated
@@ -198,7 +200,7 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 	o.Blocked = append(o.Blocked, Blockage{
 		Region: region, Shards: []int{shard}, WaitingFor: group.waitingFor, Damaged: damaged, AwaitsRegions: group.awaitsRegions,
 		Trustable: group.trustable, MayBeRunning: group.mayBeRunning,
-		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders,
+		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders, Removed: group.removed,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -22,7 +23,9 @@ type Strike struct {
 	// damaged means that the machine runs, and that it is only its damaged data which is given up.
 	damaged bool
 	// predecessor means that the name runs on another host, and that the strike is of the host that had it before.
+	// successor is then the id of the present one.
 	predecessor bool
+	successor   uint64
 }
 
 // PlanStrike checks that the named node takes no part in the cluster, and is a member or is waited for.
@@ -35,17 +38,22 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 		}
 	}
 	switch index := slices.IndexFunc(answers, func(answer Answer) bool { return answer.Name == dead }); {
-	case index < 0 && len(strike.blocked) > 0: // it was removed
+	case index < 0 && len(strike.blocked) > 0 && !strike.predecessor: // it was removed
 	case index < 0:
 		return nil, fmt.Errorf("the cluster has no node called %q", dead)
 	case answers[index].turnedAway():
 		return nil, fmt.Errorf("%s is running, and turned you away: %s", dead, answers[index].Error)
+	case strike.predecessor && answers[index].Report == nil:
+		return nil, fmt.Errorf("%s has taken the place of another host, and must answer before that one is struck: %s",
+			dead, answers[index].Error)
 	case strike.predecessor:
+		strike.successor = answers[index].Report.Host.ID
 	case answers[index].takesPart():
 		if blocked := slices.DeleteFunc(strike.blocked, func(b Blockage) bool { return !b.isDamaged(dead) }); len(blocked) > 0 {
 			return &Strike{dead: dead, blocked: blocked, reachable: []Member{answers[index].Member}, damaged: true}, nil
 		}
-		return nil, fmt.Errorf("%s is running; if other nodes cannot reach it, mend the network or stop it first", dead)
+		return nil, fmt.Errorf("%s is running; no log waits for an earlier host of that name. "+
+			"If other nodes cannot reach it, mend the network or stop it first", dead)
 	}
 	for _, answer := range answers {
 		if answer.takesPart() {
@@ -109,7 +117,9 @@ func (s *Strike) Carry(ctx context.Context) (told int, err error) {
 		return 0, fmt.Errorf("nothing was changed; a strike of the host that %s had before takes --%s", s.dead, PoweredOffFlag)
 	}
 	words := []string{"TIDEMARK", "STRIKE", s.dead}
-	if s.PoweredOff {
+	if s.predecessor {
+		words = append(words, "REPLACED-BY", strconv.FormatUint(s.successor, 10))
+	} else if s.PoweredOff {
 		words = append(words, "POWERED-OFF")
 	}
 	outcomes := make(chan error)

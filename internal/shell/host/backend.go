@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -117,6 +118,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.strike(words[1], false)
 	case is("STRIKE", 3) && strings.EqualFold(words[2], "POWERED-OFF"):
 		return h.strike(words[1], true)
+	case is("STRIKE", 4) && strings.EqualFold(words[2], "REPLACED-BY"):
+		return h.strikePredecessor(words[1], words[3])
 	case is("TRUST-DISKS", 2):
 		return h.trustDisks(words[1], false)
 	case is("TRUST-DISKS", 3) && strings.EqualFold(words[2], "STRONG-LOGS"):
@@ -139,7 +142,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.backups.Run(ctx, words[1:])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, CHECK-RESTART, " +
-		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF], RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
+		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | REPLACED-BY <host>], " +
+		"RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
 }
 
 func (h *host) strike(name string, poweredOff bool) (string, error) {
@@ -151,16 +155,30 @@ func (h *host) strike(name string, poweredOff bool) (string, error) {
 	switch {
 	case dead == topology.Nobody:
 		return "", fmt.Errorf("there is no node called %.64q", name)
-	case dead == h.self && !poweredOff:
-		return h.giveUpDamaged()
 	case dead == h.self:
-		if !h.loop.run(func() { h.core.StrikePredecessor(dead); h.core.GiveUpDamaged() }) {
-			return "", errStopping
-		}
+		return h.giveUpDamaged()
 	case !h.loop.run(func() { strike(h.core, dead) }):
 		return "", errStopping
 	}
 	h.Logger.Warn("an operator struck a node, accepting the loss of what only it holds", "struck", name, "powered_off", poweredOff)
+	return "OK", nil
+}
+
+// strikePredecessor takes an operator's word that the hosts which had a name before the given one are powered off.
+func (h *host) strikePredecessor(name, hostText string) (string, error) {
+	machine := h.layout.Load().Find(name)
+	if machine == topology.Nobody {
+		return "", fmt.Errorf("there is no node called %.64q", name)
+	}
+	id, err := strconv.ParseUint(hostText, 10, 64)
+	if err != nil {
+		return "", fmt.Errorf("%.64q is not a host's id, as a node's status gives it", hostText)
+	}
+	successor := recovery.Hosting{Machine: machine, Host: recovery.HostID(id)}
+	if !h.loop.run(func() { h.core.StrikePredecessor(successor) }) {
+		return "", errStopping
+	}
+	h.Logger.Warn("an operator struck the earlier hosts of a name, as powered off", "name", name)
 	return "OK", nil
 }
 

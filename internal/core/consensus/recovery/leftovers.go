@@ -62,12 +62,20 @@ type Place struct {
 	Strong bool
 }
 
-// mayHaveServed reports whether an outsider may have had the log since the map took it away, whatever the participants' disks say.
-// They may all have returned with a map that was given up. A regional log's register is not on those disks, and names its last voters.
+// mayHaveServed reports whether an outsider may have had the log since the map was made, whatever the participants' disks say.
+// They may all have returned with a map that is outdated. A regional log's register is not on those disks, and names its last voters.
 // A strong log has nothing of the kind, and the map does not list former holders, so once it has moved any outsider may be one.
+// A map that says it has not moved may be from before the move, and is believed only if the logs would show that.
 func (d Decision) mayHaveServed(outsider topology.NodeID, place Place) bool {
 	_, registered := d.Register.Hosts.Of(outsider)
-	return registered || (place.Strong && place.Moved)
+	return registered || (place.Strong && (place.Moved || !d.wouldShowAMove(place)))
+}
+
+// wouldShowAMove reports whether a majority still has its logs. One of those has then seen any move,
+// unless it is on a snapshot (known issue L1v).
+func (d Decision) wouldShowAMove(place Place) bool {
+	hasLog := func(m Member) bool { return m.Disk != Behind && raftlog.Genesis.Before(m.Last) }
+	return count(d.Participants, hasLog) > place.Slots/2
 }
 
 // Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.

@@ -81,7 +81,7 @@ func TestASilentOutsiderIsAwaitedIfItMayHaveServedSinceTheMap(t *testing.T) {
 	const outsider = 3
 	var participants []Member
 	for machine := range topology.NodeID(3) {
-		participants = append(participants, Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: full}})
+		participants = append(participants, Member{Machine: machine, Present: true, Answer: Answer{Disk: Unproven, Last: raftlog.Point{Term: 20, Index: 100}, Logged: full}})
 	}
 	regional, strong := Place{Slots: 3, Moved: true}, Place{Slots: 3, Moved: true, Strong: true}
 	for name, example := range map[string]struct {
@@ -96,6 +96,7 @@ func TestASilentOutsiderIsAwaitedIfItMayHaveServedSinceTheMap(t *testing.T) {
 		"it answers":                      {Outsider{Removed: true, Answered: true}, strong, false, Bootstrap},
 		"it is struck":                    {Outsider{Removed: true, Struck: true}, strong, false, Bootstrap},
 		"the strong log has never moved":  {Outsider{Removed: true}, Place{Slots: 3, Strong: true}, false, Bootstrap},
+		"too few logs are left to say so": {Outsider{}, Place{Slots: 6, Strong: true}, false, AwaitMachines},
 		"the register has seen it leave":  {Outsider{Removed: true}, regional, false, Bootstrap},
 		"the register says that it votes": {Outsider{Removed: true}, regional, true, AwaitMachines},
 	} {

@@ -3,6 +3,7 @@ package world
 import (
 	"bytes"
 
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -34,6 +35,11 @@ func (m *Machine) GiveMap() {
 	m.image.log = m.image.log.Image(0) // a backup may share the old one
 	m.image.log.Write(batch, nil)
 	m.image.log.Sync(1)
+}
+
+// Hosting returns the machine's name and the host that has it now.
+func (m *Machine) Hosting() recovery.Hosting {
+	return recovery.Hosting{Machine: m.ID, Host: recovery.HostID(m.host)}
 }
 
 // Shelve has a new machine, with an empty disk and no memento, take the name of this one, whose process must have ended.
