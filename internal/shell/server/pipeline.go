@@ -63,7 +63,7 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 
 // add queues a call for the backend, first waiting for room.
 func (p *pipeline) add(c *call) *command.Error {
-	if p.glance(c) {
+	if p.tryRead(c) {
 		// Once it is queued, a writer may send and recycle it.
 		past, inSession := c.response.Past, !c.prefixed && c.response.HasPast()
 		if !p.enqueue(c, replyBytes(c.response)) {
@@ -88,8 +88,8 @@ func (p *pipeline) add(c *call) *command.Error {
 	return nil
 }
 
-// glance finishes a call if the backend can answer it there and then.
-func (p *pipeline) glance(c *call) (answered bool) {
+// tryRead finishes a call if the backend can answer it there and then.
+func (p *pipeline) tryRead(c *call) (answered bool) {
 	if c.request.Several {
 		return false
 	}
