@@ -21,4 +21,8 @@ anything without a machine that is heard. But that one may have lost its disk si
 **What stays.** With most holders on snapshots from before the shard's first move, all that they see is a plain power cut beside a machine that stays off.
 As in L1n, a rule that is safe there must stop that power cut too.
 
+The exact rule was tried a second time, and is the one to take: it passes the known script. What held it back is the scripts that restore a cluster with one machine left off
+(`restoreAll` with an absent machine, and `TestAPowerCutEverywhereStopsNoCheckoutWithAnID`). They need the first shard to wait while another serves, which the rule makes impossible, and a strike frees both.
+So each must be staged anew, and the mutants of the map's backing seen to be caught still. A snapshot from before the successor was *added* is beyond any rule, since no map then names it.
+
 **Tests.** `TestEmptyNodesWithAnEarlierMapWaitForTheSilentSuccessor`, with the mutant `later-holder`, and `TestSnapshotsFromBeforeAMoveWaitForTheSilentSuccessor`, which is known to fail.
