@@ -98,6 +98,7 @@ type Replica struct {
 	histories [hlc.Regions]regional.History // as agreedHistory last decoded them
 
 	confirmations confirmations
+	secondCopy    secondCopy
 
 	waitlist call.Waitlist
 	fetches  uint64 // finished
@@ -260,7 +261,9 @@ func (r *Replica) congested(c *Call) bool {
 }
 
 // Serving reports whether the region's copy here may be used at all.
-func (r *Replica) Serving() bool { return r.regionalLog.CaughtUp() && r.regional.Serving() }
+func (r *Replica) Serving() bool {
+	return r.regionalLog.CaughtUp() && r.regional.Serving() && !r.mayHaveOnlyCopy()
+}
 
 // fit reports whether this replica would see a command of its own applied promptly.
 func (r *Replica) fit() bool {
@@ -362,6 +365,7 @@ func (r *Replica) Tick() {
 	r.strongLog.Tick()
 	r.poll()
 	r.exchange.Tick()
+	r.noteSecondCopy()
 	r.Frontier.NoteFlowing(r.shard, r.exchange.Flowing())
 	r.watchStreams()
 	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)

@@ -162,6 +162,20 @@ func (e *Exchange) Flowing() (origins frontier.Origins) {
 	return origins
 }
 
+// Exported reports whether this replica leads, and has heard that another region holds this one's stream up to a time.
+func (e *Exchange) Exported(through hlc.Timestamp) bool {
+	if !e.active() {
+		return false
+	}
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		if !r.reconciling() && r.streams[e.region].Closed >= through {
+			return true
+		}
+	}
+	return false
+}
+
 // Tick sends what the other regions lack, and moves any repair along.
 func (e *Exchange) Tick() {
 	if e.source.Tick(); !e.active() {
