@@ -102,7 +102,7 @@ func (g *Group) pressForRegistration() {
 		hosts := history.Hosts.Only(func(machine topology.NodeID) bool {
 			return machine == g.self || (!b.decision.Alone && slices.Contains(g.config.Roster, machine))
 		})
-		next := recovery.Register{Foundings: history.Foundings, Founders: b.decision.Lives(), Hosts: hosts, Reserved: b.term}
+		next := recovery.Register{Foundings: history.Foundings, Founders: b.decision.Founders(), Hosts: hosts, Reserved: b.term}
 		g.askRegistrar(registration{after, next})
 	}
 }

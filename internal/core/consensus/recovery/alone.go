@@ -32,6 +32,13 @@ func (m Member) copiesLoneVoter() bool {
 	return lone != topology.Nobody && lone != m.Machine
 }
 
+// missedLoneVoter reports whether a member has rebooted on a disk from before the latest founding, which had at most one founder.
+// A later word that the disk was not restored would be true, and would still not show that the log is whole.
+func (p Poll) missedLoneVoter(m Member) bool {
+	fewFounders := p.Slots > 1 && len(p.Register.Founders) <= 1
+	return fewFounders && m.Disk == Unproven && !m.Trusted && !p.Register.Knows(m.Answer)
+}
+
 // goAlone applies rule 4.
 func (p Poll) goAlone(present []Member) (decision Decision, possible bool) {
 	// Of two voters that are cut off from each other, the one that the region's clients can reach goes on.

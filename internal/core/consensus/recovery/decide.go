@@ -168,7 +168,7 @@ func (p Poll) withoutStaleProofs() Poll {
 			related := other.Present && slices.Contains(other.History.Foundings, m.History.Founding())
 			return (isSound(other) || related) && other.Refutes(m.Life, m.Last)
 		})
-		if replaced || m.copiesLoneVoter() || (leftBehind && isSound(*m)) {
+		if replaced || m.copiesLoneVoter() || p.missedLoneVoter(*m) || (leftBehind && isSound(*m)) {
 			m.Disk, m.Trusted = Behind, false
 		}
 	})
@@ -459,13 +459,19 @@ func best(members []Member) Member {
 // bestProven is best for participants among whom every quorum has a proven member. A log that goes beyond all of
 // theirs adds nothing that was committed, and may be a snapshot of an abandoned history with a higher term.
 func bestProven(participants []Member) Member {
-	var limit raftlog.Point
+	var limit Member
 	for _, m := range participants {
-		if m.Disk == Proven && limit.Before(m.Last) {
-			limit = m.Last
+		if m.Disk == Proven && limit.Last.Before(m.Last) {
+			limit = m
 		}
 	}
-	chosen := best(slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return limit.Before(m.Last) }))
+	// A proof says nothing of a founding that went on without its disk, as a lone voter's does.
+	for _, m := range participants {
+		if m.Trusted && m.History.succeeds(limit.History) && limit.Last.Before(m.Last) {
+			limit = m
+		}
+	}
+	chosen := best(slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return limit.Last.Before(m.Last) }))
 	if chosen.Hung {
 		return best(participants)
 	}

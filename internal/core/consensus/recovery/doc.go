@@ -34,7 +34,8 @@
 //  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
 //     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
 //
-// A lone voter is a quorum that rule 1 does not count on. So a copy of its log proves nothing, and while the best sound log has
+// A lone voter is a quorum that rule 1 does not count on. So a copy of its log proves nothing, no word makes up for
+// having missed its founding, and while the best sound log has
 // such a mark and one of its two voters is not sound, any bootstrap is a founding. Only groups that have machines outside their
 // roster use the mark: where every machine has every shard, a lone voter would have no other shard to spare.
 //

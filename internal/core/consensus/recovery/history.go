@@ -48,6 +48,11 @@ func (a Answer) led() uint64 {
 // Founding returns the term of the founding that began the history, or zero.
 func (h History) Founding() uint64 { return first(h.Foundings) }
 
+// succeeds reports whether this history began with a founding that came after the other's.
+func (h History) succeeds(other History) bool {
+	return slices.Index(h.Foundings, other.Founding()) > 0
+}
+
 func first(terms []uint64) uint64 {
 	if len(terms) == 0 {
 		return 0
@@ -87,7 +92,7 @@ func WithRivals(earlier, later []uint64) (all []uint64, changed bool) {
 type Register struct {
 	// Foundings is as in the History of the latest.
 	Foundings []uint64
-	// Founders has the lives of the machines that promised it.
+	// Founders has the lives of the machines that promised it, but for those whose disks were Behind.
 	Founders []uint64
 	// Hosts has the machines that vote in the log, and their hosts. The log's leader keeps it current, so it outlasts both
 	// the disks of machines that have joined since the founding, and a shard map that has been given up.
@@ -122,11 +127,13 @@ func (r Register) Precedes(other Register) bool {
 func (r Register) Latest() uint64 { return first(r.Foundings) }
 
 // Knows reports whether a member took part in the latest founding, or has caught up with it since.
-// One that has rebooted has a new life, so the promise on its disk must speak for it.
+// One that has rebooted has a new life, so the promise on its disk must speak for it. That counts only if the
+// founding had several founders, since a disk that was Behind gives the same promise.
 func (r Register) Knows(a Answer) bool {
 	// A term alone does not show it, since a register that was once lost gives out the same generations again.
 	follows := a.Last.Term >= r.Latest() && (r.Latest() == 0 || slices.Contains(a.History.Foundings, r.Latest()))
-	return follows || slices.Contains(r.Founders, a.Life) || a.Disk == Unproven && a.Promised >= r.Latest()
+	promised := a.Disk == Unproven && a.Promised >= r.Latest() && len(r.Founders) > 1
+	return follows || slices.Contains(r.Founders, a.Life) || promised
 }
 
 // Term picks a bootstrap's term. Draw returns a random number below its argument,
@@ -171,6 +178,17 @@ func (d Decision) MayUse(term uint64) bool {
 func (d Decision) Lives() (lives []uint64) {
 	for _, m := range d.Participants {
 		lives = append(lives, m.Life)
+	}
+	return lives
+}
+
+// Founders returns the lives for the register. A founding may be entered and never written, and with its entry goes its doubt.
+// A disk that was known to be behind must not then pass for one that has kept up.
+func (d Decision) Founders() (lives []uint64) {
+	for _, m := range d.Participants {
+		if m.Disk != Behind {
+			lives = append(lives, m.Life)
+		}
 	}
 	return lives
 }
