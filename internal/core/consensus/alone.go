@@ -4,7 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -17,13 +21,35 @@ const aloneAfter = time.Second
 
 // Alone reports whether an entry that is being applied now may have been committed on one disk.
 // The entry that ends a lone voter's last change is proposed only once it needs the newcomer, and so follows all of those.
-func (g *Group) Alone() bool {
-	return g.config.Seats > 1 && votersOf(g.voters).Lone() != topology.Nobody
+func (g *Group) Alone() bool { return g.hasLoneVoter(g.voters) }
+
+func (g *Group) hasLoneVoter(voters *raftpb.ConfState) bool {
+	return g.config.Seats > 1 && votersOf(voters).Lone() != topology.Nobody
 }
 
 // seatBesideLoneVoter returns what to name in a join, if the leader is a lone voter.
 func (g *Group) seatBesideLoneVoter(leader recovery.Answer) (seat uint64, lone bool) {
 	return leader.ID, g.config.Seats > 1 && len(leader.Running.Incoming) == 1
+}
+
+// copiesBeforeJoining reports whether this member needs a lone voter's snapshot. Nothing commits without a second voter,
+// so if it joined first the shard would stop for the whole copy. It tries once, since the log may outrun every copy.
+func (g *Group) copiesBeforeJoining(leader recovery.Answer) bool {
+	_, lone := g.seatBesideLoneVoter(leader)
+	outrun := g.log.Last().Index < leader.Base && g.precedes(leader.History, leader.Applied)
+	return lone && outrun && !g.member.rejoin.copied && g.Peers.Room(g.self) == peers.Ample
+}
+
+func (g *Group) copyLoneVoter(leader topology.NodeID) {
+	if g.startDownload(leader, 0) {
+		g.download.early = true
+	}
+}
+
+// precedes reports whether a log with this history and end is further on in this member's history.
+// A lone voter's then has all that was committed of this member's log.
+func (g *Group) precedes(history recovery.History, end raftlog.Point) bool {
+	return slices.Contains(history.Foundings, g.loggedHistory().Founding()) && g.log.Last().Before(end)
 }
 
 // admitBeside has the lone voter propose the change that gives a second machine a vote.

@@ -224,7 +224,7 @@ func (g *Group) checkpoint() {
 func (g *Group) truncateLog() {
 	const catchUpPatience = time.Minute
 	unwanted, limit := g.everyoneHas, g.LogBytes
-	if g.config.moving() {
+	if g.config.moving() || g.Alone() {
 		unwanted = 0 // the newcomer is not yet among everyone
 	}
 	c, now := &g.checkpoints, g.Clock.Elapsed()

@@ -38,6 +38,8 @@ type rejoin struct {
 	since raftlog.Point
 	// foreseen is what the slow participants in this member's bootstrap would ask it for.
 	foreseen []fetch
+	// copied means that this ID has installed a snapshot before it had a vote.
+	copied bool
 	// finished means that the group can again spare as many members as before.
 	finished bool
 }
@@ -98,6 +100,7 @@ func (g *Group) answer() recovery.Answer {
 	a.PromisedTo, a.UnlistedThrough = g.promisedTo(), g.memento.unlistedThrough
 	a.Filled = g.filled()
 	a.Backlog, a.Near = g.backlog(), g.log.Within(g.applied.Index, g.ChunkBytes)
+	a.Base = g.log.Base().Index
 	a.Term = max(m.term, a.Last.Term, a.Promised)
 	// What has not reached a hung disk was never acknowledged, and is no reason to wait for it.
 	if g.Peers.Hung(g.self) && g.durable.Before(a.Last) {
@@ -129,7 +132,11 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 		if a.Refutes(g.memento.life, g.log.Last()) {
 			g.forfeitProof()
 		}
-		g.askToJoin(from, g.seatFor(a))
+		if g.copiesBeforeJoining(a) {
+			g.copyLoneVoter(from)
+		} else {
+			g.askToJoin(from, g.seatFor(a))
+		}
 	case g.damage.lostState && !a.Led:
 		g.mendFrom(from, a)
 	}

@@ -28,7 +28,7 @@ type download struct {
 	startedAt time.Duration
 	pull      *transfer.Pull
 	bytes     uint64 // so far
-	// early means that it is for a move, and comes before this machine has a vote.
+	// early means that it is for a move or to join a lone voter, and comes before this machine has a vote.
 	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
 	early     bool
 	restUntil time.Duration
@@ -209,7 +209,9 @@ func (g *Group) needs(snapshot mark) bool {
 		return g.mendedBy(snapshot.applied)
 	}
 	if g.download.early { // any history will do, as an old disk would
-		return m.raft == nil && !m.rejoin.starting && (g.download.ofLeftover || g.log.Last() == raftlog.Genesis)
+		ofLoneVoter := g.hasLoneVoter(snapshot.voters) && g.precedes(snapshot.history, snapshot.applied)
+		replaces := g.download.ofLeftover || ofLoneVoter || g.log.Last() == raftlog.Genesis
+		return m.raft == nil && !m.rejoin.starting && replaces
 	}
 	listed := votersOf(snapshot.voters).Lists(m.id)
 	if !listed || m.rejoin.starting || g.reaches(snapshot.applied) {
@@ -245,6 +247,7 @@ func (g *Group) install(snapshot mark, from *download) {
 	g.logger.Info("installed a snapshot", "index", snapshot.applied.Index)
 	g.Counters["snapshots installed"]++
 	if from.early {
+		m.rejoin.copied = true
 		return
 	}
 	m.rejoin.since = snapshot.applied

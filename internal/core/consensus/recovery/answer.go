@@ -51,6 +51,8 @@ type Answer struct {
 	Backlog uint64
 	// Near is the earliest index from which a log lacks only a chunk of what the member has applied. Recovery makes no use of that either.
 	Near uint64
+	// Base is the index after which the member's log begins. A member whose log ends before it needs a snapshot.
+	Base uint64
 
 	// Running is the configuration by which the member runs Raft. It is empty while the member does not.
 	Running Voters
@@ -117,6 +119,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Bool(a.Copying)
 	w.Uint(a.Backlog)
 	w.Uint(a.Near)
+	w.Uint(a.Base)
 	a.Running.Encode(w)
 	a.Logged.Encode(w)
 	w.Fixed(a.Filled)
@@ -138,6 +141,7 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		ID: r.Fixed(), Appends: r.Uint(), Term: r.Fixed(), Promised: r.Fixed(), MapVersion: r.Uint(),
 		Last: raftlog.DecodePoint(r), Applied: raftlog.DecodePoint(r), Leads: r.Bool(), Led: r.Bool(),
 		Disk: Disk(r.Byte()), Damaged: r.Bool(), Trusted: r.Bool(), Lapsed: r.Bool(), Copying: r.Bool(), Backlog: r.Uint(), Near: r.Uint(),
+		Base:    r.Uint(),
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
 		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenFounding: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
