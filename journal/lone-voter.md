@@ -43,6 +43,20 @@ Checkouts and tokens work from then on. Writes resume 0.1 s after a machine retu
 - Nor does one go alone beside a member that it hears, until that has answered. A pause of half a second beside a 2 s laggard had been enough. A lag that begins suddenly still looks like a death.
 - It needs the strong log, so it cannot begin in a cut. A shard that is slow, and not stopped, still delays its region's exports.
 
+**What a second reading found.** Each is a script in `lone_voter_loss_test.go` that failed first. Seeds had found none of them.
+
+| history | harm | rule |
+| --- | --- | --- |
+| The survivor's log ends in a write that the other voter never got. It shows that, and its disk is lost | A causal read went back, for one lost disk | It serves only once another region has its last inherited write. That costs one report, and nothing if it saw the write committed |
+| The lone disk is lost, the other two have rebooted, and the operator truly vouches for them while the region reconciles | A causal read missed a strong write in its token | A rebooted disk that missed a lone founding is behind, so no word counts for it |
+| The same, after their founding was entered in the register but never written | The register took both for up to date | It lists as founders only disks that were not behind |
+| The lone voter reboots, is trusted, and both others return with proof | The old log was ranked first, and status asked for a disk to be emptied | A trusted log counts as the limit if its founding follows the proven one's |
+| A returning machine needs a snapshot, as it always did, since a lone voter kept no log | It joined first, so the shard and the region's checkouts stopped for the whole copy | It copies first, and the lone voter keeps its log as in a move |
+
+Refusing only the inherited keys was weighed and dropped: reads outside the core would need the list, for a wait of one round trip.
+A wrong guess: a deposed voter's uncommitted write, revived when the lone disk is lost, forks nothing, since reconciling compares the streams' last writes.
+With `--moves` the seeded fault had never made a lone voter, because machines were replaced before they lost their votes. Naming the fault now delays that.
+
 **Deaths at the same moment** leave nobody who can prove what was acknowledged, so somebody must be refused. `tidemark release SHARD REGION` lets the operator choose the stopped shard's keys everywhere over the region's checkouts.
 
 | how a release ends | verdict |

@@ -71,13 +71,12 @@ func (r *run) troubleLoneVoter(lone *world.Machine) {
 	}
 }
 
-// destroyLoneDisk may lose a write that the lone voter inherited and showed, but never acknowledged.
+// destroyLoneDisk loses one disk, which must lose nothing that a client was told or shown.
 func (r *run) destroyLoneDisk(lone *world.Machine) {
 	region := r.in(lone.Region)
 	others := slices.DeleteFunc(slices.Clone(region), func(m *world.Machine) bool { return m == lone })
 	r.cutPower(lone)
 	r.kill(others...)
 	r.swapDisks([]*world.Machine{lone})
-	r.noteDestruction(lone.Region)
 	r.switchOnLater(region...)
 }

@@ -76,6 +76,9 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	if options.Faults != nil {
 		s.Faults = options.Faults
 	}
+	if options.Moves && slices.Contains(options.Faults, "lone-voter") {
+		s.Limits.DeadAfter += 16 * time.Second // or the first machine would be replaced before it had lost its vote
+	}
 	s.Shards = pick(random, 1, 2, 2, 3, 4)
 	if s.NodesPerRegion > 5 {
 		s.Shards *= s.NodesPerRegion / topology.CopiesPerRegion
