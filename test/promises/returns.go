@@ -143,16 +143,15 @@ func (r *run) oldRegionReturns() {
 		for _, memento := range must(filepath.Glob(r.mementos() + "*old*")) {
 			r.must(os.Truncate(memento, 0))
 		}
-		r.strikeEarlierHosts()
+		r.strikeEarlierHosts(reg)
 		r.regain(remedy, causal, strong, "P38")
 	})
 	r.goBack(reg, putBack)
 }
 
-// strikeEarlierHosts does as `status` advises while a shard waits for hosts whose names others have taken.
+// strikeEarlierHosts does as `status` advises while a region waits for hosts whose names others have taken.
 // Those must be powered off.
-func (r *run) strikeEarlierHosts() {
-	advice := regexp.MustCompile("`tidemark strike (\\S+)")
+func (r *run) strikeEarlierHosts(reg string) {
 	for begun := r.now(); r.now() < begun+remedy && r.ctx.Err() == nil; r.sleep(second / 2) {
 		out, err := r.admin("status")
 		if err == nil {
@@ -161,10 +160,10 @@ func (r *run) strikeEarlierHosts() {
 		if !strings.Contains(out, "other hosts have taken the names") {
 			continue
 		}
-		for _, advised := range advice.FindAllStringSubmatch(out, -1) {
+		for _, name := range r.in(reg) {
 			// The wait may end before the last of them, which is then refused. The caller demands service.
-			answer, _ := r.admin("strike", advised[1], "--powered-off", "--accept-loss")
-			r.say("strike %s: %s", advised[1], lastLine(answer))
+			answer, _ := r.admin("strike", name, "--powered-off", "--accept-loss")
+			r.say("strike %s: %s", name, lastLine(answer))
 		}
 	}
 }
@@ -179,7 +178,7 @@ func (r *run) goBack(reg string, putBack []func()) {
 		}
 		r.all("start", r.in(reg)...)
 		r.pester(4*second, reg, writes)
-		r.strikeEarlierHosts()
+		r.strikeEarlierHosts(reg)
 		r.reread(writes, causal, "P35", regions...)
 	})
 }
