@@ -37,6 +37,11 @@ The first read of a pipeline has all of the node's shards confirmed, in the same
 The region's new epoch is stamped above all that the others had written, so bare commands wait until the frontier has passed it. And while its own gap
 is open, their key is first checked against the strong log. The price is that after a whole region's power cut, bare commands wait for its backlog.
 
+**Bare commands that run as strong** at first took the key from their own replica as it was. With a causal `SET` acknowledged at one node,
+a `SET NX` on a new connection to another overwrote it 45 times in 100, and a strong login's `GET` missed it 34 times (60 trials calm, 40 with
+one node 50 ms late). On one connection the token prevents both, so a pool weakened them. They now wait for a confirmation too. They do not
+wait for the two rules above, since that would add refusals to strong requests after a recovery.
+
 ## What it costs
 
 Nine nodes of `tidemark dev` and `redis-benchmark -r 2000` shared four cores, with no writes. Other work held the machine's load at about 260 on 32 cores,

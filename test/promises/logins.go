@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
@@ -13,6 +14,7 @@ func init() {
 // logins tries what keeps a stock library's pool and reconnects from weakening what it asked for.
 func (r *run) logins() {
 	r.round("settings", r.settings)
+	r.round("conditions through a pool", r.pooledConditions)
 	r.round("a library reconnects in a cut", r.reconnectInCut)
 }
 
@@ -54,6 +56,21 @@ func (r *run) settings() {
 		"us SESSION REPLACE - ; GET k -> OK ; a")
 	r.fault("heal")
 	say("P82", "us SESSION REPLACE $t ; GET k -> OK ; c")
+}
+
+// pooledConditions sends a conditional write, which runs as strong, right after a causal one at another node.
+func (r *run) pooledConditions() {
+	for i := range 60 {
+		nodes := shuffled(r, r.in(regions[i%3]))
+		key := fmt.Sprint("pooled", i)
+		if r.clients[nodes[0]].Do(r.ctx, causal, "-", "SET", key, "first").Err() != nil {
+			continue
+		}
+		r.count("conditions after another connection's write", 1)
+		if r.clients[nodes[1]].Do(r.ctx, "SET", key, "second", "NX").Err() == nil {
+			r.note("bare", "SET %s NX at %s overwrote what %s had acknowledged", key, nodes[1], nodes[0])
+		}
+	}
 }
 
 // reconnectInCut restarts the node of a client that logged in as strong. Its next connection must be strong too.

@@ -12,9 +12,12 @@ import (
 // regions' writes and for strong outcomes too. A write is evaluated in that log, after all of it. A read waits for a
 // confirmation: a quorum read of the log that began after the read arrived. Tickets, and no clock, give that order.
 //
+// A bare strong command waits for one too, before it takes the key from this replica. Otherwise a SET NX could miss
+// a causal SET that was acknowledged a moment before, on another connection of the same pool.
+//
 // The one way for the log to lack something that it once showed is a recovery from disks that may have gone back.
-// Bare commands then wait until the other regions' writes have come again (unregained), and until their key has been
-// checked against the strong log (gapMayHide).
+// Bare causal commands then wait until the other regions' writes have come again (unregained), and until their key
+// has been checked against the strong log (gapMayHide).
 
 var errNotRegained = command.Errorf(command.NoQuorum,
 	"this region has restarted and may not yet have all that it showed before; retry, or name a level and token")
@@ -61,11 +64,21 @@ func (r *Replica) serveUnconfirmed(c *Call) bool {
 	if !r.fit() || (!r.regionalLog.Leads() && r.gapMayHide(c.Request)) {
 		return false
 	}
+	r.Counters["reads that waited for a confirmation"]++
+	r.whenConfirmed(c, func() { r.readConfirmed(c) })
+	return true
+}
+
+// whenConfirmed runs next once a confirmation that began after a bare call arrived has ended. Other calls need none.
+func (r *Replica) whenConfirmed(c *Call, next func()) {
+	if !c.Bare {
+		next()
+		return
+	}
 	if c.Ticket == 0 { // it was forwarded
 		c.Ticket = r.Tickets.Next()
 	}
-	r.Counters["reads that waited for a confirmation"]++
-	r.when(c, func() { r.readConfirmed(c) }, func() *command.Error {
+	r.when(c, next, func() *command.Error {
 		if obstacle := r.unregained(c.Request); obstacle != nil {
 			return obstacle
 		}
@@ -75,7 +88,6 @@ func (r *Replica) serveUnconfirmed(c *Call) bool {
 		r.WantConfirmation(c.Ticket, c.Deadline)
 		return errNoRegionalQuorum
 	})
-	return true
 }
 
 func (r *Replica) readConfirmed(c *Call) {

@@ -51,7 +51,11 @@ func (r *Replica) serveStrong(c *Call) bool {
 	if r.Rations.Owing() && r.putOff(c, r.Rations.of(c.Request, strongCost(&c.Command, r.regional.Table().Known(c.Key), r.agreed.Table().Known(c.Key)))) {
 		return true
 	}
-	r.whenCached(c, func() { r.whenCovered(c, func() { r.offer(c) }) })
+	r.whenCached(c, func() {
+		r.whenConfirmed(c, func() {
+			r.whenCovered(c, func() { r.offer(c) })
+		})
+	})
 	return true
 }
 

@@ -43,6 +43,21 @@ func TestABareReadIncludesWhatAnotherNodeHasJustAcknowledged(t *testing.T) {
 	})
 }
 
+func TestABareStrongCommandIncludesACausalWriteOfAnotherConnection(t *testing.T) {
+	stage(t, func(s scene) {
+		leader, follower, _ := s.cast(us)
+		follower.Lag = 10 * time.Millisecond
+		defer func() { follower.Lag = 0 }()
+		for round := range 20 {
+			key := fmt.Sprint("key", round)
+			s.must(leader, command.Causal, nil, "SET", key, "first")
+			read := s.ownOperation(follower, command.Strong, []string{"GET", key})
+			read.Bare = true
+			s.expectValue(s.attempt(follower, read), "first")
+		}
+	})
+}
+
 // Each of the two has answered a bare read before, and must not count that confirmation for a later one.
 func TestAReplicaThatIsLeftBehindAnswersNoBareRead(t *testing.T) {
 	t.Parallel()
