@@ -48,28 +48,16 @@ func (r *run) stoppedShard() {
 	}
 }
 
-// loneVoter takes two of a shard's machines in turn. In the second round they still run, and still hear each other
-// and their clients, to whom they must give nothing stale while the third goes on publishing strong writes.
+// loneVoter takes two of a shard's machines in turn. In the second round they still run and hear their clients,
+// to whom they must give nothing stale while the third goes on publishing strong writes.
 func (r *run) loneVoter() {
-	for _, how := range []string{"die", "are cut off together"} {
+	for _, verb := range []string{"crash", "isolate"} {
 		reg := one(r.rng, regions)
 		h := r.shard(reg)
-		lose := func(name string) {
-			if how == "die" {
-				r.fault("crash", name)
-				return
-			}
-			each(r.names, len(r.names), func(other string) {
-				if !slices.Contains(h[:2], other) {
-					r.fault("sever", name, other)
-				}
-			})
-		}
-		r.round(fmt.Sprintf("%s and then %s %s", h[0], h[1], how), func() {
-			defer r.lasting("one-way", h[:2]...)() // which excuses their refusals, and no answer
-			lose(h[0])
+		r.round(fmt.Sprintf("%s %s, and then %s", verb, h[0], h[1]), func() {
+			r.fault(verb, h[0])
 			r.sleep(remedy + grace)
-			lose(h[1])
+			r.fault(verb, h[1])
 			r.regain(remedy, strong, "visitors", "P86")
 			r.owe(4*second, append(both(others(reg)[0], others(reg)[1]), "P86")...)
 		})
