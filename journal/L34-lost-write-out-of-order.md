@@ -50,12 +50,42 @@ With `--moves` it seldom gets as far: 4 of 60 seeds purged.
 
 Its own first version had a flaw, in one of about 130 seeds. A recorded strong write that the cut had caught waited at the barrier, was let in with the writes that were to be lost, and was rightly missed by the checker. Strong requests now end before the cut.
 
+### A second check, of the rewrite
+
+The rewrite left two suspicions, from reading. Scripts showed both to be real.
+
+**What a lost write had removed could hide a later weaker one.** After a lost `DEL`, a causal `HSET` was acknowledged, and its token then got `WRONGTYPE`, since the thread was back.
+So did a count under a cart, and an increment under a value that is no number was not seen. A value also came back from under a cart that had been emptied.
+The rule for `SET` and `DEL` is now the rule for every write: it gains tombstones for what it would have removed, or been refused for, had it found that.
+The price is that this much of the lost deletion takes effect after all. To refuse the write instead is not possible, for it has been acknowledged.
+
+**A region that goes back and then forward.** Only `eu` had the lost publication. It answered the purge from older disks, and then returned on the newer ones (`sim/purge_forward_test.go`).
+
+| when it returned | what showed | rule |
+| --- | --- | --- |
+| While `ap` copied | The copies differed for good | A purge copies only while both latest answers agree with what it was told |
+| After the rewrite, before the new epoch | The same | `ap` reports from where it has rewritten, and a reconciling region that has more takes another's stream. Nobody copies `ap` until then, lest rewritten records bear the old epoch |
+| After the new epoch | The same | The lineage's ending keeps that time |
+| After a second purge, on `ap`'s old disks | The same | The second purge's ending does the same |
+| After it had told the strong log that it lacked the write, which was then repeated | An id counted twice | A reconciling region that has more than its own account takes another's stream, while the origin is unvetted or purging |
+
+The first script for the third row passed by accident: the others had trimmed a write that the newer disks lacked, so those copied a table anyway.
+
+| other option | verdict |
+| --- | --- |
+| End the old epoch where the rewrite begins, so that the rules for histories that were given up apply | `ap`'s own old disks would count as given up too, with weaker writes that only they have |
+| Rewind a struck region's stream on any disks that missed a recovery | Misses disks that answered and never resumed, and would last for ever after one strike |
+| Have the newer disks yield as soon as the purge has been told how much has left | They may be the only table that the purge can copy |
+
+A wrong guess: that a second purge could inherit the first one's ending from its source. The old disks resume in a rival epoch before they are vetted, so that code never ran.
+
+A restart and a snapshot between two entries of a rewrite showed nothing wrong.
+
 ### What stays
 
 - **A purge needs a table to copy.** If both other regions have lost writes that this one has trimmed from its streams, its own table is the only one, and cannot be parted from the lost writes. The shard waits in all three, and `status` says so (`TestAPurgeWithNoTableToCopyWaitsAndSaysSo`).
-- **A weaker write of another type can be hidden.** If a lost `DEL` had removed a thread, and a weaker `HSET` followed, the thread is back and hides the cart, as after concurrent writes (read, not run).
+- **Both regions go back, and one goes forward.** A second purge, on the struck region's old disks, forgets the first one's ending. If the newer disks of the other region end before the second rewrite begins, and no stream has been trimmed beyond them, they keep the lost write (reasoned, not run).
 - **A spare `UNKNOWN`.** A weaker write that removed a lost one still names it. A strong request that offers it marks the key, and strong writes with new ids then get `UNKNOWN` for up to 20 minutes (read, not run).
-- **A region that goes back and then forward.** If the only region that had received a lost publication answers from older disks, and later returns on the newer ones, it keeps what the others have made void (reasoned, not run).
 
 ## With no strike: the wait for accounts
 

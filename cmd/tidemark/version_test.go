@@ -21,7 +21,7 @@ import (
 // encodingsOf has a summary of the encoders as of each version.
 var encodingsOf = map[version.Number]string{
 	version.First:  "c4a19bae422b",
-	version.Purges: "ed473533f945",
+	version.Purges: "4dd321c9c55c",
 }
 
 // A node takes a folder or a frame of its own version for its own, so an encoding must not change under that.

@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"cmp"
+
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -18,6 +20,9 @@ import (
 //     state still has.
 //
 // Its weaker writes keep their stamps, their order and their ids, so every token that names one still finds it.
+//
+// An answer may come from older disks, and the newer ones may return with records that have since been rewritten.
+// So the region says from where it has rewritten: in its reports until step 4, and in its lineage from then on.
 type purge struct {
 	step purgeStep
 	// number is the write-off that is being vetted.
@@ -48,7 +53,7 @@ func decodePurge(r *wire.Reader) purge {
 	return purge{step: purgeStep(r.Byte()), number: r.Uint(), sent: r.ShortStamp(), lost: r.Uint()}
 }
 
-// Purging reports whether a purge is under way. The region's own stream must not leave it meanwhile.
+// Purging reports whether a purge is under way. The region's stream and table must not leave it meanwhile.
 func (r *repair) Purging() bool { return r.purge.step != notPurging }
 
 // LostPublications returns how many the latest purge was begun for, or zero if there has been none.
@@ -65,7 +70,23 @@ func (r *repair) VoidsAfter(sent hlc.Timestamp) bool {
 	return r.purge.step == awaitingTable && r.purge.sent == sent
 }
 
-// Tainted reports whether the table may still have lost writes in it. It must not be copied then.
+// RewrittenFrom returns the time from which the purge under way has rewritten the stream, or zero if it has yet to.
+func (r *repair) RewrittenFrom() hlc.Timestamp {
+	if r.purge.step != awaitingEpoch {
+		return 0
+	}
+	return r.purge.sent + 1
+}
+
+// HoldsRewritten reports whether an origin's stream here has a record as it was before a purge that another copy of
+// the stream knows of. That copy bears a history. If it is the origin's own, pending is its RewrittenFrom.
+func (s *streams) HoldsRewritten(origin hlc.Region, theirs History, pending hlc.Timestamp) bool {
+	ours := s.positions[origin].Named(s.lineages[origin])
+	from := cmp.Or(theirs.rewrittenFrom(ours), pending)
+	return from != 0 && theirs.Continues(ours) && s.LastWrite(origin) >= from
+}
+
+// Tainted reports whether the table may still have lost writes in it.
 func (r *repair) Tainted() bool {
 	return r.purge.step == awaitingAnswers || r.purge.step == awaitingTable
 }

@@ -92,6 +92,7 @@ func ResumeAfter(term uint64, fence hlc.Timestamp, remembered History) []byte {
 
 func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered History) {
 	if term == r.streams.term && r.Reconciling() && !r.Tainted() {
+		rewrittenFrom := r.RewrittenFrom()
 		r.purge.step = notPurging
 		r.doubt, r.streams.positions[r.region].Fenced = recovery.Doubt{}, fence
 		r.dropStandIn() // which lacks whatever has been taken back
@@ -101,7 +102,7 @@ func (r *repair) applyResume(term uint64, fence hlc.Timestamp, remembered Histor
 		if remembered.Continues(r.streams.History(r.region)) && !named.Continues(remembered) {
 			own.Epoch, r.streams.lineages[r.region] = remembered.epoch, &remembered.Lineage // as for a stream that was taken back only in part
 		}
-		r.beginEpoch(0, true)
+		r.beginEpoch(0, ending{final: true, rewrittenFrom: rewrittenFrom})
 		r.streams.openAllGaps()
 		r.streams.resumedIn = r.streams.positions[r.region].Epoch
 	}
@@ -121,7 +122,7 @@ func (r *repair) applyTrust(machine topology.NodeID, operatorClock hlc.Timestamp
 	}
 	r.doubt = r.doubt.Trusting(machine)
 	if r.doubt.None() {
-		r.beginEpoch(operatorClock, false)
+		r.beginEpoch(operatorClock, ending{})
 	}
 }
 
@@ -139,14 +140,16 @@ func Renew(fenced hlc.Timestamp) []byte {
 
 func (r *repair) applyRenew(fenced hlc.Timestamp) {
 	if !r.Reconciling() && r.streams.positions[r.region].Epoch <= fenced {
-		r.beginEpoch(fenced, false)
+		r.beginEpoch(fenced, ending{})
 	}
 }
 
-// beginEpoch ends the present epoch, for good if final, as in ending.
-func (r *repair) beginEpoch(after hlc.Timestamp, final bool) {
+// beginEpoch ends the present epoch where its stream is closed, and otherwise as last says.
+func (r *repair) beginEpoch(after hlc.Timestamp, last ending) {
 	own := &r.streams.positions[r.region]
-	r.streams.lineages[r.region] = r.streams.lineages[r.region].then(ending{own.Epoch, own.Closed, final})
+	last.epoch = own.Epoch
+	last.closed = own.Closed
+	r.streams.lineages[r.region] = r.streams.lineages[r.region].then(last)
 	own.Epoch = max(r.streams.clock, own.Closed, own.Epoch, after) + 1
 	r.advance(own.Epoch, hlc.Vector{})
 }

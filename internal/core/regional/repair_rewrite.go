@@ -1,12 +1,14 @@
 package regional
 
 import (
-	"slices"
+	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -17,7 +19,8 @@ import (
 //   - A publication becomes void. It keeps its place, stamp and vector, and has no cells.
 //   - An increment carries the last reset of its tally, which may be half of a lost SET or DEL. It loses one that the
 //     staged table lacks.
-//   - A SET or DEL removes only the elements that it finds. It gains those that a lost write had removed before it.
+//   - A write finds nothing of what a lost one had removed. It gains tombstones for as much of that as would outlive or
+//     hide it: the elements that a SET or DEL clears, whatever is of another type, and a value that is no number.
 //
 // The second queue begins where the source's stream is revealed. Whoever lacks an earlier record must get it from
 // another region, since these disks may be from before an earlier purge, and have it as it was before that.
@@ -72,8 +75,9 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 	for index, part := range delta.Parts {
 		delta.Parts[index].Cell = part.Cell.WithoutResetUnknownTo(record.Cell(part.Name), sent)
 	}
-	if replacesKey(delta, write.stamp()) {
-		delta.Parts = mergeParts(delta.Parts, r.hiddenFrom(write, record))
+	obstacles := obstaclesTo(delta.Parts, write.stamp(), record)
+	if len(obstacles) > 0 {
+		delta.Parts = mergeParts(delta.Parts, r.hiddenFrom(write, obstacles))
 	}
 	r.data.effort.Add(record)
 
@@ -84,23 +88,62 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 	return w.Bytes
 }
 
-// replacesKey reports whether the cells of a weaker write with this stamp are those of a SET or a DEL.
-func replacesKey(delta cell.Delta, stamp hlc.Timestamp) bool {
-	return slices.ContainsFunc(delta.Parts, func(part cell.Part) bool {
-		return part.Name == "" && part.Cell.Stamp() == stamp
-	})
+// typeWritten returns the type that the cells of a weaker write with this stamp give to its key. A DEL counts as
+// a value, since it clears as much as a SET. A write that only removes elements gives none.
+func typeWritten(parts []cell.Part, stamp hlc.Timestamp) keytype.Type {
+	for _, part := range parts {
+		switch {
+		case part.Name == "" && (part.Cell.Live() || part.Cell.Stamp() == stamp):
+			return keytype.Value
+		case part.Name != "" && part.Cell.Live():
+			return table.CollectionOf(part.Name)
+		}
+	}
+	return keytype.None
 }
 
-// hiddenFrom returns tombstones for the elements of a staged record that came before a write, and that the old table
-// no longer shows. A vector names no strong write, but the publication of one is stamped above it.
-func (r *repair) hiddenFrom(write *queuedWrite, staged *table.Record) (tombstones []cell.Part) {
+// obstaclesTo returns the live cells of a staged record that a write would have removed, or been refused for, had it
+// found them.
+func obstaclesTo(parts []cell.Part, stamp hlc.Timestamp, staged *table.Record) (obstacles []cell.Part) {
+	written := typeWritten(parts, stamp)
+	if written == keytype.None {
+		return nil
+	}
+	add := func(part cell.Part) bool {
+		if part.Cell.Live() {
+			obstacles = append(obstacles, cell.Part{Name: strings.Clone(part.Name), Cell: part.Cell.Clone()})
+		}
+		return true
+	}
+	if written != keytype.Value {
+		add(cell.Part{Cell: staged.Cell("")})
+	}
+	for _, collection := range keytype.Collections {
+		if collection != written && staged.Live(collection) > 0 {
+			start, end := table.Names(collection)
+			staged.Scan(start, end, disk.Ascending, add)
+		}
+	}
+	for _, part := range parts {
+		held := staged.Cell(part.Name)
+		_, isNumber := held.Integer()
+		isIncrement := part.Cell.Live() && part.Cell.Stamp() == 0
+		if isIncrement && !isNumber {
+			add(cell.Part{Name: part.Name, Cell: held})
+		}
+	}
+	return obstacles
+}
+
+// hiddenFrom returns tombstones for those of some live cells that came before a write, and that the old table no longer
+// shows. A vector names no strong write, but the publication of one is stamped above it.
+func (r *repair) hiddenFrom(write *queuedWrite, live []cell.Part) (tombstones []cell.Part) {
 	cameBefore := func(origin cell.Origin, stamp hlc.Timestamp) bool {
 		if origin == cell.Strong {
 			return stamp < write.stamp()
 		}
 		return stamp <= write.vector[origin]
 	}
-	live := slices.DeleteFunc(staged.CopyElements(), func(part cell.Part) bool { return !part.Cell.Live() })
 	old := r.data.table.Record(write.delta.Key)
 	old.LookAheadTo(live)
 	for _, part := range live {

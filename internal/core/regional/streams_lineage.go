@@ -25,6 +25,40 @@ type ending struct {
 	epoch, closed hlc.Timestamp
 	// final means that the origin had asked both other regions for more, and so gave up whatever lay beyond.
 	final bool
+	// rewrittenFrom is not zero if a purge ended the epoch. The writes from then on left the origin only in later
+	// epochs, and as the purge had rewritten them. Such an ending is final.
+	rewrittenFrom hlc.Timestamp
+}
+
+// The kinds of ending, as they are encoded. Version.First has no purged one.
+const (
+	openEnding byte = iota
+	finalEnding
+	purgedEnding
+)
+
+func (e ending) encode(w *wire.Writer) {
+	w.Stamp(e.epoch)
+	w.Stamp(e.closed)
+	switch {
+	case e.rewrittenFrom != 0:
+		w.Byte(purgedEnding)
+		w.Stamp(e.rewrittenFrom)
+	case e.final:
+		w.Byte(finalEnding)
+	default:
+		w.Byte(openEnding)
+	}
+}
+
+func decodeEnding(r *wire.Reader) ending {
+	e := ending{epoch: r.Stamp(), closed: r.Stamp()}
+	kind := r.Byte()
+	e.final = kind != openEnding
+	if kind == purgedEnding {
+		e.rewrittenFrom = r.Stamp()
+	}
+	return e
 }
 
 func (l *Lineage) value() Lineage {
@@ -54,9 +88,7 @@ func (l *Lineage) Encode(w *wire.Writer) {
 		w.Uint(uint64(whole.forgotten))
 	}
 	for _, e := range whole.endings {
-		w.Stamp(e.epoch)
-		w.Stamp(e.closed)
-		w.Bool(e.final)
+		e.encode(w)
 	}
 }
 
@@ -71,7 +103,7 @@ func DecodeLineage(r *wire.Reader) *Lineage {
 	}
 	l := &Lineage{forgotten: int(uint32(r.Uint()))}
 	for range count {
-		l.endings = append(l.endings, ending{r.Stamp(), r.Stamp(), r.Bool()})
+		l.endings = append(l.endings, decodeEnding(r))
 	}
 	return l
 }
@@ -91,6 +123,9 @@ func (p Position) History(lineage *Lineage) History {
 	}
 	return h
 }
+
+// Named is like History, but goes as far as the epoch that the stream bears, even if it has yet to reach that.
+func (p Position) Named(lineage *Lineage) History { return History{lineage.value(), p.Epoch, p.Closed} }
 
 // Lineage returns that of an origin's stream here.
 func (s *streams) Lineage(origin hlc.Region) *Lineage { return s.lineages[origin] }
@@ -173,6 +208,20 @@ func (h History) GaveUp(other History) bool {
 func (h History) RecoveredSince(other History) bool {
 	other.closed = hlc.Max
 	return h.GaveUp(other)
+}
+
+// rewrittenFrom returns the time from which purges in this history have rewritten a stream that bears the other's
+// epoch, or zero if none has.
+func (h History) rewrittenFrom(other History) hlc.Timestamp {
+	if !h.Continues(other) {
+		return 0
+	}
+	for _, e := range h.endings[other.depth()-h.forgotten:] {
+		if e.rewrittenFrom != 0 {
+			return e.rewrittenFrom
+		}
+	}
+	return 0
 }
 
 // Contradicts reports whether a copy of an origin's stream, which is at a position and whose last write is last, is

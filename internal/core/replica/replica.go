@@ -181,7 +181,7 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 		Cluster: host.Cluster, Shard: shard, Group: r.regionalLog, Machine: r.regional,
 		Lease: r.lease, Frontier: host.Frontier, Pace: &host.Pace, BacklogBytes: host.BacklogBytes,
 		FencedInStrongLog: r.fencesOnceFoundingIsNoted, HistoryInStrongLog: r.agreedHistory, StrongLogCaughtUp: r.strongLog.CaughtUp,
-		Accounted: r.accounted, WrittenOffInStrongLog: r.agreed.WrittenOff,
+		Accounted: r.accounted, WrittenOffInStrongLog: r.agreed.WrittenOff, SecondhandInStrongLog: r.secondhandGiven,
 		Room:        func() peers.Room { return max(host.Peers.Room(host.Peers.Self()), r.regionalLog.Room()) },
 		DiskCramped: func() bool { return host.DiskCramped },
 	})

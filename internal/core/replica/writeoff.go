@@ -115,6 +115,13 @@ func (r *Replica) giveSecondhand(origin hlc.Region) {
 	})
 }
 
+// secondhandGiven is for stream.Config.
+func (r *Replica) secondhandGiven(origin hlc.Region) (through hlc.Timestamp, given bool) {
+	said := r.agreed.Secondhand(origin)
+	through = max(said[r.region].Through, said[r.region.Third(origin)].Through)
+	return through, said[r.region].Given && r.agreed.AwaitsVetting(origin)
+}
+
 // vet begins with an entry in the strong log, so that the agreed state here is from after the write-off.
 func (r *Replica) vet() {
 	v, term, numbers := &r.vetting, r.regionalLog.Term(), r.regional.WrittenOff()

@@ -83,11 +83,15 @@ func (e *Exchange) outdated() (origins regional.Rewinds) {
 // rewindsFrom returns the streams that a copy of a region's table must replace, and whether that would drop only what was given up.
 func (e *Exchange) rewindsFrom(r *remote) (origins regional.Rewinds, safe bool) {
 	origins, safe = e.givenUp(r), true
-	outdated := e.outdated()
+	outdated, disavowed := e.outdated(), e.disavowed()
 	for origin := range hlc.Region(hlc.Regions) {
 		if later := e.HistoryInStrongLog(origin); outdated[origin] && !origins[origin] {
 			origins[origin] = true
 			safe = safe && e.hasAnswered(r) && !later.GaveUp(r.history(origin)) && e.Machine.KeepsAllFor(origin, later, r.positions())
+		}
+		if disavowed[origin] && !origins[origin] {
+			origins[origin] = true
+			safe = safe && e.mayDisavow(origin, r)
 		}
 	}
 	return origins, safe
@@ -96,7 +100,8 @@ func (e *Exchange) rewindsFrom(r *remote) (origins regional.Rewinds, safe bool) 
 // yields reports whether this region is known to hold something that has been given up.
 func (e *Exchange) yields() bool {
 	others := e.region.Others()
-	return e.outdated().Any() || slices.ContainsFunc(others[:], func(region hlc.Region) bool { return e.givenUp(&e.remotes[region]).Any() })
+	return e.outdated().Any() || e.disavowed().Any() ||
+		slices.ContainsFunc(others[:], func(region hlc.Region) bool { return e.givenUp(&e.remotes[region]).Any() })
 }
 
 // trusts reports whether this region may add to its streams from another's.
@@ -129,7 +134,8 @@ func (e *Exchange) Outdated() bool {
 	if !e.active() || e.repair.wanted || e.Machine.Copying() {
 		return false
 	}
-	return e.hasAnswered(&e.remotes[others[0]]) && e.hasAnswered(&e.remotes[others[1]]) && e.outdated().Any()
+	answered := e.hasAnswered(&e.remotes[others[0]]) && e.hasAnswered(&e.remotes[others[1]])
+	return answered && (e.outdated().Any() || e.disavowed().Any())
 }
 
 // Rival returns a region whose history has given up this one's, if this replica leads and can copy no table to mend that.

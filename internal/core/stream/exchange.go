@@ -47,6 +47,9 @@ type Config struct {
 	HistoryInStrongLog func(origin hlc.Region) regional.History
 	// WrittenOffInStrongLog returns the write-offs in the agreed state here.
 	WrittenOffInStrongLog func() regional.WriteOffs
+	// SecondhandInStrongLog returns the last write of an origin's that the other two regions have told the strong log
+	// of, if this one has given such an account and the origin has yet to be vetted.
+	SecondhandInStrongLog func(origin hlc.Region) (through hlc.Timestamp, given bool)
 	// Accounted returns how far this region must have each stream, shown or not, before it serves strong writes with ids.
 	Accounted func() hlc.Vector
 	// Room says how short this disk is, or those that the shard cannot do without, whichever is worse.

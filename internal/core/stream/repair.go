@@ -110,7 +110,7 @@ func (e *Exchange) copySource() (source hlc.Region, needed bool) {
 	bestRank := 0
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
-		if e.awaitsVetting(region) || !e.heard(region) || !r.vouches || r.tainted || !e.gainsFrom(r) {
+		if e.awaitsVetting(region) || !e.heard(region) || !r.vouches || r.purging || !e.gainsFrom(r) {
 			continue
 		}
 		rank := 1
@@ -131,7 +131,7 @@ func (e *Exchange) copySource() (source hlc.Region, needed bool) {
 
 // gainsFrom reports whether a region's table may be copied now, and would mend something here.
 func (e *Exchange) gainsFrom(r *remote) bool {
-	if e.Machine.Tainted() && !e.Machine.Purifies(r.positions()) {
+	if e.Machine.Tainted() && !(e.knowsWhatHasLeft() && e.Machine.Purifies(r.positions())) {
 		return false
 	}
 	if rewinds, safe := e.rewindsFrom(r); rewinds.Any() {
@@ -145,7 +145,7 @@ func (e *Exchange) gainsFrom(r *remote) bool {
 
 // mayBeCopied is checked at every request, since this node may have come back on other disks after its report.
 func (e *Exchange) mayBeCopied() bool {
-	return e.Group.CaughtUp() && !e.Machine.Tainted() && (!e.Machine.Reconciling() || e.active() && e.vouches())
+	return e.Group.CaughtUp() && !e.Machine.Purging() && (!e.Machine.Reconciling() || e.active() && e.vouches())
 }
 
 func (e *Exchange) lacksAny(r *remote) bool {

@@ -41,9 +41,10 @@ type report struct {
 	// heldBack is as in frontier.Tracker. The region's table then has a past that no other can get.
 	heldBack bool
 	// These are as in regional.Machine.
-	writtenOff regional.WriteOffs
-	vetted     uint64
-	tainted    bool
+	writtenOff    regional.WriteOffs
+	vetted        uint64
+	purging       bool
+	rewrittenFrom hlc.Timestamp
 }
 
 func (r *report) reconciling() bool { return r.question != 0 }
@@ -80,7 +81,8 @@ func (e *Exchange) ownReport() report {
 	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), resumedIn: m.ResumedIn()}
 	own.vouches = e.vouches()
 	own.writtenOff, own.vetted = m.WrittenOff(), m.Vetted()
-	own.tainted = m.Tainted()
+	own.purging = m.Purging()
+	own.rewrittenFrom = m.RewrittenFrom()
 	own.wantsCopy, own.heldBack = e.repair.wanted || m.Copying() || e.Frontier.Striding(), e.Frontier.HeldBack()
 	if m.Reconciling() {
 		own.question = e.question
@@ -157,7 +159,8 @@ func (r *report) encode(w *wire.Writer) {
 	w.Stamp(r.resumedIn)
 	r.writtenOff.Encode(w)
 	w.Uint(r.vetted)
-	w.Bool(r.tainted)
+	w.Bool(r.purging)
+	w.Uint(uint64(r.rewrittenFrom))
 	for origin, held := range r.streams {
 		w.Uint(r.answers[origin])
 		held.Position.Encode(w)
@@ -174,7 +177,8 @@ func decodeReport(r *wire.Reader) report {
 	decoded := report{term: r.Fixed(), settled: r.Stamp(), horizon: r.Stamp(), question: r.Uint(), wantsCopy: r.Bool(), vouches: r.Bool()}
 	decoded.heldBack, decoded.resumedIn = r.Bool(), r.Stamp()
 	decoded.writtenOff, decoded.vetted = regional.DecodeWriteOffs(r), r.Uint()
-	decoded.tainted = r.Bool()
+	decoded.purging = r.Bool()
+	decoded.rewrittenFrom = r.ShortStamp()
 	for origin := range decoded.streams {
 		decoded.answers[origin] = r.Uint()
 		decoded.streams[origin] = holding{

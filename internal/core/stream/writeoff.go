@@ -37,6 +37,58 @@ func (e *Exchange) tickPurge() {
 	}
 }
 
+// knowsWhatHasLeft reports whether a purge has been told what both regions' latest answers hold. A region that asks a
+// question interrupts any copy, so none ends on the word of disks that others have replaced.
+func (e *Exchange) knowsWhatHasLeft() bool {
+	held, answered := e.heldAbroad()
+	return answered && e.Machine.VoidsAfter(held[e.region].last)
+}
+
+// disavowed returns the streams of which this region, which may be on other disks than it last spoke from, holds more
+// than it said. A struck region's lost publications may be among that.
+func (e *Exchange) disavowed() (origins regional.Rewinds) {
+	for _, origin := range e.region.Others() {
+		origins[origin] = e.Machine.Reconciling() && (e.holdsRewritten(origin) || e.exceedsAccount(origin))
+	}
+	return origins
+}
+
+// holdsRewritten reports whether an answer shows that a purge has rewritten records which this region has as they were.
+func (e *Exchange) holdsRewritten(origin hlc.Region) bool {
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		var pending hlc.Timestamp
+		if region == origin {
+			pending = r.rewrittenFrom
+		}
+		theirs := r.streams[origin]
+		if e.hasAnswered(r) && e.Machine.HoldsRewritten(origin, theirs.Named(theirs.lineage), pending) {
+			return true
+		}
+	}
+	return false
+}
+
+// exceedsAccount reports whether this region has writes of a struck one's that strong requests were told nobody had.
+// It counts only while their origin has them too, and has yet to sort the lost ones from the rest.
+func (e *Exchange) exceedsAccount(origin hlc.Region) bool {
+	struck, third := &e.remotes[origin], &e.remotes[e.region.Third(origin)]
+	through, given := e.SecondhandInStrongLog(origin)
+	if !given || !e.hasAnswered(struck) || !e.hasAnswered(third) {
+		return false
+	}
+	last := e.Machine.LastWrite(origin)
+	unsorted := struck.purging || struck.vetted < e.WrittenOff()[origin]
+	return unsorted && last > max(through, third.streams[origin].last) && last <= struck.streams[origin].last
+}
+
+// mayDisavow reports whether this region may trade its copy of an origin's stream for another's. It must not drop
+// what the origin has trimmed, and may have only in a table that it has yet to replace.
+func (e *Exchange) mayDisavow(origin hlc.Region, source *remote) bool {
+	trimmed := e.remotes[origin].streams[origin].retainedAfter
+	return e.hasAnswered(source) && (e.holdsRewritten(origin) || source.streams[origin].Revealed >= trimmed)
+}
+
 // heldAbroad returns the most that either other region has of each stream, if both have answered and vouch for that.
 func (e *Exchange) heldAbroad() (held [hlc.Regions]holding, answered bool) {
 	for _, region := range e.region.Others() {

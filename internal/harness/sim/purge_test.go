@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Each weaker write found nothing left to remove, since a lost write had just removed it.
@@ -152,5 +154,89 @@ func TestAPurgeWithNoTableToCopyWaitsAndSaysSo(t *testing.T) {
 		s.visit(us).gets(eventual, "GET n", "NOQUORUM")
 		s.restartOn(ap, emptyDisks)
 		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
+
+// Each weaker write was taken only because a lost one had cleared its way. What that had removed must not hide it.
+func TestWhatALostDeletionHadRemovedHidesNoLaterWeakerWrite(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		before, lost string
+		weaker       []string
+		read, want   string
+	}{
+		"a cart after a thread":  {"XADD k * text old", "DEL k", []string{"HSET k hat 1"}, "HGETALL k", "[hat 1]"},
+		"a count after a cart":   {"HSET k hat 1", "SET k 5", []string{"INCR k"}, "GET k", "1"},
+		"a count after a word":   {"SET k word", "DEL k", []string{"INCR k"}, "GET k", "1"},
+		"a field after a word":   {"HSET k hat word", "HDEL k hat", []string{"HINCRBY k hat 1"}, "HGETALL k", "[hat 1]"},
+		"a cart that is emptied": {"SET k word", "DEL k", []string{"HSET k hat 1", "HDEL k hat"}, "EXISTS k", "0"},
+		// These two need nothing cleared, so all of the lost write is given up.
+		"a removal from no cart": {"XADD k * text old", "DEL k", []string{"HDEL k hat"}, "XLEN k", "1"},
+		"a cart after a cart":    {"HSET k hat 1", "DEL k", []string{"HSET k scarf 1"}, "HGETALL k", "[hat 1 scarf 1]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				s.visit(us).ask(strong, c.before)
+				shopper := s.visit(ap)
+				heal := s.loseWithAP(true, func() {
+					shopper.gets(strong, c.lost, "1", "OK")
+					for _, line := range c.weaker {
+						shopper.gets(causal, line, "0", "1", "6")
+					}
+				})
+				heal()
+				s.awaitPurge()
+				s.awaitHealthy("stuck: a node does not become ready")
+				shopper.handTo(eu).gets(causal, c.read, c.want)
+				s.settlesOn(c.read, c.want)
+			})
+		})
+	}
+}
+
+// The large values spread the rewrite over several entries. It is stopped between two, and taken up by replicas of
+// which one has restarted from a checkpoint, and one has been sent a snapshot.
+func TestAPurgeThatIsInterruptedInItsRewriteGoesOn(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.CheckpointInterval = 300 * time.Millisecond
+	}, func(s scene) {
+		const rounds = 45
+		photo, shopper := strings.Repeat("x", 900<<10), s.visit(ap)
+		for _, key := range []string{"a", "b", "c"} { // so that the copy has several pages, and can be continued
+			shopper.gets(causal, "SET "+key+" "+photo, "OK")
+		}
+		shopper.gets(causal, "INCRBY n 100", "100")
+		heal := s.loseWithAP(true, func() {
+			s.visit(ap).gets(strong, "SET n 0", "OK")
+			s.Sleep(100 * time.Millisecond)
+			for round := range rounds {
+				shopper.gets(causal, fmt.Sprint("SET photo", round, " ", photo), "OK")
+				shopper.gets(causal, "INCR n", fmt.Sprint(round+1))
+			}
+		})
+		heal()
+		s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
+		leader, second, _ := s.cast(ap)
+		stagedLittle := func(m *regional.Machine) bool { return m.Tainted() && m.Unsaved() < table.EntryEffort/2 }
+		for s.leaderIs(ap, 0, stagedLittle) {
+			s.Sleep(20 * time.Microsecond)
+		}
+		restart(leader)
+		heal = s.isolate(s.in(ap)...)
+		s.Sleep(2 * time.Second)
+		restart(leader)
+		s.Sleep(2 * time.Second)
+		second.ReplaceDisk(world.EmptyImage())
+		second.Start()
+		s.Sleep(5 * time.Second)
+		s.expect(s.leaderIs(ap, 0, isCopying), "the copy is over")
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.expect(s.counter(ap, "table copies continued") > 0, "the copy began again")
+		s.settlesOn("GET n", fmt.Sprint(100+rounds))
+		for round := range rounds {
+			s.settlesOn(fmt.Sprint("STRLEN photo", round), fmt.Sprint(len(photo)))
+		}
 	})
 }

@@ -24,8 +24,8 @@ func Names(collection keytype.Type) (start, end string) {
 	return start, string(start[0] + 1)
 }
 
-// collectionOf returns the type of the collection that an element belongs to, or None for a name that no type has.
-func collectionOf(name string) keytype.Type {
+// CollectionOf returns the type of the collection that an element belongs to, or None for a name that no type has.
+func CollectionOf(name string) keytype.Type {
 	for _, collection := range keytype.Collections {
 		if name[0] == prefixes[collection][0] {
 			return collection
@@ -130,5 +130,5 @@ func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
 	if h.liveBytes += size; part.Cell.Size() > bulkyElement {
 		h.bulkyBytes += size
 	}
-	h.live[collectionOf(part.Name)] += int32(sign)
+	h.live[CollectionOf(part.Name)] += int32(sign)
 }
