@@ -83,6 +83,9 @@ func (k *call) run(ctx context.Context) (resp.Value, error) {
 				return finished.reply, nil
 			}
 			k.noteFailure(finished)
+			if k.client.ctx.Err() != nil {
+				return resp.Value{}, k.verdict(ErrClosed)
+			}
 			// A read has no outcome to settle, so it need not wait for its other attempts.
 			if !k.mayRetry() && (len(k.inFlight) == 0 || (k.once == "" && !k.failure.passing())) {
 				return resp.Value{}, k.verdict(nil)
@@ -102,10 +105,19 @@ func (k *call) run(ctx context.Context) (resp.Value, error) {
 			next.Reset(wait)
 		case <-ctx.Done():
 			return resp.Value{}, k.verdict(ctx.Err())
-		case <-k.client.ctx.Done():
+		case <-k.closed():
 			return resp.Value{}, k.verdict(ErrClosed)
 		}
 	}
+}
+
+// closed is the client's channel only while no attempt is in flight, since Close ends those too.
+// If every call waited on that one channel, they would all contend for its lock.
+func (k *call) closed() <-chan struct{} {
+	if len(k.inFlight) > 0 {
+		return nil
+	}
+	return k.client.ctx.Done()
 }
 
 func (k *call) mayRetry() bool {

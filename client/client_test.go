@@ -194,6 +194,21 @@ func TestDeadNodesCostNoErrorUntilNoneIsLeft(t *testing.T) {
 	}
 }
 
+// Such a call hears of Close from its connections alone.
+func TestCloseEndsAWriteThatAwaitsItsReply(t *testing.T) {
+	arrived := make(chan struct{})
+	announce := sync.OnceFunc(func() { close(arrived) })
+	c := startRegion(t, func(int, server.Call) { announce() }).dial(t)
+	outcome := make(chan error, 1)
+	go func() { outcome <- c.Session().Set(t.Context(), client.Strong, "key", "value") }()
+	<-arrived
+	c.Close()
+	err := <-outcome
+	if !errors.Is(err, client.ErrClosed) || !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("it should be in doubt, and name Close as the cause: %v", err)
+	}
+}
+
 // dialByName gives the client one address that is like a host name. That then comes to lead to the successors, and the old machines stop.
 func dialByName(t *testing.T, old, successors *region) *client.Client {
 	name, err := net.Listen("tcp", "127.0.0.1:0")

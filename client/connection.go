@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -34,6 +35,11 @@ type connection struct {
 	end     context.CancelCauseFunc
 	wake    chan struct{}
 
+	// Every call looks at these to choose a connection, so they are read without the mutex. They follow waiting.
+	waitingCount atomic.Int32
+	firstWaiting atomic.Pointer[attempt]
+
+	// Requests and replies wake nobody while they hold mutex. That can take a system call, and others would queue up.
 	mutex  sync.Mutex
 	socket net.Conn // nil until dialled
 	unsent []byte
@@ -98,37 +104,54 @@ func (c *connection) ended() bool { return c.ctx.Err() != nil }
 
 // backlog returns how many attempts are waiting, and when the first was sent.
 func (c *connection) backlog() (count int, since time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.waiting) == 0 {
+	first := c.firstWaiting.Load()
+	if first == nil {
 		return 0, since
 	}
-	return len(c.waiting), c.waiting[0].sent
+	return int(c.waitingCount.Load()), first.sent
+}
+
+// setWaiting is called with the mutex held.
+func (c *connection) setWaiting(waiting []waiter) {
+	c.waiting = waiting
+	c.waitingCount.Store(int32(len(waiting)))
+	if len(waiting) == 0 {
+		c.firstWaiting.Store(nil)
+	} else {
+		c.firstWaiting.Store(waiting[0].attempt)
+	}
 }
 
 func (c *connection) send(a *attempt, r *request) {
+	if refusal := c.enqueue(a, r); refusal != nil {
+		a.err = refusal
+		a.done <- a
+		return
+	}
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) enqueue(a *attempt, r *request) *Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case c.ended():
-		a.err = c.failure()
-		a.done <- a
-	case len(c.waiting) >= maxWaiting || len(c.unsent) >= maxUnsentBytes:
-		a.err = ErrOverloaded.saying("too many requests are waiting for " + c.address)
-		a.done <- a
-	default:
-		if len(c.unsent) == 0 || a.deadline.Before(c.unsentBy) {
-			c.unsentBy = a.deadline
-		}
-		c.unsent = r.appendTo(c.unsent, a.timeout)
-		if c.waiting = append(c.waiting, waiter{a, r.level != ""}); len(c.waiting) == 1 {
-			c.expectReply()
-		}
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+	if c.ended() {
+		return c.failure()
 	}
+	if len(c.waiting) >= maxWaiting || len(c.unsent) >= maxUnsentBytes {
+		return ErrOverloaded.saying("too many requests are waiting for " + c.address)
+	}
+	if len(c.unsent) == 0 || a.deadline.Before(c.unsentBy) {
+		c.unsentBy = a.deadline
+	}
+	c.unsent = r.appendTo(c.unsent, a.timeout)
+	c.setWaiting(append(c.waiting, waiter{a, r.level != ""}))
+	if len(c.waiting) == 1 {
+		c.expectReply()
+	}
+	return nil
 }
 
 // expectReply restarts the clock on the node's silence. The mutex is held.
@@ -222,34 +245,37 @@ func (c *connection) readReplies() error {
 	reader := resp.NewReader(c.socket)
 	for {
 		reply, err := reader.Read()
-		if err == nil {
-			err = c.deliver(reply)
-		}
 		if err != nil {
 			return err
 		}
+		answered, err := c.match(reply)
+		if err != nil {
+			return err
+		}
+		answered.done <- answered
 	}
 }
 
-func (c *connection) deliver(reply resp.Value) error {
+// match gives a reply to the oldest attempt, which then waits no more.
+func (c *connection) match(reply resp.Value) (*attempt, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.waiting) == 0 {
-		return fmt.Errorf("the node said, unasked: %.200s", reply)
+		return nil, fmt.Errorf("the node said, unasked: %.200s", reply)
 	}
 	first := c.waiting[0]
 	switch {
 	case reply.Kind == resp.Error:
 		first.err = parseError(reply.Bytes)
 	case first.prefixed && (len(reply.Elements) != 2 || len(reply.Elements[1].Bytes) == 0):
-		return errors.New("a reply came without a token")
+		return nil, errors.New("a reply came without a token")
 	default:
 		first.reply = reply
 	}
-	c.waiting[0], c.waiting = waiter{}, c.waiting[1:]
+	c.waiting[0] = waiter{}
+	c.setWaiting(c.waiting[1:])
 	c.expectReply()
-	first.done <- first.attempt
-	return nil
+	return first.attempt, nil
 }
 
 func (c *connection) failWaiting() {
@@ -259,5 +285,6 @@ func (c *connection) failWaiting() {
 		w.err, w.lost = c.failure(), c.socket != nil
 		w.done <- w.attempt
 	}
-	c.waiting, c.unsent = nil, nil
+	c.setWaiting(nil)
+	c.unsent = nil
 }

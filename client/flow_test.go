@@ -155,7 +155,11 @@ func TestLongAttemptsShareNoConnectionWithBriefOnes(t *testing.T) {
 	if first, second := k.inFlight[0].timeout, k.inFlight[1].timeout; first > time.Second || second < 4*time.Second {
 		t.Errorf("the first attempt got %v, and one a second later %v", first, second)
 	}
-	if len(target.connections) != 2 {
+	queues := 0
+	for range target.connections.Range {
+		queues++
+	}
+	if queues != 2 {
 		t.Error("the two attempts went in one queue")
 	}
 }

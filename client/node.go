@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,39 +24,64 @@ const (
 type node struct {
 	address string
 
-	mutex        sync.Mutex
-	connections  map[queue][]*connection
-	avoidance    time.Duration
-	avoidedUntil time.Time
+	// Every call reads these, for all its holders. Behind a mutex they made a busy client's calls take turns.
+	avoidedUntil atomic.Pointer[time.Time]
+	connections  sync.Map // of []*connection, by queue; a stored slice is never changed
+
+	mutex     sync.Mutex // is held to change any field
+	avoidance time.Duration
 }
 
 func (n *node) avoided(now time.Time) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return now.Before(n.avoidedUntil)
+	until := n.avoidedUntil.Load()
+	return until != nil && now.Before(*until)
 }
 
 // avoid sends calls to the other holders first, for a while.
 func (n *node) avoid(now time.Time) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	until := n.avoidedUntil.Load()
 	switch {
-	case now.Before(n.avoidedUntil):
+	case n.avoided(now):
 		return
-	case now.Sub(n.avoidedUntil) < probation:
+	case until != nil && now.Sub(*until) < probation:
 		n.avoidance = min(2*n.avoidance, mostAvoidance)
 	default:
 		n.avoidance = leastAvoidance
 	}
-	n.avoidedUntil = now.Add(n.avoidance)
+	n.avoidedUntil.Store(new(now.Add(n.avoidance)))
 }
 
 // connection returns one that has room, and on which nothing has been waiting since stalledBefore.
 // It opens one if need be. At the bounds it returns the least stalled, or if all are full, any.
 func (n *node) connection(client *Client, q queue, stalledBefore time.Time) *connection {
+	if found := chooseConnection(n.connectionsOf(q), stalledBefore); found != nil {
+		return found
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	open := n.connections[q]
+	open := n.connectionsOf(q)
+	if found := chooseConnection(open, stalledBefore); found != nil {
+		return found // another call has just opened it
+	}
+	open = slices.DeleteFunc(slices.Clone(open), (*connection).ended)
+	if len(open) >= maxFullConnections {
+		return open[rand.N(len(open))]
+	}
+	opened := connect(client.ctx, client.dial, n.address)
+	n.connections.Store(q, append(open, opened))
+	return opened
+}
+
+func (n *node) connectionsOf(q queue) []*connection {
+	stored, _ := n.connections.Load(q)
+	open, _ := stored.([]*connection)
+	return open
+}
+
+// chooseConnection returns nil if it would be better to open another.
+func chooseConnection(open []*connection, stalledBefore time.Time) *connection {
 	var best *connection
 	var bestSince time.Time
 	live := 0
@@ -76,19 +102,8 @@ func (n *node) connection(client *Client, q queue, stalledBefore time.Time) *con
 			bestSince = since
 		}
 	}
-	if best != nil && live >= maxConnections {
-		return best
+	if live < maxConnections {
+		return nil
 	}
-	open = slices.DeleteFunc(open, (*connection).ended)
-	if len(open) < maxFullConnections {
-		best = connect(client.ctx, client.dial, n.address)
-		open = append(open, best)
-	} else {
-		best = open[rand.N(len(open))]
-	}
-	if n.connections == nil {
-		n.connections = map[queue][]*connection{}
-	}
-	n.connections[q] = open
 	return best
 }
