@@ -44,18 +44,46 @@ wait for the two rules above, since that would add refusals to strong requests a
 
 ## What it costs
 
-Nine nodes of `tidemark dev` and `redis-benchmark -r 2000` shared four cores, with no writes. Other work held the machine's load at about 260 on 32 cores,
-so rates are far below a quiet machine's, and only their ratios and the medians say much. Old is 8e9f96d. Runs alternated.
+Nine nodes of `tidemark dev` and redis-benchmark 7.0.15 shared a quiet machine of 32 cores (AMD EPYC), with no writes. Old is 8e9f96d and new is 68f409c.
+Runs alternated, each on a fresh cluster with 2,000 values of 100 bytes, and all are listed in order. Each lasted 0.2 to 3 s, and asked one node:
 
-| bare `GET` | old, thousands a second | new | old median, ms | new |
+    redis-benchmark -p PORT -r 2000 -c CONNECTIONS -P PIPELINE -n COUNT [CAUSAL -] GET key:__rand_int__
+
+| thousands a second | bare, old | bare, new | after `CAUSAL -`, old | after `CAUSAL -`, new |
 | --- | --- | --- | --- | --- |
-| one connection | 7.2, 8.6, 11.6 | 0.9, 0.6, 0.5 | 0.04, 0.04, 0.04 | 0.31, 0.42, 0.50 |
-| one, pipelines of 100 | 124, 321, 259 | 35, 30, 34 | 0.24, 0.19, 0.19 | 0.74, 0.90, 0.64 |
-| 50 connections | 19, 19, 18 | 6.0, 8.9, 7.9 | 1.0, 1.1, 0.8 | 4.6, 3.2, 3.2 |
-| 50, pipelines of 16 | 192, 196, 163 | 85, 86, 61 | 2.1, 2.1, 3.0 | 5.4, 4.3, 6.2 |
-| the same after `CAUSAL -` | 153, 153, 141 | 150, 166, 155 | 3.5, 3.3, 3.5 | 3.1, 3.2, 3.2 |
+| one connection | 17, 21, 15 | 2.5, 3.0, 2.9 | 9.5, 18, 15 | 11, 13, 16 |
+| one, pipelines of 100 | 509, 445, 478 | 119, 127, 149 | 324, 308, 335 | 268, 244, 344 |
+| 50 connections | 62, 66, 80 | 27, 27, 39 | 56, 69, 67 | 70, 68, 68 |
+| 50, pipelines of 16 | 685, 927, 915 | 365, 319, 418 | 524, 853, 846 | 751, 725, 809 |
+
+| median, ms (and the worst run's p99) | bare, old | bare, new | after `CAUSAL -`, new |
+| --- | --- | --- | --- |
+| one connection | 0.04, 0.03, 0.04 (0.29) | 0.35, 0.28, 0.30 (1.1) | 0.05, 0.05, 0.04 (0.38) |
+| one, pipelines of 100 | 0.14, 0.17, 0.17 (0.64) | 0.47, 0.42, 0.39 (1.1) | 0.32, 0.34, 0.24 (0.83) |
+| 50 connections | 0.54, 0.54, 0.44 (1.6) | 1.4, 1.3, 1.1 (5.2) | 0.49, 0.50, 0.51 (0.99) |
+| 50, pipelines of 16 | 0.94, 0.66, 0.73 (2.1) | 1.4, 1.5, 1.3 (5.3) | 0.85, 0.89, 0.75 (2.0) |
+
+So a confirmation adds about 0.27 ms to a lone read, and 50 connections get about 40% of what they did. redis-benchmark has one thread, which may be what
+limits the faster columns, and it checks no value. Earlier runs on four cores of an overloaded machine had medians of 0.31 to 0.50 ms against 0.04.
 
 A bare read now wakes four more threads: this node's core, the other's, this one's again, and the writer of the reply.
+
+### Requests that name a level
+
+They should pay nothing, and `shop` sends only those. On the same machine, 8e9f96d alternated with c2ffca3, which also has the purge, the versions, the lone voter
+and the assertions: `scripts/benchmarks --rates 20000,200000,400000 --seconds 10 load`. No answer was wrong, and no request failed. A p99 is in ms, and the worse of reads and writes.
+
+| ops/s | held | ops per server CPU-second | eventual p99 | causal p99 | strong p99 |
+| --- | --- | --- | --- | --- | --- |
+| 20,000, old | 3 of 3 | 2,347; 2,408; 2,447 | 5.4, 4.5, 4.5 | 5.5, 4.9, 4.5 | 96, 95, 95 |
+| 20,000, new | 3 of 3 | 2,360; 2,539; 2,340 | 4.7, 6.0, 4.3 | 4.6, 6.0, 4.5 | 95, 97, 95 |
+| 200,000, old | 2 of 3 | 15,232; 15,163; 15,082 | 10.1, 7.7, 8.0 | 10.3, 7.8, 8.1 | 104, 101, 102 |
+| 200,000, new | 3 of 3 | 14,756; 16,763; 14,837 | 9.7, 9.9, 9.2 | 9.6, 9.9, 9.2 | 104, 105, 103 |
+| 400,000, old | 0 of 3 | 23,602; 23,899; 23,287 | 16.9, 15.2, 14.1 | 16.9, 15.0, 14.1 | 118, 115, 114 |
+| 400,000, new | 0 of 3 | 22,945; 26,058; 22,906 | 16.2, 17.3, 16.0 | 16.2, 17.3, 15.8 | 116, 118, 116 |
+
+The median cost in CPU rose by 2 to 3%. The median p99 of weaker writes rose from 8.1 to 9.7 ms at 200,000 and from 15.2 to 16.2 at 400,000, but the ranges overlap,
+so three runs neither show a loss there nor rule one out.
 
 ## Wrong guesses, and what is left
 
