@@ -63,6 +63,44 @@ That is better, and short of the aim. Up to 37,000 calls were open as the load f
 The last run shed nothing, so it does not show that its change would have saved the second. What still fails are the purchases of the cut's first seconds, while the strong logs
 elect leaders through the machine that lags.
 
+## The bad day at full rate
+
+**It passes at 100,000 ops/s, and not at 200,000.** There, every owed failure comes after the heal. No run had a wrong answer. The nine nodes and the test shared one
+machine of 32 cores (AMD EPYC) that ran nothing else, with the flash sale of 5,000 a second on top of each rate:
+
+    go test -tags outages ./test/outages -run TestBadDay -v -timeout 20m -rate 200000
+
+**The first limit was the client's locks.** We expected the nodes to shed a slow quorum's purchases. Instead the load fell behind before any fault, in the busiest region first,
+at about 55,000 calls a second for one `Client`. Every call took each holder's mutex, which was held while waiting for a connection's, which was held while waking a goroutine.
+All calls also waited on one channel for `Close`. Now choosing a node and a connection takes no lock, wake-ups come after the unlock, and only a call with no attempt in flight
+waits on that channel. The three changes were not measured apart. With the faults taken out, 205,000 a second were offered for 10 s, in alternating runs:
+
+| client | answered in each of the last five seconds, thousands | causal median in `us`, ms |
+| --- | --- | --- |
+| before, 68f409c | 80 to 117; 130 to 141; 123 to 148 | 449, 737, 520 |
+| after | 200 to 229; 197 to 227; 197 to 242 | 18, 42, 57 |
+
+The test's process then takes about 12 cores, so the machine has little to spare. A profile at 15,000 a second was flat: socket writes 10%, allocation with its share of collecting 18%.
+
+**The whole day.** Each figure is one run. The host took more CPU time away in the runs after the change (23 to 140 s a run, against 1 to 56).
+
+| client | ops/s | failed though owed | from when | last failed purchase after the heal, s: `us`; `ap` |
+| --- | --- | --- | --- | --- |
+| before | 75,000; 100,000; 112,500 | 0; 0; 0 | | none; 1.0 to 1.1 |
+| before | 150,000; 168,750 | 2.0; 1.5 million | before the cut | 9.6, 20.3; 1.0 |
+| before | 200,000 | 6.5 million | before any fault | 30; 0.9 |
+| after | 100,000 | 0 | | none; 1.0 |
+| after | 125,000 | 1,062 | the heal | 1.1; 1.0 |
+| after | 150,000 | 120,711 | the heal | 8.8; 1.0 |
+| after | 200,000 | 194,385; 95,130; 68,049 | the heal | 14.0, 6.5, 10.2; 1.0 to 1.2 |
+
+**What is left is the heal.** The test then also restarts `us-3`. For up to ten seconds `us`, which has the most clients and only two nodes that serve, answers `OVERLOADED`, mostly in the
+words "this node has too many requests in progress". Those two nodes must take in `ap`'s backlog and bring `us-3` up to date, each on one thread. That is our reading: they were not profiled, and the
+restart was not tried apart from the heal. At 200,000 the generator also shed pages, some 25 s after the heal, in at least two runs, and those count as owed. Catching up needs to give way to clients sooner.
+
+A node sheds a write whose log takes over a third of its `TIMEOUT`, and we suspected that this would refuse a slow quorum. In these six runs it cost no owed request during the cut, so it stays.
+In the cut's first 15 s, which are not owed, strong requests took up to 10 s and thousands failed.
+
 ## What failed, and what was left out
 
 - **The first budget** had 1,000 tokens and no limit on open calls. In overload it was little better than the old client: 60,000 calls stood in queues, and failures outlasted the load
