@@ -30,4 +30,8 @@ The longest single tests are `TestPromisesHoldUnderFaults`, `TestAnAttemptAtAPau
 **Two cores.** With `-short` each script plays one seed, not five.
 
 **The simulator on every core, at the lowest priority,** was tried to shorten its path, with four packages of clients at once. Steal time rose to 54%, and three tests in real time failed on stalls of over a second:
-a priority means nothing to the host of a virtual machine. So it keeps to half of the cores until those tests have ended, and then takes the rest.
+a priority means nothing to the host of a virtual machine. 
+
+**Half of the cores for each kind** failed too, with nothing else on the machine: two tests in real time missed their deadlines, and a weak write's median was 150 ms.
+The simulator was still running after ten minutes. So the tests in real time now go first, with the machine to themselves, and all else follows.
+The simulator's package needs over 4,000 CPU-seconds, and six minutes in all would take making that cheaper.

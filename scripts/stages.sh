@@ -14,7 +14,7 @@ end_lanes() {
 	done
 }
 
-# lane CORES STAGE... runs the stages one after another, in the background. CORES is a list for taskset, or "any".
+# lane STAGE... runs the stages one after another, in the background.
 lane() {
 	set -m
 	run_stages "$@" </dev/null &
@@ -23,8 +23,6 @@ lane() {
 
 run_stages() {
 	local name
-	[ "$1" = any ] || taskset -cp "$1" $BASHPID >/dev/null
-	shift
 	for name; do
 		if is_chosen "$name"; then
 			run_stage "$name"
