@@ -13,19 +13,21 @@ import "fmt"
 // Number is a version. A released one never changes its meaning.
 type Number uint8
 
-// The versions, each named for what it brought.
+// The versions.
 const (
 	// First is what commit 8e9f96d stored. Its frames are no longer spoken.
 	First Number = iota + 1
 	// Purges marks publications in streams, so that a struck region can purge its lost ones. It has the gate.
 	Purges
+	// Third has all that the changelog lists under version 3.
+	Third
 )
 
 // A release runs the versions from Oldest to Newest, which must include the previous release's Newest.
 // It reads what any version since First has stored.
 const (
 	Oldest = Purges
-	Newest = Purges
+	Newest = Third
 )
 
 // Range is the versions that a node can run, both ends included.
