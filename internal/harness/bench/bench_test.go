@@ -161,7 +161,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		})},
 		{"a shuffled thread", "out of order", thread(func(entries []entry) []entry { slices.Reverse(entries); return entries })},
 		{"a reply without its question", "out of order", thread(func(entries []entry) []entry {
-			if len(entries) > 4 {
+			if len(entries) > 3 {
 				return slices.Delete(entries, 2, 3)
 			}
 			return entries
@@ -205,6 +205,12 @@ func TestEachCheckCanFail(t *testing.T) {
 				t.Fatal(err)
 			}
 			outcome := mustRun(t, startFake(t, each.meddle), options)
+			// Some lies need a user to come back. A busy machine sheds most pages, so it gets the same ones more slowly.
+			for outcome.Answered < 3000 && options.Duration < 30*time.Second {
+				options.Rate /= 2
+				options.Duration *= 2
+				outcome = mustRun(t, startFake(t, each.meddle), options)
+			}
 			caught := slices.ContainsFunc(outcome.Wrong, func(w report.Wrong) bool { return strings.Contains(w.Check, each.check) })
 			if !caught || outcome.Held {
 				t.Errorf("want %q among the wrong answers, got %+v", each.check, outcome.Wrong)
