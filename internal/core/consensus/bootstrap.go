@@ -100,10 +100,17 @@ func (g *Group) tickBootstrap() {
 		m.census = census{}
 		return
 	}
+	if g.Clock.Elapsed() < m.rejoin.reconsiderAt {
+		m.rejoin.undecidedAt = g.Clock.Elapsed()
+		return
+	}
+	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
 	poll := g.poll()
 	decision := recovery.Decide(poll)
 	if decision.Action != recovery.Bootstrap || decision.Proposer != g.self {
 		m.rejoin.undecidedAt, m.census = g.Clock.Elapsed(), census{}
+		// Deciding is costly, and in a cut every strong log waits. This adds at most a thirtieth to a wait.
+		m.rejoin.reconsiderAt = g.Clock.Elapsed() + min(waited/30, longestBetweenDecisions)
 		return
 	}
 	if decision.MayLose() && len(g.Peers.Ahead()) > 0 {
@@ -113,7 +120,6 @@ func (g *Group) tickBootstrap() {
 	if !g.heardOutsiders(decision) || g.awaitsMap(decision) {
 		return
 	}
-	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
 	// A member that is heard but has yet to answer may only be a laggard, with which the group can still take writes.
 	if decision.Alone && (waited < aloneAfter || slices.ContainsFunc(g.config.Roster, g.unheard)) {
 		return
@@ -129,6 +135,8 @@ func (g *Group) tickBootstrap() {
 		g.proposeBootstrap(decision, generation)
 	}
 }
+
+const longestBetweenDecisions = 50 * time.Millisecond
 
 // mayHaveMoved reports whether this member has heard of a later map by which it may no longer be one. It waits for that map, but not for
 // one that its node refuses and that gives a regional log the same members. A region would then be worse off than if it were cut off.

@@ -34,6 +34,8 @@ type rejoin struct {
 	starting bool
 	// undecidedAt is when it was last not this member's turn to bootstrap the group.
 	undecidedAt time.Duration
+	// reconsiderAt is when it next works out whether its turn has come.
+	reconsiderAt time.Duration
 	// since is a point in the log at which this ID was a voter.
 	since raftlog.Point
 	// foreseen is what the slow participants in this member's bootstrap would ask it for.
