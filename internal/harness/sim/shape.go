@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // Shape is what a seed decides before the run begins.
@@ -19,6 +20,8 @@ type Shape struct {
 	RoundTrips             [hlc.Regions]time.Duration
 	FlushDelay, SyncTime   time.Duration
 	Limits                 node.Limits
+	// Version is the one that the cluster is founded with.
+	Version version.Number
 
 	Clients int
 	Think   time.Duration // a client's mean rest between operations
@@ -62,6 +65,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 		Overlap:    1 + random.IntN(3),
 		FaultTime:  spread(random, 2*time.Second, 7*time.Second),
 		DeletesAll: random.IntN(3) == 0,
+		Version:    version.Newest,
 	}
 	if options.Moves {
 		s.NodesPerRegion, s.FaultTime = pick(random, 4, 4, 5, 6), s.FaultTime+3*time.Second
@@ -69,6 +73,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	}
 	if options.Upgrades {
 		s.FaultTime += 3 * time.Second
+		s.Version = pick(random, version.Oldest, version.Oldest, version.Newest)
 	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion
@@ -141,7 +146,9 @@ func (s Shape) layout() *topology.Map {
 			nodes = append(nodes, topology.Node{Name: name, Region: hlc.Region(region), ClientAddress: name, PeerAddress: name})
 		}
 	}
-	return topology.New(regions, s.Home, nodes, s.Shards)
+	layout := topology.New(regions, s.Home, nodes, s.Shards)
+	layout.Gate = topology.Gate{Floor: s.Version, Active: s.Version}
+	return layout
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -72,16 +73,18 @@ func TestNoErrorsWithoutFaults(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	seen := map[uint64]bool{}
+	var seen sync.Map
 	for seed := range uint64(10) {
-		first, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard})
-		if first.Digest != traced.Digest || first.Simulated != traced.Simulated {
-			t.Errorf("seed %d gave frames %x in %v, then %x in %v", seed, first.Digest, first.Simulated, traced.Digest, traced.Simulated)
-		}
-		if seen[first.Digest] {
-			t.Errorf("seed %d has the digest of another", seed)
-		}
-		seen[first.Digest] = true
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard})
+			if first.Digest != traced.Digest || first.Simulated != traced.Simulated {
+				t.Errorf("it gave frames %x in %v, then %x in %v", first.Digest, first.Simulated, traced.Digest, traced.Simulated)
+			}
+			if other, taken := seen.Swap(first.Digest, seed); taken {
+				t.Errorf("it has the digest of seed %d", other)
+			}
+		})
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 
 // mixReleases comes before the machines start. Most have the later release, so that a short run can reach the gate.
 func (r *run) mixReleases() {
-	r.Newest = world.NextVersion
+	r.Newest = r.LaterVersion()
 	for _, machine := range r.Machines {
 		if r.Chance(0.25) {
-			machine.Newest = version.Newest
+			machine.Newest = r.shape.Version
 		}
 	}
 }
@@ -27,23 +27,23 @@ func (r *run) keepUpgrading(end time.Duration) {
 		r.Sleep(spread(r.Random, 10*time.Millisecond, 400*time.Millisecond))
 		earlier := r.onEarlierRelease()
 		if len(earlier) > 0 && r.Chance(0.8) {
-			r.install(world.NextVersion, r.some(earlier)...)
+			r.install(r.LaterVersion(), r.some(earlier)...)
 			continue
 		}
 		said := r.askSupport()
 		if r.Chance(0.2) {
-			r.install(version.Newest, r.victim())
+			r.install(r.shape.Version, r.victim())
 		}
 		r.raiseGate(said)
 	}
 	// A machine that the floor has shut out stays so until it is given the release.
-	if r.GateEver().Floor == world.NextVersion || r.gateInDoubt {
-		r.install(world.NextVersion, r.onEarlierRelease()...)
+	if r.GateEver().Floor == r.LaterVersion() || r.gateInDoubt {
+		r.install(r.LaterVersion(), r.onEarlierRelease()...)
 	}
 }
 
 func (r *run) onEarlierRelease() []*world.Machine {
-	onLater := func(m *world.Machine) bool { return m.Newest != version.Newest }
+	onLater := func(m *world.Machine) bool { return m.Newest != r.shape.Version }
 	return slices.DeleteFunc(slices.Clone(r.Machines), onLater)
 }
 
@@ -70,16 +70,16 @@ func (r *run) askSupport() map[string]topology.Support {
 
 // raiseGate asks for whichever phase of the upgrade is next, and reports whether that was agreed.
 func (r *run) raiseGate(said map[string]topology.Support) bool {
-	if r.Map.Gate.Active == world.NextVersion {
+	if r.Map.Gate.Active == r.LaterVersion() {
 		return false
 	}
 	phase := (*topology.Map).RaiseFloor
-	if r.Map.Gate.Floor == world.NextVersion {
+	if r.Map.Gate.Floor == r.LaterVersion() {
 		phase = (*topology.Map).Activate
 	}
 	r.note("ask to raise the gate from %+v", r.Map.Gate)
 	return r.changeMap(func(layout *topology.Map) error {
-		err := phase(layout, world.NextVersion, said)
+		err := phase(layout, r.LaterVersion(), said)
 		r.gateInDoubt = r.gateInDoubt || err == nil
 		return err
 	})
@@ -97,7 +97,7 @@ func (r *run) awaitOneVersion() {
 	})
 	if !same {
 		r.Failf("stuck: the logs do not reach one version", "%v", versions)
-	} else if versions[0] == world.NextVersion {
+	} else if versions[0] == r.LaterVersion() {
 		r.Counters["simulator: upgrades finished"]++
 	}
 }

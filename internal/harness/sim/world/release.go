@@ -13,6 +13,9 @@ import (
 // NextVersion is the newest of an imagined later release. It does all that this one does, under another number.
 const NextVersion = version.Newest + 1
 
+// LaterVersion is the one that an upgrade of this cluster leads to.
+func (w *World) LaterVersion() version.Number { return w.founded.Gate.Active + 1 }
+
 // release is what a machine's host knows of versions.
 type release struct {
 	// Newest, unless zero, is that of the release which the machine runs from its next start. Otherwise the world's is.
@@ -34,14 +37,14 @@ func (m *Machine) installed() version.Number { return cmp.Or(m.Newest, m.world.N
 // replaceRelease does what an operator would when a release refuses a disk. It reports whether that was the trouble.
 func (m *Machine) replaceRelease(refusal error) bool {
 	w := m.world
-	if !errors.Is(refusal, disk.ErrFormat) || m.installed() == NextVersion {
+	if !errors.Is(refusal, disk.ErrFormat) || m.installed() >= w.LaterVersion() {
 		return false
 	}
-	if w.gate.Floor < NextVersion {
+	if w.gate.Floor < w.LaterVersion() {
 		w.Failf("a machine cannot go back before the floor has risen", "%v: %v", m, refusal)
 	}
 	w.Counters["simulator: releases that refused a disk"]++
-	m.Newest = NextVersion
+	m.Newest = w.LaterVersion()
 	return true
 }
 
@@ -75,7 +78,7 @@ func (b *boot) checkVersion() {
 // cannot read. Either befalls only an earlier release, once the floor has risen.
 func (b *boot) shutOutBy(from *Machine, frame []byte) bool {
 	w := b.machine.world
-	if w.gate.Floor <= version.Oldest {
+	if w.gate.Floor <= w.founded.Gate.Floor {
 		return false
 	}
 	_, readable := peers.Format.Version(int(frame[0]), b.node.Peers.Newest())

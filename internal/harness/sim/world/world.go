@@ -76,6 +76,7 @@ type World struct {
 // New returns a world whose machines have empty disks and are switched off.
 func New(config Config) *World {
 	w := &World{Config: config, founded: config.Map, Counters: map[string]uint64{}, twins: twins{seen: map[logPoint]sighting{}}}
+	w.gate = config.Map.Gate
 	w.digestKey = keyed.NewKey(config.Random)
 	w.Network = newNetwork(w)
 	w.copies = newCopies(len(config.Map.Shards))
