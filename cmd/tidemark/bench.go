@@ -91,6 +91,10 @@ func (f *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	// --seed, for each run after it.
 	flags.BoolVar(&o.LoadOnly, "load-only", false, "load the data and stop")
 	flags.BoolVar(&o.SkipLoad, "skip-load", false, "use the data that was loaded with this --seed")
+	// --skip-books is for data that does not fit in memory, where reading every count first takes minutes and replaces
+	// what the caches hold. It is off because it gives up the audit. --visit-pages sets how often a cart or thread is cold.
+	flags.BoolVar(&o.Shop.SkipBooks, "skip-books", false, "neither read the counts and stock first, nor audit them afterwards")
+	flags.Float64Var(&o.Shop.VisitPages, "visit-pages", o.Shop.VisitPages, "mean number of pages after which a shopper leaves")
 	flags.IntVar(&o.Shop.Generators, "generators", 1, "how many generators share this run")
 	flags.IntVar(&o.Shop.Generator, "generator", 0, "which of them this is, from 0")
 	flags.Int64Var(&f.startAt, "start-at", 0, "begin the warm-up at this Unix time, in `seconds`")

@@ -132,7 +132,7 @@ func Run(ctx context.Context, target Target, options Options, progress, tables i
 			fmt.Fprintf(tables, "\nThe highest rate that held: %.0f ops/s.\n", result.HighestHeld)
 		}
 	}
-	if options.Shop.Generators > 1 {
+	if options.Shop.Generators > 1 && !options.Shop.SkipBooks {
 		result.Books = r.shop.Books()
 		fmt.Fprintln(tables, "Counts and stock are audited when all generators' results are merged.")
 	}
@@ -209,7 +209,7 @@ func (r *run) offer(ctx context.Context, rate float64) (*report.Report, error) {
 	recorder.Close()
 	spent := <-measured
 	outcome.Nodes, outcome.GeneratorCPUSeconds, outcome.Wrong = spent.nodes, spent.generator.Seconds(), r.shop.Wrong()
-	if r.Shop.Generators == 1 {
+	if r.Shop.Generators == 1 && !r.Shop.SkipBooks {
 		audit(ctx, r.shop.Books(), r.cluster, r.Settle, outcome, r.progress)
 	}
 	return outcome, ctx.Err()

@@ -180,7 +180,7 @@ func (s *Shop) Open(ctx context.Context) error {
 			return err
 		}
 	}
-	if !s.untouched {
+	if !s.untouched && !s.options.SkipBooks {
 		return s.readOpeningBalances(ctx)
 	}
 	for item := range s.stock {

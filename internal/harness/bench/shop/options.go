@@ -35,6 +35,10 @@ type Options struct {
 	StrongPercent float64 `json:"strong_percent"`
 	// CausalAsEventual sends causal requests as eventual ones, and checks no order.
 	CausalAsEventual bool `json:"causal_as_eventual"`
+	// SkipBooks reads no count before the run and audits none after it, so a count is checked only against what was loaded.
+	SkipBooks bool `json:"skip_books"`
+	// VisitPages is the mean number of pages after which a shopper leaves.
+	VisitPages float64 `json:"visit_pages"`
 	// Shares weighs the regions that this generator sends from.
 	Shares [hlc.Regions]float64 `json:"region_shares"`
 
@@ -58,7 +62,7 @@ func DefaultOptions() Options {
 			Items: 200_000, Users: 200_000, CartLines: 3, ThreadEntries: 2, FlashStock: 1e9,
 			Listing: Size{700, 8 << 10}, Message: Size{120, 1 << 10}, Hold: Size{200, 200}, Line: Size{32, 32},
 		},
-		Mix: DefaultMix(), Zipf: 0.9, Shares: shares, FlashShares: shares, Generators: 1, WorkerRate: 75_000,
+		Mix: DefaultMix(), Zipf: 0.9, VisitPages: pagesPerVisit, Shares: shares, FlashShares: shares, Generators: 1, WorkerRate: 75_000,
 	}
 }
 
@@ -75,6 +79,8 @@ func (o *Options) Validate() error {
 		return errors.New("skew and rates cannot be negative, and a percentage is at most 100")
 	case sum(o.Shares[:]) <= 0 || sum(o.FlashShares[:]) <= 0:
 		return errors.New("at least one region must send")
+	case o.VisitPages < 1:
+		return errors.New("a visit has at least one page")
 	case o.WorkerRate < 1000:
 		return errors.New("a worker's rate must be at least 1000")
 	}

@@ -76,8 +76,8 @@ func New(options Options, cluster *driver.Cluster) (*Shop, error) {
 // hotItem is the number of the flash sale's stock key and of the hot count.
 func (s *Shop) hotItem() int { return s.options.Items }
 
-// alone reports whether no other generator writes to counts and stock.
-func (s *Shop) alone() bool { return s.options.Generators == 1 }
+// alone reports whether the books have every write to counts and stock.
+func (s *Shop) alone() bool { return s.options.Generators == 1 && !s.options.SkipBooks }
 
 // Run starts pages at rate requests a second until end, and waits for the last.
 func (s *Shop) Run(ctx context.Context, rate float64, end time.Time, recorder *report.Recorder) error {

@@ -175,7 +175,7 @@ func (w *worker) closePage(p *page) {
 	w.spare = append(w.spare, p)
 	switch {
 	case p.shopper == nil:
-	case w.random.IntN(pagesPerVisit) == 0:
+	case w.random.Float64()*w.shop.options.VisitPages < 1:
 		w.away.push(p.shopper.user)
 	default:
 		p.shopper.readyAt = w.loop.Now().Add(thinkingTime)
