@@ -15,6 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/security/token"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/shell/transport"
+	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/sys/release"
 )
 
@@ -24,6 +25,7 @@ var formats = []struct {
 }{
 	{"data folder", identity.Format.In(version.Newest)},
 	{"log", raftlog.Format},
+	{"log segments", logstore.Format},
 	{"checkpoint", consensus.Format.In(version.Newest)},
 	{"peer connection", transport.Format},
 	{"peer frame", peers.Format.In(version.Newest)},

@@ -34,7 +34,7 @@ func TestStatusSaysThatAShardWaitsForDamagedData(t *testing.T) {
 }
 
 // The write is in no table yet, and so only in the logs that are removed.
-func TestANodeMissesLogsThatWereRemovedWithTheirReceipts(t *testing.T) {
+func TestANodeMissesLogsThatWereRemoved(t *testing.T) {
 	t.Parallel()
 	m := foundMachines(t)
 	expect(t, m.clients["us-1"], "CAUSAL - SET cart teapot", "OK")
@@ -44,7 +44,6 @@ func TestANodeMissesLogsThatWereRemovedWithTheirReceipts(t *testing.T) {
 	logs, _ := filepath.Glob(filepath.Join(store, "*.log"))
 	for _, log := range logs {
 		must(t, os.Remove(log))
-		must(t, os.Remove(filepath.Join(store, "receipt."+strings.TrimSuffix(filepath.Base(log), ".log"))))
 	}
 	m.start("us-1")
 	awaitStatus(t, "--config", m.config, hasProblem("us-1 is running, but counts as absent because its data is damaged"))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -23,7 +22,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 )
 
 // local is a run of `tidemark dev`.
@@ -306,9 +305,8 @@ func TestABlockedGroupIsExplainedAndCanBeStruckFree(t *testing.T) {
 	cluster.fault("start us-3")
 	cluster.awaitHealthy()
 	// What it has set aside is a whole store.
-	kept, err := pebblestore.Open(filepath.Join(cluster.node("us-3").Data, "struck-1", "log"), pebblestore.Options{
-		Use: pebblestore.Log, FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), Complete: func([]func()) {}, Fail: func(err error) { t.Error(err) },
-	})
+	copied := filepath.Join(cluster.node("us-3").Data, "struck-1", "log")
+	kept, err := logstore.OpenReadOnly(vfs.Default, copied, func(err error) { t.Fatal(err) })
 	must(t, err)
 	defer kept.Close()
 	rows := 0

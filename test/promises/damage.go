@@ -112,9 +112,9 @@ func (r *run) lastCopyDamaged() {
 // the two copies of some writes, while the other is down.
 func (r *run) damagedFiles() {
 	r.manifestHole() // first, while a manifest's first record names no table
-	var patterns []string
-	for _, store := range []string{"log/", "state/"} {
-		patterns = append(patterns, store+"MANIFEST-*", store+"[0-9]*.sst", store+"[0-9]*.log")
+	patterns := []string{
+		"log/MANIFEST-*", "log/*[13579].log", "log/[0-9]*.log",
+		"state/MANIFEST-*", "state/[0-9]*.sst", "state/[0-9]*.log",
 	}
 	r.round("the stores grow, and every process restarts", func() { r.fill("us", 10); r.bounce(r.names...) })
 	victims := shuffled(r, r.names)

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/node"
@@ -20,6 +22,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -42,11 +45,12 @@ type Copy struct {
 // Open opens a folder struck-N. Fail is told if a file proves unreadable later, and the read then never returns.
 func Open(folder string, fail func(error)) (*Copy, error) {
 	logFolder, stateFolder := filepath.Join(folder, LogStore), filepath.Join(folder, StateStore)
-	if !pebblestore.Exists(logFolder) || !pebblestore.Exists(stateFolder) {
+	hasLog := logstore.Exists(vfs.Default, logFolder) || pebblestore.Exists(logFolder)
+	if !hasLog || !pebblestore.Exists(stateFolder) {
 		return nil, fmt.Errorf("%s is not a copy that a node has set aside; give a folder struck-N from a node's data folder", folder)
 	}
 	options := pebblestore.Options{Use: pebblestore.Log, Fail: fail, Logger: slog.New(slog.DiscardHandler)}
-	log, err := pebblestore.OpenReadOnly(logFolder, options)
+	log, err := openLog(logFolder, options)
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +61,19 @@ func Open(folder string, fail func(error)) (*Copy, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	return &Copy{log, state, func() error { return errors.Join(log.Close(), state.Close()) }}, nil
+}
+
+type closableStore interface {
+	disk.Store
+	Close() error
+}
+
+// openLog reads either kind of log store, since a copy is never converted.
+func openLog(folder string, options pebblestore.Options) (closableStore, error) {
+	if logstore.Exists(vfs.Default, folder) {
+		return logstore.OpenReadOnly(vfs.Default, folder, options.Fail)
+	}
+	return pebblestore.OpenReadOnly(folder, options)
 }
 
 // Close ends all reading.

@@ -66,33 +66,26 @@ func (h *host) openStores() (err error) {
 	// Pebble makes its files readable by all, so the folder must keep others out.
 	stores := h.inStores("")
 	_ = durable.MakePrivateFolder(stores) // on a full disk Open waits for room, so only the second try must succeed
-	// The log store is made first, so one that is missing beside a state store has been lost.
-	if h.has(stateStore) && !pebblestore.Exists(h.inStores(logStore)) {
-		if err := h.noteLogLost(); err != nil {
-			return err
-		}
-	}
-	open := func(name string, use pebblestore.Use, family disk.Family, files int) (*pebblestore.Store, error) {
-		store, err := pebblestore.Open(h.inStores(name), pebblestore.Options{
-			Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
-			OpenFiles: files,
-			Fail:      func(err error) { h.fail(storeFailure{name, err}) },
-		})
-		if err != nil {
-			return nil, storeFailure{name, err}
-		}
-		return store, nil
-	}
-	if h.log, err = open(logStore, pebblestore.Log, nil, h.descriptors.logFiles); err == nil {
-		h.state, err = open(stateStore, pebblestore.State, replica.Family, h.descriptors.stateFiles)
-	}
+	h.log, err = h.openLog()
 	if err != nil {
-		return err
+		return storeFailure{logStore, err}
+	}
+	h.state, err = h.openPebble(stateStore, pebblestore.State, replica.Family, h.descriptors.stateFiles)
+	if err != nil {
+		return storeFailure{stateStore, err}
 	}
 	if err := h.keeper.Mirror(stores); err != nil {
 		h.Logger.Warn("cannot keep two sound copies of the identity file", "error", err)
 	}
 	return durable.MakePrivateFolder(stores)
+}
+
+func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, files int) (*pebblestore.Store, error) {
+	return pebblestore.Open(h.inStores(name), pebblestore.Options{
+		Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
+		OpenFiles: files,
+		Fail:      func(err error) { h.fail(storeFailure{name, err}) },
+	})
 }
 
 func (h *host) noteLogLost() error {

@@ -119,18 +119,19 @@ type host struct {
 	core      *node.Node // only inside the loop
 	malformed uint64     // only inside the loop
 
-	memento    *memento.Memento // nil if the node does without
-	backups    *service.Service
-	endpoint   *transport.Endpoint
-	log, state *pebblestore.Store
-	diskFull   atomic.Bool
-	stuck      atomic.Bool               // the core has been stalled for some seconds
-	diskUsage  atomic.Pointer[diskUsage] // the latest reading, since taking one can hang
-	struck     atomic.Pointer[[]string]  // likewise, the folders struck-N
-	watchdog   diskWatchdog
-	started    atomic.Bool // all of the above are set
-	meter      meter.Meter
-	failed     chan error
+	memento   *memento.Memento // nil if the node does without
+	backups   *service.Service
+	endpoint  *transport.Endpoint
+	log       logStorage
+	state     *pebblestore.Store
+	diskFull  atomic.Bool
+	stuck     atomic.Bool               // the core has been stalled for some seconds
+	diskUsage atomic.Pointer[diskUsage] // the latest reading, since taking one can hang
+	struck    atomic.Pointer[[]string]  // likewise, the folders struck-N
+	watchdog  diskWatchdog
+	started   atomic.Bool // all of the above are set
+	meter     meter.Meter
+	failed    chan error
 }
 
 // Run runs a node until ctx ends, and is the last thing that its process does.

@@ -10,6 +10,9 @@ import "errors"
 // ErrFormat means that stored data is sound, but another release's. It must be left as it is.
 var ErrFormat = errors.New("the data is in another release's format; run that release, or restore a backup into a new cluster")
 
+// ErrDamaged marks a failure that lies in the stored files, so that opening them again will not help.
+var ErrDamaged = errors.New("stored data is damaged")
+
 // Reader reads rows.
 type Reader interface {
 	// Get returns a row's value, which is the caller's to keep.

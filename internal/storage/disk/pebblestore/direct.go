@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	transferBytes = 64 << 10
 	// flushCategory is what Pebble calls the tables that it writes from memtables.
 	flushCategory = "pebble-memtable-flush"
+	// compactionCategory is what it calls those that its compactions write. Only a compaction survives a full disk.
+	compactionCategory = "pebble-compaction"
 )
 
 // directFS writes tables, and reads those that are being compacted, past the
@@ -26,7 +30,7 @@ const (
 type directFS struct {
 	vfs.FS
 	pace    *pace
-	patient *patientFS
+	patient *patient.FS
 }
 
 var spareTransfers = sync.Pool{New: func() any {
@@ -114,7 +118,7 @@ func (w *directWriter) Sync() error {
 type directReader struct {
 	directFile
 	name    string
-	patient *patientFS
+	patient *patient.FS
 }
 
 func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) {
@@ -123,7 +127,7 @@ func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) 
 			r.start, r.window = offset/blockBytes*blockBytes, r.window[:0]
 			began := time.Now()
 			var filled int
-			err := r.patient.reread(r.name, func() (err error) {
+			err := r.patient.Reread(r.name, func() (err error) {
 				filled, err = unix.Pread(int(r.Fd()), r.window[:transferBytes], r.start)
 				return err
 			})

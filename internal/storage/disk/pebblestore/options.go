@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 // Options is what a store is handed. Only Family, FS and OpenFiles may be left out.
@@ -75,7 +76,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 				go s.fail(fmt.Errorf("%s: %w", info.Path, info.Details))
 			},
 			BackgroundError: func(err error) {
-				if errors.Is(err, errNoRoomToCompact) {
+				if errors.Is(err, patient.ErrNoRoom) {
 					s.options.Logger.Warn("gave up a compaction for lack of room on the disk; it will be tried again")
 					s.compactions.rest()
 				} else {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 func TestProgressTellsAHungDiskFromAFullOne(t *testing.T) {
@@ -48,7 +50,7 @@ func TestProgressTellsAHungDiskFromAFullOne(t *testing.T) {
 	hung.Store(true)
 	<-stuck
 	_, before := store.Progress()
-	time.Sleep(3 * spaceRetryInterval)
+	time.Sleep(3 * patient.RetryInterval)
 	waiting, after := store.Progress()
 	if !waiting || after != before {
 		t.Errorf("on a hung disk: waiting %v, with %d answers", waiting, after-before)

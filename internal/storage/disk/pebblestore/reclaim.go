@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 // reclaimInterval is the rest between two searches. A view can keep a span from being freed, and it is then found again.
@@ -30,7 +31,7 @@ func (s *Store) Reclaim() {
 	}
 	s.reclaiming = true
 	s.readers.Go(func() {
-		if err := s.reclaim(); err != nil && !errors.Is(err, errNoRoomToCompact) {
+		if err := s.reclaim(); err != nil && !errors.Is(err, patient.ErrNoRoom) {
 			s.fail(err)
 		}
 		s.bytes.Store(int64(s.db.Metrics().DiskSpaceUsage()))

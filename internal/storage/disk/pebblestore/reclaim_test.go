@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 func (f fixture) tableBytes() int64 { return f.db.Metrics().Total().TablesSize }
@@ -114,7 +115,7 @@ func TestACompactionThatRunsOutOfRoomGivesItBack(t *testing.T) {
 	}
 	waits := store.OutOfSpace()
 	full.Store(false)
-	if err := <-ended; waits || !errors.Is(err, errNoRoomToCompact) {
+	if err := <-ended; waits || !errors.Is(err, patient.ErrNoRoom) {
 		t.Fatalf("the compaction waited for room: %v, and ended with %v", waits, err)
 	}
 	store.await(t, store.start(put("later", "taken")))

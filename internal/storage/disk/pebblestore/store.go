@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 // maxCommitBytes ends a merged commit, so that a long queue is acknowledged in
@@ -34,7 +35,7 @@ const mostReads = 16
 
 // ErrDamaged marks a failure that lies in the stored files, so that opening
 // them again will not help.
-var ErrDamaged = errors.New("stored data is damaged")
+var ErrDamaged = disk.ErrDamaged
 
 // Store implements disk.Store. It is safe for concurrent use.
 type Store struct {
@@ -44,7 +45,7 @@ type Store struct {
 	justIngested   bool          // and no record has been logged since; only for the goroutine that commits
 	folder         string
 	syncRecords    syncRecordFS
-	patient        *patientFS
+	patient        *patient.FS
 	files          vfs.FS
 	tableOptions   sstable.WriterOptions
 	readerOptions  sstable.ReaderOptions
@@ -80,7 +81,7 @@ type write struct {
 func Open(folder string, options Options) (*Store, error) {
 	s := &Store{folder: folder, options: options, finished: make(chan struct{}), reading: make(chan struct{}, mostReads), views: map[*pebble.Snapshot]struct{}{}}
 	s.changed.L = &s.mutex
-	s.patient = newPatientFS(options.FS, options.Logger, s.fail)
+	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
 	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
 	s.files = &directFS{s.syncRecords, &s.pace, s.patient}
 	if err := s.syncRecords.checkNothingIsMissing(); err != nil {
@@ -168,12 +169,12 @@ func (s *Store) Copy(folder string) error {
 func (s *Store) QueuedBytes() int64 { return s.queued.Load() }
 
 // OutOfSpace reports whether the store is waiting for room on its disk.
-func (s *Store) OutOfSpace() bool { return s.patient.waiting.Load() > 0 }
+func (s *Store) OutOfSpace() bool { return s.patient.Waiting() }
 
 // Progress reports whether a write is waiting for the disk, and gives a count that grows
 // whenever the disk answers. It grows on a slow disk and on a full one, and not on one that hangs.
 func (s *Store) Progress() (waiting bool, answers uint64) {
-	return s.committing.Load(), s.patient.answers.Load()
+	return s.committing.Load(), s.patient.Answers()
 }
 
 func (s *Store) commitQueued() {

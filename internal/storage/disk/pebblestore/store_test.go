@@ -20,6 +20,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 const patience = 30 * time.Second
@@ -303,7 +304,7 @@ func TestAFullDiskIsASlowDisk(t *testing.T) {
 		select {
 		case <-durable:
 			t.Fatal("a write was acknowledged with no room for it")
-		case <-time.After(2 * spaceRetryInterval):
+		case <-time.After(2 * patient.RetryInterval):
 		}
 		files.freeBytes.Store(1 << 30)
 		store.await(t, durable)
@@ -334,7 +335,7 @@ func TestAFailedSyncIsNeitherRetriedNorAcknowledged(t *testing.T) {
 		select {
 		case <-durable:
 			t.Errorf("a write was acknowledged after %v", cause)
-		case <-time.After(2 * spaceRetryInterval):
+		case <-time.After(2 * patient.RetryInterval):
 		}
 	}
 }

@@ -1,4 +1,6 @@
-package pebblestore
+// Package patient is the file system beneath a node's stores. It turns a full disk into a slow one,
+// a failed sync into the store's end, and a sector that cannot be read into damage.
+package patient
 
 import (
 	"errors"
@@ -13,39 +15,45 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	spaceRetryInterval = 100 * time.Millisecond
-	// compactionCategory is what Pebble calls the tables that its compactions write.
-	compactionCategory = "pebble-compaction"
-)
+// RetryInterval is how often a full disk is tried again.
+const RetryInterval = 100 * time.Millisecond
 
-// errNoRoomToCompact ends a compaction, whose output Pebble then deletes. If it waited instead it would
-// keep the room that it had taken, and the logs could not record what lets the store shrink.
-var errNoRoomToCompact = errors.New("a compaction has run out of room on the disk")
+// ErrNoRoom is what an expendable file gets from a full disk.
+var ErrNoRoom = errors.New("there is no room on the disk")
 
-// patientFS waits for space where the disk would have said that it is full,
-// which Pebble cannot survive but in a compaction.
-type patientFS struct {
+// FS waits for space where the disk would have said that it is full.
+type FS struct {
 	vfs.FS
-	logger  *slog.Logger
-	fail    func(error)
-	probing sync.Mutex
-	waiting atomic.Int32
-	answers atomic.Uint64 // writes and syncs that the disk has finished, or refused for lack of space
+	expendable vfs.DiskWriteCategory
+	logger     *slog.Logger
+	fail       func(error)
+	probing    sync.Mutex
+	waiting    atomic.Int32
+	answers    atomic.Uint64 // writes and syncs that the disk has finished, or refused for lack of space
 }
 
-func newPatientFS(files vfs.FS, logger *slog.Logger, fail func(error)) *patientFS {
+// New wraps a file system, or the real one if that is nil. Fail is told of a failed sync, and must not return.
+//
+// Files that are created in the category expendable do not wait for space. Their writer deletes them instead,
+// since they would otherwise keep the room that is needed to record what lets a store shrink.
+func New(files vfs.FS, expendable vfs.DiskWriteCategory, logger *slog.Logger, fail func(error)) *FS {
 	if files == nil {
 		files = vfs.Default
 	}
-	return &patientFS{FS: files, logger: logger, fail: fail}
+	return &FS{FS: files, expendable: expendable, logger: logger, fail: fail}
 }
+
+// Waiting reports whether anything is waiting for space.
+func (p *FS) Waiting() bool { return p.waiting.Load() > 0 }
+
+// Answers grows whenever the disk answers. It grows on a slow disk and on a full one, and not on one that hangs.
+func (p *FS) Answers() uint64 { return p.answers.Load() }
 
 func outOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func (p *patientFS) persist(attempt func() error) error {
+func (p *FS) persist(attempt func() error) error {
 	err := attempt()
 	p.answers.Add(1)
 	if !outOfSpace(err) {
@@ -56,23 +64,23 @@ func (p *patientFS) persist(attempt func() error) error {
 	}
 	defer p.waiting.Add(-1)
 	for outOfSpace(err) {
-		time.Sleep(spaceRetryInterval)
+		time.Sleep(RetryInterval)
 		err = attempt()
 		p.answers.Add(1)
 	}
 	return err
 }
 
-// giveUp is persist for a compaction.
-func (p *patientFS) giveUp(attempt func() error) error {
+// giveUp is persist for an expendable file.
+func (p *FS) giveUp(attempt func() error) error {
 	err := attempt()
 	if p.answers.Add(1); outOfSpace(err) {
-		return errNoRoomToCompact
+		return ErrNoRoom
 	}
 	return err
 }
 
-func (p *patientFS) open(attempt func() (vfs.File, error)) (vfs.File, error) {
+func (p *FS) open(attempt func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	if err := p.persist(func() (err error) { file, err = attempt(); return err }); err != nil {
 		return nil, err
@@ -80,8 +88,8 @@ func (p *patientFS) open(attempt func() (vfs.File, error)) (vfs.File, error) {
 	return patientFile{file, p, p.persist}, nil
 }
 
-func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionCategory {
+func (p *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == p.expendable {
 		file, err := p.FS.Create(name, category)
 		if err != nil {
 			return nil, p.giveUp(func() error { return err })
@@ -91,35 +99,35 @@ func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return p.open(func() (vfs.File, error) { return p.FS.Create(name, category) })
 }
 
-func (p *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (p *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return p.open(func() (vfs.File, error) { return p.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (p *FS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return p.open(func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, category) })
 }
 
-func (p *patientFS) OpenDir(name string) (vfs.File, error) {
+func (p *FS) OpenDir(name string) (vfs.File, error) {
 	return p.open(func() (vfs.File, error) { return p.FS.OpenDir(name) })
 }
 
-func (p *patientFS) Link(old, name string) error {
+func (p *FS) Link(old, name string) error {
 	return p.persist(func() error { return p.FS.Link(old, name) })
 }
 
-func (p *patientFS) Rename(old, name string) error {
+func (p *FS) Rename(old, name string) error {
 	return p.persist(func() error { return p.FS.Rename(old, name) })
 }
 
-func (p *patientFS) MkdirAll(name string, mode os.FileMode) error {
+func (p *FS) MkdirAll(name string, mode os.FileMode) error {
 	return p.persist(func() error { return p.FS.MkdirAll(name, mode) })
 }
 
-func (p *patientFS) Unwrap() vfs.FS { return p.FS }
+func (p *FS) Unwrap() vfs.FS { return p.FS }
 
 type patientFile struct {
 	vfs.File
-	files *patientFS
+	files *FS
 	try   func(attempt func() error) error
 }
 

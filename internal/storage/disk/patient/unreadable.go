@@ -1,4 +1,4 @@
-package pebblestore
+package patient
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	probeFile = "probe"
 )
 
-func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (p *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := p.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -25,12 +27,12 @@ func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	return rereadFile{file, name, p}, nil
 }
 
-// reread tells a bad sector, which is damage, from a disk that fails as a whole or only for a moment, which is not.
-func (p *patientFS) reread(name string, attempt func() error) error {
+// Reread tells a bad sector, which is damage, from a disk that fails as a whole or only for a moment, which is not.
+func (p *FS) Reread(name string, attempt func() error) error {
 	err := attempt()
 	for tries := 1; errors.Is(err, syscall.EIO); tries++ {
 		if tries == mostReadTries {
-			return fmt.Errorf("%w: part of %s cannot be read: %w", ErrDamaged, name, err)
+			return fmt.Errorf("%w: part of %s cannot be read: %w", disk.ErrDamaged, name, err)
 		}
 		if time.Sleep(readRetryInterval); !p.works(p.PathJoin(p.PathDir(name), probeFile)) {
 			return err
@@ -41,7 +43,7 @@ func (p *patientFS) reread(name string, attempt func() error) error {
 }
 
 // works writes a file and reads it back. A disk that is merely full works.
-func (p *patientFS) works(probe string) bool {
+func (p *FS) works(probe string) bool {
 	p.probing.Lock()
 	defer p.probing.Unlock()
 	file, err := p.FS.Create(probe, vfs.WriteCategoryUnspecified)
@@ -62,11 +64,11 @@ func (p *patientFS) works(probe string) bool {
 type rereadFile struct {
 	vfs.File
 	name  string
-	files *patientFS
+	files *FS
 }
 
 func (f rereadFile) Read(into []byte) (count int, err error) {
-	err = f.files.reread(f.name, func() error {
+	err = f.files.Reread(f.name, func() error {
 		more, err := f.File.Read(into[count:])
 		count += more
 		return err
@@ -75,7 +77,7 @@ func (f rereadFile) Read(into []byte) (count int, err error) {
 }
 
 func (f rereadFile) ReadAt(into []byte, offset int64) (count int, err error) {
-	err = f.files.reread(f.name, func() error {
+	err = f.files.Reread(f.name, func() error {
 		count, err = f.File.ReadAt(into, offset)
 		return err
 	})
