@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -146,6 +147,9 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 		w.Fixed(n.Peers.Boot())
 		w.Bool(c.InDoubt)
 		request.Encode(w)
+		if n.Peers.Version() >= version.Third {
+			request.EncodeChain(w)
+		}
 	})
 }
 
@@ -154,7 +158,9 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	kind, id, leader, boot := r.Byte(), r.Uint(), topology.NodeID(r.Uint()), r.Fixed()
 	if kind == requestMessage {
 		inDoubt, request := r.Bool(), new(command.Request)
-		if request.Decode(r); r.Err() != nil || n.Cluster.ShardOf(request.Key) != shard {
+		request.Decode(r)
+		request.DecodeChain(r)
+		if r.Err() != nil || n.Cluster.ShardOf(request.Key) != shard {
 			return wire.ErrMalformed
 		}
 		if !n.Peers.Late(from) {
@@ -164,6 +170,7 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	}
 	var response command.Response
 	response.Decode(r)
+	response.DecodeChain(r)
 	// An id means nothing across a restart, so a reply names the boot that asked.
 	if r.Err() != nil || boot != n.Peers.Boot() {
 		return r.Err()
@@ -190,6 +197,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		n.sendForwarding(from, shard, kind, id, func(w *wire.Writer) {
 			w.Fixed(boot)
 			response.Encode(w)
+			response.EncodeChain(w)
 		})
 	}
 	if response, answered := n.answerAtOnce(shard, request); answered {
@@ -214,7 +222,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 
 func (n *Node) conclude(sent forwarded, declined bool, response command.Response) {
 	c, reason := sent.call, response.Error
-	if reason == nil {
+	if reason == nil || len(response.Chain) > 0 {
 		c.Done(response)
 		return
 	}

@@ -107,6 +107,9 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 			return response, true
 		}
 	}
+	if len(request.Chain) > 0 && n.inProgress+weight(request) > n.limits.Requests/2 {
+		request.Chain = nil // links can wait on their connection, and must not get other requests refused
+	}
 	switch {
 	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
 		n.Counters["requests shed"]++
@@ -133,7 +136,9 @@ func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *com
 }
 
 // weight counts a large request as several, so that the limit also bounds memory.
-func weight(request *command.Request) int { return 1 + request.Size()/weightBytes }
+func weight(request *command.Request) int {
+	return 1 + (request.Size()+request.ChainSize())/weightBytes
+}
 
 const weightBytes = 4 << 10
 

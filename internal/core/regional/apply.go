@@ -39,6 +39,7 @@ const (
 	vetCommand
 	purgeCommand
 	voidCommand
+	chainCommand
 	endOfCommands
 )
 
@@ -91,6 +92,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		opened, write := r.Uint(), r.Rest()
 		r = wire.NewReader(write[1:])
 		err = m.applyWrite(r, write, opened == m.streams.gapsOpened)
+	case chainCommand:
+		err = m.applyChain(r.Rest())
 	case publishCommand:
 		m.applyPublish(r)
 	case coverCommand:
@@ -152,6 +155,10 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		var c command.Command
 		decodeWrite(r, &c)
 		m.data.table.Expect(store, c.Key)
+	case chainCommand:
+		for r.More() {
+			m.Expect(store, r.Blob())
+		}
 	case publishCommand:
 		_, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
 		m.data.table.Expect(store, cell.KeyOf(r))

@@ -35,6 +35,7 @@ type Machine struct {
 	repair
 
 	outcome Outcome
+	chain   chain
 	// Reused from one command to the next.
 	command command.Command
 	writer  evaluate.Writer

@@ -38,6 +38,8 @@ func decodeWrite(r *wire.Reader, c *command.Command) (above hlc.Timestamp, depen
 func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) error {
 	c := &m.command
 	above, dependencies, id := decodeWrite(r, c)
+	above = max(above, m.chain.past.Latest())
+	dependencies = dependencies.Join(m.chain.past)
 	if err := c.CheckVersion(m.version); err != nil {
 		m.outcome = refused
 		return err

@@ -261,7 +261,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		}
 	}
 	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
-	write := regional.Write(c.Request)
+	write, chained := r.withLinks(c, regional.Write(c.Request))
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)
 	}
@@ -278,7 +278,11 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		case outcome.Refused:
 			c.Reroute(c, errRepairing)
 		default:
-			c.Done(r.answer(c.Request, outcome.Reply, outcome.Vector))
+			response := r.answer(c.Request, outcome.Reply, outcome.Vector)
+			if chained {
+				response.Chain = r.answerLinks(c, response.Past)
+			}
+			c.Done(response)
 		}
 	})
 }

@@ -36,6 +36,8 @@ type Request struct {
 	// Ticket is what Node.Ticket returned at some time after a bare request had arrived, or zero.
 	// It means nothing at another node, and does not travel.
 	Ticket uint64
+	// Chain has writes that follow a bare one, and may share its commit. See chain.go.
+	Chain []Command
 }
 
 // SeesRegion reports whether the request must include every write to its key that
@@ -58,6 +60,8 @@ type Response struct {
 	// The client has then seen that state, and must not be shown an older one.
 	Past  Past
 	Error *Error
+	// Chain answers the first so many of the request's. DoubtsChain says what became of the rest.
+	Chain []Response
 }
 
 // HasPast reports whether the client should go on with the response's past, in place of the one that it sent.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/security/token"
 )
 
@@ -25,6 +26,8 @@ const (
 	finished
 	// dropped is a read whose reply found no room. It runs again at its turn.
 	dropped
+	// held is a bare command that waits for its turn, or is a link of the one that is running.
+	held
 )
 
 // call is one place in a connection's queue of replies.
@@ -43,6 +46,9 @@ type call struct {
 	orphaned bool
 	sent     command.Past // what the client's token said
 	origin   token.Origin // of that token
+	// A bare command was authorized for this user, under this policy.
+	user     *access.User
+	policy   *access.Policy
 	resp3    bool
 	charged  int
 	gathered int           // the memory charged besides, for the replies to some of several keys

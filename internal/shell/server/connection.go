@@ -10,7 +10,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/security/access"
-	"github.com/quayside/tidemark/internal/security/token"
 	"github.com/quayside/tidemark/internal/sys/stranger"
 )
 
@@ -51,9 +50,8 @@ type connection struct {
 	atDesk           bool
 
 	name     string
-	named    askedLevel   // by the login
-	chosen   askedLevel   // by CONSISTENCY, since the login
-	origin   token.Origin // of the tokens that were merged into the session
+	named    askedLevel // by the login
+	chosen   askedLevel // by CONSISTENCY, since the login
 	resp3    bool
 	quitting bool
 	refusals refusals
@@ -88,7 +86,7 @@ func (c *connection) run() {
 	defer c.leaveStrangers()
 	// A handshake takes long enough to hold up other clients.
 	if secure, isSecure := c.socket.(interface{ Handshake() error }); !isSecure || secure.Handshake() == nil {
-		c.server.reactor.Serve(c.pipeline.beneath, roundBytes, c.converse)
+		c.pipeline.reactor.Serve(c.pipeline.beneath, roundBytes, c.converse)
 	}
 }
 

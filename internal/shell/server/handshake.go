@@ -96,7 +96,9 @@ func (c *connection) refuseHTTP([][]byte) ([]byte, *command.Error) {
 }
 
 func (c *connection) reset([][]byte) ([]byte, *command.Error) {
-	*c.pipeline.awaitSession(), c.origin = command.Past{}, token.Origin{}
+	session := c.pipeline.awaitSession()
+	session.past = command.Past{}
+	session.origin = token.Origin{}
 	c.resp3, c.name = false, ""
 	c.named, c.chosen = askedLevel{}, askedLevel{}
 	c.refusals = refusals{}

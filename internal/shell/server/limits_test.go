@@ -308,7 +308,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	h.dial().script("PING", "PONG")
 }
 
-// Bare commands run one after another, so the write is not even parsed until the client could have repeated it elsewhere.
+// SESSION waits for the bare commands, so the write is not even parsed until the client could have repeated it elsewhere.
 func TestAWriteThatHasWaitedLongBehindOthersIsNotStarted(t *testing.T) {
 	const attempt = time.Second
 	slowReads := func(call Call) {
@@ -323,7 +323,7 @@ func TestAWriteThatHasWaitedLongBehindOthersIsNotStarted(t *testing.T) {
 			t.Parallel()
 			client := start(t, Limits{Attempt: attempt}, slowReads).dial()
 			lines := slices.Concat([]string{"GET slow", "CAUSAL…"}, slices.Repeat([]string{"GET k", "CAUSAL…"}, between+1))
-			client.script(append(lines,
+			client.script(append(lines, "SESSION", "…",
 				"CAUSAL - ONCE a INCR k", "(error) OVERLOADED…",
 				"CAUSAL - ONCE a DEL j k", "(error) OVERLOADED…",
 				"CAUSAL - INCR k", "[CAUSAL…")...)

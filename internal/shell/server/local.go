@@ -76,7 +76,8 @@ func (c *connection) session(arguments [][]byte) ([]byte, *command.Error) {
 	replaces := len(arguments) > 0 && keyword(arguments[0]) == "REPLACE"
 	switch {
 	case len(arguments) == 0:
-		return resp.AppendBulk(nil, c.server.config.Tokens.Reissue(nil, *c.pipeline.awaitSession(), c.origin)), nil
+		session := c.pipeline.awaitSession()
+		return resp.AppendBulk(nil, c.server.config.Tokens.Reissue(nil, session.past, session.origin)), nil
 	case len(arguments) == 1 && !replaces:
 		return replyOK, c.mergeSession(arguments[0])
 	case len(arguments) == 2 && replaces:
@@ -92,11 +93,11 @@ func (c *connection) mergeSession(list []byte) *command.Error {
 		return err
 	}
 	// Renewed first, or a key that has been retired since would be blamed for this token's timestamps.
-	session, err := c.renewSession()
-	if err != nil {
+	session := c.pipeline.awaitSession()
+	if err := session.renew(tokens); err != nil {
 		return err
 	}
-	*session, c.origin = tokens.Merge(*session, c.origin, past, origin)
+	session.past, session.origin = tokens.Merge(session.past, session.origin, past, origin)
 	c.refusals.session = false
 	return nil
 }
@@ -106,8 +107,9 @@ func (c *connection) replaceSession(list []byte) *command.Error {
 	if err != nil {
 		return err
 	}
-	*c.pipeline.awaitSession() = past
-	c.origin = origin
+	session := c.pipeline.awaitSession()
+	session.past = past
+	session.origin = origin
 	c.refusals.session = false
 	return nil
 }

@@ -49,15 +49,31 @@ func (c *connection) countStranger() {
 // authorize checks a request, whose level must be set, against the user's rights and the strong-only prefixes.
 func (c *connection) authorize(request *command.Request) *command.Error {
 	request.User = c.user.Name()
+	return checkRights(c.policy, c.user, request)
+}
+
+// reauthorize checks a bare command again, if the policy has changed while it was held.
+func (c *call) reauthorize(policy *access.Policy) *command.Error {
+	if policy == c.policy {
+		return nil
+	}
+	user := policy.Renew(c.user)
+	if user == nil {
+		return errNotLoggedIn
+	}
+	return checkRights(policy, user, &c.request)
+}
+
+func checkRights(policy *access.Policy, user *access.User, request *command.Request) *command.Error {
 	if request.Operation == command.Scan {
-		return c.user.CheckScan(request.Arguments[0])
+		return user.CheckScan(request.Arguments[0])
 	}
 	keys := [][]byte{request.Key}
 	if request.Several {
 		keys = request.Arguments
 	}
 	for _, key := range keys {
-		if err := cmp.Or(c.user.Check(request.Operation, key), c.policy.CheckLevel(request, key)); err != nil {
+		if err := cmp.Or(user.Check(request.Operation, key), policy.CheckLevel(request, key)); err != nil {
 			return err
 		}
 	}

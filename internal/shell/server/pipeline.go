@@ -27,6 +27,7 @@ const (
 // takes it while the backend is locked.
 type pipeline struct {
 	server  *Server
+	reactor *reactor.Reactor
 	output  output
 	beneath *reactor.Connection
 
@@ -34,6 +35,7 @@ type pipeline struct {
 	batch         []Call
 	beforeWaiting func()
 	readerWrites  bool
+	newlyHeld     bool
 
 	// crowded means that a reply has been dropped since the last was made again.
 	crowded atomic.Bool
@@ -42,20 +44,18 @@ type pipeline struct {
 	changed    sync.Cond
 	head, tail *call
 	pending    int // calls in the queue or being written
+	answered   int // those of them that are finished, and still in the queue
 	memory     account
 	writing    bool
 	aborted    bool
 	orphans    int // calls that the backend still has after close
 	// failedAt is when the backend last failed a call, on the server's clock, and repeatFailedAt one that had been dropped.
 	failedAt, repeatFailedAt time.Duration
-	// session belongs to the bare command that is running, if there is one,
-	// and otherwise to the reading goroutine.
-	session     command.Past
-	sessionBusy bool
+	session                  session
 }
 
 func newPipeline(s *Server, socket net.Conn) *pipeline {
-	p := &pipeline{server: s, beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
+	p := &pipeline{server: s, reactor: s.reactor, beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
 	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
 	p.changed.L = &p.mutex
 	return p
@@ -63,14 +63,16 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 
 // add queues a call for the backend, first waiting for room.
 func (p *pipeline) add(c *call) *command.Error {
-	if p.tryRead(c) {
+	if response, answered := p.tryRead(c); answered {
+		c.response = response
+		c.progress = finished
 		// Once it is queued, a writer may send and recycle it.
 		past, inSession := c.response.Past, !c.prefixed && c.response.HasPast()
 		if !p.enqueue(c, replyBytes(c.response)) {
 			return errNoMemory
 		}
 		if inSession {
-			p.session = past
+			p.session.past = past
 		}
 		return nil
 	}
@@ -79,29 +81,22 @@ func (p *pipeline) add(c *call) *command.Error {
 		return errNoMemory
 	}
 	c.ownRequest(size)
-	if c.request.Operation.SpansShard() {
-		c.request.CallerGone = p.hasAborted
-	}
 	if p.batch = c.appendTo(p.batch); len(p.batch) >= maxBatch {
 		p.dispatch()
 	}
 	return nil
 }
 
-// tryRead finishes a call if the backend can answer it there and then.
-func (p *pipeline) tryRead(c *call) (answered bool) {
-	if c.request.Several {
-		return false
+// tryRead returns a call's response if the backend can give it there and then.
+func (p *pipeline) tryRead(c *call) (response command.Response, answered bool) {
+	if c.request.Several || c.request.Operation.Writes() {
+		return response, false
 	}
-	if c.response, answered = p.server.config.Backend.TryRead(&c.request, c.reply[:0]); !answered {
-		c.response = command.Response{}
-		return false
-	}
-	c.progress = finished
-	if room := len(c.response.Reply); room > cap(c.reply) && room <= reusedReplyBytes {
+	response, answered = p.server.config.Backend.TryRead(&c.request, c.reply[:0])
+	if room := len(response.Reply); room > cap(c.reply) && room <= reusedReplyBytes {
 		c.reply = make([]byte, 0, 2*room) // for the call's next use
 	}
-	return true
+	return response, answered
 }
 
 // addFinished queues a response, first waiting for room.
@@ -125,8 +120,14 @@ func (p *pipeline) enqueue(c *call, bytes int) bool {
 	}
 	p.tail = c
 	p.pending++
+	if c.progress == finished {
+		p.answered++
+	}
 	if c.progress == running && !c.prefixed {
-		p.sessionBusy = true
+		p.session.busy = true
+	}
+	if c.request.Operation.SpansShard() {
+		c.request.CallerGone = p.hasAborted
 	}
 	return true
 }
@@ -147,30 +148,26 @@ func (p *pipeline) release(bytes int) {
 // awaitRoom charges bytes, waiting while earlier calls may yet free some.
 func (p *pipeline) awaitRoom(bytes int) (charged bool) {
 	p.await(func() bool {
-		charged = p.pending < p.server.config.Limits.Pending && p.charge(bytes, p.pending == 0)
+		charged = p.hasPlace() && p.charge(bytes, p.pending == 0)
 		return charged || p.pending == 0
 	})
 	return charged
+}
+
+// hasPlace reports whether the connection may have one more call. Replies that only wait for a strong one to go first
+// are bounded by their memory alone. Otherwise the weaker requests behind them could not even start until then.
+func (p *pipeline) hasPlace() bool {
+	counted := p.pending
+	if p.head != nil && p.head.progress == running && p.head.request.Level == command.Strong {
+		counted -= p.answered
+	}
+	return counted < p.server.config.Limits.Pending
 }
 
 // charge takes memory if the limits allow. What is first in line may pass the
 // connection's limit, since nothing else could make room for it.
 func (p *pipeline) charge(bytes int, first bool) bool {
 	return (first || p.memory.held+bytes <= p.server.config.Limits.ConnectionBytes) && p.memory.charge(bytes)
-}
-
-// awaitSession waits out the last bare command, and returns the session for the reader to use.
-func (p *pipeline) awaitSession() *command.Past {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.sessionBusy {
-		// Most finish as they are dispatched, and then their replies can share a write.
-		p.mutex.Unlock()
-		p.dispatch()
-		p.mutex.Lock()
-	}
-	p.await(func() bool { return !p.sessionBusy })
-	return &p.session
 }
 
 // awaitEmpty returns once every reply is sent.
@@ -202,10 +199,14 @@ func (p *pipeline) dispatch() {
 		p.readerWrites, p.writing = !p.writing, true
 		p.mutex.Unlock()
 	}
+	claimed := p.claimForReader()
 	if len(p.batch) > 0 {
 		p.server.config.Backend.Serve(p.batch)
 		clear(p.batch)
 		p.batch = p.batch[:0]
+	}
+	if claimed {
+		p.advance()
 	}
 }
 
@@ -279,16 +280,16 @@ func (c *call) mayWaitItsTurn() bool {
 // conclude gives a running call its response. The mutex is held.
 func (p *pipeline) conclude(c *call, response command.Response) {
 	c.response, c.progress = response, finished
+	p.answered++
 	if !response.HasPast() {
 		if p.failedAt = time.Since(p.server.started); c.repeated {
 			p.repeatFailedAt = p.failedAt
 		}
 	}
 	if !c.prefixed {
-		if response.HasPast() {
-			p.session = response.Past
-		}
-		p.sessionBusy = false
+		p.concludeBare(&c.response)
+	}
+	if p.pending >= p.server.config.Limits.Pending && p.hasPlace() {
 		p.changed.Broadcast()
 	}
 	p.writeIfFirst(c)
@@ -298,7 +299,7 @@ func (p *pipeline) conclude(c *call, response command.Response) {
 func (p *pipeline) writeIfFirst(c *call) {
 	if c == p.head && !p.writing {
 		p.writing = true
-		p.server.reactor.Post(p.write)
+		p.reactor.Post(p.write)
 	}
 }
 
@@ -306,7 +307,7 @@ func (p *pipeline) writeIfFirst(c *call) {
 func (p *pipeline) write() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for !p.aborted && p.head != nil && p.head.progress != running {
+	for !p.aborted && p.head != nil && p.head.progress != running && p.head.progress != held {
 		if p.head.progress == dropped {
 			p.repeatHead()
 		} else if !p.sendFinished() {
@@ -343,6 +344,7 @@ func (p *pipeline) sendFinished() (sent bool) {
 		wireBytes += len(p.head.response.Reply) + framingBytes
 	}
 	last.next = nil
+	p.answered -= count
 	if wireBytes > maxPromptBytes {
 		go p.sendPatiently(first, count, bytes)
 		return false
@@ -405,7 +407,7 @@ func (p *pipeline) close() {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.writing && !p.readerWrites {
+	for (p.writing && !p.readerWrites) || p.session.advancing {
 		p.changed.Wait()
 	}
 	// Calls that are still running must not keep the finished ones alive.

@@ -146,19 +146,11 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	if err := c.authorize(request); err != nil {
 		return err
 	}
-	session, err := c.renewSession()
-	if err != nil {
-		return err
-	}
-	request.Past, call.readAt = *session, c.readAt
+	call.user = c.user
+	call.policy = c.policy
+	call.readAt = c.readAt
 	request.Bare = true
 	request.Pipelined = !c.drained
 	request.Ticket = c.ticket
-	return c.pipeline.add(call)
-}
-
-// renewSession is awaitSession for a use of the session, which must not keep a forged token alive after its key.
-func (c *connection) renewSession() (*command.Past, *command.Error) {
-	session := c.pipeline.awaitSession()
-	return session, c.server.config.Tokens.Renew(session, &c.origin)
+	return c.pipeline.addBare(call)
 }

@@ -2,7 +2,7 @@
 // into requests for a Backend, and responses back into replies.
 //
 // Replies leave in request order. Requests with a level prefix run at the same
-// time; bare ones run one after another in the connection's session.
+// time; bare ones run one after another in the connection's session (session.go).
 //
 // A request passes through these files in turn: connection.go reads it,
 // request.go parses it, pipeline.go queues it and waits for its response, and

@@ -44,7 +44,7 @@ func TestASessionOutlivesACallThatIsSentAtOnce(t *testing.T) {
 	})
 	for reads, pending := hlc.Timestamp(0), 0; reads < 500_000; reads++ {
 		c := newCall(false)
-		if c.request.Past = p.session; c.request.Past.Vector[0] != reads {
+		if c.request.Past = p.session.past; c.request.Past.Vector[0] != reads {
 			t.Fatalf("after %d reads the session's past is %v", reads, c.request.Past)
 		}
 		p.add(c)
