@@ -60,7 +60,8 @@ func (p *pipeliner) sendChain(machine *world.Machine) {
 }
 
 // readBack reads the latest keys, newest first, and returns those that it missed after it had seen a later one.
-// A bare reader carries no token, as if each read had another connection of a pool.
+// A bare reader in the writer's region carries no token, as if each read had another connection of a pool. Elsewhere it
+// needs its connection's, since shards reveal other regions' writes one by one.
 func (p *pipeliner) readBack(machine *world.Machine, bare bool) (missed []int) {
 	var past command.Past
 	sawLater := false
@@ -68,7 +69,7 @@ func (p *pipeliner) readBack(machine *world.Machine, bare bool) (missed []int) {
 	for number := newest; number >= max(0, newest-3*writesPerShard); number-- {
 		request := parse(causal, "GET", p.key(number))
 		request.Bare = bare
-		if !bare {
+		if !bare || machine.Region != us {
 			request.Past = past
 		}
 		response := machine.Call(&request)

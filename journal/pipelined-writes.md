@@ -1,0 +1,54 @@
+# Pipelined bare writes: what can share a commit
+
+## The problem
+
+`redis-benchmark -t set -P 16` got 15,600 writes a second from one node over 50 connections, and 12,300 with no
+pipelining. Each bare write waited for the commit of the one before, to get its token. The aim was 150,000.
+
+A connection is promised that each command runs after the last, with its token. So whoever sees a later write, in any
+region, finds the earlier one with the token that it got. In the writer's region a bare reader finds it with no token,
+since the earlier write was acknowledged first.
+
+## Options
+
+Only the last was built. The others were given up on paper, for the histories below.
+
+| design | why not |
+| --- | --- |
+| Send them all with the same token | Two shards commit in either order, and stamp by different clocks. |
+| The same in one shard only, as separate commands | A lost frame, or an entry that has done enough work, drops the first and keeps the second. The first is then sent again. |
+| Give them rising stamps a little in the future, which each shard takes or refuses | If the first comes late, the second may already show. The first must then fail, in a healthy cluster. And a bare reader can find the second while the first is in no log. |
+| Pass them from leader to leader as each proposes | Still a hop for each change of shard. A bare read asks only a quorum, which need not include the one machine that has the first write. |
+| Log intents in every shard, and then commit; readers wait at an intent | Right within the region. Another region's frontier can fall between the two commits' stamps, and a cut can keep it there. |
+| Two phases that agree on the stamps | Right, at two commits a pipeline. But each shard must stop closing time and revealing until it hears the outcome. Every other client's writes and fresh tokens wait with it, and a node that dies stops every shard until a timeout. |
+| No order across shards for eventual logins | It would be fast, but the documents promise the order at every level. |
+| **Chains:** consecutive writes of one shard are one command of its log | Chosen. It gains little where neighbouring keys are in different shards. |
+
+The limit is general. A token names a time for each region, so a later write may show only when the earlier one is sure
+of a stamp that is no greater. A log is sure of that once it has committed the write, or while it holds time still for
+it. So without such holds a connection needs a commit for each change of shard. With random keys in S shards, a chain has
+S/(S-1) writes on average: 1.2 with six.
+
+`internal/model/command/chain.go` has the argument for chains. Three things were nearly missed:
+
+- A write that changes nothing, such as one that gets `WRONGTYPE`, still adds its key's vector to the token. The stream
+  does not pass that on, so the log does.
+- An eventual `INCR` does not wait for its token, and the log takes a write's word that its past has arrived. So an
+  eventual `SET` may not follow one in a chain.
+- A command that waits for its turn was authorized when it was read. It is checked again if the policy has changed.
+
+## A strong request, and those behind it
+
+The reader used to stop at a bare command until the one before was answered, so requests with a level that came behind
+them were not even read. Bare commands now wait in the session. Also, replies that were ready counted towards the 1,024
+requests of a connection, which capped it at 25,600 a second behind strong requests of 40 ms. They now count only
+towards its 8 MiB.
+
+A bare command behind a strong one still waits for it, since it needs its token.
+
+## What the fault test found
+
+Its first form let bare readers in every region go without a token. Those in other regions then saw a write and missed
+the one before it, always where the shard changed. Shards reveal a remote write one by one, and a bare read is promised
+only what its region has shown of its own key. So a pool that reads two keys on two connections can see that. The test
+now gives those readers their connection's token.
