@@ -49,6 +49,6 @@ A bare command behind a strong one still waits for it, since it needs its token.
 ## What the fault test found
 
 Its first form let bare readers in every region go without a token. Those in other regions then saw a write and missed
-the one before it, always where the shard changed. Shards reveal a remote write one by one, and a bare read is promised
-only what its region has shown of its own key. So a pool that reads two keys on two connections can see that. The test
+the one before it, always where the shard changed. The same happened with chains turned off.
+Shards reveal remote writes one by one, and a bare read is promised only what its region has shown of its own key. So a pool that reads two keys on two connections can see that. The test
 now gives those readers their connection's token.
