@@ -27,6 +27,7 @@ var cartReads = meanings[read]{
 
 var cartWrites = meanings[write]{
 	command.HashSet:       {apply: (*Writer).setFields, cells: pairsNamed, held: bulkyPairsCost},
+	command.HashSetNew:    {apply: (*Writer).setNewField, held: bulkyPairsCost},
 	command.HashDelete:    {apply: (*Writer).deleteFields, cells: argumentsNamed, held: bulkyFieldsCost},
 	command.HashIncrement: {apply: (*Writer).incrementField, held: bulkyFieldsCost},
 }
@@ -119,6 +120,13 @@ func (w *Writer) setFields(c *command.Command) []byte {
 		w.put(field.name, old.Set(w.by, c.Arguments[field.index+1]))
 	}
 	return w.admit(keytype.Cart, integerReply(added))
+}
+
+func (w *Writer) setNewField(c *command.Command) []byte {
+	if w.record.Cell(fieldName(c.Arguments[0])).Live() {
+		return booleanReply(false)
+	}
+	return w.setFields(c)
 }
 
 // deleteFields leaves tombstones for missing fields too, as delete does, while there is room.

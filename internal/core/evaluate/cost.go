@@ -103,6 +103,9 @@ func HeldCost(record *table.Record, c *command.Command) time.Duration {
 		return 0
 	}
 	cost := valueCost(record, c)
+	if record.Gone() {
+		return cost + clearingCost(record, c)
+	}
 	if meaning.held != nil {
 		cost += meaning.held(record, c)
 	}

@@ -5,8 +5,8 @@
 // disagree about a command. It changes nothing itself.
 //
 // Each type has one file, which begins with its reads and writes and what they cost: value.go, cart.go and
-// thread.go, and key.go for what acts on any type. Every replica evaluates a log's writes for itself, so a change
-// to what a write does is a change of format.
+// thread.go, and key.go and expiry.go for what acts on any type. Every replica evaluates a log's writes for itself,
+// so a change to what a write does is a change of format.
 package evaluate
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -24,6 +25,8 @@ import (
 type read struct {
 	// answer gives the reply, in buffer if that is large enough. The key is missing, or has a type that it accepts.
 	answer func(buffer []byte, record *table.Record, c *command.Command) []byte
+	// timed takes the place of answer, if the reply depends on the time.
+	timed func(record *table.Record, c *command.Command, now hlc.Timestamp) []byte
 	// estimate is for ReadCost. Leave it out if the cost does not grow with what the key holds.
 	estimate func(record *table.Record, c *command.Command) time.Duration
 	// unseen is for ReplyCost: the work that the reply's size and the number of arguments do not show. It is optional.
@@ -46,8 +49,8 @@ type write struct {
 type meanings[Meaning read | write] map[command.Operation]Meaning
 
 var (
-	reads  = index(keyReads, valueReads, cartReads, threadReads)
-	writes = index(keyWrites, valueWrites, cartWrites, threadWrites, importWrites)
+	reads  = index(keyReads, expiryReads, valueReads, cartReads, threadReads)
+	writes = index(keyWrites, expiryWrites, valueWrites, cartWrites, threadWrites, importWrites)
 )
 
 // index makes an array, since a map would slow every request.
@@ -60,10 +63,24 @@ func index[Meaning read | write](files ...meanings[Meaning]) (all [1 << 8]Meanin
 	return all
 }
 
-// Read answers a command that does not write, using buffer if it is large enough.
+// NeedsTime reports whether a read's reply depends on the time, so that only ReadAt can give it.
+func NeedsTime(c *command.Command) bool { return reads[c.Operation].timed != nil }
+
+// ReadAt is Read for a caller that has a clock.
+func ReadAt(now hlc.Timestamp, record *table.Record, c *command.Command) []byte {
+	if NeedsTime(c) {
+		return reads[c.Operation].timed(record, c, now)
+	}
+	return Read(nil, record, c)
+}
+
+// Read answers a command that does not write or need the time, using buffer if it is large enough.
 // The reply may be a RESP error.
 func Read(buffer []byte, record *table.Record, c *command.Command) []byte {
-	if !c.Operation.Accepts(TypeOf(record)) {
+	if record.Gone() {
+		record = new(table.Record)
+	}
+	if !c.Operation.Accepts(heldType(record)) {
 		return replyWrongType
 	}
 	return reads[c.Operation].answer(buffer, record, c)
@@ -72,6 +89,14 @@ func Read(buffer []byte, record *table.Record, c *command.Command) []byte {
 // TypeOf settles concurrent writes of different types, by the order of keytype.Collections.
 // The next write clears what is hidden.
 func TypeOf(record *table.Record) keytype.Type {
+	if record.Gone() {
+		return keytype.None
+	}
+	return heldType(record)
+}
+
+// heldType is TypeOf as it would be if the key had no deadline.
+func heldType(record *table.Record) keytype.Type {
 	if record.Elements() > 0 {
 		for _, collection := range slices.Backward(keytype.Collections[:]) {
 			if record.Live(collection) > 0 {

@@ -42,6 +42,49 @@ var scripts = map[string]string{
 		DELIFEQ k 1 -> 0
 		DELIFEQ k 2 -> 1
 		GET k -> (nil)`,
+	"deadlines": `
+		PEXPIRE k 5 -> 0
+		SET k a PX 5 -> OK
+		PTTL k -> 4
+		SET k b KEEPTTL GET -> a
+		PTTL k -> 2
+		GET k -> b
+		GET k -> (nil)
+		SETNX k c -> 1
+		PTTL k -> -1
+		GETEX k EX 2 -> c
+		TTL k -> 2
+		GETEX k -> c
+		PERSIST k -> 1
+		PERSIST k -> 0
+		PEXPIREAT k 15 -> 1
+		PTTL k -> -2
+		PSETEX k 9 d -> OK
+		SET k e -> OK
+		PTTL k -> -1
+		GETDEL k -> e
+		HSETNX k f 1 -> 1
+		HSETNX k f 2 -> 0
+		SET k a GET -> (error) WRONGTYPE`,
+	"the later of two deadlines wins": `
+		HSET k f v -> 1
+		heal
+		PEXPIRE k 100 -> 1
+		eu: PEXPIRE k 50 -> 1
+		heal
+		PTTL k -> 48
+		eu: PEXPIRE k 500 -> 1
+		PERSIST k -> 1
+		heal
+		eu: PTTL k -> -1`,
+	"a write that found a key gone outlasts an extension": `
+		HSET k old 1 -> 1
+		PEXPIRE k 3 -> 1
+		heal
+		eu: PERSIST k -> 1
+		HSET k new 1 -> 1
+		heal
+		eu: HGETALL k -> [new 1]`,
 	"overflow": `
 		INCRBY k 9223372036854775807 -> 9223372036854775807
 		INCR k -> (error) ERR increment or decrement would overflow
@@ -165,9 +208,13 @@ func run(t *testing.T, record *table.Record, by cell.Author, text string) string
 	var parts []cell.Part
 	var reply []byte
 	if parsed.Operation.Writes() {
+		for record.Merge(evaluate.BeforeWrite(record, by.Stamp), hlc.Vector{}) {
+			by.Stamp++
+		}
 		parts, reply = new(evaluate.Writer).Write(record, &parsed, by)
 	} else {
-		reply = evaluate.Read(nil, record, &parsed)
+		record.Merge(evaluate.Mark(record, by.Stamp), hlc.Vector{})
+		reply = evaluate.ReadAt(by.Stamp, record, &parsed)
 	}
 	value, err := resp.NewReader(bytes.NewReader(reply)).Read()
 	if changed := record.Merge(parts, hlc.Vector{}); err != nil || changed && value.Kind == resp.Error {

@@ -10,7 +10,8 @@ import (
 
 // A restore paces itself, and must not be refused for its cost.
 var importWrites = meanings[write]{
-	command.Import: {apply: (*Writer).importCells, free: true},
+	command.Import:         {apply: (*Writer).importCells, free: true},
+	command.ImportDeadline: {apply: (*Writer).importDeadline, free: true},
 }
 
 var replyBadName = errorReply(command.Invalid, "this is not the name of a value, a field or an entry")
@@ -33,6 +34,16 @@ func (w *Writer) importCells(c *command.Command) []byte {
 		if old := w.record.Cell(name); !old.Live() && old.Stamp() <= hlc.Timestamp(c.Number) {
 			w.put(name, old.Set(w.by, c.Arguments[index+1]))
 		}
+	}
+	return replyOK
+}
+
+// importDeadline gives a restored key its deadline, unless the key has been written since its cells were imported.
+// So a late repeat does no harm here either.
+func (w *Writer) importDeadline(c *command.Command) []byte {
+	imported := hlc.Timestamp(c.Number)
+	if exists(w.record) && !w.record.Cell("").WrittenAfter(imported) && w.record.ElementsLiveAfter(imported) == 0 {
+		w.changeLifetime(c.Lifetime)
 	}
 	return replyOK
 }

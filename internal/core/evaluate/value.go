@@ -19,13 +19,19 @@ var valueReads = meanings[read]{
 }
 
 var valueWrites = meanings[write]{
-	command.Set:              {apply: (*Writer).set, held: clearingCost},
-	command.SetIfAbsent:      {apply: (*Writer).setIfAbsent},
-	command.SetIfPresent:     {apply: (*Writer).setIfPresent, held: clearingCost},
-	command.SetIfEqual:       {apply: (*Writer).setIfEqual},
-	command.DeleteIfEqual:    {apply: (*Writer).deleteIfEqual},
-	command.Increment:        {apply: (*Writer).incrementValue},
-	command.IncrementBounded: {apply: (*Writer).incrementBounded},
+	command.Set:                {apply: (*Writer).set, held: clearingCost},
+	command.SetIfAbsent:        {apply: (*Writer).set},
+	command.SetIfPresent:       {apply: (*Writer).set, held: clearingCost},
+	command.SetIfEqual:         {apply: (*Writer).set},
+	command.SetExpiring:        {apply: (*Writer).setExpiring, held: clearingCost},
+	command.SetExpiringIf:      {apply: (*Writer).setExpiring, held: clearingCost},
+	command.SetExpiringIfEqual: {apply: (*Writer).setExpiring},
+	command.SetNew:             {apply: (*Writer).setNew},
+	command.GetAndSet:          {apply: (*Writer).getAndSet, held: returningCost},
+	command.GetAndDelete:       {apply: (*Writer).getAndDelete, held: returningCost},
+	command.DeleteIfEqual:      {apply: (*Writer).deleteIfEqual},
+	command.Increment:          {apply: (*Writer).incrementValue},
+	command.IncrementBounded:   {apply: (*Writer).incrementBounded},
 }
 
 var (
@@ -50,27 +56,77 @@ func valueCost(record *table.Record, _ *command.Command) time.Duration {
 	return times(record.Size()-record.LiveBytes(), readByte)
 }
 
-func (w *Writer) set(c *command.Command) []byte { return w.setIf(true, c.Arguments[0]) }
-
-func (w *Writer) setIfAbsent(c *command.Command) []byte {
-	return w.setIf(!exists(w.record), c.Arguments[0])
+// returningCost is that of a write whose reply has the key's value. Under a ONCE id, that is stored and streamed.
+func returningCost(record *table.Record, _ *command.Command) time.Duration {
+	return MergeCost(0, record.Size()-record.LiveBytes())
 }
 
-func (w *Writer) setIfPresent(c *command.Command) []byte {
-	return w.setIf(exists(w.record), c.Arguments[0])
+func (w *Writer) set(c *command.Command) []byte { return okOrNil(w.setIf(c.Operation, c)) }
+
+func (w *Writer) setExpiring(c *command.Command) []byte {
+	return okOrNil(w.setIf(command.Operation(c.Number), c))
 }
 
-func (w *Writer) setIfEqual(c *command.Command) []byte {
-	return w.setIf(w.holds(c.Arguments[1]), c.Arguments[0])
+func (w *Writer) setNew(c *command.Command) []byte {
+	return booleanReply(w.setIf(command.SetIfAbsent, c))
 }
 
-func (w *Writer) setIf(condition bool, content []byte) []byte {
-	if !condition {
-		return replyNil
+func (w *Writer) getAndSet(c *command.Command) []byte {
+	w.setIf(command.Operation(c.Number), c)
+	return w.oldValue()
+}
+
+func (w *Writer) getAndDelete(*command.Command) []byte {
+	if exists(w.record) {
+		w.delete()
+	}
+	return w.oldValue()
+}
+
+func (w *Writer) oldValue() []byte {
+	reply := readValue(nil, w.record, nil)
+	w.record.Handle(len(reply))
+	return reply
+}
+
+func okOrNil(done bool) []byte {
+	if done {
+		return replyOK
+	}
+	return replyNil
+}
+
+// setIf writes a command's value and lifetime, on the condition of one of the operations from Set to SetIfEqual.
+func (w *Writer) setIf(condition command.Operation, c *command.Command) (done bool) {
+	if !w.meets(condition, c) {
+		return false
+	}
+	if w.over(c.Lifetime) {
+		w.delete()
+		return true
 	}
 	w.keepOnly(keytype.Value)
-	w.put("", w.record.Cell("").Set(w.by, content))
-	return replyOK
+	written := w.record.Cell("").Set(w.by, c.Arguments[0])
+	switch {
+	case c.Lifetime.Ends():
+		written = written.Expiring(w.by, c.Lifetime.End(w.by.Stamp))
+	case c.Lifetime.Kind == command.Kept && expires(w.record): // or the value's stamp would outrank it
+		written = written.Expiring(w.by, w.record.Deadline().At)
+	}
+	w.put("", written)
+	return true
+}
+
+func (w *Writer) meets(condition command.Operation, c *command.Command) bool {
+	switch condition {
+	case command.SetIfAbsent:
+		return !exists(w.record)
+	case command.SetIfPresent:
+		return exists(w.record)
+	case command.SetIfEqual:
+		return w.holds(c.Arguments[len(c.Arguments)-1])
+	}
+	return true
 }
 
 func (w *Writer) holds(expected []byte) bool {

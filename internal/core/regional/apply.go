@@ -40,6 +40,8 @@ const (
 	purgeCommand
 	voidCommand
 	chainCommand
+	lapseCommand
+	reclaimCommand
 	endOfCommands
 )
 
@@ -102,6 +104,10 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.applyReceive(DecodeBatch(r))
 	case collectCommand:
 		m.applyCollect(r.Stamp(), r.Stamp(), r.Stamp())
+	case lapseCommand:
+		m.applyLapse(r)
+	case reclaimCommand:
+		m.applyReclaim(r)
 	case resumeCommand:
 		m.repair.applyResume(r.Fixed(), r.Stamp(), DecodeHistory(r))
 	case fenceCommand:
@@ -162,6 +168,11 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	case publishCommand:
 		_, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
 		m.data.table.Expect(store, cell.KeyOf(r))
+	case lapseCommand:
+		m.expectKeys(store, r)
+	case reclaimCommand:
+		r.Stamp()
+		m.expectKeys(store, r)
 	case receiveCommand:
 		// These are revealed too much later for the processor's cache, but not for the node's.
 		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.data.table.Strained(); {

@@ -37,6 +37,7 @@ type data struct {
 	retired   []disk.Span    // rows to delete at the next checkpoint
 
 	view        atomic.Pointer[view]
+	overdue     atomic.Uint64 // see NoteOverdue
 	withdrawals uint64
 	confirmed   uint64 // the number of the latest confirmation since the last of those
 
@@ -111,8 +112,12 @@ func tableName(number uint64) []byte { return append(copyName(number), keyRows) 
 
 func heavyName(number uint64) []byte { return binary.AppendUvarint([]byte{heavySpace}, number) }
 
+func deadlinesName(number uint64) []byte { return binary.AppendUvarint([]byte{deadlinesSpace}, number) }
+
 func (d *data) openTable(number uint64) *table.Table {
-	return table.OpenListed(d.space.Sub(tableName(number)...), d.space.Sub(heavyName(number)...), d.cache)
+	opened := table.OpenListed(d.space.Sub(tableName(number)...), d.space.Sub(heavyName(number)...), d.cache)
+	opened.IndexDeadlines(d.space.Sub(deadlinesName(number)...), d.region)
+	return opened
 }
 
 // TableRow returns a row's name in its table, given that in the machine's space, or nil.
@@ -139,6 +144,7 @@ func (d *data) retire(old *table.Table, number uint64) {
 	old.Close()
 	d.discard(d.space.Sub(copyName(number)...))
 	d.discard(d.space.Sub(heavyName(number)...))
+	d.discard(d.space.Sub(deadlinesName(number)...))
 }
 
 // discard has the next checkpoint delete some rows, before it writes any.

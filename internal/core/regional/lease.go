@@ -8,11 +8,11 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// A lease reaches leaseLength past real time, and at least leaseMargin past the
+// A lease reaches LeaseLength past real time, and at least leaseMargin past the
 // logical clock. Measuring it from the logical clock alone would push the
 // region's clocks further ahead at every handover.
 const (
-	leaseLength = 200 * time.Millisecond
+	LeaseLength = 200 * time.Millisecond
 	leaseMargin = 20 * time.Millisecond
 )
 
@@ -46,7 +46,7 @@ func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector)
 	l.clock.Observe(max(l.machine.streams.clock, l.clock.Now()) + 1)
 	now := l.clock.Now()
 	preamble{
-		clock: now, lease: max(l.clock.Physical().Add(leaseLength), now.Add(leaseMargin)),
+		clock: now, lease: max(l.clock.Physical().Add(LeaseLength), now.Add(leaseMargin)),
 		frontier: frontier, trim: trim, elapsed: l.clock.Since(l.proposedAt),
 	}.encode(w)
 	l.inFlight, l.proposedAt = append(l.inFlight, now), l.clock.Elapsed()
@@ -86,5 +86,5 @@ func (l *Lease) Idle() bool {
 // Expiring reports whether the lease should be renewed, given that the region wants time closed up to wanted.
 func (l *Lease) Expiring(wanted hlc.Timestamp) bool {
 	lease := l.machine.streams.lease
-	return lease < wanted.Add(leaseMargin/2) || lease < min(wanted, l.clock.Physical()).Add(leaseLength/4)
+	return lease < wanted.Add(leaseMargin/2) || lease < min(wanted, l.clock.Physical()).Add(LeaseLength/4)
 }

@@ -16,6 +16,7 @@ import (
 
 // The parts of the machine's space.
 const (
+	deadlinesSpace = 'd' // each table's index of its deadlines, which another region does not copy
 	deletionsSpace = 'g'
 	heavySpace     = 'h' // each table's list of its heavy keys, which another region does not copy
 	streamSpace    = 's'
@@ -52,6 +53,7 @@ type Outcome struct {
 	Crowded bool
 	Reply   []byte
 	Vector  hlc.Vector // the key's, afterwards
+	Keys    int        // how many a Lapse or a Reclaim changed
 }
 
 var (

@@ -19,6 +19,7 @@ import (
 //   - A publication becomes void. It keeps its place, stamp and vector, and has no cells.
 //   - An increment carries the last reset of its tally, which may be half of a lost SET or DEL. It loses one that the
 //     staged table lacks.
+//   - A mark carries the deadline that has lapsed. It loses a strong write's that the staged table lacks.
 //   - A write finds nothing of what a lost one had removed. It gains tombstones for as much of that as would outlive or
 //     hide it: the elements that a SET or DEL clears, whatever is of another type, and a value that is no number.
 //
@@ -74,6 +75,7 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 	sent := r.copy.source.streams[r.region].Revealed
 	for index, part := range delta.Parts {
 		delta.Parts[index].Cell = part.Cell.WithoutResetUnknownTo(record.Cell(part.Name), sent)
+		delta.Parts[index].Cell = delta.Parts[index].Cell.WithoutLapseUnknownTo(record.Cell(""))
 	}
 	obstacles := obstaclesTo(delta.Parts, write.stamp(), record)
 	if len(obstacles) > 0 {

@@ -61,7 +61,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 	m.name = once.AppendName(m.name[:0], id, c.Operation)
 	reply, repeated := m.data.recall(c.Key, m.name, m.repair.standIn.active)
 	if !repeated {
-		author := m.streams.author(record.Vector())
+		author := m.settleDeadline(record, c.Key)
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, author); evaluate.Crowded(reply) {
 			m.outcome = Outcome{Refused: true, Crowded: true}
@@ -167,5 +167,7 @@ func (m *Machine) applyPublish(r *wire.Reader) {
 	}
 	answered.published = m.version >= version.Purges || orphans != 0
 	m.commit(record, news, answered, m.streams.author(record.Vector()).Stamp, vector)
+	// If an earlier publication was destroyed, its mark may have been too, and some token has seen the key gone.
+	m.markIfDue(record, offered.Key)
 	m.outcome.Vector = record.Vector()
 }

@@ -59,6 +59,7 @@ func (r *Replica) collect() {
 		c.gaps, c.horizon = opened, delayed{}
 	}
 	horizon := c.horizon.follow(r.exchange.Horizon(), r.Clock.Elapsed(), r.TombstoneGrace)
+	r.reclaim(horizon)
 	mayScout, mayCollect := c.drops > 0 && c.scoutMay > 0, !c.collecting && !c.stalled
 	if !mayScout && !mayCollect || !r.regional.HasDeletionBy(horizon) { // which spares decoding it at every tick
 		return

@@ -76,6 +76,8 @@ type Call struct {
 	replyBytes int
 	// founding is as in the offer of a strong call.
 	founding uint64
+	// triedMark means that it has waited for its key to be marked as lapsed.
+	triedMark bool
 }
 
 // Replica is a member of a shard's regional log and of its strong log.
@@ -144,6 +146,8 @@ type Replica struct {
 	gapChecks   map[string]gapCheck // by key
 	savedFences hlc.Vector
 	collector   collector
+	marker      marker
+	reclaimer   reclaimer
 	scans       scans
 }
 
@@ -378,6 +382,7 @@ func (r *Replica) Tick() {
 	r.trustFounding()
 	r.keepStanding()
 	r.regain()
+	r.tickDeadlines()
 	if !r.regionalLog.Leads() {
 		return
 	}

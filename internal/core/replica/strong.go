@@ -118,6 +118,9 @@ func (r *Replica) compareAndOffer(c *Call) {
 		c.Reroute(c, errOrphansAwaited)
 		return
 	}
+	if !c.Operation.Writes() && r.awaitsMark(c, ours, (*Replica).offerWhenCovered) {
+		return
+	}
 	cost := strongCost(&c.Command, ours, theirs)
 	share := r.Rations.of(c.Request, cost)
 	if r.putOff(c, share) {
@@ -262,7 +265,7 @@ func (r *Replica) concludeRead(c *Call, settled hlc.Timestamp) {
 		return
 	}
 	share.spend(unpaid)
-	reply := evaluate.Read(nil, record, &c.Command)
+	reply := evaluate.ReadAt(max(r.expiryTime(), r.agreed.Clock()), record, &c.Command)
 	if more := len(reply) - c.replyBytes; !r.cannotCarry(c, more) {
 		r.carry(c, more)
 		r.publish(c, reply)

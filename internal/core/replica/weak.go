@@ -38,6 +38,9 @@ func (r *Replica) TryRead(now time.Duration, request *command.Request, record *t
 	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
+	if evaluate.NeedsTime(&request.Command) || r.regional.Overdue(record) {
+		return response, false
+	}
 	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), seen, r.region), !record.Missed()
 }
 
@@ -49,7 +52,7 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 	record := r.regional.Table().Peek(request.Key)
 	cost := evaluate.ReadCost(record, &request.Command)
 	share := r.Rations.of(request, cost)
-	if cost >= quickCost || !share.affords() {
+	if cost >= quickCost || !share.affords() || r.regional.Overdue(record) {
 		return response, false
 	}
 	return r.answerOn(share, request, record), !record.Missed()
@@ -57,7 +60,7 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 
 // answerOn reads at a ration's expense.
 func (r *Replica) answerOn(share share, request *command.Request, record *table.Record) command.Response {
-	reply := evaluate.Read(nil, record, &request.Command)
+	reply := evaluate.ReadAt(r.expiryTime(), record, &request.Command)
 	if share.ration != nil {
 		share.spend(evaluate.ReplyCost(record, &request.Command, reply))
 	}
@@ -120,6 +123,9 @@ func (r *Replica) readFetched(c *Call) {
 	}
 	r.mayLoad(c, r.regional.Table().LoadsLittle(c.Key), func() {
 		record := r.regional.Record(c.Key)
+		if r.awaitsMark(c, record, (*Replica).readFetched) {
+			return
+		}
 		if share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command)); !r.putOff(c, share) {
 			c.Done(r.answerOn(share, c.Request, record))
 		}

@@ -132,18 +132,21 @@ func outcomeOf(response command.Response) history.Outcome {
 }
 
 // scribbledKeys get what the recorded traffic leaves out: changes of type, SET
-// on a count, overflow, and values larger than a chunk. The oracle cannot follow
+// on a count, deadlines beside those, overflow, and values larger than a chunk. The oracle cannot follow
 // those, so these keys need only converge and be collected.
 var scribbledKeys = []string{"scribble:a", "scribble:b"}
 
 func (r *run) scribble() {
 	key, field := pick(r.Random, scribbledKeys...), pick(r.Random, "x", "y")
 	number := strconv.Itoa(r.Random.IntN(100))
+	lifetime := strconv.Itoa(spread(r.Random, 1, 1000))
 	words := pick(r.Random,
 		[]string{"DEL", key}, []string{"DEL", key}, []string{"GET", key}, []string{"TYPE", key},
 		[]string{"SET", key, number}, []string{"SET", key, strings.Repeat(number, spread(r.Random, 1, 1500))},
 		[]string{"INCRBY", key, number}, []string{"INCRBY", key, "5000000000000000000"},
 		[]string{"HSET", key, field, number}, []string{"HINCRBY", key, field, number}, []string{"HDEL", key, field},
+		[]string{"PEXPIRE", key, lifetime}, []string{"PSETEX", key, lifetime, number}, []string{"PERSIST", key},
+		[]string{"SET", key, number, "KEEPTTL"},
 		[]string{"HLEN", key}, []string{"XADD", key, "*", field, number}, []string{"XLEN", key})
 	request := parse(pick(r.Random, command.Eventual, command.Causal, command.Causal, command.Strong), words...)
 	machine := pick(r.Random, r.Machines...)

@@ -42,11 +42,12 @@ type Author struct {
 // Cell is a last-writer-wins value plus the increments that no write has reset.
 // The zero Cell has never been written.
 type Cell struct {
-	stamp   hlc.Timestamp
-	origin  Origin
-	present bool
-	value   []byte
-	tallies []tally // in order of identity
+	stamp    hlc.Timestamp
+	origin   Origin
+	present  bool
+	value    []byte
+	tallies  []tally // in order of identity
+	deadline Deadline
 }
 
 // tally is the running total of one origin's increments, since it was born.
@@ -77,13 +78,13 @@ func compareIdentity(a, b tally) int {
 }
 
 // IsZero reports whether the cell records nothing, not even a deletion.
-func (c Cell) IsZero() bool { return c.stamp == 0 && len(c.tallies) == 0 }
+func (c Cell) IsZero() bool { return c.stamp == 0 && len(c.tallies) == 0 && c.deadline.Phase == 0 }
 
 // Live reports whether a reader would find a value.
 func (c Cell) Live() bool { return c.present || c.counted() }
 
 // Tombstone reports whether the cell records only a deletion.
-func (c Cell) Tombstone() bool { return !c.IsZero() && !c.Live() }
+func (c Cell) Tombstone() bool { return !c.IsZero() && !c.Live() && !c.deadline.Pending() }
 
 // Stamp returns when the value was written or deleted. A retraction keeps that of what it retracts.
 func (c Cell) Stamp() hlc.Timestamp { return c.stamp }
@@ -129,7 +130,15 @@ func (c Cell) Value() []byte {
 }
 
 // Size returns about how many bytes the cell refers to.
-func (c Cell) Size() int { return len(c.value) + tallyBytes*len(c.tallies) }
+func (c Cell) Size() int {
+	size := len(c.value) + tallyBytes*len(c.tallies)
+	if c.deadline.Phase != 0 {
+		size += deadlineBytes
+	}
+	return size
+}
+
+func (c Cell) withoutValue() Cell { return Cell{tallies: c.tallies, deadline: c.deadline} }
 
 // Clone returns the cell in memory of its own.
 func (c Cell) Clone() Cell {
@@ -164,6 +173,9 @@ func (c Cell) Forgotten(held Cell, through hlc.Timestamp) (tombstone Cell) {
 			t.reset = t.total
 			tombstone.tallies = append(tombstone.tallies, t)
 		}
+	}
+	if c.deadline.Pending() && c.deadline.stamp <= through && held.neverHad(c.deadline) {
+		tombstone.deadline = c.deadline.Advanced(Cleared).deadline
 	}
 	return tombstone
 }
@@ -203,7 +215,8 @@ func (c Cell) WithoutResetUnknownTo(held Cell, through hlc.Timestamp) Cell {
 	if own.reset.stamp > through {
 		own.reset = sum{}
 	}
-	return Cell{tallies: []tally{own}}
+	c.tallies = []tally{own}
+	return c
 }
 
 // RemovedIn returns the write that removes those of the cell's writes which other has overwritten or reset, and which
@@ -228,10 +241,13 @@ func (c Cell) RemovedIn(other Cell, accept func(Origin, hlc.Timestamp) bool) (to
 	return tombstone
 }
 
-// Only returns the cell without the value and the increments that keep rejects. Deletions stay.
+// Only returns the cell without the value, the increments and the deadline that keep rejects. Deletions stay.
 func (c Cell) Only(keep func(Origin, hlc.Timestamp) bool) Cell {
 	if c.present && !keep(c.origin, c.stamp) {
-		c = Cell{tallies: c.tallies}
+		c = c.withoutValue()
+	}
+	if c.deadline.Pending() && !keep(c.deadline.origin, c.deadline.stamp) {
+		c.deadline = Deadline{}
 	}
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {
 		return t.total.stamp > t.reset.stamp && !keep(t.origin, t.total.stamp)
@@ -243,7 +259,10 @@ func (c Cell) Only(keep func(Origin, hlc.Timestamp) bool) Cell {
 // a later value and other tallies, so it is only for a copy that has had those already, and has them still unless they were deleted.
 func (c Cell) NarrowedTo(part Cell) Cell {
 	if c.present && c.supersedes(part) {
-		c = Cell{tallies: c.tallies}
+		c = c.withoutValue()
+	}
+	if part.deadline.Phase == 0 {
+		c.deadline = Deadline{}
 	}
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {
 		_, found := slices.BinarySearchFunc(part.tallies, t, compareIdentity)
@@ -263,13 +282,19 @@ func (c Cell) Unseen(held Cell, after hlc.Timestamp) (origins Origins) {
 			origins |= 1 << t.origin
 		}
 	}
+	if c.deadline.stamp > after && held.neverHad(c.deadline) {
+		origins |= 1 << c.deadline.origin
+	}
 	return origins
 }
 
-// Undeleted returns the cell without its deletions: no tombstone, and no tally that has been wholly reset.
+// Undeleted returns the cell without its deletions: no tombstone, no cleared deadline, and no tally that is wholly reset.
 func (c Cell) Undeleted() Cell {
 	if !c.present {
-		c = Cell{tallies: c.tallies}
+		c = c.withoutValue()
+	}
+	if !c.deadline.Pending() {
+		c.deadline = Deadline{}
 	}
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool { return t.total.stamp <= t.reset.stamp })
 	return c
@@ -287,7 +312,10 @@ func (c Cell) countedThrough(of tally) hlc.Timestamp {
 // NarrowedTo, it is only for a copy that has had those writes already.
 func (c Cell) LessWeakerWritesOf(held Cell) Cell {
 	if c.present && c.origin != Strong && !c.supersedes(held) {
-		c = Cell{tallies: c.tallies}
+		c = c.withoutValue()
+	}
+	if c.deadline.Pending() && c.deadline.origin != Strong && c.deadline == held.deadline {
+		c.deadline = Deadline{}
 	}
 	all := c.tallies
 	c.tallies = make([]tally, 0, len(all))
@@ -318,6 +346,9 @@ func (c Cell) Includes(other Cell) bool {
 	if other.supersedes(c) {
 		return false
 	}
+	if other.deadline.Phase != 0 && c.deadlineWith(other.deadline) != c.deadline {
+		return false
+	}
 	for _, theirs := range other.tallies {
 		index, found := slices.BinarySearchFunc(c.tallies, theirs, compareIdentity)
 		if !found || theirs.total.stamp > c.tallies[index].total.stamp || theirs.reset.stamp > c.tallies[index].reset.stamp {
@@ -338,6 +369,9 @@ func (c Cell) MergeIn(room *Room, other Cell) Cell {
 		if len(other.value) > 0 {
 			c.value = append(room.Bytes(len(other.value)), other.value...)
 		}
+	}
+	if c.deadline.Phase != 0 || other.deadline.Phase != 0 {
+		c.deadline = c.deadlineWith(other.deadline)
 	}
 	if len(other.tallies) > 0 {
 		c.tallies = append(room.takeTallies(len(c.tallies)+len(other.tallies)), c.tallies...)

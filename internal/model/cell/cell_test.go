@@ -36,6 +36,11 @@ func history(random *rand.Rand) []cell.Cell {
 		choices := []cell.Cell{
 			own.Set(*by, fmt.Append(nil, step)), own.Delete(*by), own.Retract(),
 			own.Add(*by, random.Int64N(20)-10), cells[random.IntN(len(cells))],
+			own.Set(*by, fmt.Append(nil, step)).Expiring(*by, by.Stamp+3), cell.Cell{}.Expiring(*by, by.Stamp+3),
+			cell.Persisting(*by), cells[random.IntN(len(cells))], own.Add(*by, 1),
+		}
+		if deadline := own.Deadline(); deadline.Pending() {
+			choices = append(choices, deadline.Advanced(cell.Lapsed), deadline.Advanced(cell.Cleared))
 		}
 		write := choices[random.IntN(len(choices))]
 		copies[origin] = own.Merge(write)

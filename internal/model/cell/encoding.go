@@ -9,11 +9,24 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
+// The bits of an encoded cell's flags. No cell has a deadline before version.Third.
+const (
+	hasValue byte = 1 << iota
+	hasDeadline
+)
+
 // Encode writes the cell.
 func (c Cell) Encode(w *wire.Writer) {
 	w.Uint(uint64(c.stamp))
 	w.Byte(byte(c.origin))
-	w.Bool(c.present)
+	flags := c.flags()
+	w.Byte(flags)
+	if flags&hasDeadline != 0 {
+		w.Uint(uint64(c.deadline.At))
+		w.Uint(uint64(c.deadline.stamp))
+		w.Byte(byte(c.deadline.origin))
+		w.Byte(byte(c.deadline.Phase))
+	}
 	w.Count(len(c.tallies))
 	for _, t := range c.tallies {
 		w.Stamp(t.born)
@@ -26,12 +39,27 @@ func (c Cell) Encode(w *wire.Writer) {
 	w.Blob(c.value)
 }
 
+func (c *Cell) flags() (flags byte) {
+	if c.present {
+		flags |= hasValue
+	}
+	if c.deadline.Phase != 0 {
+		flags |= hasDeadline
+	}
+	return flags
+}
+
 // Decode reads a cell, whose value aliases the input.
 func Decode(r *wire.Reader) Cell { return DecodeIn(nil, r) }
 
 // DecodeIn is Decode, with a room for the rest of the cell.
 func DecodeIn(room *Room, r *wire.Reader) Cell {
-	c := Cell{stamp: r.ShortStamp(), origin: Origin(r.Byte()), present: r.Bool()}
+	c := Cell{stamp: r.ShortStamp(), origin: Origin(r.Byte())}
+	flags := r.Byte()
+	c.present = flags&hasValue != 0
+	if flags&hasDeadline != 0 {
+		c.deadline = Deadline{hlc.Timestamp(r.Uint()), r.ShortStamp(), Origin(r.Byte()), Phase(r.Byte())}
+	}
 	count := r.Count()
 	if count > 0 {
 		c.tallies = room.takeTallies(min(count, 16))
@@ -55,10 +83,9 @@ func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {
 	}
 	var usual [128]byte
 	input := appendVersion(usual[:0], c.stamp, c.origin)
-	if c.present {
-		input = append(input, 1)
-	} else {
-		input = append(input, 0)
+	input = append(input, c.flags())
+	if c.deadline.Phase != 0 {
+		input = append(appendVersion(input, c.deadline.stamp, c.deadline.origin), byte(c.deadline.Phase))
 	}
 	// The count says where the name begins, so that no name can pass for a tally.
 	input = binary.AppendUvarint(input, uint64(len(c.tallies)))

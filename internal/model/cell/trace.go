@@ -21,10 +21,13 @@ const (
 )
 
 // TraceIn visits the writes that a reader of the cell would find, with what held shows of each.
-// Of each origin's increments it visits only the last.
+// Of each origin's increments it visits only the last. The removal of a deadline counts if held has one.
 func (c Cell) TraceIn(held Cell, visit func(Origin, hlc.Timestamp, Trace)) {
 	if c.present {
 		visit(c.origin, c.stamp, c.valueIn(held))
+	}
+	if c.deadline.Pending() || (c.deadline.Phase == Cleared && held.deadline.Pending()) {
+		visit(c.deadline.origin, c.deadline.stamp, c.deadline.traceIn(held))
 	}
 	for _, t := range c.tallies {
 		if t.total.stamp <= t.reset.stamp {
@@ -39,6 +42,18 @@ func (c Cell) TraceIn(held Cell, visit func(Origin, hlc.Timestamp, Trace)) {
 		}
 		visit(t.origin, t.total.stamp, trace)
 	}
+}
+
+func (d Deadline) traceIn(held Cell) Trace {
+	switch {
+	case held.stamp == 0 && held.deadline.Phase == 0:
+		return Absent
+	case d.compareWrite(held.deadline.stamp, held.deadline.origin) == 0:
+		return Kept
+	case held.neverHad(d):
+		return Behind
+	}
+	return Superseded
 }
 
 func (c Cell) valueIn(held Cell) Trace {

@@ -37,6 +37,7 @@ type Command struct {
 	Lower, Upper int64   // the least and greatest int64 when not given
 	First, Last  EntryID // inclusive
 	Cursor       Cursor
+	Lifetime     Lifetime
 }
 
 // LeastVersion returns the first version of the formats in which the command can be stored or sent to another node.

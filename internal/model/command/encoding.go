@@ -20,6 +20,9 @@ func (c *Command) Encode(w *wire.Writer) {
 		w.Int(c.Lower)
 		w.Int(c.Upper)
 	}
+	if used&lifetime != 0 {
+		c.Lifetime.encode(w)
+	}
 	if used&cursor != 0 {
 		w.Uint(uint64(c.Cursor))
 	}
@@ -42,6 +45,9 @@ func (c *Command) Decode(r *wire.Reader) {
 	if used&bounds != 0 {
 		c.Lower = r.Int()
 		c.Upper = r.Int()
+	}
+	if used&lifetime != 0 {
+		c.Lifetime = decodeLifetime(r)
 	}
 	if used&cursor != 0 {
 		c.Cursor = Cursor(r.Uint())

@@ -36,6 +36,7 @@ const (
 	bounds     operands = 1 << iota // Lower and Upper
 	cursor                          // Cursor
 	entryRange                      // First and Last
+	lifetime                        // Lifetime
 )
 
 // argumentCount says how many Arguments a Command has: so many groups of a size, or if they repeat, one or more.

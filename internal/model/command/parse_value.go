@@ -7,34 +7,65 @@ func parseValue(c *Command, words [][]byte) *Error {
 	return nil
 }
 
-func parseSet(c *Command, words [][]byte) *Error {
+func parseSet(c *Command, words [][]byte) (err *Error) {
 	c.Arguments = words[:1:1]
+	var lifetime lifetimeWords
 	var upper Keyword
-	for options := words[1:]; len(options) > 0; options = options[1:] {
-		before := c.Operation
-		switch string(upper.Of(options[0])) {
+	returnsOld := false
+	for words = words[1:]; len(words) > 0; {
+		switch string(upper.Of(words[0])) {
 		case "NX":
-			c.Operation = SetIfAbsent
+			words, err = c.takeCondition(SetIfAbsent, words)
 		case "XX":
-			c.Operation = SetIfPresent
+			words, err = c.takeCondition(SetIfPresent, words)
 		case "IFEQ":
-			if len(options) < 2 {
-				return ErrSyntax
-			}
-			options = options[1:]
-			c.Operation, c.Arguments = SetIfEqual, append(c.Arguments, options[0])
+			words, err = c.takeCondition(SetIfEqual, words)
 		case "EX", "PX", "EXAT", "PXAT", "KEEPTTL":
-			return unsupported("SET", options[0], "keys do not expire")
-		case "GET", "IFNE", "IFDEQ", "IFDNE":
-			return unsupported("SET", options[0], "the options are NX, XX and IFEQ")
+			words, err = lifetime.take(words)
+		case "GET":
+			returnsOld = true
+			words = words[1:]
+		case "IFNE", "IFDEQ", "IFDNE":
+			err = unsupported("SET", words[0], "the conditions are NX, XX and IFEQ")
 		default:
-			return ErrSyntax
+			err = ErrSyntax
 		}
-		if before != Set {
-			return ErrSyntax
+		if err != nil {
+			return err
 		}
 	}
-	return nil
+	if !lifetime.given && !returnsOld {
+		return nil
+	}
+	c.Number = int64(c.Operation)
+	switch {
+	case returnsOld:
+		c.Operation = GetAndSet
+	case c.Operation == Set:
+		c.Operation = SetExpiring
+	case c.Operation == SetIfEqual:
+		c.Operation = SetExpiringIfEqual
+	default:
+		c.Operation = SetExpiringIf
+	}
+	c.Lifetime, err = lifetime.parse("set")
+	return err
+}
+
+// takeCondition reads one of SET's from the start of words. As in Redis, NX and XX may be repeated.
+func (c *Command) takeCondition(condition Operation, words [][]byte) (rest [][]byte, err *Error) {
+	if c.Operation != Set && (c.Operation != condition || condition == SetIfEqual) {
+		return nil, ErrSyntax
+	}
+	c.Operation = condition
+	if condition != SetIfEqual {
+		return words[1:], nil
+	}
+	if len(words) < 2 {
+		return nil, ErrSyntax
+	}
+	c.Arguments = append(c.Arguments, words[1])
+	return words[2:], nil
 }
 
 func parseStep(change int64) func(*Command, [][]byte) *Error {

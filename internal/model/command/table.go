@@ -41,6 +41,20 @@ const (
 	HashExists  Operation = 26 // Arguments: field
 	HashFields  Operation = 27
 	HashValues  Operation = 28
+
+	Expire       Operation = 29 // Lifetime
+	Persist      Operation = 30
+	TimeToLive   Operation = 31 // Number: the reply's unit, in milliseconds
+	GetAndExpire Operation = 32 // Lifetime
+	// These four have a Lifetime. Number is the operation, from Set to SetIfEqual, whose condition and Arguments they have.
+	SetExpiring        Operation = 33
+	SetExpiringIf      Operation = 34
+	SetExpiringIfEqual Operation = 35
+	GetAndSet          Operation = 36
+	GetAndDelete       Operation = 37
+	SetNew             Operation = 38 // Arguments: value
+	HashSetNew         Operation = 39 // Arguments: field, value
+	ImportDeadline     Operation = 40 // Lifetime; Number: a timestamp between the restore's cells and later writes
 )
 
 // table has a place for every byte, so that looking up an operation needs no check.
@@ -64,6 +78,28 @@ var table = [1 << 8]row{
 	}},
 	Import: {version: 1, flags: writes, arguments: pairs}, // only a restore sends it
 
+	// Deadlines.
+	Expire: {version: 3, flags: writes | replaces | blind, operands: lifetime, syntaxes: []Syntax{
+		{Name: "EXPIRE", Arity: -3, parse: parseExpire("expire", Relative, second), Usage: "key, seconds",
+			Summary: "Have a key expire after some seconds"},
+		{Name: "PEXPIRE", Arity: -3, parse: parseExpire("pexpire", Relative, millisecond), Usage: "key, milliseconds",
+			Summary: "Have a key expire after some milliseconds"},
+		{Name: "EXPIREAT", Arity: -3, parse: parseExpire("expireat", Absolute, second), Usage: "key, unix-seconds",
+			Summary: "Have a key expire at a time, in seconds"},
+		{Name: "PEXPIREAT", Arity: -3, parse: parseExpire("pexpireat", Absolute, millisecond),
+			Usage: "key, unix-milliseconds", Summary: "Have a key expire at a time, in milliseconds"},
+	}},
+	Persist: {version: 3, flags: writes | replaces | blind, syntaxes: []Syntax{
+		{Name: "PERSIST", Arity: 2, Usage: "key", Summary: "Remove a key's deadline"},
+	}},
+	TimeToLive: {version: 3, syntaxes: []Syntax{
+		{Name: "TTL", Arity: 2, parse: parseStep(second), Usage: "key",
+			Summary: "Count the seconds that a key has left"},
+		{Name: "PTTL", Arity: 2, parse: parseStep(millisecond), Usage: "key",
+			Summary: "Count the milliseconds that a key has left"},
+	}},
+	ImportDeadline: {version: 3, flags: writes, operands: lifetime}, // only a restore sends it
+
 	// Values and counts.
 	Get: {version: 1, keyType: keytype.Value, syntaxes: []Syntax{
 		{Name: "GET", Arity: 2, Usage: "key", Summary: "Read a value or a count"},
@@ -75,13 +111,40 @@ var table = [1 << 8]row{
 	}},
 	Set: {version: 1, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one,
 		syntaxes: []Syntax{
-			{Name: "SET", Arity: -3, parse: parseSet, Usage: "key, value, [NX|XX|IFEQ old]",
+			{Name: "SET", Arity: -3, parse: parseSet,
+				Usage: "key, value, [NX|XX|IFEQ old], [GET], " +
+					"[EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|KEEPTTL]",
 				Summary: "Write a value; with NX, XX or IFEQ, only on that condition"},
 		}},
-	// SET's options lead to these three.
+	// SET's options lead to these six.
 	SetIfAbsent:  {version: 1, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one},
 	SetIfPresent: {version: 1, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one},
 	SetIfEqual:   {version: 1, keyType: keytype.Value, flags: writes | conditional, arguments: two},
+	SetExpiringIf: {version: 3, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one,
+		operands: lifetime},
+	SetExpiringIfEqual: {version: 3, keyType: keytype.Value, flags: writes | conditional, arguments: two,
+		operands: lifetime},
+	GetAndSet: {version: 3, keyType: keytype.Value, flags: writes | conditional, arguments: some, operands: lifetime},
+	SetExpiring: {version: 3, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one,
+		operands: lifetime, syntaxes: []Syntax{
+			{Name: "SETEX", Arity: 4, parse: parseSetExpiring("setex", second), Usage: "key, seconds, value",
+				Summary: "The same as SET with EX"},
+			{Name: "PSETEX", Arity: 4, parse: parseSetExpiring("psetex", millisecond),
+				Usage: "key, milliseconds, value", Summary: "The same as SET with PX"},
+		}},
+	SetNew: {version: 3, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one,
+		syntaxes: []Syntax{
+			{Name: "SETNX", Arity: 3, parse: parseValue, Usage: "key, value",
+				Summary: "The same as SET with NX, but answers 1 or 0"},
+		}},
+	GetAndExpire: {version: 3, keyType: keytype.Value, flags: writes | replaces, operands: lifetime, syntaxes: []Syntax{
+		{Name: "GETEX", Arity: -2, parse: parseGetAndExpire,
+			Usage:   "key, [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|PERSIST]",
+			Summary: "Read a value, and change its deadline"},
+	}},
+	GetAndDelete: {version: 3, keyType: keytype.Value, flags: writes | conditional, syntaxes: []Syntax{
+		{Name: "GETDEL", Arity: 2, Usage: "key", Summary: "Read a value, and delete it"},
+	}},
 	DeleteIfEqual: {version: 1, keyType: keytype.Value, flags: writes | conditional, arguments: one, syntaxes: []Syntax{
 		{Name: "DELIFEQ", Arity: 3, parse: parseValue, Usage: "key, old", Summary: "Delete a key if it has this value"},
 	}},
@@ -125,6 +188,11 @@ var table = [1 << 8]row{
 		{Name: "HMSET", Arity: -4, Shape: OK, parse: parseHashSet, Usage: "key, field value...",
 			Summary: "The same as HSET, but answers OK"},
 	}},
+	HashSetNew: {version: 3, keyType: keytype.Cart, flags: writes | conditional | blind, arguments: two,
+		syntaxes: []Syntax{
+			{Name: "HSETNX", Arity: 4, parse: parseHashSet, Usage: "key, field, value",
+				Summary: "Write a field that a hash lacks"},
+		}},
 	HashDelete: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: some,
 		syntaxes: []Syntax{
 			{Name: "HDEL", Arity: -3, parse: parseFields, Usage: "key, field...", Summary: "Delete fields of a hash"},

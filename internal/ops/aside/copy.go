@@ -195,6 +195,9 @@ func (s *shardCopy) cells(key []byte) (cells []heldCell) {
 }
 
 func partsOf(record *table.Record) (parts []cell.Part) {
+	if record.Gone() {
+		return nil
+	}
 	value := record.Cell("")
 	if !value.IsZero() {
 		parts = append(parts, cell.Part{Cell: value.Clone()})

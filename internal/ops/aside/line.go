@@ -18,10 +18,13 @@ type line struct {
 	Field any    `json:"field,omitempty"`
 	ID    string `json:"id,omitempty"`
 	// Copy and Cluster are nil where there is no value.
-	Copy    any    `json:"copy"`
-	Cluster any    `json:"cluster"`
-	Certain bool   `json:"certain"`
-	Note    string `json:"note,omitempty"`
+	Copy    any `json:"copy"`
+	Cluster any `json:"cluster"`
+	// These are in milliseconds from 1970, as PEXPIREAT takes them.
+	CopyDeadline    uint64 `json:"copy_deadline,omitempty"`
+	ClusterDeadline uint64 `json:"cluster_deadline,omitempty"`
+	Certain         bool   `json:"certain"`
+	Note            string `json:"note,omitempty"`
 }
 
 var notes = map[finding]string{
@@ -43,17 +46,29 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 		l.Type = keytype.Thread.String()
 		l.ID = evaluate.EntryID(held.Name)
 		content = entryOf
+	case !held.Cell.Live() && !theirs.Live():
+		l.Type = "deadline" // of a collection
 	}
+	l.CopyDeadline = deadlineOf(held.Cell)
+	l.ClusterDeadline = deadlineOf(theirs)
 	if held.Cell.Live() {
 		l.Copy = content(held.Cell)
 	}
 	if theirs.Live() {
 		l.Cluster = content(theirs)
 	}
-	if l.Certain && held.Cell.Live() && theirs.Live() && bytes.Equal(held.Cell.Value(), theirs.Value()) {
+	sameValue := held.Cell.Live() && theirs.Live() && bytes.Equal(held.Cell.Value(), theirs.Value())
+	if l.Certain && sameValue && l.CopyDeadline == l.ClusterDeadline {
 		l.Note = noteOfEqualValues
 	}
 	return l
+}
+
+func deadlineOf(plain cell.Cell) uint64 {
+	if !plain.Deadline().Pending() {
+		return 0
+	}
+	return uint64(plain.Deadline().At) / 1000
 }
 
 func valueOf(live cell.Cell) any { return text(live.Value()) }

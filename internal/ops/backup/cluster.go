@@ -46,6 +46,7 @@ type Cluster struct {
 	id     string
 	layout topology.Map
 	// metClaimKey means that the backup has a key by the claim's name, which the nodes skip.
+	metDeadline atomic.Bool
 	metClaimKey atomic.Bool
 }
 

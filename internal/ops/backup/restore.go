@@ -44,7 +44,7 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 	if err != nil {
 		return manifest, fmt.Errorf("%w\nNothing was restored", err)
 	}
-	written, err := c.writeEverywhere(ctx, folder, manifest.Parts, manifest.Cut.Join(earlier), before)
+	written, err := c.writePasses(ctx, pass{folder: folder, parts: manifest.Parts, above: manifest.Cut.Join(earlier)}, before)
 	if err == nil {
 		written, err = c.unclaimEverywhere(ctx, session, written)
 	}
@@ -107,18 +107,40 @@ func (c *Cluster) unclaimEverywhere(ctx context.Context, session uint64, written
 	}
 }
 
+// pass is one import of a backup's cells, or of its deadlines.
+type pass struct {
+	folder string
+	parts  []archive.Part
+	// above is what the writes are stamped above.
+	above       hlc.Vector
+	ofDeadlines bool
+}
+
+// writePasses sets deadlines only once every region has all the cells. A cell that was imported after its key's deadline
+// would outlive that. And a key that expired meanwhile would leave a tombstone, whose collection stops the import of cells.
+func (c *Cluster) writePasses(ctx context.Context, cells pass, before []lineages) (hlc.Vector, error) {
+	written, err := c.writeEverywhere(ctx, cells, before)
+	if err != nil || !c.metDeadline.Load() {
+		return written, err
+	}
+	c.Progress("setting the deadlines")
+	deadlines := pass{folder: cells.folder, parts: cells.parts, above: written, ofDeadlines: true}
+	set, err := c.writeEverywhere(ctx, deadlines, before)
+	return written.Join(set), err
+}
+
 // writeEverywhere imports the parts, and waits until every region shows them.
 //
 // A region that recovers from a loss of disks closes its time over the writes that it lost, so every replica then
 // passes their vector without them. Each such recovery starts an epoch. So the parts are imported again,
 // which changes nothing that is there, until the home region's epochs are the same after the wait as before the import.
-func (c *Cluster) writeEverywhere(ctx context.Context, folder string, parts []archive.Part, above hlc.Vector, before []lineages) (hlc.Vector, error) {
+func (c *Cluster) writeEverywhere(ctx context.Context, p pass, before []lineages) (hlc.Vector, error) {
 	home := c.layout.Home
 	sameEpoch := func(a, b lineages) bool {
 		return a[home][home].Epoch == b[home][home].Epoch && a[home][home].Epoch != 0
 	}
 	for range mostAttempts {
-		written, err := c.importAll(ctx, folder, parts, above)
+		written, err := c.importAll(ctx, p)
 		if err != nil {
 			return written, err
 		}
@@ -182,25 +204,35 @@ func (c *Cluster) requireEmpty(ctx context.Context, claimed bool) (hlc.Vector, [
 }
 
 // importAll writes the parts in the home region, which is nearest to both others.
-func (c *Cluster) importAll(ctx context.Context, folder string, parts []archive.Part, above hlc.Vector) (hlc.Vector, error) {
+func (c *Cluster) importAll(ctx context.Context, p pass) (hlc.Vector, error) {
 	nodes := c.layout.NodesIn(c.layout.Home)
 	importers, ctx := errgroup.WithContext(ctx)
 	importers.SetLimit(importsPerNode * len(nodes))
 	var written joiner
 	var finished atomic.Int64
-	for index, part := range parts {
+	for index, part := range p.parts {
 		first := index % len(nodes)
 		nodes := slices.Concat(nodes[first:], nodes[:first])
 		importers.Go(func() error {
-			err := part.Read(folder, func(items []archive.Item) error { return c.importItems(ctx, nodes, items, above, &written) })
+			err := part.Read(p.folder, func(items []archive.Item) error {
+				return c.importItems(ctx, nodes, c.itemsOf(p, items), p.above, &written)
+			})
 			if err == nil {
-				c.Progress("wrote %d of %d parts", finished.Add(1), len(parts))
+				c.Progress("wrote %d of %d parts", finished.Add(1), len(p.parts))
 			}
 			return err
 		})
 	}
 	err := importers.Wait()
 	return written.vector, err
+}
+
+// itemsOf keeps the items that belong to a pass.
+func (c *Cluster) itemsOf(p pass, items []archive.Item) []archive.Item {
+	if slices.ContainsFunc(items, archive.Item.IsDeadline) {
+		c.metDeadline.Store(true)
+	}
+	return slices.DeleteFunc(items, func(item archive.Item) bool { return item.IsDeadline() != p.ofDeadlines })
 }
 
 // importItems moves a node that answers to the front of nodes, so that a dead one is not tried for every page.

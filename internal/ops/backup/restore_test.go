@@ -81,7 +81,7 @@ func TestARestoreImportsAgainIfTheHomeRegionHasRecovered(t *testing.T) {
 			}
 			return resp.Value{Bytes: []byte(reply.Encode())}, nil
 		}
-		_, err := cluster.writeEverywhere(t.Context(), "", nil, hlc.Vector{}, []lineages{{1: {1: {Epoch: 1}}}})
+		_, err := cluster.writeEverywhere(t.Context(), pass{}, []lineages{{1: {1: {Epoch: 1}}}})
 		if gaveUp := err != nil; marks != min(recoveries+1, mostAttempts) || gaveUp != (recoveries == mostAttempts) {
 			t.Errorf("with %d recoveries it made %d attempts, and gave %v", recoveries, marks, err)
 		}
@@ -105,7 +105,7 @@ func TestARestoreWaitsUntilEveryRegionHasTrimmedIt(t *testing.T) {
 		}
 		return resp.Value{Bytes: []byte(reply.Encode())}, nil
 	}
-	_, err := cluster.writeEverywhere(t.Context(), "", nil, hlc.Vector{}, []lineages{{1: {1: {Epoch: 1}}}})
+	_, err := cluster.writeEverywhere(t.Context(), pass{}, []lineages{{1: {1: {Epoch: 1}}}})
 	if slices.Sort(steps); err != nil || !slices.Equal(steps, []string{"ap", "eu", "us"}) {
 		t.Errorf("it waited for %q: %v", steps, err)
 	}

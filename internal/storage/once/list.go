@@ -12,6 +12,9 @@ import (
 // MostListed bounds the ids of one key that go from one log to another.
 const MostListed = 64
 
+// mostListedBytes bounds what is remembered for each. Only a reply that holds a key's value can be larger.
+const mostListedBytes = 4 << 10
+
 // Row is an id's name, and what is remembered for it.
 type Row struct{ Name, Value []byte }
 
@@ -50,7 +53,7 @@ func DecodeList(r *wire.Reader) (l List) {
 // put replaces any row of the same name, and reports whether the list is still whole.
 func (l *List) put(name, value []byte) bool {
 	l.Rows = slices.DeleteFunc(l.Rows, func(row Row) bool { return bytes.Equal(row.Name, name) })
-	if l.Whole && len(l.Rows) < MostListed {
+	if l.Whole && len(l.Rows) < MostListed && len(value) <= mostListedBytes {
 		l.Rows = append(l.Rows, Row{bytes.Clone(name), bytes.Clone(value)})
 	} else {
 		*l = List{}

@@ -142,7 +142,7 @@ func (x *Index) readPage(from Row) (page []Row) {
 	span := disk.Span{Start: x.appendKey(nil, from), End: x.space.Span().End}
 	x.space.Scan(span, disk.Ascending, func(key, _ []byte) bool {
 		r := wire.NewReader(key[len(x.space.Prefix):])
-		page = append(page, Row{r.Stamp(), string(r.Rest())})
+		page = append(page, Row{hlc.Timestamp(r.Fixed()), string(r.Rest())})
 		r.Must()
 		return len(page) <= pageRows
 	})

@@ -33,6 +33,9 @@ func (e *Effort) Add(r *Record) {
 	e.bytes += size
 }
 
+// Handle counts bytes that a command has copied out of the record.
+func (r *Record) Handle(bytes int) { r.handled += bytes }
+
 // AddRow counts a row that has been written outside any table.
 func (e *Effort) AddRow(bytes int) { e.bytes += rowEffort + bytes }
 

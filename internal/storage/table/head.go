@@ -62,7 +62,8 @@ type head struct {
 	latestEntry uint64
 	// digest stands for all the elements, tombstones included. Every table in the cluster makes it with
 	// the same key, so it can be stored, sent in a snapshot, and compared between a shard's two tables.
-	digest keyed.Digest
+	digest    keyed.Digest
+	outliving outliving
 }
 
 func (h *head) encode(w *wire.Writer) {
@@ -79,6 +80,9 @@ func (h *head) encode(w *wire.Writer) {
 		w.Uint(h.latestEntry)
 		w.Fixed(h.digest[0])
 		w.Fixed(h.digest[1])
+		if h.value.Deadline().Pending() {
+			w.Count(h.outliving.count)
+		}
 	}
 }
 
@@ -91,6 +95,12 @@ func (h *head) decode(room *cell.Room, r *wire.Reader) {
 		h.deadBytes = int(r.Uint())
 		h.bulkyBytes, h.latestEntry = int(r.Uint()), r.Uint()
 		h.digest = keyed.Digest{r.Fixed(), r.Fixed()}
+	}
+	if deadline := h.value.Deadline(); deadline.Pending() {
+		h.outliving.after = deadline.At
+		if h.elementCount > 0 {
+			h.outliving.count = int(r.Uint())
+		}
 	}
 }
 
@@ -131,4 +141,7 @@ func (h *head) count(digestKey *keyed.Key, part cell.Part, sign int) {
 		h.bulkyBytes += size
 	}
 	h.live[CollectionOf(part.Name)] += int32(sign)
+	if h.outliving.after != 0 && part.Cell.LiveAfter(h.outliving.after) {
+		h.outliving.count += sign
+	}
 }

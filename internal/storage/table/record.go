@@ -93,6 +93,7 @@ func (r *Record) Cell(name string) cell.Cell {
 
 // Merge merges parts that depend on vector, and reports whether any cell changed. It keeps none of their memory.
 func (r *Record) Merge(parts []cell.Part, vector hlc.Vector) (changed bool) {
+	r.recount(parts)
 	grew := r.makeRoom(parts)
 	for _, part := range parts {
 		if old := r.Cell(part.Name); !old.Includes(part.Cell) {
@@ -148,6 +149,7 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 	if name == "" {
 		r.handled += max(0, old.Size()-updated.Size()) // Effort sees only the value that is left
 		r.table.relist(r.key, old.Size(), updated.Size())
+		r.table.deadlines.refile(r.key, old.Deadline(), updated.Deadline())
 		r.value = updated
 		return
 	}

@@ -25,6 +25,8 @@ type Table struct {
 	space disk.Space
 	cache *Cache
 	owner arena.Owner
+	// deadlines is nil unless the table is a region's.
+	deadlines *Deadlines
 
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record
@@ -67,7 +69,9 @@ func (t *Table) Close() { t.cache.forget(t) }
 
 // Unsaved returns the size of what has changed since the last checkpoint. The cache cannot let go of any of a
 // key that has changed, however little, so the rest of such keys counts too, at a quarter of its size.
-func (t *Table) Unsaved() int { return max(t.changes.Size()+t.late.bytes, t.pinned/4) }
+func (t *Table) Unsaved() int {
+	return max(t.changes.Size()+t.late.bytes+t.deadlines.unsaved(), t.pinned/4)
+}
 
 // Waits counts the times that the core has waited for any of the node's tables to be read.
 func (t *Table) Waits() int { return t.cache.waits }
@@ -78,7 +82,11 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	t.writeLateRows()
 	batch.Take(&t.changes)
 	t.begun, t.waits, t.pinned = t.begun+1, 0, 0
-	return func() { t.durable = t.begun }
+	deadlinesSaved := t.deadlines.checkpoint(batch)
+	return func() {
+		deadlinesSaved()
+		t.durable = t.begun
+	}
 }
 
 // Record returns a key's state, which is empty if it has none. The record, and

@@ -25,7 +25,7 @@ import (
 
 const (
 	manifestFile  = "manifest.json"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // Manifest describes a backup.
@@ -121,8 +121,8 @@ func readManifest(folder string) (manifest Manifest, err error) {
 	switch err := json.Unmarshal(encoded, &manifest); {
 	case err != nil:
 		return manifest, damaged(path, err)
-	case manifest.Format != formatVersion:
-		return manifest, fmt.Errorf("%s has format %d, and this release reads %d", path, manifest.Format, formatVersion)
+	case manifest.Format < 1 || manifest.Format > formatVersion:
+		return manifest, fmt.Errorf("%s has format %d, and this release reads 1 to %d", path, manifest.Format, formatVersion)
 	}
 	if expected, err := manifest.encode(); err != nil || !bytes.Equal(encoded, expected) {
 		return manifest, damaged(path, errChecksum)

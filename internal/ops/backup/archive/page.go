@@ -1,13 +1,30 @@
 package archive
 
-import "github.com/quayside/tidemark/internal/model/wire"
+import (
+	"strconv"
 
-// Item is one live cell: a key's plain value, a cart's field or a thread's entry.
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Item is one live cell: a key's plain value, a cart's field or a thread's entry. From format 2 on, it may
+// instead be the deadline of a key that has such cells.
 type Item struct {
 	Key   []byte
 	Name  []byte // as in cell.Part
 	Value []byte
 }
+
+// deadlineName is that of no cell.
+const deadlineName = "@"
+
+// DeadlineItem returns the item for a key's deadline. Its value is the milliseconds from 1970, rounded up, in decimal.
+func DeadlineItem(key []byte, at hlc.Timestamp) Item {
+	return Item{Key: key, Name: []byte(deadlineName), Value: strconv.AppendUint(nil, uint64(at+999)/1000, 10)}
+}
+
+// IsDeadline reports whether the item is from DeadlineItem.
+func (i Item) IsDeadline() bool { return string(i.Name) == deadlineName }
 
 // Page is a run of encoded items. It is the same on the wire and in a file.
 type Page []byte

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
 )
 
 // MostImported bounds the items of one IMPORT, which the core starts in one event.
@@ -34,12 +36,15 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		if string(item.Key) == ClaimKey {
 			continue // a cart or a thread by that name would hide the claim, which could then never be deleted
 		}
-		if len(writes) == 0 || !bytes.Equal(writes[len(writes)-1].Key, item.Key) {
-			imported := command.Command{Operation: command.Import, Key: item.Key, Number: int64(request.Vector.Latest())}
-			writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
+		imported, err := importOf(item, request.Vector.Latest())
+		if err != nil {
+			return hlc.Vector{}, err
 		}
-		write := writes[len(writes)-1]
-		write.Arguments = append(write.Arguments, item.Name, item.Value)
+		if last := len(writes) - 1; last >= 0 && continues(&writes[last].Command, &imported) {
+			writes[last].Arguments = append(writes[last].Arguments, imported.Arguments...)
+			continue
+		}
+		writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
 	}
 	answers := make(chan command.Response, len(writes))
 	if !s.inCore(func() {
@@ -50,6 +55,28 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		return hlc.Vector{}, errStopping
 	}
 	return collect(ctx, answers, len(writes))
+}
+
+// importOf returns the command that restores an item, unless that would undo a write made after a time.
+func importOf(item archive.Item, after hlc.Timestamp) (command.Command, error) {
+	imported := command.Command{Operation: command.Import, Key: item.Key, Number: int64(after)}
+	if !item.IsDeadline() {
+		imported.Arguments = [][]byte{item.Name, item.Value}
+		return imported, nil
+	}
+	milliseconds, err := strconv.ParseUint(string(item.Value), 10, 64)
+	if err != nil {
+		return imported, fmt.Errorf("the key %.64q has a malformed deadline", item.Key)
+	}
+	imported.Operation = command.ImportDeadline
+	imported.Lifetime.Kind = command.Absolute
+	imported.Lifetime.Milliseconds = int64(min(milliseconds, command.MaxMilliseconds))
+	return imported, nil
+}
+
+// continues reports whether two commands import cells of the same key.
+func continues(first, next *command.Command) bool {
+	return first.Operation == command.Import && next.Operation == command.Import && bytes.Equal(first.Key, next.Key)
 }
 
 // ClaimKey exists while a restore writes to the cluster. Two that each found the cluster empty would otherwise mix their backups.

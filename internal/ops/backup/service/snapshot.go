@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -40,20 +41,47 @@ func newSnapshot(stored table.Stored, writes []cell.Delta) *snapshot {
 	return s
 }
 
-// page returns the live cells from a place on, and the place of the next page if there is one.
+// page returns the live cells and deadlines from a place on, and the place of the next page if there is one.
 func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next string) {
 	size := 0
+	gone := false
+	keyPlace := "" // of the last key that expires
 	s.cells(from, func(found placed) bool {
-		if size >= mostBytes {
+		gone = gone && strings.HasPrefix(found.place, keyPlace)
+		if size >= mostBytes && !gone { // the next page would not know that the key is gone
 			next = found.place
 			return false
 		}
-		if size += len(found.place) + found.Cell.Size(); found.Cell.Live() {
+		size += len(found.place) + found.Cell.Size()
+		deadline := found.Cell.Deadline()
+		if deadline.Pending() && s.expires(found, deadline.At) {
+			keyPlace = found.place
+			gone = deadline.Phase == cell.Lapsed
+			if !gone {
+				page = page.Append(archive.DeadlineItem(found.key, deadline.At))
+			}
+		}
+		if found.Cell.Live() && !gone {
 			page = page.Append(archive.Item{Key: found.key, Name: []byte(found.Name), Value: found.Cell.Value()})
 		}
 		return true
 	})
 	return page, next
+}
+
+// expires reports whether a key, given its plain cell, has live cells and none that outlives its deadline.
+func (s *snapshot) expires(plain placed, at hlc.Timestamp) bool {
+	live := false
+	outlived := false
+	s.cells(plain.place, func(found placed) bool {
+		if !strings.HasPrefix(found.place, plain.place) {
+			return false
+		}
+		live = live || found.Cell.Live()
+		outlived = found.Cell.LiveAfter(at)
+		return !outlived
+	})
+	return live && !outlived
 }
 
 // cells merges the two sources in order, until visit returns false.

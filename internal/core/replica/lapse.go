@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+const (
+	// fetchLead is how long before its deadline a key is sent for.
+	fetchLead = 200 * time.Millisecond
+	// overdueAfter is how long after its deadline a key is left to the leader's rounds. Then a reader has it marked.
+	overdueAfter = 50 * time.Millisecond
+	// markPatience is how long that reader waits. Without a mark, the key can still be read.
+	markPatience = 100 * time.Millisecond
+)
+
+// marker has deadlines marked as lapsed (rule 3 in evaluate/expiry.go).
+//
+// The leader marks them in rounds, at a pace that leaves the node to its clients. So when very many come due together,
+// most are marked late. Nobody sees that: a read that finds its key overdue has that key marked first.
+type marker struct {
+	own, others dueReader
+	pace        roundPace
+}
+
+// expiryTime returns the time by which deadlines come due. A new leader's clock starts a lease ahead of real time,
+// which must not take keys early.
+func (r *Replica) expiryTime() hlc.Timestamp {
+	return max(r.Clock.Physical(), r.Clock.Latest().Add(-regional.LeaseLength))
+}
+
+// mayMark leaves a lone voter to the other regions' marks, since nobody may be shown a write that only one disk has.
+// A disk that is too full for clients' writes still has room for marks.
+func (r *Replica) mayMark() bool {
+	return r.Serving() && r.fit() && !r.regionalLog.Alone() && r.regionalLog.Room() <= peers.Full
+}
+
+// tickDeadlines runs on every replica, so that each has the keys cached by the time that their marks are applied.
+func (r *Replica) tickDeadlines() {
+	m := &r.marker
+	if !r.mayMark() {
+		r.regional.NoteOverdue(0)
+		return
+	}
+	now := r.expiryTime()
+	r.regional.NoteOverdue(now.Add(-overdueAfter))
+
+	keys := r.regional.Table()
+	deadlines := keys.Deadlines()
+	earliest := min(deadlines.Own.Earliest(), deadlines.Others.Earliest())
+	if earliest > now.Add(2*peers.RestingBeat) {
+		return
+	}
+	r.Peers.Work() // a node that rests has too few ticks
+	m.own.fetchAhead(r.State, deadlines.Own, now.Add(fetchLead), keys)
+	m.others.fetchAhead(r.State, deadlines.Others, now.Add(fetchLead), keys)
+	if !r.regionalLog.Leads() || !m.pace.allows(r.Clock.Elapsed()) {
+		return
+	}
+	// Each region begins with its own third, so three that are behind do not all mark the same keys.
+	var round dueRound
+	m.own.gather(&round, now, keys)
+	m.others.gather(&round, now, keys)
+	if len(round.keys) > 0 {
+		r.submitRound(&m.pace, regional.Lapse(round.keys...), "keys expired")
+		r.restAfter(&m.pace, round, now.Sub(earliest))
+	}
+}
+
+// awaitsMark reports whether a read must wait for its key to be marked. If so, next runs once that has been tried.
+func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, *Call)) bool {
+	if c.triedMark || !r.regional.Overdue(record) {
+		return false
+	}
+	c.triedMark = true
+	r.Counters["reads that waited for an expiry"]++
+	now := r.Clock.Elapsed()
+	giveUpAt := now + min(markPatience, (c.Deadline-now)/2)
+	r.regionalLog.Submit(regional.Lapse(c.Key), giveUpAt, func(result consensus.ProposalResult) {
+		r.countKeys(result, "keys expired")
+		giveUpAt = 0
+		r.fetches++ // so that the call is looked at again
+	})
+	r.waitlist.Park(&c.Call, func() *command.Error {
+		if r.Clock.Elapsed() < giveUpAt {
+			return errNoRegionalQuorum
+		}
+		return nil
+	}, func() { next(r, c) })
+	return true
+}
+
+// offerWhenCovered takes up a strong read after such a wait, in which a repair may have begun.
+func (r *Replica) offerWhenCovered(c *Call) { r.whenCovered(c, func() { r.offer(c) }) }

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// passRest is the time between two passes over keys that were not ready.
+const passRest = 250 * time.Millisecond
+
+// reclaimer turns lapsed keys into tombstones, which the collector then drops (rule 5 in evaluate/expiry.go).
+// It goes through the index in passes, so that a key which is not ready holds up no other.
+type reclaimer struct {
+	reader dueReader
+	pace   roundPace
+}
+
+// reclaim takes a round, given the collector's horizon.
+func (r *Replica) reclaim(horizon hlc.Timestamp) {
+	c := &r.reclaimer
+	lapsed := r.regional.Table().Deadlines().Lapsed
+	if lapsed.Earliest() > horizon || !r.mayMark() || r.unvetted() {
+		return
+	}
+	r.Peers.Work()
+	c.reader.fetchAhead(r.State, lapsed, horizon, r.regional.Table(), r.agreed.Table())
+	if !c.pace.allows(r.Clock.Elapsed()) {
+		return
+	}
+	round := dueRound{clearing: true}
+	c.reader.gather(&round, horizon, r.regional.Table(), r.agreed.Table())
+	if len(round.keys) == 0 {
+		if c.reader.fetching == 0 {
+			c.reader = dueReader{}
+			c.pace.nextAt = r.Clock.Elapsed() + passRest
+		}
+		return
+	}
+	c.reader.from = round.last.Next()
+	r.restAfter(&c.pace, round, horizon.Sub(round.last.At))
+
+	through := min(horizon, r.agreed.Floor())
+	var ready [][]byte
+	for _, key := range round.keys {
+		written := r.regional.Record(key).Vector().Latest()
+		switch {
+		case written > through:
+			if written <= horizon && r.collector.drops == 0 {
+				r.dropDeleted(horizon, nil) // which raises the floor
+			}
+		case r.agreesOnLapse(key):
+			ready = append(ready, key)
+		default:
+			r.readStrongly(key)
+		}
+	}
+	if len(ready) > 0 {
+		r.submitRound(&c.pace, regional.Reclaim(through, ready...), "expired keys reclaimed")
+	}
+}
+
+func strongRead(key []byte) *command.Request {
+	read := command.Command{Operation: command.Exists, Key: key}
+	return &command.Request{Command: read, Level: command.Strong, Timeout: housekeepingPatience}
+}
+
+// agreesOnLapse reports whether the agreed state lacks a key, or has its mark and nothing that the region lacks.
+func (r *Replica) agreesOnLapse(key []byte) bool {
+	ours := r.regional.Record(key)
+	theirs := r.agreed.Record(key)
+	if r.mayLackStrongOrphan(strongRead(key), theirs) { // which could be an extension
+		return false
+	}
+	if theirs.Elements() == 0 && theirs.Cell("").IsZero() {
+		return true
+	}
+	hasMark := theirs.Cell("").Includes(ours.Deadline().Advanced(cell.Lapsed))
+	return hasMark && len(theirs.Beyond(ours)) == 0
+}
+
+// readStrongly merges a key's two copies, both ways. The next pass finds out whether it has.
+func (r *Replica) readStrongly(key []byte) {
+	pace := &r.reclaimer.pace
+	pace.awaited++
+	c := &Call{Call: call.Call{Request: strongRead(key), Deadline: r.housekeepingDeadline()}}
+	c.BeganAt = r.Clock.Elapsed()
+	c.Done = func(command.Response) { pace.awaited-- }
+	c.Reroute = func(c *Call, reason *command.Error) { c.Fail(reason) }
+	if !r.Serve(c) {
+		c.Fail(errNoStrongQuorum)
+	}
+}
