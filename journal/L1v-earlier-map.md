@@ -15,14 +15,22 @@ anything without a machine that is heard. But that one may have lost its disk si
 
 | option | verdict |
 | --- | --- |
-| A strong log with no proof waits for every silent outsider | Exact, and one term shorter. But after a power cut of two regions, one machine that stays off then stops every shard at every level until an operator's word, since regional logs need the register. 8 of the 121 scripts that were run failed: five that restore with a successor left out, and three that require the other shards to serve |
-| It waits if no majority still has its logs (built) | A majority saw the move, so one of any majority of logs shows it, unless that is a snapshot. No script changed. It costs a wait only when five of nine disks are empty |
+| A strong log with no proof waits for every silent outsider (built) | Exact, and one term shorter. But after a power cut of two regions, one machine that stays off then stops every shard at every level until an operator's word, since regional logs need the register. 8 of the 121 scripts that were run failed: five that restore with a successor left out, and three that require the other shards to serve |
+| It waits if no majority still has its logs (built first, in 3aada35) | A majority saw the move, so one of any majority of logs shows it, unless that is a snapshot. No script changed. It costs a wait only when five of nine disks are empty |
 
-**What stays.** With most holders on snapshots from before the shard's first move, all that they see is a plain power cut beside a machine that stays off.
+**Why the second was not enough.** With most holders on snapshots from before the shard's first move, all that they see is a plain power cut beside a machine that stays off.
 As in L1n, a rule that is safe there must stop that power cut too.
 
-The exact rule was tried a second time, and is the one to take: it passes the known script. What held it back is the scripts that restore a cluster with one machine left off
-(`restoreAll` with an absent machine, and `TestAPowerCutEverywhereStopsNoCheckoutWithAnID`). They need the first shard to wait while another serves, which the rule makes impossible, and a strike frees both.
-So each must be staged anew, and the mutants of the map's backing seen to be caught still. A snapshot from before the successor was *added* is beyond any rule, since no map then names it.
+Eight scripts had restored a cluster with one machine left off, so that the first shard waited while another served. The exact rule stops both.
 
-**Tests.** `TestEmptyNodesWithAnEarlierMapWaitForTheSilentSuccessor`, with the mutant `later-holder`, and `TestSnapshotsFromBeforeAMoveWaitForTheSilentSuccessor`, which is known to fail.
+| way to stage them anew | result |
+| --- | --- |
+| strike the absent machine | Right for the three about `ONCE` ids. In the others it frees the first shard too, which renumbers the map, and the mutant `unlisted-voter` then survives |
+| strike it only at machines outside the first shard | The other shard still waited |
+| run two members of the first shard in turn (chosen) | The other shard hears each as an outsider, and the first never has both |
+
+The mutant `outsider-unvouched` is now aimed at a script of a regional log, since a strong log no longer looks at whether it has moved.
+
+**What stays.** A snapshot from before the successor was *added* is beyond any rule, since no map then names it.
+
+**Tests.** `TestEmptyNodesWithAnEarlierMapWaitForTheSilentSuccessor`, and `TestSnapshotsFromBeforeAMoveWaitForTheSilentSuccessor` with the mutant `later-holder`.

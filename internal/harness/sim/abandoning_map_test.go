@@ -154,7 +154,7 @@ func TestAMapThatIsRefusedGetsNoLeaderForTheFirstShard(t *testing.T) {
 		key, late, holder := s.probeKeys[2], s.roster(0, ap)[0], s.roster(2, us)[0]
 		h := s.removeAll(s.except(s.machines(s.Map.Holders(0))), nil)
 		s.expect(s.Map.Shards[0].Since == 0, "the first shard has moved: %v", s.Map.Shards[0])
-		s.restoreAll(h.older, 0, late)
+		s.restoreAllButFirstShard(h.older, late, 2)
 		s.Sleep(15 * time.Second)
 		s.visitAt(holder).gets(strong, "SET "+key+" kept", "OK")
 		h.bringBack(late)

@@ -66,6 +66,20 @@ func (s scene) restoreAll(disks diskSupply, skew time.Duration, absent ...*world
 	}
 }
 
+// restoreAllButFirstShard lets another shard recover, and leaves the first waiting for a late member.
+// Two members of the first run in turn. So the other shard hears from each, but the first never has them together.
+func (s scene) restoreAllButFirstShard(disks diskSupply, late *world.Machine, other topology.ShardID) {
+	s.restoreAll(disks, 0, s.Machines...)
+	second := slices.DeleteFunc(s.machines(s.Map.Holders(0)), func(m *world.Machine) bool {
+		return m == late || s.Map.Holds(m.ID, other)
+	})[0]
+	startAll(s.except([]*world.Machine{second}))
+	s.Sleep(3 * time.Second)
+	s.cutPower(late)
+	s.Sleep(2 * time.Second)
+	second.Start()
+}
+
 func (h *lostHistory) bringBack(machine *world.Machine) {
 	machine.ReplaceDisk(h.givenUp(machine))
 	machine.Start()
@@ -149,7 +163,7 @@ func TestAMapThatReturnsBeforeTheFirstShardHasRecoveredLosesNothing(t *testing.T
 				if fromNewcomer {
 					returning = s.roster(1, us)[0]
 				}
-				s.restoreAll(h.older, 0, late)
+				s.restoreAllButFirstShard(h.older, late, 1)
 				s.Sleep(15 * time.Second)
 				s.visitAt(s.roster(1, us)[0]).gets(strong, "SET "+key+" kept", "OK")
 				s.expect(s.Map.Version == 0, "the map has been agreed again")
@@ -240,7 +254,7 @@ func TestAMapThatWasGivenUpAndHasRemovedTheHoldersLosesNothing(t *testing.T) {
 	})
 }
 
-// The successor's process is down while all others are restored, so it returns with proof of its disk, and with the later map.
+// The successor's host is set aside while the cluster is restored, so it returns with proof of its disk, and with the later map.
 // By that map the machine that it succeeded has no vote. That one and a second, which is now down, alone have a write.
 func TestAProvenSuccessorOfAHistoryThatWasGivenUpStandsInForNobody(t *testing.T) {
 	stageWith(t, 3, sized(4, 2), func(s scene) {
@@ -249,19 +263,13 @@ func TestAProvenSuccessorOfAHistoryThatWasGivenUpStandsInForNobody(t *testing.T)
 		s.Sleep(4 * time.Second)
 		older, holders := backUp(s.Machines), s.roster(1, us)
 		successor := s.except(s.machines(s.Map.Holders(1)))[0]
-		others := s.except([]*world.Machine{successor})
 		s.expect(s.mustChangeMap(placement.Drain(holders[2].Name)), "%v cannot be drained", holders[2])
 		s.expect(s.Until(time.Minute, func() bool { return !s.Map.Holds(holders[2].ID, 1) }), "the move does not finish")
 		s.Sleep(2 * time.Second)
 		successor.Kill()
-		s.cutPower(others...)
-		for _, machine := range others {
-			machine.ReplaceDisk(older(machine))
-		}
-		s.RecallMap()
-		for _, machine := range others {
-			machine.Start()
-		}
+		putBack := successor.Shelve()
+		s.restoreAllButFirstShard(older, successor, 1)
+		putBack()
 		s.Sleep(10 * time.Second)
 		s.expectValue(s.must(holders[2], causal, nil, "GET", key), "1")
 
@@ -288,7 +296,7 @@ func TestAMapThatWasGivenUpAndHasRemovedOneHolderLosesNothing(t *testing.T) {
 		s.must(s.in(us)[0], causal, nil, "INCRBY", key, "1")
 		successor := s.except(s.machines(s.Map.Holders(1)))[0]
 		h := s.removeAll(holders[2:], nil)
-		s.restoreAll(h.older, 0, successor)
+		s.restoreAllButFirstShard(h.older, successor, 1)
 		s.Sleep(10 * time.Second)
 		rejoin := s.isolate(s.in(us)...)
 		holders[1].Kill()
@@ -322,7 +330,7 @@ func TestAMapThatWasGivenUpAndHasDrainedOneHolderLosesNothing(t *testing.T) {
 				h.changeEach(holders[2:], placement.Drain)
 				s.expect(s.Until(time.Minute, func() bool { return len(s.Map.Held(holders[2].ID)) == 0 }), "the machine is not drained")
 				h.keepDisks()
-				s.restoreAll(h.older, 0, successor)
+				s.restoreAllButFirstShard(h.older, successor, 1)
 				s.Sleep(10 * time.Second)
 				rejoin := s.isolate(s.in(us)...)
 				holders[1].Kill()

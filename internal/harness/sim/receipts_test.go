@@ -483,7 +483,11 @@ func TestAPowerCutEverywhereStopsNoCheckoutWithAnID(t *testing.T) {
 				for _, machine := range s.except(off) {
 					s.switchOn(machine)
 				}
-				s.Sleep(15 * time.Second)
+				s.Sleep(2 * time.Second)
+				for _, machine := range off {
+					s.strike(machine)
+				}
+				s.Sleep(13 * time.Second)
 				for region := range hlc.Region(hlc.Regions) {
 					buyer := s.visitAt(s.roster(0, region)[0])
 					buyer.gets(strong, "INCR "+s.keyIn(0, fmt.Sprint("bare", region)), "1")
@@ -665,7 +669,11 @@ func stageHiddenWrites(t *testing.T, value string) {
 		for _, machine := range rebooted {
 			s.switchOn(machine)
 		}
-		s.Sleep(15 * time.Second)
+		s.Sleep(2 * time.Second)
+		for _, machine := range off {
+			s.strike(machine)
+		}
+		s.Sleep(13 * time.Second)
 		buyer := s.roster(topology.ShardID(shard), us)[0]
 		s.visitAt(buyer).gets(strong, "INCR "+s.keyIn(shard, "bare"), "1")
 		s.visitAt(buyer).gets(strong, "ONCE id INCR "+s.keyIn(shard, "sold"), "1")

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/status"
@@ -92,7 +91,6 @@ func TestEmptyNodesWithAnEarlierMapWaitForTheSilentSuccessor(t *testing.T) { sta
 // To the holders this is just a power cut, after which a machine that holds nothing stays off.
 func TestSnapshotsFromBeforeAMoveWaitForTheSilentSuccessor(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L1v", `GET n gave "1"`)
 	stageEarlierMap(t, false)
 }
 

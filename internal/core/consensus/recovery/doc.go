@@ -78,9 +78,9 @@
 //
 // Machines that the map has removed are asked too, outside the frames that members exchange. If one has served in a history that
 // the best log never heard of, the group waits. A silent one may be scrapped or may have the only copy of a write, and the participants'
-// disks cannot say which. So a regional log waits for each silent outsider that its register names as a voter, and a strong log that has
-// ever moved waits for every silent outsider, until an operator trusts the disks or strikes it. So does one whose members have
-// mostly lost their logs, since empty nodes may have taken a map from before a move.
+// disks cannot say which. So a regional log waits for each silent outsider that its register names as a voter, and a strong log
+// waits for every silent outsider, until an operator trusts the disks or strikes it. That the map shows no move proves nothing,
+// since it may be as old as the disks.
 //
 // Nodes also refuse a map that would put a copy out of reach, unless several have it (topology.Map.Abandoned), and the log that
 // agrees on the map makes no such bootstrap until all its participants have the proposer's.

@@ -64,18 +64,10 @@ type Place struct {
 
 // mayHaveServed reports whether an outsider may have had the log since the map was made, whatever the participants' disks say.
 // They may all have returned with a map that is outdated. A regional log's register is not on those disks, and names its last voters.
-// A strong log has nothing of the kind, and the map does not list former holders, so once it has moved any outsider may be one.
-// A map that says it has not moved may be from before the move, and is believed only if the logs would show that.
+// A strong log has nothing of the kind, and even a map by which it has never moved may be from before a move.
 func (d Decision) mayHaveServed(outsider topology.NodeID, place Place) bool {
 	_, registered := d.Register.Hosts.Of(outsider)
-	return registered || (place.Strong && (place.Moved || !d.wouldShowAMove(place)))
-}
-
-// wouldShowAMove reports whether a majority still has its logs. One of those has then seen any move,
-// unless it is on a snapshot (known issue L1v).
-func (d Decision) wouldShowAMove(place Place) bool {
-	hasLog := func(m Member) bool { return m.Disk != Behind && raftlog.Genesis.Before(m.Last) }
-	return count(d.Participants, hasLog) > place.Slots/2
+	return registered || place.Strong
 }
 
 // Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.

@@ -95,8 +95,7 @@ func TestASilentOutsiderIsAwaitedIfItMayHaveServedSinceTheMap(t *testing.T) {
 		"drained from a strong log":       {Outsider{}, strong, false, AwaitMachines},
 		"it answers":                      {Outsider{Removed: true, Answered: true}, strong, false, Bootstrap},
 		"it is struck":                    {Outsider{Removed: true, Struck: true}, strong, false, Bootstrap},
-		"the strong log has never moved":  {Outsider{Removed: true}, Place{Slots: 3, Strong: true}, false, Bootstrap},
-		"too few logs are left to say so": {Outsider{}, Place{Slots: 6, Strong: true}, false, AwaitMachines},
+		"the map shows no move":           {Outsider{}, Place{Slots: 3, Strong: true}, false, AwaitMachines},
 		"the register has seen it leave":  {Outsider{Removed: true}, regional, false, Bootstrap},
 		"the register says that it votes": {Outsider{Removed: true}, regional, true, AwaitMachines},
 	} {
