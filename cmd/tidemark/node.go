@@ -33,6 +33,7 @@ func newNodeCommand() *cobra.Command {
 
 The admin address is optional. It serves /metrics, /healthz, /readyz, the console
 and /debug/pprof/. Give each node a rack too, and a shard's copies avoid sharing one.
+A node divides its shards among one lane for every two cores, unless it is given lanes = N.
 
 A node's addresses are those that others dial. If its machine does not have them, as
 behind NAT, give it listen = "0.0.0.0". If the ports differ too, give it listen_client,

@@ -26,7 +26,7 @@ type busy struct {
 }
 
 func startBusy(t *testing.T) *busy {
-	b := &busy{Cluster: devtest.Start(t, dev.Options{}), t: t}
+	b := &busy{Cluster: devtest.Start(t, dev.Options{Lanes: 2}), t: t}
 	b.members = members(t, b.Cluster)
 	var everywhere []string
 	for region := range slices.Chunk(b.members, 3) {
@@ -130,7 +130,7 @@ func TestBackupsUnderLoadAreConsistentAndComplete(t *testing.T) {
 
 	for name, result := range backups {
 		t.Run(name, func(t *testing.T) {
-			restored := members(t, devtest.Start(t, dev.Options{NodesPerRegion: 1}))
+			restored := members(t, devtest.Start(t, dev.Options{NodesPerRegion: 1, Lanes: 2}))
 			cluster, err := backup.Open(t.Context(), restored)
 			must(t, err)
 			_, err = cluster.Restore(t.Context(), result.folder)

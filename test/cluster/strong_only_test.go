@@ -10,7 +10,7 @@ import (
 
 func TestStrongOnlyIsInForceOnlyOnceEveryNodeHasItAndEarlierWritesHaveArrived(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, dev.Options{})
+	cluster := devtest.Start(t, dev.Options{Lanes: 3})
 	nodes, err := cluster.Nodes()
 	must(t, err)
 	us, ap, dir := nodes[0].Addr, nodes[6].Addr, cluster.Dir()

@@ -21,7 +21,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster := devtest.Start(t, dev.Options{})
+	cluster := devtest.Start(t, dev.Options{Lanes: 2})
 	record, err := verify.Break(t.Context(), cluster, 18, faults.Plan{Scenarios: scenarios, Spell: 5 * time.Second, Seed: 1, Logf: t.Logf})
 	if err != nil {
 		t.Error(err)

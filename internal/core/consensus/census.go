@@ -82,8 +82,7 @@ func (g *Group) askRemoved(machine topology.NodeID) {
 		if theirs != nil {
 			heard.Copy = *theirs
 			// A strike lasts until the machine is heard from, and this is the only way in which a removed one is.
-			delete(g.Struck, machine)
-			delete(g.PoweredOff, machine)
+			g.LiftStrike(machine)
 		}
 		copies[machine] = heard
 		asking[machine] = false

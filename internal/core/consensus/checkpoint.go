@@ -48,7 +48,7 @@ type checkpoints struct {
 func (g *Group) unsaved() int { return max(g.checkpoints.unsavedBytes, g.config.Machine.Unsaved()) }
 
 func (g *Group) checkpointOverdue() bool {
-	return g.checkpoints.saving && g.unsaved() > 2*checkpointBytes || g.savingBytes > mostSavingBytes
+	return (g.checkpoints.saving && g.unsaved() > 2*checkpointBytes) || g.Disk.savingBytes.Load() > mostSavingBytes
 }
 
 // noteSaving keeps the node's total. A group counts only while the disk has a write of its own to answer.
@@ -57,7 +57,10 @@ func (g *Group) noteSaving() {
 	if c.writing > 0 {
 		held = c.writing + max(0, g.unsaved()-checkpointBytes)
 	}
-	g.savingBytes, c.held = g.savingBytes+held-c.held, held
+	if held != c.held {
+		g.Disk.savingBytes.Add(int64(held - c.held))
+		c.held = held
+	}
 }
 
 // mark is the row that says what a generation holds.

@@ -151,27 +151,6 @@ func (g *Group) registerHosts() {
 	}
 }
 
-// asides counts the copies of the stores that this process has asked for, and those that have been made.
-type asides struct {
-	begun, done int
-}
-
-// Asides returns how many copies of the stores this process has begun.
-func (h *Host) Asides() int { return h.asides.begun }
-
-// SetAsideAfter reports whether this process has made a copy of the stores later than its first count, and if not has that done.
-// One copy serves every log that has not changed since.
-func (h *Host) SetAsideAfter(count int) bool {
-	if a := &h.asides; a.done <= count && a.begun == a.done {
-		a.begun++
-		h.CopyStores(func() {
-			a.done++
-			h.Counters["struck copies set aside"]++
-		})
-	}
-	return h.asides.done > count
-}
-
 // mayGiveUpLog reports whether this member may take another's log in place of its own. If it was struck,
 // its own may have the only copy of a write, and is first set aside.
 func (g *Group) mayGiveUpLog(theirs recovery.History) bool {

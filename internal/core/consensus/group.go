@@ -63,8 +63,9 @@ type Machine interface {
 	Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func())
 }
 
-// Host is what all of a node's groups share.
+// Host is what all of a lane's groups share.
 type Host struct {
+	Disk       *Disk
 	Clock      *hlc.Clock
 	Peers      *peers.Peers
 	Log, State disk.Store
@@ -82,7 +83,9 @@ type Host struct {
 	// Retiring means that the process is about to stop, and waits to lead nothing.
 	Retiring bool
 	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.
+	// Other lanes read the same maps, so only LiftStrike may change them.
 	Struck, PoweredOff map[topology.NodeID]bool
+	LiftStrike         func(topology.NodeID)
 	// PredecessorOffUntil is when that word runs out for the hosts that have had a name before the one that is given.
 	PredecessorOffUntil map[recovery.Hosting]time.Duration
 	HostID              recovery.HostID
@@ -93,7 +96,6 @@ type Host struct {
 	TrustedUntil [2]time.Duration
 	// CopyStores keeps a copy of both stores for an operator, and then calls done as an event of the core.
 	CopyStores func(done func())
-	asides     asides
 	// AskRemoved asks a machine that the map has removed what it has of a log. It calls done once, as a later event of the core,
 	// and within a few seconds: with nil if there was no answer.
 	AskRemoved func(machine topology.NodeID, log peers.Address, done func(*recovery.Copy))
@@ -103,12 +105,10 @@ type Host struct {
 	CheckpointInterval time.Duration
 
 	// lastTicket numbers the commands of all groups. A log names a command by its process and its ticket, and a shard can leave a
-	// process and come back while a leader still has the earlier member's commands. So no process may ever use a ticket twice.
+	// process and come back while a leader still has the earlier member's commands. So no process may ever use a ticket twice
+	// in one log. A shard stays in one lane, so each lane can count for itself.
 	lastTicket uint64
 
-	savingBytes int // the sum of its groups' checkpoints.held
-	// lastRoomFor is the latest group that was allowed a download while the disk was exhausted.
-	lastRoomFor     *Group
 	replayingGroups int // strong logs that are far behind
 }
 

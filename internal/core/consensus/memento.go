@@ -116,7 +116,7 @@ func (g *Group) noteStored(durable raftlog.Point) {
 
 // noteWritten is called before the log's end moves to a term.
 func (g *Group) noteWritten(term uint64) {
-	g.asidesAtChange = g.asides.begun
+	g.asidesAtChange = g.Asides()
 	if term != g.memento.written {
 		g.memento.written = term
 		g.saveMemento()

@@ -199,6 +199,7 @@ func (g *Group) Close() (failed bool) {
 	failed = len(s.unsent)+len(s.sent)+len(s.refused)+len(g.reads.next)+len(g.reads.rounds) > 0
 	g.closed = true
 	g.takeNewID()
+	g.returnRoom()
 	g.forgetMemento()
 	g.snapshots.Close()
 	g.tickSubmissions()

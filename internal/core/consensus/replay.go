@@ -22,7 +22,7 @@ func NewReplayer(machine Machine, newest version.Number) Replayer {
 }
 
 func newReplayer(machine Machine, newest version.Number) Replayer {
-	host := &Host{Peers: new(peers.Peers), Counters: status.Counters{}}
+	host := &Host{Peers: peers.None(), Counters: status.Counters{}}
 	host.Peers.SetNewest(newest)
 	return Replayer{&Group{
 		Host: host, config: Config{Machine: machine}, logger: slog.New(slog.DiscardHandler),

@@ -62,6 +62,7 @@ func (g *Group) tickRoom() {
 		g.room = peers.Ample
 	}
 	g.checkRoomForDownload()
+	g.returnRoom()
 	g.stranded = g.spent() && g.member.leader != g.self && g.lags(g.latestAnswer())
 	if g.exhausted() && g.excused() {
 		g.sitsOutUntil = g.Clock.Elapsed() + returnAfter
@@ -184,7 +185,9 @@ func (g *Group) roomForDownload() bool {
 	if !g.exhausted() {
 		return true
 	}
-	taken := g.lastRoomFor != nil && g.lastRoomFor != g && g.lastRoomFor.download != nil
+	// A group of another lane cannot be looked at, and gives the room back at its next tick.
+	holder := g.Disk.downloader.Load()
+	taken := holder != nil && holder != g && (holder.Host != g.Host || holder.download != nil)
 	if taken || g.log.Last() == raftlog.Genesis && g.sitsOut() {
 		return false
 	}
@@ -193,6 +196,12 @@ func (g *Group) roomForDownload() bool {
 			return false
 		}
 	}
-	g.lastRoomFor = g
-	return true
+	return g.Disk.downloader.CompareAndSwap(holder, g)
+}
+
+// returnRoom undoes roomForDownload, once there is no download.
+func (g *Group) returnRoom() {
+	if g.download == nil && g.Disk.downloader.Load() == g {
+		g.Disk.downloader.Store(nil)
+	}
 }

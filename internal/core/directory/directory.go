@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus"
@@ -51,7 +52,7 @@ type Node interface {
 	Placed() []topology.ShardID
 	// PlacedBy returns the latest version by which a log here has been placed, if that is later than the map says, or zero.
 	PlacedBy() uint64
-	// Follow acts on the map, which has just changed, and then calls done.
+	// Follow acts on the map, which has just changed, and then calls done, from any lane.
 	Follow(done func())
 }
 
@@ -72,7 +73,7 @@ type Directory struct {
 	node      Node
 	deadAfter time.Duration
 
-	changing            bool
+	changing            atomic.Bool
 	refusedFloor        version.Number
 	askedAt, reportedAt time.Duration
 	planner             planner
@@ -128,10 +129,11 @@ func decode(encoded []byte, known *topology.Map) *topology.Map {
 // New returns the directory of a node that has acted on layout. A node that its
 // region has not heard from for deadAfter has its replicas rebuilt elsewhere.
 func New(host *consensus.Host, layout *topology.Map, node Node, deadAfter time.Duration) *Directory {
-	d := &Directory{Host: host, layout: layout, node: node, deadAfter: deadAfter, changing: true}
+	d := &Directory{Host: host, layout: layout, node: node, deadAfter: deadAfter}
+	d.changing.Store(true)
 	d.planner.reports = map[topology.NodeID]report{}
 	host.Peers.RaiseVersion(layout.Gate.Active)
-	node.Follow(func() { d.changing = false })
+	node.Follow(d.endChange)
 	return d
 }
 
@@ -143,7 +145,7 @@ func (d *Directory) Tick() {
 			d.adopt(decode(encoded, d.layout))
 		}
 	}
-	if ahead := d.Peers.Ahead(); len(ahead) > 0 && !d.changing && d.Clock.Since(d.askedAt) > askEvery {
+	if ahead := d.Peers.Ahead(); len(ahead) > 0 && !d.changing.Load() && d.Clock.Since(d.askedAt) > askEvery {
 		d.askedAt = d.Clock.Elapsed()
 		d.send(ahead[d.Random.IntN(len(ahead))], askMessage, nil)
 	}
@@ -220,12 +222,15 @@ func sameMachines(later, earlier *topology.Map) bool {
 }
 
 // BetweenMaps runs work unless a map is being taken, and takes none until that is done.
+// It alone may be called from any lane.
 func (d *Directory) BetweenMaps(work func(done func())) {
-	if !d.changing {
-		d.changing = true
-		work(func() { d.changing = false })
+	began := d.changing.CompareAndSwap(false, true)
+	if began {
+		work(d.endChange)
 	}
 }
+
+func (d *Directory) endChange() { d.changing.Store(false) }
 
 // refuseFloor is for a node that was put back on an earlier release just as the floor rose. No version becomes active without it.
 func (d *Directory) refuseFloor(floor version.Number) {
@@ -237,14 +242,17 @@ func (d *Directory) refuseFloor(floor version.Number) {
 
 // adopt takes one map at a time. Any that it passes over is found again.
 func (d *Directory) adopt(next *topology.Map) {
-	if d.changing || next == nil || next.Version <= d.layout.Version {
+	if d.changing.Load() || next == nil || next.Version <= d.layout.Version {
 		return
 	}
 	if next.Gate.Floor > d.Peers.Newest() {
 		d.refuseFloor(next.Gate.Floor)
 		return
 	}
-	d.changing = true
+	began := d.changing.CompareAndSwap(false, true)
+	if !began {
+		return
+	}
 	batch := new(disk.Batch)
 	batch.Put(rowKey, next.Encode())
 	d.Log.Write(batch, func() {
@@ -252,6 +260,6 @@ func (d *Directory) adopt(next *topology.Map) {
 		d.Peers.RaiseVersion(next.Gate.Active)
 		d.Logger.Info("took a new shard map", "version", next.Version)
 		d.Counters["maps adopted"]++
-		d.node.Follow(func() { d.changing = false })
+		d.node.Follow(d.endChange)
 	})
 }

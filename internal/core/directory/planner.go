@@ -162,7 +162,7 @@ func (d *Directory) plan(register Register) {
 			delete(p.reports, id)
 		}
 	}
-	if p.offering || d.changing || d.renumber(register) || len(p.reports) == 0 && (p.settled == d.layout.Version || d.layout.AsFounded()) {
+	if p.offering || d.changing.Load() || d.renumber(register) || len(p.reports) == 0 && (p.settled == d.layout.Version || d.layout.AsFounded()) {
 		return
 	}
 	p.offering = true

@@ -24,7 +24,7 @@ const (
 	refreshEvery = 200 * time.Millisecond
 )
 
-// Tracker is one node's knowledge.
+// Tracker is one node's knowledge, or one lane's (board.go).
 type Tracker struct {
 	cluster *topology.Map
 	peers   *peers.Peers
@@ -55,6 +55,8 @@ type Tracker struct {
 	shardsNews          bool
 	toldAt, refreshedAt time.Duration
 	pace                pace
+
+	seat seat
 }
 
 // news is what nodes tell each other.
@@ -95,7 +97,7 @@ func (t *Tracker) FollowMap() {
 
 // Frontier returns the region's frontier. Its local entry is zero.
 func (t *Tracker) Frontier() hlc.Vector {
-	if t.stale {
+	if t.stale && !t.seat.listens {
 		t.complete, t.stale = t.least(), false
 		if next := t.frontier.Join(t.inStep(t.complete)); t.mayMoveTo(next) {
 			t.frontier = next
@@ -180,6 +182,11 @@ func (t *Tracker) Tick() {
 		t.exportGoal, t.exportSetAt = t.Wanted(), t.clock.Elapsed()
 	}
 	invariant.Check(5, t.told.frontier.Within(t.frontier), "a node's frontier went back")
+	if t.seat.listens {
+		t.told = t.news
+		t.shardsNews = false
+		return
+	}
 	t.tickLeap()
 	draining := t.tickDrains()
 	refresh := t.peers.Beat(refreshEvery) != t.refreshedAt
@@ -277,13 +284,7 @@ func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 	for _, origin := range t.region.Others() {
 		t.match(origin, matched)
 	}
-	for origin, through := range theirs.needed {
-		t.Need(hlc.Region(origin), through)
-	}
-	t.LeapTo(theirs.leap)
-	t.hearStrides(theirs.strides)
-	t.hearAbsences(theirs.absences)
-	t.frontier, t.wanted, t.abroad = t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad)
+	t.join(theirs)
 	for r.More() {
 		shard, closed, flowing := r.Uint(), r.Vector(), Origins(r.Byte())
 		if shard >= uint64(len(t.shards)) {
@@ -293,4 +294,15 @@ func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 		t.hearFlowing(topology.ShardID(shard), flowing)
 	}
 	return r.Err()
+}
+
+// join takes the news of another node of this region, or of another lane.
+func (t *Tracker) join(theirs news) {
+	for origin, through := range theirs.needed {
+		t.Need(hlc.Region(origin), through)
+	}
+	t.LeapTo(theirs.leap)
+	t.hearStrides(theirs.strides)
+	t.hearAbsences(theirs.absences)
+	t.frontier, t.wanted, t.abroad = t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad)
 }

@@ -44,10 +44,10 @@ func (n *Node) saveReckonings(batch *disk.Batch) {
 	}
 }
 
-// tickReckonings makes a write for them if the log is quiet.
+// tickReckonings makes a write for them if the log is quiet. The first lane saves them for all.
 func (n *Node) tickReckonings() {
 	const quietAfter = 2 * time.Second
-	if log := n.disks[0]; n.reckoningsDue() && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
+	if log := n.disks[0]; n.lane == 0 && n.reckoningsDue() && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
 		log.Write(new(disk.Batch), nil)
 	}
 }

@@ -19,7 +19,7 @@ func (n *Node) latestKnown() hlc.Timestamp {
 }
 
 // Reached returns this node's hybrid clock as of the latest Flush. Any goroutine may call it at any time.
-func (n *Node) Reached() hlc.Timestamp { return hlc.Timestamp(n.reached.Load()) }
+func (n *Node) Reached() hlc.Timestamp { return hlc.Timestamp(n.shared.reached.Load()) }
 
 // Credible reports whether this node can believe that its cluster has issued a past.
 func (n *Node) Credible(past hlc.Vector) bool {
@@ -43,7 +43,7 @@ func needsCredence(request *command.Request) bool {
 func (n *Node) serveWhenCredible(request *command.Request, done func(command.Response)) {
 	c := n.begin(request, done)
 	c.PutOff = true
-	if n.inProgress > n.limits.Requests/2 {
+	if n.load() > n.limits.Requests/2 {
 		c.Fail(errIncredible)
 		return
 	}

@@ -44,7 +44,7 @@ func newCluster(t testing.TB) *cluster {
 		log, state := memory.New(), memory.New()
 		started, err := node.New(node.Config{
 			Self: topology.NodeID(id), Map: layout, Log: log, State: state, Limits: limits, DigestKey: keyed.Key{1},
-			Send: func(to topology.NodeID, bytes []byte) {
+			Send: func(to topology.NodeID, _ peers.Connection, bytes []byte) {
 				c.inFlight = append(c.inFlight, frame{to, slices.Clone(bytes)})
 			},
 			Random: rand.New(rand.NewPCG(uint64(id), 0)), Logger: slog.New(slog.DiscardHandler),

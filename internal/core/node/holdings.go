@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/core/directory"
 	"github.com/quayside/tidemark/internal/core/replica"
@@ -11,16 +12,19 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// Replica returns this node's replica of a shard, or nil. Calling its methods is an event of the node.
+// Replica returns this node's replica of a shard, or nil. Calling its methods is an event of the shard's lane.
 func (n *Node) Replica(shard topology.ShardID) *replica.Replica {
-	if int(shard) >= len(n.replicas) {
+	if int(shard) >= len(n.shared.replicas) {
 		return nil
 	}
-	return n.replicas[shard].Load()
+	return n.shared.replicas[shard].Load()
 }
 
-// ChangeMap is as in directory.Directory.
-func (n *Node) ChangeMap(change placement.Change, done func(error)) { n.directory.Change(change, done) }
+// ChangeMap is as in directory.Directory. Like Release, it is for the lane of the first shard.
+func (n *Node) ChangeMap(change placement.Change, done func(error)) {
+	n.checkOwns(directory.Shard)
+	n.shared.directory.Change(change, done)
+}
 
 // Release has the other regions go on without a shard's stream from one, until that has passed the present time.
 func (n *Node) Release(shard topology.ShardID, region hlc.Region, done func(error)) {
@@ -31,10 +35,15 @@ func (n *Node) Release(shard topology.ShardID, region hlc.Region, done func(erro
 	}, done)
 }
 
-// openReplicas opens those that the map gives this node, and lists all that it holds.
+// openReplicas opens those that the map gives this lane, and lists all that it holds.
 func (n *Node) openReplicas() error {
 	n.held, n.pacers[0].logs, n.pacers[1].logs = nil, nil, nil
-	for _, shard := range n.Cluster.Held(n.self) {
+	all := n.Cluster.Held(n.self)
+	n.holdsAny = len(all) > 0
+	for _, shard := range all {
+		if !n.Owns(shard) {
+			continue
+		}
 		held := n.Replica(shard)
 		if held == nil {
 			n.dropLeftover(shard) // the replica starts from what that has
@@ -42,7 +51,7 @@ func (n *Node) openReplicas() error {
 			if held, err = replica.Open(&n.Host, shard); err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)
 			}
-			n.replicas[shard].Store(held)
+			n.shared.replicas[shard].Store(held)
 		}
 		held.FollowMap()
 		n.held = append(n.held, held)
@@ -53,7 +62,7 @@ func (n *Node) openReplicas() error {
 	return nil
 }
 
-// holdings is the node as its directory sees it.
+// holdings is the node as its directory sees it, from the lane of the first shard.
 type holdings struct{ *Node }
 
 func (h holdings) Register() directory.Register {
@@ -63,53 +72,90 @@ func (h holdings) Register() directory.Register {
 	return nil
 }
 
-func (h holdings) Placed() (shards []topology.ShardID) {
-	for shard := range topology.ShardID(len(h.replicas)) {
-		if held := h.Replica(shard); held != nil && held.Placed() {
-			shards = append(shards, shard)
+func (h holdings) Placed() []topology.ShardID { return h.allPlaced().shards }
+
+func (h holdings) PlacedBy() uint64 { return h.allPlaced().by }
+
+// allPlaced leaves out what a lane has said of an earlier map, by which a shard may have made another move.
+func (h holdings) allPlaced() placed {
+	all := h.placement()
+	for _, other := range h.shared.lanes {
+		theirs := other.pulse.placed()
+		if other != h.Node && theirs.mapVersion == all.mapVersion {
+			all.shards = append(all.shards, theirs.shards...)
+			all.by = max(all.by, theirs.by)
 		}
 	}
-	return shards
+	slices.Sort(all.shards)
+	return all
 }
 
-func (h holdings) PlacedBy() (version uint64) {
-	for _, held := range h.held {
+func (n *Node) placement() placed {
+	own := placed{mapVersion: n.Cluster.Version}
+	for _, held := range n.held {
+		if held.Placed() {
+			own.shards = append(own.shards, held.Shard())
+		}
 		for _, log := range held.Logs() {
-			version = max(version, log.PlacedBy())
+			own.by = max(own.by, log.PlacedBy())
 		}
 	}
-	return version
+	return own
 }
 
-// Follow erases nothing. It is not done until what has moved away has become a leftover.
-func (h holdings) Follow(done func()) {
-	if h.onMap != nil {
-		h.onMap(h.Cluster.Clone())
+// postedMap is a map that every lane must follow. Nobody changes it.
+type postedMap struct {
+	*topology.Map
+	remaining atomic.Int64 // lanes that have yet to, and replicas that they are still closing
+	done      func()
+}
+
+func (p *postedMap) finishOne() {
+	remaining := p.remaining.Add(-1)
+	if remaining == 0 {
+		p.done()
 	}
-	h.Peers.FollowMap()
-	h.Frontier.FollowMap()
-	if err := h.openReplicas(); err != nil {
+}
+
+// Follow erases nothing. It is not done until what has moved away has become a leftover, in every lane.
+func (h holdings) Follow(done func()) {
+	if h.shared.config.OnMap != nil {
+		h.shared.config.OnMap(h.Cluster.Clone())
+	}
+	posted := &postedMap{Map: h.Cluster.Clone(), done: done}
+	posted.remaining.Store(int64(len(h.shared.lanes)))
+	h.shared.refusedMap.Store(h.RefusedMap)
+	h.shared.postedMap.Store(posted)
+	h.followPostedMap()
+	h.wakeOthers()
+}
+
+func (n *Node) followPostedMap() {
+	posted := n.shared.postedMap.Load()
+	if posted == n.postedMap {
+		return
+	}
+	n.postedMap = posted
+	*n.Cluster = *posted.Map
+	n.Peers.FollowMap()
+	n.Frontier.FollowMap()
+	if err := n.openReplicas(); err != nil {
 		panic(fmt.Sprintf("node: a new replica cannot start: %v", err))
 	}
-	remaining := 1
-	finishOne := func() {
-		if remaining--; remaining == 0 {
-			done()
+	for shard := range n.shards {
+		if !slices.Contains(n.roster(shard), n.forwarder.leaders[shard]) {
+			n.forwarder.leaders[shard] = topology.Nobody
 		}
-	}
-	for shard := range topology.ShardID(len(h.replicas)) {
-		if !slices.Contains(h.roster(shard), h.forwarder.leaders[shard]) {
-			h.forwarder.leaders[shard] = topology.Nobody
-		}
-		if h.Cluster.Holds(h.self, shard) {
+		if n.Cluster.Holds(n.self, shard) {
 			continue
 		}
-		if gone := h.replicas[shard].Swap(nil); gone != nil {
+		gone := n.shared.replicas[shard].Swap(nil)
+		if gone != nil {
 			gone.Close()
-			h.Counters["replicas moved away"]++
-			remaining++
-			h.keepAsLeftover(shard, gone, finishOne)
+			n.Counters["replicas moved away"]++
+			posted.remaining.Add(1)
+			n.keepAsLeftover(shard, gone, posted.finishOne)
 		}
 	}
-	finishOne()
+	posted.finishOne()
 }

@@ -86,7 +86,7 @@ func (n *Node) tickCatchUp() {
 
 // misses reports whether a whole region is silent. A node that holds nothing talks to no other region, and so misses none.
 func (n *Node) misses(region hlc.Region) bool {
-	return len(n.held) > 0 && !slices.ContainsFunc(n.Peers.Neighbours(), func(id topology.NodeID) bool {
+	return n.holdsAny && !slices.ContainsFunc(n.Peers.Neighbours(), func(id topology.NodeID) bool {
 		return n.Cluster.Nodes[id].Region == region && n.hears(id)
 	})
 }

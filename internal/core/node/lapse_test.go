@@ -19,7 +19,7 @@ func TestAProcessThatWasAwayLeavesNoProofOfItsDisk(t *testing.T) {
 	saved, random := make([]byte, consensus.MementoBytes(1)), rand.New(rand.NewPCG(1, 1))
 	n, err := node.New(node.Config{
 		Map: topology.New([...]string{"us", "eu", "ap"}, 0, []topology.Node{{Region: 0}, {Region: 1}, {Region: 2}}, 1),
-		Log: memory.New(), State: memory.New(), Send: func(topology.NodeID, []byte) {},
+		Log: memory.New(), State: memory.New(), Send: func(topology.NodeID, peers.Connection, []byte) {},
 		Random: random, DigestKey: keyed.NewKey(random), Logger: slog.New(slog.DiscardHandler), Limits: node.DefaultLimits(),
 		SaveMemento: func(offset int, word []byte) { copy(saved[offset:], word) },
 	}, node.Time{})

@@ -30,7 +30,7 @@ func (s *leftover) open(host *consensus.Host, former [2]*consensus.Group) error 
 
 // findLeftovers is for the start. A shard may have moved away while the node was down, or a crash may have interrupted its erasure.
 func (n *Node) findLeftovers() error {
-	for shard := range topology.ShardID(len(n.replicas)) {
+	for shard := range n.shards {
 		if !n.Cluster.Holds(n.self, shard) && n.Stores(shard) {
 			found := &leftover{shard: shard}
 			if err := found.open(n.Host.Host, [2]*consensus.Group{}); err != nil {
@@ -60,10 +60,10 @@ func (n *Node) leftoverOf(shard topology.ShardID) *leftover {
 	return nil
 }
 
-// CopyOf says what this node has of a log, for one whose map has removed it.
+// CopyOf says what this node has of a log, for one whose map has removed it. It is for the shard's lane.
 func (n *Node) CopyOf(log peers.Address) recovery.Copy {
 	switch kept := n.leftoverOf(log.Shard); {
-	case log.Channel > peers.StrongLog || int(log.Shard) >= len(n.replicas):
+	case log.Channel > peers.StrongLog || int(log.Shard) >= len(n.shared.replicas):
 	case n.Replica(log.Shard) != nil:
 		return n.Replica(log.Shard).Logs()[log.Channel].Copy()
 	case kept != nil && len(kept.logs) > 0:
@@ -92,7 +92,7 @@ func (n *Node) tickLeftovers() {
 		regional.Tick(n.roster(kept.shard))
 		strong.Tick(n.Cluster.Holders(kept.shard))
 		if regional.Released() && strong.Released() && regional.Erasable() && strong.Erasable() {
-			n.directory.BetweenMaps(func(done func()) {
+			n.shared.directory.BetweenMaps(func(done func()) {
 				n.dropLeftover(kept.shard)
 				n.Counters["replicas erased"]++
 				n.Erase(kept.shard, done)

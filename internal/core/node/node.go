@@ -1,36 +1,24 @@
-// Package node is the protocol core of one machine. It ties the machine's
-// replicas to its peers, and routes each request to a replica that can serve it.
-//
-// The core does no I/O, reads no clock and starts no goroutine. Given the same
-// events and the same randomness it does the same things, which is how the
-// simulator runs it.
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/call"
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/directory"
-	"github.com/quayside/tidemark/internal/core/frontier"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
-	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Timers run at every busyTick while anything is happening, and slow to idleTick soon after.
@@ -40,9 +28,18 @@ const (
 	idleAfter = 50 * time.Millisecond
 )
 
-// Config is everything that a node is handed.
+// Config is everything that a node is handed. Several lanes may call its functions and use its stores at once.
 type Config struct {
 	Self topology.NodeID
+	// Lanes is how many the node has. Zero means one, which needs none of the next three.
+	Lanes int
+	// Post has a lane run an event, after those that were posted to it earlier. The stores, CopyStores and AskRemoved
+	// may then call back from anywhere. Without it they must do so as an event.
+	Post func(lane int, event func())
+	// Wake has a lane told the time soon, and flushed if it then needs to be. It must not block or call the node.
+	Wake func(lane int)
+	// OnMalformed is given the failures of Receive that come to light in another lane.
+	OnMalformed func(from topology.NodeID, err error)
 	// Map is the layout to start from, unless the stores have a later one.
 	Map *topology.Map
 	// OnMap, if not nil, is given each map before the node acts on it.
@@ -53,15 +50,15 @@ type Config struct {
 	LogLost bool
 	// Send passes a copy of a frame to the network. It must not block.
 	// Frames may be lost, delayed, reordered or duplicated.
-	Send func(to topology.NodeID, frame []byte)
+	Send func(to topology.NodeID, over peers.Connection, frame []byte)
 	// Random must be seeded differently at every start, and so that no client can predict it.
 	Random *rand.Rand
 	// DigestKey is the cluster's key for the digests in stored rows. It must be secret, and never change.
 	DigestKey keyed.Key
 	Logger    *slog.Logger
 	Limits    Limits
-	// Memory, if not nil, supplies the cache with pieces that it keeps for good.
-	Memory func(size int) []byte
+	// Memory, if not nil, returns a supply for one lane's cache, which keeps the pieces for good.
+	Memory func(total int) (supply func(size int) []byte)
 	// Mementos, if not nil, is consensus.MementoBytes of memory that outlasts the process. It
 	// must be all zero, or just as this node's last process left it, whatever has become of the stores.
 	Mementos []byte
@@ -115,96 +112,48 @@ type Time struct {
 	Wall      time.Time     // may be wrong, and may jump
 }
 
-// Node is not safe for concurrent use: its methods, and the callbacks that it
-// gives to its stores, are its events and must run one at a time. Only TryRead, Ticket and Reached are not.
+// Node is one lane of a node, and is not safe for concurrent use: its methods, and what it gives to Config.Post, are its
+// events and must run one at a time. Only those that say so are not.
 type Node struct {
 	replica.Host
+	shared *shared
+	lane   int
 	self   topology.NodeID
 	region hlc.Region
 	limits Limits
 
 	held      []*replica.Replica
-	replicas  []atomic.Pointer[replica.Replica] // by shard; nil where this node has none
+	holdsAny  bool // in some lane
 	leftovers []*leftover
-	directory *directory.Directory
-	onMap     func(*topology.Map)
 	disks     [2]*watchedStore
 	pacers    [2]pacer // for the regional logs and the strong logs
 
-	inProgress int
-	strain     strain
-	arrivals   call.Waitlist // for the frontier
-	polled     hlc.Vector
-	parked     call.Waitlist // for somewhere to go
-	breakers   []breaker     // by shard
-	forwarder  forwarder
-	lulls      [hlc.Regions]lull
-	catchUp    catchUp
+	inProgress   int
+	inOtherLanes int
+	strain       strain
+	arrivals     call.Waitlist // for the frontier
+	polled       hlc.Vector
+	parked       call.Waitlist // for somewhere to go
+	breakers     []breaker     // by shard
+	forwarder    forwarder
+	lulls        [hlc.Regions]lull
+	catchUp      catchUp
 
-	running      bool // it has been told the time since New, which may itself take long
-	lapse        error
-	clockRecord  clockRecord
-	reached      atomic.Uint64 // an hlc.Timestamp
-	shownVersion atomic.Uint32 // a version.Number that is known to be active
+	running     bool          // it has been told the time since New, which may itself take long
+	toldAt      time.Duration // when it last was; its clock may since have caught up with another lane's
+	clockRecord clockRecord
 
-	tickedAt, busyAt, flushAt, retiringSince     time.Duration
-	diskFull, diskExhausted, diskSpent, diskBare bool
-}
+	tickedAt, busyAt, flushAt time.Duration
 
-// New starts a node on whatever its stores hold. It fails if they are damaged.
-func New(config Config, now Time) (*Node, error) {
-	if config.DigestKey == (keyed.Key{}) {
-		panic("node: the configuration has no digest key")
-	}
-	newest := cmp.Or(config.Newest, version.Newest)
-	layout, err := directory.Load(config.Log, config.Map, newest)
-	if err != nil {
-		return nil, err
-	}
-	if config.Mementos == nil {
-		config.Mementos = make([]byte, consensus.MementoBytes(len(layout.Shards)))
-	}
-	clock := new(hlc.Clock)
-	clock.Advance(now.Monotonic)
-	others := peers.New(config.Self, layout, clock, config.Random.Uint64()|1, config.Send)
-	others.SetNewest(newest)
-	reckonings, _ := config.Log.Get(reckoningsRow)
-	if err := others.Recall(reckonings); err != nil {
-		return nil, fmt.Errorf("the stored reckonings of the peers' clocks are unreadable (%w): %w", err, disk.ErrFormat)
-	}
-	n := &Node{self: config.Self, region: layout.Nodes[config.Self].Region, limits: config.Limits, onMap: config.OnMap, busyAt: now.Monotonic}
-	n.disks = [...]*watchedStore{
-		watch(config.Log, clock, "log", logStuckAfter, n.noteDisks), watch(config.State, clock, "state", stateStuckAfter, n.noteDisks),
-	}
-	n.disks[0].onStart = n.saveReckonings
-	secrets := table.Secrets{Digest: config.DigestKey, Memory: keyed.NewKey(config.Random)}
-	n.Host = replica.Host{
-		Host: &consensus.Host{
-			Clock: clock, Peers: others, Log: n.disks[0], State: n.disks[1],
-			Random: config.Random, Logger: config.Logger, Mementos: config.Mementos, SaveMemento: config.SaveMemento, LogLost: config.LogLost,
-			Counters: status.Counters{}, Struck: map[topology.NodeID]bool{}, PoweredOff: map[topology.NodeID]bool{}, CopyStores: config.CopyStores,
-			AskRemoved: config.AskRemoved, HostID: config.HostID,
-			PredecessorOffUntil: map[recovery.Hosting]time.Duration{},
-			LogBytes:            n.limits.LogBytes, ChunkBytes: n.limits.ChunkBytes, CheckpointInterval: n.limits.CheckpointInterval,
-		},
-		Cluster: layout, Frontier: frontier.New(layout, others, clock), Cache: table.NewCache(n.limits.CacheBytes, secrets, config.Memory),
-		BacklogBytes: n.limits.BacklogBytes, OnceWindow: n.limits.OnceWindow, TombstoneGrace: n.limits.TombstoneGrace,
-		CheckWrite: config.CheckWrite,
-	}
-	n.pacers = [...]pacer{{every: regionalPace}, {every: strongPace}}
-	n.forwarder = newForwarder(len(layout.Shards))
-	n.breakers = make([]breaker, len(layout.Shards))
-	n.Peers.SetWall(now.Wall)
-	n.replicas = make([]atomic.Pointer[replica.Replica], len(layout.Shards))
-	if err := n.openReplicas(); err != nil {
-		return nil, err
-	}
-	if err := n.findLeftovers(); err != nil {
-		return nil, err
-	}
-	n.LogLost = false // a replica that moves here later has lost nothing
-	n.directory = directory.New(n.Host.Host, layout, holdings{n}, n.limits.DeadAfter)
-	return n, nil
+	// These are the latest that the lane has followed.
+	orders       *orders
+	postedMap    *postedMap
+	confirmedFor uint64
+
+	pulse         pulse
+	watches       []laneWatch // by lane
+	watchedAt     time.Duration
+	othersLateFor time.Duration
 }
 
 // roster lists a shard's holders in this region.
@@ -212,47 +161,71 @@ func (n *Node) roster(shard topology.ShardID) []topology.NodeID {
 	return n.Cluster.HoldersIn(shard, n.region)
 }
 
-// SetTime tells the node the time. Call it once before any client can connect, and before each run of events.
+// SetTime tells the lane the time. Call it once before any client can connect, and before each run of events,
+// once their frames and requests have arrived.
 func (n *Node) SetTime(now Time) {
-	if pause := now.Monotonic - n.Clock.Elapsed(); n.running && pause > peers.LongestDelay {
-		n.giveUp(fmt.Errorf("this process stood still for %v", pause.Round(time.Second)))
+	if pause := now.Monotonic - n.toldAt; n.running && pause > peers.LongestDelay {
+		n.shared.giveUp(fmt.Errorf("this process stood still for %v", pause.Round(time.Second)))
 	}
-	n.running = true
+	if !n.running {
+		n.running = true
+		n.pulse.dueAt.Store(int64(now.Monotonic))
+	}
+	n.toldAt = now.Monotonic
 	n.Clock.Advance(now.Monotonic)
 	n.Peers.SetWall(now.Wall)
+	if n.Lapse() == nil {
+		n.hearOtherLanes()
+	}
 }
 
-// Lapse says why the node must be given no more events, or is nil. Ask after each SetTime and Receive.
+// Lapse says why every lane must be given no more events, or is nil. Ask after each SetTime and Receive.
 //
 // What waits in the sockets and queues of a process that has been away for long may have been carried out elsewhere,
 // under ONCE ids that are now forgotten. Only a new process is sure to be rid of it all, so start one.
-func (n *Node) Lapse() error { return n.lapse }
-
-// giveUp leaves the disk unproven, as a reboot does. A process that has been away cannot tell
-// whether it was paused, or resumed from a snapshot of the machine, which has the mementos too.
-func (n *Node) giveUp(reason error) {
-	n.lapse = reason
-	if clear(n.Mementos); n.SaveMemento != nil {
-		n.SaveMemento(0, n.Mementos)
+func (n *Node) Lapse() error {
+	if reason := n.shared.lapse.Load(); reason != nil {
+		return *reason
 	}
+	return nil
 }
 
-// Receive takes ownership of a frame from another node. It fails if the frame is malformed.
+// Receive takes ownership of a frame from another node, whichever lanes it is for. It fails if the frame is malformed.
 func (n *Node) Receive(frame []byte) error {
+	if n.shared.silent() {
+		return nil
+	}
+	n.takeParcels()
 	err := n.Peers.Receive(frame, n.deliver)
 	if reason := n.Peers.Lapse(); reason != nil {
-		n.giveUp(reason)
+		n.shared.giveUp(reason)
 	}
 	return err
+}
+
+// takeParcels delivers the messages that other lanes have read for this one.
+func (n *Node) takeParcels() {
+	if !n.Peers.HasParcels() {
+		return
+	}
+	parcels := n.Peers.Collect()
+	n.hearOtherLanes() // they may have come since this turn began
+	for index := range parcels {
+		err := n.Peers.Deliver(&parcels[index], n.deliver)
+		if err != nil {
+			n.shared.config.OnMalformed(parcels[index].From, err)
+		}
+	}
 }
 
 func (n *Node) deliver(from topology.NodeID, address peers.Address, body []byte) error {
 	switch {
 	case address.Channel == peers.Frontier:
+		defer n.exchangeNews()
 		return n.Frontier.Receive(from, body)
 	case address.Channel == peers.Directory:
-		return n.directory.Receive(from, body)
-	case int(address.Shard) >= len(n.replicas):
+		return n.shared.directory.Receive(from, body)
+	case int(address.Shard) >= len(n.shared.replicas):
 		return wire.ErrMalformed
 	case address.Channel == peers.Forwarding:
 		return n.receiveForwarding(from, address.Shard, body)
@@ -265,7 +238,7 @@ func (n *Node) deliver(from topology.NodeID, address peers.Address, body []byte)
 // NeedsFlush reports whether events have left work for Flush.
 func (n *Node) NeedsFlush() bool {
 	return n.nextFlush() < n.flushAt || n.flushAt <= n.Clock.Elapsed() || n.idle() && n.busy() ||
-		n.arrivalsDue() || slices.ContainsFunc(n.held, (*replica.Replica).Dirty)
+		n.arrivalsDue() || n.Peers.HasParcels() || slices.ContainsFunc(n.held, (*replica.Replica).Dirty)
 }
 
 func (n *Node) idle() bool { return n.Clock.Since(n.busyAt) > idleAfter }
@@ -278,6 +251,7 @@ func (n *Node) arrivalsDue() bool { return !n.arrivals.Empty() && n.Frontier.Fro
 // queued. It returns the monotonic time at which it is next due, unless
 // NeedsFlush says so sooner.
 func (n *Node) Flush() (next time.Duration) {
+	n.takeParcels()
 	now := n.Clock.Elapsed()
 	// Applying takes longest, so the region's disks and peers get their work first.
 	n.pacers[peers.RegionalLog].dispatch(now)
@@ -300,8 +274,11 @@ func (n *Node) Flush() (next time.Duration) {
 	n.Peers.Flush()
 	n.Cache.Advance()
 	n.Cache.Trim()
-	n.reached.Store(uint64(n.Clock.Latest()))
+	n.exchangeNews()
+	n.shareLoad()
+	raise(&n.shared.reached, uint64(n.Clock.Latest()))
 	n.flushAt = n.nextFlush()
+	n.pulse.dueAt.Store(int64(max(n.flushAt, now)))
 	return n.flushAt
 }
 
@@ -340,8 +317,7 @@ func (n *Node) tick() {
 	n.tickReckonings()
 	for dead := range n.Struck {
 		if n.Peers.Alive(dead) {
-			delete(n.Struck, dead)
-			delete(n.PoweredOff, dead)
+			n.liftStrike(dead)
 		}
 	}
 	for _, held := range n.held {
@@ -355,8 +331,11 @@ func (n *Node) tick() {
 	n.Frontier.Tick()
 	n.tickLulls()
 	n.tickCatchUp()
-	n.directory.Tick()
+	if n.Owns(directory.Shard) {
+		n.shared.directory.Tick()
+	}
 	n.tickLeftovers()
+	n.tickLanes()
 	if n.Cache.Warm() || n.Cache.BuildKeyFilter(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
 		n.busyAt = n.Clock.Elapsed()
 	}

@@ -6,9 +6,10 @@ import (
 )
 
 // RegionView returns what this node knows of its region, for clients that route by key.
+// It has the leaders of only this lane's shards.
 func (n *Node) RegionView() topology.RegionView {
 	view := topology.RegionView{Leaders: make([]topology.NodeID, len(n.Cluster.Shards))}
-	for shard := range topology.ShardID(len(view.Leaders)) {
+	for shard := range n.shards {
 		view.Leaders[shard] = n.regionalLeader(shard)
 	}
 	for _, id := range n.Cluster.NodesIn(n.region) {

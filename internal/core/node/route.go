@@ -34,7 +34,7 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 	if request.Level == command.Strong || request.Operation.Writes() || request.Operation.SpansShard() {
 		return response, false
 	}
-	held := n.Replica(topology.ShardOf(request.Key, len(n.replicas)))
+	held := n.Replica(topology.ShardOf(request.Key, len(n.shared.replicas)))
 	if held == nil || !n.knownActive(request.LeastVersion()) {
 		return response, false
 	}
@@ -44,7 +44,7 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 // Ticket returns the ticket of the bare requests that have arrived by now. Any goroutine may call it at any time.
 func (n *Node) Ticket() uint64 { return n.Tickets.Next() }
 
-// Serve starts a request, and calls done exactly once: perhaps before it
+// Serve starts a request for one of the lane's shards, and calls done exactly once: perhaps before it
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
@@ -61,6 +61,7 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 		return
 	}
 	shard := n.Cluster.ShardOf(request.Key)
+	n.checkOwns(shard)
 	if response, answered := n.answerAtOnce(shard, request); answered {
 		done(response)
 		return
@@ -75,7 +76,7 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 		return
 	}
 	// In a cut, tokens from the far side must leave room for the clients who stayed.
-	if n.inProgress > n.limits.Requests/2 {
+	if n.load() > n.limits.Requests/2 {
 		c.Fail(errNotArrived)
 		return
 	}
@@ -94,6 +95,23 @@ func (n *Node) confirmAll(c *replica.Call) {
 	for _, held := range n.held {
 		held.WantConfirmation(c.Ticket, c.Deadline)
 	}
+	if c.Ticket > n.shared.confirmFor.Load() {
+		n.shared.confirmBy.Store(uint64(c.Deadline))
+		raise(&n.shared.confirmFor, c.Ticket)
+		n.wakeOthers()
+	}
+}
+
+// confirmForOthers does this lane's part of another's confirmAll.
+func (n *Node) confirmForOthers() {
+	ticket := n.shared.confirmFor.Load()
+	if ticket == n.confirmedFor {
+		return
+	}
+	n.confirmedFor = ticket
+	for _, held := range n.held {
+		held.WantConfirmation(ticket, time.Duration(n.shared.confirmBy.Load()))
+	}
 }
 
 // answerAtOnce serves most reads, and refuses what the node has no room for.
@@ -107,14 +125,14 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 			return response, true
 		}
 	}
-	if len(request.Chain) > 0 && n.inProgress+weight(request) > n.limits.Requests/2 {
+	if len(request.Chain) > 0 && n.load()+weight(request) > n.limits.Requests/2 {
 		request.Chain = nil // links can wait on their connection, and must not get other requests refused
 	}
 	switch {
-	case n.inProgress+weight(request) > n.limits.Requests && n.inProgress > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
+	case n.load()+weight(request) > n.limits.Requests && n.load() > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
 		n.Counters["requests shed"]++
 		return command.Response{Error: errTooManyRequests}, true
-	case writes && n.diskFull:
+	case writes && n.orders.diskFull:
 		return command.Response{Error: errDiskFull}, true
 	}
 	return response, false

@@ -18,12 +18,16 @@ var (
 	forbiddenName   = regexp.MustCompile(`^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$|^rand\.(N|Perm|Shuffle|(Int|Uint|Float)\w*)$`)
 )
 
-// TryRead and Peers.Elsewhere run beside the core's events, so what they read needs a guard.
+// TryRead and Peers.Elsewhere run beside the core's events, so what they read needs a guard. So does what lanes share.
 var sharedWithReaders = map[string][]string{
-	"storage/arena": {"sync", "sync/atomic"},
-	"core/regional": {"sync/atomic"},
-	"core/node":     {"sync/atomic"},
-	"core/peers":    {"sync/atomic"},
+	"storage/arena":  {"sync", "sync/atomic"},
+	"core/regional":  {"sync/atomic"},
+	"core/node":      {"sync", "sync/atomic"},
+	"core/peers":     {"sync", "sync/atomic"},
+	"core/frontier":  {"sync", "sync/atomic"},
+	"core/consensus": {"sync", "sync/atomic"},
+	"core/directory": {"sync/atomic"},
+	"core/replica":   {"sync/atomic"},
 }
 
 // The core is this package and all of ours that it imports.
@@ -61,7 +65,7 @@ func inspect(t *testing.T, path string) {
 	for syntax := range ast.Preorder(file) {
 		switch syntax := syntax.(type) {
 		case *ast.GoStmt, *ast.SelectStmt:
-			t.Errorf("%v: the core runs on one goroutine", files.Position(syntax.Pos()))
+			t.Errorf("%v: the core starts no goroutine, and waits for none", files.Position(syntax.Pos()))
 		case *ast.SelectorExpr:
 			if owner, named := syntax.X.(*ast.Ident); named && forbiddenName.MatchString(owner.Name+"."+syntax.Sel.Name) {
 				t.Errorf("%v: the core may not use %s.%s", files.Position(syntax.Pos()), owner.Name, syntax.Sel.Name)

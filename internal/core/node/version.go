@@ -8,19 +8,19 @@ import (
 // knownActive may be called outside the core. It can be wrongly false, until checkVersion has seen a request that needs
 // the version.
 func (n *Node) knownActive(number version.Number) bool {
-	return number <= version.Oldest || uint32(number) <= n.shownVersion.Load()
+	return number <= version.Oldest || uint64(number) <= n.shared.shownVersion.Load()
 }
 
 // checkVersion refuses a command that some node may not know yet.
 func (n *Node) checkVersion(request *command.Request) *command.Error {
 	needed := request.LeastVersion()
-	if n.knownActive(needed) {
+	if needed <= version.Oldest {
 		return nil
 	}
 	if needed > n.Peers.Version() {
 		return command.Errorf(command.Invalid, "this command needs version %d, which is not active yet; "+
 			"run `tidemark upgrade` once every node has this release", needed)
 	}
-	n.shownVersion.Store(uint32(n.Peers.Version()))
+	raise(&n.shared.shownVersion, uint64(n.Peers.Version()))
 	return nil
 }

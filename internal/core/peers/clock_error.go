@@ -12,7 +12,7 @@ import (
 //
 // A peer's reading was taken at some moment in the round trip that ended when it arrived. So a
 // difference that the round trip can explain says nothing about either clock, and is left out.
-func (p *Peers) ClockError() time.Duration {
+func (p *knowledge) ClockError() time.Duration {
 	own := p.vitals.wallOrigin
 	if own == 0 {
 		return 0 // no tick has read the wall clock yet

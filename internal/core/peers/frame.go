@@ -36,6 +36,7 @@ type header struct {
 	from, to             topology.NodeID
 	fromBoot, toBoot     uint64 // random at each start, so that no message outlives a restart
 	sequence, mapVersion uint64
+	lane                 int    // the sender's, from the third version on; its frames keep their order only among themselves
 	heard                uint64 // the receiver's latest sequence
 	detoured             bool
 	hearsYou             bool // the sender's frames from the receiver arrive directly
@@ -53,6 +54,9 @@ type header struct {
 	hearsay              hearsay
 	links                nodeSet // those with which the sender is linked
 }
+
+// The lane has the rest of the activity's byte.
+const activityBits = 2
 
 const headerSize = 1 + 4*2 + 5*8 + 9 + 4*8 + 2 + 2*8
 
@@ -77,7 +81,7 @@ func (h *header) seal(frame []byte) []byte {
 	w.Bool(h.catchingUp)
 	w.Byte(byte(h.health))
 	w.Byte(byte(h.room))
-	w.Byte(byte(h.activity))
+	w.Byte(byte(h.activity) | byte(h.lane)<<activityBits)
 	w.Fixed(uint64(h.sentAt))
 	w.Fixed(uint64(h.echo))
 	w.Stamp(h.wall)
@@ -116,6 +120,8 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 		return header{}, nil, wire.ErrMalformed
 	}
 	h.links = frame[end:]
+	h.lane = int(h.activity >> activityBits)
+	h.activity &= 1<<activityBits - 1
 	return h, frame[headerSize:end], nil
 }
 
@@ -143,10 +149,9 @@ func cutMessage(messages []byte) (address Address, body, rest []byte, ok bool) {
 
 // window remembers which recent frames of one boot have arrived.
 type window struct {
-	boot      uint64
-	latest    uint64
-	delivered uint64 // the latest that had messages
-	seen      [windowSize / 64]uint64
+	boot   uint64
+	latest uint64
+	lanes  []arrivals // apart, since one lane's connection may be far behind another's
 
 	// Once timed, its last frame that kept time was sent at sentAt on its clock, and came at heardAt on ours.
 	timed           bool
@@ -157,7 +162,20 @@ type window struct {
 const windowSize = 4096
 
 // admit reports whether a frame is new, and remembers it.
-func (w *window) admit(sequence uint64) bool {
+func (w *window) admit(lane int, sequence uint64) bool {
+	for len(w.lanes) <= lane {
+		w.lanes = append(w.lanes, arrivals{})
+	}
+	w.latest = max(w.latest, sequence)
+	return w.lanes[lane].admit(sequence)
+}
+
+type arrivals struct {
+	latest uint64
+	seen   [windowSize / 64]uint64
+}
+
+func (w *arrivals) admit(sequence uint64) bool {
 	slot := func(sequence uint64) (*uint64, uint64) { return &w.seen[sequence%windowSize/64], 1 << (sequence % 64) }
 	if sequence > w.latest {
 		for step := range min(sequence-w.latest, windowSize) {

@@ -45,14 +45,39 @@ type vitals struct {
 }
 
 // SetWall gives a reading of this machine's wall clock, to pass on to peers.
-func (p *Peers) SetWall(wall time.Time) { p.wall = hlc.At(wall) }
+func (p *knowledge) SetWall(wall time.Time) { p.wall = hlc.At(wall) }
 
 // Wall returns the latest reading of this machine's wall clock, right or wrong.
-func (p *Peers) Wall() hlc.Timestamp { return p.wall }
+func (p *knowledge) Wall() hlc.Timestamp { return p.wall }
 
 // Tick pings quiet neighbours, sets the clock and judges this node's health.
 // A complaint that is not empty is a reason, from elsewhere, to be Unwell.
 func (p *Peers) Tick(complaint string) {
+	p.condition.complaint = complaint
+	s, node := p.shared, p.lock()
+	quiet := make([]topology.NodeID, 0, 128)
+	before := node.rest.activity
+	if period := node.clock.Elapsed()/tickEvery + 1; period != s.tickedIn {
+		s.tickedIn = period
+		node.tick(s.worstCondition().complaint)
+		for _, id := range p.neighbours {
+			if node.pingDue(id) {
+				quiet = append(quiet, id)
+			}
+		}
+	}
+	p.copyAllAndUnlock()
+	if p.rest.activity != before {
+		for _, id := range p.neighbours {
+			p.open(id)
+		}
+	}
+	for _, id := range quiet {
+		p.ping(id)
+	}
+}
+
+func (p *knowledge) tick(complaint string) {
 	now := p.clock.Elapsed()
 	if complaint != "" || p.health != Well {
 		p.Work()
@@ -86,14 +111,11 @@ func (p *Peers) Tick(complaint string) {
 		p.health = Well
 	}
 	p.calibrate()
-	for _, id := range p.neighbours {
-		p.ping(id)
-	}
 }
 
 // neighboursLag reports whether another region answers this node clearly sooner than its own does. If this node
 // were the slow one, every round trip would be longer by the same amount.
-func (p *Peers) neighboursLag() bool {
+func (p *knowledge) neighboursLag() bool {
 	const unheard = time.Hour
 	near, far := unheard, unheard
 	for _, id := range p.neighbours {
@@ -113,9 +135,9 @@ const CastAwayAfter = 5 * time.Second
 
 // CastAway reports whether this node has for some seconds heard neither another region nor most of its own.
 // The rest of the cluster may take it for dead, and an operator may have them go on without it.
-func (p *Peers) CastAway() bool { return p.vitals.castAway }
+func (p *knowledge) CastAway() bool { return p.vitals.castAway }
 
-func (p *Peers) hearsTooFew() bool {
+func (p *knowledge) hearsTooFew() bool {
 	living, heard := 1, 1
 	for _, id := range p.neighbours {
 		switch lately := p.Silence(id) < CastAwayAfter; {
@@ -132,7 +154,7 @@ func (p *Peers) hearsTooFew() bool {
 
 // longStranded reports whether this node has for some time been linked with no other region, while a neighbour is.
 // As a leader it would make its region's streams depend on a detour, which leaves none for a second cut.
-func (p *Peers) longStranded() bool {
+func (p *knowledge) longStranded() bool {
 	const patience = 3 * time.Second
 	v, othersAbroad := &p.vitals, false
 	v.abroad = false
@@ -150,7 +172,7 @@ func (p *Peers) longStranded() bool {
 // calibrate believes this machine's wall clock only when it is near the
 // median of all those heard. Of two clocks it takes the slower: a slow clock is
 // pulled forward by the others, but nothing takes back a fast one's timestamps.
-func (p *Peers) calibrate() {
+func (p *knowledge) calibrate() {
 	own := p.wall.Add(-p.clock.Elapsed())
 	p.vitals.wallOrigin = own
 	origins := append(make([]hlc.Timestamp, 0, 128), own)
@@ -171,10 +193,10 @@ func (p *Peers) calibrate() {
 }
 
 // Complaint says why this node is Unwell, or is empty.
-func (p *Peers) Complaint() string { return p.vitals.complaint }
+func (p *knowledge) Complaint() string { return p.vitals.complaint }
 
 // Alive reports whether a node has been heard from lately. This node always has.
-func (p *Peers) Alive(id topology.NodeID) bool {
+func (p *knowledge) Alive(id topology.NodeID) bool {
 	const missedPings = 4
 	if id == p.self {
 		return true
@@ -186,18 +208,19 @@ func (p *Peers) Alive(id topology.NodeID) bool {
 // That is only a hint, which the peer's next frame cancels, but it comes long before its silence would be noticed.
 func (p *Peers) NoteDisconnection(id topology.NodeID) {
 	if int(id) < len(p.all) {
-		p.all[id].disconnected = true
+		p.lock().all[id].disconnected = true
+		p.copyAndUnlock(id)
 	}
 }
 
 // Disconnected reports whether a peer has closed its connection, and not been heard since.
-func (p *Peers) Disconnected(id topology.NodeID) bool { return p.all[id].disconnected }
+func (p *knowledge) Disconnected(id topology.NodeID) bool { return p.all[id].disconnected }
 
 // SetHung says whether this node's disk has stopped taking writes.
-func (p *Peers) SetHung(hung bool) { p.vitals.hung = hung }
+func (p *Peers) SetHung(hung bool) { setCondition(p, &p.condition.hung, hung) }
 
 // Hung reports whether a node last said that its disk takes no writes.
-func (p *Peers) Hung(id topology.NodeID) bool {
+func (p *knowledge) Hung(id topology.NodeID) bool {
 	if id == p.self {
 		return p.vitals.hung
 	}
@@ -205,10 +228,10 @@ func (p *Peers) Hung(id topology.NodeID) bool {
 }
 
 // SetCatchingUp says whether this node has much to take in from other regions, or will have once it hears them again.
-func (p *Peers) SetCatchingUp(catchingUp bool) { p.vitals.catchingUp = catchingUp }
+func (p *Peers) SetCatchingUp(catchingUp bool) { setCondition(p, &p.condition.catchingUp, catchingUp) }
 
 // CatchingUp reports whether a peer last said so. It may be Well, but is likely to turn slow.
-func (p *Peers) CatchingUp(id topology.NodeID) bool { return p.all[id].catchingUp }
+func (p *knowledge) CatchingUp(id topology.NodeID) bool { return p.all[id].catchingUp }
 
 // Room is how short a node is of disk.
 type Room uint8
@@ -225,10 +248,10 @@ const (
 )
 
 // SetRoom says how short this node is of disk.
-func (p *Peers) SetRoom(room Room) { p.vitals.room = room }
+func (p *Peers) SetRoom(room Room) { setCondition(p, &p.condition.room, room) }
 
 // Room returns what a node says of its disk. One that is not alive says nothing, which is Ample.
-func (p *Peers) Room(id topology.NodeID) Room {
+func (p *knowledge) Room(id topology.NodeID) Room {
 	switch {
 	case id == p.self:
 		return p.vitals.room
@@ -239,10 +262,10 @@ func (p *Peers) Room(id topology.NodeID) Room {
 }
 
 // SetDiskDelay says how long a write to this node's log takes at present.
-func (p *Peers) SetDiskDelay(delay time.Duration) { p.vitals.diskDelay = delay }
+func (p *Peers) SetDiskDelay(delay time.Duration) { setCondition(p, &p.condition.diskDelay, delay) }
 
 // DurableTrip returns how long a node takes to hear of something, write it to its log, and be heard to say so.
-func (p *Peers) DurableTrip(id topology.NodeID) time.Duration {
+func (p *knowledge) DurableTrip(id topology.NodeID) time.Duration {
 	if id == p.self {
 		return p.vitals.diskDelay
 	}
@@ -250,7 +273,7 @@ func (p *Peers) DurableTrip(id topology.NodeID) time.Duration {
 }
 
 // Absence returns how long a node has been silent or Hung.
-func (p *Peers) Absence(id topology.NodeID) time.Duration {
+func (p *knowledge) Absence(id topology.NodeID) time.Duration {
 	if int(id) >= len(p.all) {
 		return 0 // it is in a later map, so its frames are not yet heard
 	}
@@ -261,7 +284,7 @@ func (p *Peers) Absence(id topology.NodeID) time.Duration {
 }
 
 // HearsEveryRegion reports whether some neighbour in each other region is Alive.
-func (p *Peers) HearsEveryRegion() bool {
+func (p *knowledge) HearsEveryRegion() bool {
 	for _, region := range p.regionOf(p.self).Others() {
 		if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.regionOf(id) == region && p.Alive(id) }) {
 			return false
@@ -271,7 +294,7 @@ func (p *Peers) HearsEveryRegion() bool {
 }
 
 // Health returns a node's health. One that is not alive is Unwell.
-func (p *Peers) Health(id topology.NodeID) Health {
+func (p *knowledge) Health(id topology.NodeID) Health {
 	switch {
 	case id == p.self:
 		return p.health
@@ -282,10 +305,10 @@ func (p *Peers) Health(id topology.NodeID) Health {
 }
 
 // RoundTrip returns the latest round trip measured to a node.
-func (p *Peers) RoundTrip(id topology.NodeID) time.Duration { return p.all[id].roundTrip }
+func (p *knowledge) RoundTrip(id topology.NodeID) time.Duration { return p.all[id].roundTrip }
 
 // Silence returns how long it is since any of these nodes was heard from, or since this one started.
-func (p *Peers) Silence(ids ...topology.NodeID) time.Duration {
+func (p *knowledge) Silence(ids ...topology.NodeID) time.Duration {
 	latest := p.vitals.startedAt
 	for _, id := range ids {
 		if id == p.self {

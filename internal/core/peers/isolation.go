@@ -12,14 +12,14 @@ import (
 const lostAfter = 3 * time.Second
 
 // Lost reports whether a node of this region has stopped, or has for some seconds been silent or hung.
-func (p *Peers) Lost(id topology.NodeID) bool {
+func (p *knowledge) Lost(id topology.NodeID) bool {
 	return id != p.self && (p.Disconnected(id) || p.Absence(id) >= lostAfter)
 }
 
 // Elsewhere returns nil unless this node is isolated from its region. It then lists the region's nodes that it
 // cannot hear, which are the likeliest to be serving. Any goroutine may call it, and none may change the list.
 func (p *Peers) Elsewhere() []topology.NodeID {
-	if list := p.elsewhere.Load(); list != nil {
+	if list := p.shared.knowledge.elsewhere.Load(); list != nil {
 		return *list
 	}
 	return nil
@@ -27,7 +27,7 @@ func (p *Peers) Elsewhere() []topology.NodeID {
 
 // noteIsolation finds this node isolated if it hears no majority of its region, unless the silent ones seem dead.
 // They do if another region can be heard and has lost them too. The survivor is then the best that clients can get.
-func (p *Peers) noteIsolation() {
+func (p *knowledge) noteIsolation() {
 	var silent []topology.NodeID
 	heard := 1
 	for _, id := range p.neighbours {
@@ -48,7 +48,7 @@ func (p *Peers) noteIsolation() {
 }
 
 // lostAbroadToo reports whether this node hears another region, and nobody there is linked with these nodes.
-func (p *Peers) lostAbroadToo(ids []topology.NodeID) bool {
+func (p *knowledge) lostAbroadToo(ids []topology.NodeID) bool {
 	hearsAbroad := false
 	for _, witness := range p.neighbours {
 		if p.Near(witness) || p.Silence(witness) >= lostAfter {

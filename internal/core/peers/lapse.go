@@ -20,15 +20,12 @@ const LongestDelay = 2 * time.Minute
 // unsent and in a frame, first to be forwarded and then to be proposed, and last at the leader.
 const LongestStep, MostSteps = 15 * time.Second, 7
 
-// Late reports whether the message that is being delivered may have been sent more than LongestStep ago.
-func (p *Peers) Late(from topology.NodeID) bool { return p.all[from].late }
-
 // Lapse says why this process must do nothing more, or is nil. Its peers have then shown that it stood still
 // while its clock did too, or that it has gone back, as when a snapshot of a machine's memory is resumed.
-func (p *Peers) Lapse() error { return p.lapse }
+func (p *knowledge) Lapse() error { return p.lapse }
 
 // lapseShownBy compares a peer's account of this process with its own.
-func (p *Peers) lapseShownBy(h *header) error {
+func (p *knowledge) lapseShownBy(h *header) error {
 	switch missed := h.echo - p.clock.Elapsed(); {
 	case h.toBoot != p.boot:
 		return nil
@@ -60,7 +57,7 @@ func (w *window) keepsTime(h *header, now time.Duration) bool {
 
 // overdue reports whether a frame for this boot may have been sent too long ago, however gradually its link
 // has come to lag. Its echo is a time on this node's own clock before which it cannot have been sent.
-func (p *Peers) overdue(h *header) bool { return p.clock.Since(h.echo) > LongestDelay }
+func (p *knowledge) overdue(echo time.Duration) bool { return p.clock.Since(echo) > LongestDelay }
 
 // hearsay is one node's reckoning of the clock of another that has fallen silent. A process that has never heard the
 // silent one takes it for its own, so that a suspension has witnesses for as long as any process is left that knows of it.
@@ -75,7 +72,7 @@ type hearsay struct {
 const silentAfter = 2 * RestingBeat
 
 // noteSilent lists the neighbours of which there is something to tell.
-func (p *Peers) noteSilent() {
+func (p *knowledge) noteSilent() {
 	p.silent = p.silent[:0]
 	for _, id := range p.neighbours {
 		if other := &p.all[id]; len(other.windows) > 0 && p.clock.Since(other.spokeAt) > silentAfter {
@@ -85,7 +82,7 @@ func (p *Peers) noteSilent() {
 }
 
 // hearsayIn returns what the frame with this sequence should tell. Frames take the silent neighbours in turn.
-func (p *Peers) hearsayIn(sequence uint64) hearsay {
+func (p *knowledge) hearsayIn(sequence uint64) hearsay {
 	if len(p.silent) == 0 {
 		return hearsay{}
 	}
@@ -98,7 +95,7 @@ func (p *Peers) hearsayIn(sequence uint64) hearsay {
 
 // believe takes hearsay of a boot that this process has not heard for itself. A reckoning is raised only by
 // a whole step, or passing it to and fro would have it run with the fastest of the tellers' clocks.
-func (p *Peers) believe(told hearsay) {
+func (p *knowledge) believe(told hearsay) {
 	if told.boot == 0 || told.of == p.self || int(told.of) >= len(p.all) {
 		return
 	}
@@ -113,10 +110,15 @@ func (p *Peers) believe(told hearsay) {
 }
 
 // BootsHeard counts the processes that this one has heard.
-func (p *Peers) BootsHeard() uint64 { return p.bootsHeard }
+func (p *knowledge) BootsHeard() uint64 { return p.bootsHeard }
 
 // Reckonings returns what this process knows of the others' clocks, for its successor to Recall.
 func (p *Peers) Reckonings() []byte {
+	defer p.unlock()
+	return p.lock().reckonings()
+}
+
+func (p *knowledge) reckonings() []byte {
 	var w wire.Writer
 	for id := range p.all {
 		other := &p.all[id]
@@ -134,31 +136,33 @@ func (p *Peers) Reckonings() []byte {
 
 // Recall takes an earlier process's Reckonings as hearsay. However old they are, no clock should read less.
 func (p *Peers) Recall(reckonings []byte) error {
+	node := p.lock()
+	defer p.unlock()
 	r := wire.NewReader(reckonings)
 	for r.More() {
-		p.believe(hearsay{topology.NodeID(r.Uint()), r.Fixed(), time.Duration(r.Int())})
+		node.believe(hearsay{topology.NodeID(r.Uint()), r.Fixed(), time.Duration(r.Int())})
 	}
 	return r.Err()
 }
 
 // KnownBy reports whether a node's present process had shown, by a time, that it had heard this one.
 // A new one is heard, and takes what is sent to it, before it has shown that at all.
-func (p *Peers) KnownBy(id topology.NodeID, by time.Duration) bool {
+func (p *knowledge) KnownBy(id topology.NodeID, by time.Duration) bool {
 	other := &p.all[id]
 	return other.knownTo != 0 && other.knownTo == other.boot && other.knownSince <= by
 }
 
 // Stale reports whether a node's latest frame may have been on its way for longer than any working link takes, as when it waited for this process.
-func (p *Peers) Stale(id topology.NodeID) bool {
+func (p *knowledge) Stale(id topology.NodeID) bool {
 	const longestLag = 5 * time.Second
 	return p.all[id].roundTrip > longestLag
 }
 
 // FirstKnownAt returns when any process first showed that, or zero if none has.
-func (p *Peers) FirstKnownAt() time.Duration { return p.firstKnownAt }
+func (p *knowledge) FirstKnownAt() time.Duration { return p.firstKnownAt }
 
 // noteKnown takes a frame that is addressed to this boot.
-func (p *Peers) noteKnown(h *header) {
+func (p *knowledge) noteKnown(h *header) {
 	if other := &p.all[h.from]; other.knownTo != h.fromBoot {
 		other.knownTo, other.knownSince = h.fromBoot, p.clock.Elapsed()
 		p.firstKnownAt = cmp.Or(p.firstKnownAt, other.knownSince)

@@ -11,9 +11,7 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -42,164 +40,90 @@ const frameBytes = 1 << 20
 // reusedFrameBytes bounds the storage that is kept for each peer's next frame.
 const reusedFrameBytes = 128 << 10
 
-// Peers is one node's view of all the others.
+// Peers is one lane's view of all the other nodes, and its messages to them.
 type Peers struct {
-	elsewhere atomic.Pointer[[]topology.NodeID] // see Elsewhere
+	*knowledge
+	shared *shared
+	lane   int
 
-	self    topology.NodeID
-	cluster *topology.Map
-	clock   *hlc.Clock
-	send    func(topology.NodeID, []byte)
-	boot    uint64
+	conversations []conversation    // by node
+	pending       []topology.NodeID // those with a frame to send
+	inbox         inbox
 
-	all        []peer
-	neighbours []topology.NodeID // those that are pinged
-	ahead      []topology.NodeID
-	pending    []topology.NodeID // those with a frame to send
-	silent     []topology.NodeID // at the latest tick; frames carry hearsay of them
-	links      nodeSet           // the neighbours that were linked at the latest tick
-
-	wall   hlc.Timestamp
-	health Health
-	vitals vitals
-	rest   rest
-	lapse  error
+	condition   condition
+	refreshedAt time.Duration
 
 	version version.Number
 	newest  version.Number
-
-	bootsHeard   uint64
-	firstKnownAt time.Duration
 }
 
-type peer struct {
-	pingEvery    time.Duration // zero for a stranger
-	metAt        time.Duration
-	mapVersion   uint64
-	outbox       wire.Writer
-	openedAt     time.Duration // when the outbox was
-	dueAt        time.Duration
-	sequence     uint64
-	sentAt       time.Duration // directly
-	boot         uint64
-	windows      []window // of its latest boots
-	overtaken    bool     // its latest message came after one that it had sent later
-	late         bool     // its latest message may have been LongestStep on its way
-	disconnected bool     // it has closed its connection since its latest frame
-	// knownTo is its latest boot to have shown that it hears this one, which it first did at knownSince.
-	knownTo    uint64
-	knownSince time.Duration
-
-	heardAt    time.Duration // by any route, and not deaf
-	directAt   time.Duration
-	linkAt     time.Duration // when the direct link last worked both ways
-	links      nodeSet       // those with which it is linked
-	deaf       bool          // it has long heard nothing of this node
-	unheard    bool          // this node has long heard nothing of it
-	health     Health
-	catchingUp bool
-	room       Room
-	abroad     bool
-	hung       bool
-	hungAt     time.Duration // when it first said so
-	wallOrigin hlc.Timestamp // its wall clock when our monotonic clock was zero
-	wallTimed  bool          // the frame that gave wallOrigin gave roundTrip too
-	roundTrip  time.Duration
-	diskDelay  time.Duration
+// conversation is what a lane keeps of one peer for itself.
+type conversation struct {
+	connection Connection
+	outbox     wire.Writer
+	openedAt   time.Duration // when the outbox was
+	dueAt      time.Duration
 	spare      []byte // the last frame's storage
 
-	// While it dozes, the times above move on without it. These do not.
-	activity                activity
-	spokeAt                 time.Duration
-	spokeDirectly, wasAlive bool
+	orders    []order // of its latest boots
+	overtaken bool    // its latest message came after one that it had sent later
+	late      bool    // its latest message may have been LongestStep on its way
 }
 
-// never is a time so long ago that every timer has run out.
-const never = -time.Hour
+// Config describes a node to New.
+type Config struct {
+	Self topology.NodeID
+	// Boot must differ at every start.
+	Boot uint64
+	// Send must not keep its frame. Several lanes may call it at once.
+	Send  func(to topology.NodeID, over Connection, frame []byte)
+	Lanes []Lane
+	// LaneOf says which lane takes the messages with an address, and must always say the same.
+	// Wake is called when some wait for a lane to Collect them. A single lane needs neither.
+	LaneOf func(Address) int
+	Wake   func(lane int)
+}
 
-// New returns the peers of self. Boot must differ at every start, and send must not keep its frame.
-func New(self topology.NodeID, cluster *topology.Map, clock *hlc.Clock, boot uint64, send func(topology.NodeID, []byte)) *Peers {
-	p := &Peers{self: self, cluster: cluster, clock: clock, send: send, boot: boot, version: version.Oldest, newest: version.Newest}
-	p.FollowMap()
-	now := clock.Elapsed()
+// Lane is what a lane has of its own.
+type Lane struct {
+	Map   *topology.Map
+	Clock *hlc.Clock
+}
+
+// New returns a node's Peers, one for each lane.
+func New(config Config) []*Peers {
+	all := newShared(config)
+	for number, lane := range config.Lanes {
+		p := &Peers{knowledge: all.knowledge, shared: all, lane: number, version: version.Oldest, newest: version.Newest}
+		if len(config.Lanes) > 1 {
+			p.knowledge = newKnowledge(config, lane)
+		}
+		all.lanes = append(all.lanes, p)
+		p.FollowMap()
+	}
+	return all.lanes
+}
+
+// None returns the Peers of a program that talks to nobody, and keeps only a version.
+func None() *Peers { return &Peers{knowledge: new(knowledge)} }
+
+func newKnowledge(config Config, lane Lane) *knowledge {
+	now := lane.Clock.Elapsed()
+	p := &knowledge{self: config.Self, boot: config.Boot, cluster: lane.Map, clock: lane.Clock}
 	p.vitals = vitals{startedAt: now, promptAt: now, inTouchAt: now, unwellAt: now}
+	p.followMap()
 	return p
 }
 
-// FollowMap must be called whenever the map has changed.
+// FollowMap must be called whenever the lane's map has changed.
 func (p *Peers) FollowMap() {
-	pings := make([]time.Duration, len(p.cluster.Nodes))
-	for _, id := range p.cluster.NodesIn(p.regionOf(p.self)) {
-		pings[id] = distantPing
+	p.followMap()
+	p.conversations = append(p.conversations, make([]conversation, len(p.all)-len(p.conversations))...)
+	if !p.alone() {
+		p.shareMap()
+		p.chooseConnections()
 	}
-	for _, shard := range p.cluster.Held(p.self) {
-		for _, id := range p.cluster.Holders(shard) {
-			if pings[id] = strongPing; p.Near(id) {
-				pings[id] = regionalPing
-			}
-		}
-	}
-	now := p.clock.Elapsed()
-	for len(p.all) < len(pings) {
-		p.all = append(p.all, peer{sentAt: now + never, heardAt: now + never, directAt: now + never})
-	}
-	p.neighbours = nil
-	for id, every := range pings {
-		other := &p.all[id]
-		if other.pingEvery == 0 {
-			other.metAt, other.linkAt = now, now
-		}
-		if other.pingEvery = every; every != 0 && topology.NodeID(id) != p.self {
-			p.neighbours = append(p.neighbours, topology.NodeID(id))
-		}
-	}
-	p.Work()
 }
-
-// MapVersion returns the version of the map that a node last said it has on its disk.
-func (p *Peers) MapVersion(id topology.NodeID) uint64 {
-	switch {
-	case id == p.self:
-		return p.cluster.Version
-	case int(id) >= len(p.all):
-		return 0
-	}
-	return p.all[id].mapVersion
-}
-
-// Ahead lists the nodes that have lately said that they have a later map.
-func (p *Peers) Ahead() []topology.NodeID {
-	const lately = 2 * time.Second
-	p.ahead = slices.DeleteFunc(p.ahead, func(id topology.NodeID) bool {
-		return p.all[id].mapVersion <= p.cluster.Version || p.clock.Since(p.all[id].spokeAt) > lately
-	})
-	return p.ahead
-}
-
-// MetAt returns when a node became a neighbour.
-func (p *Peers) MetAt(id topology.NodeID) time.Duration { return p.all[id].metAt }
-
-// Name returns a node's name.
-func (p *Peers) Name(id topology.NodeID) string { return p.cluster.Name(id) }
-
-// Self returns this node.
-func (p *Peers) Self() topology.NodeID { return p.self }
-
-// Boot returns the number that tells this run of the node from all others.
-func (p *Peers) Boot() uint64 { return p.boot }
-
-// Neighbours lists the nodes that this one keeps in touch with.
-func (p *Peers) Neighbours() []topology.NodeID { return p.neighbours }
-
-// Near reports whether a node is in this one's region.
-func (p *Peers) Near(id topology.NodeID) bool {
-	return int(id) < len(p.cluster.Nodes) && p.regionOf(id) == p.regionOf(p.self)
-}
-
-// Together reports whether two nodes of the map are in one region.
-func (p *Peers) Together(a, b topology.NodeID) bool { return p.regionOf(a) == p.regionOf(b) }
-
-func (p *Peers) regionOf(id topology.NodeID) hlc.Region { return p.cluster.Nodes[id].Region }
 
 // Send queues a message, which encode writes, for another node.
 func (p *Peers) Send(to topology.NodeID, address Address, encode func(*wire.Writer)) {
@@ -213,8 +137,8 @@ func (p *Peers) Send(to topology.NodeID, address Address, encode func(*wire.Writ
 }
 
 // open makes sure that a frame goes to a peer at the next flush.
-func (p *Peers) open(to topology.NodeID) *peer {
-	other := &p.all[to]
+func (p *Peers) open(to topology.NodeID) *conversation {
+	other := &p.conversations[to]
 	if other.outbox.Bytes == nil {
 		other.outbox.Bytes = append(other.spare[:0], make([]byte, headerSize)...)
 		other.openedAt, p.pending = p.clock.Elapsed(), append(p.pending, to)
@@ -225,7 +149,7 @@ func (p *Peers) open(to topology.NodeID) *peer {
 // Earlier returns when Flush next has something to send, if that is before limit.
 func (p *Peers) Earlier(limit time.Duration) time.Duration {
 	for _, to := range p.pending {
-		limit = min(limit, p.all[to].dueAt)
+		limit = min(limit, p.conversations[to].dueAt)
 	}
 	return limit
 }
@@ -238,7 +162,7 @@ func (p *Peers) FlushNear() { p.flush(false) }
 
 func (p *Peers) flush(abroadToo bool) {
 	p.pending = slices.DeleteFunc(p.pending, func(to topology.NodeID) bool {
-		other := &p.all[to]
+		other := &p.conversations[to]
 		if other.outbox.Bytes != nil && other.dueAt <= p.clock.Elapsed() && (abroadToo || p.Near(to)) {
 			p.transmit(to)
 		}
@@ -247,8 +171,8 @@ func (p *Peers) flush(abroadToo bool) {
 }
 
 func (p *Peers) transmit(to topology.NodeID) {
-	other := &p.all[to]
-	frame := slices.Grow(other.outbox.Bytes, len(p.links))
+	other := &p.conversations[to]
+	frame := slices.Grow(other.outbox.Bytes, (len(p.all)+7)/8) // for the links
 	if other.outbox.Bytes = nil; cap(frame) <= reusedFrameBytes {
 		other.spare = frame
 	}
@@ -264,153 +188,75 @@ func (p *Peers) transmit(to topology.NodeID) {
 }
 
 func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {
-	other, now := &p.all[to], p.clock.Elapsed()
-	other.sequence++
+	// These are the lane's own, since it made the messages by them.
 	h := header{
-		version: p.Version(),
+		version: p.Version(), from: p.self, to: to, fromBoot: p.boot, toBoot: p.all[to].boot,
+		mapVersion: p.cluster.Version, detoured: via != to,
+	}
+	if p.namesLanes() {
+		h.lane = p.lane
+	} else {
+		p.shared.inOrder.Lock()
+		defer p.shared.inOrder.Unlock()
+	}
+	node := p.lock()
+	node.describe(&h, p.clock.Elapsed())
+	frame = h.seal(frame)
+	p.unlock()
+	p.pass(via, frame)
+}
 
-		from: p.self, to: to, fromBoot: p.boot, toBoot: other.boot, sequence: other.sequence, mapVersion: p.cluster.Version,
-		detoured: via != to, hearsYou: now-other.directAt < other.linkTimeout() || p.linkDozes(to), deaf: other.unheard, links: p.links,
-		abroad: p.vitals.abroad, hung: p.vitals.hung, room: p.vitals.room, diskDelay: p.vitals.diskDelay, health: p.health, activity: p.rest.activity,
-		sentAt: now, wall: p.wall, clock: p.clock.Now(), hearsay: p.hearsayIn(other.sequence), catchingUp: p.vitals.catchingUp,
+func (p *Peers) pass(to topology.NodeID, frame []byte) {
+	over := Common
+	if p.namesLanes() {
+		over = p.conversations[to].connection
 	}
-	if known := other.window(other.boot); known != nil {
-		h.heard, h.echo = known.latest, known.reckon(now)
+	p.shared.Send(to, over, frame)
+}
+
+// describe numbers a frame, and fills in what its header says of the whole node.
+// The echo dates the frame's messages, so it is as of madeAt, which is the time in the lane that made them.
+func (p *knowledge) describe(h *header, madeAt time.Duration) {
+	other, now := &p.all[h.to], p.clock.Elapsed()
+	other.sequence++
+	h.sequence = other.sequence
+	h.hearsYou = now-other.directAt < other.linkTimeout() || p.linkDozes(h.to)
+	h.deaf = other.unheard
+	h.links = p.links
+	h.abroad = p.vitals.abroad
+	h.hung = p.vitals.hung
+	h.catchingUp = p.vitals.catchingUp
+	h.room = p.vitals.room
+	h.diskDelay = p.vitals.diskDelay
+	h.health = p.health
+	h.activity = p.rest.activity
+	h.sentAt = now
+	h.wall = p.wall
+	h.clock = p.clock.Now()
+	h.hearsay = p.hearsayIn(other.sequence)
+	if known := other.window(h.toBoot); known != nil {
+		h.heard = known.latest
+		h.echo = known.reckon(madeAt)
 	}
-	if via == to {
+	if !h.detoured {
 		other.sentAt = now
 	}
-	p.send(via, h.seal(frame))
+}
+
+// pingDue reports whether a neighbour has been sent nothing for too long.
+func (p *knowledge) pingDue(to topology.NodeID) bool {
+	const slack = 10 * time.Millisecond // ticks are not exact
+	other := &p.all[to]
+	if p.Resting() && other.sentAt >= p.Beat(0) {
+		return false
+	}
+	return p.clock.Since(other.sentAt) >= other.pingEvery-slack
 }
 
 // ping keeps in touch with a neighbour, over the direct link even while that
 // is down, so that its return is noticed.
 func (p *Peers) ping(to topology.NodeID) {
-	other := &p.all[to]
-	const slack = 10 * time.Millisecond // ticks are not exact
-	if p.Resting() && other.sentAt >= p.Beat(0) || p.clock.Since(other.sentAt) < other.pingEvery-slack {
-		return
-	}
 	if p.open(to); p.route(to) != to {
 		p.transmitVia(to, to, make([]byte, headerSize))
-	}
-}
-
-// Receive takes a frame and passes on the messages in it that are due here.
-func (p *Peers) Receive(frame []byte, deliver func(from topology.NodeID, address Address, body []byte) error) error {
-	h, messages, err := p.parseFrame(frame)
-	if err != nil || int(max(h.from, h.to)) >= len(p.all) { // a later map may have more nodes
-		return err
-	}
-	if h.to != p.self {
-		p.send(h.to, frame)
-		return nil
-	}
-	if p.lapse = cmp.Or(p.lapse, p.lapseShownBy(&h)); p.lapse != nil {
-		return nil
-	}
-	if !p.all[h.from].admit(h.fromBoot, h.sequence) {
-		return nil
-	}
-	p.believe(h.hearsay)
-	if other := &p.all[h.from]; !other.window(h.fromBoot).keepsTime(&h, p.clock.Elapsed()) {
-		other.boot = h.fromBoot
-		p.open(h.from) // so that it learns of any time that it has missed
-		return nil
-	}
-	if p.hear(&h); h.toBoot != p.boot || p.overdue(&h) || h.deaf {
-		p.open(h.from) // so that it learns of this boot, of its time, and that it is heard
-		return nil
-	}
-	p.RaiseVersion(h.version)
-	if h.mapVersion < p.cluster.Version {
-		p.open(h.from) // so that it learns of the map, even if it is no neighbour in it
-	}
-	if len(messages) > 0 {
-		p.all[h.from].noteOrder(h.fromBoot, h.sequence)
-		p.all[h.from].late = p.clock.Since(h.echo) > LongestStep
-	}
-	for len(messages) > 0 {
-		address, body, rest, ok := cutMessage(messages)
-		if !ok {
-			return wire.ErrMalformed
-		}
-		if err := deliver(h.from, address, body); err != nil {
-			return err
-		}
-		messages = rest
-	}
-	return nil
-}
-
-const bootsRemembered = 8
-
-// window returns what is remembered of one of the peer's boots, or nil.
-func (o *peer) window(boot uint64) *window {
-	for index := range o.windows {
-		if o.windows[index].boot == boot {
-			return &o.windows[index]
-		}
-	}
-	return nil
-}
-
-func (o *peer) admit(boot, sequence uint64) bool {
-	known := o.window(boot)
-	if known == nil {
-		o.windows = slices.Insert(o.windows[:min(len(o.windows), bootsRemembered-1)], 0, window{boot: boot})
-		known = &o.windows[0]
-	}
-	return known.admit(sequence)
-}
-
-// noteOrder takes a frame that has been admitted, and has messages. A bare ping overtakes nothing:
-// it tries the direct link while messages go round, and so often comes first.
-func (o *peer) noteOrder(boot, sequence uint64) {
-	w := o.window(boot)
-	o.overtaken, w.delivered = sequence < w.delivered, max(w.delivered, sequence)
-}
-
-// Overtaken reports whether the message that is being delivered comes after one that was sent later.
-func (p *Peers) Overtaken(from topology.NodeID) bool { return p.all[from].overtaken }
-
-func (p *Peers) hear(h *header) {
-	other, now := &p.all[h.from], p.clock.Elapsed()
-	if other.boot != h.fromBoot {
-		p.bootsHeard++
-	}
-	other.boot, other.health, other.room, other.diskDelay = h.fromBoot, h.health, h.room, h.diskDelay
-	if other.deaf, other.links = h.deaf, append(other.links[:0], h.links...); !h.deaf {
-		other.heardAt = now
-	}
-	if h.hung && !other.hung {
-		other.hungAt = now
-	}
-	other.hung, other.disconnected, other.unheard = h.hung, false, false
-	other.wallOrigin, other.abroad, other.catchingUp = h.wall.Add(-now), h.abroad, h.catchingUp
-	other.wallTimed = h.toBoot == p.boot
-	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
-	if other.mapVersion = h.mapVersion; h.mapVersion > p.cluster.Version && !slices.Contains(p.ahead, h.from) {
-		p.ahead = append(p.ahead, h.from)
-	}
-	if h.activity == active {
-		p.rest.alertedAt = now
-	}
-	if h.activity <= alert {
-		p.rest.neededAt = now
-	}
-	p.clock.Observe(h.clock)
-	if !h.detoured {
-		if other.directAt = now; h.hearsYou {
-			other.linkAt = now
-		}
-	}
-	if h.toBoot == p.boot {
-		p.noteKnown(h)
-		other.roundTrip = now - h.echo
-		// The echo stays right after a peer has stopped hearing this node, so it alone does not show an answer.
-		if other.pingEvery == regionalPing && other.roundTrip < promptRoundTrip && h.hearsYou {
-			p.vitals.promptAt = now
-		}
 	}
 }

@@ -49,9 +49,12 @@ func newNetwork(t *testing.T, skews [3]time.Duration) *network {
 
 func (n *network) start(id topology.NodeID) {
 	n.boots++
-	n.nodes[id] = peers.New(id, n.layout, &n.clocks[id], n.boots, func(to topology.NodeID, bytes []byte) {
-		n.inFlight = append(n.inFlight, frame{id, to, slices.Clone(bytes)})
-	})
+	n.nodes[id] = peers.New(peers.Config{
+		Self: id, Boot: n.boots, Lanes: []peers.Lane{{Map: n.layout, Clock: &n.clocks[id]}},
+		Send: func(to topology.NodeID, _ peers.Connection, bytes []byte) {
+			n.inFlight = append(n.inFlight, frame{id, to, slices.Clone(bytes)})
+		},
+	})[0]
 }
 
 func (n *network) wall() time.Time { return time.Unix(2e9, 0).Add(n.now) }

@@ -34,13 +34,13 @@ type rest struct {
 }
 
 // Resting reports whether this node beats slowly.
-func (p *Peers) Resting() bool {
+func (p *knowledge) Resting() bool {
 	return p.rest.activity == resting && p.clock.Since(p.rest.neededAt) > restAfter
 }
 
 // Beat returns the start of the current period, which is longer while resting.
 // All that goes by one period happens at the same instants, and shares frames.
-func (p *Peers) Beat(period time.Duration) time.Duration {
+func (p *knowledge) Beat(period time.Duration) time.Duration {
 	if p.Resting() {
 		period = RestingBeat
 	}
@@ -48,7 +48,7 @@ func (p *Peers) Beat(period time.Duration) time.Duration {
 }
 
 // Dozing reports whether a peer's silence is excused.
-func (p *Peers) Dozing(id topology.NodeID) bool {
+func (p *knowledge) Dozing(id topology.NodeID) bool {
 	if int(id) >= len(p.all) {
 		return false
 	}
@@ -57,9 +57,9 @@ func (p *Peers) Dozing(id topology.NodeID) bool {
 }
 
 // Work notes that this node has something to do.
-func (p *Peers) Work() { p.rest.workedAt = p.clock.Elapsed() }
+func (p *knowledge) Work() { p.rest.workedAt = p.clock.Elapsed() }
 
-func (p *Peers) tickRest() {
+func (p *knowledge) tickRest() {
 	now := p.clock.Elapsed()
 	// Peers are excused up to now even if this is the tick that ends it, to give them time to wake.
 	for _, id := range p.neighbours {
@@ -77,7 +77,6 @@ func (p *Peers) tickRest() {
 			other.wasAlive, p.rest.workedAt = alive, now
 		}
 	}
-	before := p.rest.activity
 	switch {
 	case now-p.rest.workedAt < activeFor:
 		p.rest.activity = active
@@ -87,10 +86,5 @@ func (p *Peers) tickRest() {
 		p.rest.activity = awake
 	default:
 		p.rest.activity = resting
-	}
-	if p.rest.activity != before {
-		for _, id := range p.neighbours {
-			p.open(id)
-		}
 	}
 }

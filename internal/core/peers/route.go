@@ -20,7 +20,7 @@ func (s nodeSet) has(id topology.NodeID) bool { return int(id/8) < len(s) && s[i
 // The time outlasts the silence with which a lag of some seconds begins.
 const deafAfter = 4 * time.Second
 
-func (p *Peers) noteLinks() {
+func (p *knowledge) noteLinks() {
 	p.links = append(p.links[:0], make(nodeSet, (len(p.all)+7)/8)...)
 	for _, id := range p.neighbours {
 		other := &p.all[id]
@@ -33,25 +33,27 @@ func (p *Peers) noteLinks() {
 // linkTimeout is how long a link may be silent before it counts as down.
 func (o *peer) linkTimeout() time.Duration { return max(280*time.Millisecond, 2*o.pingEvery) }
 
-func (p *Peers) linked(id topology.NodeID) bool {
+func (p *knowledge) linked(id topology.NodeID) bool {
 	return p.clock.Since(p.all[id].linkAt) < p.all[id].linkTimeout() || p.linkDozes(id)
 }
 
 // linkDozes reports whether a link's silence is excused. Ticks move its times on, but those of a node
 // that rests are further apart than a link may be silent, and a request may come between two.
-func (p *Peers) linkDozes(id topology.NodeID) bool { return p.all[id].spokeDirectly && p.Dozing(id) }
+func (p *knowledge) linkDozes(id topology.NodeID) bool {
+	return p.all[id].spokeDirectly && p.Dozing(id)
+}
 
 // Reaches reports whether a node's link with this one works both ways, or there is a way round it.
-func (p *Peers) Reaches(id topology.NodeID) bool { return p.linked(id) || p.route(id) != id }
+func (p *knowledge) Reaches(id topology.NodeID) bool { return p.linked(id) || p.route(id) != id }
 
 // LinkedDirectly reports whether frames pass both ways between this node and another, with none between.
-func (p *Peers) LinkedDirectly(id topology.NodeID) bool { return p.linked(id) }
+func (p *knowledge) LinkedDirectly(id topology.NodeID) bool { return p.linked(id) }
 
 // Detours reports whether frames for a node go by way of another.
-func (p *Peers) Detours(id topology.NodeID) bool { return p.route(id) != id }
+func (p *knowledge) Detours(id topology.NodeID) bool { return p.route(id) != id }
 
 // route picks the first hop towards a peer. That is the peer itself, unless the link is down and there is a way round.
-func (p *Peers) route(to topology.NodeID) topology.NodeID {
+func (p *knowledge) route(to topology.NodeID) topology.NodeID {
 	here, there := p.regionOf(p.self), p.regionOf(to)
 	patience, regions := p.all[to].linkTimeout(), make([]hlc.Region, 0, hlc.Regions)
 	if here == there {
@@ -78,7 +80,7 @@ func (p *Peers) route(to topology.NodeID) topology.NodeID {
 }
 
 // relayIn returns a neighbour in a region that is linked with both this node and a peer. Different nodes pick different ones.
-func (p *Peers) relayIn(region hlc.Region, to topology.NodeID, minHealth Health) (via topology.NodeID, found bool) {
+func (p *knowledge) relayIn(region hlc.Region, to topology.NodeID, minHealth Health) (via topology.NodeID, found bool) {
 	for offset := range p.neighbours {
 		via = p.neighbours[(int(p.self)+offset)%len(p.neighbours)]
 		if p.regionOf(via) == region && p.all[via].links.has(to) && p.linked(via) && p.all[via].health >= minHealth {

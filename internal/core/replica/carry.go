@@ -12,7 +12,7 @@ const (
 
 // cannotCarry reports whether the node has no room for so much more, and has refused the call.
 func (r *Replica) cannotCarry(c *Call, bytes int) bool {
-	full := bytes > lightBytes && r.carried > mostCarriedBytes
+	full := bytes > lightBytes && r.carried.Load() > mostCarriedBytes
 	if full {
 		r.Counters["requests shed"]++
 		c.Fail(errCarryingTooMuch)
@@ -24,9 +24,9 @@ func (r *Replica) cannotCarry(c *Call, bytes int) bool {
 func (r *Replica) carry(c *Call, bytes int) {
 	if bytes > lightBytes {
 		done := c.Done
-		r.carried += bytes
+		r.carried.Add(int64(bytes))
 		c.Done = func(response command.Response) {
-			r.carried -= bytes
+			r.carried.Add(-int64(bytes))
 			done(response)
 		}
 	}

@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
@@ -32,7 +33,7 @@ const (
 	strongHeartbeat   = 100 * time.Millisecond
 )
 
-// Host is what all of a node's replicas share.
+// Host is what all of a lane's replicas share.
 type Host struct {
 	*consensus.Host
 	Cluster  *topology.Map
@@ -50,8 +51,13 @@ type Host struct {
 	Pace        stream.Pace
 	Rations     Rations
 	ScanReaders ScanReaders
-	Tickets     regional.Tickets
-	carried     int // by strong calls in progress
+	*Totals
+}
+
+// Totals is what all the replicas of a node keep count of together. Any lane may use it.
+type Totals struct {
+	Tickets regional.Tickets
+	carried atomic.Int64 // by strong calls in progress
 }
 
 // Call is a request in progress, with the way to give it back.
@@ -273,6 +279,9 @@ func (r *Replica) Serving() bool {
 func (r *Replica) fit() bool {
 	return r.regionalLog.Leads() || r.regionalLog.Current() && !r.regionalLog.Leaving() && r.Peers.Health(r.Peers.Self()) != peers.Unwell
 }
+
+// Shard returns which shard this is a replica of.
+func (r *Replica) Shard() topology.ShardID { return r.shard }
 
 // Leaders returns who leads the two logs, as far as this replica knows.
 func (r *Replica) Leaders() (regional, strong topology.NodeID) {

@@ -36,6 +36,9 @@ var (
 // ScanReaders is the share of a node's background reads that all its scans have between them.
 // The rest are left for requests, whose keys may not be cached.
 type ScanReaders struct {
+	// Lanes is how many divide that share among them. Each gets at least one reader.
+	Lanes int
+
 	busy   int
 	queues []*scanQueue // that of the user who last got a reader is last
 }
@@ -60,7 +63,7 @@ func (s *ScanReaders) await(c *call.Call, next func()) {
 		return
 	}
 	own.steps.Await(c, func() *command.Error {
-		if s.busy >= maxScanReaders {
+		if s.busy >= max(1, maxScanReaders/s.Lanes) {
 			return errTooManyScans
 		}
 		return nil

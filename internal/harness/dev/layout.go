@@ -57,7 +57,7 @@ func (o *Options) centralRegion() string {
 }
 
 func (o *Options) config() *config.Config {
-	settings := &config.Config{Regions: regions[:], Home: o.centralRegion(), BacklogKiB: o.BacklogKiB}
+	settings := &config.Config{Regions: regions[:], Home: o.centralRegion(), BacklogKiB: o.BacklogKiB, Shards: o.Shards}
 	for _, region := range regions {
 		for number := range o.NodesPerRegion {
 			index := len(settings.Nodes)

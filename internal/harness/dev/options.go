@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/dev/faults"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/slot"
 )
 
 // Options says what cluster to run. Only Dir is required.
@@ -20,6 +22,8 @@ type Options struct {
 	RoundTrips     [3]time.Duration // us–eu, eu–ap and us–ap; default DefaultRoundTrips
 	Secure         bool             // with TLS and a password
 	BacklogKiB     int              // as in the configuration; default the store's own
+	Shards         int              // of a new cluster; default two for each node of a region
+	Lanes          int              // of each node; default as suits its share of the machine
 	Log            io.Writer        // for progress; default none
 }
 
@@ -51,6 +55,10 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("a region can have from 1 to %d nodes, not %d", most, o.NodesPerRegion)
 	case o.Port < 1 || o.Port+o.PortCount() > 1<<16:
 		return fmt.Errorf("the first port must be from 1 to %d, not %d", 1<<16-o.PortCount(), o.Port)
+	case o.Shards < 0 || o.Shards > slot.Count:
+		return fmt.Errorf("a cluster can have from 1 to %d shards, not %d", slot.Count, o.Shards)
+	case o.Lanes < 0 || o.Lanes > node.MostLanes:
+		return fmt.Errorf("a node can have from 1 to %d lanes, not %d", node.MostLanes, o.Lanes)
 	case o.BacklogKiB < 0:
 		return fmt.Errorf("the backlog's limit cannot be negative")
 	case min(o.RoundTrips[0], o.RoundTrips[1], o.RoundTrips[2]) < 0:

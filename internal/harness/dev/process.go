@@ -17,6 +17,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/security/login"
+	"github.com/quayside/tidemark/internal/shell/host"
 	"github.com/quayside/tidemark/internal/sys/durable"
 	"github.com/quayside/tidemark/internal/sys/hostid"
 )
@@ -97,6 +98,10 @@ func (c *Cluster) spawn(id topology.NodeID) (*process, error) {
 	// every core. With only its share, it queues behind its own fsyncs.
 	// A setting in the environment comes later, and wins.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(3, 2*runtime.GOMAXPROCS(0)/(len(c.processes)+1)))}, os.Environ()...)
+	command.Env = append(command.Env, fmt.Sprint(host.CoresVariable, "=", max(1, runtime.GOMAXPROCS(0)/len(c.processes))))
+	if c.options.Lanes > 0 {
+		command.Env = append(command.Env, fmt.Sprint(host.LanesVariable, "=", c.options.Lanes))
+	}
 	// A test writes NAME.host to play the node's move to another computer.
 	hostID, err := os.ReadFile(filepath.Join(c.dir, c.layout.Name(id)+".host"))
 	if err == nil {

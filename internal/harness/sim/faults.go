@@ -179,8 +179,15 @@ func (r *run) pauseNode() {
 	if r.Chance(0.03) && !r.shape.patient() {
 		length = 10 * time.Second
 	}
-	r.note("pause %v for %v", victim, length)
-	victim.Pause(length)
+	if victim.Up() && victim.LaneCount() > 1 && r.Chance(0.6) {
+		lane := r.Random.IntN(victim.LaneCount())
+		r.note("pause lane %d of %v for %v", lane, victim, length)
+		r.Counters["simulator: lanes paused"]++
+		victim.PauseLane(lane, length)
+	} else {
+		r.note("pause %v for %v", victim, length)
+		victim.Pause(length)
+	}
 	r.Sleep(length)
 }
 

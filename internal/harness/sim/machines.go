@@ -53,7 +53,7 @@ func (r *run) anyShard() topology.ShardID { return topology.ShardID(r.Random.Int
 // in for one that it does not know.
 func (r *run) leaders(witness *world.Machine, shard topology.ShardID) (strong, regional *world.Machine) {
 	var location status.Location
-	witness.Visit(func(n *node.Node) { location = n.Locate(shard) })
+	witness.Visit(func(n *node.Node) { location = n.LaneOf(shard).Locate(shard) })
 	named := func(name string) *world.Machine {
 		if id := r.Map.Find(name); id != topology.Nobody {
 			return r.Machines[id]

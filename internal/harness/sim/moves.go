@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/directory"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/placement"
@@ -83,7 +84,7 @@ func (r *run) changeMap(change placement.Change) (made bool) {
 func (r *run) askForChange(holder *world.Machine, change placement.Change, made *bool) {
 	answered := false
 	holder.Visit(func(n *node.Node) {
-		n.ChangeMap(change, func(err error) { answered, *made = true, err == nil })
+		n.LaneOf(directory.Shard).ChangeMap(change, func(err error) { answered, *made = true, err == nil })
 	})
 	r.Until(500*time.Millisecond, func() bool { return answered })
 }

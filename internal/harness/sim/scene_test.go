@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,11 @@ func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(sce
 			shape.NodesPerRegion, shape.Shards, shape.Home, shape.Clients = 3, 1, eu, 0
 			shape.RoundTrips = [hlc.Regions]time.Duration{40 * ms, 60 * ms, 80 * ms}
 			shape.Limits.Requests, shape.Limits.OnceWindow = node.DefaultLimits().Requests, node.DefaultLimits().OnceWindow
+			// LANES=3 plays every script with that many lanes on each node, which tries the same promises on other code;
+			// that gain has no figure. It is off because it takes twice as long. Turn it on after a change to what lanes
+			// share. See journal/lanes.md.
+			lanes, _ := strconv.Atoi(os.Getenv("LANES"))
+			shape.fixLanes(lanes)
 			adjust(&shape)
 			result := newRun(seed, options, shape).play(func(r *run) { script(scene{r}) })
 			for _, failure := range result.Failures {

@@ -22,6 +22,8 @@ type Shape struct {
 	Limits                 node.Limits
 	// Version is the one that the cluster is founded with.
 	Version version.Number
+	// Each node draws its number of lanes from these at every start.
+	LeastLanes, MostLanes int
 
 	Clients int
 	Think   time.Duration // a client's mean rest between operations
@@ -88,7 +90,16 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	if s.NodesPerRegion > 5 {
 		s.Shards *= s.NodesPerRegion / topology.CopiesPerRegion
 	}
+	s.MostLanes = pick(random, 1, 1, 2, 4)
+	if options.Lanes > 0 {
+		s.fixLanes(options.Lanes)
+	}
 	return s
+}
+
+func (s *Shape) fixLanes(count int) {
+	s.LeastLanes = count
+	s.MostLanes = count
 }
 
 func drawSize(random *rand.Rand) int {

@@ -25,6 +25,7 @@ import (
 // Options override what a seed would pick.
 type Options struct {
 	NodesPerRegion int      // if not zero
+	Lanes          int      // of every node, if not zero
 	Faults         []string // from FaultNames, if not nil
 	// Moves has shards move between machines all through the run.
 	Moves bool
@@ -74,6 +75,9 @@ func (r Result) Replay() string {
 	line := fmt.Sprintf("go run ./internal/harness/sim/simulate --from %d --count 1", r.Seed)
 	if r.Options.NodesPerRegion > 0 {
 		line += fmt.Sprint(" --nodes ", r.Options.NodesPerRegion)
+	}
+	if r.Options.Lanes > 0 {
+		line += fmt.Sprint(" --lanes ", r.Options.Lanes)
 	}
 	if len(r.Options.Faults) > 0 {
 		line += " --faults " + strings.Join(r.Options.Faults, ",")
@@ -159,6 +163,7 @@ func newRun(seed uint64, options Options, shape Shape) *run {
 		World: world.New(world.Config{
 			Map: layout, Limits: shape.Limits, RoundTrips: shape.RoundTrips, FlushDelay: shape.FlushDelay,
 			SyncTime: shape.SyncTime, Random: rand.New(rand.NewPCG(seed, 2)), Trace: options.Trace,
+			LeastLanes: shape.LeastLanes, MostLanes: shape.MostLanes,
 		}),
 		shape:     shape,
 		result:    Result{Seed: seed, Options: options, Shape: shape},

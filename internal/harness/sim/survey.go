@@ -88,7 +88,7 @@ func (r *run) beginBackup(machine *world.Machine) {
 }
 
 func (r *run) drainWrites(machine *world.Machine) {
-	machine.Visit(func(n *node.Node) { n.DrainWrites(time.Second, func([]status.Progress, error) {}) })
+	machine.VisitLanes(func(n *node.Node) { n.DrainWrites(time.Second, func([]status.Progress, error) {}) })
 }
 
 // awaitOneHistory requires that a shard's replicas come to have the same lineages, which backups and fences wait for.

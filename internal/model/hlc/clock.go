@@ -30,6 +30,12 @@ func (c *Clock) Physical() Timestamp { return c.origin.Add(c.elapsed) }
 // Observe makes Now at least stamp from here on.
 func (c *Clock) Observe(stamp Timestamp) { c.latest = max(c.latest, stamp) }
 
+// CatchUp brings the clock up to another of the same machine, but for its calibration.
+func (c *Clock) CatchUp(other *Clock) {
+	c.Advance(other.elapsed)
+	c.Observe(other.latest)
+}
+
 // Latest is Now without its effect: asking does not keep the clock from going back.
 func (c *Clock) Latest() Timestamp { return max(c.latest, c.Physical()) }
 

@@ -13,6 +13,8 @@ type Node struct {
 	MapVersion uint64 `json:"map_version"`
 	// ActiveVersion is the version of the formats in which the node speaks.
 	ActiveVersion version.Number `json:"active_version"`
+	// Lanes is how many threads the node divides its shards among.
+	Lanes int `json:"lanes,omitempty"`
 	// EstrangedFrom names a peer whose shard map is of another history and lists other machines, so that this node cannot take it.
 	EstrangedFrom string `json:"estranged_from,omitempty"`
 	// UnbackedFrom names a peer whose later map this node refuses, since too few have it. Abandoned lists the machines which hold

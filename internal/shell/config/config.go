@@ -28,6 +28,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/slot"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -88,6 +89,8 @@ type Node struct {
 	ListenClient string `toml:"listen_client,omitempty"`
 	ListenPeer   string `toml:"listen_peer,omitempty"`
 	ListenAdmin  string `toml:"listen_admin,omitempty"`
+	// Lanes, unless zero, is how many threads share the node's shards. By default its cores decide.
+	Lanes int `toml:"lanes,omitzero"`
 	// CertificateNames are further names for this node's certificate alone.
 	CertificateNames []string `toml:"certificate_names,omitempty"`
 }
@@ -156,6 +159,8 @@ func (c *Config) checkNodes() error {
 			return fmt.Errorf("node %s is listed twice", node.Name)
 		case !slices.Contains(c.Regions, node.Region):
 			return fmt.Errorf("node %s is in region %q, which is not one of %v", node.Name, node.Region, c.Regions)
+		case node.Lanes < 0 || node.Lanes > peers.MostLanes:
+			return fmt.Errorf("node %s can have from 1 to %d lanes, not %d", node.Name, peers.MostLanes, node.Lanes)
 		}
 		named[node.Name] = true
 		if err := node.checkListening(); err != nil {

@@ -4,20 +4,20 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/admin"
-	"github.com/quayside/tidemark/internal/shell/server"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -42,61 +42,31 @@ func (h *host) TryRead(request *command.Request, buffer []byte) (command.Respons
 // Ticket implements server.Backend.
 func (h *host) Ticket() uint64 { return h.core.Ticket() }
 
-// Serve implements server.Backend.
-func (h *host) Serve(calls []server.Call) { h.intake.offer(slices.Clone(calls)) }
-
-func (h *host) startCall(call server.Call) {
-	if h.removal.removed.Load() {
-		call.Done(command.Response{Error: errRemoved})
-	} else if h.watchdog.withdrawn() {
-		call.Done(command.Response{Error: errWithdrawn})
-	} else if !call.Postponed() {
-		h.core.Serve(call.Request, call.Done)
-	}
-}
-
-// receive takes the frames that one read of a peer's connection brought. It runs within a turn.
-func (h *host) receive(from topology.NodeID, frames [][]byte) {
-	if h.watchdog.withdrawn() {
-		return
-	}
-	if len(frames) == 0 {
-		h.core.Peers.NoteDisconnection(from)
-	}
-	for _, frame := range frames {
-		if err := h.core.Receive(frame); err != nil {
-			h.noteMalformed(from, err)
-		}
-		h.loop.stopIfLapsed()
-	}
-}
-
 // noteMalformed logs at each power of two, which keeps a broken peer from filling the disk.
 func (h *host) noteMalformed(from topology.NodeID, err error) {
-	if h.malformed++; h.malformed&(h.malformed-1) == 0 {
-		h.Logger.Error("a peer sent a malformed frame", "peer", h.layout.Load().Name(from), "error", err, "so_far", h.malformed)
+	count := h.malformed.Add(1)
+	if count&(count-1) == 0 {
+		h.Logger.Error("a peer sent a malformed frame", "peer", h.layout.Load().Name(from), "error", err, "so_far", count)
 	}
 }
 
-func (h *host) send(to topology.NodeID, frame []byte) {
+func (h *host) send(to topology.NodeID, over peers.Connection, frame []byte) {
 	if !h.watchdog.withdrawn() && h.Surroundings.Reaches(to) {
-		h.endpoint.Send(to, frame)
+		h.endpoint.Send(to, over, frame)
 	}
 }
 
-// complete runs the callbacks of writes that one fsync made durable. The next is waiting to start.
+// complete runs the callbacks of a store. Each only posts an event to the lane that waits for it.
 func (h *host) complete(callbacks []func()) {
-	callbacks = slices.Clone(callbacks)
-	h.loop.post(func() {
-		for _, done := range callbacks {
-			done()
-		}
-	})
+	for _, done := range callbacks {
+		done()
+	}
 }
 
 // Locate implements server.Backend.
 func (h *host) Locate(shard topology.ShardID) (location status.Location) {
-	h.loop.run(func() { location = h.core.Locate(shard) })
+	l := h.laneOf(shard)
+	l.loop.run(func() { location = l.core.Locate(shard) })
 	return location
 }
 
@@ -184,10 +154,15 @@ func (h *host) strikePredecessor(name, hostText string) (string, error) {
 
 // giveUpDamaged is what a strike means to the node that it names.
 func (h *host) giveUpDamaged() (string, error) {
-	waited := false
-	if !h.loop.run(func() { waited = h.core.GiveUpDamaged() }) {
-		return "", errStopping
-	} else if !waited {
+	var waited atomic.Bool
+	ran := h.tryLanes(func(core *node.Node) {
+		if core.GiveUpDamaged() {
+			waited.Store(true)
+		}
+	})
+	if !ran {
+		return "", errStalled
+	} else if !waited.Load() {
 		return "", fmt.Errorf("%s is this node, which is not dead, and no group waits for damaged data of its", h.Name)
 	}
 	h.Logger.Warn("an operator struck this node's damaged data; keep the damaged-N folder, which may hold the only copy of a write")

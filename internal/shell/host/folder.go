@@ -107,7 +107,7 @@ func (h *host) forgetLogLost() {
 }
 
 func (h *host) fail(failure error) {
-	h.loop.halt()
+	h.haltLanes()
 	select {
 	case h.failed <- failure:
 	default:
@@ -117,7 +117,7 @@ func (h *host) fail(failure error) {
 // restart replaces the process, which is the one sure way to be rid of a failed
 // store's goroutines and locks. To its peers it is a crash like any other.
 func (h *host) restart(ctx context.Context, failure error) error {
-	h.loop.halt()
+	h.haltLanes()
 	if errors.Is(failure, errLapsed) {
 		h.Logger.Warn("restarting as after a reboot, so as not to run the requests that were waiting", "because", failure)
 	} else if !errors.Is(failure, pebblestore.ErrDamaged) {

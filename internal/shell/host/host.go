@@ -1,5 +1,5 @@
 // Package host turns the protocol core into a process. It gives the core a
-// clock, two stores, peers and clients, and runs it on one goroutine, in turns.
+// clock, two stores, peers and clients, and runs each of its lanes on one goroutine, in turns.
 //
 // A host refuses a data folder that is not its own, and changes nothing in it.
 // When a store proves damaged it moves that one aside, never deleting it,
@@ -112,12 +112,15 @@ type host struct {
 	reloading sync.Mutex
 	checking  sync.Mutex
 
-	computer  hostid.Host
-	loop      *loop
-	intake    intake
-	coreRuns  atomic.Bool
-	core      *node.Node // only inside the loop
-	malformed uint64     // only inside the loop
+	computer      hostid.Host
+	cores         int
+	lanesAskedFor int // zero for as many as suit the cores
+	lanes         []*lane
+	// These are the first lane's, which takes what is said to the whole node.
+	loop        *loop
+	core        *node.Node
+	coreStarted chan struct{} // closed once every lane runs
+	malformed   atomic.Uint64
 
 	memento   *memento.Memento // nil if the node does without
 	backups   *service.Service
@@ -155,7 +158,10 @@ func Run(ctx context.Context, options Options) error {
 	options.Listening = sync.OnceFunc(options.Listening)
 	h := &host{Options: options, addresses: addresses, loop: newLoop(reactor.New(), options.Surroundings.Skew), failed: make(chan error, 1)}
 	h.computer = hostid.Local()
-	h.intake = intake{loop: h.loop, start: h.startCall}
+	h.coreStarted = make(chan struct{})
+	if err := h.countCores(); err != nil {
+		return err
+	}
 	if err := h.secure(); err != nil {
 		return err
 	}
@@ -203,6 +209,7 @@ func (h *host) live(ctx context.Context) error {
 		return err
 	}
 	defer h.endpoint.Close()
+	h.makeLanes(cluster.Map)
 	if err := h.apologizeDuring(slowOpen, "this node is still opening its data folder, whose disk may be full or hung", h.openStores); err != nil {
 		return err
 	}
@@ -212,11 +219,11 @@ func (h *host) live(ctx context.Context) error {
 	// No sooner, since only a running core would notice for how long a request had waited in a socket.
 	clients, err := h.listenForClients()
 	if err != nil {
-		h.loop.stop()
+		h.stopLanes()
 		return err
 	}
 	h.tokens.Trust(h.core.Reached)
-	h.backups = service.New(cluster.ID, h.layout.Load, h.self, h.core, h.loop.run)
+	h.backups = service.New(cluster.ID, h.layout.Load, h.self, h.core, h.inLane)
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
@@ -232,7 +239,7 @@ func (h *host) live(ctx context.Context) error {
 	go h.watchForHang(ctx)
 	go h.watchMemento(ctx)
 	go h.saveAddresses(ctx)
-	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID)
+	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID, "lanes", len(h.lanes))
 	h.Listening()
 
 	select {
@@ -241,7 +248,7 @@ func (h *host) live(ctx context.Context) error {
 	}
 	h.retire()
 	front.Close()
-	h.loop.stop()
+	h.stopLanes()
 	return errors.Join(err, h.log.Close(), h.state.Close())
 }
 
@@ -253,7 +260,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	setMemoryPolicy()
-	ensureThreads()
+	ensureThreads(len(h.lanes))
 	tuning.CalmMonitor()
 	var seed [32]byte
 	crand.Read(seed[:])
@@ -269,23 +276,16 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	}
 	h.tokens = token.NewSigner(cluster.ID, cluster.Map.TokenKeys)
 	logLost := h.has(logLostFile)
-	h.loop.lapsed = func(reason error) { h.fail(fmt.Errorf("%w: %w", errLapsed, reason)) }
-	err = h.loop.start(func(now node.Time) (_ driven, err error) {
-		var receive transport.ReceiveFunc
-		receive, h.loop.release = h.Surroundings.Delay(h.receive)
-		h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.loop.timed(receive))
-		h.core, err = node.New(node.Config{
-			Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve(limits.CacheBytes),
-			HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved,
-			Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
-			CheckWrite: func(request *command.Request) *command.Error {
-				return h.guard.Policy().CheckLevel(request, request.Key)
-			},
-		}, now)
-		return h.core, err
+	h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.reader)
+	err = h.startLanes(node.Config{
+		Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve,
+		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved,
+		Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
+		CheckWrite: func(request *command.Request) *command.Error {
+			return h.guard.Policy().CheckLevel(request, request.Key)
+		},
 	})
-	h.coreRuns.Store(err == nil)
 	switch {
 	case err == nil && logLost:
 		h.forgetLogLost()

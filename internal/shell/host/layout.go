@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/quayside/tidemark/internal/core/directory"
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -51,7 +53,7 @@ func (h *host) changeMap(ctx context.Context, verb, argument string) (string, er
 
 // applyChange has a change of the map agreed. It returns only after the core has called change, or never will.
 func (h *host) applyChange(ctx context.Context, change placement.Change) error {
-	return h.awaitCore(ctx, func(done func(error)) { h.core.ChangeMap(change, done) })
+	return h.awaitCore(ctx, func(core *node.Node, done func(error)) { core.ChangeMap(change, done) })
 }
 
 // release answers TIDEMARK RELEASE.
@@ -65,15 +67,18 @@ func (h *host) release(ctx context.Context, shardText, regionName string) (strin
 	if region < 0 {
 		return "", fmt.Errorf("there is no region called %.64q", regionName)
 	}
-	err = h.awaitCore(ctx, func(done func(error)) { h.core.Release(topology.ShardID(shard), hlc.Region(region), done) })
+	err = h.awaitCore(ctx, func(core *node.Node, done func(error)) {
+		core.Release(topology.ShardID(shard), hlc.Region(region), done)
+	})
 	h.Logger.Warn("an operator asked to release a stopped shard", "shard", shard, "region", regionName, "error", err)
 	return "OK", err
 }
 
-// awaitCore starts some work inside the core, and waits for its outcome.
-func (h *host) awaitCore(ctx context.Context, start func(done func(error))) error {
+// awaitCore starts some work in the lane that runs the directory, and waits for its outcome.
+func (h *host) awaitCore(ctx context.Context, start func(core *node.Node, done func(error))) error {
+	l := h.laneOf(directory.Shard)
 	outcome := make(chan error, 1)
-	if !h.loop.try(func() { start(func(err error) { outcome <- err }) }) {
+	if !l.loop.try(func() { start(l.core, func(err error) { outcome <- err }) }) {
 		return errStalled
 	}
 	select {

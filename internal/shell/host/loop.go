@@ -91,12 +91,9 @@ func (l *loop) stopIfLapsed() {
 	}
 }
 
-// start builds the core and starts its turns. Events wait until it returns.
-func (l *loop) start(build func(now node.Time) (driven, error)) (err error) {
-	if l.core, err = build(l.now()); err != nil {
-		l.halt()
-		return err
-	}
+// start starts a core's turns. Events wait until then.
+func (l *loop) start(core driven) {
+	l.core = core
 	l.setTime()
 	go func() {
 		defer close(l.stopped)
@@ -106,7 +103,6 @@ func (l *loop) start(build func(now node.Time) (driven, error)) (err error) {
 			l.reactor.Wait(dueAt - time.Since(l.origin))
 		}
 	}()
-	return nil
 }
 
 // timed tells the core the time before it gives it frames. They may have been sent since the

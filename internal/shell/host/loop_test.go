@@ -39,7 +39,7 @@ func (c *tally) Flush() time.Duration {
 
 func startTally(skew time.Duration) (*loop, *tally) {
 	l, core := newLoop(reactor.NewPortable(), func() time.Duration { return skew }), new(tally)
-	l.start(func(node.Time) (driven, error) { return core, nil })
+	l.start(core)
 	return l, core
 }
 
@@ -169,7 +169,7 @@ func TestTheCoreIsToldOfSleepButNotOfAWallClockThatJumps(t *testing.T) {
 		var skew, asleep atomic.Int64
 		l, core := newLoop(reactor.NewPortable(), func() time.Duration { return time.Duration(skew.Load()) }), new(tally)
 		l.sleep.total = func() time.Duration { return time.Hour + time.Duration(asleep.Load()) }
-		l.start(func(node.Time) (driven, error) { return core, nil })
+		l.start(core)
 		defer l.stop()
 		for _, slept := range []time.Duration{0, time.Minute, time.Minute} {
 			asleep.Store(int64(slept))

@@ -29,9 +29,11 @@ func (h *host) askRemoved(machine topology.NodeID, log peers.Address, done func(
 		if err != nil || json.Unmarshal(reply.Answer, &theirs) != nil {
 			theirs = nil
 		}
-		h.complete([]func(){func() { done(theirs) }})
+		done(theirs)
 	}()
 }
+
+var errNotInCluster = errors.New("it is not running in that cluster")
 
 // answer implements transport.Config.Answer.
 func (h *host) answer(asker certificate.Holder, encoded json.RawMessage) (json.RawMessage, error) {
@@ -43,8 +45,12 @@ func (h *host) answer(asker certificate.Holder, encoded json.RawMessage) (json.R
 	if _, isNode := asker.NodeName(); !isNode && asker != certificate.Unchecked {
 		return nil, errors.New("only a node may ask that")
 	}
-	if !h.coreRuns.Load() || asked.Cluster != h.keeper.Current().ID || !h.loop.run(func() { held = h.core.CopyOf(*asked.Log) }) {
-		return nil, errors.New("it is not running in that cluster")
+	if !h.coreRuns() || asked.Cluster != h.keeper.Current().ID {
+		return nil, errNotInCluster
+	}
+	l := h.laneOf(asked.Log.Shard)
+	if !l.loop.run(func() { held = l.core.CopyOf(*asked.Log) }) {
+		return nil, errNotInCluster
 	}
 	return json.Marshal(held)
 }

@@ -3,13 +3,22 @@ package host
 import (
 	"slices"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// RegionView implements server.Backend. It is empty if the core has stalled.
-func (h *host) RegionView() (view topology.RegionView) {
-	h.loop.try(func() { view = h.core.RegionView() })
-	return view
+// RegionView implements server.Backend. It is empty if a lane has stalled.
+func (h *host) RegionView() topology.RegionView {
+	views := make([]topology.RegionView, len(h.lanes))
+	answered := h.tryLanes(func(core *node.Node) { views[core.Lane()] = core.RegionView() })
+	if !answered {
+		return topology.RegionView{}
+	}
+	whole := views[0]
+	for shard := range topology.ShardID(len(whole.Leaders)) {
+		whole.Leaders[shard] = views[h.core.LaneOf(shard).Lane()].Leaders[shard]
+	}
+	return whole
 }
 
 // Elsewhere implements server.Backend.

@@ -3,6 +3,8 @@ package host
 import (
 	"fmt"
 
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/admin"
@@ -77,12 +79,12 @@ func (h *host) report() admin.Report {
 }
 
 func (h *host) askCore(report *admin.Report) admin.Phase {
-	answered := h.loop.try(func() {
-		report.Node = h.core.Status()
-		report.Counters["frames_malformed"] = h.malformed
-	})
+	parts := make([]status.Node, len(h.lanes))
+	answered := h.tryLanes(func(core *node.Node) { parts[core.Lane()] = core.Status() })
 	switch {
 	case answered:
+		report.Node = node.JoinStatus(parts)
+		report.Counters["frames_malformed"] = h.malformed.Load()
 		report.Counters["frames_dropped"] = h.endpoint.Dropped()
 		return admin.Running
 	case h.loop.halted.Load():

@@ -44,10 +44,10 @@ func keepHeadroom(limit int64) {
 	}
 }
 
-// ensureThreads gives Go enough threads to run on, however few the cores. The two
+// ensureThreads gives Go enough threads to run on, however few the cores. The
 // reactors keep theirs while they nap, and the stores theirs through an fsync.
-func ensureThreads() {
-	const least = 5
+func ensureThreads(lanes int) {
+	least := lanes + 4
 	if runtime.GOMAXPROCS(0) < least {
 		runtime.GOMAXPROCS(least)
 	}

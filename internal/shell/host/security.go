@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/security/access"
@@ -174,30 +175,54 @@ func (h *host) takeCertificates() (taken bool) {
 
 // fence waits out every weaker write that an earlier policy let through this node.
 func (h *host) fence(ctx context.Context) (string, error) {
-	fence := status.Fence{StrongOnly: h.guard.Policy().StrongOnly}
-	outcome := make(chan error, 1)
-	if !h.loop.try(func() {
-		layout := h.layout.Load()
-		fence.MapVersion = layout.Version
-		for _, member := range admin.MembersOf(layout) {
-			fence.Members = append(fence.Members, member.Name)
+	for {
+		reply, err := h.fenceLanes(ctx)
+		if !errors.Is(err, errMapChanged) || ctx.Err() != nil {
+			return reply, err
 		}
-		h.core.DrainWrites(fenceTimeout, func(replicas []status.Progress, err error) {
-			fence.Replicas = replicas
-			outcome <- err
+	}
+}
+
+var errMapChanged = errors.New("the shard map changed as the fence began")
+
+// fenceLanes fails unless all the lanes begin with one map, which is the one that it names.
+func (h *host) fenceLanes(ctx context.Context) (string, error) {
+	fence := status.Fence{StrongOnly: h.guard.Policy().StrongOnly}
+	layout := h.layout.Load()
+	fence.MapVersion = layout.Version
+	for _, member := range admin.MembersOf(layout) {
+		fence.Members = append(fence.Members, member.Name)
+	}
+	type drained struct {
+		mapVersion uint64
+		replicas   []status.Progress
+		err        error
+	}
+	outcomes := make(chan drained, len(h.lanes))
+	began := h.tryLanes(func(core *node.Node) {
+		mapVersion := core.Cluster.Version
+		core.DrainWrites(fenceTimeout, func(replicas []status.Progress, err error) {
+			outcomes <- drained{mapVersion, replicas, err}
 		})
-	}) {
+	})
+	if !began {
 		return "", errStalled
 	}
-	select {
-	case <-ctx.Done():
-		return "", errStopping
-	case err := <-outcome:
-		if err != nil {
-			return "", err
+	for range h.lanes {
+		select {
+		case <-ctx.Done():
+			return "", errStopping
+		case outcome := <-outcomes:
+			if outcome.err != nil {
+				return "", outcome.err
+			}
+			if outcome.mapVersion != fence.MapVersion {
+				return "", errMapChanged
+			}
+			fence.Replicas = append(fence.Replicas, outcome.replicas...)
 		}
-		return encode(fence)
 	}
+	return encode(fence)
 }
 
 func (h *host) listenForClients() (net.Listener, error) {

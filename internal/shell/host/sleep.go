@@ -27,6 +27,12 @@ func (r *sleepReading) holds(now node.Time) bool {
 	return r != nil && now.Wall.Add(-now.Monotonic).Sub(r.wallOrigin).Abs() <= time.Second
 }
 
+// startWith has the meter count from the first measurement of another, so that the two agree.
+func (m *sleepMeter) startWith(first *sleepMeter) {
+	m.before = first.before
+	m.latest.Store(first.latest.Load())
+}
+
 // measure spares most turns two system calls, by asking only when the wall clock has jumped, as it does on waking.
 // The size of the jump counts for nothing, so a wall clock that is wrong does no harm.
 func (m *sleepMeter) measure(now node.Time) (slept time.Duration) {

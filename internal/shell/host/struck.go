@@ -28,7 +28,7 @@ func (h *host) copyStores(done func()) {
 			if err == nil {
 				h.Logger.Warn("this node was struck, or a shard that has left it was founded again without it, so its data has been set aside; "+
 					"that may hold the only copy of a write, and tidemark compare lists what the cluster lacks of it", "copied_to", folder)
-				h.complete([]func(){done})
+				done()
 				return
 			}
 			h.Logger.Error("this node must set its data aside before it gives any up, and cannot", "error", err)

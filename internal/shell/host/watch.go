@@ -27,7 +27,11 @@ func (h *host) watchCore(ctx context.Context, stalled func()) {
 	const stuckAfter = 2 * time.Second
 	var stalledFor time.Duration
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
-		if h.loop.watch() {
+		anyStalled := false
+		for _, l := range h.lanes {
+			anyStalled = l.loop.watch() || anyStalled
+		}
+		if anyStalled {
 			stalled()
 			stalledFor += watchInterval
 		} else {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/sys/hostid"
@@ -37,6 +38,8 @@ type hello struct {
 	Question json.RawMessage `json:"question,omitempty"`
 	From     string          `json:"from,omitempty"`
 	Cluster  string          `json:"cluster,omitempty"`
+	// Connection says which of the caller's this is. Before the third version it has only one.
+	Connection peers.Connection `json:"connection,omitempty"`
 	// Versions is those that the caller can run.
 	Versions version.Range `json:"versions"`
 	// Process differs at every start, here and in a welcome.

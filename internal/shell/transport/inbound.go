@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/sys/reactor"
@@ -36,7 +37,9 @@ const (
 // accepted is an incoming connection, numbered in order of arrival.
 type accepted struct {
 	net.Conn
-	number uint64
+	number  uint64
+	name    peers.Connection
+	receive ReceiveFunc
 	// process is the caller's, and heldUntil how long after the endpoint's start it may keep namesakes out.
 	process   string
 	heldUntil atomic.Int64
@@ -65,12 +68,14 @@ func (e *Endpoint) serve(connection *accepted, place *stranger.Place) {
 		// Only a peer gets the large buffer. Reads that are larger than the small one pass it by.
 		reader := bufio.NewReaderSize(opening, readBufferBytes)
 		beneath := reactor.Beneath(connection.Conn)
-		e.config.Reactor.Serve(beneath, roundBytes, func() { e.readFrames(from, connection, reader, beneath) })
+		var rounds *reactor.Reactor
+		rounds, connection.receive = e.membership.Load().reader(from, connection.name)
+		rounds.Serve(beneath, roundBytes, func() { e.readFrames(from, connection, reader, beneath) })
 	}
 }
 
 func (e *Endpoint) readFrames(from topology.NodeID, connection *accepted, reader *bufio.Reader, beneath *reactor.Connection) {
-	receive := e.membership.Load().receive
+	receive := connection.receive
 	// Clearing and copying tens of megabytes would hold up the round.
 	grow := func(frame []byte, more int) []byte {
 		beneath.StepAside()
@@ -122,6 +127,7 @@ func (e *Endpoint) handshake(caller *accepted, reader *bufio.Reader) topology.No
 	default:
 		from, err = e.recognize(connection, greeting)
 		caller.process = greeting.Process
+		caller.name = greeting.Connection
 	}
 	if err != nil {
 		removal, _ := errors.AsType[removedError](err)
@@ -178,18 +184,35 @@ func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.Node
 	return from, nil
 }
 
-// admit keeps only the newest connection from each peer. A peer that dials
-// again has given up on its last, though a cut may have hidden that from us.
+// admit keeps only the newest of a peer's connections with each name, and none of an earlier process.
+// A peer that dials again has given up on its last, though a cut may have hidden that from us.
 func (e *Endpoint) admit(connection *accepted, from topology.NodeID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	previous := e.inbound[from]
-	if from == topology.Nobody || previous != nil && previous.number > connection.number || e.membership.Load().removed(from) {
+	if from == topology.Nobody || e.membership.Load().removed(from) {
 		return false
 	}
-	if previous != nil {
-		previous.Close()
+	var kept, replaced []*accepted
+	for _, previous := range e.inbound[from] {
+		switch {
+		case previous.process == connection.process && previous.name != connection.name:
+			kept = append(kept, previous)
+		case previous.number > connection.number:
+			return false
+		default:
+			replaced = append(replaced, previous)
+		}
 	}
-	e.inbound[from] = connection
+	if len(kept) > peers.MostLanes {
+		return false
+	}
+	closeAll(replaced)
+	e.inbound[from] = append(kept, connection)
 	return true
+}
+
+func closeAll(connections []*accepted) {
+	for _, connection := range connections {
+		connection.Close()
+	}
 }

@@ -33,12 +33,11 @@ func (e *Endpoint) holdName(connection *accepted) {
 func (e *Endpoint) checkNoNamesake(peer topology.NodeID, process string) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	holder := e.inbound[peer]
-	if holder == nil || holder.process == process || holder.process != e.answerers[peer] {
-		return nil
+	for _, holder := range e.inbound[peer] {
+		heard := time.Since(e.startedAt) < time.Duration(holder.heldUntil.Load())
+		if heard && holder.process != process && holder.process == e.answerers[peer] {
+			return errNamesake
+		}
 	}
-	if time.Since(e.startedAt) >= time.Duration(holder.heldUntil.Load()) {
-		return nil
-	}
-	return errNamesake
+	return nil
 }

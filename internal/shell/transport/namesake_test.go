@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -15,11 +16,11 @@ func TestANameBelongsToTheProcessThatAnswersAtItsAddress(t *testing.T) {
 	p.a, layout.Nodes[0].PeerAddress = start(t, "a", "127.0.0.1:0")
 	p.b, layout.Nodes[1].PeerAddress = start(t, "b", "127.0.0.1:0")
 	namesake, _ := start(t, "a", "127.0.0.1:0")
-	p.a.Join("ours", layout, func(topology.NodeID, [][]byte) {})
+	p.a.Join("ours", layout, readWith(startReactor(t), func(topology.NodeID, [][]byte) {}))
 	namesake.Join("ours", layout, nil)
 	p.joinB(t)
 	call := func(from *Endpoint, to topology.NodeID) error {
-		connection, err := from.connect(t.Context(), to)
+		connection, err := from.connect(t.Context(), to, peers.Common)
 		if err == nil {
 			t.Cleanup(func() { connection.Close() })
 		}

@@ -17,6 +17,8 @@ const (
 	// maxQueuedBytes bounds what waits for one peer; later frames are dropped.
 	// The frame that crosses the bound is kept, so any frame can be sent.
 	maxQueuedBytes = 32 << 20
+	// leastQueuedBytes is what each connection may have all the same, so that one which is stuck stops no other.
+	leastQueuedBytes = 1 << 20
 	// frameOverheadBytes is charged for each frame, so that tiny ones are bounded too.
 	frameOverheadBytes = 64
 	writeBufferBytes   = 64 << 10
@@ -30,10 +32,10 @@ const (
 // something to send. What it cannot send it drops, since the protocol resends
 // what still matters.
 type outbox struct {
-	connect func(context.Context) (net.Conn, error)
-	logger  *slog.Logger
-	filled  chan struct{}
-	stop    context.CancelFunc // ends run, and closes the link
+	connect   func(context.Context) (net.Conn, error)
+	logger    *slog.Logger
+	filled    chan struct{}
+	peerBytes *atomic.Int64 // the sum of bytes over all the peer's outboxes
 
 	mutex sync.Mutex
 	queue [][]byte
@@ -55,8 +57,9 @@ type link struct {
 func (o *outbox) add(frame []byte) (kept bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	before := o.bytes
 	switch {
-	case o.bytes >= maxQueuedBytes:
+	case o.bytes >= leastQueuedBytes && o.peerBytes.Load() >= maxQueuedBytes:
 		return false
 	case o.bytes == 0 && o.link.sendNow(frame):
 		if o.bytes = o.link.writer.Buffered(); o.bytes == 0 {
@@ -66,6 +69,7 @@ func (o *outbox) add(frame []byte) (kept bool) {
 		o.queue = append(o.queue, bytes.Clone(frame))
 		o.bytes += len(frame) + frameOverheadBytes
 	}
+	o.peerBytes.Add(int64(o.bytes - before))
 	select {
 	case o.filled <- struct{}{}:
 	default:
@@ -105,6 +109,7 @@ func (o *outbox) run(ctx context.Context) {
 		clear(frames)
 		o.mutex.Lock()
 		o.bytes -= taken
+		o.peerBytes.Add(-int64(taken))
 		o.mutex.Unlock()
 		if err != nil && ctx.Err() == nil {
 			o.complain(err)

@@ -39,9 +39,9 @@ func (e *Endpoint) checkNotRemoved(name string) error {
 func (e *Endpoint) hangUpOnRemoved(joined *membership) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for id, connection := range e.inbound {
+	for id, connections := range e.inbound {
 		if joined.removed(id) {
-			connection.Close()
+			closeAll(connections)
 			delete(e.inbound, id)
 		}
 	}

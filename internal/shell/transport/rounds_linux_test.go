@@ -23,15 +23,15 @@ func TestALargeFrameTakesFewRoundsUnderTLS(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	endpoint := New(listener, Config{Name: "b", Keyring: certificate.NewKeyring(ours.keys(t, certificate.Node("b"))), Reactor: rounds, Logger: slog.New(slog.DiscardHandler)})
+	endpoint := New(listener, Config{Name: "b", Keyring: certificate.NewKeyring(ours.keys(t, certificate.Node("b"))), Logger: slog.New(slog.DiscardHandler)})
 	defer endpoint.Close()
 	var inRound atomic.Bool
 	var heard [][]byte
-	endpoint.Join("ours", &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}}}, func(_ topology.NodeID, frames [][]byte) {
+	endpoint.Join("ours", &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}}}, readWith(rounds, func(_ topology.NodeID, frames [][]byte) {
 		if heard = append(heard, frames...); !inRound.Load() {
 			t.Error("frames were delivered outside a round")
 		}
-	})
+	}))
 	connection, err := (&secured{address: listener.Addr().String()}).connect(t, ours.dialer(t, certificate.Node("a")))
 	if err != nil {
 		t.Fatal(err)

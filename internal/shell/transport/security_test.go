@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/certificate"
 )
@@ -61,7 +62,7 @@ func startSecured(t *testing.T, keys *certificate.Keys) *secured {
 		t.Fatal(err)
 	}
 	s := &secured{address: listener.Addr().String(), keyring: certificate.NewKeyring(keys), heard: make(chan topology.NodeID, 16)}
-	endpoint := New(listener, Config{Name: "b", Keyring: s.keyring, Reactor: startReactor(t), Logger: slog.New(slog.DiscardHandler),
+	endpoint := New(listener, Config{Name: "b", Keyring: s.keyring, Logger: slog.New(slog.DiscardHandler),
 		Answer: func(_ certificate.Holder, question json.RawMessage) (json.RawMessage, error) {
 			s.questions.Add(1)
 			return question, nil
@@ -69,7 +70,7 @@ func startSecured(t *testing.T, keys *certificate.Keys) *secured {
 	s.endpoint = endpoint
 	t.Cleanup(endpoint.Close)
 	layout := &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
-	endpoint.Join("ours", layout, func(from topology.NodeID, _ [][]byte) { s.heard <- from })
+	endpoint.Join("ours", layout, readWith(startReactor(t), func(from topology.NodeID, _ [][]byte) { s.heard <- from }))
 	return s
 }
 
@@ -243,13 +244,13 @@ func TestARemovedNodeIsHungUpOnAndRefusedUntilItIsAddedAgain(t *testing.T) {
 
 func TestNothingIsSentToARemovedNode(t *testing.T) {
 	p := newPair(t)
-	p.a.Send(1, []byte("before"))
+	p.a.Send(1, peers.Common, []byte("before"))
 	p.expect(t, []byte("before"))
 	without := p.layout.Clone()
 	without.Nodes[1].State = topology.Removed
 	p.a.Follow(without)
-	p.a.Send(1, []byte("while removed"))
+	p.a.Send(1, peers.Common, []byte("while removed"))
 	p.a.Follow(p.layout)
-	p.a.Send(1, []byte("after"))
+	p.a.Send(1, peers.Common, []byte("after"))
 	p.expect(t, []byte("after"))
 }

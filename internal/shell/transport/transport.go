@@ -1,7 +1,8 @@
 // Package transport carries frames between nodes over TCP, with or without mutual TLS.
 //
 // Each node dials the peers that it has something to say to, and a connection
-// carries frames one way. A frame arrives whole or not at all, and only at the
+// carries frames one way. A node with several lanes may have one for each, read by the lane that it is for.
+// A frame arrives whole or not at all, and only at the
 // named node of the same cluster. Frames are lost when a peer is unreachable or
 // too slow, and Send never waits. Incoming frames are read in a reactor's rounds,
 // so while those stand still nothing is read, and peers come to drop what they send.
@@ -21,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/sys/hostid"
@@ -40,8 +42,6 @@ type Config struct {
 	Answer func(asker certificate.Holder, question json.RawMessage) (json.RawMessage, error)
 	// Removed, unless nil, is called when a peer refuses this node because its map, of that version, has it removed.
 	Removed func(peer topology.NodeID, mapVersion uint64)
-	// Reactor reads the peers' connections, once they have said who they are.
-	Reactor *reactor.Reactor
 	Logger  *slog.Logger
 	// Strangers bounds the handshakes under way. The default is MostStrangers.
 	Strangers int
@@ -50,6 +50,9 @@ type Config struct {
 // ReceiveFunc is given the frames that one read brought, and owns them, but
 // not the slice. It is called in the reactor's rounds, and once more with no frames if the peer hangs up.
 type ReceiveFunc = func(from topology.NodeID, frames [][]byte)
+
+// ReaderFunc says which reactor reads one of a peer's connections, and where its frames go.
+type ReaderFunc func(from topology.NodeID, over peers.Connection) (*reactor.Reactor, ReceiveFunc)
 
 // Endpoint is one node's end of all its peer connections.
 type Endpoint struct {
@@ -67,7 +70,7 @@ type Endpoint struct {
 	strangers, largeGreetings *stranger.Lobby
 
 	mutex   sync.Mutex
-	inbound map[topology.NodeID]*accepted
+	inbound map[topology.NodeID][]*accepted // all of one process
 	// answerers has the process that last answered at each peer's address.
 	answerers map[topology.NodeID]string
 }
@@ -75,8 +78,8 @@ type Endpoint struct {
 type membership struct {
 	cluster  string
 	layout   *topology.Map
-	receive  ReceiveFunc
-	outboxes []*outbox // by node; nil for one that is removed
+	reader   ReaderFunc
+	outboxes []*outboxes // by node; nil for one that is removed
 }
 
 // New starts answering questions on listener, which it then owns.
@@ -85,7 +88,7 @@ func New(listener net.Listener, config Config) *Endpoint {
 		listener = config.Keyring.AcceptPeers(listener)
 	}
 	e := &Endpoint{config: config, listener: listener, process: rand.Text(), startedAt: time.Now()}
-	e.inbound, e.answerers = map[topology.NodeID]*accepted{}, map[topology.NodeID]string{}
+	e.inbound, e.answerers = map[topology.NodeID][]*accepted{}, map[topology.NodeID]string{}
 	e.strangers = stranger.NewLobby(cmp.Or(config.Strangers, MostStrangers))
 	e.largeGreetings = stranger.NewLobby(maxLargeGreetings)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
@@ -94,8 +97,8 @@ func New(listener net.Listener, config Config) *Endpoint {
 }
 
 // Join starts the exchange of frames with a cluster's nodes. Call it once, before Send.
-func (e *Endpoint) Join(cluster string, layout *topology.Map, receive ReceiveFunc) {
-	e.join(membership{cluster: cluster, layout: layout, receive: receive})
+func (e *Endpoint) Join(cluster string, layout *topology.Map, reader ReaderFunc) {
+	e.join(membership{cluster: cluster, layout: layout, reader: reader})
 }
 
 // Follow takes a later map, which may have more nodes or other addresses. It must not overlap Join or itself.
@@ -106,39 +109,65 @@ func (e *Endpoint) Follow(layout *topology.Map) {
 }
 
 func (e *Endpoint) join(joined membership) {
-	outboxes := make([]*outbox, len(joined.layout.Nodes))
-	copy(outboxes, joined.outboxes)
-	for index, box := range outboxes {
+	all := make([]*outboxes, len(joined.layout.Nodes))
+	copy(all, joined.outboxes)
+	for index, box := range all {
 		id := topology.NodeID(index)
 		switch {
 		case box == nil && !joined.removed(id):
-			outboxes[id] = e.startOutbox(id, joined.layout.Name(id))
+			all[id] = e.newOutboxes(id, joined.layout.Name(id))
 		case box != nil && joined.removed(id):
 			box.stop()
-			outboxes[id] = nil
+			all[id] = nil
 		case box != nil && e.membership.Load().layout.Nodes[id].PeerAddress != joined.layout.Nodes[id].PeerAddress:
 			// This node missed the maps that had the name removed, and may still be connected to its last owner.
 			box.stop()
-			outboxes[id] = e.startOutbox(id, joined.layout.Name(id))
+			all[id] = e.newOutboxes(id, joined.layout.Name(id))
 		}
 	}
-	joined.outboxes = outboxes
+	joined.outboxes = all
 	e.membership.Store(&joined)
 	e.hangUpOnRemoved(&joined)
 }
 
-func (e *Endpoint) startOutbox(to topology.NodeID, name string) *outbox {
-	ctx, stop := context.WithCancel(e.ctx)
-	box := &outbox{logger: e.config.Logger.With("peer", name), filled: make(chan struct{}, 1), stop: stop}
-	box.connect = func(ctx context.Context) (net.Conn, error) { return e.connect(ctx, to) }
-	go box.run(ctx)
-	return box
+// outboxes is all the connections to one peer. Each is started when it is first used.
+type outboxes struct {
+	endpoint *Endpoint
+	to       topology.NodeID
+	logger   *slog.Logger
+	ctx      context.Context
+	stop     context.CancelFunc // ends them all, and closes their links
+	started  sync.Map           // from peers.Connection to *outbox
+	bytes    atomic.Int64       // queued in them all
 }
 
-func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, error) {
+func (e *Endpoint) newOutboxes(to topology.NodeID, name string) *outboxes {
+	ctx, stop := context.WithCancel(e.ctx)
+	return &outboxes{endpoint: e, to: to, logger: e.config.Logger.With("peer", name), ctx: ctx, stop: stop}
+}
+
+func (o *outboxes) of(over peers.Connection) *outbox {
+	found, known := o.started.Load(over)
+	if known {
+		return found.(*outbox)
+	}
+	box := &outbox{logger: o.logger, filled: make(chan struct{}, 1), peerBytes: &o.bytes}
+	if over != peers.Common {
+		box.logger = o.logger.With("for_shard", over.Shard())
+	}
+	box.connect = func(ctx context.Context) (net.Conn, error) { return o.endpoint.connect(ctx, o.to, over) }
+	found, known = o.started.LoadOrStore(over, box)
+	if !known {
+		go box.run(o.ctx)
+	}
+	return found.(*outbox)
+}
+
+func (e *Endpoint) connect(ctx context.Context, to topology.NodeID, over peers.Connection) (net.Conn, error) {
 	joined := e.membership.Load()
 	peer := joined.layout.Nodes[to]
 	greeting := hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process, Versions: runsIn(joined), Host: e.config.Host}
+	greeting.Connection = over
 	connection, reply, err := greet(ctx, e.config.Dial, peer.PeerAddress, greeting)
 	if err == nil {
 		e.noteAnswerer(to, reply.Process)
@@ -150,14 +179,15 @@ func (e *Endpoint) connect(ctx context.Context, to topology.NodeID) (net.Conn, e
 }
 
 // Send writes a frame or queues a copy, or drops it if the peer is removed or its queue is full.
-func (e *Endpoint) Send(to topology.NodeID, frame []byte) {
+// Any goroutine may call it.
+func (e *Endpoint) Send(to topology.NodeID, over peers.Connection, frame []byte) {
 	box := e.membership.Load().outboxes[to]
 	if box == nil {
 		return
 	}
 	if len(frame) > MaxFrameBytes {
 		e.config.Logger.Error("dropped a frame that is too large to send", "bytes", len(frame))
-	} else if box.add(frame) {
+	} else if box.of(over).add(frame) {
 		return
 	}
 	e.dropped.Add(1)

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
@@ -45,7 +46,7 @@ func newPair(t *testing.T) *pair {
 }
 
 func (p *pair) joinB(t *testing.T) {
-	p.b.Join("ours", p.layout, func(_ topology.NodeID, frames [][]byte) {
+	p.b.Join("ours", p.layout, readWith(startReactor(t), func(_ topology.NodeID, frames [][]byte) {
 		if len(frames) == 0 && len(p.hungUp) == 0 {
 			p.hungUp <- struct{}{}
 		}
@@ -55,7 +56,11 @@ func (p *pair) joinB(t *testing.T) {
 			case <-t.Context().Done():
 			}
 		}
-	})
+	}))
+}
+
+func readWith(rounds *reactor.Reactor, receive ReceiveFunc) ReaderFunc {
+	return func(topology.NodeID, peers.Connection) (*reactor.Reactor, ReceiveFunc) { return rounds, receive }
 }
 
 func start(t *testing.T, name, address string) (*Endpoint, string) {
@@ -64,7 +69,7 @@ func start(t *testing.T, name, address string) (*Endpoint, string) {
 		t.Fatal(err)
 	}
 	echo := func(_ certificate.Holder, question json.RawMessage) (json.RawMessage, error) { return question, nil }
-	endpoint := New(listener, Config{Name: name, Dial: DialTCP, Answer: echo, Reactor: startReactor(t), Logger: slog.New(slog.DiscardHandler)})
+	endpoint := New(listener, Config{Name: name, Dial: DialTCP, Answer: echo, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(endpoint.Close)
 	return endpoint, listener.Addr().String()
 }
@@ -88,7 +93,7 @@ func (p *pair) awaitContact(t *testing.T, word string) {
 	for {
 		select {
 		case <-resend:
-			p.a.Send(1, []byte(word))
+			p.a.Send(1, peers.Common, []byte(word))
 		case frame := <-p.heard:
 			if string(frame) == word {
 				return
@@ -109,7 +114,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 		frames = append(frames, bytes.Repeat([]byte("0123456"), size/7+1)[:size])
 	}
 	for _, frame := range frames {
-		p.a.Send(1, frame)
+		p.a.Send(1, peers.Common, frame)
 	}
 	for _, frame := range frames {
 		p.expect(t, frame)
@@ -136,13 +141,13 @@ func TestAPeerThatHangsUpIsReported(t *testing.T) {
 
 func TestTheFirstFrameReachesARestartedPeer(t *testing.T) {
 	p := newPair(t)
-	p.a.Send(1, []byte("before"))
+	p.a.Send(1, peers.Common, []byte("before"))
 	p.expect(t, []byte("before"))
 	p.b.Close()
 	time.Sleep(500 * time.Millisecond) // a process does not come back before its sockets have closed
 	p.b, _ = start(t, "b", p.layout.Nodes[1].PeerAddress)
 	p.joinB(t)
-	p.a.Send(1, []byte("after"))
+	p.a.Send(1, peers.Common, []byte("after"))
 	p.expect(t, []byte("after"))
 }
 
@@ -151,7 +156,7 @@ func TestAPeerThatStopsReadingCostsBoundedMemory(t *testing.T) {
 	const count = 10 * maxQueuedBytes >> 20
 	frame := make([]byte, 1<<20)
 	for range count {
-		p.a.Send(1, frame)
+		p.a.Send(1, peers.Common, frame)
 	}
 	if dropped := p.a.Dropped(); dropped < count/2 {
 		t.Errorf("only %d of %d frames were dropped", dropped, count)

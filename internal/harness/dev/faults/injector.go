@@ -28,7 +28,6 @@ type Injector struct {
 	board *Board
 	nodes []topology.Node
 	self  topology.NodeID
-	lines [hlc.Regions]line
 }
 
 // line holds what one region has sent. All of it is equally delayed, so the
@@ -92,11 +91,13 @@ func (i *Injector) delay(from hlc.Region) time.Duration {
 
 // Delay returns a way to receive frames, and one to release those that are due,
 // which says how soon to call it again. Frames go to deliver in order, unless
-// their link is cut by then. Only one goroutine at a time may use the two.
+// their link is cut by then. Only one goroutine at a time may use the two,
+// so each lane asks for its own.
 func (i *Injector) Delay(deliver func(topology.NodeID, [][]byte)) (receive func(topology.NodeID, [][]byte), release func() time.Duration) {
+	lines := new([hlc.Regions]line)
 	receive = func(from topology.NodeID, frames [][]byte) {
 		region := i.nodes[from].Region
-		switch line := &i.lines[region]; {
+		switch line := &lines[region]; {
 		case !i.Reaches(from):
 		case i.delay(region) == 0 && len(line.arrivals) == 0:
 			deliver(from, frames)
@@ -107,7 +108,7 @@ func (i *Injector) Delay(deliver func(topology.NodeID, [][]byte)) (receive func(
 	return receive, func() time.Duration {
 		next := time.Duration(math.MaxInt64)
 		for region := range hlc.Region(hlc.Regions) {
-			next = min(next, i.release(region, deliver))
+			next = min(next, i.release(&lines[region], region, deliver))
 		}
 		return next
 	}
@@ -115,9 +116,9 @@ func (i *Injector) Delay(deliver func(topology.NodeID, [][]byte)) (receive func(
 
 // release works out when an arrival is due from the delay now in force, not
 // the one when it came, so ending a lag frees everything that it held.
-func (i *Injector) release(region hlc.Region, deliver func(topology.NodeID, [][]byte)) (next time.Duration) {
+func (i *Injector) release(line *line, region hlc.Region, deliver func(topology.NodeID, [][]byte)) (next time.Duration) {
 	const mostAtOnce = 256 // so that what a lag held comes no faster than a network would bring it
-	line, now := &i.lines[region], time.Now()
+	now := time.Now()
 	for range mostAtOnce {
 		if len(line.arrivals) == 0 {
 			return math.MaxInt64

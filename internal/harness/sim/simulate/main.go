@@ -27,6 +27,7 @@ var (
 	count    = flag.Uint64("count", 100, "how many seeds to run")
 	parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	nodes    = flag.Int("nodes", 0, "nodes in each region; by default each seed picks")
+	lanes    = flag.Int("lanes", 0, "lanes of every node; by default half the seeds have each node pick at each start")
 	faults   = flag.String("faults", "", "none, or some of "+strings.Join(sim.FaultNames(), ",")+"; by default each seed picks")
 	// --moves puts every fault beside a move; how much more that finds was not measured. It is off so that most seeds try
 	// a cluster as it usually is. Turn it on after a change to moves or recovery. See journal/moves.md.
@@ -60,6 +61,7 @@ func simulate() (passed bool) {
 	debug.SetGCPercent(400)
 	options := sim.Options{NodesPerRegion: *nodes, Faults: parseFaults(*faults), Moves: *moves, Lasting: *lasting, Partial: *lasting && *partial}
 	options.Upgrades = *upgrades
+	options.Lanes = *lanes
 	if *lasting && *moves {
 		log.Fatal("--lasting makes moves of its own, and could not judge others; leave out --moves")
 	}

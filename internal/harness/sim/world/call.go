@@ -18,6 +18,7 @@ const (
 // A call is a request that a client is waiting on.
 type call struct {
 	boot     *boot
+	lane     *lane
 	caller   *process
 	request  *command.Request
 	response command.Response
@@ -38,15 +39,18 @@ func (m *Machine) Call(request *command.Request) command.Response {
 		return command.Response{Error: command.Errorf(command.NoQuorum, "this node's disk has hung")}
 	}
 	c := &call{boot: m.boot, caller: w.running, request: request}
+	c.lane = c.boot.laneFor(request.Key)
 	m.boot.calls = append(m.boot.calls, c)
 	if m.boot.frozenUntil > w.now {
 		c.giveUpLater()
 	}
-	w.After(0, func() { c.boot.run(c.arrive) })
+	w.After(0, func() { c.lane.run(c.arrive) })
 	w.suspend()
 	c.boot.calls = slices.DeleteFunc(c.boot.calls, func(other *call) bool { return other == c })
 	return c.response
 }
+
+func (b *boot) laneFor(key []byte) *lane { return b.lanes[b.node.LaneFor(key).Lane()] }
 
 // arrive has a pipelined read wait behind another, as on a connection. It may then find its ticket confirmed already.
 func (c *call) arrive() {
@@ -59,8 +63,13 @@ func (c *call) arrive() {
 	ahead := *c.request
 	ahead.Command = command.Command{Operation: command.Exists, Key: []byte("pipelined")}
 	ahead.Past = command.Past{}
-	c.boot.node.Serve(&ahead, func(command.Response) {})
-	c.boot.machine.world.After(waitsBehind, func() { c.boot.run(c.serve) })
+	serveAhead := func() { c.boot.node.LaneFor(ahead.Key).Serve(&ahead, func(command.Response) {}) }
+	if other := c.boot.laneFor(ahead.Key); other != c.lane {
+		other.run(serveAhead)
+	} else {
+		serveAhead()
+	}
+	c.boot.machine.world.After(waitsBehind, func() { c.lane.run(c.serve) })
 }
 
 func (c *call) serve() {
@@ -71,7 +80,7 @@ func (c *call) serve() {
 		return
 	}
 	lent, wipe := lend(*c.request)
-	c.boot.node.Serve(lent, func(response command.Response) {
+	c.lane.node.Serve(lent, func(response command.Response) {
 		c.answer(response)
 		wipe()
 	})
@@ -106,7 +115,7 @@ func (c *call) answer(response command.Response) {
 // watch holds the node to the request's timeout, or to the end of a pause that covers it.
 func (c *call) watch() {
 	w := c.boot.machine.world
-	due := max(c.deadline, c.boot.pausedUntil) + w.FlushDelay + answerSlack
+	due := max(c.deadline, c.lane.resumesAt()) + w.FlushDelay + answerSlack
 	switch {
 	case c.released:
 	case due > w.now:

@@ -86,13 +86,14 @@ func (b *boot) watchWrites() {
 	}
 }
 
-// noteCopies notes how much of each stream the machine's replicas have.
-func (b *boot) noteCopies() {
+// noteCopies notes how much of each stream the lane's replicas have.
+func (l *lane) noteCopies() {
+	b := l.boot
 	here, c := b.machine.Region, &b.machine.world.copies
 	for shard := range topology.ShardID(len(c.streams)) {
 		held := b.node.Replica(shard)
 		// Until it has caught up, a replica may be replaying a history that its group has abandoned.
-		if held == nil || !held.Logs()[peers.RegionalLog].CaughtUp() {
+		if held == nil || !l.node.Owns(shard) || !held.Logs()[peers.RegionalLog].CaughtUp() {
 			continue
 		}
 		for origin := range hlc.Region(hlc.Regions) {

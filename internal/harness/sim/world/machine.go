@@ -15,7 +15,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -37,6 +36,8 @@ type Machine struct {
 	DiskDelay time.Duration
 	// StateDelay is added to those of the state store alone.
 	StateDelay time.Duration
+	// Lanes, unless zero, is how many the node has from its next start. Otherwise each start draws a number.
+	Lanes int
 	release
 
 	world    *World
@@ -62,10 +63,10 @@ func (m *Machine) History() History { return m.history }
 // A boot is one life of a machine. Events for an earlier one are dropped.
 type boot struct {
 	machine        *Machine
-	node           *node.Node
+	node           *node.Node // its first lane
+	lanes          []*lane
 	log, state     *drive
 	origin         time.Duration // when the monotonic clock read zero
-	flushAt        time.Duration
 	pausedUntil    time.Duration
 	frozenUntil    time.Duration
 	lateReads      bool
@@ -90,16 +91,13 @@ func (m *Machine) String() string { return m.Name }
 // Up reports whether the machine is switched on, even if paused.
 func (m *Machine) Up() bool { return m.boot != nil }
 
-// Awake reports whether the machine is up and not paused.
-func (m *Machine) Awake() bool { return m.Up() && m.boot.pausedUntil <= m.world.now }
-
 // Start runs a new node on whatever the disk holds, unless one is running.
 func (m *Machine) Start() {
 	if m.Up() {
 		return
 	}
 	w := m.world
-	b := &boot{machine: m, flushAt: never, origin: w.now, floor: m.image.floor}
+	b := &boot{machine: m, origin: w.now, floor: m.image.floor}
 	if b.floor > m.installed() {
 		m.replaceRelease(disk.ErrFormat)
 	}
@@ -110,15 +108,17 @@ func (m *Machine) Start() {
 		m.GiveMap()
 	}
 	b.log, b.state = b.mount(m.image.log), b.mount(m.image.state)
-	var err error
-	b.node, err = node.New(node.Config{
+	config := node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
 		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host),
 		LogLost: m.image.logLost, Newest: m.installed(),
-		Send:      func(to topology.NodeID, frame []byte) { w.Network.send(m, w.Machines[to], bytes.Clone(frame)) },
+		Send:      m.send,
 		DigestKey: w.digestKey, CopyStores: b.copyStores,
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
-	}, b.time())
+	}
+	b.addLanes(&config)
+	var err error
+	b.node, err = node.New(config, b.time())
 	if m.replaceRelease(err) {
 		m.Start()
 		return
@@ -131,16 +131,25 @@ func (m *Machine) Start() {
 	if b.logLost = m.image.logLost; b.logLost {
 		b.log.Write(new(disk.Batch), func() { b.logLost = false })
 	}
-	b.node.SetTime(b.time())
-	b.recordLogs()
+	for index, l := range b.lanes {
+		l.node = b.node.Lanes()[index]
+		l.node.SetTime(b.time())
+		l.node.Cache.OnChange = m.noteChange
+		l.recordLogs()
+	}
 	m.boot = b
 	m.history.Starts++
-	b.node.Cache.OnChange = m.noteChange
 	m.SetDiskFull(m.diskFull)
 	if m.room != peers.Ample {
 		m.SetRoom(m.room)
 	}
-	b.flushBy(w.now)
+	for _, l := range b.lanes {
+		l.flushBy(w.now)
+	}
+}
+
+func (m *Machine) send(to topology.NodeID, over peers.Connection, frame []byte) {
+	m.world.Network.send(m, m.world.Machines[to], sentFrame{over, bytes.Clone(frame)})
 }
 
 // StartWithPeersMap is Start on a host that has heard from a peer in time, and so gives its node the latest map.
@@ -221,7 +230,7 @@ func (m *Machine) SetRoom(room peers.Room) {
 	m.room = room
 	m.SetDiskFull(room >= peers.Full)
 	if b := m.boot; b != nil {
-		b.run(func() {
+		b.lanes[0].run(func() {
 			b.node.SetDiskExhausted(m.room >= peers.Exhausted)
 			b.node.SetDiskSpent(m.room >= peers.Spent)
 			b.node.SetDiskBare(m.room >= peers.Bare)
@@ -233,7 +242,7 @@ func (m *Machine) SetRoom(room peers.Room) {
 func (m *Machine) SetDiskFull(full bool) {
 	m.diskFull = full
 	if b := m.boot; b != nil {
-		b.run(func() { b.node.SetDiskFull(m.diskFull) })
+		b.lanes[0].run(func() { b.node.SetDiskFull(m.diskFull) })
 	}
 }
 
@@ -274,95 +283,14 @@ func (b *boot) askRemoved(id topology.NodeID, log peers.Address, done func(*reco
 	})
 }
 
-// Visit runs an event on the node at once, if it is awake.
-func (m *Machine) Visit(event func(*node.Node)) {
-	if m.Awake() {
-		m.boot.run(func() { event(m.boot.node) })
-	}
-}
-
-// Status returns the node's report, which is empty unless it is awake.
-func (m *Machine) Status() (report status.Node) {
-	m.Visit(func(n *node.Node) { report = n.Status() })
-	return report
-}
-
-func (m *Machine) receive(from *Machine, frame []byte) {
-	if b := m.boot; b != nil && !m.withdrawn() && !b.shutOutBy(from, frame) {
-		b.run(func() {
-			if err := b.node.Receive(frame); err != nil {
-				m.world.Failf("frame refused", "%s refused a frame from %s: %v", m, from, err)
-			}
-		})
-	}
-}
-
-func (m *Machine) noteDisconnection(from *Machine) {
-	if b := m.boot; b != nil {
-		b.run(func() { b.node.Peers.NoteDisconnection(from.ID) })
-	}
-}
-
 func (b *boot) time() node.Time {
 	now := b.machine.world.now
 	return node.Time{Monotonic: now - b.origin, Wall: wallEpoch.Add(now + b.machine.Skew)}
 }
 
-// run runs one event of the core, or puts it off until the end of a pause.
-func (b *boot) run(event func()) {
-	w := b.machine.world
-	switch {
-	case b.machine.boot != b:
-	case b.pausedUntil > w.now:
-		w.agenda.add(b.pausedUntil, func() { b.run(event) })
-	default:
-		if b.node.SetTime(b.time()); b.node.Lapse() == nil {
-			event()
-		}
-		if reason := b.node.Lapse(); reason != nil {
-			w.Tracef(b.machine.Name, "restarts: %v", reason)
-			b.machine.Kill()
-			b.machine.history.PowerLosses++ // the node has given up its proof
-			b.machine.Start()
-		} else if b.node.NeedsFlush() {
-			b.flushBy(w.now)
-		}
-	}
-}
-
-// flushBy arranges a Flush at the due time or a little after it.
-func (b *boot) flushBy(due time.Duration) {
-	const leastDelay = time.Microsecond // so that time passes even if the core spins
-	w := b.machine.world
-	due = max(due, w.now) + leastDelay
-	if b.flushAt <= due+w.FlushDelay {
-		return
-	}
-	at := due + w.Between(0, w.FlushDelay)
-	b.flushAt = at
-	w.agenda.add(at, func() {
-		if b.flushAt == at {
-			b.run(b.flush)
-		}
-	})
-}
-
-func (b *boot) flush() {
-	const longestSleep = time.Hour
-	b.flushAt = never
-	b.watchWrites()
-	next := b.node.Flush()
-	b.noteCopies()
-	b.compareWithTwins()
-	b.checkVersion()
-	if !b.node.NeedsFlush() {
-		b.flushBy(b.origin + min(next, b.time().Monotonic+longestSleep))
-	}
-}
-
 func (m *Machine) collectCounters() {
 	if m.Up() {
-		for name, count := range m.boot.node.Status().Counters {
+		for name, count := range m.boot.status().Counters {
 			m.world.Counters[name] += count
 		}
 	}
@@ -370,7 +298,7 @@ func (m *Machine) collectCounters() {
 
 func (m *Machine) traceStatus() {
 	if m.Up() && m.world.Trace != nil {
-		report, _ := json.Marshal(m.boot.node.Status()) // plain data cannot fail
+		report, _ := json.Marshal(m.boot.status()) // plain data cannot fail
 		m.world.Tracef(m.Name, "status %s", report)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
-// Network carries frames. Left alone, each link delivers all of them, in order.
+// Network carries frames. Left alone, each link delivers all of them, and each connection's in order.
 type Network struct {
 	// LinkLag, if not nil, adds to the delay of particular links.
 	LinkLag func(from, to *Machine) time.Duration
@@ -42,7 +42,14 @@ type link struct {
 	shut        int // how many of them only stand for the transport's refusal of a removed node
 	lastArrival time.Duration
 	holding     bool
-	held        [][]byte
+	held        []sentFrame
+	// lastOver is lastArrival for each connection. Frames keep their order only within one.
+	lastOver map[peers.Connection]time.Duration
+}
+
+type sentFrame struct {
+	over  peers.Connection
+	bytes []byte
 }
 
 const (
@@ -139,7 +146,8 @@ func (n *Network) link(from, to *Machine) *link {
 	return &n.links[int(from.ID)*len(n.world.Machines)+int(to.ID)]
 }
 
-func (n *Network) send(from, to *Machine, frame []byte) {
+func (n *Network) send(from, to *Machine, sent sentFrame) {
+	frame := sent.bytes
 	n.record(from, to, frame)
 	if len(frame) > command.MaxFrameBytes {
 		n.world.Failf("a frame is too large to send", "%v has %d bytes for %v", from, len(frame), to)
@@ -162,13 +170,13 @@ func (n *Network) send(from, to *Machine, frame []byte) {
 		return
 	}
 	if link.holding {
-		link.held = append(link.held, frame)
+		link.held = append(link.held, sent)
 		return
 	}
 	if n.world.Chance(n.Duplication) {
-		n.carry(from, to, bytes.Clone(frame))
+		n.carry(from, to, sentFrame{sent.over, bytes.Clone(frame)})
 	}
-	n.carry(from, to, frame)
+	n.carry(from, to, sent)
 }
 
 // disconnect tells one machine, behind the frames that are on their way, that another's connection has closed.
@@ -190,17 +198,22 @@ func (n *Network) record(from, to *Machine, frame []byte) {
 	n.Bytes += uint64(len(frame))
 }
 
-func (n *Network) carry(from, to *Machine, frame []byte) {
+func (n *Network) carry(from, to *Machine, frame sentFrame) {
 	w, link := n.world, n.link(from, to)
 	lag := to.Lag
 	if n.LinkLag != nil {
 		lag += n.LinkLag(from, to)
 	}
-	arrival := max(link.lastArrival, w.now+n.delay(from.Region, to.Region)+w.Between(0, jitter)+lag)
+	arrival := max(link.lastOver[frame.over], w.now+n.delay(from.Region, to.Region)+w.Between(0, jitter)+lag)
 	if n.BytesPerSecond > 0 {
-		arrival += time.Second * time.Duration(len(frame)) / time.Duration(n.BytesPerSecond)
+		arrival = max(arrival, link.lastArrival)
+		arrival += time.Second * time.Duration(len(frame.bytes)) / time.Duration(n.BytesPerSecond)
 	}
-	link.lastArrival = arrival
+	if link.lastOver == nil {
+		link.lastOver = map[peers.Connection]time.Duration{}
+	}
+	link.lastOver[frame.over] = arrival
+	link.lastArrival = max(link.lastArrival, arrival)
 	if w.Chance(n.Straggling) {
 		arrival += w.Between(0, n.StraggleTime)
 	}

@@ -19,7 +19,8 @@ type logName struct {
 	region hlc.Region // zero for a strong log
 }
 
-func (b *boot) recordLogs() {
+func (l *lane) recordLogs() {
+	b := l.boot
 	if recordInto == "" {
 		return
 	}
@@ -27,7 +28,7 @@ func (b *boot) recordLogs() {
 	if w.recorders == nil {
 		w.recorders = map[logName]*replay.Recorder{}
 	}
-	b.node.OnApply = func(address peers.Address, before raftlog.Point, entry *raftpb.Entry) {
+	l.node.OnApply = func(address peers.Address, before raftlog.Point, entry *raftpb.Entry) {
 		name := logName{Address: address}
 		if address.Channel == peers.RegionalLog {
 			name.region = b.machine.Region

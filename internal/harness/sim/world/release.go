@@ -67,9 +67,10 @@ func (b *boot) noteGate(taken *topology.Map) {
 // cameLate reports whether the machine was added to the cluster, which may have been after a version became active.
 func (m *Machine) cameLate() bool { return int(m.ID) >= len(m.world.founded.Nodes) }
 
-func (b *boot) checkVersion() {
+func (l *lane) checkVersion() {
+	b := l.boot
 	w := b.machine.world
-	if spoken := b.node.Peers.Version(); spoken > max(w.gate.Active, version.Oldest) {
+	if spoken := l.node.Peers.Version(); spoken > max(w.gate.Active, version.Oldest) {
 		w.Failf("a version is in use before it is active", "%v speaks %d", b.machine, spoken)
 	}
 }

@@ -28,11 +28,11 @@ type sighting struct {
 	digest uint64
 }
 
-func (b *boot) compareWithTwins() {
-	m, w := b.machine, b.machine.world
+func (l *lane) compareWithTwins() {
+	m, w := l.boot.machine, l.boot.machine.world
 	for shard := range topology.ShardID(len(w.Map.Shards)) {
-		held := b.node.Replica(shard)
-		if held == nil {
+		held := l.node.Replica(shard)
+		if held == nil || !l.node.Owns(shard) {
 			continue
 		}
 		for log, region := range [...]hlc.Region{peers.RegionalLog: m.Region, peers.StrongLog: 0} {

@@ -27,6 +27,8 @@ type Config struct {
 	// Map starts as the founding one, and is then the latest that any node has taken.
 	Map    *topology.Map
 	Limits node.Limits
+	// At each start a node draws its number of lanes from LeastLanes to MostLanes. Zero means one.
+	LeastLanes, MostLanes int
 	// RoundTrips gives the delay between each region and the next, in a ring.
 	RoundTrips [hlc.Regions]time.Duration
 	// FlushDelay is the most by which a host is late in calling Flush.

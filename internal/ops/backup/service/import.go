@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
@@ -47,12 +48,20 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
 	}
 	answers := make(chan command.Response, len(writes))
-	if !s.inCore(func() {
-		for _, write := range writes {
-			s.core.Serve(write, func(response command.Response) { answers <- response })
+	byLane := map[*node.Node][]*command.Request{}
+	for _, write := range writes {
+		lane := s.core.LaneFor(write.Key)
+		byLane[lane] = append(byLane[lane], write)
+	}
+	for lane, own := range byLane {
+		ran := s.inLane(lane, func() {
+			for _, write := range own {
+				lane.Serve(write, func(response command.Response) { answers <- response })
+			}
+		})
+		if !ran {
+			return hlc.Vector{}, errStopping
 		}
-	}) {
-		return hlc.Vector{}, errStopping
 	}
 	return collect(ctx, answers, len(writes))
 }
@@ -105,8 +114,9 @@ func onClaim(operation command.Operation, session uint64) *command.Request {
 // serve runs one request. Its reply is valid only while it is examined, in the core.
 func (s *Service) serve(ctx context.Context, request *command.Request, examine func(reply []byte)) (hlc.Vector, error) {
 	answers := make(chan command.Response, 1)
-	if !s.inCore(func() {
-		s.core.Serve(request, func(response command.Response) {
+	lane := s.core.LaneFor(request.Key)
+	if !s.inLane(lane, func() {
+		lane.Serve(request, func(response command.Response) {
 			examine(response.Reply)
 			answers <- response
 		})

@@ -38,15 +38,16 @@ type Service struct {
 	layout  func() *topology.Map
 	region  hlc.Region
 	core    *node.Node
-	inCore  func(event func()) (ran bool)
+	inLane  func(lane *node.Node, event func()) (ran bool)
 
 	mutex    sync.Mutex
 	sessions map[sessionID]*session
 }
 
-// New returns the service of a core, whose events inCore runs and waits for.
-func New(cluster string, layout func() *topology.Map, self topology.NodeID, core *node.Node, inCore func(event func()) (ran bool)) *Service {
-	return &Service{cluster: cluster, layout: layout, region: layout().Nodes[self].Region, core: core, inCore: inCore, sessions: map[sessionID]*session{}}
+// New returns the service of a core, whose lanes' events inLane runs and waits for.
+func New(cluster string, layout func() *topology.Map, self topology.NodeID, core *node.Node,
+	inLane func(lane *node.Node, event func()) (ran bool)) *Service {
+	return &Service{cluster: cluster, layout: layout, region: layout().Nodes[self].Region, core: core, inLane: inLane, sessions: map[sessionID]*session{}}
 }
 
 // Run runs the words that follow BACKUP.
@@ -94,7 +95,7 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 // withReplica runs an event on this node's replica of a shard.
 func (s *Service) withReplica(shard topology.ShardID, event func(*replica.Replica)) error {
 	var held *replica.Replica
-	if !s.inCore(func() {
+	if !s.inLane(s.core.LaneOf(shard), func() {
 		if held = s.core.Replica(shard); held != nil {
 			event(held)
 		}
@@ -156,7 +157,7 @@ func (s *Service) settle(ctx context.Context, shard topology.ShardID, past hlc.V
 func (s *Service) awaitPast(ctx context.Context, shard topology.ShardID, past hlc.Vector,
 	wait func(*replica.Replica, hlc.Vector, time.Duration, func(command.Response))) (hlc.Vector, error) {
 	return s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
-		if s.core.Credible(past) {
+		if s.core.LaneOf(shard).Credible(past) {
 			wait(held, past, StepTimeout, done)
 		} else {
 			done(command.Response{Error: errIncredible})

@@ -162,7 +162,7 @@ func (s *Service) release(id sessionID) {
 	found.mutex.Unlock()
 	if image != nil {
 		// This fails only on a node that is stopping, whose store closes its own views.
-		s.inCore(func() {
+		s.inLane(s.core.LaneOf(id.shard), func() {
 			if held := s.core.Replica(id.shard); held != nil { // it may have moved away
 				held.CloseTap(tap)
 			}

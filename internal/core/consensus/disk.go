@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Disk is what all the groups of a node keep count of together, since they share its disk. Any lane may use it.
+type Disk struct {
+	savingBytes atomic.Int64 // the sum of the groups' checkpoints.held
+	// downloader is the group that has been allowed a download while the disk is exhausted.
+	downloader atomic.Pointer[Group]
+
+	// These count the copies of the stores that this process has asked for, and those that have been made.
+	mutex       sync.Mutex
+	asidesBegun atomic.Int64 // changed only under the mutex
+	asidesDone  int
+}
+
+// Asides returns how many copies of the stores this process has begun.
+func (h *Host) Asides() int { return int(h.Disk.asidesBegun.Load()) }
+
+// SetAsideAfter reports whether this process has made a copy of the stores later than its first count, and if not has
+// that done. One copy serves every log that has not changed since.
+func (h *Host) SetAsideAfter(count int) bool {
+	d := h.Disk
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.asidesDone <= count && h.Asides() == d.asidesDone {
+		d.asidesBegun.Add(1)
+		h.CopyStores(h.noteSetAside)
+	}
+	return d.asidesDone > count
+}
+
+func (h *Host) noteSetAside() {
+	h.Disk.mutex.Lock()
+	defer h.Disk.mutex.Unlock()
+	h.Disk.asidesDone++
+	h.Counters["struck copies set aside"]++
+}
