@@ -34,7 +34,9 @@ type call struct {
 	// the deadline. Otherwise a write that was refused would end in doubt.
 	margin time.Duration
 
+	space    *workspace
 	done     chan *attempt
+	reply    resp.Value // once it has succeeded
 	inFlight []*attempt
 	tried    []*node // oldest first
 	failure  *Error  // the best explanation so far
@@ -56,59 +58,83 @@ func (c *Client) execute(ctx context.Context, r request) (resp.Value, error) {
 	if c.ctx.Err() != nil {
 		return resp.Value{}, ErrClosed
 	}
-	k := call{request: r, client: c, flow: c.flowOf(&r), began: time.Now(), free: true}
-	probe, refusal := k.flow.admit(k.began)
+	began, own := time.Now(), c.flowOf(&r)
+	probe, refusal := own.admit(began)
 	if refusal != nil {
 		return resp.Value{}, refusal
 	}
-	defer k.flow.leave()
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	k.probe = probe
-	k.done = make(chan *attempt, maxInFlight)
-	k.deadline, _ = ctx.Deadline()
-	k.margin = min(time.Until(k.deadline)/8, 250*time.Millisecond)
+	defer own.leave()
+	k := call{request: r, client: c, flow: own, began: began, deadline: began.Add(c.timeout), free: true, probe: probe}
+	if sooner, has := ctx.Deadline(); has && sooner.Before(k.deadline) {
+		k.deadline = sooner
+	}
+	k.margin = min(k.deadline.Sub(began)/8, 250*time.Millisecond)
+	k.takeWorkspace()
+	defer k.releaseWorkspace()
 	return k.run(ctx)
 }
 
 func (k *call) run(ctx context.Context) (resp.Value, error) {
-	next := time.NewTimer(k.launch(k.choose(k.began), k.began))
-	defer next.Stop()
-	for {
-		select {
-		case finished := <-k.done:
-			k.inFlight = slices.DeleteFunc(k.inFlight, func(a *attempt) bool { return a == finished })
-			if finished.err == nil {
-				k.noteSuccess(finished)
-				return finished.reply, nil
-			}
-			k.noteFailure(finished)
-			if k.client.ctx.Err() != nil {
-				return resp.Value{}, k.verdict(ErrClosed)
-			}
-			// A read has no outcome to settle, so it need not wait for its other attempts.
-			if !k.mayRetry() && (len(k.inFlight) == 0 || (k.once == "" && !k.failure.passing())) {
-				return resp.Value{}, k.verdict(nil)
-			}
-			next.Reset(k.pause())
-		case <-next.C:
-			if !k.mayRetry() {
-				if len(k.inFlight) == 0 {
-					return resp.Value{}, k.verdict(nil)
-				}
-				continue
-			}
-			wait, refusal := k.retry(time.Now())
-			if refusal != nil {
-				return resp.Value{}, refusal
-			}
-			next.Reset(wait)
-		case <-ctx.Done():
-			return resp.Value{}, k.verdict(ctx.Err())
-		case <-k.closed():
-			return resp.Value{}, k.verdict(ErrClosed)
-		}
+	k.space.next.Reset(k.launch(k.choose(k.began), k.began))
+	// The first wait ends well before the deadline. Most calls end with it, and are spared a context.
+	ended, err := k.step(ctx)
+	if ended {
+		return k.reply, err
 	}
+	ctx, cancel := context.WithDeadline(ctx, k.deadline)
+	defer cancel()
+	for !ended {
+		ended, err = k.step(ctx)
+	}
+	return k.reply, err
+}
+
+// step waits for one thing to happen, and acts on it.
+func (k *call) step(ctx context.Context) (ended bool, err error) {
+	select {
+	case finished := <-k.done:
+		return k.onFinished(finished)
+	case <-k.space.next.C:
+		return k.onTimer()
+	case <-ctx.Done():
+		return true, k.verdict(ctx.Err())
+	case <-k.closed():
+		return true, k.verdict(ErrClosed)
+	}
+}
+
+func (k *call) onFinished(finished *attempt) (ended bool, err error) {
+	k.inFlight = slices.DeleteFunc(k.inFlight, func(a *attempt) bool { return a == finished })
+	if finished.err == nil {
+		k.noteSuccess(finished)
+		k.reply = finished.reply
+		return true, nil
+	}
+	k.noteFailure(finished)
+	if k.client.ctx.Err() != nil {
+		return true, k.verdict(ErrClosed)
+	}
+	// A read has no outcome to settle, so it need not wait for its other attempts.
+	if !k.mayRetry() && (len(k.inFlight) == 0 || (k.once == "" && !k.failure.passing())) {
+		return true, k.verdict(nil)
+	}
+	k.space.next.Reset(k.pause())
+	return false, nil
+}
+
+func (k *call) onTimer() (ended bool, err error) {
+	if !k.mayRetry() {
+		if len(k.inFlight) == 0 {
+			return true, k.verdict(nil)
+		}
+		return false, nil
+	}
+	wait, refusal := k.retry(time.Now())
+	if refusal != nil {
+		return true, refusal
+	}
+	k.space.next.Reset(wait)
+	return false, nil
 }
 
 // closed is the client's channel only while no attempt is in flight, since Close ends those too.
@@ -163,7 +189,8 @@ func (k *call) launch(target *node, now time.Time) time.Duration {
 		timeout = max(brief, patience, timeoutGrowth*now.Sub(k.began))
 	}
 	timeout = min(timeout, maxAttemptTimeout, k.deadline.Sub(now)-k.margin)
-	a := &attempt{node: target, sent: now, timeout: timeout, paid: !k.free, deadline: k.deadline, done: k.done}
+	a := k.newAttempt()
+	*a = attempt{node: target, sent: now, timeout: timeout, paid: !k.free, deadline: k.deadline, done: k.done}
 	k.inFlight = append(k.inFlight, a)
 	k.tried = append(k.tried, target)
 	k.free = false

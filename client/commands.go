@@ -193,7 +193,7 @@ func asString(reply resp.Value, err error) (string, error) { return string(reply
 func asInteger(reply resp.Value, err error) (int64, error) { return reply.Integer, err }
 
 func asOptional(reply resp.Value, err error) (string, bool, error) {
-	return string(reply.Bytes), reply.Kind == resp.Bulk, err
+	return reply.TakeText(), reply.Kind == resp.Bulk, err
 }
 
 // asBool reads both of Redis's ways to say yes: OK, and 1.
@@ -209,7 +209,7 @@ func asFound(names []string, reply resp.Value, err error) (map[string]string, er
 	found := make(map[string]string, len(names))
 	for index, name := range names {
 		if value := element(reply, index); value.Kind == resp.Bulk {
-			found[name] = string(value.Bytes)
+			found[name] = value.TakeText()
 		}
 	}
 	return found, nil
@@ -218,7 +218,7 @@ func asFound(names []string, reply resp.Value, err error) (map[string]string, er
 func asFields(reply resp.Value) map[string]string {
 	fields := make(map[string]string, len(reply.Elements)/2)
 	for index := 0; index < len(reply.Elements); index += 2 {
-		fields[string(reply.Elements[index].Bytes)] = string(element(reply, index+1).Bytes)
+		fields[reply.Elements[index].TakeText()] = element(reply, index+1).TakeText()
 	}
 	return fields
 }

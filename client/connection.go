@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -37,7 +39,11 @@ type connection struct {
 
 	// Every call looks at these to choose a connection, so they are read without the mutex. They follow waiting.
 	waitingCount atomic.Int32
-	firstWaiting atomic.Pointer[attempt]
+	firstSent    atomic.Int64 // since opened
+	opened       time.Time
+
+	// Only the reading goroutine uses these. Being dialled counts as a reply.
+	readAt, repliedAt time.Time
 
 	// Requests and replies wake nobody while they hold mutex. That can take a system call, and others would queue up.
 	mutex  sync.Mutex
@@ -94,7 +100,7 @@ func regionAt(socket net.Conn) (string, error) {
 }
 
 func connect(ctx context.Context, dial dialer, address string) *connection {
-	c := &connection{address: address, wake: make(chan struct{}, 1)}
+	c := &connection{address: address, opened: time.Now(), wake: make(chan struct{}, 1)}
 	c.ctx, c.end = context.WithCancelCause(ctx)
 	go c.run(dial)
 	return c
@@ -104,22 +110,20 @@ func (c *connection) ended() bool { return c.ctx.Err() != nil }
 
 // backlog returns how many attempts are waiting, and when the first was sent.
 func (c *connection) backlog() (count int, since time.Time) {
-	first := c.firstWaiting.Load()
-	if first == nil {
+	count = int(c.waitingCount.Load())
+	if count == 0 {
 		return 0, since
 	}
-	return int(c.waitingCount.Load()), first.sent
+	return count, c.opened.Add(time.Duration(c.firstSent.Load()))
 }
 
 // setWaiting is called with the mutex held.
 func (c *connection) setWaiting(waiting []waiter) {
 	c.waiting = waiting
-	c.waitingCount.Store(int32(len(waiting)))
-	if len(waiting) == 0 {
-		c.firstWaiting.Store(nil)
-	} else {
-		c.firstWaiting.Store(waiting[0].attempt)
+	if len(waiting) > 0 {
+		c.firstSent.Store(int64(waiting[0].sent.Sub(c.opened)))
 	}
+	c.waitingCount.Store(int32(len(waiting)))
 }
 
 func (c *connection) send(a *attempt, r *request) {
@@ -148,23 +152,35 @@ func (c *connection) enqueue(a *attempt, r *request) *Error {
 	}
 	c.unsent = r.appendTo(c.unsent, a.timeout)
 	c.setWaiting(append(c.waiting, waiter{a, r.level != ""}))
-	if len(c.waiting) == 1 {
-		c.expectReply()
-	}
 	return nil
 }
 
-// expectReply restarts the clock on the node's silence. The mutex is held.
-func (c *connection) expectReply() {
-	switch {
-	case c.socket == nil:
-	case len(c.waiting) == 0:
-		c.socket.SetReadDeadline(time.Time{})
-	default:
-		first := c.waiting[0]
-		left := first.timeout - time.Since(first.sent)
-		c.socket.SetReadDeadline(time.Now().Add(max(silenceLimit, left+replyGrace)))
+// Read reads the socket, and fails once the node has been silent for too long. To move the socket's deadline for
+// each reply would cost more than the reply, so it is set early, and put off whenever it comes.
+func (c *connection) Read(buffer []byte) (int, error) {
+	for {
+		count, err := c.socket.Read(buffer)
+		c.readAt = time.Now()
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		left := c.patienceLeft(c.readAt)
+		if left <= 0 {
+			return 0, err
+		}
+		// No attempt that comes to be first meanwhile is overdue sooner than silenceLimit.
+		c.socket.SetReadDeadline(c.readAt.Add(min(left, silenceLimit)))
 	}
+}
+
+func (c *connection) patienceLeft(now time.Time) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.waiting) == 0 {
+		return silenceLimit
+	}
+	first := c.waiting[0]
+	return max(silenceLimit-now.Sub(c.repliedAt), max(silenceLimit, first.timeout+replyGrace)-now.Sub(first.sent))
 }
 
 func (c *connection) failure() *Error {
@@ -186,8 +202,9 @@ func (c *connection) run(dial dialer) {
 	context.AfterFunc(c.ctx, func() { discard(socket) })
 	c.mutex.Lock()
 	c.socket = socket
-	c.expectReply()
 	c.mutex.Unlock()
+	c.repliedAt = time.Now()
+	socket.SetReadDeadline(c.repliedAt.Add(silenceLimit))
 	go func() { c.end(c.writeRequests()) }()
 	c.end(c.readReplies())
 }
@@ -213,6 +230,8 @@ func (c *connection) writeRequests() error {
 		case <-c.ctx.Done():
 			return nil
 		}
+		// A write costs as much as several calls. So callers that are ready to run go first, and their requests share it.
+		runtime.Gosched()
 		c.mutex.Lock()
 		batch, c.unsent = c.unsent, batch[:0]
 		deadline := c.unsentBy
@@ -242,7 +261,7 @@ func (c *connection) write(batch []byte, deadline time.Time) error {
 }
 
 func (c *connection) readReplies() error {
-	reader := resp.NewReader(c.socket)
+	reader := resp.NewReader(c)
 	for {
 		reply, err := reader.Read()
 		if err != nil {
@@ -274,7 +293,6 @@ func (c *connection) match(reply resp.Value) (*attempt, error) {
 	}
 	c.waiting[0] = waiter{}
 	c.setWaiting(c.waiting[1:])
-	c.expectReply()
 	return first.attempt, nil
 }
 

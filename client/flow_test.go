@@ -148,8 +148,9 @@ func TestLongAttemptsShareNoConnectionWithBriefOnes(t *testing.T) {
 	k := call{
 		request: request{level: Causal, once: "a", words: []string{"INCR", "k"}},
 		client:  &Client{ctx: closed}, flow: &flow{flowKey: flowKey{lane: writeLane}},
-		began: epoch, deadline: epoch.Add(time.Minute), done: make(chan *attempt, maxInFlight),
+		began: epoch, deadline: epoch.Add(time.Minute),
 	}
+	k.takeWorkspace()
 	k.launch(target, epoch)
 	k.launch(target, epoch.Add(time.Second))
 	if first, second := k.inFlight[0].timeout, k.inFlight[1].timeout; first > time.Second || second < 4*time.Second {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // Kind is the type of a reply, named by its first byte on the wire.
@@ -32,6 +33,9 @@ type Value struct {
 	Integer  int64   // of an Integer
 	Elements []Value // of an Array; of a Map, keys and values in turn
 }
+
+// TakeText returns Bytes as a string, without a copy. Nobody may change them afterwards.
+func (v Value) TakeText() string { return unsafe.String(unsafe.SliceData(v.Bytes), len(v.Bytes)) }
 
 // String renders the value on one line: text and numbers bare, "(nil)",
 // "(error) text", [arrays] and {maps}.
