@@ -50,7 +50,7 @@ func shareDescriptors(limit, nodes int) (descriptorBudget, error) {
 		logFiles:      min(max(pebblestore.LeastOpenFiles, limit/32), mostLogFiles),
 	}
 	left := limit - budget.total()
-	budget.clients = min(left*3/5, server.MostConnections)
+	budget.clients = min(left*3/4, server.MostConnections)
 	budget.stateFiles = left - budget.clients
 	if budget.clients < leastClients || budget.stateFiles < pebblestore.LeastOpenFiles {
 		return descriptorBudget{}, fmt.Errorf("this process may open only %d files, which is too few in a cluster of "+

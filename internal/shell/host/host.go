@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -227,7 +228,8 @@ func (h *host) live(ctx context.Context) error {
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
-		Now: func() time.Time { return h.loop.now().Wall },
+		Reactors: server.ReactorsFor(runtime.GOMAXPROCS(0)),
+		Now:      func() time.Time { return h.loop.now().Wall },
 	})
 	h.measureDisk()
 	h.started.Store(true)

@@ -147,7 +147,7 @@ func (c *connection) rest() (rested bool) {
 	if c.user == nil || c.party == nil || len(c.server.config.Guard.Policy().Users) < 2 || beneath.Worked()-c.restedAfter < roundTime {
 		return false
 	}
-	for range 1 + c.party.resting.Add(1)/turnsPerUser {
+	for range 1 + c.party.resting.Add(1)/int64(turnsPerUser*len(c.server.reactors.all)) {
 		beneath.GiveWay()
 	}
 	c.party.resting.Add(-1)

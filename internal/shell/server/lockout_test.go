@@ -144,10 +144,10 @@ func TestOneUsersBusyConnectionsDoNotLengthenEveryRound(t *testing.T) {
 			inLongRounds.Add(inRound)
 		}
 		if seen.Store(now); now < connections*turnsEach && t.Context().Err() == nil {
-			g.reactor.Post(watch)
+			g.reactors.all[0].Post(watch)
 		}
 	}
-	g.reactor.Post(func() { // so that they all begin in one round
+	g.reactors.all[0].Post(func() { // so that they all begin in one round
 		for _, flooder := range flooders {
 			flooder.send(slices.Repeat(turn, turnsEach)...)
 		}

@@ -55,7 +55,7 @@ type pipeline struct {
 }
 
 func newPipeline(s *Server, socket net.Conn) *pipeline {
-	p := &pipeline{server: s, reactor: s.reactor, beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
+	p := &pipeline{server: s, reactor: s.reactors.join(), beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
 	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
 	p.changed.L = &p.mutex
 	return p

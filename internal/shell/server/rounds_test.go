@@ -100,10 +100,10 @@ func TestAPipelineOfSlowReadsGivesWay(t *testing.T) {
 	watch = func() {
 		now := glances.Load()
 		if most.Store(max(most.Load(), now-last.Swap(now))); now < count && t.Context().Err() == nil {
-			h.reactor.Post(watch)
+			h.reactors.all[0].Post(watch)
 		}
 	}
-	h.reactor.Post(watch)
+	h.reactors.all[0].Post(watch)
 	h.dial().script(slices.Repeat([]string{"EVENTUAL - HLEN k", "[…"}, count)...)
 	h.eventually("a round has followed the last read", func() bool { return last.Load() == count })
 	if most.Load() > count/2 {

@@ -11,7 +11,7 @@
 // several.go splits a command on several keys into a request for each, so a
 // backend never sees one.
 //
-// All connections run in one reactor's rounds, so each must step aside before it waits
+// Many connections run in one reactor's rounds, so each must step aside before it waits
 // or works for long. TLS handshakes and large replies have goroutines of their own.
 //
 // No client can make the server hold more memory than Limits allows.
@@ -23,7 +23,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -90,6 +89,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Meter   *meter.Meter // optional
 	Limits  Limits
+	// Reactors is how many share the connections. The default is one; see ReactorsFor.
+	Reactors int
 	// Now is the wall clock that TIME shows. The default is time.Now.
 	Now func() time.Time
 }
@@ -99,7 +100,7 @@ type Limits struct {
 	// Connections past this many are told OVERLOADED and closed, unless one that
 	// has not logged in can be closed instead. Each can hold about 100 KiB,
 	// and more with TLS, that TotalBytes does not count. One that has ended counts
-	// until the backend has finished its calls. Default 8192.
+	// until the backend has finished its calls. Default 16384.
 	Connections int
 	// Strangers bounds the connections that have not logged in. One more closes another, as
 	// a stranger.Lobby chooses. Default 1024.
@@ -121,7 +122,7 @@ type Limits struct {
 
 // The defaults of the limits that take file descriptors.
 const (
-	MostConnections = 8192
+	MostConnections = 16384
 	MostStrangers   = 1024
 )
 
@@ -143,8 +144,7 @@ type Server struct {
 	started time.Time
 	memory  pool
 
-	reactor     *reactor.Reactor
-	stopReactor func()
+	reactors *reactors
 	// ctx ends at Close, and takes every listener and connection with it.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -171,8 +171,7 @@ func New(config Config) *Server {
 	}
 	s := &Server{config: config, started: time.Now(), pipelines: map[*pipeline]struct{}{}}
 	s.strangers = stranger.NewLobby(config.Limits.Strangers)
-	s.reactor = reactor.New()
-	s.stopReactor = sync.OnceFunc(s.reactor.Start(runtime.GOMAXPROCS(0) / 2))
+	s.reactors = startReactors(max(config.Reactors, 1))
 	s.memory.free.Store(int64(config.Limits.TotalBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -218,7 +217,7 @@ func (s *Server) Close() error {
 	s.cancel()
 	s.mutex.Unlock()
 	s.running.Wait()
-	s.stopReactor()
+	s.reactors.stop()
 	return nil
 }
 
@@ -242,6 +241,7 @@ func (s *Server) welcome(socket net.Conn) {
 	s.pipelines[c.pipeline] = struct{}{}
 	s.running.Go(func() {
 		c.run()
+		s.reactors.leave(c.pipeline.reactor)
 		s.seats.leave(c.pipeline)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
