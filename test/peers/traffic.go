@@ -108,12 +108,12 @@ func newTraffic(to store) *traffic {
 
 // fill writes every key.
 func (t *traffic) fill(ctx context.Context) error {
-	const atOnce, attempts = 4000, 3
+	const atOnce, attempts = 4000, 20
 	filling := &run{rate: math.MaxInt, began: time.Now(), took: make([]time.Duration, len(t.entries))}
-	for range attempts {
+	for attempt := 0; attempt < attempts && slices.Contains(filling.took, 0); attempt++ {
 		for number := 0; number < len(t.entries) && ctx.Err() == nil; number++ {
 			if filling.took[number] == 0 {
-				filling.awaitInFlight(atOnce)
+				filling.awaitInFlight(int64(atOnce / (1 + attempt)))
 				filling.inFlight.Add(1)
 				t.store.send(request{&t.entries[number], true, filling, number})
 			}
