@@ -62,6 +62,12 @@ func (p *Parser) Next() ([][]byte, error) {
 	if err := p.SkipRefused(); err != nil {
 		return nil, err
 	}
+	if _, err := p.source.Peek(1); err != nil {
+		return nil, err
+	}
+	if p.nextInHand() {
+		return p.words, nil
+	}
 	for len(p.ends) == 0 {
 		if err := p.readCommand(); err != nil {
 			const longestName = 32
