@@ -33,6 +33,8 @@ type backend func(Call)
 
 func (backend) TryRead(*command.Request, []byte) (_ command.Response, answered bool) { return }
 
+func (backend) Prefetch([][]byte) {}
+
 func (backend) Ticket() uint64 { return 1 }
 
 func (b backend) Serve(calls []Call) {
