@@ -66,6 +66,9 @@ type workspace struct {
 	hmacs []hash.Hash // one for each accepted key
 	raw   [maxRawBytes]byte
 	sum   [sha256.Size]byte
+	// sum is that of this body under this key. The requests of a pipeline often have one token.
+	summedBody []byte
+	summedBy   hash.Hash
 }
 
 // maxRawBytes is what the longest token that the protocol allows would hold.
@@ -133,7 +136,12 @@ func (w *workspace) check(body, mac []byte) (Origin, *command.Error) {
 
 func (w *workspace) hmacOf(index int, body []byte) []byte {
 	keyed := w.hmacs[index]
-	keyed.Reset()
-	keyed.Write(body)
-	return keyed.Sum(w.sum[:0])[:hmacBytes]
+	if keyed != w.summedBy || !bytes.Equal(body, w.summedBody) {
+		keyed.Reset()
+		keyed.Write(body)
+		keyed.Sum(w.sum[:0])
+		w.summedBy = keyed
+		w.summedBody = append(w.summedBody[:0], body...)
+	}
+	return w.sum[:hmacBytes]
 }
