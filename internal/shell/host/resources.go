@@ -37,10 +37,11 @@ func setMemoryPolicy() {
 // when a disk falls behind in a drain. The queues have their own bounds; the
 // limit could only make the collector run without pause, and the node fall further behind.
 func keepHeadroom(limit int64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	// Stacks count towards the limit too, and with thousands of connections would take all the headroom.
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for ; ; time.Sleep(headroomInterval) {
 		metrics.Read(live)
-		debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())+headroomBytes))
+		debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64()+live[1].Value.Uint64())+headroomBytes))
 	}
 }
 
