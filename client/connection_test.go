@@ -7,6 +7,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quayside/tidemark/internal/security/login"
@@ -56,5 +57,23 @@ func TestAnAttemptThatWaitedInAPausedClientIsNotSent(t *testing.T) {
 		if failed := <-done; !failed.err.Is(ErrUnavailable) {
 			t.Errorf("an attempt ended with %v, and so is not tried again", failed.err)
 		}
+	}
+}
+
+func TestAConnectionIsGivenUpOnlyForAReplyThatIsOverdue(t *testing.T) {
+	for timeout, want := range map[time.Duration]time.Duration{0: silenceLimit, time.Minute: time.Minute + replyGrace} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			go io.Copy(io.Discard, far)
+			c := connect(t.Context(), func(context.Context, string) (net.Conn, error) { return near, nil }, "node")
+			time.Sleep(10*silenceLimit + time.Second)
+			sent, done := time.Now(), make(chan *attempt, 1)
+			unanswered := &attempt{sent: sent, timeout: timeout, deadline: sent.Add(time.Hour), done: done}
+			c.send(unanswered, &request{words: []string{"PING"}})
+			<-done
+			if waited := time.Since(sent); waited != want || !unanswered.lost {
+				t.Errorf("with a timeout of %v, the attempt ended after %v with %v", timeout, waited, unanswered.err)
+			}
+		})
 	}
 }

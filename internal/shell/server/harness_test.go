@@ -96,6 +96,10 @@ func startOn(t testing.TB, limits Limits, serve Backend) *harness {
 }
 
 func startSigning(t testing.TB, limits Limits, serve Backend, tokens *token.Signer) *harness {
+	return startWith(t, Config{Backend: serve, Tokens: tokens, Limits: limits})
+}
+
+func startWith(t testing.TB, config Config) *harness {
 	var nodes []topology.Node
 	for index, name := range []string{"us-1", "us-2", "eu-1", "ap-1"} {
 		nodes = append(nodes, topology.Node{Name: name, Region: hlc.Region(max(index-1, 0)), ClientAddress: fmt.Sprint("host:", index+1)})
@@ -106,7 +110,8 @@ func startSigning(t testing.TB, limits Limits, serve Backend, tokens *token.Sign
 		t.Fatal(err)
 	}
 	h := &harness{t: t, address: listener.Addr().String()}
-	h.Server = New(Config{Backend: serve, Tokens: tokens, Map: func() *topology.Map { return layout }, Limits: limits})
+	config.Map = func() *topology.Map { return layout }
+	h.Server = New(config)
 	go h.Serve(wrappingListener{reactor.Listener{Listener: listener}, func(socket net.Conn) net.Conn {
 		return countingSocket{reactor.Beneath(socket), &h.writes}
 	}})
