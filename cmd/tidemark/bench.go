@@ -129,6 +129,10 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.regions, "regions", nil, "regions that send, each as `NAME[=WEIGHT]` (default all, weighing 45, 35 and 20)")
 	flags.Float64Var(&o.FlashRate, "flash", 0, "add this many strong purchases a second of one item")
 	flags.StringSliceVar(&f.flashRegions, "flash-regions", nil, "regions that the purchases come from, as `NAME[=WEIGHT]` (default --regions)")
+	// --reserve measures reservations, and gains nothing. It is off so that the standard workload stays comparable
+	// between releases. Turn it on to see what they cost. See journal/reservations.md.
+	flags.DurationVar(&o.Reserve, "reserve", 0,
+		"check out by RESERVE and CONFIRM; the flash sale's buyers reserve for this long, and walk away")
 	flags.Int64Var(&o.FlashStock, "flash-stock", o.FlashStock, "stock of that item")
 	flags.Float64Var(&o.HotCountRate, "hot-count", 0, "add this many eventual increments a second of one count")
 }

@@ -112,7 +112,7 @@ func setCookie(w http.ResponseWriter, name, value string) {
 
 func statusOf(err error) int {
 	switch {
-	case errors.Is(err, errEmptyCart), errors.Is(err, errAbandoned):
+	case errors.Is(err, errEmptyCart), errors.Is(err, errBackOrder):
 		return http.StatusConflict
 	case errors.Is(err, client.ErrBadToken), errors.Is(err, client.ErrInvalid):
 		return http.StatusBadRequest

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -16,17 +15,17 @@ import (
 	"github.com/quayside/tidemark/client"
 )
 
-// resumableFor is well inside the 15 minutes for which a ONCE id is remembered.
-const resumableFor = 10 * time.Minute
+// timeToPay is how long stock is kept for an order that is not finished.
+const timeToPay = 10 * time.Minute
 
 var (
 	errEmptyCart = errors.New("the cart is empty")
-	errAbandoned = errors.New("this order was left unfinished for too long to resume safely")
+	errBackOrder = errors.New("this order was left unfinished for too long, and must wait for more stock")
 )
 
 // An order is a cart as it was at checkout, and what came of it.
 type order struct {
-	State string           `json:"state"` // "pending", then "placed" or "sold out"
+	State string           `json:"state"` // "pending", then "sold out", or "paid" and "placed"
 	Items map[string]int64 `json:"items"`
 	Begun time.Time        `json:"begun"`
 	Lines []string         `json:"lines"` // of the cart
@@ -63,21 +62,18 @@ func (s shopper) cart(ctx context.Context) (items map[string]int64, lines []stri
 func (s shopper) checkOut(r *http.Request) (any, error) {
 	ctx, key := r.Context(), "hold:"+s.name+":"+r.PathValue("id")
 	o, err := s.begin(ctx, key)
-	if err != nil || o.State != "pending" {
-		return o, err
+	if err == nil && o.State == "pending" {
+		o, err = s.decide(ctx, key, o)
 	}
-	if time.Since(o.Begun) > resumableFor {
-		return nil, errAbandoned
-	}
-	if o.State, err = s.takeStock(ctx, key, o.Items); err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case o.State == "paid":
+		return s.place(ctx, key, o)
+	case o.State == "sold out":
+		return o, s.release(ctx, key, o)
 	}
-	if o.State == "placed" {
-		if _, err := s.session.HDel(ctx, client.Causal, "cart:"+s.name, o.Lines...); err != nil {
-			return nil, err
-		}
-	}
-	return o, s.session.Set(ctx, client.Strong, key, o.encode())
+	return o, nil
 }
 
 // begin records the cart as a pending order, unless there is an order already, and returns the one that stands.
@@ -92,6 +88,10 @@ func (s shopper) begin(ctx context.Context, key string) (o order, err error) {
 			return fresh, err
 		}
 	}
+	return s.order(ctx, key)
+}
+
+func (s shopper) order(ctx context.Context, key string) (o order, err error) {
 	stored, found, err := s.session.Get(ctx, client.Strong, key)
 	if err != nil {
 		return o, err
@@ -103,35 +103,81 @@ func (s shopper) begin(ctx context.Context, key string) (o order, err error) {
 	return o, err
 }
 
-// takeStock takes every item or none, and returns the order's new state. A
-// repeat gets the same answers in the same order, and so reaches the same state.
-func (s shopper) takeStock(ctx context.Context, key string, items map[string]int64) (string, error) {
-	names := slices.Sorted(maps.Keys(items))
-	for index, item := range names {
-		_, taken, err := s.once("take", key).IncrWithin(ctx, "stock:"+item, -items[item], 0, math.MaxInt64)
-		if err != nil {
-			return "", err
-		}
-		if !taken {
-			return "sold out", s.returnStock(ctx, key, names[:index], items)
-		}
+// advance gives an order a new state, unless a repeat has got there first, and returns the order that stands.
+func (s shopper) advance(ctx context.Context, key string, o order, state string) (order, error) {
+	old := o.encode()
+	o.State = state
+	if first, err := s.session.CompareAndSet(ctx, key, old, o.encode()); first || err != nil {
+		return o, err
 	}
-	return "placed", nil
+	return s.order(ctx, key)
 }
 
-func (s shopper) returnStock(ctx context.Context, key string, taken []string, items map[string]int64) error {
-	for _, item := range taken {
-		if _, err := s.once("return", key).IncrBy(ctx, client.Strong, "stock:"+item, items[item]); err != nil {
+// decide reserves every item. If the shopper or this service goes away, the store puts them back on sale.
+func (s shopper) decide(ctx context.Context, key string, o order) (order, error) {
+	reserved, err := s.reserve(ctx, key, o)
+	if err != nil {
+		return o, err
+	}
+	if !reserved {
+		return s.advance(ctx, key, o, "sold out")
+	}
+	// A real shop would charge the card here.
+	return s.advance(ctx, key, o, "paid")
+}
+
+// place keeps the stock of an order that is paid. If that was left for too long, it must be reserved again.
+func (s shopper) place(ctx context.Context, key string, o order) (order, error) {
+	confirmed, err := s.confirm(ctx, key, o)
+	if err == nil && !confirmed {
+		if _, err := s.reserve(ctx, key, o); err != nil {
+			return o, err
+		}
+		confirmed, err = s.confirm(ctx, key, o)
+	}
+	if err != nil {
+		return o, err
+	}
+	if !confirmed {
+		return o, errBackOrder
+	}
+	if _, err := s.session.HDel(ctx, client.Causal, "cart:"+s.name, o.Lines...); err != nil {
+		return o, err
+	}
+	return s.advance(ctx, key, o, "placed")
+}
+
+func (s shopper) reserve(ctx context.Context, key string, o order) (all bool, _ error) {
+	for _, item := range slices.Sorted(maps.Keys(o.Items)) {
+		_, reserved, err := s.session.Reserve(ctx, "stock:"+item, reservationID(key), o.Items[item], timeToPay)
+		if err != nil || reserved == 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s shopper) confirm(ctx context.Context, key string, o order) (all bool, _ error) {
+	for item := range o.Items {
+		confirmed, err := s.session.Confirm(ctx, "stock:"+item, reservationID(key))
+		if err != nil || !confirmed {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s shopper) release(ctx context.Context, key string, o order) error {
+	for item := range o.Items {
+		if _, err := s.session.Release(ctx, "stock:"+item, reservationID(key)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// once names one step of one order. The hash keeps the id within 64 bytes.
-func (s shopper) once(step, key string) *client.Session {
-	return s.session.Once(fmt.Sprintf("%s:%.16x", step, sha256.Sum256([]byte(key))))
-}
+// reservationID names an order. The hash keeps it within 64 bytes.
+func reservationID(key string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(key))) }
 
 func (o order) encode() string {
 	text, _ := json.Marshal(o) // plain data cannot fail

@@ -125,6 +125,15 @@ var strongOnly = []step{
 	{"INCREX @stock BYINT 1 UBOUND 3", "[3 0]"},
 	{"INCREX @stock BYINT -2 LBOUND 0", "[1 -2]"},
 	{"INCREX @stock BYINT -2 LBOUND 0", "[1 0]"},
+	{"INCREX @stock BYINT 4", "[5 4]"},
+	{"RESERVE @stock a 2 PX 3600000", "[3 2]"},
+	{"RESERVE @stock b 4 PX 3600000", "[3 0]"},
+	{"RESERVE @stock b 3 PX 3600000", "[0 3]"},
+	{"CONFIRM @stock a", "1"},
+	{"RELEASE @stock a", "0"},
+	{"RELEASE @stock b", "1"},
+	{"CONFIRM @stock b", "0"},
+	{"RESERVE @stock a 1 PX 3600000", "[3 2]"},
 }
 
 var entryID = regexp.MustCompile(`^\d+-\d+$`)

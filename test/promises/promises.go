@@ -27,6 +27,7 @@ var checkPromises = map[string]string{
 	"mget":         "P49",
 	"del":          "P49",
 	"scan":         "P50",
+	"reserve":      "P1 P100",
 	"backup":       "P56",
 	"strong-only":  "P68",
 	"status":       "P71",

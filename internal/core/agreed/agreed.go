@@ -22,6 +22,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/once"
+	"github.com/quayside/tidemark/internal/storage/reservation"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -31,6 +32,7 @@ const (
 	journalSpace    = 'j'
 	onceSpace       = 'o'
 	tableSpace      = 't'
+	reservedSpace   = 'v'
 	repeatableSpace = 'r' // only in version.First
 )
 
@@ -87,6 +89,7 @@ type Machine struct {
 	floor hlc.Timestamp
 	orphanWatch
 	writeOffs
+	reservations
 
 	// The first shard's log also agrees on the shard map, which means nothing here.
 	mapVersion uint64
@@ -143,8 +146,11 @@ func (m *Machine) DoubtedIn() uint64 { return m.doubtedIn }
 // ReadAhead is as in once.Ledger.
 func (m *Machine) ReadAhead(store disk.Store) { m.ledger.ReadAhead(store) }
 
-// Remembers reports whether there are ONCE ids that need time to pass.
-func (m *Machine) Remembers() bool { return !m.ledger.Empty() || m.watchFor > 0 && m.doubtedAt > 0 }
+// Remembers reports whether there are ids that need time to pass.
+func (m *Machine) Remembers() bool {
+	_, kept := m.book.Counts()
+	return kept > 0 || !m.ledger.Empty() || (m.watchFor > 0 && m.doubtedAt > 0)
+}
 
 // Preamble writes the head of an entry: the leader's clock, and the time since its last entry.
 func Preamble(w *wire.Writer, clock hlc.Timestamp, elapsed time.Duration) {
@@ -153,13 +159,16 @@ func Preamble(w *wire.Writer, clock hlc.Timestamp, elapsed time.Duration) {
 }
 
 // Begin implements consensus.Machine.
-func (m *Machine) Begin(_ uint64, preamble []byte) {
+func (m *Machine) Begin(term uint64, preamble []byte) {
 	m.effort = table.Effort{}
 	r := wire.NewReader(preamble)
-	if m.clock = max(m.clock, r.Stamp()); m.epoch == 0 {
+	leaderClock := r.Stamp()
+	elapsed := time.Duration(r.Int())
+	m.ageReservations(term, leaderClock, elapsed)
+	m.clock = max(m.clock, leaderClock)
+	if m.epoch == 0 {
 		m.epoch = m.clock + 1
 	}
-	elapsed := time.Duration(r.Int())
 	m.ledger.Age(elapsed)
 	if m.inFirstVersion() {
 		m.orphanWatch.ageAsFirst(elapsed)
@@ -172,6 +181,7 @@ func (m *Machine) Begin(_ uint64, preamble []byte) {
 // Bootstrap implements consensus.Machine.
 func (m *Machine) Bootstrap(term uint64, doubt recovery.Doubt) {
 	m.dropped = dropped{}
+	m.dropTaps()
 	if !doubt.None() {
 		m.epoch, m.doubtedAt = 0, m.clock
 		m.doubtedIn = term
@@ -227,7 +237,9 @@ func (m *Machine) Apply(encoded []byte) error {
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	if r := wire.NewReader(encoded); r.Byte() == executeCommand {
 		_, _, _, _, _ = decodeBarrier(r), decodeReceipts(r), r.Stamp(), decodeAmendments(r), r.Vector()
+		cells := *r
 		m.table.Expect(store, cell.KeyOf(r))
+		m.eachReservation(&cells, func(key, id []byte) { m.book.Expect(store, key, id) })
 	}
 }
 
@@ -308,11 +320,13 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 	}
 	record := m.table.Record(m.delta.Key)
 	defer m.effort.Add(record)
+	defer m.tapChanges(record)
 	if m.outcome.TooLarge = record.Outgrows(m.delta.Parts, command.MaxMergedBytes); m.outcome.TooLarge {
 		return nil
 	}
 	if len(m.delta.Parts) > 0 {
 		m.markOrphans(record, m.delta)
+		m.doubtReservations(record, m.delta)
 		if record.Merge(m.delta.Parts, vector) {
 			m.keep(m.delta.Key, receipts)
 		}
@@ -505,6 +519,8 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 		ledger:  once.New(space.Sub(onceSpace), m.onceWindow, m.cache.MemoryKey()),
 		journal: backlog.New(space.Sub(journalSpace)),
 	}
+	m.book = reservation.Open(space.Sub(reservedSpace))
+	m.writer.Reservations = m.book
 	if len(saved) == 0 {
 		return nil
 	}
@@ -521,6 +537,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 		m.registers[region], m.histories[region] = recovery.DecodeRegister(r), decodeHistory(r)
 	}
 	m.doubtedIn, m.mapVersion, m.layout = r.Uint(), r.Uint(), bytes.Clone(r.Blob())
+	m.decodeReservations(r)
 	m.ledger.Restore(r)
 	if m.inFirstVersion() {
 		m.first.repeatable.Restore(r)
@@ -538,11 +555,11 @@ func TableRow(name []byte) []byte {
 }
 
 // Waits implements consensus.Machine.
-func (m *Machine) Waits() int { return m.table.Waits() + m.ledger.Waits() }
+func (m *Machine) Waits() int { return m.table.Waits() + m.ledger.Waits() + m.book.Waits() }
 
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int {
-	return m.table.Unsaved() + m.ledger.Unsaved()
+	return m.table.Unsaved() + m.ledger.Unsaved() + m.book.Unsaved()
 }
 
 // Summarize writes the header that a checkpoint would, and changes nothing.
@@ -582,6 +599,7 @@ func (m *Machine) encodeOwn(w *wire.Writer) {
 	w.Uint(m.doubtedIn)
 	w.Uint(m.mapVersion)
 	w.Blob(m.layout)
+	m.encodeReservations(w)
 }
 
 // Checkpoint implements consensus.Machine.
@@ -597,7 +615,9 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 		repeatableSaved = m.first.repeatable.Checkpoint(batch, w)
 	}
 	m.journal.Checkpoint(batch, w)
+	bookSaved := m.book.Checkpoint(batch)
 	return func() {
+		bookSaved()
 		tableSaved()
 		ledgerSaved()
 		repeatableSaved()

@@ -2,7 +2,7 @@
 // command's Redis reply and, for a write, the cells to merge.
 //
 // All three levels use it, on different copies of the key, so they cannot
-// disagree about a command. It changes nothing itself.
+// disagree about a command. It changes no key itself.
 //
 // Each type has one file, which begins with its reads and writes and what they cost: value.go, cart.go and
 // thread.go, and key.go and expiry.go for what acts on any type. Every replica evaluates a log's writes for itself,
@@ -50,7 +50,7 @@ type meanings[Meaning read | write] map[command.Operation]Meaning
 
 var (
 	reads  = index(keyReads, expiryReads, valueReads, cartReads, threadReads)
-	writes = index(keyWrites, expiryWrites, valueWrites, cartWrites, threadWrites, importWrites)
+	writes = index(keyWrites, expiryWrites, valueWrites, cartWrites, threadWrites, importWrites, reservationWrites)
 )
 
 // index makes an array, since a map would slow every request.

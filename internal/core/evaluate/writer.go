@@ -4,6 +4,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/storage/reservation"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -12,6 +13,9 @@ var replyTooWide = errorReply(command.Invalid,
 
 // Writer gathers the cells of one write at a time.
 type Writer struct {
+	// Reservations is nil outside the strong log.
+	Reservations *reservation.Book
+
 	record *table.Record
 	by     cell.Author
 	parts  []cell.Part
@@ -28,7 +32,7 @@ func (w *Writer) Write(record *table.Record, c *command.Command, by cell.Author)
 	if cap(w.parts) > mostReused {
 		w.parts = nil
 	}
-	*w = Writer{record: record, by: by, parts: w.parts[:0]}
+	*w = Writer{Reservations: w.Reservations, record: record, by: by, parts: w.parts[:0]}
 	reply = writes[c.Operation].apply(w, c)
 	if table.SizeOf(w.parts...) > command.MaxDeltaBytes {
 		return nil, replyTooWide

@@ -154,6 +154,7 @@ type Replica struct {
 	collector   collector
 	marker      marker
 	reclaimer   reclaimer
+	lapser      lapser
 	scans       scans
 }
 
@@ -385,6 +386,7 @@ func (r *Replica) Tick() {
 	r.regional.ReadAhead(r.State)
 	r.agreed.ReadAhead(r.State)
 	r.tidy()
+	r.tickReservations()
 	r.saveFences()
 	r.noteFounding()
 	r.passOnTrust()
@@ -494,6 +496,7 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 	}
 	report.Repairing = report.Repairing || report.Regional.AwaitsRegions
 	report.BacklogBytes = r.backlogBytes()
+	report.ReservationsHeld, report.ReservationsKept = r.agreed.Reservations().Counts()
 	ready = r.Serving() && !report.Repairing && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()
 	ready = ready && !r.agreed.AwaitsVetting(r.region) && r.regional.Regained()
 	return report, ready && len(r.unaccounted()) == 0 && report.Regional.Leader != "" && report.Strong.Leader != ""

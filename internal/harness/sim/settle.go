@@ -82,6 +82,7 @@ func (r *run) require(machine *world.Machine, request command.Request) command.R
 // converge requires that all holders agree by the deadline, and records their final reads.
 // The copies are compared before any strong read is made, because a strong read repairs them.
 func (r *run) converge(deadline time.Duration) bool {
+	r.awaitLapses()
 	reads, strongReads := r.finalReads()
 	// Only the sweep can publish a strong write that was left in doubt, and until then the copies may agree without it.
 	r.Until(min(sweepBound, deadline-r.Now()-time.Second), func() bool { return all(r.Machines, swept) })
@@ -274,6 +275,8 @@ func (r *run) awaitCollection() {
 		machine.State().Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(key, value []byte) bool {
 			if isHeader(key) && len(value) <= allowed && headers < 2*replicas {
 				headers, headerBytes = headers+1, headerBytes+len(key)+len(value)
+			} else if isReservation(key) {
+				headerBytes += len(key) + len(value)
 			}
 			return true
 		})

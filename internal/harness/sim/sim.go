@@ -167,7 +167,7 @@ func newRun(seed uint64, options Options, shape Shape) *run {
 		}),
 		shape:     shape,
 		result:    Result{Seed: seed, Options: options, Shape: shape},
-		traffic:   traffic.New(traffic.Config{Seed: seed, Clients: shape.Clients, Nodes: nodes, Timeout: shape.Timeout}),
+		traffic:   traffic.New(traffic.Config{Seed: seed, Clients: shape.Clients, Nodes: nodes, Timeout: shape.Timeout, Version: shape.Version}),
 		tokens:    map[int]token{},
 		attempts:  map[sentWrite][]int{},
 		probeKeys: probeKeys(layout),

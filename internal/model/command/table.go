@@ -57,6 +57,15 @@ const (
 	ImportDeadline     Operation = 40 // Lifetime; Number: a timestamp between the restore's cells and later writes
 )
 
+// The operations on reservations.
+const (
+	Reserve            Operation = 60 // Arguments: id; Number: how many to take; Upper: for how many milliseconds
+	Confirm            Operation = 61 // Arguments: id
+	Release            Operation = 62 // Arguments: id
+	LapseReservations  Operation = 63 // Arguments: ids that may be due
+	ImportReservations Operation = 64 // Arguments: id, its row as a backup has it, ...
+)
+
 // table has a place for every byte, so that looking up an operation needs no check.
 var table = [1 << 8]row{
 	// Keys of any type.
@@ -159,6 +168,26 @@ var table = [1 << 8]row{
 			{Name: "INCREX", Arity: -2, parse: parseBounded, Usage: "key, [BYINT n], [LBOUND lowest], [UBOUND highest]",
 				Summary: "Change a count if it stays within bounds"},
 		}},
+
+	// Reservations of a count.
+	Reserve: {version: 3, keyType: keytype.Value, flags: writes | conditional, arguments: one, operands: bounds,
+		syntaxes: []Syntax{
+			{Name: "RESERVE", Arity: 6, parse: parseReserve, Usage: "key, id, n, PX milliseconds",
+				Summary: "Take from a count, until that is confirmed, released or expires"},
+		}},
+	Confirm: {version: 3, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one,
+		syntaxes: []Syntax{
+			{Name: "CONFIRM", Arity: 3, parse: parseReservationID, Usage: "key, id",
+				Summary: "Keep what a reservation took"},
+		}},
+	Release: {version: 3, keyType: keytype.Value, flags: writes | conditional | blind | anyType, arguments: one,
+		syntaxes: []Syntax{
+			{Name: "RELEASE", Arity: 3, parse: parseReservationID, Usage: "key, id",
+				Summary: "Give back what a reservation took"},
+		}},
+	// Only a region's leader sends the first of these, and only a restore the second.
+	LapseReservations:  {version: 3, flags: writes | conditional, arguments: some},
+	ImportReservations: {version: 3, flags: writes | conditional, arguments: pairs},
 
 	// Carts.
 	HashGet: {version: 1, keyType: keytype.Cart, arguments: one, syntaxes: []Syntax{

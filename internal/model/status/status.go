@@ -60,6 +60,9 @@ type Replica struct {
 	Voteless bool `json:"voteless,omitempty"`
 	// BacklogBytes is the size of the streams kept for regions that lack them.
 	BacklogBytes uint64 `json:"backlog_bytes"`
+	// ReservationsHeld counts those that await confirmation, and ReservationsKept the ids that are remembered after it.
+	ReservationsHeld uint64 `json:"reservations_held,omitempty"`
+	ReservationsKept uint64 `json:"reservations_kept,omitempty"`
 	// Repairing is true while the region checks or rebuilds its copy from the others.
 	Repairing bool `json:"repairing,omitempty"`
 	// Serving is true if the replica answers requests, as it may while it is Repairing.

@@ -46,6 +46,9 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 	}
 	written, err := c.writePasses(ctx, pass{folder: folder, parts: manifest.Parts, above: manifest.Cut.Join(earlier)}, before)
 	if err == nil {
+		err = c.restoreReservations(ctx, folder, manifest.Reservations, service.Message{Session: session, Vector: written})
+	}
+	if err == nil {
 		written, err = c.unclaimEverywhere(ctx, session, written)
 	}
 	if otherCluster(err) {

@@ -42,8 +42,8 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 		return manifest, err
 	}
 	for count := 1; ; count++ {
-		current := &attempt{Cluster: c, source: source, session: rand.Uint64()}
-		if manifest.Cut, manifest.Parts, err = current.run(ctx, folder, acknowledged); err == nil {
+		current := &attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64()}
+		if err := current.run(ctx, folder, acknowledged, &manifest); err == nil {
 			return manifest, archive.Complete(folder, manifest)
 		} else if count == mostAttempts || ctx.Err() != nil {
 			return manifest, fmt.Errorf("%w\nThe backup is incomplete; remove %s", err, folder)
@@ -112,33 +112,50 @@ func (c *Cluster) choose(options Options) (source hlc.Region, asked []hlc.Region
 type attempt struct {
 	*Cluster
 	source  hlc.Region
+	asked   []hlc.Region
 	session uint64
 	frozen  []topology.NodeID // by shard
 }
 
 // run freezes the shards, which happens at different moments, and then brings
 // them all forward to the least vector that includes every image.
-func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vector) (cut hlc.Vector, parts []archive.Part, err error) {
+func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vector, into *archive.Manifest) (err error) {
 	a.frozen = make([]topology.NodeID, len(a.layout.Shards))
 	defer a.release(context.WithoutCancel(ctx))
-	cut, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
+	if a.mayHaveReservations() {
+		acknowledged, err = a.watchReservations(ctx, acknowledged)
+		if err != nil {
+			return err
+		}
+	}
+	into.Cut, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
+		nodes := a.holders(shard, a.source)
+		if a.mayHaveReservations() {
+			nodes = []topology.NodeID{a.frozen[shard]}
+		}
 		request := service.Message{Shard: shard, Session: a.session, Vector: acknowledged}
-		reply, by, err := a.ask(ctx, a.holders(shard, a.source), service.Freeze, request)
+		reply, by, err := a.ask(ctx, nodes, service.Freeze, request)
 		a.frozen[shard] = by
 		return reply.Vector, err
 	})
 	if err != nil {
-		return cut, nil, err
+		return err
 	}
 	a.Progress("reading %d shards in %s", len(a.frozen), a.layout.Regions[a.source])
-	parts = make([]archive.Part, len(a.frozen))
+	into.Parts = make([]archive.Part, len(a.frozen))
+	reservations := make([][]archive.Part, len(a.frozen))
 	_, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (_ hlc.Vector, err error) {
-		if _, err = a.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: cut}); err == nil {
-			parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, shard))
+		_, err = a.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: into.Cut})
+		if err == nil {
+			into.Parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, service.Read, shard))
+		}
+		if err == nil {
+			reservations[shard], err = a.readReservations(ctx, folder, shard)
 		}
 		return hlc.Vector{}, err
 	})
-	return cut, parts, err
+	into.Reservations = slices.Concat(reservations...)
+	return err
 }
 
 func (a *attempt) askFrozen(ctx context.Context, verb service.Verb, request service.Message) (service.Message, error) {
@@ -147,10 +164,10 @@ func (a *attempt) askFrozen(ctx context.Context, verb service.Verb, request serv
 	return reply, err
 }
 
-func (a *attempt) pages(ctx context.Context, shard topology.ShardID) iter.Seq2[archive.Page, error] {
+func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.ShardID) iter.Seq2[archive.Page, error] {
 	return func(yield func(archive.Page, error) bool) {
 		for place := ""; ; {
-			reply, err := a.askFrozen(ctx, service.Read, service.Message{Shard: shard, Place: place})
+			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place})
 			if place = reply.Place; !yield(reply.Data, err) || place == "" {
 				return
 			}

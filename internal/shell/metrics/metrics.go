@@ -126,13 +126,20 @@ func (s scrape) surroundings(node status.Node) {
 
 func (s scrape) replicas(replicas []status.Replica) {
 	var regional, strong []status.Group
-	var backlogBytes, largestBacklog, repairing float64
+	var backlogBytes, largestBacklog, repairing, held, kept float64
 	for _, replica := range replicas {
 		regional, strong = append(regional, replica.Regional), append(strong, replica.Strong)
 		backlogBytes += float64(replica.BacklogBytes)
 		largestBacklog = max(largestBacklog, float64(replica.BacklogBytes))
 		repairing += truth(replica.Repairing)
+		if replica.Strong.Role == "leader" {
+			held += float64(replica.ReservationsHeld)
+			kept += float64(replica.ReservationsKept)
+		}
 	}
+	const reservations = "Reservations in the strong logs that this node leads, so that the sum is the cluster's."
+	s.gauge("reservations", reservations, held, "state", "held")
+	s.gauge("reservations", reservations, kept, "state", "kept")
 	s.gauge("replicas", "Shards that this node holds.", float64(len(replicas)))
 	s.gauge("replicas_repairing", "Shards that are being checked or rebuilt from other regions.", repairing)
 	s.gauge("backlog_bytes", "Writes kept for regions that lack them.", backlogBytes)

@@ -9,7 +9,7 @@ import (
 
 // example returns a well-formed command on a key.
 func example(t *testing.T, syntax command.Syntax, key string) string {
-	for _, rest := range []string{"", " 1", " 1 2", " * 1 2"} {
+	for _, rest := range []string{"", " 1", " 1 2", " * 1 2", " 1 2 PX 3"} {
 		line := syntax.Name + " " + key + rest
 		if _, err := command.Parse(wordsOf(line)); err == nil {
 			return line

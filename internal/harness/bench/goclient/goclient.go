@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/harness/bench/driver"
@@ -65,6 +66,16 @@ func send(
 			change = 0
 		}
 		return array(integer(count), integer(change)), err
+	case "RESERVE": // id n PX milliseconds
+		within := time.Duration(number(arguments[3])) * time.Millisecond
+		left, reserved, err := s.Reserve(ctx, key, arguments[0], number(arguments[1]), within)
+		return array(integer(left), integer(reserved)), err
+	case "CONFIRM":
+		confirmed, err := s.Confirm(ctx, key, arguments[0])
+		if confirmed {
+			return integer(1), err
+		}
+		return integer(0), err
 	case "HGETALL":
 		fields, err := s.HGetAll(ctx, level, key)
 		return pairs(fields), err

@@ -38,6 +38,7 @@ func (a *account) noteSold(sold int32) {
 
 // readOpeningBalances learns what earlier runs left in every count.
 func (s *Shop) readOpeningBalances(ctx context.Context) error {
+	s.openedAt = time.Now()
 	read := func(kind string, accounts []account, level command.Level) *sweep {
 		region := s.home(0)
 		return &sweep{
@@ -75,7 +76,8 @@ func (s *Shop) Books() Books {
 			books[string(s.key(nil, "views", item))] = Balance{views.opening, int64(views.certain.Load()), int64(views.possible.Load())}
 		}
 		if stock := &s.stock[item]; stock.possible.Load() > 0 {
-			books[string(s.key(nil, "stock", item))] = Balance{stock.opening, -int64(stock.possible.Load()), -int64(stock.certain.Load())}
+			balance := Balance{stock.opening, -int64(stock.possible.Load()), -int64(stock.certain.Load())}
+			books[string(s.key(nil, "stock", item))] = s.afterLapses(item, balance)
 		}
 	}
 	return books

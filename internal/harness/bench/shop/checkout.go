@@ -51,6 +51,9 @@ func (p *page) sawStock(value resp.Value) {
 func (p *page) checkStock(left int64, taken int32) {
 	stock := &p.shop.stock[p.item]
 	least, most := int64(0), stock.opening-int64(p.sold+taken)
+	if p.shop.mayHaveLapsed(p.item) {
+		most = stock.opening - int64(taken)
+	}
 	if p.shop.alone() {
 		least = max(0, stock.opening-int64(stock.possible.Load()))
 	}
@@ -61,7 +64,13 @@ func (p *page) checkStock(left int64, taken int32) {
 	stock.noteSold(int32(stock.opening - left))
 }
 
-func (p *page) buyInFlashSale() { p.takeStock(p.shop.hotItem(), (*page).boughtInFlashSale) }
+func (p *page) buyInFlashSale() {
+	if p.shop.options.Reserve > 0 {
+		p.reserve(p.shop.hotItem(), p.shop.options.Reserve, (*page).reservedInFlashSale)
+		return
+	}
+	p.takeStock(p.shop.hotItem(), (*page).boughtInFlashSale)
+}
 
 func (p *page) boughtInFlashSale(value resp.Value) {
 	p.checkTaken(value)
@@ -70,7 +79,13 @@ func (p *page) boughtInFlashSale(value resp.Value) {
 
 // checkOut takes stock, places a hold and confirms it. An item that is sold out
 // gets its hold too, as a back order, so the mix does not drift during a run.
-func (p *page) checkOut() { p.takeStock(p.drawItem(), (*page).placeHold) }
+func (p *page) checkOut() {
+	if p.shop.options.Reserve > 0 {
+		p.reserve(p.drawItem(), checkoutReservation, (*page).placeOrder)
+		return
+	}
+	p.takeStock(p.drawItem(), (*page).placeHold)
+}
 
 func (p *page) takeStock(item int, then func(*page, resp.Value)) {
 	p.aboutStock(item)
@@ -97,9 +112,13 @@ func (p *page) checkTaken(value resp.Value) {
 
 func (p *page) placeHold(value resp.Value) {
 	p.checkTaken(value)
+	p.sendHold((*page).confirmHold)
+}
+
+func (p *page) sendHold(then func(*page, resp.Value)) {
 	p.key = p.uniqueName(p.key, "hold:")
 	p.hold = stamp(p.hold, p.key, nil, p.nextVersion(), p.shop.options.Hold, p.random)
-	p.send(request{level: command.Strong, write: true, once: true, then: (*page).confirmHold}, "SET", p.hold, ifAbsent)
+	p.send(request{level: command.Strong, write: true, once: true, then: then}, "SET", p.hold, ifAbsent)
 }
 
 func (p *page) confirmHold(value resp.Value) {

@@ -46,6 +46,8 @@ type Options struct {
 	FlashRate    float64              `json:"flash_per_second"`
 	FlashShares  [hlc.Regions]float64 `json:"flash_region_shares"`
 	HotCountRate float64              `json:"hot_count_per_second"`
+	// Reserve, unless zero, has stock sold by reservation. It is for how long the flash sale's buyers reserve theirs.
+	Reserve time.Duration `json:"reserve_ns,omitempty"`
 
 	// Generator, from zero, is this process's place among the Generators of a run.
 	Generator  int `json:"generator"`
@@ -81,6 +83,8 @@ func (o *Options) Validate() error {
 		return errors.New("at least one region must send")
 	case o.VisitPages < 1:
 		return errors.New("a visit has at least one page")
+	case o.Reserve != 0 && o.Reserve < time.Millisecond:
+		return errors.New("a reservation lasts for at least a millisecond")
 	case o.WorkerRate < 1000:
 		return errors.New("a worker's rate must be at least 1000")
 	}

@@ -52,6 +52,9 @@ type page struct {
 	written uint64 // the version being written, or that of the price just read
 	sold    int32  // how much of the item was known to be sold before the request
 	hold    []byte
+	// reservation is the id of the latest RESERVE, and reserved whether that took any.
+	reservation []byte
+	reserved    bool
 }
 
 // request says how to send a command and what follows it.

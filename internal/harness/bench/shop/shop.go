@@ -28,6 +28,8 @@ import (
 
 // Shop is what one generator knows about the data. It outlasts a Run.
 type Shop struct {
+	openedAt time.Time // when the counts were first read
+
 	options   Options
 	cluster   *driver.Cluster
 	namespace string

@@ -53,6 +53,9 @@ func (c *checker) judge(read *attempt) (buried []burial) {
 	}
 	j := c.newJudgement(read)
 	switch {
+	case read.key.kind == reservable:
+		j.checkStock()
+		return nil
 	case read.view.totalOnly && read.key.kind <= cart:
 		j.checkFieldCount()
 		return nil

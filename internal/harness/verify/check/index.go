@@ -33,8 +33,9 @@ const (
 	value kind = iota
 	cart       // a value is checked as a cart with one nameless field
 	thread
-	tally // a count whose increments are distinct powers of four, so that a total names them
-	count // any other count
+	tally      // a count whose increments are distinct powers of four, so that a total names them
+	count      // any other count
+	reservable // a count that takes reservations
 )
 
 type key struct {
@@ -45,6 +46,7 @@ type key struct {
 	byValue  map[string]*write // by the value, entry or amount that it is the first to add
 	hasBare  bool              // some command on it must see its region
 	totals   []*attempt        // the reads of a count, in order of return
+	lapsedBy time.Duration     // of a reservable key
 	wins     map[[2]*write]*attempt
 }
 
@@ -111,6 +113,8 @@ var syntaxes = map[string]syntax{
 	"XRANGE": {thread, []int{4}, false}, "XREVRANGE": {thread, []int{6}, false},
 	"XLEN": {thread, []int{2}, false}, "XADD": {thread, []int{5}, true},
 	"INCRBY": {count, []int{3}, true}, "INCREX": {count, []int{4, 6, 8}, true},
+	"RESERVE": {reservable, []int{6}, true},
+	"CONFIRM": {reservable, []int{3}, true}, "RELEASE": {reservable, []int{3}, true},
 }
 
 // index groups the operations by key, and the attempts at each write.
@@ -135,6 +139,7 @@ func (c *checker) index() error {
 	c.report.Coverage.Keys = len(c.keys)
 	for _, key := range c.keys {
 		key.groupWrites()
+		key.lapsedBy = c.lapsedBy(key)
 		if err := key.linkRedoneWrites(); err != nil {
 			return err
 		}
@@ -241,9 +246,9 @@ func (k *key) describeWrites() error {
 		w.possible = w.possible && !w.conditionFailed()
 		adds := (w.effect == assign || w.effect == add) && w.previous == nil
 		switch {
-		case w.effect == sweep && (k.kind == thread || k.kind == count), w.effect == assign && k.kind > cart:
+		case w.effect == sweep && (k.kind == thread || k.kind >= count), w.effect == assign && k.kind > cart:
 			return fmt.Errorf("the checker does not understand %v on this type of key", w.Words)
-		case adds && k.kind != count && k.byValue[w.value] != nil:
+		case adds && k.kind < count && k.byValue[w.value] != nil:
 			return fmt.Errorf("%s is written to %s twice, so a read of it names no one write", w.value, k.name)
 		case adds:
 			k.byValue[w.value] = w
@@ -279,6 +284,8 @@ func (w *write) describe() {
 		if w.effect = sweep; w.key.kind == value {
 			w.effect = erase
 		}
+	case "RESERVE", "CONFIRM", "RELEASE":
+		w.describeReservation()
 	case "XADD":
 		w.effect, w.value = add, words[4]
 	case "INCRBY":

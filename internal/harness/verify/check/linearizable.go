@@ -109,6 +109,9 @@ func (m *model) events(horizon time.Duration) (events []event) {
 		}
 		events = append(events, next)
 	}
+	for index, next := range events {
+		events[index].step = m.afterLapses(next.attempts[0], next.step)
+	}
 	return events
 }
 

@@ -18,6 +18,8 @@ type state struct {
 	members uint64            // of a thread or tally: the numbers of the writes that it is made of
 	total   int64             // of a count
 	arrived uint64            // which of the model's arrivals have happened
+
+	reservations [maxReservationIDs]reservation // by the place of their ids among the fields
 }
 
 // step returns the states that may follow an event, and none if it cannot happen now.
@@ -51,6 +53,8 @@ func newModel(key *key) (m *model, fits bool) {
 	switch key.kind {
 	case count:
 		return m, len(m.arrivals) == 0
+	case reservable:
+		return m, len(m.arrivals) == 0 && len(m.fields) <= maxReservationIDs
 	case thread, tally:
 		return m, len(key.writes) <= maxMembers
 	}
@@ -85,7 +89,7 @@ func (s state) liveFields() (count int64) {
 func (m *model) read(read *attempt) step {
 	view := read.view
 	switch {
-	case m.key.kind == count:
+	case m.key.kind >= count:
 		return func(s state) []state { return only(s, s.total == view.total) }
 	case view.totalOnly && m.key.kind == cart:
 		return func(s state) []state { return only(s, s.liveFields() == view.total) }
@@ -194,6 +198,8 @@ func (m *model) apply(w *write, s state) (after state, reply string, applied boo
 	switch m.key.kind {
 	case count:
 		return applyToCount(w, s)
+	case reservable:
+		return m.applyToStock(w, s)
 	case thread, tally:
 		if s.members |= 1 << w.number; w.effect == sweep {
 			s.members = 0

@@ -20,6 +20,7 @@ var replyKinds = map[string]string{
 	"GET": "$", "HGET": "$", "XADD": "$",
 	"DEL": ":", "DELIFEQ": ":", "HSET": ":", "HDEL": ":", "HLEN": ":", "XLEN": ":", "INCRBY": ":",
 	"HGETALL": "*", "XRANGE": "*", "XREVRANGE": "*", "INCREX": "*",
+	"RESERVE": "*", "CONFIRM": ":", "RELEASE": ":",
 }
 
 // checkReplies checks the form of every outcome.

@@ -14,6 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/harness/verify/traffic"
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/login"
 )
 
@@ -47,16 +48,18 @@ type Recorder struct {
 // so a cluster that holds other data is left as it is.
 func New(entry login.Login, addresses []string, clients int, seed uint64) (*Recorder, error) {
 	r := &Recorder{login: entry, start: time.Now(), clients: clients, addresses: map[string]string{}, regions: map[string]string{}}
+	active := version.Newest
 	for _, address := range addresses {
 		var node status.Node
 		if err := r.ask(address, &node, "TIDEMARK", "STATUS"); err != nil {
 			return nil, fmt.Errorf("every node must be up when recording starts: %w", err)
 		}
+		active = min(active, max(node.ActiveVersion, version.First))
 		r.nodes = append(r.nodes, traffic.Node{Name: node.Name, Region: node.Region})
 		r.addresses[node.Name], r.regions[node.Name] = address, node.Region
 	}
 	prefix := "verify-" + rand.Text()[:6] + ":"
-	r.generator = traffic.New(traffic.Config{Seed: seed, Clients: clients, Nodes: r.nodes, Prefix: prefix})
+	r.generator = traffic.New(traffic.Config{Seed: seed, Clients: clients, Nodes: r.nodes, Prefix: prefix, Version: active})
 	return r, nil
 }
 

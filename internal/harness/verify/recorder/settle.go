@@ -55,6 +55,7 @@ func (r *Recorder) Settle() {
 		comparisons = append(comparisons, &comparison{words: words})
 	}
 	deadline := record.Quiet + check.ConvergenceLimit
+	r.awaitLapses(deadline)
 	if r.repeat(comparisons, deadline, r.readCopies) {
 		r.repeat(comparisons, deadline, r.readAgreed)
 	}
@@ -62,6 +63,27 @@ func (r *Recorder) Settle() {
 		for _, read := range slices.Concat(comparison.earlier, comparison.reads) {
 			r.generator.Record(read)
 		}
+	}
+}
+
+// awaitLapses leaves a record by which the final reads must find every brief reservation released.
+func (r *Recorder) awaitLapses(deadline time.Duration) {
+	var stocks []*comparison
+	for _, words := range r.generator.StockReads() {
+		stocks = append(stocks, &comparison{words: words})
+	}
+	r.repeat(stocks, deadline, func(open connections, c *comparison) {
+		read := r.finalRead(open, r.nodes[rand.IntN(len(r.nodes))].Name, command.Strong, c.words)
+		read.Final = false
+		c.reads = []history.Operation{read}
+	})
+	for _, stock := range stocks {
+		for _, read := range stock.reads {
+			r.generator.Record(read)
+		}
+	}
+	if len(stocks) > 0 {
+		time.Sleep(check.LapseLimit)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // maxOpen retires a key that strong requests use once it has this many writes
@@ -18,13 +19,14 @@ const maxOpen = 8
 type shape string
 
 const (
-	value  shape = "value"
-	cart   shape = "cart"
-	thread shape = "thread"
-	tally  shape = "tally" // a count raised by distinct powers of four, so a total names its parts
-	reset  shape = "reset" // a tally that is also deleted
-	stock  shape = "stock" // a count with a floor
-	views  shape = "views" // a count raised by one
+	value    shape = "value"
+	cart     shape = "cart"
+	thread   shape = "thread"
+	tally    shape = "tally"    // a count raised by distinct powers of four, so a total names its parts
+	reset    shape = "reset"    // a tally that is also deleted
+	stock    shape = "stock"    // a count with a floor
+	views    shape = "views"    // a count raised by one
+	reserved shape = "reserved" // a count that is sold by reservation
 )
 
 // writers says at which levels a key is written.
@@ -69,10 +71,14 @@ type keyspace struct {
 }
 
 // newKeyspace keeps about two clients to a live key, so that they contend.
-func newKeyspace(prefix string, clients int) keyspace {
+func newKeyspace(prefix string, clients int, active version.Number) keyspace {
 	keys := keyspace{prefix: prefix, byName: map[string]*key{}}
 	for index := range max(len(flavours), clients/2) {
 		keys.live = append(keys.live, keys.create(flavours[index%len(flavours)]))
+	}
+	if active >= version.Third {
+		sold := flavour{reserved, strongOnly, 30}
+		keys.live = append(keys.live, keys.create(sold), keys.create(sold))
 	}
 	return keys
 }
@@ -180,6 +186,8 @@ func (k *key) write(random *rand.Rand, unique string) (command.Level, []string) 
 			return level, []string{"INCREX", k.name, "BYINT", "15", "UBOUND", "20"}
 		}
 		return level, []string{"INCREX", k.name, "BYINT", strconv.Itoa(-1 - roll%3), "LBOUND", "0"}
+	case reserved:
+		return level, k.writeReserved(random, roll)
 	case views:
 		return level, []string{"INCRBY", k.name, "1"}
 	}

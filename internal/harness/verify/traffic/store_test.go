@@ -186,6 +186,8 @@ func evaluate(fields map[string]string, words []string, entryID string) history.
 		return flag(len(fields) > 0)
 	case "INCRBY", "INCREX":
 		return increment(fields, words)
+	case "RESERVE", "CONFIRM", "RELEASE":
+		return reserve(fields, words)
 	case "XADD":
 		fields[entryID] = last
 		return history.Bulk(entryID)

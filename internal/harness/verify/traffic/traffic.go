@@ -15,6 +15,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 const (
@@ -34,8 +35,9 @@ type Config struct {
 	Seed    uint64
 	Clients int // spread evenly over the regions
 	Nodes   []Node
-	Prefix  string        // of every key; no key with it may exist yet
-	Timeout time.Duration // of every request; 2 s if zero
+	Prefix  string         // of every key; no key with it may exist yet
+	Timeout time.Duration  // of every request; 2 s if zero
+	Version version.Number // that every node has reached, so that its commands may be sent; the newest if zero
 }
 
 // Generator makes and records the operations of all clients. Each client has
@@ -73,6 +75,9 @@ func New(config Config) *Generator {
 	if config.Timeout == 0 {
 		config.Timeout = 2 * time.Second
 	}
+	if config.Version == 0 {
+		config.Version = version.Newest
+	}
 	g := &Generator{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), nodes: map[string][]string{}}
 	for _, node := range config.Nodes {
 		if !slices.Contains(g.regions, node.Region) {
@@ -85,7 +90,7 @@ func New(config Config) *Generator {
 		rank := index / len(g.regions)
 		g.clients = append(g.clients, client{home: home, region: home, restless: rank%2 == 0, roams: rank%3 == 1, token: noToken})
 	}
-	g.keys = newKeyspace(config.Prefix, config.Clients)
+	g.keys = newKeyspace(config.Prefix, config.Clients, config.Version)
 	g.talks = newConversations(&g.keys)
 	return g
 }

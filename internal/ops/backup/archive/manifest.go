@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,15 +36,20 @@ type Manifest struct {
 	Region string    `json:"region"`            // that was read
 	Absent string    `json:"without,omitempty"` // a region that was not asked
 	// Cut is the causal past that the backup holds, exactly.
-	Cut      hlc.Vector `json:"cut"`
-	Parts    []Part     `json:"parts"`
-	Checksum string     `json:"sha256"` // of all the above
+	Cut   hlc.Vector `json:"cut"`
+	Parts []Part     `json:"parts"`
+	// Reservations has items of a key, an id and its row, as of the key's count in Parts. Format 1 has none.
+	Reservations []Part `json:"reservations,omitempty"`
+	Checksum     string `json:"sha256"` // of all the above
 }
 
 // Totals returns the number of keys in the backup, and the size of its files.
 func (m Manifest) Totals() (keys, bytes int64) {
 	for _, part := range m.Parts {
 		keys, bytes = keys+part.Keys, bytes+part.Bytes
+	}
+	for _, part := range m.Reservations {
+		bytes += part.Bytes
 	}
 	return keys, bytes
 }
@@ -104,7 +110,7 @@ func Verify(folder string) (Manifest, error) {
 	var readers errgroup.Group
 	const mostReaders = 8 // each may hold mostPageBytes
 	readers.SetLimit(min(runtime.GOMAXPROCS(0), mostReaders))
-	for _, part := range manifest.Parts {
+	for _, part := range slices.Concat(manifest.Parts, manifest.Reservations) {
 		readers.Go(func() error { return part.Read(folder, func([]Item) error { return nil }) })
 	}
 	return manifest, readers.Wait()

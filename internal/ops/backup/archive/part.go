@@ -33,8 +33,21 @@ type Part struct {
 }
 
 // WritePart writes a shard's pages durably, holding only one at a time.
-func WritePart(folder string, shard int, pages iter.Seq2[Page, error]) (part Part, err error) {
-	part.File = fmt.Sprintf("shard-%05d.zst", shard)
+func WritePart(folder string, shard int, pages iter.Seq2[Page, error]) (Part, error) {
+	return writePart(folder, fmt.Sprintf("shard-%05d.zst", shard), pages)
+}
+
+// WriteReservations is WritePart for a shard's reservations. It leaves no part if there are none.
+func WriteReservations(folder string, shard int, pages iter.Seq2[Page, error]) ([]Part, error) {
+	part, err := writePart(folder, fmt.Sprintf("reservations-%05d.zst", shard), pages)
+	if err == nil && part.Keys == 0 {
+		return nil, os.Remove(filepath.Join(folder, part.File))
+	}
+	return []Part{part}, err
+}
+
+func writePart(folder, name string, pages iter.Seq2[Page, error]) (part Part, err error) {
+	part.File = name
 	file, err := durable.Create(filepath.Join(folder, part.File))
 	if err != nil {
 		return part, err

@@ -20,15 +20,22 @@ const MostImported = 1000
 // stamped above its token and does not wait for it, so the backup's cut serves
 // as the token: whatever is added to a restored thread then comes after its entries.
 func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, error) {
-	items, err := request.Data.Items()
-	if err != nil || len(items) > MostImported {
-		return hlc.Vector{}, fmt.Errorf("the page is malformed, or has more than %d items", MostImported)
-	}
 	if request.Vector.Latest() > hlc.Horizon {
 		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
 	}
 	var above command.Past
 	above.Vector[s.region] = request.Vector.Latest()
+	return s.importItems(ctx, request.Data, command.Request{Level: command.Eventual, Past: above},
+		func(item archive.Item) (command.Command, error) { return importOf(item, request.Vector.Latest()) })
+}
+
+// importItems sends a copy of a request for each item of a page, or one for several items of a key.
+func (s *Service) importItems(ctx context.Context, page archive.Page, model command.Request,
+	commandOf func(archive.Item) (command.Command, error)) (hlc.Vector, error) {
+	items, err := page.Items()
+	if err != nil || len(items) > MostImported {
+		return hlc.Vector{}, fmt.Errorf("the page is malformed, or has more than %d items", MostImported)
+	}
 	var writes []*command.Request
 	for _, item := range items {
 		if len(item.Key) > command.MaxKeyBytes {
@@ -37,7 +44,7 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		if string(item.Key) == ClaimKey {
 			continue // a cart or a thread by that name would hide the claim, which could then never be deleted
 		}
-		imported, err := importOf(item, request.Vector.Latest())
+		imported, err := commandOf(item)
 		if err != nil {
 			return hlc.Vector{}, err
 		}
@@ -45,7 +52,10 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 			writes[last].Arguments = append(writes[last].Arguments, imported.Arguments...)
 			continue
 		}
-		writes = append(writes, &command.Request{Command: imported, Level: command.Eventual, Past: above, Timeout: StepTimeout})
+		write := model
+		write.Command = imported
+		write.Timeout = StepTimeout
+		writes = append(writes, &write)
 	}
 	answers := make(chan command.Response, len(writes))
 	byLane := map[*node.Node][]*command.Request{}
@@ -85,7 +95,7 @@ func importOf(item archive.Item, after hlc.Timestamp) (command.Command, error) {
 
 // continues reports whether two commands import cells of the same key.
 func continues(first, next *command.Command) bool {
-	return first.Operation == command.Import && next.Operation == command.Import && bytes.Equal(first.Key, next.Key)
+	return first.Operation == next.Operation && next.Operation != command.ImportDeadline && bytes.Equal(first.Key, next.Key)
 }
 
 // ClaimKey exists while a restore writes to the cluster. Two that each found the cluster empty would otherwise mix their backups.

@@ -24,6 +24,11 @@ const (
 	Trimmed Verb = "TRIMMED" // Shard, Vector → Vector, as in replica.Trimmed
 	Claim   Verb = "CLAIM"   // Session → Session: the same if it has the claim, and otherwise zero
 	Unclaim Verb = "UNCLAIM" // Session → Vector: of the claim's end
+
+	// Watch comes before Freeze, at the same node.
+	Watch              Verb = "WATCH"              // Shard, Session, Vector to settle
+	ReadReservations   Verb = "READRESERVATIONS"   // as Read; each item has a key, an id and its row
+	ImportReservations Verb = "IMPORTRESERVATIONS" // Session; Data: such a page; Vector: of the restored keys
 )
 
 // Message is a request or its reply.

@@ -80,6 +80,12 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 		s.release(idOf(request))
 	case Import:
 		reply.Vector, err = s.importPage(ctx, request)
+	case Watch:
+		err = s.watchReservations(ctx, request)
+	case ReadReservations:
+		reply, err = s.readReservations(request)
+	case ImportReservations:
+		reply.Vector, err = s.importReservations(ctx, request)
 	case Trimmed:
 		reply.Vector, err = s.awaitPast(ctx, request.Shard, request.Vector, (*replica.Replica).Trimmed)
 	case Claim:

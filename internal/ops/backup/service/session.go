@@ -37,12 +37,15 @@ func idOf(request Message) sessionID { return sessionID{request.Shard, request.S
 type session struct {
 	expiry *time.Timer
 
-	// The core takes the mutex once, to set the image. Nothing slow is done under it before then.
+	// The core takes the mutex only to set the watch and the image. Nothing slow is done under it before then.
 	mutex    sync.Mutex
 	released bool
 	image    *regional.Image
 	tap      *regional.Tap // until the cut
 	snapshot *snapshot     // after it
+	// watch is nil for a reader that wants no reservations. Unwatched means that the shard had some at the cut.
+	watch                *watch
+	takenOver, unwatched bool
 }
 
 // freeze takes an image that includes request.Vector, and starts to collect the writes that follow.
@@ -50,8 +53,7 @@ func (s *Service) freeze(ctx context.Context, request Message) (visible hlc.Vect
 	if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
 		return visible, err
 	}
-	s.release(idOf(request)) // in case this is a repeat
-	opened, err := s.open(idOf(request))
+	opened, err := s.openOrTakeOver(idOf(request))
 	if err != nil {
 		return visible, err
 	}
@@ -124,7 +126,16 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 		if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
 			return err
 		}
-		if err := s.withReplica(request.Shard, func(held *replica.Replica) { held.CloseTap(found.tap) }); err != nil {
+		if found.watch != nil {
+			if err := s.completeWatch(ctx, request.Shard, found.watch); err != nil {
+				return err
+			}
+		}
+		if err := s.withReplica(request.Shard, func(held *replica.Replica) {
+			held.CloseTap(found.tap)
+			awaiting, kept := held.Agreed().Reservations().Counts()
+			found.unwatched = found.watch == nil && awaiting+kept > 0
+		}); err != nil {
 			return err
 		}
 		later, err := found.tap.Between(found.image, request.Vector)
@@ -132,6 +143,9 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 			return fmt.Errorf("%w: %w", ErrSessionLost, err)
 		}
 		found.tap, found.snapshot = nil, newSnapshot(found.image.Stored, later)
+		if found.watch != nil {
+			found.watch.tap.Amend(found.watch.image, found.snapshot.count)
+		}
 		return nil
 	})
 }
@@ -140,6 +154,9 @@ func (s *Service) read(request Message) (reply Message, err error) {
 	err = s.use(idOf(request), func(found *session) error {
 		if found.snapshot == nil {
 			return errors.New("the backup has no cut yet")
+		}
+		if found.unwatched {
+			return errUnwatched
 		}
 		reply.Data, reply.Place = found.snapshot.page(request.Place, pageBytes)
 		return nil
@@ -158,8 +175,13 @@ func (s *Service) release(id sessionID) {
 	found.mutex.Lock()
 	image, tap := found.image, found.tap
 	found.released, found.image = true, nil
+	watched := found.watch
+	found.watch = nil
 	found.expiry.Stop()
 	found.mutex.Unlock()
+	if watched != nil {
+		s.inLane(s.core.LaneOf(id.shard), func() { watched.close(s.core.Replica(id.shard)) })
+	}
 	if image != nil {
 		// This fails only on a node that is stopping, whose store closes its own views.
 		s.inLane(s.core.LaneOf(id.shard), func() {

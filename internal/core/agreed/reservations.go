@@ -1,0 +1,83 @@
+package agreed
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/reservation"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// reservations is the machine's part in the rules of package reservation.
+type reservations struct {
+	book *reservation.Book
+	term uint64 // of the latest entry
+
+	// These are no part of the state.
+	taps     []*ReservationTap
+	changes  []rowChange // of the present command, while there are taps
+	expected struct {
+		delta   cell.Delta
+		command command.Command
+	}
+}
+
+// Reservations returns the shard's reservations, to be read.
+func (m *Machine) Reservations() *reservation.Book { return m.book }
+
+func (m *Machine) hasReservations() bool { return m.version >= version.Third }
+
+// ageReservations must come before the log's clock takes in the leader's.
+func (m *Machine) ageReservations(term uint64, leaderClock hlc.Timestamp, elapsed time.Duration) {
+	if !m.hasReservations() {
+		return
+	}
+	var betweenLeaders time.Duration
+	if term != m.term && m.term != 0 {
+		betweenLeaders = max(0, leaderClock.Sub(m.clock))
+	}
+	m.term = term
+	m.book.Age(elapsed, betweenLeaders)
+}
+
+// doubtReservations must come before the cells are merged.
+func (m *Machine) doubtReservations(record *table.Record, cells cell.Delta) {
+	held, _ := m.book.Counts()
+	if held > 0 && m.doubtedAt > 0 && m.HasLost(record, cells) {
+		m.book.MarkDoubt(cells.Key, m.doubtedAt)
+	}
+}
+
+// eachReservation visits the rows that an operation will need, given its encoding from the offer's cells on.
+func (m *Machine) eachReservation(r *wire.Reader, visit func(key, id []byte)) {
+	m.expected.delta.Decode(r)
+	if !r.More() {
+		return
+	}
+	c := &m.expected.command
+	_, _, _ = r.Vector(), r.Blob(), r.Uint()
+	c.Decode(r)
+	evaluate.ReservationIDs(c, func(id []byte) { visit(c.Key, id) })
+}
+
+func (m *Machine) encodeReservations(w *wire.Writer) {
+	if m.hasReservations() {
+		w.Uint(m.term)
+		m.book.Summarize(w)
+	}
+}
+
+func (m *Machine) decodeReservations(r *wire.Reader) {
+	if m.hasReservations() {
+		m.term = r.Uint()
+		m.book.Restore(r)
+	}
+}
+
+// IsReservationRow reports whether a row of the machine's space belongs to its reservations.
+func IsReservationRow(name []byte) bool { return len(name) > 0 && name[0] == reservedSpace }

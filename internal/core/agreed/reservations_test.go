@@ -1,0 +1,211 @@
+package agreed
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/reservation"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// shop is a machine on a disk that does nothing until it is told to.
+type shop struct {
+	*Machine
+	t      *testing.T
+	store  *memory.Store
+	header []byte
+}
+
+func openShop(t *testing.T) *shop {
+	s := &shop{Machine: New(table.NewCache(1<<20, table.Secrets{}, nil), time.Minute), t: t, store: memory.New()}
+	s.store.ShowOnlyDurable()
+	s.restart()
+	return s
+}
+
+func (s *shop) finishIO() { s.store.Sync(s.store.Unsynced()) }
+
+func (s *shop) restart() {
+	s.finishIO()
+	if err := s.Restore(disk.Space{Reader: s.store, Prefix: []byte("m")}, s.header); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *shop) beginCheckpoint() {
+	s.finishIO()
+	var header wire.Writer
+	batch := new(disk.Batch)
+	saved := s.Checkpoint(batch, &header)
+	s.store.Write(batch, saved)
+	s.header = header.Bytes
+}
+
+func (s *shop) pass(elapsed time.Duration) {
+	var w wire.Writer
+	Preamble(&w, 0, elapsed)
+	s.Begin(1, w.Bytes)
+}
+
+func (s *shop) encode(line string) []byte {
+	parsed, err := command.Parse(bytes.Fields([]byte(line)))
+	if err != nil {
+		s.t.Fatal(line, err)
+	}
+	return Execute(&command.Request{Command: parsed}, Offer{Delta: cell.Delta{Key: parsed.Key}}, 0, Barrier{Epoch: 1})
+}
+
+func (s *shop) ask(line string) string {
+	if err := s.Apply(s.encode(line)); err != nil {
+		s.t.Fatal(line, err)
+	}
+	return strings.Join(strings.Fields(string(s.Outcome().Reply)), " ")
+}
+
+func (s *shop) gets(line, want string) {
+	s.t.Helper()
+	if got := s.ask(line); !strings.HasPrefix(got+" ", want+" ") {
+		s.t.Fatalf("%s gave %s, want %s", line, got, want)
+	}
+}
+
+func TestReservationsFollowAPlainModelThroughCheckpointsAndRestarts(t *testing.T) {
+	type row struct {
+		amount    int
+		due       time.Duration
+		confirmed bool
+	}
+	flag := map[bool]string{false: ":0", true: ":1"}
+	for seed := range uint64(10) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), openShop(t)
+		count, now, rows := 12, time.Duration(0), map[int]row{}
+		s.gets("SET k 12", "+OK")
+		for range 3000 {
+			s.Expect(s.store, s.encode(fmt.Sprint("CONFIRM k ", random.IntN(8))))
+			switch random.IntN(16) {
+			case 0, 1:
+				s.beginCheckpoint()
+			case 2:
+				s.beginCheckpoint()
+				s.restart()
+			case 3, 4, 5:
+				s.finishIO()
+			case 6, 7, 8, 9:
+				s.pass(time.Hour)
+				now += time.Hour
+			case 10:
+				count++
+				s.gets("INCR k", fmt.Sprint(":", count))
+			}
+			id := random.IntN(8)
+			own := rows[id]
+			if own.due <= now {
+				if !own.confirmed {
+					count += own.amount
+				}
+				own = row{}
+			}
+			switch random.IntN(6) {
+			case 0:
+				s.gets(fmt.Sprint("CONFIRM k ", id), flag[own.amount > 0])
+				if own.amount > 0 && !own.confirmed {
+					own = row{own.amount, now + 24*time.Hour, true}
+				}
+			case 1, 2:
+				s.gets(fmt.Sprint("RELEASE k ", id), flag[own.amount > 0 && !own.confirmed])
+				if !own.confirmed {
+					count += own.amount
+					own = row{}
+				}
+			default:
+				amount, within := 1+random.IntN(3), time.Duration(1+random.IntN(4))*time.Hour
+				if own.amount == 0 && count >= amount {
+					count -= amount
+					own = row{amount, now + within, false}
+				}
+				s.gets(fmt.Sprintf("RESERVE k %d %d PX %d", id, amount, within.Milliseconds()),
+					fmt.Sprintf("*2 :%d :%d", count, own.amount))
+			}
+			rows[id] = own
+		}
+		s.pass(reservation.KeptFor)
+		for id := range 8 {
+			s.gets(fmt.Sprint("CONFIRM k ", id), ":0")
+		}
+		s.beginCheckpoint()
+		s.finishIO()
+		s.store.Scan(s.space.Sub(reservedSpace).Span(), disk.Ascending, func(key, _ []byte) bool {
+			t.Errorf("seed %d: the row %q is left", seed, key)
+			return false
+		})
+	}
+}
+
+func TestReservationsOfWhatIsNoCount(t *testing.T) {
+	s := openShop(t)
+	s.gets("RESERVE k a 1 PX 5", "*2 :0 :0")
+	s.gets("SET k 9", "+OK")
+	for _, id := range []string{"a", "b", "c", "d"} {
+		s.ask("RESERVE k " + id + " 2 PX 5")
+	}
+	s.gets("SET k 9223372036854775806", "+OK")
+	s.gets("RELEASE k a", ":1")
+	s.gets("INCRBY k 0", ":9223372036854775806")
+	s.gets("SET k text", "+OK")
+	s.gets("RESERVE k e 1 PX 5", "-ERR")
+	s.gets("DEL k", ":1")
+	s.gets("CONFIRM k b", ":1")
+	s.gets("HSET k field v", ":1")
+	s.gets("RESERVE k e 1 PX 5", "-WRONGTYPE")
+	s.gets("RELEASE k c", ":1")
+	s.gets("HDEL k field", ":1")
+	s.gets("SET k 100 NX", "+OK")
+	s.gets("RELEASE k d", ":1")
+	s.gets("INCRBY k 0", ":102")
+}
+
+func TestATapBringsRowsToTheMomentOfAnyLaterCount(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 0)), openShop(t)
+	trade := func() cell.Cell {
+		lines := []string{"RESERVE k %d 3 PX 9", "RESERVE k %d 5 PX 9", "RELEASE k %d", "RELEASE k %d", "CONFIRM k %d"}
+		s.ask(fmt.Sprintf(lines[random.IntN(len(lines))], random.IntN(30)))
+		return s.Record([]byte("k")).Cell("").Clone()
+	}
+	s.gets("SET k 1000", "+OK")
+	tap := s.OpenTap(1 << 20)
+	small := s.OpenTap(1 << 10)
+	for range 30 {
+		trade()
+	}
+	s.beginCheckpoint()
+	s.finishIO()
+	var counts []cell.Cell
+	for range 100 {
+		counts = append(counts, trade())
+	}
+	if s.CloseTap(tap) != nil || s.CloseTap(small) == nil {
+		t.Fatal("only the small tap should have missed a change")
+	}
+	for _, count := range counts {
+		image := s.ReservationsOf(transfer.Frozen{View: s.store.Freeze(), Prefix: s.space.Prefix, Header: s.header})
+		tap.Amend(image, func([]byte) cell.Cell { return count })
+		total, _ := count.Integer()
+		image.Export("", func(_ string, row reservation.Row) bool {
+			total += row.Amount
+			return true
+		})
+		if total != 1000 {
+			t.Fatalf("the count and its reservations come to %d", total)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package evaluate
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/storage/reservation"
+)
+
+// This file has the operations on a count's reservations, whose rules are in package reservation.
+// They exist only in the strong log. Unlike cells, which the caller merges, rows are changed here.
+
+var reservationWrites = meanings[write]{
+	command.Reserve:            {apply: onStock((*stock).reserve)},
+	command.Confirm:            {apply: onStock((*stock).confirm)},
+	command.Release:            {apply: onStock((*stock).release)},
+	command.LapseReservations:  {apply: onStock((*stock).lapse), free: true},
+	command.ImportReservations: {apply: onStock((*stock).importRows), free: true},
+}
+
+var (
+	replyStrongOnly = errorReply(command.WrongLevel, "reservations are strong only")
+	replyBadRow     = errorReply(command.Invalid, "this is not a reservation from a backup")
+	replyInDoubt    = errorReply(command.Unknown, "two regions lost their disks, and with them whether this "+
+		"reservation was confirmed or released; it will give nothing back, so settle it from your own records")
+)
+
+// ReservationIDs visits the ids whose rows a command needs.
+func ReservationIDs(c *command.Command, visit func(id []byte)) {
+	step := 1
+	switch c.Operation {
+	case command.Reserve, command.Confirm, command.Release, command.LapseReservations:
+	case command.ImportReservations:
+		step = 2
+	default:
+		return
+	}
+	for index := 0; index < len(c.Arguments); index += step {
+		visit(c.Arguments[index])
+	}
+}
+
+// stock is a key's count and rows during one command.
+type stock struct {
+	*Writer
+	key []byte
+	// isCount is false if the key is missing, or holds something else.
+	isCount bool
+	count   int64
+	// changed means that the count must be written, even if it is what it was.
+	changed bool
+}
+
+// onStock makes one write of all that a command adds and takes, since each would have the same stamp.
+func onStock(apply func(*stock, *command.Command) []byte) func(*Writer, *command.Command) []byte {
+	return func(w *Writer, c *command.Command) []byte {
+		if w.Reservations == nil {
+			return replyStrongOnly
+		}
+		plain := w.record.Cell("")
+		before, isInteger := plain.Integer()
+		if c.Operation == command.Reserve && !isInteger {
+			return replyNotInteger
+		}
+		s := stock{Writer: w, key: c.Key, isCount: isInteger && TypeOf(w.record) == keytype.Value, count: before}
+		reply := apply(&s, c)
+		if s.changed && s.isCount {
+			w.put("", plain.Add(w.by, s.count-before))
+		}
+		return reply
+	}
+}
+
+// row returns an id's row, after whatever time and doubt have done to it.
+func (s *stock) row(id []byte) reservation.Row {
+	book := s.Reservations
+	row := book.Get(s.key, id)
+	switch {
+	case book.Doubts(s.key, row):
+		book.Keep(s.key, id, row, reservation.InDoubt)
+	case book.IsDue(row):
+		s.remove(id, row)
+	default:
+		return row
+	}
+	return book.Get(s.key, id)
+}
+
+// remove gives back what a held row took, unless the count has no room for it.
+func (s *stock) remove(id []byte, row reservation.Row) {
+	s.Reservations.Put(s.key, id, reservation.Row{})
+	if row.State != reservation.Held {
+		return
+	}
+	s.changed = true
+	sum, fits := add(s.count, row.Amount)
+	if s.isCount && fits {
+		s.count = sum
+	}
+}
+
+func (s *stock) reserve(c *command.Command) []byte {
+	id := c.Arguments[0]
+	row := s.row(id)
+	if row.State == reservation.InDoubt {
+		return replyInDoubt
+	}
+	if row.State == reservation.Absent && s.count >= c.Number {
+		due := s.Reservations.Now().Add(time.Duration(c.Upper) * time.Millisecond)
+		row = reservation.Row{State: reservation.Held, Amount: c.Number, Due: due, MadeAt: s.by.Stamp}
+		s.Reservations.Put(s.key, id, row)
+		s.count -= row.Amount
+		s.changed = true
+	}
+	reply := resp.AppendArray(make([]byte, 0, 32), 2)
+	return resp.AppendInteger(resp.AppendInteger(reply, s.count), row.Amount)
+}
+
+func (s *stock) confirm(c *command.Command) []byte {
+	id := c.Arguments[0]
+	row := s.row(id)
+	switch row.State {
+	case reservation.InDoubt:
+		return replyInDoubt
+	case reservation.Held:
+		s.Reservations.Keep(s.key, id, row, reservation.Confirmed)
+		s.changed = true // which leaves a trace in the regions, should the log lose this entry
+	}
+	return booleanReply(row.State != reservation.Absent)
+}
+
+func (s *stock) release(c *command.Command) []byte {
+	id := c.Arguments[0]
+	row := s.row(id)
+	switch row.State {
+	case reservation.InDoubt:
+		return replyInDoubt
+	case reservation.Held:
+		s.remove(id, row)
+	}
+	return booleanReply(row.State == reservation.Held)
+}
+
+func (s *stock) lapse(c *command.Command) []byte {
+	for _, id := range c.Arguments {
+		s.row(id)
+	}
+	return replyOK
+}
+
+// importRows leaves the count alone, since the backup's already lacks what they took.
+func (s *stock) importRows(c *command.Command) []byte {
+	var rows []reservation.Row
+	for index := 0; index < len(c.Arguments); index += 2 {
+		size := len(c.Arguments[index])
+		row, err := reservation.DecodeRow(c.Arguments[index+1])
+		if err != nil || size == 0 || size > command.MaxReservationIDBytes {
+			return replyBadRow
+		}
+		rows = append(rows, row)
+	}
+	for index, row := range rows {
+		s.Reservations.Import(s.key, c.Arguments[2*index], row, s.by.Stamp)
+	}
+	s.changed = true
+	return replyOK
+}

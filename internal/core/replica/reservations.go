@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/call"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/reservation"
+)
+
+const (
+	// One round of lapses has at most this many keys, rows and bytes of names. It takes a trip between regions.
+	lapseKeys  = 256
+	lapseRows  = 2048
+	lapseBytes = 1 << 20
+	// lapseCommandRows keeps each command small enough to enter the log whole, so that its rows are fetched ahead.
+	lapseCommandRows = 256
+	// lapseInterval is the least time from the start of one round to the next.
+	lapseInterval = 50 * time.Millisecond
+	// lapseHeadStart is how long the other regions leave a due row to that of the strong leader.
+	lapseHeadStart = time.Second
+	// reservationTickInterval is how often a quiet strong log notes the time while any row is held.
+	reservationTickInterval = time.Second
+)
+
+// lapser names the reservations that are due, so that they are released or forgotten though no client asks.
+type lapser struct {
+	// The book's time stands still between entries. It was first seen to be bookTime at seenAt.
+	bookTime hlc.Timestamp
+	seenAt   time.Duration
+	// startedAt is when the latest round began, and calls is how many of its writes have yet to end.
+	startedAt time.Duration
+	calls     int
+}
+
+func (r *Replica) tickReservations() {
+	book := r.agreed.Reservations()
+	held, kept := book.Counts()
+	if held == 0 && kept == 0 {
+		return
+	}
+	l := &r.lapser
+	if book.Now() != l.bookTime {
+		l.bookTime = book.Now()
+		l.seenAt = r.Clock.Elapsed()
+	}
+	// What a leader has not put in the log when it fails can only be estimated from wall clocks.
+	if held > 0 && r.strongLog.Leads() && r.Clock.Since(r.strongProposed.at) >= reservationTickInterval {
+		r.strongLog.Nudge()
+	}
+	leader := r.strongLog.Leader()
+	if !r.regionalLog.Leads() || !r.Serving() || !r.strongLog.Current() || leader == topology.Nobody {
+		return
+	}
+	book.ReadAhead(r.State)
+	if l.calls > 0 || r.Clock.Since(l.startedAt) < lapseInterval {
+		return
+	}
+	l.startedAt = r.Clock.Elapsed()
+	passed := r.Clock.Since(l.seenAt)
+	if r.Cluster.Nodes[leader].Region != r.region {
+		passed -= lapseHeadStart
+	}
+	for _, request := range r.dueReservations(passed) {
+		r.lapse(request)
+	}
+}
+
+// dueReservations returns the writes of one round.
+func (r *Replica) dueReservations(passed time.Duration) (requests []*command.Request) {
+	open := map[string]*command.Request{}
+	rows := 0
+	size := 0
+	r.agreed.Reservations().VisitDue(passed, func(key, id []byte) bool {
+		request := open[string(key)]
+		if request == nil || len(request.Arguments) == lapseCommandRows {
+			write := command.Command{Operation: command.LapseReservations, Key: key}
+			request = &command.Request{Command: write, Level: command.Strong, Timeout: housekeepingPatience}
+			open[string(key)] = request
+			requests = append(requests, request)
+		}
+		request.Arguments = append(request.Arguments, id)
+		rows++
+		size += len(key) + len(id)
+		return len(requests) < lapseKeys && rows < lapseRows && size < lapseBytes
+	})
+	return requests
+}
+
+// lapse makes one attempt. Whatever that leaves is still due in the next round.
+func (r *Replica) lapse(request *command.Request) {
+	r.lapser.calls++
+	c := &Call{
+		Call:    call.Call{Request: request, Deadline: r.housekeepingDeadline()},
+		BeganAt: r.Clock.Elapsed(),
+		Reroute: func(c *Call, reason *command.Error) { c.Fail(reason) },
+	}
+	c.Done = func(response command.Response) {
+		c.Answered = true
+		r.lapser.calls--
+		if response.Error == nil {
+			r.Counters["reservations found due"] += uint64(len(request.Arguments))
+		}
+	}
+	if !r.Serve(c) {
+		c.Fail(errRepairing)
+	}
+}
+
+// FreezeReservations calls back, from a later event, with the rows as of now or later. The caller must close the view.
+func (r *Replica) FreezeReservations(ready func(*reservation.Image, disk.View)) {
+	r.strongLog.Freeze(func(frozen transfer.Frozen) { ready(r.agreed.ReservationsOf(frozen), frozen.View) })
+}
+
+// CompleteTap closes a tap once it has every change that any region showed when CompleteTap was called.
+// If that succeeds, done is told whether the tap has missed a change all the same.
+func (r *Replica) CompleteTap(tap *agreed.ReservationTap, timeout time.Duration, done func(command.Response, error)) {
+	r.strongLog.Read(r.Clock.Elapsed()+timeout, func(ok bool) {
+		if !ok {
+			done(command.Response{Error: errNoStrongQuorum}, nil)
+			return
+		}
+		done(command.Response{}, r.agreed.CloseTap(tap))
+	})
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+// showsEverywhere makes no strong request, which could itself bring a release about.
+func (s scene) showsEverywhere(line, want string) {
+	for _, machine := range s.Machines {
+		s.visitAt(machine).gets(eventual, line, want)
+	}
+}
+
+func (s scene) holdsNoReservation() bool {
+	return all(s.Machines, func(m *world.Machine) bool { return m.Status().Replicas[0].ReservationsHeld == 0 })
+}
+
+func TestAReservationIsReleasedOnceThoughNobodyAsks(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		buyer := s.visit(ap)
+		buyer.gets(causal, "SET stock 5", "OK")
+		buyer.gets(strong, "RESERVE stock a 2 PX 3000", "[3 2]")
+		buyer.gets(strong, "RESERVE stock b 3 PX 3000", "[0 3]")
+		buyer.gets(strong, "RESERVE stock a 1 PX 99000", "[0 2]")
+		buyer.gets(strong, "CONFIRM stock b", "1")
+		s.Sleep(2 * time.Second)
+		s.showsEverywhere("GET stock", "0")
+		s.Sleep(1500 * time.Millisecond)
+		s.showsEverywhere("GET stock", "2")
+		buyer.gets(strong, "CONFIRM stock a", "0")
+		buyer.gets(strong, "RELEASE stock a", "0")
+		buyer.gets(strong, "RESERVE stock b 1 PX 1", "[2 3]")
+		s.Sleep(3 * time.Second)
+		s.settlesOn("GET stock", "2")
+	})
+}
+
+// The agreed state has heard of neither weaker write when the first two lapse, and has dropped the third key.
+func TestAReleaseAddsNothingToAKeyThatIsGoneOrNoCount(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.TombstoneGrace = 3 * time.Second
+	}, func(s scene) {
+		buyer := s.visit(us)
+		for _, each := range [][3]string{
+			{"deleted", "1000", "DEL deleted"}, {"text", "1000", "SET text v"}, {"dropped", "20000", "DEL dropped"},
+			{"expired", "1000", "PEXPIRE expired 500"},
+		} {
+			buyer.gets(strong, "SET "+each[0]+" 5", "OK")
+			buyer.gets(strong, "RESERVE "+each[0]+" a 2 PX "+each[1], "[3 2]")
+			buyer.ask(causal, each[2])
+		}
+		s.Sleep(18 * time.Second)
+		s.expect(s.counter(us, "tombstones collected") > 0, "nothing has been collected")
+		s.Sleep(4 * time.Second)
+		s.expect(s.holdsNoReservation(), "a reservation is left")
+		s.settlesOn("EXISTS deleted", "0")
+		s.settlesOn("EXISTS dropped", "0")
+		s.settlesOn("EXISTS expired", "0")
+		s.settlesOn("GET text", "v")
+	})
+}
+
+func TestManyReservationsLapseThroughASnapshotAndAPowerCut(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.LogBytes, shape.Limits.CheckpointInterval = 1000, time.Second
+	}, func(s scene) {
+		const buyers, each = 500, 10
+		s.visit(us).gets(strong, "SET stock 9000", "OK")
+		heal := s.cutOff(ap)
+		s.Together(buyers, func(buyer int) {
+			for number := range each {
+				s.visit(us).ask(strong, fmt.Sprintf("RESERVE stock %d-%d 1 PX 30000", buyer, number))
+			}
+		})
+		dueAt := s.Now() + 30*time.Second
+		s.Sleep(2 * time.Second)
+		heal()
+		installed := s.Until(recoveryBound, func() bool { return s.counter(ap, "snapshots installed") >= 3 })
+		s.expect(installed, "ap needed no snapshot")
+		for region := range hlc.Region(hlc.Regions) {
+			s.restartOn(region, (*world.Machine).Backup)
+		}
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(ap).gets(strong, "CONFIRM stock 7-7", "1")
+		s.showsEverywhere("GET stock", "4000")
+		s.Sleep(dueAt + 2*time.Second - s.Now())
+		s.showsEverywhere("GET stock", "8999")
+	})
+}
+
+func TestTimeWithoutALeaderCountsTowardsAReservationsDeadline(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET stock 5", "OK")
+		s.visit(us).gets(strong, "RESERVE stock a 2 PX 20000", "[3 2]")
+		for _, machine := range s.Machines {
+			machine.Kill()
+		}
+		s.Sleep(20 * time.Second)
+		for _, machine := range s.Machines {
+			machine.Start()
+		}
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).gets(strong, "CONFIRM stock a", "0")
+		s.settlesOn("GET stock", "5")
+	})
+}
+
+// The log's clock leaps an hour, and then stands still.
+func TestAReservationKeepsItsTimeThoughARegionsClocksRunAhead(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		s.visit(us).gets(strong, "SET stock 5", "OK")
+		s.visit(us).gets(strong, "RESERVE stock a 1 PX 600000", "[4 1]")
+		mend := s.runAhead(s.in(ap)...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		buyer := s.visit(ap)
+		buyer.gets(causal, "SET cart lamp", "OK")
+		buyer.gets(strong, "SET order lamp", "OK")
+		mend()
+		restart(s.in(ap)...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.in(eu)[0].Visit(func(n *node.Node) {
+			ahead := n.Replica(0).Agreed().Clock().Sub(n.Clock.Physical())
+			s.expect(ahead > 50*time.Minute, "the log's clock is only %v ahead", ahead)
+		})
+		s.visit(us).gets(strong, "RESERVE stock b 2 PX 1000", "[2 2]")
+		s.Sleep(2 * time.Second)
+		s.showsEverywhere("GET stock", "4")
+		s.visit(us).gets(strong, "CONFIRM stock a", "1")
+	})
+}
+
+// The strong log loses a release and a confirmation, whose publications survive in ap.
+func TestAReservationWhoseEndWasLostGivesNothingBack(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		for _, key := range []string{"released", "confirmed", "untouched"} {
+			s.visit(us).gets(strong, "SET "+key+" 5", "OK")
+			s.visit(us).gets(strong, "RESERVE "+key+" a 2 PX 30000", "[3 2]")
+		}
+		s.Sleep(4 * time.Second)
+		leader, coordinator, third := s.cast(ap)
+		heal := s.Network.Sever([]*world.Machine{leader, third}, s.except(s.in(ap)))
+		s.Sleep(2 * time.Second)
+		oldUS, oldEU, old := backUp(s.in(us)), backUp(s.in(eu)), coordinator.Backup()
+		s.visitAt(coordinator).gets(strong, "RELEASE released a", "1")
+		s.visitAt(coordinator).gets(strong, "CONFIRM confirmed a", "1")
+		coordinator.ReplaceDisk(old)
+		s.restartOn(us, oldUS)
+		s.restartOn(eu, oldEU)
+		coordinator.Start()
+		heal()
+		s.Sleep(30 * time.Second)
+		s.expect(s.holdsNoReservation(), "a reservation is left")
+		s.settlesOn("GET released", "5")
+		s.settlesOn("GET confirmed", "3")
+		s.settlesOn("GET untouched", "5")
+		s.visit(us).gets(strong, "CONFIRM released a", "UNKNOWN")
+		s.visit(us).gets(strong, "RELEASE confirmed a", "UNKNOWN")
+		s.visit(us).gets(strong, "RESERVE confirmed b 1 PX 30000", "[2 1]")
+		s.visit(us).gets(strong, "RELEASE confirmed b", "1")
+	})
+}
+
+func TestAReleaseThatAStruckRegionPurgesIsMadeAgainOnce(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET stock 5", "OK")
+		s.visit(us).gets(strong, "RESERVE stock a 2 PX 20000", "[3 2]")
+		heal := s.loseWithAP(true, func() {
+			s.visit(ap).gets(strong, "RELEASE stock a", "1")
+			s.visit(ap).gets(strong, "RESERVE stock b 1 PX 20000", "[4 1]")
+		})
+		s.visit(us).gets(eventual, "GET stock", "5")
+		s.neverShows(heal, map[string]string{"GET stock": "7"})
+		s.settlesOn("GET stock", "5")
+		s.visit(ap).gets(strong, "CONFIRM stock b", "0")
+	})
+}
+
+func TestReservationsWaitForTheirVersion(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Version = version.Purges
+	}, func(s scene) {
+		s.visit(us).gets(strong, "SET stock 5", "OK")
+		s.visit(us).gets(strong, "RESERVE stock a 2 PX 1000", "ERR")
+		s.takePhase()
+		s.takePhase()
+		s.visit(us).gets(strong, "RESERVE stock a 2 PX 1000", "[3 2]")
+		s.Sleep(500 * time.Millisecond)
+		s.showsEverywhere("GET stock", "3")
+		s.settlesOn("GET stock", "5")
+	})
+}

@@ -1,0 +1,43 @@
+# Reservations
+
+A checkout that took stock with `INCREX` and was then abandoned kept it for good; the example shop said so in its README.
+The rules that replace that are in [`storage/reservation/doc.go`](../internal/storage/reservation/doc.go). This page has
+the choices. The options that lost were reasoned through and not built, but for those that are now mutants.
+
+## Where the rows live
+
+| option | why not, or why |
+| --- | --- |
+| elements of the key | A flash sale reaches the limit of 65,536 in 13 s, and every strong request compares them all. |
+| a second `table.Table` | A table warms its cache and builds a filter by reading all its rows at each start. |
+| the `ONCE` ledger | It too reads its filters back, and it forgets only whole generations. |
+| **rows on disk, fetched as each command enters the log** | Chosen. With no filter, each command costs one background read on each replica, with one row or millions. |
+
+## Who releases
+
+The first design had the strong leader release due rows by a command of its own. That is wrong for a key that a causal
+`DEL` has removed: the agreed state has not heard, so the release would bring the key back with the value `n`. It would also
+need its own rules for lost writes, struck regions and expiry, and would leave publishing to the sweep. An ordinary strong
+write from a region's leader has all of those already. The strong leader's region goes first, and the others a second later.
+
+## Which clock
+
+| option | what goes wrong |
+| --- | --- |
+| the log's timestamps | One write from a region that is an hour fast releases everything, and then nothing lapses for an hour (mutant `reserve-skew`). |
+| only the time that leaders measure | An outage does not count, so a late `CONFIRM` succeeds (mutant `reserve-outage`). |
+| **measured time, and timestamps between leaders** | Chosen. A new leader whose clock is fast releases early, by its error. |
+
+## A log that loses entries
+
+Counts come back from the regions' publications, and rows do not. A row that still says "held" may then be released
+twice, or after it was confirmed. Giving up all rows at every founding in doubt would be safe, but every power cut is
+such a founding. So doubt is by key, and only when a lost write to it does come back. That needs a confirmation to
+leave a trace in the count, and so costs it a publication.
+
+## Backups
+
+A backup reads a region's table, which trails the agreed state by a different time for each key. Taking the count from the
+agreed state would break the backup's causal cut. Keeping released rows for a while would cost every request, and an id
+can be reserved again. So the backup takes an image of the rows first, collects their changes, and replays each key's as
+far as its count has them. It costs a second round of marks.
