@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -228,7 +227,7 @@ func (h *host) live(ctx context.Context) error {
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
-		Reactors: server.ReactorsFor(runtime.GOMAXPROCS(0)),
+		Reactors: server.ReactorsFor(h.cores),
 		Now:      func() time.Time { return h.loop.now().Wall },
 	})
 	h.measureDisk()
