@@ -49,6 +49,7 @@ type call struct {
 	// A bare command was authorized for this user, under this policy.
 	user     *access.User
 	policy   *access.Policy
+	party    *party
 	resp3    bool
 	charged  int
 	gathered int           // the memory charged besides, for the replies to some of several keys

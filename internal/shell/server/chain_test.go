@@ -148,3 +148,27 @@ func TestWeakerRequestsRunWhileAStrongOneBeforeThemWaits(t *testing.T) {
 		}
 	}
 }
+
+// The reads are held behind a write, so it is not the reader that starts them.
+func TestSlowReadsThatWereHeldGiveWay(t *testing.T) {
+	const count = 100
+	var glances atomic.Int64
+	write := make(chan Call, 1)
+	h := startOn(t, Limits{}, slowGlancer{func(call Call) { write <- call }, &glances})
+	h.dial().send(append([]string{"SET k v"}, slices.Repeat([]string{"HLEN k"}, count)...)...)
+	var most, last atomic.Int64
+	var watch func()
+	watch = func() {
+		now := glances.Load()
+		most.Store(max(most.Load(), now-last.Swap(now)))
+		if now < count && t.Context().Err() == nil {
+			h.reactors.all[0].Post(watch)
+		}
+	}
+	h.reactors.all[0].Post(watch)
+	describe(<-write)
+	h.eventually("a round has followed the last read", func() bool { return last.Load() == count })
+	if most.Load() > count/2 {
+		t.Errorf("one round waited for %d of %d reads", most.Load(), count)
+	}
+}

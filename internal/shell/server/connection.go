@@ -148,15 +148,24 @@ func (c *connection) giveWay() {
 // little by little, sits out more rounds the more of its user's are doing so. They come back a few at a time, and in order.
 func (c *connection) rest() (rested bool) {
 	beneath := c.pipeline.beneath
-	if c.user == nil || c.party == nil || len(c.server.config.Guard.Policy().Users) < 2 || beneath.Worked()-c.restedAfter < roundTime {
+	if c.user == nil || !c.server.sharesRounds(c.party) || beneath.Worked()-c.restedAfter < roundTime {
 		return false
 	}
-	for range 1 + c.party.resting.Add(1)/int64(turnsPerUser*len(c.server.reactors.all)) {
+	for range c.server.beginRest(c.party) {
 		beneath.GiveWay()
 	}
 	c.party.resting.Add(-1)
 	c.restedAfter = beneath.Worked()
 	return true
+}
+
+func (s *Server) sharesRounds(own *party) bool {
+	return own != nil && len(s.config.Guard.Policy().Users) >= 2
+}
+
+// beginRest counts one more of a user's connections as resting, and returns how many rounds it must sit out.
+func (s *Server) beginRest(own *party) int64 {
+	return 1 + own.resting.Add(1)/int64(turnsPerUser*len(s.reactors.all))
 }
 
 // refuse answers a command at once, and gives the rest of it as long to arrive as any large one.

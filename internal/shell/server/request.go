@@ -148,6 +148,7 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	}
 	call.user = c.user
 	call.policy = c.policy
+	call.party = c.party
 	call.readAt = c.readAt
 	request.Bare = true
 	request.Pipelined = !c.drained

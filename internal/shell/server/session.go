@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/security/token"
 )
@@ -107,16 +109,34 @@ func (p *pipeline) claimForReader() bool {
 func (p *pipeline) advance() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	s := &p.session
-	for started := 0; !p.aborted && !s.busy && len(s.held) > 0; started++ {
-		if started == maxBatch {
-			p.reactor.Post(p.advance)
+	s, began := &p.session, time.Since(p.server.started)
+	for count := 1; !p.aborted && !s.busy && len(s.held) > 0; count++ {
+		if count%commandsPerLook == 0 && time.Since(p.server.started)-began > roundTime {
+			p.advanceAfterRest(s.held[0].party)
 			return
 		}
 		p.startHeld(s.takeHeld())
 	}
 	s.advancing = false
 	p.changed.Broadcast()
+}
+
+// advanceAfterRest sits out as many rounds as the reader would after a whole turn.
+func (p *pipeline) advanceAfterRest(own *party) {
+	if !p.server.sharesRounds(own) {
+		p.reactor.Post(p.advance)
+		return
+	}
+	p.sitOut(p.server.beginRest(own), own)
+}
+
+func (p *pipeline) sitOut(rounds int64, own *party) {
+	if rounds > 0 {
+		p.reactor.Post(func() { p.sitOut(rounds-1, own) })
+		return
+	}
+	own.resting.Add(-1)
+	p.advance()
 }
 
 // startHeld is called with the mutex, and lets go of it meanwhile.
