@@ -79,7 +79,7 @@ func TestDamageInATableStopsWhatMeetsIt(t *testing.T) {
 
 func TestDamageIsFoundByACompaction(t *testing.T) {
 	store := open(t, nil, damagedFolder(t, "*.sst", scribble), State)
-	go store.db.Compact(t.Context(), everything.Start, everything.End, false)
+	go store.compact(t.Context(), everything)
 	if err := store.awaitFailure(t); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the failure was %v", err)
 	}

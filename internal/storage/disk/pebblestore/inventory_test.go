@@ -100,7 +100,7 @@ func history(t *testing.T, use Use, steps string, beforeEachChange func(*crashab
 	var stuck atomic.Bool
 	var acknowledged atomic.Int32
 	files := inject(real, func(operation errorfs.Op) error {
-		if stuck.Load() && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && !strings.HasSuffix(operation.Path, incomingTable) {
+		if stuck.Load() && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && !strings.Contains(operation.Path, "incoming") {
 			<-released
 		}
 		if beforeEachChange != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {

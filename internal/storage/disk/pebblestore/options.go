@@ -15,7 +15,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
-// Options is what a store is handed. Only Family, FS and OpenFiles may be left out.
+// Options is what a store is handed. Only Family, FS, OpenFiles and CacheBytes may be left out.
 type Options struct {
 	Use Use
 	// Complete is given the callbacks of writes that have become durable, to call
@@ -30,10 +30,16 @@ type Options struct {
 	// OpenFiles bounds the tables that are kept open. A read of any other opens it again, at three times the cost.
 	// It is at least LeastOpenFiles, or zero for 1,000.
 	OpenFiles int
+	// CacheBytes is the memory for blocks, or zero for LeastCacheBytes. A search costs one read of the disk only
+	// if the tables' indexes and filters fit, and those are about a hundredth of the store.
+	CacheBytes int
 }
 
 // LeastOpenFiles is what Pebble uses however few it is given.
 const LeastOpenFiles = 74
+
+// LeastCacheBytes suits a store of up to 10 GB.
+const LeastCacheBytes = 128 << 20
 
 // Use is the kind of work that a store is tuned for.
 type Use int
@@ -47,9 +53,8 @@ const (
 )
 
 const (
-	memtableBytes   = 32 << 20
-	blockCacheBytes = 128 << 20
-	maxTableBytes   = 16 << 20 // keeps the room that a compaction needs small
+	memtableBytes = 32 << 20
+	maxTableBytes = 16 << 20 // keeps the room that a compaction needs small
 	// Overlapping span deletions cost a memtable the square of their number, so
 	// one that has any is flushed after this long, however empty it is.
 	spanDeletionLifetime = 20 * time.Second
@@ -65,12 +70,10 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		FlushDelayDeleteRange:       spanDeletionLifetime,
-		// The core's cache answers most reads, so trade their speed for rewriting
-		// less: the disk's bandwidth is what keeps the log's fsyncs short.
-		L0CompactionThreshold:  48, // half as many sublevels
-		TargetByteDeletionRate: 32 << 20,
-		L0StopWritesThreshold:  96,
-		CacheSize:              3 * memtableBytes, // memtables are charged to the cache
+		L0CompactionThreshold:       2 * fewSublevels, // Pebble counts each twice
+		TargetByteDeletionRate:      32 << 20,
+		L0StopWritesThreshold:       96,
+		CacheSize:                   3 * memtableBytes, // memtables are charged to the cache
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				go s.fail(fmt.Errorf("%s: %w", info.Path, info.Details))
@@ -85,14 +88,14 @@ func (s *Store) pebbleOptions() *pebble.Options {
 			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.pace.stalled.Store(true)
+				s.compactions.postpone(false)
 				s.options.Logger.Warn("writes are waiting for the disk to catch up", "reason", info.Reason)
 			},
 			WriteStallEnd: func() { s.pace.stalled.Store(false) },
 		},
 	}
-	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = min(int64(4<<20)<<level, maxTableBytes)
-	}
+	// These count from the top, so only a store of over 25 GB has the larger ones. They keep its files few.
+	options.TargetFileSizes = [...]int64{4 << 20, 8 << 20, maxTableBytes, maxTableBytes, 32 << 20, 64 << 20, 64 << 20}
 	// Only compactions may open a table for sequential reads, since those are paced.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
@@ -100,6 +103,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		comparer := *pebble.DefaultComparer
 		comparer.Name, comparer.Split = "tidemark.families", pebble.Split(s.options.Family)
 		options.Comparer = &comparer
+		options.Experimental.SpanPolicyFunc = keepFamiliesTogether
 	}
 	compression := pebble.DBCompressionNone
 	if s.options.Use == Log {
@@ -108,14 +112,13 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	} else {
 		compression = pebble.DBCompressionFastest
 		options.MemTableSize = memtableBytes / 2
-		options.CacheSize = blockCacheBytes + memtableBytes
+		options.CacheSize = int64(max(s.options.CacheBytes, LeastCacheBytes)) + memtableBytes
 		options.CompactionConcurrencyRange = func() (int, int) {
-			if s.pace.urgent.Load() {
-				return 2, 2
-			}
-			return 1, 1
+			count := s.pace.compactions()
+			return count, count
 		}
-		options.LBaseMaxBytes = 1 << 30
+		// Each compaction of the sublevels rewrites the level below them, so that must be small if they are to be few.
+		options.LBaseMaxBytes = 256 << 20
 		for level := range options.Levels {
 			options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		}
@@ -123,6 +126,12 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	options.EnsureDefaults()
 	return options
+}
+
+// keepFamiliesTogether stops Pebble from taking a family's later rows for old versions of its first. It would move
+// their values to the end of the file, and a collection would cost two or three reads of the disk.
+func keepFamiliesTogether([]byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
 }
 
 // logger passes on what Pebble has to say.

@@ -1,6 +1,8 @@
 package pebblestore
 
 import (
+	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -9,8 +11,17 @@ const (
 	// A flush writes this many times as fast as memtables fill.
 	flushLead           = 3
 	leastBytesPerSecond = 12 << 20
-	// A compaction reads this much faster for each sublevel past the number that starts one.
-	bytesPerSecondPerSublevel = 3 << 20
+	// A search tries every sublevel, so a store that is searched often compacts when it has few. While the core's cache
+	// answers nearly all reads it waits for many, and rewrites less: the disk's bandwidth keeps the log's syncs short.
+	fewSublevels, manySublevels = 3, 24
+	manySearchesPerSecond       = 500
+	// Nor does it wait with this many files in the sublevels, or this much room to be freed.
+	manyTopTables, muchDeletedBytes = 500, 4 * maxTableBytes
+	// Compactions read this many times as fast for each sublevel past the number that starts them,
+	// so that they find the pace of any rate of writes within a few sublevels.
+	hurryWhenSearched, hurryOtherwise = 1.5, 1.15
+	// bytesPerSecondPerCompaction is about half of what a core can compact. A faster pace is shared among several.
+	bytesPerSecondPerCompaction = 64 << 20
 	// Past this many, background work goes at full speed, well before Pebble would stop writes for it.
 	urgentSublevels = 40
 )
@@ -21,23 +32,57 @@ type pace struct {
 	// Bytes a second, or zero for no limit. A compaction's input is paced, and
 	// not its output: most of what the log's store reads has been deleted.
 	flush, compaction atomic.Int64
+	// sharers is how many compactions may run, each at that pace.
+	sharers atomic.Int32
 	// There is no limit while compactions are far behind, while Pebble has stopped writes, or while writes wait for room to be freed.
 	urgent, stalled, freeing atomic.Bool
 
 	// These belong to the goroutine that commits.
 	committed int
+	searches  uint64 // the store's count, at since
 	since     time.Time
 }
 
 // due reports whether it is time to adjust.
 func (p *pace) due() bool { return time.Since(p.since) > time.Second }
 
-func (p *pace) adjust(sublevels, usualSublevels int) {
-	filling := float64(p.committed) / time.Since(p.since).Seconds()
-	p.flush.Store(max(leastBytesPerSecond, int64(flushLead*filling)))
-	p.compaction.Store(int64(leastBytesPerSecond + max(0, sublevels-usualSublevels)*bytesPerSecondPerSublevel))
-	p.urgent.Store(sublevels > urgentSublevels)
-	p.committed, p.since = 0, time.Now()
+// backgroundCores bounds the compactions that run at once, and also the tables that are written.
+func backgroundCores() int { return min(max(2, runtime.NumCPU()*2/3), 8) }
+
+func (s *Store) adjustPace() {
+	wanted := s.pace.adjust(s.measure(), s.Searches(), time.Now())
+	s.compactions.postpone(s.options.Use == State && !wanted)
+}
+
+// adjust reports whether compactions are worth their cost now.
+func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool) {
+	seconds := now.Sub(p.since).Seconds()
+	p.flush.Store(max(leastBytesPerSecond, int64(flushLead*float64(p.committed)/seconds)))
+	searched := float64(searches-p.searches) > manySearchesPerSecond*seconds
+	p.committed = 0
+	p.searches = searches
+	p.since = now
+
+	sublevels := min(shape.Sublevels, urgentSublevels)
+	hurry := math.Pow(hurryOtherwise, float64(sublevels-manySublevels))
+	if searched {
+		hurry = math.Pow(hurryWhenSearched, float64(sublevels-fewSublevels))
+	}
+	total := int64(leastBytesPerSecond * max(1, hurry))
+	sharers := min(1+total/bytesPerSecondPerCompaction, int64(backgroundCores()))
+	p.sharers.Store(int32(sharers))
+	p.compaction.Store(total / sharers)
+	p.urgent.Store(shape.Sublevels > urgentSublevels)
+	crowded := shape.Sublevels >= manySublevels || shape.TopTables >= manyTopTables
+	return searched || crowded || shape.DeletedBytes >= muchDeletedBytes || p.stalled.Load()
+}
+
+// compactions returns how many may run at once.
+func (p *pace) compactions() int {
+	if p.urgent.Load() {
+		return backgroundCores()
+	}
+	return max(1, int(p.sharers.Load()))
 }
 
 // keep sleeps for what is left of the time that some bytes should take, having begun at start.

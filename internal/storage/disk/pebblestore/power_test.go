@@ -94,7 +94,7 @@ func TestAPowerCutAtAnyFileOperationIsNotDamageAndLosesNothing(t *testing.T) {
 						store.db.TestOnlyWaitForCleaning()
 					}
 				}
-				store.db.Compact(t.Context(), everything.Start, everything.End, false)
+				store.compact(t.Context(), everything)
 				store.Close()
 			}
 			for number, cut := range cuts {

@@ -34,7 +34,7 @@ func (s *Store) Reclaim() {
 		if err := s.reclaim(); err != nil && !errors.Is(err, patient.ErrNoRoom) {
 			s.fail(err)
 		}
-		s.bytes.Store(int64(s.db.Metrics().DiskSpaceUsage()))
+		s.measure()
 		s.mutex.Lock()
 		s.reclaiming, s.reclaimedAt = false, time.Now()
 		s.mutex.Unlock()
@@ -65,12 +65,19 @@ func (s *Store) reclaim() error {
 	}
 	for _, span := range spans {
 		if size, _ := s.db.EstimateDiskUsage(span.Start, span.End); size >= maxTableBytes/uint64(len(spans)) {
-			if err := s.db.Compact(context.Background(), span.Start, span.End, false); err != nil {
+			if err := s.compact(context.Background(), span); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// compact waits for a span to be compacted.
+func (s *Store) compact(ctx context.Context, span disk.Span) error {
+	s.compactions.awaited.Add(1)
+	defer s.compactions.awaited.Add(-1)
+	return s.db.Compact(ctx, span.Start, span.End, false)
 }
 
 // deletedSpans asks the tables, so that it also finds what an earlier process deleted, and nothing is kept between calls.

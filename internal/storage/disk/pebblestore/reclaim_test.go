@@ -109,7 +109,7 @@ func TestACompactionThatRunsOutOfRoomGivesItBack(t *testing.T) {
 	}
 	before, ended := tables(), make(chan error, 1)
 	full.Store(true)
-	go func() { ended <- store.db.Compact(t.Context(), everything.Start, everything.End, false) }()
+	go func() { ended <- store.compact(t.Context(), everything) }()
 	for len(ended) == 0 && !store.OutOfSpace() {
 		time.Sleep(time.Millisecond)
 	}
@@ -122,7 +122,7 @@ func TestACompactionThatRunsOutOfRoomGivesItBack(t *testing.T) {
 	if after := tables(); !slices.Equal(before, after) {
 		t.Errorf("the tables were %v, and are %v", before, after)
 	}
-	if err := store.db.Compact(t.Context(), everything.Start, everything.End, false); err != nil {
+	if err := store.compact(t.Context(), everything); err != nil {
 		t.Errorf("with room again: %v", err)
 	}
 	store.Close()

@@ -15,6 +15,8 @@ type scheduler struct {
 	allowing         atomic.Bool
 	running          atomic.Int32
 	resting          atomic.Bool
+	postponed        atomic.Bool
+	awaited          atomic.Int32 // while somebody waits for a compaction, none is postponed
 	changed, closing chan struct{}
 	granting         sync.WaitGroup
 }
@@ -55,7 +57,18 @@ func (s *scheduler) rest() {
 	}
 }
 
+// postpone holds back, or lets go, the compactions that nobody is waiting for.
+func (s *scheduler) postpone(postponed bool) {
+	was := s.postponed.Swap(postponed)
+	if was && !postponed {
+		s.UpdateGetAllowedWithoutPermission()
+	}
+}
+
 func (s *scheduler) takePlace() bool {
+	if s.postponed.Load() && s.awaited.Load() == 0 {
+		return false
+	}
 	running := s.running.Load()
 	return s.allowing.Load() && !s.resting.Load() && int(running) < s.db.GetAllowedWithoutPermission() && s.running.CompareAndSwap(running, running+1)
 }

@@ -30,9 +30,6 @@ import (
 // steps and each step fits a memtable. A single batch is never split.
 const maxCommitBytes = 4 << 20
 
-// mostReads is how many reads go on in the background at once: enough to keep a disk busy.
-const mostReads = 16
-
 // ErrDamaged marks a failure that lies in the stored files, so that opening
 // them again will not help.
 var ErrDamaged = disk.ErrDamaged
@@ -40,33 +37,37 @@ var ErrDamaged = disk.ErrDamaged
 // Store implements disk.Store. It is safe for concurrent use.
 type Store struct {
 	reader
-	db             *pebble.DB
-	merged         *pebble.Batch // reused from one commit to the next
-	justIngested   bool          // and no record has been logged since; only for the goroutine that commits
-	folder         string
-	syncRecords    syncRecordFS
-	patient        *patient.FS
-	files          vfs.FS
-	tableOptions   sstable.WriterOptions
-	readerOptions  sstable.ReaderOptions
-	pace           pace
-	compactions    *scheduler
-	usualSublevels int
-	options        Options
-	failure        sync.Once
-	queued         atomic.Int64 // bytes not yet durable
-	bytes          atomic.Int64 // on the disk
-	committing     atomic.Bool
-	deletedSpan    atomic.Bool // since Reclaim last flushed the memtable
-	finished       chan struct{}
-	readers        sync.WaitGroup
-	reading        chan struct{} // has a place for each read in progress
+	db            *pebble.DB
+	merged        *pebble.Batch // reused from one commit to the next
+	justIngested  bool          // and no record has been logged since; only for the goroutine that commits
+	folder        string
+	syncRecords   syncRecordFS
+	patient       *patient.FS
+	files         vfs.FS
+	tableOptions  sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+	pace          pace
+	compactions   *scheduler
+	options       Options
+	failure       sync.Once
+	queued        atomic.Int64 // bytes not yet durable
+	bytes         atomic.Int64 // on the disk
+	committing    atomic.Bool
+	deletedSpan   atomic.Bool // since Reclaim last flushed the memtable
+	finished      chan struct{}
+	readers       sync.WaitGroup
+	reads         readPool
+	searches      atomic.Uint64
+	shape         atomic.Pointer[Shape]
 
 	mutex   sync.Mutex
 	changed sync.Cond
 	queue   []write
 	closing bool
 	views   map[*pebble.Snapshot]struct{}
+
+	// tablesBegun and tablesEnded count the batches that have been given one of incomingTables, and have given it back.
+	tablesBegun, tablesEnded int
 
 	reclaiming  bool
 	reclaimedAt time.Time
@@ -75,12 +76,14 @@ type Store struct {
 type write struct {
 	batch *disk.Batch
 	done  func()
+	table *incoming // of a large batch, once it has been begun
 }
 
 // Open opens or creates the store in a folder. On a full disk it waits for space.
 func Open(folder string, options Options) (*Store, error) {
-	s := &Store{folder: folder, options: options, finished: make(chan struct{}), reading: make(chan struct{}, mostReads), views: map[*pebble.Snapshot]struct{}{}}
+	s := &Store{folder: folder, options: options, finished: make(chan struct{}), views: map[*pebble.Snapshot]struct{}{}}
 	s.changed.L = &s.mutex
+	s.reads = readPool{most: MostReads, complete: options.Complete}
 	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
 	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
 	s.files = &directFS{s.syncRecords, &s.pace, s.patient}
@@ -95,9 +98,10 @@ func Open(folder string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
 	s.db, s.reader, s.merged = db, reader{db, s.fail, options.Family}, db.NewBatch(pebble.WithMaxRetainedSizeBytes(4*maxCommitBytes))
-	s.tableOptions, s.usualSublevels = settings.MakeWriterOptions(0, db.TableFormat()), settings.L0CompactionThreshold/2
+	s.tableOptions = settings.MakeWriterOptions(0, db.TableFormat())
+	s.tableOptions.DisableValueBlocks = true // as keepFamiliesTogether does for compactions
 	s.readerOptions = settings.MakeReaderOptions()
-	s.bytes.Store(int64(db.Metrics().DiskSpaceUsage()))
+	s.measure()
 	s.compactions.allow()
 	go s.commitQueued()
 	return s, nil
@@ -136,19 +140,13 @@ func (s *Store) fail(err error) {
 func (s *Store) Write(batch *disk.Batch, done func()) {
 	s.queued.Add(int64(batch.Size()))
 	s.mutex.Lock()
-	s.queue = append(s.queue, write{batch, done})
+	queued := write{batch: batch, done: done}
+	s.queue = append(s.queue, queued)
+	if s.ingests(queued) {
+		s.startTables()
+	}
 	s.mutex.Unlock()
 	s.changed.Signal()
-}
-
-// ReadLater implements disk.Store. Its callers bound how many wait.
-func (s *Store) ReadLater(read, done func()) {
-	s.readers.Go(func() {
-		s.reading <- struct{}{}
-		read()
-		<-s.reading
-		s.options.Complete([]func(){done})
-	})
 }
 
 // Copy makes a new folder that holds all that is durable now. Tables are linked, and take room only as the store rewrites its own.
@@ -189,9 +187,7 @@ func (s *Store) commitQueued() {
 		s.commit(writes)
 		s.committing.Store(false)
 		if s.pace.due() {
-			metrics := s.db.Metrics()
-			s.pace.adjust(int(metrics.Levels[0].Sublevels), s.usualSublevels)
-			s.bytes.Store(int64(metrics.DiskSpaceUsage()))
+			s.adjustPace()
 		}
 		for _, write := range writes {
 			s.queued.Add(-int64(write.batch.Size()))
@@ -235,7 +231,7 @@ func (s *Store) ingests(queued write) bool {
 
 func (s *Store) commit(writes []write) {
 	if s.ingests(writes[0]) {
-		if err := s.ingest(writes[0].batch); err != nil {
+		if err := s.ingest(writes[0].table); err != nil {
 			s.fail(err)
 		}
 		return
@@ -311,6 +307,7 @@ func (s *Store) Close() error {
 	s.mutex.Unlock()
 	s.changed.Signal()
 	<-s.finished
+	s.reads.close()
 	s.readers.Wait()
 	s.pace.urgent.Store(true) // closing waits for compactions
 	for snapshot := range s.views {

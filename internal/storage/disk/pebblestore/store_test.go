@@ -143,7 +143,7 @@ func TestBehavesAsTheMemoryStoreDoes(t *testing.T) {
 			compare(step, store, model)
 			compare(step, view, modelView)
 			if step%97 == 0 {
-				store.db.Compact(t.Context(), everything.Start, everything.End, false)
+				store.compact(t.Context(), everything)
 				view.Close()
 				view, modelView = store.Freeze(), model.Freeze()
 			}
@@ -172,7 +172,7 @@ func TestAValueOfMegabytesComesBackWhole(t *testing.T) {
 		view := store.Freeze()
 		store.await(t, store.start(put(string(key), second)))
 		expect("once it is written", store, second)
-		store.db.Compact(t.Context(), everything.Start, everything.End, false)
+		store.compact(t.Context(), everything)
 		expect("in an earlier view", view, first)
 		store.Close()
 		store = open(t, nil, folder, use)
