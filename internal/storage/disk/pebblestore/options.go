@@ -72,8 +72,11 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FlushDelayDeleteRange:       spanDeletionLifetime,
 		L0CompactionThreshold:       2 * fewSublevels, // Pebble counts each twice
 		TargetByteDeletionRate:      32 << 20,
-		L0StopWritesThreshold:       96,
-		CacheSize:                   3 * memtableBytes, // memtables are charged to the cache
+		// Past this share of the store, replaced files are deleted faster. Pebble would let them take a fifth.
+		ObsoleteBytesMaxRatio:  0.01,
+		ObsoleteBytesTimeframe: 5 * time.Second,
+		L0StopWritesThreshold:  96,
+		CacheSize:              3 * memtableBytes, // memtables are charged to the cache
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				go s.fail(fmt.Errorf("%s: %w", info.Path, info.Details))
