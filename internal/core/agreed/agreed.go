@@ -243,6 +243,9 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	}
 }
 
+// ExpectEntry implements consensus.Machine. A strong log's preamble changes no key.
+func (m *Machine) ExpectEntry(disk.Store, []byte) {}
+
 // Offer is some of a region's state of one key.
 type Offer struct {
 	Delta  cell.Delta

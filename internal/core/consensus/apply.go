@@ -28,6 +28,11 @@ func (g *Group) applyCommitted() {
 	for len(m.unapplied) > 0 && budget.bytes > 0 && !g.checkpointOverdue() {
 		message := m.unapplied[0]
 		for ; len(message.Entries) > 0 && budget.bytes > 0; message.Entries = message.Entries[1:] {
+			if g.awaitsKeys(message.Entries[0]) {
+				g.log.Evict(g.applied.Index)
+				g.maybeCheckpoint()
+				return
+			}
 			waits, unsaved := g.config.Machine.Waits(), g.config.Machine.Unsaved()
 			g.apply(message.Entries[0])
 			changed := (g.config.Machine.Unsaved() - unsaved) / changedInBudget

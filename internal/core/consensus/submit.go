@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
@@ -332,17 +331,6 @@ func (g *Group) leastMatch() uint64 {
 		least = min(least, progress.Match)
 	})
 	return least
-}
-
-// expect passes over commands in pieces, whose own size dwarfs the fetch of a key.
-func (g *Group) expect(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		r := wire.NewReader(entry.Data)
-		if _, kind := openEntry(r); entry.GetType() == raftpb.EntryNormal && kind == commandsEntry {
-			_, _ = r.Uint(), r.Blob()
-			eachCommand(r.Rest(), func(_, command []byte) { g.config.Machine.Expect(g.State, command) })
-		}
-	}
 }
 
 // beginApplying reads what beginEntry wrote.

@@ -336,7 +336,7 @@ func (n *Node) tick() {
 	}
 	n.tickLeftovers()
 	n.tickLanes()
-	if n.Cache.Warm() || n.Cache.BuildKeyFilter(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
+	if n.Cache.Warm(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
 		n.busyAt = n.Clock.Elapsed()
 	}
 }

@@ -61,11 +61,16 @@ func (p preamble) encode(w *wire.Writer) {
 	w.Int(int64(p.elapsed))
 }
 
-// Begin implements consensus.Machine.
-func (m *Machine) Begin(term uint64, encoded []byte) {
+func decodePreamble(encoded []byte) preamble {
 	r := wire.NewReader(encoded)
 	p := preamble{r.Stamp(), r.Stamp(), r.Vector(), r.Vector(), time.Duration(r.Int())}
 	r.Must()
+	return p
+}
+
+// Begin implements consensus.Machine.
+func (m *Machine) Begin(term uint64, encoded []byte) {
+	p := decodePreamble(encoded)
 	m.data.effort = table.Effort{}
 	m.streams.beginEntry(term, p.clock, p.lease)
 	m.repair.advance(p.clock, p.frontier)
@@ -175,12 +180,19 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		m.expectKeys(store, r)
 	case receiveCommand:
 		// These are revealed too much later for the processor's cache, but not for the node's.
-		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.data.table.Strained(); {
+		for records := wire.NewReader(DecodeBatch(r).Records); records.More() && m.data.table.Foresees(); {
 			record := wire.NewReader(records.Blob())
 			decodeStreamed(record)
-			m.data.table.Expect(store, cell.KeyOf(record))
+			m.data.table.Foresee(store, cell.KeyOf(record))
 		}
+	case collectCommand:
+		m.data.expectCollection(store, r.Stamp())
 	}
+}
+
+// ExpectEntry implements consensus.Machine.
+func (m *Machine) ExpectEntry(store disk.Store, encoded []byte) {
+	m.streams.eachAdmitted(decodePreamble(encoded).frontier, func(key []byte) { m.data.table.ExpectForeseen(store, key) })
 }
 
 // Cover encodes a command that closes local time up to clock and applies a frontier.

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -83,6 +84,20 @@ func Collect(place, horizon, gcClock hlc.Timestamp) []byte {
 
 // Horizon returns the time up to which tombstones may be gone.
 func (d *data) Horizon() hlc.Timestamp { return d.horizon }
+
+// expectCollection starts to fetch the keys of the deletions up to place.
+func (d *data) expectCollection(store disk.Store, place hlc.Timestamp) {
+	if !d.table.Partial() {
+		return
+	}
+	d.Deletions(func(deletion Deletion) bool {
+		if deletion.Place <= place && len(deletion.Delta.Parts) > 0 {
+			d.table.Expect(store, deletion.Delta.Key)
+		}
+		// A member that lags is shown each later collection too, with these same deletions still at the front.
+		return deletion.Place < min(place, d.deletions.Trimmed()+mostInDeletion)
+	})
+}
 
 // collect drops the deletions up to place, or as many as the entry has room for.
 func (d *data) collect(place, horizon, gcClock hlc.Timestamp) {

@@ -39,6 +39,28 @@ func (s *streams) admitting(frontier hlc.Vector) hlc.Vector {
 	return s.admitted.Join(frontier.Meet(s.Closed()).Without(s.region))
 }
 
+// eachAdmitted visits the keys of the first hidden writes that an entry with this frontier would admit.
+// It visits none while earlier ones are being revealed, since it has visited those already.
+func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(key []byte)) {
+	const mostVisited = 2048 // of each stream; see Step
+	admitted := s.admitting(frontier)
+	if admitted == s.admitted || s.Revealing() {
+		return
+	}
+	for _, origin := range s.region.Others() {
+		visited := 0
+		s.queues[origin].Read(s.positions[origin].Revealed, func(_ hlc.Timestamp, record []byte) bool {
+			r := wire.NewReader(record)
+			if !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
+				return false
+			}
+			visit(cell.KeyOf(r))
+			visited++
+			return visited < mostVisited
+		})
+	}
+}
+
 // maxReady is how many of a stream's keys are readied at a time, to be revealed while the processor's
 // cache still has them.
 const maxReady = 128

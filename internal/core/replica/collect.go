@@ -123,6 +123,8 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 		if keys := r.agreed.Table(); deletion.Place > reader.fetched && !keys.Cached(deletion.Delta.Key) {
 			keys.Fetch(r.State, deletion.Delta.Key, func() {})
 			fetching, reader.fetched = true, deletion.Place
+		} else if keys.Fetching(deletion.Delta.Key) {
+			fetching = true
 		}
 		if size += max(1, len(deletion.Delta.Parts)); fetching { // the next round will take it
 			return size < roundKeys

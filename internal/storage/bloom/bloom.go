@@ -38,6 +38,9 @@ func (f *Filter) Add(hash uint64) {
 	f.room--
 }
 
+// Full reports whether the filter is so far past its capacity that it claims about a third of all hashes.
+func (f *Filter) Full() bool { return f.room < -7*mostBlocks*hashesPerBlock }
+
 // MayHold reports false only if the hash was never added.
 func (f *Filter) MayHold(hash uint64) bool {
 	for _, layer := range f.layers {

@@ -1,8 +1,6 @@
 package table
 
 import (
-	"slices"
-
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/arena"
@@ -43,8 +41,9 @@ type Cache struct {
 	lastOwner arena.Owner
 	cold      []*Table // those not yet read whole
 	listing   []*Table // those whose lists of heavy keys are not
-	counting  bool     // a page of the key filter is being read
+	warming   bool     // a page of one of those is being read
 	waits     int
+	fetched   int
 	loaded    int
 	ahead     lookahead
 	scratch   wire.Writer
@@ -72,6 +71,12 @@ func NewCache(budget int, secrets Secrets, supply func(size int) []byte) *Cache 
 // Loaded counts the bytes of values that the core has itself read from the disk.
 func (c *Cache) Loaded() int { return c.loaded }
 
+// Waits counts the times that the core has waited for a table to be read.
+func (c *Cache) Waits() int { return c.waits }
+
+// Fetched counts the keys that have been read in the background.
+func (c *Cache) Fetched() int { return c.fetched }
+
 // MemoryKey returns the key of the process's tables and filters in memory.
 func (c *Cache) MemoryKey() keyed.Key { return c.secrets.Memory }
 
@@ -90,8 +95,8 @@ func (c *Cache) forget(table *Table) {
 	for _, record := range table.large {
 		c.release(record)
 	}
-	c.cold = slices.DeleteFunc(c.cold, func(cold *Table) bool { return cold == table })
-	c.listing = slices.DeleteFunc(c.listing, func(listing *Table) bool { return listing == table })
+	c.cold = without(c.cold, table)
+	c.listing = without(c.listing, table)
 	delete(c.tables, table.owner)
 }
 
@@ -198,6 +203,7 @@ func (k keeper) Evict(owner arena.Owner, key, content []byte) (keep int) {
 	case record.savedBy > table.durable:
 		return len(content)
 	case reader.More():
+		table.dropped = true
 		return len(content) - reader.Remaining()
 	case !record.empty():
 		table.noteEvicted(key, &record.head)

@@ -121,7 +121,6 @@ func (r *Record) stored(name string) (row []byte) {
 		}
 	}
 	if r.mayWait() {
-		r.table.noteWait()
 		row, _ = r.table.space.Get(r.table.keyOf(r.key, name))
 	}
 	return row
@@ -136,6 +135,7 @@ func (r *Record) mayStore(name string) bool {
 func (r *Record) mayWait() bool {
 	if r.missed = r.peeking; !r.peeking {
 		r.table.cache.waits++
+		r.table.dropped = true
 	}
 	return !r.peeking
 }

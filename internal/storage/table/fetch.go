@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -10,6 +9,10 @@ import (
 
 // mostFetches bounds a table's reads in the background. Past it, readers go to the disk themselves.
 const mostFetches = 1024
+
+// Besides those, a table may have mostLookedAhead for its log. Of the ones that are only foreseen, a node has
+// mostForeseenAtOnce under way, which is as many as a request's fetch can find ahead of it in the store.
+const mostLookedAhead, mostForeseenAtOnce = 8192, 64
 
 // What a fetch has read waits for the core, so each is given room before it starts. The rest wait their turn. One user
 // may have mostFetchingBytes, the next half as much, and all together twice. A fetch that finds its room too small
@@ -24,15 +27,24 @@ type pendingFetch struct {
 	key        string
 	threadsToo bool
 	room       int
+	ahead      bool     // it counts in the table's lookedAhead
+	queuedIn   *fetcher // until it starts
+	waiting    []func()
 }
 
-// fetcher is one user's fetches, for as long as there are any. Those of keys that are known
-// to be light have a fetcher of their own, as if they were another user's, so as not to wait behind the rest.
+// turn says whose a fetch is. Those of keys that are known to be light have a turn of their own,
+// as if they were another user's, so as not to wait behind the rest.
+type turn struct {
+	user            string
+	light, foreseen bool
+}
+
+// fetcher is the fetches of one turn, for as long as there are any.
 type fetcher struct {
-	user          string
-	light         bool
-	unstarted     []pendingFetch // oldest first; mostFetches bounds each table's
-	fetchingBytes int            // the room given to those that have started
+	turn
+	unstarted     []*pendingFetch // oldest first; each table bounds its own
+	started       int
+	fetchingBytes int // the room given to those that have started
 	// typical is the size of what they have lately found. The next take roomPerTypical times as much room,
 	// so that a flood of the largest values leaves some of the disk's readers free for other users.
 	typical int
@@ -86,71 +98,87 @@ func (t *Table) Knows(key []byte) bool {
 // lacksElements reports whether a collection that is worth having whole is not.
 func (r *Record) lacksElements() bool { return r.knownFrom != "" && r.small() }
 
-// Strained reports whether the table has lately had to wait for the disk often enough to make it worth looking ahead.
-func (t *Table) Strained() bool { return t.strainedUntil > t.begun }
-
-func (t *Table) noteWait() {
-	const often = 64 // in one checkpoint's time
-	if t.waits++; t.waits > often {
-		t.strainedUntil = t.begun + 2
-	}
-}
-
-// Expect starts to fetch what a write to a key is likely to need.
-func (t *Table) Expect(store disk.Store, key []byte) {
-	if !t.Strained() {
-		t.Touch(key)
-		return
-	}
-	record, cached := t.cached(key, t.cache.packed.Get)
-	lacksHead := !cached && t.mayStore(key)
-	lacksFields := record.lacksElements() && !record.hasEntries() // a thread's new entry needs none of the old
-	if lacksHead || lacksFields {
-		t.noteWait()
-		t.fetch(store, "", key, false, func() {})
-	}
-}
+// Fetching reports whether a key is on its way from the disk.
+func (t *Table) Fetching(key []byte) bool { return t.fetches[string(key)] != nil }
 
 func (t *Table) fetch(store disk.Store, user string, key []byte, threadsToo bool, done func()) {
-	name := string(key)
-	waiting := t.fetches[name]
-	if waiting == nil && len(t.fetches) >= mostFetches {
+	if !t.join(store, turn{user: user, light: t.LoadsLittle(key)}, key, threadsToo, done) {
 		done()
-		return
-	}
-	if t.fetches[name] = append(waiting, done); waiting == nil {
-		own := t.cache.fetcherFor(user, t.LoadsLittle(key))
-		own.unstarted = append(own.unstarted, pendingFetch{t, store, name, threadsToo, usualFetchBytes})
-		t.cache.startFetches()
 	}
 }
 
-func (c *Cache) fetcherFor(user string, light bool) *fetcher {
-	for _, own := range c.fetchers {
-		if own.user == user && own.light == light {
-			return own
+// join adds done, unless it is nil, to the fetch of a key. If there is none it queues one, or reports false
+// if the table already has the most that it may.
+func (t *Table) join(store disk.Store, whose turn, key []byte, threadsToo bool, done func()) bool {
+	f := t.fetches[string(key)]
+	ahead := whose.foreseen || t.awaiting != nil
+	switch {
+	case f == nil && !t.mayFetchMore(ahead):
+		return false
+	case f == nil:
+		f = &pendingFetch{table: t, store: store, key: string(key), threadsToo: threadsToo, room: usualFetchBytes}
+		if ahead {
+			f.ahead = true
+			t.lookedAhead++
 		}
+		t.fetches[f.key] = f
+		t.cache.queue(f, whose)
+	case f.queuedIn != nil && f.queuedIn.foreseen && !whose.foreseen:
+		t.cache.queue(f, whose)
 	}
-	own := &fetcher{user: user, light: light}
-	c.fetchers = append(c.fetchers, own)
-	return own
+	if done != nil {
+		f.waiting = append(f.waiting, done)
+	}
+	t.cache.startFetches()
+	return true
+}
+
+func (t *Table) mayFetchMore(ahead bool) bool {
+	if ahead {
+		return t.lookedAhead < mostLookedAhead
+	}
+	return len(t.fetches)-t.lookedAhead < mostFetches
+}
+
+func (c *Cache) queue(f *pendingFetch, whose turn) {
+	index := slices.IndexFunc(c.fetchers, func(own *fetcher) bool { return own.turn == whose })
+	if index < 0 {
+		index = len(c.fetchers)
+		c.fetchers = append(c.fetchers, &fetcher{turn: whose})
+	}
+	f.queuedIn = c.fetchers[index]
+	f.queuedIn.unstarted = append(f.queuedIn.unstarted, f)
 }
 
 func (c *Cache) startFetches() {
 	for _, own := range c.fetchers {
-		for len(own.unstarted) > 0 && own.fetchingBytes+c.fetchingBytes < 2*mostFetchingBytes {
+		for len(own.unstarted) > 0 && c.hasRoomFor(own) {
 			next := own.unstarted[0]
-			own.unstarted[0], own.unstarted = pendingFetch{}, own.unstarted[1:]
-			next.start(own)
+			own.unstarted[0] = nil
+			own.unstarted = own.unstarted[1:]
+			if next.queuedIn == own { // or else a request has needed it sooner
+				next.start(own)
+			}
 		}
 	}
-	c.fetchers = slices.DeleteFunc(c.fetchers, func(own *fetcher) bool { return len(own.unstarted) == 0 && own.fetchingBytes == 0 })
+	c.fetchers = slices.DeleteFunc(c.fetchers, func(own *fetcher) bool { return len(own.unstarted)+own.started == 0 })
 }
 
-func (f pendingFetch) start(own *fetcher) {
+func (c *Cache) hasRoomFor(own *fetcher) bool {
+	if own.foreseen && own.started >= mostForeseenAtOnce {
+		return false
+	}
+	return own.fetchingBytes+c.fetchingBytes < 2*mostFetchingBytes
+}
+
+func (f *pendingFetch) start(own *fetcher) {
 	t, c := f.table, f.table.cache
+	f.queuedIn = nil
 	f.room = max(f.room, roomPerTypical*own.typical)
-	own.fetchingBytes, c.fetchingBytes = own.fetchingBytes+f.room, c.fetchingBytes+f.room
+	own.started++
+	own.fetchingBytes += f.room
+	c.fetchingBytes += f.room
+	c.fetched++
 	fetched, size, durable := &Record{key: []byte(f.key)}, 0, t.durable
 	f.store.ReadLater(func() {
 		if size = fetched.read(t.space, f.threadsToo); size > f.room {
@@ -158,23 +186,27 @@ func (f pendingFetch) start(own *fetcher) {
 		}
 	}, func() {
 		const smoothing = 8
-		own.fetchingBytes, c.fetchingBytes = own.fetchingBytes-f.room, c.fetchingBytes-f.room
+		own.started--
+		own.fetchingBytes -= f.room
+		c.fetchingBytes -= f.room
 		own.typical += (size - own.typical) / smoothing
 		defer c.startFetches()
-		open := c.tables[t.owner] == t
-		if fetched == nil && open {
+		if fetched == nil && t.open() {
 			f.room = size
-			own.unstarted = append(own.unstarted, f)
+			c.queue(f, own.turn)
 			return
 		}
 		// The cache keeps every change until a checkpoint is durable. So if none
 		// has become so, whatever the disk lacked or has since got is cached.
-		if t.durable == durable && open {
+		if t.durable == durable && t.open() {
+			t.searches.note(&fetched.head)
 			t.adopt(fetched)
 		}
-		waiting := t.fetches[f.key]
 		delete(t.fetches, f.key)
-		for _, done := range waiting {
+		if f.ahead {
+			t.lookedAhead--
+		}
+		for _, done := range f.waiting {
 			done()
 		}
 	})
@@ -201,61 +233,4 @@ func (t *Table) adopt(fetched *Record) {
 		record.adopt(fetched.elements, fetched.knownFrom)
 	}
 	record.store()
-}
-
-func firstRow(space disk.Space) (rowKey []byte) {
-	space.Scan(space.Span(), disk.Ascending, func(first, _ []byte) bool {
-		rowKey = bytes.Clone(first)
-		return false
-	})
-	return rowKey
-}
-
-// roomy reports whether Warm should go on. Large records never fill the arena, so they are counted apart.
-func (c *Cache) roomy() bool { return c.packed.Roomy() && c.warmedLarge <= 4*c.largeBudget }
-
-// Warm reads a few more keys into the arena, while there is room. A scan costs
-// a tenth of what looking the same keys up would, so a node that has restarted
-// is soon as fast as it was. The lists of heavy keys come first, and need no room.
-func (c *Cache) Warm() (worked bool) {
-	if c.readList() {
-		return true
-	}
-	if len(c.cold) == 0 || c.counting || !c.roomy() {
-		return false
-	}
-	const rowsAtOnce, bytesAtOnce = 512, 1 << 20 // no more than one Trim can evict
-	table, rows, size, largeBefore := c.cold[0], 0, 0, c.largeSize
-	var current *Record
-	finish := func() {
-		if current != nil {
-			table.adopt(current)
-		}
-		current = nil
-	}
-	span := disk.Span{Start: table.coldFrom, End: table.space.Span().End}
-	table.coldFrom = nil
-	table.space.Scan(span, disk.Ascending, func(rowKey, row []byte) bool {
-		key, name := splitRowName(rowKey[len(table.space.Prefix):])
-		if rows++; (rows > rowsAtOnce || size > bytesAtOnce) && (name == "" || current == nil) {
-			table.coldFrom = bytes.Clone(rowKey)
-			return false
-		}
-		if size += len(row); name == "" {
-			finish()
-			current = &Record{key: bytes.Clone(key)}
-			if current.head.load(bytes.Clone(row)); !current.small() {
-				current.knownFrom = afterLastName
-				finish()
-			}
-		} else if current != nil {
-			current.elements = append(current.elements, element{name: name, row: bytes.Clone(row)})
-		}
-		return true
-	})
-	if finish(); table.coldFrom == nil {
-		c.cold = c.cold[1:]
-	}
-	c.warmedLarge += max(0, c.largeSize-largeBefore)
-	return true
 }

@@ -51,27 +51,33 @@ func (t *Table) mayBeHeavy(key []byte) bool {
 }
 
 // readList puts a few more listed keys in their table's filter, after which none needs to be looked up.
-func (c *Cache) readList() (worked bool) {
-	if len(c.listing) == 0 {
-		return false
-	}
+func (t *Table) readList(store disk.Store) {
+	from := t.list.unreadFrom
+	var hashes []uint64
+	var next []byte
+	t.readPage(store, func() { hashes, next = t.cache.readListed(t.list.space, from) }, func() {
+		for _, hashed := range hashes {
+			if !t.heavy.MayHold(hashed) {
+				t.heavy.Add(hashed)
+			}
+		}
+		t.list.unreadFrom = next
+		if next == nil {
+			t.cache.listing = without(t.cache.listing, t)
+		}
+	})
+}
+
+// readListed reads a page of a list. Next is nil after the last.
+func (c *Cache) readListed(list disk.Space, from []byte) (hashes []uint64, next []byte) {
 	const rowsAtOnce = 512
-	t, rows := c.listing[0], 0
-	list := t.list
-	span := disk.Span{Start: list.unreadFrom, End: list.space.Span().End}
-	list.unreadFrom = nil
-	list.space.Scan(span, disk.Ascending, func(rowKey, _ []byte) bool {
-		if rows++; rows > rowsAtOnce {
-			list.unreadFrom = bytes.Clone(rowKey)
+	list.Scan(disk.Span{Start: from, End: list.Span().End}, disk.Ascending, func(rowKey, _ []byte) bool {
+		if len(hashes) == rowsAtOnce {
+			next = bytes.Clone(rowKey)
 			return false
 		}
-		if hashed := c.hash(rowKey[len(list.space.Prefix):]); !t.heavy.MayHold(hashed) {
-			t.heavy.Add(hashed)
-		}
+		hashes = append(hashes, c.hash(rowKey[len(list.Prefix):]))
 		return true
 	})
-	if list.unreadFrom == nil {
-		c.listing = c.listing[1:]
-	}
-	return true
+	return hashes, next
 }

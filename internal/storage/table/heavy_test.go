@@ -42,6 +42,7 @@ func TestATableKnowsItsHeavyKeysFromTheMomentThatItIsOpened(t *testing.T) {
 				t.Fatalf("after %d pages, key %s of %d bytes is misjudged", pages, key, size)
 			}
 		}
-		cache.Warm()
+		cache.Warm(store)
+		store.Sync(store.Unsynced())
 	}
 }

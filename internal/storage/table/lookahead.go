@@ -66,7 +66,6 @@ func (r *Record) LookAheadTo(parts []cell.Part) {
 // readRun fills in the first of some rows, which are in order, and as many more as lie close together. It returns the rest.
 func (r *Record) readRun(wanted []element) (rest []element) {
 	t := r.table
-	t.noteWait()
 	t.cache.waits++
 	span := disk.Span{Start: appendRowKey(nil, t.space, r.key, wanted[0].name), End: appendRowKey(nil, t.space, r.key, wanted[len(wanted)-1].name+"\x00")}
 	nameStart, passed := len(span.Start)-len(wanted[0].name), 0

@@ -19,8 +19,9 @@ func TestAMissingKeyHasItsPastHoweverItIsCached(t *testing.T) {
 			keys.Fetch(store, key, func() {})
 			store.Sync(store.Unsynced())
 		},
-		"for a read": func(keys *table.Table, cache *table.Cache, _ *memory.Store) {
-			for cache.Warm() {
+		"for a read": func(keys *table.Table, cache *table.Cache, store *memory.Store) {
+			for cache.Warm(store) {
+				store.Sync(store.Unsynced())
 			}
 			keys.Peek(key)
 		},

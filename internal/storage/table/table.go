@@ -31,15 +31,18 @@ type Table struct {
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record
 	large   map[string]*Record
-	fetches map[string][]func()
+	fetches map[string]*pendingFetch
+	// lookedAhead is how many of those were begun for the log, and not for a request.
+	lookedAhead int
 	// The rows before coldFrom, or all if it is nil, have been read once. A key
 	// among them that is neither cached nor evicted does not exist.
-	coldFrom      []byte
-	evicted       bloom.Filter
-	heavy         bloom.Filter // those of the evicted or listed keys whose values had more than lightBytes
-	list          *heavyList   // if it is nil, any key that has not been read may be heavy
-	waits         int
-	strainedUntil checkpoint
+	coldFrom []byte
+	evicted  bloom.Filter
+	heavy    bloom.Filter // those of the evicted or listed keys whose values had more than lightBytes
+	list     *heavyList   // if it is nil, any key that has not been read may be heavy
+	dropped  bool         // the cache has left a key, or its elements, to the disk
+	searches searchTally
+	awaiting *awaiting // inside Await
 
 	changes        disk.Batch
 	late           lateRows
@@ -59,7 +62,7 @@ type checkpoint uint64
 
 // Open returns the table stored in space.
 func Open(space disk.Space, cache *Cache) *Table {
-	t := &Table{space: space, cache: cache, working: new(Record), large: map[string]*Record{}, fetches: map[string][]func(){}}
+	t := &Table{space: space, cache: cache, working: new(Record), large: map[string]*Record{}, fetches: map[string]*pendingFetch{}}
 	cache.register(t)
 	return t
 }
@@ -81,7 +84,8 @@ func (t *Table) Waits() int { return t.cache.waits }
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	t.writeLateRows()
 	batch.Take(&t.changes)
-	t.begun, t.waits, t.pinned = t.begun+1, 0, 0
+	t.begun++
+	t.pinned = 0
 	deadlinesSaved := t.deadlines.checkpoint(batch)
 	return func() {
 		deadlinesSaved()
@@ -94,9 +98,9 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 func (t *Table) Record(key []byte) *Record {
 	record, cached := t.cached(key, t.cache.packed.Get)
 	if !cached && t.mayStore(key) {
-		t.noteWait()
 		t.cache.waits++
 		record.loadHead(t.space.Get(t.keyOf(key, "")))
+		t.searches.note(&record.head)
 		t.cache.loaded += record.value.Size()
 		record.store()
 	} else if cached && !record.hasEntries() { // a thread's new entry needs none of the old
@@ -146,7 +150,7 @@ func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
 
 // mayStore reports whether a key that is not cached may be on disk.
 func (t *Table) mayStore(key []byte) bool {
-	return t.unread(key) || t.evicted.MayHold(t.cache.hash(key))
+	return t.unread(key) || t.evicted.Full() || t.evicted.MayHold(t.cache.hash(key))
 }
 
 func (t *Table) unread(key []byte) bool {
@@ -177,7 +181,8 @@ func (t *Table) noteEvicted(key []byte, held *head) {
 }
 
 func (t *Table) note(e eviction) {
-	if !t.evicted.MayHold(e.hashed) {
+	t.dropped = true
+	if !t.evicted.Full() && !t.evicted.MayHold(e.hashed) {
 		t.evicted.Add(e.hashed)
 	}
 	if e.heavy && !t.heavy.MayHold(e.hashed) {

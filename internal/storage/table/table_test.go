@@ -177,8 +177,7 @@ func (t *trial) step() {
 	case choice < 72:
 		t.cache.Trim()
 	case choice < 75:
-		t.cache.Warm()
-		t.cache.BuildKeyFilter(t.store)
+		t.cache.Warm(t.store)
 	case choice < 77:
 		t.open(t.store.Image(0))
 	case choice < 81:
@@ -305,8 +304,7 @@ func TestATableBeyondMemorySoonStopsSearchingForNewKeys(t *testing.T) {
 			keys.Record(nameOf(written)).Merge([]cell.Part{part}, hlc.Vector{1})
 			cache.Trim()
 		}
-		cache.Warm()
-		cache.BuildKeyFilter(store)
+		cache.Warm(store)
 		batch := new(disk.Batch)
 		store.Write(batch, keys.Checkpoint(batch))
 		store.Sync(store.Unsynced())

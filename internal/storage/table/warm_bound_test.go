@@ -51,7 +51,8 @@ func TestWarmingLargeValuesStaysWithinTheCache(t *testing.T) {
 	read := &scanCounter{Reader: store}
 	keys = table.Open(disk.Space{Reader: read, Prefix: space.Prefix}, cache)
 	before, most, longestStep := liveHeap(), 0, 0
-	for readBefore := read.bytes; cache.Warm(); readBefore = read.bytes {
+	for readBefore := read.bytes; cache.Warm(store); readBefore = read.bytes {
+		store.Sync(store.Unsynced())
 		cache.Trim()
 		most, longestStep = max(most, liveHeap()-before), max(longestStep, read.bytes-readBefore)
 	}

@@ -1,0 +1,111 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// Applying an entry reads whatever keys the cache lacks, and the whole node waits meanwhile. So their fetches start
+// as the entry enters the log, and only its own log waits for them. This changes when an entry is applied, never how.
+
+// keyWait is the entry that is next to be applied, while its keys come from the disk.
+type keyWait struct {
+	index   uint64
+	rounds  int
+	fetches *int          // that this round still waits for
+	heardAt time.Duration // when the round began, or one of those last ended
+	// expected is the last entry whose keys were sent for during a wait.
+	expected uint64
+}
+
+// mostKeyRounds allows for a fetch that a checkpoint overtakes, which brings nothing.
+const mostKeyRounds = 2
+
+// commandsOf passes over commands in pieces, whose own size dwarfs the fetch of a key.
+func commandsOf(entry *raftpb.Entry) (preamble, commands []byte, found bool) {
+	r := wire.NewReader(entry.Data)
+	_, kind := openEntry(r)
+	if entry.GetType() != raftpb.EntryNormal || kind != commandsEntry {
+		return nil, nil, false
+	}
+	r.Uint()
+	return r.Blob(), r.Rest(), true
+}
+
+func (g *Group) expect(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		_, commands, _ := commandsOf(entry)
+		g.expectCommands(commands)
+	}
+}
+
+func (g *Group) expectCommands(commands []byte) {
+	eachCommand(commands, func(_, command []byte) { g.config.Machine.Expect(g.State, command) })
+}
+
+// awaitsKeys reports whether to put off applying the next entry. If no key has come for a heartbeat it does not,
+// so that a disk which has stopped answering stops the node, and the others take over its logs.
+func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
+	if !g.config.Machine.Table().Partial() {
+		return false
+	}
+	wait := &g.member.keys
+	if wait.index != entry.GetIndex() {
+		wait.index = entry.GetIndex()
+		wait.rounds = 0
+	} else if *wait.fetches > 0 {
+		return g.Clock.Since(wait.heardAt) < g.config.Heartbeat
+	}
+	return wait.rounds < mostKeyRounds && g.sendForKeys(entry)
+}
+
+// sendForKeys starts a round, and reports whether it has anything to wait for.
+func (g *Group) sendForKeys(entry *raftpb.Entry) bool {
+	wait := &g.member.keys
+	fetches := new(int)
+	wait.fetches = fetches
+	wait.rounds++
+	wait.heardAt = g.Clock.Elapsed()
+	preamble, commands, found := commandsOf(entry)
+	if !found {
+		return false
+	}
+	*fetches = g.config.Machine.Table().Await(func() {
+		g.config.Machine.ExpectEntry(g.State, preamble)
+		g.expectCommands(commands)
+	}, func() {
+		*fetches--
+		wait.heardAt = g.Clock.Elapsed()
+		g.dirty = g.dirty || *fetches == 0
+	})
+	if *fetches == 0 {
+		return false
+	}
+	g.Counters["entries that waited for keys"]++
+	g.expectFollowing()
+	return true
+}
+
+// expectFollowing looks some way past the entry that waits, if the member is far behind, as after a restart.
+// If each entry waited for the disk in turn, it might never catch up.
+func (g *Group) expectFollowing() {
+	const farBehind = 8
+	wait := &g.member.keys
+	if g.member.progress.commit < wait.index+farBehind || wait.expected > wait.index {
+		return
+	}
+	size := 0
+	for _, message := range g.member.unapplied {
+		for index, entry := range message.Entries {
+			g.expect(message.Entries[index : index+1])
+			wait.expected = entry.GetIndex()
+			size += len(entry.Data)
+			if size > g.ChunkBytes/4 {
+				return
+			}
+		}
+	}
+}

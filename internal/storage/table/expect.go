@@ -1,0 +1,66 @@
+package table
+
+import "github.com/quayside/tidemark/internal/storage/disk"
+
+// Partial reports whether the disk may have something of the table that the cache lacks.
+// Until then there is no need to look ahead.
+func (t *Table) Partial() bool { return t.coldFrom != nil || t.dropped }
+
+// Expect starts to fetch what a write to a key is about to need.
+func (t *Table) Expect(store disk.Store, key []byte) {
+	if !t.Partial() {
+		t.Touch(key)
+		return
+	}
+	if !t.lacksForWrite(key) {
+		return
+	}
+	if t.awaiting == nil {
+		t.fetch(store, "", key, false, func() {})
+	} else if t.join(store, turn{light: t.LoadsLittle(key)}, key, false, t.awaiting.done) {
+		t.awaiting.fetches++
+	}
+}
+
+// Foresee is Expect for a write that will be applied later, and that no request waits for yet.
+// Few of these fetches go on at once, so that the others do not queue behind them.
+func (t *Table) Foresee(store disk.Store, key []byte) {
+	if t.Foresees() && t.lacksForWrite(key) {
+		t.join(store, turn{foreseen: true}, key, false, nil)
+	}
+}
+
+// Foresees reports whether Foresee could do anything now.
+func (t *Table) Foresees() bool { return t.Partial() && t.awaiting == nil }
+
+// ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.
+// It is only for the inside of Await.
+func (t *Table) ExpectForeseen(store disk.Store, key []byte) {
+	if t.lacksForWrite(key) && t.join(store, turn{foreseen: true}, key, false, t.awaiting.done) {
+		t.awaiting.fetches++
+	}
+}
+
+func (t *Table) lacksForWrite(key []byte) bool {
+	record, cached := t.cached(key, t.cache.packed.Get)
+	if !cached {
+		return t.mayStore(key)
+	}
+	return record.lacksElements() && !record.hasEntries() // a thread's new entry needs none of the old
+}
+
+// awaiting gathers the fetches that one call of Await depends on.
+type awaiting struct {
+	fetches int
+	done    func()
+}
+
+// Await returns how many of the keys that expect names are on their way from the disk.
+// It calls done as each comes, from a later event.
+func (t *Table) Await(expect, done func()) (fetches int) {
+	gathered := awaiting{done: done}
+	t.awaiting = &gathered
+	expect()
+	t.awaiting = nil
+	return gathered.fetches
+}
