@@ -18,6 +18,8 @@ const (
 	blockBytes = 4 << 10
 	// transferBytes is the most that a sync of the log can find ahead of it, from one table.
 	transferBytes = 64 << 10
+	// hurriedTransferBytes is for work that is behind. With the smaller size, the disk's latency would bound its speed.
+	hurriedTransferBytes = 1 << 20
 	// flushCategory is what Pebble calls the tables that it writes from memtables.
 	flushCategory = "pebble-memtable-flush"
 	// compactionCategory is what it calls those that its compactions write. Only a compaction survives a full disk.
@@ -33,10 +35,22 @@ type directFS struct {
 	patient *patient.FS
 }
 
-var spareTransfers = sync.Pool{New: func() any {
-	room := make([]byte, transferBytes+blockBytes)
-	return (*[transferBytes]byte)(room[-uintptr(unsafe.Pointer(&room[0]))%blockBytes:])
-}}
+// windowPool keeps buffers of one size, each aligned to a block.
+type windowPool struct {
+	size  int
+	spare sync.Pool
+}
+
+var usualWindows, hurriedWindows = &windowPool{size: transferBytes}, &windowPool{size: hurriedTransferBytes}
+
+func (p *windowPool) get() []byte {
+	spare, found := p.spare.Get().(*[]byte)
+	if found {
+		return (*spare)[:0]
+	}
+	room := make([]byte, p.size+blockBytes)
+	return room[-uintptr(unsafe.Pointer(&room[0]))%blockBytes:][:0:p.size]
+}
 
 func (d *directFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
@@ -62,15 +76,20 @@ type directFile struct {
 	window []byte
 	start  int64
 	pace   *pace
+	pool   *windowPool
 }
 
 func newDirectFile(file vfs.File, pace *pace) directFile {
-	return directFile{File: file, pace: pace, window: spareTransfers.Get().(*[transferBytes]byte)[:0]}
+	pool := usualWindows
+	if pace.hurried() {
+		pool = hurriedWindows
+	}
+	return directFile{File: file, pace: pace, pool: pool, window: pool.get()}
 }
 
 func (f *directFile) Close() error {
 	if f.window != nil {
-		spareTransfers.Put((*[transferBytes]byte)(f.window[:transferBytes]))
+		f.pool.spare.Put(new(f.window))
 		f.window = nil
 	}
 	return f.File.Close()
@@ -84,8 +103,8 @@ type directWriter struct {
 
 func (w *directWriter) Write(content []byte) (int, error) {
 	for rest := content; len(rest) > 0; {
-		taken := min(len(rest), transferBytes-len(w.window))
-		if w.window, rest = append(w.window, rest[:taken]...), rest[taken:]; len(w.window) < transferBytes {
+		taken := min(len(rest), cap(w.window)-len(w.window))
+		if w.window, rest = append(w.window, rest[:taken]...), rest[taken:]; len(w.window) < cap(w.window) {
 			break
 		}
 		began := time.Now()
@@ -93,9 +112,9 @@ func (w *directWriter) Write(content []byte) (int, error) {
 			return 0, err
 		}
 		if w.flushing {
-			w.pace.keep(&w.pace.flush, transferBytes, began)
+			w.pace.keep(&w.pace.flush, cap(w.window), began)
 		}
-		w.window, w.start = w.window[:0], w.start+transferBytes
+		w.window, w.start = w.window[:0], w.start+int64(cap(w.window))
 	}
 	return len(content), nil
 }
@@ -128,7 +147,7 @@ func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) 
 			began := time.Now()
 			var filled int
 			err := r.patient.Reread(r.name, func() (err error) {
-				filled, err = unix.Pread(int(r.Fd()), r.window[:transferBytes], r.start)
+				filled, err = unix.Pread(int(r.Fd()), r.window[:cap(r.window)], r.start)
 				return err
 			})
 			if err == unix.EINTR {

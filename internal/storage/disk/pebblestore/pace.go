@@ -77,6 +77,11 @@ func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool)
 	return searched || crowded || shape.DeletedBytes >= muchDeletedBytes || p.stalled.Load()
 }
 
+// hurried reports whether compactions are behind, or tables are coming as fast as in a refill.
+func (p *pace) hurried() bool {
+	return p.compactions() > 1 || p.flush.Load() > flushLead*bytesPerSecondPerCompaction
+}
+
 // compactions returns how many may run at once.
 func (p *pace) compactions() int {
 	if p.urgent.Load() {
