@@ -24,6 +24,7 @@ const FaultUsage = `  cut REGION [OTHER]   cut a region off from both others, or
   isolate NODE         cut a node off from all other nodes; clients still reach it
   sever NODE OTHER     cut two nodes off from each other
   hang NODE            make every write to a node's stores wait
+  slow NODE 500us      make each read of a node's stored keys take this much longer
   lag NODE 2s          make all that a node hears from other nodes come this late
   skew NODE -500ms     put a node's wall clock off by this much
   heal                 end all of the above
@@ -86,7 +87,7 @@ func (c *Cluster) inject(words []string) error {
 		return c.sever(words[1], words[2])
 	case is(2, "isolate", "hang", "stop", "kill", "crash", "start"):
 		return c.injectAt(words[0], words[1], 0)
-	case is(3, "lag", "skew", "pause"):
+	case is(3, "slow", "lag", "skew", "pause"):
 		duration, err := time.ParseDuration(words[2])
 		if err != nil || duration < 0 && words[0] != "skew" {
 			return fmt.Errorf("%s needs a duration such as 2s or 500ms, not %q", words[0], words[2])
@@ -150,6 +151,8 @@ func (c *Cluster) injectAt(verb, name string, duration time.Duration) error {
 		c.board.Isolate(id)
 	case "hang":
 		c.board.Hang(id)
+	case "slow":
+		c.board.Slow(id, duration)
 	case "lag":
 		c.board.Lag(id, duration)
 	case "skew":

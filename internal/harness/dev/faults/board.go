@@ -32,7 +32,8 @@ type Board struct {
 		isolated  atomic.Bool
 		hung      atomic.Bool
 	}
-	severed [MaxNodes][MaxNodes]atomic.Bool
+	severed    [MaxNodes][MaxNodes]atomic.Bool
+	readDelays [MaxNodes]atomic.Int64
 }
 
 const boardBytes = unsafe.Sizeof(Board{})
@@ -87,6 +88,11 @@ func (b *Board) Sever(one, other topology.NodeID) {
 // Hang makes every write to a node's stores wait.
 func (b *Board) Hang(node topology.NodeID) { b.nodes[node].hung.Store(true) }
 
+// Slow makes every search of a node's stored tables wait this long for each block.
+func (b *Board) Slow(node topology.NodeID, delay time.Duration) {
+	b.readDelays[node].Store(int64(delay))
+}
+
 // Lag makes all frames reach a node this much later.
 func (b *Board) Lag(node topology.NodeID, lag time.Duration) { b.nodes[node].lag.Store(int64(lag)) }
 
@@ -106,6 +112,7 @@ func (b *Board) Heal() {
 		node.lag.Store(0)
 		node.skew.Store(0)
 		node.hung.Store(false)
+		b.readDelays[index].Store(0)
 		for other := range b.severed[index] {
 			b.severed[index][other].Store(false)
 		}

@@ -3,10 +3,12 @@ package faults
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -59,11 +61,17 @@ func (i *Injector) Reaches(peer topology.NodeID) bool {
 		!i.board.severed[i.self][peer].Load()
 }
 
-// Files returns the real file system, on which writes wait for as long as the node's disk is hung.
+// Files returns the real file system, on which writes wait for as long as the node's disk is hung,
+// and reads of tables take as long as it has been told.
 func (i *Injector) Files() vfs.FS {
 	hang := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && i.board.nodes[i.self].hung.Load() {
 			time.Sleep(longestWait)
+		}
+		delay := i.board.readDelays[i.self].Load()
+		if delay > 0 && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+			// Unlike time.Sleep, this holds its thread in a system call, as a disk does.
+			unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(delay)))
 		}
 		return nil
 	})
