@@ -14,11 +14,9 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// moveBytesPerSecond is the most at which a replica moves, so that requests keep their latency.
-const moveBytesPerSecond = 32 << 20
-
-// mostStagedPages bounds what a download gathers while the disk is busy. It then stops asking.
-const mostStagedPages = 8
+// A download gathers at most mostStagedPages while the disk is busy, and then stops asking. Each write becomes
+// a file of the store, so a long download waits for a share of all its pages so far, and leaves few files.
+const mostStagedPages, stagedShare = 16, 8
 
 // download is a snapshot on its way in. It is written to the next generation,
 // beside the current one, and a single write to the log switches between them.
@@ -29,8 +27,8 @@ type download struct {
 	pull      *transfer.Pull
 	bytes     uint64 // so far
 	// early means that it is for a move or to join a lone voter, and comes before this machine has a vote.
-	// There is then no hurry, so it rests between pages. Any other rests only for the disk.
 	early     bool
+	pace      downloadPace
 	restUntil time.Duration
 	// ofLeftover means that it is early, and of a better log than any member's (census.go).
 	ofLeftover bool
@@ -43,6 +41,7 @@ type download struct {
 	// store takes much the same time over a small write as over a large one.
 	staged      *disk.Batch
 	stagedPages int
+	pages       int // so far
 	writing     bool
 	whole       *mark // once the last page has come
 }
@@ -143,25 +142,32 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 		d.staged = new(disk.Batch)
 	}
 	staging := g.generation(g.log.Generation() + 1)
+	d.pages++
+	rowKey := staging.Key(nil)
 	transfer.EachRow(page.Rows, func(name, value []byte) {
 		if len(name) == 0 || name[0] != markRow {
-			d.staged.Put(staging.Key(name), value)
+			rowKey = append(rowKey[:len(staging.Prefix)], name...)
+			d.staged.Put(rowKey, value)
 		}
 	})
+	now := g.Clock.Elapsed()
+	nextAt := d.pace.after(len(page.Rows), !d.early, max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), now)
 	switch {
 	case len(page.Next) == 0:
 		d.whole = &snapshot
 		d.staged.Put(staging.Sub(markRow).Prefix, page.Header) // last, so that only a whole generation has one
-	case d.early:
-		d.restUntil = g.Clock.Elapsed() + time.Second*time.Duration(len(page.Rows))/moveBytesPerSecond
-	case d.stagedPages == mostStagedPages:
-		d.restUntil = g.Clock.Elapsed()
+	case nextAt > now || d.stagedPages == mostStagedPages:
+		d.restUntil = max(nextAt, now)
 	default:
 		d.pull.Continue()
 	}
-	if !d.writing {
+	if !d.writing && d.worthWriting() {
 		g.writeStaged(d)
 	}
+}
+
+func (d *download) worthWriting() bool {
+	return d.staged != nil && (d.whole != nil || d.stagedPages >= min(d.pages/stagedShare, mostStagedPages))
 }
 
 func (g *Group) writeStaged(d *download) {
@@ -170,7 +176,7 @@ func (g *Group) writeStaged(d *download) {
 	g.State.Write(batch, func() {
 		switch d.writing = false; {
 		case g.download != d:
-		case d.staged != nil:
+		case d.worthWriting():
 			g.writeStaged(d)
 		case d.whole == nil:
 		case g.needs(*d.whole):

@@ -64,6 +64,8 @@ type Disk struct {
 	FreeBytes      int64 `json:"free_bytes"`
 	TotalBytes     int64 `json:"total_bytes"`
 	UnwrittenBytes int64 `json:"unwritten_bytes"`
+	// Sublevels is how many of the state store's newest files a search may have to try.
+	Sublevels int `json:"sublevels"`
 	// HungMilliseconds is how long a write has waited with no answer at all from the disk.
 	HungMilliseconds int64 `json:"hung_ms"`
 }

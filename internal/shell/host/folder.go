@@ -63,6 +63,7 @@ func (h *host) openStores() (err error) {
 	if err := h.keeper.SaveFloor(); err != nil {
 		return err
 	}
+	h.budgetCaches()
 	// Pebble makes its files readable by all, so the folder must keep others out.
 	stores := h.inStores("")
 	_ = durable.MakePrivateFolder(stores) // on a full disk Open waits for room, so only the second try must succeed
@@ -83,8 +84,9 @@ func (h *host) openStores() (err error) {
 func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, files int) (*pebblestore.Store, error) {
 	return pebblestore.Open(h.inStores(name), pebblestore.Options{
 		Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
-		OpenFiles: files,
-		Fail:      func(err error) { h.fail(storeFailure{name, err}) },
+		CacheBytes: h.caches.blockBytes,
+		OpenFiles:  files,
+		Fail:       func(err error) { h.fail(storeFailure{name, err}) },
 	})
 }
 

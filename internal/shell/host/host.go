@@ -101,6 +101,7 @@ type host struct {
 	bound       config.Node // with the IP addresses to listen on
 	book        *names.Book
 	descriptors descriptorBudget
+	caches      cacheBudget
 	keeper      *identity.Keeper
 	layout      atomic.Pointer[topology.Map]
 	self        topology.NodeID
@@ -255,9 +256,7 @@ func (h *host) live(ctx context.Context) error {
 
 func (h *host) startCore(cluster *identity.Identity) error {
 	limits := node.DefaultLimits()
-	if h.Config.CacheMiB != 0 {
-		limits.CacheBytes = h.Config.CacheMiB << 20
-	}
+	limits.CacheBytes = h.caches.keyBytes
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
 	setMemoryPolicy()

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,7 +31,7 @@ type Options struct {
 	// OpenFiles bounds the tables that are kept open. A read of any other opens it again, at three times the cost.
 	// It is at least LeastOpenFiles, or zero for 1,000.
 	OpenFiles int
-	// CacheBytes is the memory for blocks, or zero for LeastCacheBytes. A search costs one read of the disk only
+	// CacheBytes is the memory for blocks, or zero for DefaultCacheBytes. A search costs one read of the disk only
 	// if the tables' indexes and filters fit, and those are about a hundredth of the store.
 	CacheBytes int
 }
@@ -38,8 +39,8 @@ type Options struct {
 // LeastOpenFiles is what Pebble uses however few it is given.
 const LeastOpenFiles = 74
 
-// LeastCacheBytes suits a store of up to 10 GB.
-const LeastCacheBytes = 128 << 20
+// DefaultCacheBytes suits a store of up to 10 GB.
+const DefaultCacheBytes = 128 << 20
 
 // Use is the kind of work that a store is tuned for.
 type Use int
@@ -115,7 +116,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	} else {
 		compression = pebble.DBCompressionFastest
 		options.MemTableSize = memtableBytes / 2
-		options.CacheSize = int64(max(s.options.CacheBytes, LeastCacheBytes)) + memtableBytes
+		options.CacheSize = int64(cmp.Or(s.options.CacheBytes, DefaultCacheBytes)) + memtableBytes
 		options.CompactionConcurrencyRange = func() (int, int) {
 			count := s.pace.compactions()
 			return count, count

@@ -15,6 +15,7 @@ type scheduler struct {
 	allowing         atomic.Bool
 	running          atomic.Int32
 	resting          atomic.Bool
+	failed           atomic.Bool // Pebble would try a failed compaction again and again
 	postponed        atomic.Bool
 	awaited          atomic.Int32 // while somebody waits for a compaction, none is postponed
 	changed, closing chan struct{}
@@ -66,7 +67,7 @@ func (s *scheduler) postpone(postponed bool) {
 }
 
 func (s *scheduler) takePlace() bool {
-	if s.postponed.Load() && s.awaited.Load() == 0 {
+	if s.failed.Load() || (s.postponed.Load() && s.awaited.Load() == 0) {
 		return false
 	}
 	running := s.running.Load()

@@ -82,6 +82,7 @@ type write struct {
 // Open opens or creates the store in a folder. On a full disk it waits for space.
 func Open(folder string, options Options) (*Store, error) {
 	s := &Store{folder: folder, options: options, finished: make(chan struct{}), views: map[*pebble.Snapshot]struct{}{}}
+	s.compactions = newScheduler()
 	s.changed.L = &s.mutex
 	s.reads = readPool{most: MostReads, complete: options.Complete}
 	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
@@ -90,7 +91,6 @@ func Open(folder string, options Options) (*Store, error) {
 	if err := s.syncRecords.checkNothingIsMissing(); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
-	s.compactions = newScheduler()
 	settings := s.pebbleOptions()
 	settings.Experimental.CompactionScheduler = s.compactions
 	db, err := pebble.Open(folder, settings)
@@ -131,6 +131,7 @@ func (s *Store) fail(err error) {
 	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
+	s.compactions.failed.Store(true)
 	s.failure.Do(func() { s.options.Fail(err) })
 	select {}
 }

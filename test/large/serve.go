@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quayside/tidemark/internal/harness/bench/report"
+	"github.com/quayside/tidemark/internal/ops/admin"
+)
+
+const (
+	// writersMix has the shop's writes, and the reads that follow them. It takes requestsPerWrite for each write.
+	writersMix       = "all=0,view=5,cart-change=2,cart-clear=0.3,cart=2.3,edit=1,message=0.8,thread=1.2,checkout=0.9"
+	requestsPerWrite = 1.35
+)
+
+// serving has one node in each region. The subject has small caches, and is sent the shop's traffic. A real node
+// applies nine writes for each one that it is sent, so eu, which caches everything, is sent eight times as many.
+type serving struct {
+	rig
+	rates, slowRates          []int
+	cacheMiB, pageMiB         int
+	slowDisk, warmUp, measure time.Duration
+	pages                     *pageCap
+}
+
+func serveCommand() *cobra.Command {
+	s := new(serving)
+	command := &cobra.Command{
+		Use: "serve", Short: "Send the shop's traffic to a node that has twenty times as much data as cache",
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if s.pageMiB > 0 {
+				s.pages, err = newPageCap()
+				if err != nil {
+					return err
+				}
+				defer s.pages.remove()
+			}
+			return s.run(command.Context(), 1, s.tryAll)
+		},
+	}
+	flags := command.Flags()
+	s.addFlags(flags, 2_000_000, "1-3", "4-31")
+	flags.IntSliceVar(&s.rates, "rates", []int{11000, 22000}, "requests a second")
+	flags.IntSliceVar(&s.slowRates, "slow-rates", []int{11000}, "requests a second on the slow disk")
+	flags.DurationVar(&s.slowDisk, "slow-disk", 500*time.Microsecond, "what that adds to each read; 0 skips it")
+	flags.IntVar(&s.cacheMiB, "cache-mib", 64, "the node's cache_mib; blocks get half as much, and 32 MiB more")
+	flags.IntVar(&s.pageMiB, "page-mib", 48, "the node's page cache, which is capped with a cgroup; 0 sets no cap")
+	flags.DurationVar(&s.warmUp, "warm-up", 30*time.Second, "the time before each measurement")
+	flags.DurationVar(&s.measure, "duration", 10*time.Minute, "the length of each measurement")
+	return command
+}
+
+func (s *serving) tryAll(ctx context.Context) error {
+	err := s.prepare(ctx)
+	for _, rate := range s.rates {
+		if err == nil {
+			err = s.try(ctx, rate, 0)
+		}
+	}
+	for _, rate := range s.slowRates {
+		if err == nil && s.slowDisk > 0 {
+			err = s.try(ctx, rate, s.slowDisk)
+		}
+	}
+	return err
+}
+
+func (s *serving) prepare(ctx context.Context) error {
+	const cachedBytesPerItem = 4000
+	err := s.setCache(s.items*cachedBytesPerItem/mebibyte + 1)
+	for _, name := range []string{subject, "eu-1", "ap-1"} {
+		if err == nil {
+			err = s.restart(ctx, name)
+		}
+	}
+	if err == nil {
+		err = s.load(ctx)
+	}
+	if err == nil {
+		err = s.clearCores()
+	}
+	if err == nil {
+		err = s.setCache(s.cacheMiB)
+	}
+	return err
+}
+
+// chill restarts the subject with nothing of its tables in memory.
+func (s *serving) chill(ctx context.Context, readDelay time.Duration) error {
+	for _, path := range s.tables(subject) {
+		exec.Command("dd", "if="+path, "iflag=nocache", "count=0").Run() // fails if a compaction has just removed it
+	}
+	err := s.cluster.Fault(ctx, "slow", subject, readDelay.String())
+	if err != nil {
+		return err
+	}
+	return s.restart(ctx, subject)
+}
+
+func (s *serving) try(ctx context.Context, rate int, readDelay time.Duration) error {
+	err := s.chill(ctx, readDelay)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	start := time.Now().Add(4 * time.Second).Truncate(time.Second)
+	timed, cancel := context.WithDeadline(ctx, start.Add(s.warmUp+s.measure))
+	defer cancel()
+	if s.pages != nil {
+		group.Go(func() error { return s.pages.hold(timed, s.node(subject).PID, s.pageMiB*mebibyte) })
+	}
+	shared := fmt.Sprintf("--generators 2 --interval 10s --start-at %d --warm-up %v --duration %v",
+		start.Unix(), s.warmUp, s.measure)
+	var outcome *report.Report
+	group.Go(func() (err error) {
+		// A real node sees a third of a shopper's requests.
+		outcome, err = s.offer(ctx, fmt.Sprintf("%s --generator 0 --regions us --rate %d --visit-pages 3.3", shared, rate))
+		return err
+	})
+	group.Go(func() error {
+		_, err := s.offer(ctx, fmt.Sprintf("%s --generator 1 --regions eu --rate %f --visit-pages %f --mix %s --tick 1ms",
+			shared, float64(rate)/10*8*requestsPerWrite, requestsPerWrite, writersMix))
+		return err
+	})
+	sleep(ctx, time.Until(start.Add(s.warmUp)))
+	before := s.sample(ctx)
+	s.profile(fmt.Sprint(rate, "-", readDelay), min(10*time.Second, s.measure/2))
+	<-timed.Done()
+	after := s.sample(ctx)
+	err = group.Wait()
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d ops/s, %.0f MiB, reads +%v: %s; %s\n",
+		rate, s.storedMiB(subject), readDelay, weakLatencies(outcome), after.since(before))
+	return nil
+}
+
+type nodeSample struct {
+	*admin.Report
+	at        time.Time
+	readBytes uint64
+}
+
+func (s *serving) sample(ctx context.Context) nodeSample {
+	node := s.node(subject)
+	answers := admin.Survey(ctx, []admin.Member{{Name: node.Name, Region: node.Region, Address: node.Addr}})
+	sample := nodeSample{Report: answers[0].Report, at: time.Now()}
+	counts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID))
+	_, count, _ := strings.Cut(string(counts), "read_bytes:")
+	fmt.Sscan(count, &sample.readBytes)
+	return sample
+}
+
+func (s nodeSample) since(before nodeSample) string {
+	if s.Report == nil || before.Report == nil {
+		return "the node gave no status"
+	}
+	seconds := s.at.Sub(before.at).Seconds()
+	rate := func(counter string) float64 { return float64(s.Counters[counter]-before.Counters[counter]) / seconds }
+	return fmt.Sprintf("%.2f cores, sublevels %d to %d; each second %.0f fetches, %.1f reads by the core, %.0f MiB read",
+		(s.CPUSeconds-before.CPUSeconds)/seconds, before.Disk.Sublevels, s.Disk.Sublevels,
+		rate("keys fetched"), rate("keys read by the core"), float64(s.readBytes-before.readBytes)/seconds/mebibyte)
+}
