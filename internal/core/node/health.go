@@ -61,6 +61,10 @@ func (s *watchedStore) finish(done func()) {
 
 func (s *watchedStore) ReadLater(read, done func()) { s.Store.ReadLater(read, func() { s.post(done) }) }
 
+func (s *watchedStore) ScanLater(read, done func()) {
+	disk.ScanLater(s.Store, read, func() { s.post(done) })
+}
+
 func (s *watchedStore) slow() bool {
 	if len(s.started) > 0 && s.clock.Since(s.started[0]) > s.stuckAfter {
 		return true

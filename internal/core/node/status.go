@@ -44,6 +44,8 @@ func (n *Node) Status() status.Node {
 		BehindMilliseconds: map[string]int64{}, ClockErrorMilliseconds: n.Peers.ClockError().Milliseconds(),
 		InProgress: n.inProgress, SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),
 	}
+	report.Counters["keys read by the core"] = uint64(n.Cache.Waits())
+	report.Counters["keys fetched"] = uint64(n.Cache.Fetched())
 	if n.Owns(directory.Shard) {
 		n.describeRivalMaps(&report)
 	}

@@ -216,7 +216,7 @@ func (p Page) piece(skip uint64, mostBytes int) Page {
 func (s *Source) readLater(from *session, request Request) {
 	var page Page
 	from.reading = true
-	s.Store.ReadLater(func() { page = from.read(request, s.PageBytes) }, func() {
+	disk.ScanLater(s.Store, func() { page = from.read(request, s.PageBytes) }, func() {
 		if from.ready, from.reading = &page, false; from.closed {
 			from.View.Close()
 		} else {
@@ -228,6 +228,9 @@ func (s *Source) readLater(from *session, request Request) {
 func (f *Frozen) read(request Request, mostBytes int) Page {
 	page := Page{Request: request, Header: f.Header}
 	var rows wire.Writer
+	if len(request.From) > 0 { // a page after the first is likely to be full
+		rows.Bytes = make([]byte, 0, mostBytes+mostBytes/16)
+	}
 	f.scan(request.From, func(name, value []byte) bool {
 		if len(rows.Bytes) >= mostBytes {
 			page.Next = bytes.Clone(name)

@@ -262,6 +262,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	setMemoryPolicy()
 	ensureThreads(len(h.lanes))
 	tuning.CalmMonitor()
+	go keepThreadsForReaders(h.state)
 	var seed [32]byte
 	crand.Read(seed[:])
 	var mementos []byte

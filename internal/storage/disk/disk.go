@@ -37,6 +37,17 @@ type Store interface {
 	Freeze() View
 }
 
+// ScanLater is ReadLater for a read of many rows. A store that has a method of this name
+// keeps such reads from holding up its searches for single keys.
+func ScanLater(store Store, read, done func()) {
+	scanner, scans := store.(interface{ ScanLater(read, done func()) })
+	if scans {
+		scanner.ScanLater(read, done)
+	} else {
+		store.ReadLater(read, done)
+	}
+}
+
 // View is a Reader of one moment. It holds disk space until it is closed.
 type View interface {
 	Reader

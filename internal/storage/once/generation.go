@@ -43,7 +43,7 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 	l.reading = true
 	var hashes []uint64
 	var next []byte
-	store.ReadLater(func() { hashes, next = l.readHashes(lacking.unread, rowsAtOnce) }, func() {
+	disk.ScanLater(store, func() { hashes, next = l.readHashes(lacking.unread, rowsAtOnce) }, func() {
 		for _, hashed := range hashes {
 			lacking.filter.Add(hashed)
 		}

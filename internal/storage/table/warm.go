@@ -39,7 +39,7 @@ func (c *Cache) roomy() bool { return c.packed.Roomy() && c.warmedLarge <= 4*c.l
 // readPage skips done if the table has been closed meanwhile.
 func (t *Table) readPage(store disk.Store, read, done func()) {
 	t.cache.warming = true
-	store.ReadLater(read, func() {
+	disk.ScanLater(store, read, func() {
 		t.cache.warming = false
 		if t.open() {
 			done()

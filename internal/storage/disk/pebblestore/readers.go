@@ -25,6 +25,9 @@ type laterRead struct{ read, done func() }
 // ReadLater implements disk.Store. Its callers bound how many wait.
 func (s *Store) ReadLater(read, done func()) { s.reads.add(laterRead{read, done}) }
 
+// ScanLater is for disk.ScanLater.
+func (s *Store) ScanLater(read, done func()) { s.scans.add(laterRead{read, done}) }
+
 func (p *readPool) add(next laterRead) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -56,7 +56,7 @@ type Store struct {
 	deletedSpan   atomic.Bool // since Reclaim last flushed the memtable
 	finished      chan struct{}
 	readers       sync.WaitGroup
-	reads         readPool
+	reads, scans  readPool
 	searches      atomic.Uint64
 	shape         atomic.Pointer[Shape]
 
@@ -85,6 +85,7 @@ func Open(folder string, options Options) (*Store, error) {
 	s.compactions = newScheduler()
 	s.changed.L = &s.mutex
 	s.reads = readPool{most: MostReads, complete: options.Complete}
+	s.scans = readPool{most: backgroundCores(), complete: options.Complete}
 	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
 	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
 	s.files = &directFS{s.syncRecords, &s.pace, s.patient}
@@ -309,6 +310,7 @@ func (s *Store) Close() error {
 	s.changed.Signal()
 	<-s.finished
 	s.reads.close()
+	s.scans.close()
 	s.readers.Wait()
 	s.pace.urgent.Store(true) // closing waits for compactions
 	for snapshot := range s.views {

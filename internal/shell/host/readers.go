@@ -1,0 +1,46 @@
+package host
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+)
+
+// readerThreads decides when Go may run more threads, one for each of the state store's readers.
+//
+// A goroutine that waits for a file keeps its place among GOMAXPROCS until the runtime notices, which can take
+// milliseconds, so a few reads would keep the core from running. Spare places cost a little CPU whenever a thread
+// looks for work, and so there are none while the cache answers nearly everything.
+type readerThreads struct {
+	searches     uint64
+	quietSamples int
+	extra        int
+}
+
+const readerSampleInterval = 250 * time.Millisecond
+
+// change is given the store's count of searches at each interval, and returns how many places to add or remove.
+func (r *readerThreads) change(searches uint64) int {
+	const manySearches, longQuiet = 50, int(10 * time.Second / readerSampleInterval)
+	before := r.extra
+	r.quietSamples++
+	if searches-r.searches > manySearches {
+		r.extra = pebblestore.MostReads
+		r.quietSamples = 0
+	} else if r.quietSamples > longQuiet {
+		r.extra = 0
+	}
+	r.searches = searches
+	return r.extra - before
+}
+
+func keepThreadsForReaders(state *pebblestore.Store) {
+	threads := readerThreads{searches: state.Searches()}
+	for range time.Tick(readerSampleInterval) {
+		change := threads.change(state.Searches())
+		if change != 0 {
+			runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + change)
+		}
+	}
+}
