@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+)
+
+func TestColdKeysAreNotReadInTheCore(t *testing.T) {
+	const keys = 1000
+	eachKey := func(s scene, format, reply string) {
+		writer := s.visit(ap)
+		for key := range keys {
+			writer.gets(causal, fmt.Sprintf(format, key), reply)
+		}
+	}
+	for name, event := range map[string]func(s scene, watched *world.Machine){
+		"writes": func(s scene, _ *world.Machine) { eachKey(s, "SET k%d new", "OK") },
+		"a restart": func(s scene, watched *world.Machine) {
+			watched.Crash()
+			eachKey(s, "SET k%d new", "OK")
+			watched.Start()
+		},
+		"a drain": func(s scene, _ *world.Machine) {
+			heal := s.cutOff(ap)
+			eachKey(s, "SET k%d new", "OK")
+			heal()
+		},
+		"collection": func(s scene, watched *world.Machine) {
+			eachKey(s, "DEL k%d", "1")
+			eachKey(s, "SET other%d "+strings.Repeat("x", 4000), "OK")
+			leader, _, _ := s.cast(us)
+			collected := func() bool { return leader.Status().Counters["tombstones collected"] >= keys }
+			s.expect(s.Until(time.Minute, collected), "the tombstones stay")
+			s.visit(ap).gets(causal, fmt.Sprint("SET k", keys-1, " new"), "OK")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, func(shape *Shape) {
+				usualLimits(shape)
+				shape.Limits.CacheBytes = 1 << 20
+				shape.Limits.CheckpointInterval = 100 * time.Millisecond
+				shape.Limits.TombstoneGrace = 10 * time.Second
+			}, func(s scene) {
+				eachKey(s, "SET k%d "+strings.Repeat("x", 4000), "OK")
+				s.Sleep(time.Second)
+				_, watched, _ := s.cast(us)
+				event(s, watched)
+				s.settlesOn(fmt.Sprint("GET k", keys-1), "new")
+				counters := watched.Status().Counters
+				read, fetched := counters["keys read by the core"], counters["keys fetched"]
+				s.expect(fetched > keys/2 && read <= keys/50, "the core read %d keys, and %d were fetched", read, fetched)
+			})
+		})
+	}
+}
