@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 )
 
@@ -111,8 +112,13 @@ type shardJob func(context.Context, *shard) error
 const itemsAtOnce = 64
 
 func (g *growth) fill(ctx context.Context, s *shard) error {
-	const steadyBytes = 2e9 // the room that the next phase needs
+	const mostSublevels = 48 // so that the store grows no faster than it is compacted
+	const steadyBytes = 2e9  // the room that the next phase needs
 	for float64(g.store.Shape().TableBytes) < g.gigabytes*1e9 && checkRoom(g.folder, reserveBytes+steadyBytes) == nil {
+		for g.store.Shape().Sublevels > mostSublevels && ctx.Err() == nil {
+			sleep(ctx, time.Second)
+			g.store.Write(new(disk.Batch), nil) // which renews the shape
+		}
 		for range itemsAtOnce {
 			s.item(s.items).write()
 			s.items++

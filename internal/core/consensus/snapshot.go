@@ -16,7 +16,7 @@ import (
 
 // A download gathers at most mostStagedPages while the disk is busy, and then stops asking. Each write becomes
 // a file of the store, so a long download waits for a share of all its pages so far, and leaves few files.
-const mostStagedPages, stagedShare = 16, 8
+const mostStagedPages, stagedShare = 8, 8
 
 // download is a snapshot on its way in. It is written to the next generation,
 // beside the current one, and a single write to the log switches between them.

@@ -20,6 +20,8 @@ const (
 	compactionBytes = 2 << 30
 	// maxUnwrittenBytes is how far a stuck disk may fall behind before writes are refused.
 	maxUnwrittenBytes = 256 << 20
+	// maxSublevels is the same for compactions. Pebble's own limit does not hold for checkpoints, which come as tables.
+	maxSublevels = 128
 )
 
 // watchCore has a goroutine of its own, since a stuck disk can hold up any other.
@@ -95,6 +97,7 @@ func (h *host) measureDisk() diskUsage {
 		unwrittenBytes: h.log.QueuedBytes() + h.state.QueuedBytes(),
 		storedBytes:    h.log.Bytes() + h.state.Bytes(),
 		stateBytes:     h.state.Bytes(),
+		sublevels:      h.state.Shape().Sublevels,
 		refusing:       h.log.OutOfSpace() || h.state.OutOfSpace(),
 	}
 	// Pebble knows in which unit each system counts blocks. On Linux it is Frsize, and not Bsize.
@@ -111,6 +114,7 @@ func (h *host) measureDisk() diskUsage {
 type diskUsage struct {
 	freeBytes, totalBytes, unwrittenBytes, storedBytes, stateBytes int64
 	refusing                                                       bool // the disk itself, perhaps for a quota
+	sublevels                                                      int
 }
 
 // reserve is at least twice what a compaction can need, since other regions' writes may take half of it.
@@ -134,8 +138,10 @@ func (u diskUsage) bare() bool { return u.freeBytes < u.reserve()/8 }
 // full asks for more room to resume than to go on, so that the answer does not flap.
 func (u diskUsage) full(wasFull bool) bool {
 	reserve, backlog := u.reserve(), int64(maxUnwrittenBytes)
+	sublevels := maxSublevels
 	if wasFull {
 		reserve, backlog = reserve*5/4, backlog/2
+		sublevels -= sublevels / 8
 	}
-	return u.refusing || u.freeBytes < reserve || u.unwrittenBytes > backlog
+	return u.refusing || u.freeBytes < reserve || u.unwrittenBytes > backlog || u.sublevels > sublevels
 }

@@ -59,3 +59,16 @@ func TestOnlyALargeDiskThatIsExhaustedHasRoomToGoOnInStep(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesAreRefusedWhileCompactionsAreFarBehind(t *testing.T) {
+	full := false
+	for _, each := range []struct {
+		sublevels int
+		want      bool
+	}{{maxSublevels, false}, {maxSublevels + 1, true}, {maxSublevels, true}, {maxSublevels / 2, false}} {
+		full = diskUsage{freeBytes: 1 << 40, totalBytes: 1 << 40, sublevels: each.sublevels}.full(full)
+		if full != each.want {
+			t.Errorf("at %d sublevels, full is %v", each.sublevels, full)
+		}
+	}
+}
