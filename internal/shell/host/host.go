@@ -243,6 +243,7 @@ func (h *host) live(ctx context.Context) error {
 	go h.saveAddresses(ctx)
 	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID, "lanes", len(h.lanes))
 	h.Listening()
+	go keepThreadsForReaders(h.state)
 
 	select {
 	case <-ctx.Done():
@@ -262,7 +263,6 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	setMemoryPolicy()
 	ensureThreads(len(h.lanes))
 	tuning.CalmMonitor()
-	go keepThreadsForReaders(h.state)
 	var seed [32]byte
 	crand.Read(seed[:])
 	var mementos []byte

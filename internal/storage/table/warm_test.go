@@ -22,11 +22,11 @@ type restarted struct {
 
 const restartedKeys, restartedValueBytes = 10_000, 200
 
-func numbered(number int) []byte { return fmt.Appendf(nil, "%06d", number) }
+func keyNumber(number int) []byte { return fmt.Appendf(nil, "%06d", number) }
 
 func set(keys *table.Table, number int, stamp hlc.Timestamp) {
 	part := cell.Part{Cell: cell.Cell{}.Set(cell.Author{Stamp: stamp}, make([]byte, restartedValueBytes))}
-	keys.Record(numbered(number)).Merge([]cell.Part{part}, hlc.Vector{stamp})
+	keys.Record(keyNumber(number)).Merge([]cell.Part{part}, hlc.Vector{stamp})
 }
 
 func restart(cacheBytes int) restarted {
@@ -73,7 +73,7 @@ func TestWarmingReadsOnlyInTheBackground(t *testing.T) {
 		r.endReads()
 	}
 	for number := range restartedKeys + 100 {
-		record := r.Peek(numbered(number))
+		record := r.Peek(keyNumber(number))
 		if record.Missed() || (record.Size() > 0) != (number < restartedKeys) {
 			t.Fatalf("key %d is not cached as it is stored", number)
 		}
@@ -86,7 +86,7 @@ func TestWarmingReadsOnlyInTheBackground(t *testing.T) {
 func TestATableIsNotReadWholeWhileItsSearchesFindTheirKeys(t *testing.T) {
 	r := restart(64 << 10)
 	for number := range restartedKeys {
-		r.Record(numbered(restartedKeys - 1 - number))
+		r.Record(keyNumber(restartedKeys - 1 - number))
 		r.cache.Warm(r.store)
 		r.endReads()
 		r.cache.Trim()
@@ -101,13 +101,13 @@ func TestAPageThatACheckpointOvertookBringsBackNoOldValue(t *testing.T) {
 	r.cache.Warm(r.store)
 	set(r.Table, 0, 2)
 	r.save()
-	for number := 2000; r.Cached(numbered(0)); number++ {
-		r.Record(numbered(number))
+	for number := 2000; r.Cached(keyNumber(0)); number++ {
+		r.Record(keyNumber(number))
 		r.cache.Trim()
 	}
 	r.endReads()
 	for number, want := range []hlc.Timestamp{2, 1} {
-		got := r.Record(numbered(number)).Cell("").Stamp()
+		got := r.Record(keyNumber(number)).Cell("").Stamp()
 		if got != want {
 			t.Errorf("key %d has write %d, and not %d", number, got, want)
 		}
@@ -118,11 +118,11 @@ func TestARequestsFetchDoesNotQueueBehindThoseThatAreOnlyForeseen(t *testing.T) 
 	const foreseen = 3000
 	r := restart(64 << 20)
 	for number := range foreseen {
-		r.Foresee(r.store, numbered(number))
+		r.Foresee(r.store, keyNumber(number))
 	}
 	ahead, served := len(r.store.finished), 0
 	for _, number := range []int{foreseen - 1, foreseen} {
-		r.FetchFor(r.store, "user", numbered(number), func() { served++ })
+		r.FetchFor(r.store, "user", keyNumber(number), func() { served++ })
 	}
 	if ahead > 64 || len(r.store.finished) != ahead+2 || served != 0 {
 		t.Fatalf("%d fetches had started before the requests', and %d after", ahead, len(r.store.finished))

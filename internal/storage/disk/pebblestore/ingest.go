@@ -25,7 +25,7 @@ type incoming struct {
 
 // startTables gives the free files to the earliest batches that need one. The caller holds the mutex.
 func (s *Store) startTables() {
-	most := min(len(incomingTables), backgroundCores())
+	most := min(len(incomingTables), backgroundCores)
 	for index := 0; index < len(s.queue) && s.tablesBegun-s.tablesEnded < most; index++ {
 		queued := s.queue[index]
 		if queued.table != nil || !s.ingests(queued) {

@@ -47,7 +47,8 @@ type pace struct {
 func (p *pace) due() bool { return time.Since(p.since) > time.Second }
 
 // backgroundCores bounds the compactions that run at once, and also the tables that are written.
-func backgroundCores() int { return min(max(2, runtime.NumCPU()*2/3), 8) }
+// At a process's start, GOMAXPROCS allows for affinity and for a container's quota.
+var backgroundCores = min(max(2, runtime.GOMAXPROCS(0)*2/3), 8)
 
 func (s *Store) adjustPace() {
 	wanted := s.pace.adjust(s.measure(), s.Searches(), time.Now())
@@ -69,7 +70,7 @@ func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool)
 		hurry = math.Pow(hurryWhenSearched, float64(sublevels-fewSublevels))
 	}
 	total := int64(leastBytesPerSecond * max(1, hurry))
-	sharers := min(1+total/bytesPerSecondPerCompaction, int64(backgroundCores()))
+	sharers := min(1+total/bytesPerSecondPerCompaction, int64(backgroundCores))
 	p.sharers.Store(int32(sharers))
 	p.compaction.Store(total / sharers)
 	p.urgent.Store(shape.Sublevels > urgentSublevels)
@@ -85,7 +86,7 @@ func (p *pace) hurried() bool {
 // compactions returns how many may run at once.
 func (p *pace) compactions() int {
 	if p.urgent.Load() {
-		return backgroundCores()
+		return backgroundCores
 	}
 	return max(1, int(p.sharers.Load()))
 }

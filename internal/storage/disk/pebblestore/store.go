@@ -85,7 +85,7 @@ func Open(folder string, options Options) (*Store, error) {
 	s.compactions = newScheduler()
 	s.changed.L = &s.mutex
 	s.reads = readPool{most: MostReads, complete: options.Complete}
-	s.scans = readPool{most: backgroundCores(), complete: options.Complete}
+	s.scans = readPool{most: backgroundCores, complete: options.Complete}
 	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
 	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
 	s.files = &directFS{s.syncRecords, &s.pace, s.patient}
