@@ -37,6 +37,18 @@ S/(S-1) writes on average: 1.2 with six.
   eventual `SET` may not follow one in a chain.
 - A command that waits for its turn was authorized when it was read. It is checked again if the policy has changed.
 
+## What chains gain
+
+Writes a second from `valkey-benchmark` at one node of nine, in three alternating runs. All ran on four cores of a machine
+that was overloaded four times over, so only the ratios mean anything. A run timed out after 15 s, which is under 1,070
+a second with a tag and under 27 on one connection. The aim of 150,000 is missed for random keys, and was not measured for the rest.
+
+| | chains turned off | chains |
+| --- | --- | --- |
+| random keys, 50 connections, pipelines of 16 | 719; 867; 1,494 | 847; 838; 1,345 |
+| the same with one `{tag}` | timed out; 1,426; timed out | 4,053; 5,412; 8,044 |
+| one key, one connection, pipelines of 200 | 29; 27; timed out | 3,809; 2,531; 5,797 |
+
 ## A strong request, and those behind it
 
 The reader used to stop at a bare command until the one before was answered, so requests with a level that came behind
