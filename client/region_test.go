@@ -140,6 +140,4 @@ func refuse(call server.Call, class command.Class) {
 	call.Done(command.Response{Error: command.Errorf(class, "as scripted")})
 }
 
-func (backend) Prefetch([][]byte) {}
-
 func (backend) Ticket() uint64 { return 1 }

@@ -14,7 +14,17 @@ read from one run to the next, which showed nothing.
 Three changes were made: a pipeline's next 16 keys are prefetched together, a small command is parsed where it lies in
 the buffer, and a MAC is not computed again for the token that came just before.
 
-What each gains by itself was not measured. With them, and with lanes and the segment log too, the comparison's load got
+Four builds then ran at the same time on the crowded machine, so that they shared its noise. These are a node's µs for a
+read, in six runs with pipelines of 64, one token and 100,000 uniform keys:
+
+| all three | without the prefetch | without the parser's change | without the MAC's |
+| --- | --- | --- | --- |
+| 5.3 (4.3 to 7.2) | 5.4 (4.5 to 6.7) | 5.2 (3.9 to 6.7) | 5.7 (4.7 to 7.4) |
+
+Only the MAC's was ahead in five runs of six, and one token is its best case. The parser's stays since it saves 4 KiB a
+connection. The prefetch (78d7848, "Prefetch the keys of a pipeline") showed no gain, and was removed.
+
+With all three, and with lanes and the segment log too, the comparison's load got
 1,589,000 answers a second at most, where 455f81d got 1,361,000. That is one run of 4 s at each rate:
 
 | offered | failed: before; after | read p99, ms | requests per server CPU-second |
@@ -24,10 +34,10 @@ What each gains by itself was not measured. With them, and with lanes and the se
 | 1,600,000 | 12%; 0.9% | 79; 59 | 69,400; 80,500 |
 | 2,000,000 | 31%; 18% | 97; 63 | 73,400; 81,600 |
 
-At 1,200,000, looking ahead was 5.0% of a node's profile, and all lookups in the cache 5.7%. So the prefetch may not pay
-for itself. Several reactors were not measured against one either: each of nine nodes on 32 cores has only one.
+At 1,200,000, looking ahead was 5.0% of a node's profile, and all lookups in the cache 5.7%.
+Several reactors were not measured against one: each of nine nodes on 32 cores has only one.
 
-The prefetch parses commands twice. To parse them once and put off their reads would save that, but a reply that then
+The prefetch parsed commands twice. To parse them once and put off their reads would save that, but a reply that then
 found no room would have to be made again in the core. A hint cannot change any answer.
 
 Not built: copying a value once. It is copied out of the cache, into the reply, and into the write buffer. But all of a

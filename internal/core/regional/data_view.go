@@ -5,7 +5,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/storage/arena"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -45,15 +44,6 @@ func (d *data) RevokeView() {
 	d.withdrawals++
 	d.confirmed = 0
 	d.view.Store(nil)
-}
-
-// Hint is as in table.Table.
-func (d *data) Hint(key []byte) arena.Hint {
-	shared := d.view.Load()
-	if shared == nil {
-		return arena.Hint{}
-	}
-	return shared.table.Hint(key)
 }
 
 // TryRead is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.

@@ -3,14 +3,9 @@ package resp
 // Most commands are small, and arrive whole. This file reads those where they lie in the buffer.
 // It refuses nothing: whatever it does not take is left to the rest of the Parser.
 
-func (p *Parser) inHand() []byte {
-	content, _ := p.source.Peek(p.source.Buffered()) // which cannot fail
-	return content
-}
-
 // nextInHand takes the next command into words, if it is such a one.
 func (p *Parser) nextInHand() bool {
-	content := p.inHand()
+	content, _ := p.source.Peek(p.source.Buffered()) // which cannot fail
 	rest, found := p.cutCommand(content)
 	if !found {
 		p.words = p.words[:0]
@@ -18,18 +13,6 @@ func (p *Parser) nextInHand() bool {
 	}
 	p.source.Discard(len(content) - len(rest))
 	return true
-}
-
-// Ahead yields the commands that Next will return, as far as they are small and have arrived whole.
-// Like Next, it ends the validity of the command before.
-func (p *Parser) Ahead(yield func(words [][]byte) bool) {
-	if p.unreadBytes > 0 || p.unreadWords > 0 {
-		return
-	}
-	rest, found := p.cutCommand(p.inHand())
-	for found && yield(p.words) {
-		rest, found = p.cutCommand(rest)
-	}
 }
 
 func (p *Parser) cutCommand(content []byte) (rest []byte, found bool) {

@@ -17,23 +17,14 @@ type boundless struct{}
 func (boundless) Reserve(int) bool { return true }
 func (boundless) Release(int)      {}
 
-// outcomes parses to the end, and fails if Next ever returns something other than Ahead had promised.
-func outcomes(t *testing.T, source io.Reader) (all []string) {
+// outcomes parses to the end.
+func outcomes(source io.Reader) (all []string) {
 	parser := NewParser(source, 5000, 5, boundless{})
 	for {
-		var promised []string
-		for words := range parser.Ahead {
-			promised = append(promised, fmt.Sprintf("%q <nil>", words))
-		}
-		for index := range max(len(promised), 1) {
-			words, err := parser.Next()
-			all = append(all, fmt.Sprintf("%q %v", words, err))
-			if index < len(promised) && promised[index] != all[len(all)-1] {
-				t.Fatalf("Ahead gave %.100s, and Next %.100s", promised[index], all[len(all)-1])
-			}
-			if err != nil && !errors.Is(err, ErrTooLarge) {
-				return all
-			}
+		words, err := parser.Next()
+		all = append(all, fmt.Sprintf("%q %v", words, err))
+		if err != nil && !errors.Is(err, ErrTooLarge) {
+			return all
 		}
 	}
 }
@@ -50,8 +41,8 @@ func TestCommandsReadTheSameWholeAndAByteAtATime(t *testing.T) {
 			input = AppendCommand(input, words...)
 		}
 		input[random.IntN(len(input))] = "*$\r\n09-x"[random.IntN(8)]
-		whole := outcomes(t, bytes.NewReader(input))
-		trickled := outcomes(t, iotest.OneByteReader(bytes.NewReader(input)))
+		whole := outcomes(bytes.NewReader(input))
+		trickled := outcomes(iotest.OneByteReader(bytes.NewReader(input)))
 		if !slices.Equal(whole, trickled) {
 			t.Fatalf("seed %d: whole, it gave\n%.60q, and trickled\n%.60q", seed, whole, trickled)
 		}

@@ -69,9 +69,6 @@ type connection struct {
 	turn         uint64
 	turnAt       time.Duration
 	turnCommands int
-	// foreseen is how many of the next commands have had their keys prefetched, and keys is room to list those.
-	foreseen int
-	keys     [][]byte
 	// restedAfter is how long it had worked when it last sat out.
 	restedAfter time.Duration
 }
@@ -104,7 +101,6 @@ func (c *connection) converse() {
 			c.drained = parser.Drained()
 			c.execute(words)
 			c.shareRound()
-			c.lookAhead(parser)
 		case err == resp.ErrTooLarge:
 			err = c.refuse(parser, errTooLarge)
 		case err == resp.ErrNoMemory:

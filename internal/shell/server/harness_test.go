@@ -33,8 +33,6 @@ type backend func(Call)
 
 func (backend) TryRead(*command.Request, []byte) (_ command.Response, answered bool) { return }
 
-func (backend) Prefetch([][]byte) {}
-
 func (backend) Ticket() uint64 { return 1 }
 
 func (b backend) Serve(calls []Call) {

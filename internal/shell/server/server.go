@@ -62,12 +62,10 @@ func (c Call) Postponed() bool {
 }
 
 // Backend is the node behind the server. Its methods are called concurrently.
-// TryRead, Prefetch, Ticket and Serve must not wait, since every client would wait with them.
+// TryRead, Ticket and Serve must not wait, since every client would wait with them.
 type Backend interface {
 	// TryRead answers a request if that takes no waiting, perhaps in buffer. It keeps nothing.
 	TryRead(request *command.Request, buffer []byte) (response command.Response, answered bool)
-	// Prefetch says that TryRead may soon be asked for some keys. It keeps nothing.
-	Prefetch(keys [][]byte)
 	// Ticket returns the Ticket of the bare requests that have arrived by now.
 	Ticket() uint64
 	// Serve starts the calls. It must not keep the slice.
