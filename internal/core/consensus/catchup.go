@@ -38,10 +38,16 @@ const mostRuns, chunksInRun, runLifetime = 8, 4, time.Second
 // catchUpBytesPerSecond is the pace of a quiet group.
 const catchUpBytesPerSecond = 32 << 20
 
+// strongCatchUpMultiple gives each of a returning region's three members about as much as it can apply.
+const strongCatchUpMultiple = 6
+
 func (g *Group) catchUp() *catchUp {
 	c := &g.member.leading.catchUp
 	if now := g.Clock.Elapsed().Truncate(time.Millisecond); now != c.at {
 		c.at, c.bytes = now, catchUpBytesPerSecond/1000
+		if !g.regional() {
+			c.bytes *= strongCatchUpMultiple
+		}
 	}
 	return c
 }

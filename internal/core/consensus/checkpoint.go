@@ -226,7 +226,7 @@ func (g *Group) checkpoint() {
 // during a snapshot or a move, and while the receiver catches up, or that would need another snapshot.
 func (g *Group) truncateLog() {
 	const catchUpPatience = time.Minute
-	unwanted, limit := g.everyoneHas, g.LogBytes
+	unwanted, limit := g.everyoneHas, g.bytesWorthKeeping()
 	if g.config.moving() || g.Alone() {
 		unwanted = 0 // the newcomer is not yet among everyone
 	}

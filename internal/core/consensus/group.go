@@ -186,6 +186,7 @@ type Group struct {
 	submissions  submissions
 	reads        reads
 	checkpoints  checkpoints
+	weighing     *weighing
 	snapshots    transfer.Source
 	download     *download
 	downloadAt   time.Duration // the earliest at which one may start
@@ -425,6 +426,7 @@ func (g *Group) Tick() {
 	g.tickBootstrap()
 	g.tickRoom()
 	g.tickDownload()
+	g.tickWeighing()
 	g.snapshots.Tick()
 	g.tickSubmissions()
 	g.tickReads()

@@ -169,6 +169,9 @@ func (l *Log) Evict(durable uint64) {
 	}
 }
 
+// Size returns that of all the entries.
+func (l *Log) Size() int { return l.size }
+
 // CachedBytes returns the size of the entries that are in memory.
 func (l *Log) CachedBytes() int { return l.cachedSize }
 

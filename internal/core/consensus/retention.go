@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"bytes"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// A member that lags gets entries or a snapshot, and should get whichever is less. A region that is cut off leaves three
+// members of each strong log behind. A flash sale passes LogBytes in two minutes, while the state may be many gigabytes.
+// So a strong log keeps entries for as long as they are smaller than its state, which it weighs only as far as it must.
+
+// maxLogMultiple bounds that, in units of LogBytes. It covers a flash sale through a cut of a quarter of an hour.
+const maxLogMultiple = 8
+
+// weighing is a scan of the state that is under way, or has ended.
+type weighing struct {
+	generation uint64
+	bytes      int    // of the rows so far
+	next       []byte // the first row that has not been counted, or nil after the last
+	reading    bool
+}
+
+// bytesWorthKeeping returns how much of the log to keep for a member that lags.
+func (g *Group) bytesWorthKeeping() int {
+	if g.weighing == nil {
+		return g.LogBytes
+	}
+	return min(max(g.LogBytes, g.weighing.bytes), maxLogMultiple*g.LogBytes)
+}
+
+// tickWeighing stays half of LogBytes ahead of the log, which only a lagging member lets grow so far.
+func (g *Group) tickWeighing() {
+	lead := g.LogBytes / 2
+	if g.regional() || g.log.Size() < lead {
+		g.weighing = nil
+		return
+	}
+	generation := g.log.Generation()
+	if g.weighing == nil || g.weighing.generation != generation {
+		g.weighing = &weighing{generation: generation, next: g.generation(generation).Prefix}
+	}
+	w := g.weighing
+	if w.reading || w.next == nil || w.bytes >= min(g.log.Size()+lead, maxLogMultiple*g.LogBytes) {
+		return
+	}
+	w.reading = true
+	rest := disk.Span{Start: w.next, End: g.generation(generation).Span().End}
+	var size int
+	var next []byte
+	g.State.ReadLater(func() { size, next = weigh(g.State, rest, 4*g.ChunkBytes) }, func() {
+		w.bytes += size
+		w.next = next
+		w.reading = false
+	})
+}
+
+// weigh counts about enoughBytes of rows, and returns the key of the next, if there is one.
+func weigh(store disk.Reader, span disk.Span, enoughBytes int) (size int, next []byte) {
+	store.Scan(span, disk.Ascending, func(key, value []byte) bool {
+		if size >= enoughBytes {
+			next = bytes.Clone(key)
+			return false
+		}
+		size += len(key) + len(value)
+		return true
+	})
+	return size, next
+}
