@@ -237,7 +237,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.Place(config.Placement)
 	if !g.regional() {
-		g.snapshots.PageBytes *= 2 // each page costs a round trip between regions
+		g.snapshots.PageBytes *= 4 // each page costs a round trip between regions
 	}
 	// An answer meant for this node's previous run must not pass for one to this.
 	g.reads.lastRound = host.Random.Uint64() >> 1
