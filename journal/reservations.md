@@ -41,3 +41,20 @@ A backup reads a region's table, which trails the agreed state by a different ti
 agreed state would break the backup's causal cut. Keeping released rows for a while would cost every request, and an id
 can be reserved again. So the backup takes an image of the rows first, collects their changes, and replays each key's as
 far as its count has them. It costs a second round of marks.
+
+## What it costs
+
+One run of 6 s for each row, in this order, on one cluster of nine nodes on 32 quiet cores, with
+`tidemark bench --rate 100 --flash 5000` and the flags shown. No request failed, and no answer was wrong.
+
+| flags | live before | p50 / p99, ms | cores, all nodes |
+| --- | ---: | ---: | ---: |
+| none (`INCREX`) | 0 | 48 / 71 | 7.2 |
+| `--reserve 1s`, so 5,000 lapse a second too | 0 | 49 / 72 | 9.2 |
+| `--reserve 1h` | 0 | 48 / 71 | 9.0 |
+| `--reserve 1h` | 1.9 million | 51 / 75 | 14.6 |
+| `--reserve 1s` | 2.0 million | 48 / 72 | 11.5 |
+
+The aim was three million live. The fill offered 60,000 a second, but one key took only 36,000. The last two runs came
+seconds after it, and the guess is that their extra CPU is its compaction; that was not checked. With `1s`, every region
+showed all the stock back 1.5 s after the load ended.

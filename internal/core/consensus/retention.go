@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -13,12 +14,16 @@ import (
 // maxLogMultiple bounds that, in units of LogBytes. It covers a flash sale through a cut of a quarter of an hour.
 const maxLogMultiple = 8
 
+// weighingLifetime is how long a finished weighing is believed. A log stays long for as long as a member is dead.
+const weighingLifetime = 5 * time.Minute
+
 // weighing is a scan of the state that is under way, or has ended.
 type weighing struct {
 	generation uint64
 	bytes      int    // of the rows so far
 	next       []byte // the first row that has not been counted, or nil after the last
 	reading    bool
+	readAt     time.Duration
 }
 
 // bytesWorthKeeping returns how much of the log to keep for a member that lags.
@@ -26,21 +31,29 @@ func (g *Group) bytesWorthKeeping() int {
 	if g.weighing == nil {
 		return g.LogBytes
 	}
-	return min(max(g.LogBytes, g.weighing.bytes), maxLogMultiple*g.LogBytes)
+	least := g.LogBytes
+	if g.weighing.next == nil {
+		least = g.leastKept()
+	}
+	return min(max(least, g.weighing.bytes), maxLogMultiple*g.LogBytes)
 }
 
-// tickWeighing stays half of LogBytes ahead of the log, which only a lagging member lets grow so far.
+// leastKept spares a member that is only seconds behind a snapshot, however small the state.
+func (g *Group) leastKept() int { return min(g.LogBytes, 2*checkpointBytes) }
+
+// tickWeighing stays some way ahead of the log, which only a lagging member lets grow so far.
 func (g *Group) tickWeighing() {
-	lead := g.LogBytes / 2
+	lead := g.leastKept() * 3 / 4
 	if g.regional() || g.log.Size() < lead {
 		g.weighing = nil
 		return
 	}
 	generation := g.log.Generation()
-	if g.weighing == nil || g.weighing.generation != generation {
-		g.weighing = &weighing{generation: generation, next: g.generation(generation).Prefix}
-	}
 	w := g.weighing
+	if w == nil || w.generation != generation || (w.next == nil && g.Clock.Since(w.readAt) > weighingLifetime) {
+		w = &weighing{generation: generation, next: g.generation(generation).Prefix}
+		g.weighing = w
+	}
 	if w.reading || w.next == nil || w.bytes >= min(g.log.Size()+lead, maxLogMultiple*g.LogBytes) {
 		return
 	}
@@ -52,6 +65,7 @@ func (g *Group) tickWeighing() {
 		w.bytes += size
 		w.next = next
 		w.reading = false
+		w.readAt = g.Clock.Elapsed()
 	})
 }
 

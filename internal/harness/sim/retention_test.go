@@ -35,3 +35,18 @@ func TestAReturningRegionGetsEntriesOrTheAgreedStateWhicheverIsLess(t *testing.T
 		})
 	}
 }
+
+// The entries are well within LogBytes, and would each have to be applied.
+func TestAReturningRegionGetsASmallAgreedStateInPlaceOfManyEntries(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.cutOff(ap)
+		for range 250 {
+			s.visit(eu).gets(strong, "SET hot "+strings.Repeat("x", 200<<10), "OK")
+		}
+		s.visit(eu).gets(strong, "SET hot last", "OK")
+		s.Sleep(2 * s.Limits.CheckpointInterval)
+		heal()
+		s.settlesOn("GET hot", "last")
+		s.expect(s.counter(ap, "snapshots installed") >= 3, "ap took the entries")
+	})
+}
