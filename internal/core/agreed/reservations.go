@@ -65,6 +65,15 @@ func (m *Machine) eachReservation(r *wire.Reader, visit func(key, id []byte)) {
 	evaluate.ReservationIDs(c, func(id []byte) { visit(c.Key, id) })
 }
 
+// Partial implements consensus.Machine.
+func (m *Machine) Partial() bool { return m.table.Partial() || m.book.Partial() }
+
+// Await implements consensus.Machine.
+func (m *Machine) Await(expect, done func()) (fetches int) {
+	rows := m.book.Await(func() { fetches = m.table.Await(expect, done) }, done)
+	return fetches + rows
+}
+
 func (m *Machine) encodeReservations(w *wire.Writer) {
 	if m.hasReservations() {
 		w.Uint(m.term)

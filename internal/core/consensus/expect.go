@@ -49,7 +49,7 @@ func (g *Group) expectCommands(commands []byte) {
 // awaitsKeys reports whether to put off applying the next entry. If no key has come for a heartbeat it does not,
 // so that a disk which has stopped answering stops the node, and the others take over its logs.
 func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
-	if !g.config.Machine.Table().Partial() {
+	if !g.config.Machine.Partial() {
 		return false
 	}
 	wait := &g.member.keys
@@ -73,7 +73,7 @@ func (g *Group) sendForKeys(entry *raftpb.Entry) bool {
 	if !found {
 		return false
 	}
-	*fetches = g.config.Machine.Table().Await(func() {
+	*fetches = g.config.Machine.Await(func() {
 		g.config.Machine.ExpectEntry(g.State, preamble)
 		g.expectCommands(commands)
 	}, func() {

@@ -32,7 +32,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Machine is the state that a log builds. It must be a function of the entries alone.
@@ -52,10 +51,11 @@ type Machine interface {
 	Found(term uint64, doubt recovery.Doubt, lives []uint64)
 	// Expect is shown each command as it enters the log, and may start to fetch what it will need.
 	Expect(store disk.Store, command []byte)
-	// ExpectEntry does the same for the preamble of the entry that is next to be applied, inside its table's Await.
+	// ExpectEntry does the same for the preamble of the entry that is next to be applied, inside Await.
 	ExpectEntry(store disk.Store, preamble []byte)
-	// Table is where those two fetch keys to.
-	Table() *table.Table
+	// Partial and Await are as in table.Table, for all that those two fetch.
+	Partial() bool
+	Await(expect, done func()) (fetches int)
 	// Begin starts an entry, with the preamble that its leader gave it.
 	Begin(term uint64, preamble []byte)
 	// Apply applies the entry's next command. It fails if the log's version has no such command.

@@ -61,7 +61,7 @@ func (g *Group) tickWeighing() {
 	rest := disk.Span{Start: w.next, End: g.generation(generation).Span().End}
 	var size int
 	var next []byte
-	g.State.ReadLater(func() { size, next = weigh(g.State, rest, 4*g.ChunkBytes) }, func() {
+	disk.ScanLater(g.State, func() { size, next = weigh(g.State, rest, 4*g.ChunkBytes) }, func() {
 		w.bytes += size
 		w.next = next
 		w.reading = false

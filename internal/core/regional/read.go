@@ -152,3 +152,9 @@ func (m *Machine) ShownBeforeLoss() hlc.Vector {
 
 // Regained reports whether the table that answers shows all of that again.
 func (m *Machine) Regained() bool { return m.ShownBeforeLoss().Within(m.shownFrontier()) }
+
+// Partial implements consensus.Machine.
+func (m *Machine) Partial() bool { return m.Table().Partial() }
+
+// Await implements consensus.Machine.
+func (m *Machine) Await(expect, done func()) (fetches int) { return m.Table().Await(expect, done) }

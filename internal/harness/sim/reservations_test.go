@@ -94,6 +94,12 @@ func TestManyReservationsLapseThroughASnapshotAndAPowerCut(t *testing.T) {
 		s.showsEverywhere("GET stock", "4000")
 		s.Sleep(dueAt + 2*time.Second - s.Now())
 		s.showsEverywhere("GET stock", "8999")
+		for _, machine := range s.Machines {
+			machine.Visit(func(n *node.Node) {
+				waits := n.Replica(0).Agreed().Reservations().Waits()
+				s.expect(waits == 0, "the core of %v has read %d rows itself", machine, waits)
+			})
+		}
 	})
 }
 

@@ -18,6 +18,7 @@ type slot struct {
 	row     Row
 	known   bool // or else row is still on its way from the disk
 	unsaved bool
+	waiting []func() // for the read to end
 }
 
 // rowCache has the rows that have been named since the checkpoint before the last. The disk is right about all others.
@@ -30,8 +31,12 @@ type rowCache struct {
 
 	unread []*slot // expected, and in no read yet
 	reads  int
-	waits  int
-	name   []byte
+	// Inside Await, done is what each row that is not known yet must call, and awaited counts those.
+	done    func()
+	awaited int
+
+	waits int
+	name  []byte
 }
 
 // slotOf returns a row's slot, and whether it had none. The slot will outlast the next checkpoint.
@@ -111,6 +116,23 @@ func (c *rowCache) expect(key, id []byte) {
 	if added {
 		c.unread = append(c.unread, found)
 	}
+	if c.done != nil && !found.known {
+		found.waiting = append(found.waiting, c.done)
+		c.awaited++
+	}
+}
+
+// Partial reports whether Await is worth calling.
+func (b *Book) Partial() bool { return b.held.count > 0 || b.kept.count > 0 || b.rows.reads > 0 }
+
+// Await returns how many of the rows that expect names are on their way from the disk.
+// It calls done as each comes, from a later event.
+func (b *Book) Await(expect, done func()) (fetches int) {
+	b.rows.done = done
+	b.rows.awaited = 0
+	expect()
+	b.rows.done = nil
+	return b.rows.awaited
 }
 
 func (c *rowCache) startReads(store disk.Store) {
@@ -138,5 +160,9 @@ func (c *rowCache) adopt(wanted []*slot, rows []Row) {
 			next.row = rows[index]
 			next.known = true
 		}
+		for _, done := range next.waiting {
+			done()
+		}
+		next.waiting = nil
 	}
 }
