@@ -35,8 +35,9 @@
 //  8. The frontier's news only grows, and is true whoever says it, so lanes simply join theirs (frontier/board.go).
 //  9. A node is only as well as its worst lane. If one misses its turn the node is Unwell, and after a second it falls
 //     silent as a whole (pulse.go). Peers therefore never wait for a member that is dead on a machine that is alive.
-//  10. Bare reads draw tickets from one counter. Limits on memory and on the disk hold for the node, and the cache is
-//     divided. Limits on time, such as rations, hold for each lane, since each has a processor.
+//  10. Bare reads draw tickets from one counter. The limits on requests, on what they carry, on unsaved checkpoints and
+//     on a full disk's room hold for the node. The cache is divided, though each part has its own slack. Limits on
+//     time, such as rations, hold for each lane, since each has a processor.
 //
 // No lane ever waits for another, but for locks that are held for a moment and across no other event.
 //

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/shell/monitor"
 	"github.com/quayside/tidemark/internal/shell/server"
@@ -57,6 +59,18 @@ func shareDescriptors(limit, nodes int) (descriptorBudget, error) {
 			"%d nodes; raise the hard limit to %d, with `ulimit -n` or LimitNOFILE", limit, nodes, advisedDescriptors)
 	}
 	return budget, nil
+}
+
+// withLanes takes from the clients' share what lanes need beyond the peers'. Each of a shard's other holders may call
+// from a lane of its own, however few this node has.
+func (b descriptorBudget) withLanes(nodes, heldShards, lanes int) descriptorBudget {
+	const otherHolders = hlc.Regions*topology.CopiesPerRegion - 1
+	const perReactor = 3
+	needed := descriptorsPerPeer*nodes + otherHolders*min(heldShards, node.MostLanes) + (otherHolders+perReactor)*lanes
+	taken := min(max(needed-b.peers, 0), b.clients-leastClients)
+	b.peers += taken
+	b.clients -= taken
+	return b
 }
 
 func (b descriptorBudget) total() int {

@@ -25,3 +25,14 @@ func TestDescriptorsAreSharedWithinTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLanesTakeDescriptorsFromClientsAndNotFromStores(t *testing.T) {
+	const nodes, lanes = 9, 12
+	for _, limit := range []int{1024, advisedDescriptors} {
+		before, _ := shareDescriptors(limit, nodes)
+		after := before.withLanes(nodes, lanes, lanes)
+		if after.total() != before.total() || after.peers < 2*(nodes-1)*lanes || after.stateFiles != before.stateFiles {
+			t.Errorf("%+v became %+v", before, after)
+		}
+	}
+}

@@ -65,6 +65,7 @@ func (h *host) countCores() error {
 // makeLanes gives the host its loops, which all tell the same time.
 func (h *host) makeLanes(layout *topology.Map) {
 	count := cmp.Or(h.lanesAskedFor, node.UsefulLanes(h.cores/coresPerLane, layout, h.self))
+	h.descriptors = h.descriptors.withLanes(len(layout.Nodes), len(layout.Held(h.self)), count)
 	h.loop.sleep.measure(h.loop.now())
 	for index := range count {
 		l := &lane{host: h, loop: h.loop}
