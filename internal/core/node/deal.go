@@ -58,11 +58,19 @@ func (d deal) ofAddress(address peers.Address) int {
 	return d.ofShard[address.Shard]
 }
 
-// share returns a lane's part of a total that goes by shards. One that holds none may yet be given one.
+// share returns a lane's part of a total that goes by shards.
 func (d deal) share(lane, total int) int {
 	parts := 0
-	for _, held := range d.held {
-		parts += max(held, 1)
+	for other := range d.held {
+		parts += d.parts(other)
 	}
-	return total * max(d.held[lane], 1) / parts
+	return total * d.parts(lane) / parts
+}
+
+// parts counts one for a lane that holds no shard, if a move could give it one.
+func (d deal) parts(lane int) int {
+	if lane >= len(d.ofShard) {
+		return 0
+	}
+	return max(d.held[lane], 1)
 }
