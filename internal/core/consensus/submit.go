@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"
 
@@ -55,12 +56,15 @@ type submissions struct {
 	nudged bool
 }
 
+var s2, s3, s4, s5 = knob.NewStage("2log"), knob.NewStage("3dur"), knob.NewStage("4app"), knob.NewStage("5all")
+
 type submission struct {
 	ticket           uint64
 	command          []byte
 	madeAt, deadline time.Duration
 	term             uint64 // of the leader that it was sent to, the only one that may propose it
 	done             func(ProposalResult)
+	t0, t2, t3       time.Time
 	version          version.Number // that was active when it was made
 }
 
@@ -72,6 +76,9 @@ func (g *Group) Submit(command []byte, deadline time.Duration, done func(Proposa
 	g.lastTicket, s.dueAt = g.lastTicket+1, min(s.dueAt, deadline)
 	next := &submission{ticket: g.lastTicket, command: command, madeAt: g.Clock.Elapsed(), deadline: deadline, done: done}
 	next.version = g.Peers.Version()
+	if knob.Timing && g.regional() && g.lastTicket%8 == 0 {
+		next.t0 = time.Now()
+	}
 	if len(command) > MaxCommandBytes {
 		g.Logger.Error("a command is too large for the log, and whatever needs it is stuck; please report this",
 			"shard", g.config.Address.Shard, "bytes", len(command))
@@ -352,6 +359,14 @@ func (g *Group) applyCommands(r *wire.Reader) {
 			delete(g.submissions.sent, ticket)
 			g.submissions.latency = g.Clock.Since(own.madeAt)
 			g.assertVersion(own.version)
+			if !own.t3.IsZero() {
+				s2.Note(own.t2.Sub(own.t0))
+				s3.Note(own.t3.Sub(own.t2))
+				s4.Note(time.Since(own.t3))
+			}
+			if !own.t0.IsZero() {
+				s5.Note(time.Since(own.t0))
+			}
 			own.done(Applied)
 		}
 	}

@@ -253,6 +253,7 @@ func (n *Node) arrivalsDue() bool { return !n.arrivals.Empty() && n.Frontier.Fro
 func (n *Node) Flush() (next time.Duration) {
 	n.takeParcels()
 	now := n.Clock.Elapsed()
+	n.pacers[0].every, n.pacers[1].every = paces[0].Micro(), paces[1].Micro()
 	// Applying takes longest, so the region's disks and peers get their work first.
 	n.pacers[peers.RegionalLog].dispatch(now)
 	n.Peers.FlushNear()

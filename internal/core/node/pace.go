@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	regionalPace = time.Millisecond
 	strongPace   = 2 * time.Millisecond
 )
+
+var paces = [2]*knob.Knob{knob.New("RP", 1000), knob.New("SP", 2000)}
 
 type pacer struct {
 	logs  []*consensus.Group

@@ -11,6 +11,8 @@
 package peers
 
 import (
+	"cmp"
+	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"
 
@@ -33,6 +35,8 @@ const (
 	regionalSpacing = 250 * time.Microsecond
 	remoteSpacing   = 2 * time.Millisecond
 )
+
+var kRS, kXS = knob.New("RS", 250), knob.New("XS", 2000)
 
 // frameBytes is the size at which a frame is sent without waiting for the flush.
 const frameBytes = 1 << 20
@@ -179,9 +183,9 @@ func (p *Peers) transmit(to topology.NodeID) {
 	if p.clock.Since(other.openedAt) > LongestStep {
 		frame = frame[:headerSize] // this process has stood still, and the header would pass the messages off as new
 	}
-	spacing := regionalSpacing
+	spacing := kRS.Micro()
 	if !p.Near(to) {
-		spacing = remoteSpacing
+		spacing = kXS.Micro()
 	}
 	other.dueAt = p.clock.Elapsed().Truncate(spacing) + spacing
 	p.transmitVia(p.route(to), to, frame)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,8 @@ type loop struct {
 	flushAt time.Duration
 }
 
+var sTurn, sIn = knob.NewStage("turn"), knob.NewStage("1in")
+
 type event struct {
 	run func()
 	// refuse, if not nil, is called instead if the queue is full, or the core stalls or halts first.
@@ -63,6 +66,7 @@ type event struct {
 
 func newLoop(rounds *reactor.Reactor, skew func() time.Duration) *loop {
 	l := &loop{reactor: rounds, release: nothingHeld, skew: skew, origin: time.Now(), stopped: make(chan struct{})}
+	rounds.Core()
 	l.turned.L, l.sleep.total = &l.mutex, timeAsleep
 	return l
 }
@@ -98,7 +102,9 @@ func (l *loop) start(core driven) {
 	go func() {
 		defer close(l.stopped)
 		for events, ok := l.beginTurn(); ok; events, ok = l.beginTurn() {
+			began := time.Now()
 			dueAt := l.turn(events)
+			sTurn.Note(time.Since(began))
 			l.endTurn()
 			l.reactor.Wait(dueAt - time.Since(l.origin))
 		}

@@ -1,6 +1,10 @@
 package reactor
 
-import "time"
+import (
+	"cmp"
+	"github.com/quayside/tidemark/internal/sys/knob"
+	"time"
+)
 
 const (
 	// period is how often a busy reactor starts a round, and so the most that it adds to a wait.
@@ -11,10 +15,16 @@ const (
 	abstinence = 20 * window
 )
 
+var kPeriod, kCore, kRaw = knob.New("NAP", 200), knob.New("CNAP", 200), knob.New("RAW", 0)
+
+// Core is scaffolding.
+func (r *Reactor) Core() { r.pace.period = kCore }
+
 // pace naps only while that saves wake-ups: while more than one job comes in a period.
 // One client that waits for each reply sends that fast only until naps slow it down.
 type pace struct {
 	roundAt, windowAt, abstainUntil time.Time
+	period                          *knob.Knob
 	jobs                            int
 	napping                         bool
 }
@@ -23,7 +33,7 @@ func (p *pace) pause(now time.Time) (pause time.Duration, napping bool) {
 	if !p.napping {
 		return 0, false
 	}
-	return period - now.Sub(p.roundAt), true
+	return cmp.Or(p.period, kPeriod).Micro() - now.Sub(p.roundAt), true
 }
 
 func (p *pace) note(now time.Time, jobs int) {

@@ -2,6 +2,7 @@ package reactor
 
 import (
 	"errors"
+	"github.com/quayside/tidemark/internal/sys/knob"
 	"net"
 	"os"
 	"sync"
@@ -109,8 +110,16 @@ func (p *epoll) poll() {
 	}
 }
 
+var sNap = knob.NewStage("over")
+
 func (p *epoll) nap(length time.Duration) {
 	interval := unix.NsecToTimespec(int64(length))
+	began := time.Now()
+	defer func() { sNap.Note(time.Since(began) - length) }()
+	if kRaw.On() {
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0)
+		return
+	}
 	_ = unix.Nanosleep(&interval, nil) // a signal only makes it shorter
 }
 

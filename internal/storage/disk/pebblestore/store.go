@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"github.com/quayside/tidemark/internal/sys/knob"
 	"io/fs"
 	"strings"
 	"sync"
@@ -72,6 +73,8 @@ type Store struct {
 	reclaiming  bool
 	reclaimedAt time.Time
 }
+
+var sCommit = knob.NewStage("sync")
 
 type write struct {
 	batch *disk.Batch
@@ -186,7 +189,11 @@ func (s *Store) commitQueued() {
 			return
 		}
 		s.committing.Store(true)
+		began := time.Now()
 		s.commit(writes)
+		if s.options.Use == Log {
+			sCommit.Note(time.Since(began))
+		}
 		s.committing.Store(false)
 		if s.pace.due() {
 			s.adjustPace()
