@@ -54,6 +54,8 @@ type submissions struct {
 	latency time.Duration          // of the latest to be applied
 	// nudged asks the leader for an entry even if there are no commands.
 	nudged bool
+	// hurried means that somebody may be waiting for the next entry.
+	hurried bool
 }
 
 var s2, s3, s4, s5 = knob.NewStage("2log"), knob.NewStage("3dur"), knob.NewStage("4app"), knob.NewStage("5all")
@@ -72,6 +74,12 @@ type submission struct {
 // It calls done once, from a later event and at the latest soon after deadline.
 // The machine may then be partway through an entry.
 func (g *Group) Submit(command []byte, deadline time.Duration, done func(ProposalResult)) {
+	g.submissions.hurried = true
+	g.SubmitUnhurried(command, deadline, done)
+}
+
+// SubmitUnhurried is Submit for a command that can wait a few milliseconds, to share the round of one that cannot.
+func (g *Group) SubmitUnhurried(command []byte, deadline time.Duration, done func(ProposalResult)) {
 	s := &g.submissions
 	g.lastTicket, s.dueAt = g.lastTicket+1, min(s.dueAt, deadline)
 	next := &submission{ticket: g.lastTicket, command: command, madeAt: g.Clock.Elapsed(), deadline: deadline, done: done}
@@ -120,6 +128,11 @@ func (g *Group) Proposing() bool {
 	return m.leader != topology.Nobody && len(g.reads.next) > 0
 }
 
+// Hurried reports whether Propose has more to do than nudges and unhurried commands ask for.
+func (g *Group) Hurried() bool {
+	return g.Proposing() && (g.submissions.hurried || len(g.member.leading.inbox) > 0 || len(g.reads.next) > 0)
+}
+
 // Propose starts a round of reads and, on the leader, proposes what waits. A node calls it for
 // all of its groups together, so that they share frames and fsyncs.
 func (g *Group) Propose() {
@@ -133,6 +146,7 @@ func (g *Group) Propose() {
 	if m.leader != g.self {
 		return
 	}
+	s.hurried = false
 	g.dropLate()
 	for len(s.unsent) > 0 && m.leading.inboxBytes < mostUnappliedBytes && g.mayPropose() {
 		var own wire.Writer
@@ -150,7 +164,7 @@ func (g *Group) Propose() {
 // forwarding reports whether this member has commands for another that leads.
 func (g *Group) forwarding() bool {
 	m := g.member
-	return len(g.submissions.unsent) > 0 && m.leader != g.self && m.leader != topology.Nobody
+	return !g.HoldForwards && len(g.submissions.unsent) > 0 && m.leader != g.self && m.leader != topology.Nobody
 }
 
 func (g *Group) forward() {

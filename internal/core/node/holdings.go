@@ -37,7 +37,8 @@ func (n *Node) Release(shard topology.ShardID, region hlc.Region, done func(erro
 
 // openReplicas opens those that the map gives this lane, and lists all that it holds.
 func (n *Node) openReplicas() error {
-	n.held, n.pacers[0].logs, n.pacers[1].logs = nil, nil, nil
+	n.held = nil
+	clear(n.pacer.logs[:])
 	all := n.Cluster.Held(n.self)
 	n.holdsAny = len(all) > 0
 	for _, shard := range all {
@@ -56,7 +57,7 @@ func (n *Node) openReplicas() error {
 		held.FollowMap()
 		n.held = append(n.held, held)
 		for kind, log := range held.Logs() {
-			n.pacers[kind].logs = append(n.pacers[kind].logs, log)
+			n.pacer.logs[kind] = append(n.pacer.logs[kind], log)
 		}
 	}
 	return nil

@@ -126,7 +126,7 @@ type Node struct {
 	holdsAny  bool // in some lane
 	leftovers []*leftover
 	disks     [2]*watchedStore
-	pacers    [2]pacer // for the regional logs and the strong logs
+	pacer     pacer
 
 	inProgress   int
 	inOtherLanes int
@@ -253,24 +253,21 @@ func (n *Node) arrivalsDue() bool { return !n.arrivals.Empty() && n.Frontier.Fro
 func (n *Node) Flush() (next time.Duration) {
 	n.takeParcels()
 	now := n.Clock.Elapsed()
-	n.pacers[0].every, n.pacers[1].every = paces[0].Micro(), paces[1].Micro()
 	// Applying takes longest, so the region's disks and peers get their work first.
-	n.pacers[peers.RegionalLog].dispatch(now)
+	n.pacer.dispatch(now)
 	n.Peers.FlushNear()
 	n.flushReplicas()
 	if n.busy() {
 		n.busyAt = now
 		n.Peers.Work()
 	}
-	if tick := now.Truncate(busyTick); tick != n.tickedAt {
+	if tick := now.Truncate(kTick.Micro()); tick != n.tickedAt {
 		n.tickedAt = tick
 		n.tick()
 		n.flushReplicas()
 	}
-	for index := range n.pacers {
-		if n.pacers[index].propose(now) {
-			n.flushReplicas()
-		}
+	if n.pacer.dispatch(now) {
+		n.flushReplicas()
 	}
 	n.Peers.Flush()
 	n.Cache.Advance()
@@ -284,16 +281,13 @@ func (n *Node) Flush() (next time.Duration) {
 }
 
 func (n *Node) nextFlush() time.Duration {
-	next := n.tickedAt + busyTick
+	next := n.tickedAt + kTick.Micro()
 	if n.idle() && n.Peers.Resting() {
 		next = n.tickedAt.Truncate(peers.RestingBeat) + peers.RestingBeat
 	} else if n.idle() {
 		next = n.tickedAt.Truncate(idleTick) + idleTick
 	}
-	for index := range n.pacers {
-		next = n.pacers[index].earlier(next)
-	}
-	return n.Peers.Earlier(next)
+	return n.Peers.Earlier(n.pacer.earlier(next))
 }
 
 func (n *Node) flushReplicas() {

@@ -11,7 +11,6 @@
 package peers
 
 import (
-	"cmp"
 	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"

@@ -124,7 +124,11 @@ func (e *Exchange) feed(in *intake) {
 		}
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)
-		e.Group.Submit(command, e.commitDeadline()+consensus.TimeToCarry(len(command)), func(result consensus.ProposalResult) {
+		submit := e.Group.SubmitUnhurried
+		if in.submittedBytes >= e.ChunkBytes { // no more goes in until this is applied
+			submit = e.Group.Submit
+		}
+		submit(command, e.commitDeadline()+consensus.TimeToCarry(len(command)), func(result consensus.ProposalResult) {
 			if e.term != term {
 				return
 			}

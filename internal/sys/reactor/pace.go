@@ -30,7 +30,7 @@ type pace struct {
 }
 
 func (p *pace) pause(now time.Time) (pause time.Duration, napping bool) {
-	if !p.napping {
+	if !p.napping || !cmp.Or(p.period, kPeriod).On() {
 		return 0, false
 	}
 	return cmp.Or(p.period, kPeriod).Micro() - now.Sub(p.roundAt), true

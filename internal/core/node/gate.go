@@ -1,0 +1,36 @@
+package node
+
+import "github.com/quayside/tidemark/internal/storage/disk"
+
+// gate can keep writes from a store for a moment, so that they share one sync.
+// To their writers it is only a slower disk, and their limits bound what it holds.
+type gate struct {
+	disk.Store
+	closed bool
+	held   []heldWrite
+	writes int // ever taken
+}
+
+type heldWrite struct {
+	batch *disk.Batch
+	done  func()
+}
+
+// Write implements disk.Store.
+func (g *gate) Write(batch *disk.Batch, done func()) {
+	g.writes++
+	if g.closed || len(g.held) > 0 {
+		g.held = append(g.held, heldWrite{batch, done})
+		return
+	}
+	g.Store.Write(batch, done)
+}
+
+// release passes on all that is held, in order.
+func (g *gate) release() {
+	for _, write := range g.held {
+		g.Store.Write(write.batch, write.done)
+	}
+	clear(g.held)
+	g.held = g.held[:0]
+}
