@@ -263,7 +263,9 @@ func (n *Node) Flush() (next time.Duration) {
 	}
 	if tick := now.Truncate(kTick.Micro()); tick != n.tickedAt {
 		n.tickedAt = tick
+		began := time.Now()
 		n.tick()
+		sRound.Note(time.Since(began))
 		n.flushReplicas()
 	}
 	if n.pacer.dispatch(now) {

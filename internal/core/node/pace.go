@@ -13,7 +13,7 @@ var (
 	kRP, kSP                    = knob.New("RP", 1000), knob.New("SP", 2000)
 	kLazy, kJoin, kGather, kFwd = knob.New("LAZY", 0), knob.New("JOIN", 0), knob.New("GATHER", 0), knob.New("FWD", 0)
 	kTick                       = knob.New("TICK", 5000)
-	sRound                      = knob.NewStage("round")
+	sRound                      = knob.NewStage("_tick")
 )
 
 type pacer struct {

@@ -39,10 +39,10 @@ func (p *pace) pause(now time.Time) (pause time.Duration, napping bool) {
 func (p *pace) note(now time.Time, jobs int) {
 	p.roundAt, p.jobs = now, p.jobs+jobs
 	elapsed := now.Sub(p.windowAt)
-	if elapsed < window {
+	if elapsed < 50*cmp.Or(p.period, kPeriod).Micro() {
 		return
 	}
-	crowded := time.Duration(p.jobs)*period > elapsed
+	crowded := time.Duration(p.jobs)*cmp.Or(p.period, kPeriod).Micro() > elapsed
 	if p.napping && !crowded {
 		p.abstainUntil = now.Add(abstinence)
 	}
