@@ -24,7 +24,7 @@ type Deletion struct {
 
 // queueDeletion queues the tombstones that a write left in the table with this number.
 func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written cell.Delta) {
-	deletion := cell.Delta{Key: written.Key, Parts: make([]cell.Part, 0, 4)}
+	deletion := cell.Delta{Key: written.Key}
 	for index, part := range written.Parts {
 		if merged := record.Cell(part.Name); merged.Tombstone() {
 			deletion.Parts = slices.Grow(deletion.Parts, len(written.Parts)-index)
