@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"
 
@@ -35,9 +34,7 @@ func (g *Group) applyCommitted() {
 				return
 			}
 			waits, unsaved := g.config.Machine.Waits(), g.config.Machine.Unsaved()
-			began := time.Now()
 			g.apply(message.Entries[0])
-			sApply.Note(time.Since(began))
 			changed := (g.config.Machine.Unsaved() - unsaved) / changedInBudget
 			budget.bytes -= max(len(message.Entries[0].Data), changed) + (g.config.Machine.Waits()-waits)*whole/waitsInBudget
 		}
@@ -51,8 +48,6 @@ func (g *Group) applyCommitted() {
 		g.maybeCheckpoint()
 	}
 }
-
-var sApply = knob.NewStage("_app")
 
 // noteReplaying keeps the node's count of strong logs that are far behind. After a cut all of them are, and no
 // request waits for their turns, so they share one budget. With one each they would hold up the clients who stayed.

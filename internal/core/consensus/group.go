@@ -85,8 +85,6 @@ type Host struct {
 	OnApply func(log peers.Address, before raftlog.Point, entry *raftpb.Entry)
 	// LogLost means that the groups which are opened now had their logs in a store that has been set aside.
 	LogLost bool
-	// HoldForwards keeps commands from their leaders for now, so that more go in one frame.
-	HoldForwards bool
 	// Retiring means that the process is about to stop, and waits to lead nothing.
 	Retiring bool
 	// Struck holds the silent machines that an operator has given up on, and PoweredOff those of them that are said not to be running.
@@ -110,6 +108,9 @@ type Host struct {
 	LogBytes           int // kept for a lagging member, which past this gets a snapshot
 	ChunkBytes         int // of entries or rows in one message
 	CheckpointInterval time.Duration
+
+	// RegionalCommands counts those that the regional logs have applied, as a measure of the load.
+	RegionalCommands int
 
 	// lastTicket numbers the commands of all groups. A log names a command by its process and its ticket, and a shard can leave a
 	// process and come back while a leader still has the earlier member's commands. So no process may ever use a ticket twice

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"
 
@@ -54,11 +53,9 @@ type submissions struct {
 	latency time.Duration          // of the latest to be applied
 	// nudged asks the leader for an entry even if there are no commands.
 	nudged bool
-	// hurried means that somebody may be waiting for the next entry.
+	// hurried means that a client may be waiting for one of the unsent.
 	hurried bool
 }
-
-var s2, s3, s4, s5 = knob.NewStage("2log"), knob.NewStage("3dur"), knob.NewStage("4app"), knob.NewStage("5all")
 
 type submission struct {
 	ticket           uint64
@@ -66,7 +63,6 @@ type submission struct {
 	madeAt, deadline time.Duration
 	term             uint64 // of the leader that it was sent to, the only one that may propose it
 	done             func(ProposalResult)
-	t0, t2, t3       time.Time
 	version          version.Number // that was active when it was made
 }
 
@@ -84,9 +80,6 @@ func (g *Group) SubmitUnhurried(command []byte, deadline time.Duration, done fun
 	g.lastTicket, s.dueAt = g.lastTicket+1, min(s.dueAt, deadline)
 	next := &submission{ticket: g.lastTicket, command: command, madeAt: g.Clock.Elapsed(), deadline: deadline, done: done}
 	next.version = g.Peers.Version()
-	if knob.Timing && g.regional() && g.lastTicket%8 == 0 {
-		next.t0 = time.Now()
-	}
 	if len(command) > MaxCommandBytes {
 		g.Logger.Error("a command is too large for the log, and whatever needs it is stuck; please report this",
 			"shard", g.config.Address.Shard, "bytes", len(command))
@@ -146,13 +139,13 @@ func (g *Group) Propose() {
 	if m.leader != g.self {
 		return
 	}
-	s.hurried = false
 	g.dropLate()
 	for len(s.unsent) > 0 && m.leading.inboxBytes < mostUnappliedBytes && g.mayPropose() {
 		var own wire.Writer
 		g.packOwn(&own)
 		g.accept(own.Bytes)
 	}
+	s.hurried = len(s.unsent) > 0
 	for g.mayPropose() && (s.nudged || g.wholeInInbox() > 0) {
 		g.proposeEntry()
 	}
@@ -164,7 +157,7 @@ func (g *Group) Propose() {
 // forwarding reports whether this member has commands for another that leads.
 func (g *Group) forwarding() bool {
 	m := g.member
-	return !g.HoldForwards && len(g.submissions.unsent) > 0 && m.leader != g.self && m.leader != topology.Nobody
+	return len(g.submissions.unsent) > 0 && m.leader != g.self && m.leader != topology.Nobody
 }
 
 func (g *Group) forward() {
@@ -366,6 +359,9 @@ func (g *Group) applyCommands(r *wire.Reader) {
 		if err := g.config.Machine.Apply(r.Blob()); err != nil {
 			g.noteRefusal(err)
 		}
+		if g.regional() {
+			g.RegionalCommands++
+		}
 		if boot != g.Peers.Boot() {
 			continue
 		}
@@ -373,14 +369,6 @@ func (g *Group) applyCommands(r *wire.Reader) {
 			delete(g.submissions.sent, ticket)
 			g.submissions.latency = g.Clock.Since(own.madeAt)
 			g.assertVersion(own.version)
-			if !own.t3.IsZero() {
-				s2.Note(own.t2.Sub(own.t0))
-				s3.Note(own.t3.Sub(own.t2))
-				s4.Note(time.Since(own.t3))
-			}
-			if !own.t0.IsZero() {
-				s5.Note(time.Since(own.t0))
-			}
 			own.done(Applied)
 		}
 	}

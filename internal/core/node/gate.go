@@ -1,14 +1,19 @@
 package node
 
-import "github.com/quayside/tidemark/internal/storage/disk"
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
 
 // gate can keep writes from a store for a moment, so that they share one sync.
 // To their writers it is only a slower disk, and their limits bound what it holds.
 type gate struct {
 	disk.Store
-	closed bool
-	held   []heldWrite
-	writes int // ever taken
+	closed     bool
+	held       []heldWrite
+	writes     int // ever taken
+	releasedAt time.Duration
 }
 
 type heldWrite struct {
@@ -19,15 +24,18 @@ type heldWrite struct {
 // Write implements disk.Store.
 func (g *gate) Write(batch *disk.Batch, done func()) {
 	g.writes++
-	if g.closed || len(g.held) > 0 {
+	if g.closed || g.holding() {
 		g.held = append(g.held, heldWrite{batch, done})
 		return
 	}
 	g.Store.Write(batch, done)
 }
 
+func (g *gate) holding() bool { return len(g.held) > 0 }
+
 // release passes on all that is held, in order.
-func (g *gate) release() {
+func (g *gate) release(now time.Duration) {
+	g.releasedAt = now
 	for _, write := range g.held {
 		g.Store.Write(write.batch, write.done)
 	}

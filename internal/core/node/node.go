@@ -85,6 +85,7 @@ type Limits struct {
 	BacklogBytes       int           // stream kept per shard for an absent region, which past it copies whole state
 	ChunkBytes         int           // one piece of a stream, snapshot or copy
 	Requests           int           // requests in progress; more are OVERLOADED
+	CrowdPerSecond     int           // commands for a lane's regional logs, from which its rounds are longer
 	CheckpointInterval time.Duration // how often applied state is written out
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
 	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
@@ -99,6 +100,7 @@ func DefaultLimits() Limits {
 		BacklogBytes:       4 << 30,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
+		CrowdPerSecond:     5000,
 		CheckpointInterval: 10 * time.Second,
 		OnceWindow:         20 * time.Minute, // the 15 that are promised, and LongestAttempt for a last repeat
 		DeadAfter:          10 * time.Minute,
@@ -261,11 +263,9 @@ func (n *Node) Flush() (next time.Duration) {
 		n.busyAt = now
 		n.Peers.Work()
 	}
-	if tick := now.Truncate(kTick.Micro()); tick != n.tickedAt {
+	if tick := now.Truncate(busyTick); tick != n.tickedAt {
 		n.tickedAt = tick
-		began := time.Now()
 		n.tick()
-		sRound.Note(time.Since(began))
 		n.flushReplicas()
 	}
 	if n.pacer.dispatch(now) {
@@ -283,7 +283,7 @@ func (n *Node) Flush() (next time.Duration) {
 }
 
 func (n *Node) nextFlush() time.Duration {
-	next := n.tickedAt + kTick.Micro()
+	next := n.tickedAt + busyTick
 	if n.idle() && n.Peers.Resting() {
 		next = n.tickedAt.Truncate(peers.RestingBeat) + peers.RestingBeat
 	} else if n.idle() {
@@ -310,6 +310,7 @@ func (n *Node) flushReplicas() {
 
 func (n *Node) tick() {
 	n.noteDisks()
+	n.tickLoad()
 	n.Peers.Tick(n.complaint())
 	n.tickReckonings()
 	for dead := range n.Struck {

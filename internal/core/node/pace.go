@@ -6,112 +6,170 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/peers"
-	"github.com/quayside/tidemark/internal/sys/knob"
 )
+
+// A round of proposals costs much the same whatever it carries: frames, wake-ups and a sync on every member. So a lane
+// proposes for all its logs at once, and leaves time between its rounds. A lone write waits for nothing.
+//
+// A lane that is given another leader's entries must sync anyway, so it then starts its own round up to half of that
+// time early. Of any two leaders one is always in the later half, and joins the other. A region thus falls into step,
+// with no clock in common.
+type tempo struct {
+	regional, strong time.Duration // from one round to the next
+	// gather is how long a round's writes may wait for those of the other leaders, so that all share one sync.
+	gather time.Duration
+}
 
 var (
-	kRP, kSP                    = knob.New("RP", 1000), knob.New("SP", 2000)
-	kLazy, kJoin, kGather, kFwd = knob.New("LAZY", 0), knob.New("JOIN", 0), knob.New("GATHER", 0), knob.New("FWD", 0)
-	kTick                       = knob.New("TICK", 5000)
-	sRound                      = knob.NewStage("_tick")
+	lightTempo   = tempo{regional: time.Millisecond, strong: 2 * time.Millisecond}
+	crowdedTempo = tempo{regional: 2 * time.Millisecond, strong: 4 * time.Millisecond, gather: 600 * time.Microsecond}
 )
 
+const (
+	// unhurriedPace is the time between regional rounds that carry nothing of a client's, such as other regions' writes.
+	unhurriedPace = 5 * time.Millisecond
+	// The tempo is chosen afresh after each loadWindow.
+	loadWindow = 50 * time.Millisecond
+)
+
+// pacer decides when a lane's logs propose, and when what they write goes to the disk.
 type pacer struct {
-	host *consensus.Host
-	gate *gate
-	logs [2][]*consensus.Group // regional and strong
+	logs [2][]*consensus.Group // by channel
+	gate gate
+	load load
 
-	beganAt   time.Duration // the latest regional round
-	gathering bool
-	written   int
-	heldAt    time.Duration
-	holding   bool
-	strongAt  time.Duration
+	beganAt  time.Duration // when the latest regional round did
+	strongAt time.Duration // when the next strong round may
+	// awaited is how many regional logs have yet to write in this round, or zero once the gate has opened for it.
+	awaited int
 }
 
-func (p *pacer) dueAt() time.Duration {
-	switch regional := p.logs[peers.RegionalLog]; {
-	case slices.ContainsFunc(regional, (*consensus.Group).Hurried):
-		return p.beganAt + kRP.Micro()
-	case slices.ContainsFunc(regional, (*consensus.Group).Proposing):
-		return p.beganAt + max(kRP.Micro(), kLazy.Micro())
+// load tells whether a lane is crowded: whether so many commands come that a longer round would find much more to carry.
+type load struct {
+	crowded  bool
+	since    time.Duration
+	commands int // the count at that time
+}
+
+// note takes a count of commands that only grows, and the rate from which they are a crowd.
+func (l *load) note(now time.Duration, commands, crowdPerSecond int) {
+	if now-l.since < loadWindow {
+		return
 	}
-	return 1 << 62
+	if l.crowded {
+		crowdPerSecond -= crowdPerSecond / 4 // so that a steady load keeps one tempo
+	}
+	l.crowded = float64(commands-l.commands) >= (now-l.since).Seconds()*float64(crowdPerSecond)
+	l.since = now
+	l.commands = commands
 }
 
-func (p *pacer) forwardAt() time.Duration { return p.beganAt + kRP.Micro() - kFwd.Micro() }
+func (p *pacer) tempo() tempo {
+	if p.load.crowded {
+		return crowdedTempo
+	}
+	return lightTempo
+}
 
+// pause returns how long after the latest regional round the next should begin, if there is need of one.
+func (p *pacer) pause() (pause time.Duration, wanted bool) {
+	logs := p.logs[peers.RegionalLog]
+	if slices.ContainsFunc(logs, (*consensus.Group).Hurried) {
+		return p.tempo().regional, true
+	}
+	return unhurriedPace, slices.ContainsFunc(logs, (*consensus.Group).Proposing)
+}
+
+// regionalDue reports whether to begin a round. Prompted means that another leader's entries have just come.
+func (p *pacer) regionalDue(now time.Duration, prompted bool) bool {
+	pause, wanted := p.pause()
+	switch {
+	case prompted && p.load.crowded: // even with nothing to propose, since a round is also what gathers writes
+		return now >= p.beganAt+p.tempo().regional/2
+	case prompted:
+		return wanted && now >= p.beganAt+pause/2
+	}
+	return wanted && now >= p.beganAt+pause
+}
+
+func (p *pacer) strongWanted() bool {
+	return slices.ContainsFunc(p.logs[peers.StrongLog], (*consensus.Group).Proposing)
+}
+
+// releaseAt returns when the gate must open at the latest. Between rounds it holds only what no weaker request waits for.
 func (p *pacer) releaseAt() time.Duration {
-	if p.gathering {
-		return p.beganAt + kGather.Micro()
+	if p.awaited > 0 {
+		return p.beganAt + p.tempo().gather
 	}
-	return p.heldAt + kRP.Micro()
+	return p.gate.releasedAt + p.tempo().regional + p.tempo().gather
 }
 
-// earlier returns when the next round is due, if one is wanted before limit.
+// earlier returns when dispatch next has something to do, if that is before limit.
 func (p *pacer) earlier(limit time.Duration) time.Duration {
-	limit = min(limit, p.dueAt())
-	if p.strongAt < limit && slices.ContainsFunc(p.logs[peers.StrongLog], (*consensus.Group).Proposing) {
+	pause, wanted := p.pause()
+	if wanted {
+		limit = min(limit, p.beganAt+pause)
+	}
+	if p.strongAt < limit && p.strongWanted() {
 		limit = p.strongAt
 	}
-	if len(p.gate.held) > 0 {
+	if p.gate.holding() {
 		limit = min(limit, p.releaseAt())
-	}
-	if p.host.HoldForwards {
-		limit = min(limit, p.forwardAt())
 	}
 	return limit
 }
 
-func (p *pacer) dispatchRegional() (written int) {
-	for _, log := range p.logs[peers.RegionalLog] {
+// dispatch starts the rounds that are due, and passes on what the logs have to write and send.
+func (p *pacer) dispatch(now time.Duration) (started bool) {
+	p.gate.closed = p.load.crowded
+	writers := p.dispatchLogs(peers.RegionalLog)
+	if p.regionalDue(now, writers > 0) {
+		started = true
+		p.beganAt = now
+		p.awaited = len(p.logs[peers.RegionalLog])
+		p.propose(peers.RegionalLog)
+		writers += p.dispatchLogs(peers.RegionalLog)
+	}
+	if now >= p.strongAt && p.strongWanted() {
+		started = true
+		// Frames to other regions keep to the same beat, so these leave at once.
+		p.strongAt = now.Truncate(p.tempo().strong) + p.tempo().strong
+		p.propose(peers.StrongLog)
+	}
+	p.awaited = max(p.awaited-writers, 0)
+	if !p.gate.closed || (writers > 0 && p.awaited == 0) || now >= p.releaseAt() {
+		p.release(now)
+	}
+	return started
+}
+
+func (p *pacer) propose(channel peers.Channel) {
+	for _, log := range p.logs[channel] {
+		log.Propose()
+	}
+}
+
+// dispatchLogs returns how many of the logs wrote anything.
+func (p *pacer) dispatchLogs(channel peers.Channel) (writers int) {
+	for _, log := range p.logs[channel] {
 		before := p.gate.writes
 		log.Dispatch()
 		if p.gate.writes > before {
-			written++
+			writers++
 		}
 	}
-	return written
+	return writers
 }
 
-// dispatch starts a round if one is due, and passes on what the logs have to write and send.
-func (p *pacer) dispatch(now time.Duration) (started bool) {
-	p.gate.closed = kGather.On()
-	p.host.HoldForwards = kFwd.On() && now < p.forwardAt()
-	written := p.dispatchRegional()
-	dueAt := p.dueAt()
-	if kJoin.On() && written > 0 {
-		if p.gate.closed {
-			dueAt = p.beganAt + kRP.Micro()/2
-		} else {
-			dueAt -= (dueAt - p.beganAt) / 2
-		}
+func (p *pacer) release(now time.Duration) {
+	p.awaited = 0
+	if p.gate.holding() {
+		p.dispatchLogs(peers.StrongLog) // so that their entries share the sync
+		p.gate.release(now)
 	}
-	if now >= dueAt {
-		p.beganAt, p.gathering, p.written, started = now, p.gate.closed, 0, true
-		for _, log := range p.logs[peers.RegionalLog] {
-			log.Propose()
-		}
-		written += p.dispatchRegional()
-	}
-	if now >= p.strongAt && slices.ContainsFunc(p.logs[peers.StrongLog], (*consensus.Group).Proposing) {
-		p.strongAt, started = now.Truncate(kSP.Micro())+kSP.Micro(), true
-		for _, log := range p.logs[peers.StrongLog] {
-			log.Propose()
-		}
-	}
-	p.written += written
-	if len(p.gate.held) > 0 && !p.holding {
-		p.holding, p.heldAt = true, now
-	}
-	if now >= p.releaseAt() || !p.gate.closed || (written > 0 && (!p.gathering || p.written >= len(p.logs[peers.RegionalLog]))) {
-		if len(p.gate.held) > 0 {
-			for _, log := range p.logs[peers.StrongLog] {
-				log.Dispatch()
-			}
-		}
-		p.gate.release()
-		p.gathering, p.holding = false, false
-	}
-	return started
+}
+
+func (n *Node) tickLoad() {
+	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, n.limits.CrowdPerSecond)
+	n.Peers.SetRemoteSpacing(n.pacer.tempo().strong)
 }

@@ -103,10 +103,10 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 	if index > 0 {
 		random = split(random)
 	}
-	n.pacer.gate = &gate{Store: n.disks[0]}
+	n.pacer.gate.Store = n.disks[0]
 	n.Host = replica.Host{
 		Host: &consensus.Host{
-			Clock: own.Clock, Peers: others, Log: n.pacer.gate, State: n.disks[1], Disk: &all.disk,
+			Clock: own.Clock, Peers: others, Log: &n.pacer.gate, State: n.disks[1], Disk: &all.disk,
 			Random: random, Logger: config.Logger, Counters: status.Counters{}, HostID: config.HostID,
 			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
@@ -116,7 +116,6 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TombstoneGrace: limits.TombstoneGrace,
 		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
-	n.pacer.host = n.Host.Host
 	n.forwarder = newForwarder(len(own.Map.Shards))
 	n.breakers = make([]breaker, len(own.Map.Shards))
 	n.orders = all.orders.Load()

@@ -11,7 +11,6 @@
 package peers
 
 import (
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"time"
 
@@ -35,8 +34,6 @@ const (
 	remoteSpacing   = 2 * time.Millisecond
 )
 
-var kRS, kXS = knob.New("RS", 250), knob.New("XS", 2000)
-
 // frameBytes is the size at which a frame is sent without waiting for the flush.
 const frameBytes = 1 << 20
 
@@ -52,6 +49,7 @@ type Peers struct {
 	conversations []conversation    // by node
 	pending       []topology.NodeID // those with a frame to send
 	inbox         inbox
+	remoteSpacing time.Duration
 
 	condition   condition
 	refreshedAt time.Duration
@@ -149,6 +147,9 @@ func (p *Peers) open(to topology.NodeID) *conversation {
 	return other
 }
 
+// SetRemoteSpacing lets frames to other regions be further apart than usual.
+func (p *Peers) SetRemoteSpacing(spacing time.Duration) { p.remoteSpacing = spacing }
+
 // Earlier returns when Flush next has something to send, if that is before limit.
 func (p *Peers) Earlier(limit time.Duration) time.Duration {
 	for _, to := range p.pending {
@@ -182,9 +183,9 @@ func (p *Peers) transmit(to topology.NodeID) {
 	if p.clock.Since(other.openedAt) > LongestStep {
 		frame = frame[:headerSize] // this process has stood still, and the header would pass the messages off as new
 	}
-	spacing := kRS.Micro()
+	spacing := regionalSpacing
 	if !p.Near(to) {
-		spacing = kXS.Micro()
+		spacing = max(remoteSpacing, p.remoteSpacing)
 	}
 	other.dueAt = p.clock.Elapsed().Truncate(spacing) + spacing
 	p.transmitVia(p.route(to), to, frame)

@@ -55,6 +55,9 @@ type Result struct {
 // Run simulates one seed.
 func Run(seed uint64, options Options) Result {
 	shape := drawShape(rand.New(rand.NewPCG(seed, 1)), options)
+	if seed%3 == 2 {
+		shape.Limits.CrowdPerSecond = 40 // about what a few clients send, so that lanes often change their tempo
+	}
 	if options.Lasting {
 		shape.addLasting()
 	}

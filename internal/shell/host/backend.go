@@ -52,9 +52,7 @@ func (h *host) noteMalformed(from topology.NodeID, err error) {
 
 func (h *host) send(to topology.NodeID, over peers.Connection, frame []byte) {
 	if !h.watchdog.withdrawn() && h.Surroundings.Reaches(to) {
-		began := time.Now()
 		h.endpoint.Send(to, over, frame)
-		sSend.Note(time.Since(began))
 	}
 }
 

@@ -24,9 +24,7 @@ type intake struct {
 
 // offer takes ownership of a batch, and never waits.
 func (i *intake) offer(calls []server.Call) {
-	offered := time.Now()
 	i.loop.offer(func() {
-		sIn.Note(time.Since(offered))
 		if rest := i.startSome(calls); len(rest) > 0 {
 			i.startRest(rest, &i.onNew)
 		}

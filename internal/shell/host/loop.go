@@ -1,11 +1,9 @@
 package host
 
 import (
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
@@ -57,10 +55,6 @@ type loop struct {
 	flushAt time.Duration
 }
 
-var sTurn, sIn = knob.NewStage("turn"), knob.NewStage("1in")
-
-var sBlocked, sPre, sFault, sCPU, sRun, sEv, sSend = knob.NewStage("Lb"), knob.NewStage("Lp"), knob.NewStage("Lf"), knob.NewStage("Lc"), knob.NewStage("_rx"), knob.NewStage("_ev"), knob.NewStage("_tx")
-
 type event struct {
 	run func()
 	// refuse, if not nil, is called instead if the queue is full, or the core stalls or halts first.
@@ -69,7 +63,6 @@ type event struct {
 
 func newLoop(rounds *reactor.Reactor, skew func() time.Duration) *loop {
 	l := &loop{reactor: rounds, release: nothingHeld, skew: skew, origin: time.Now(), stopped: make(chan struct{})}
-	rounds.Core()
 	l.turned.L, l.sleep.total = &l.mutex, timeAsleep
 	return l
 }
@@ -105,25 +98,7 @@ func (l *loop) start(core driven) {
 	go func() {
 		defer close(l.stopped)
 		for events, ok := l.beginTurn(); ok; events, ok = l.beginTurn() {
-			var before, after syscall.Rusage
-			syscall.Getrusage(1, &before)
-			began := time.Now()
 			dueAt := l.turn(events)
-			took := time.Since(began)
-			sTurn.Note(took)
-			if took > 2*time.Millisecond {
-				syscall.Getrusage(1, &after)
-				switch {
-				case after.Nvcsw != before.Nvcsw:
-					sBlocked.Note(took)
-				case after.Nivcsw != before.Nivcsw:
-					sPre.Note(took)
-				case after.Minflt > before.Minflt+20:
-					sFault.Note(took)
-				default:
-					sCPU.Note(took)
-				}
-			}
 			l.endTurn()
 			l.reactor.Wait(dueAt - time.Since(l.origin))
 		}
@@ -216,12 +191,9 @@ func (l *loop) turn(events []event) (dueAt time.Duration) {
 	now := l.setTime()
 	l.reactor.Run(0)
 	heldFor := l.release()
-	mid := time.Since(l.origin)
-	sRun.Note(mid - now)
 	for _, next := range events {
 		next.run()
 	}
-	sEv.Note(time.Since(l.origin) - mid)
 	clear(events)
 	l.spare = events[:0]
 	if l.flushAt <= now || l.core.NeedsFlush() {

@@ -1,10 +1,6 @@
 package reactor
 
-import (
-	"cmp"
-	"github.com/quayside/tidemark/internal/sys/knob"
-	"time"
-)
+import "time"
 
 const (
 	// period is how often a busy reactor starts a round, and so the most that it adds to a wait.
@@ -15,34 +11,28 @@ const (
 	abstinence = 20 * window
 )
 
-var kPeriod, kCore, kRaw = knob.New("NAP", 200), knob.New("CNAP", 200), knob.New("RAW", 0)
-
-// Core is scaffolding.
-func (r *Reactor) Core() { r.pace.period = kCore }
-
 // pace naps only while that saves wake-ups: while more than one job comes in a period.
 // One client that waits for each reply sends that fast only until naps slow it down.
 type pace struct {
 	roundAt, windowAt, abstainUntil time.Time
-	period                          *knob.Knob
 	jobs                            int
 	napping                         bool
 }
 
 func (p *pace) pause(now time.Time) (pause time.Duration, napping bool) {
-	if !p.napping || !cmp.Or(p.period, kPeriod).On() {
+	if !p.napping {
 		return 0, false
 	}
-	return cmp.Or(p.period, kPeriod).Micro() - now.Sub(p.roundAt), true
+	return period - now.Sub(p.roundAt), true
 }
 
 func (p *pace) note(now time.Time, jobs int) {
 	p.roundAt, p.jobs = now, p.jobs+jobs
 	elapsed := now.Sub(p.windowAt)
-	if elapsed < 50*cmp.Or(p.period, kPeriod).Micro() {
+	if elapsed < window {
 		return
 	}
-	crowded := time.Duration(p.jobs)*cmp.Or(p.period, kPeriod).Micro() > elapsed
+	crowded := time.Duration(p.jobs)*period > elapsed
 	if p.napping && !crowded {
 		p.abstainUntil = now.Add(abstinence)
 	}

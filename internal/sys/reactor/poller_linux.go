@@ -2,11 +2,9 @@ package reactor
 
 import (
 	"errors"
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,10 +17,9 @@ import (
 // To park, it arms a second epoll with the first and with a timer, and has the
 // runtime watch that. Blocking in the kernel instead would keep the runtime's monitor busy.
 type epoll struct {
-	sockets, timer, bell int
-	direct               atomic.Bool
-	doorbell             *os.File
-	events               [256]unix.EpollEvent
+	sockets, timer int
+	doorbell       *os.File
+	events         [256]unix.EpollEvent
 
 	mutex   sync.Mutex
 	watched map[int32]*nativeSocket
@@ -32,11 +29,10 @@ func newNativePoller() poller {
 	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	doorbell, doorbellErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	bell, bellErr := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	err := errors.Join(bellErr, unix.EpollCtl(sockets, unix.EPOLL_CTL_ADD, bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(bell)}), socketsErr, doorbellErr, timerErr, unix.SetNonblock(doorbell, true),
+	err := errors.Join(socketsErr, doorbellErr, timerErr, unix.SetNonblock(doorbell, true),
 		unix.EpollCtl(doorbell, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{}),
 		unix.EpollCtl(doorbell, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}))
-	p := &epoll{sockets: sockets, timer: timer, bell: bell, doorbell: os.NewFile(uintptr(doorbell), "doorbell"), watched: map[int32]*nativeSocket{}}
+	p := &epoll{sockets: sockets, timer: timer, doorbell: os.NewFile(uintptr(doorbell), "doorbell"), watched: map[int32]*nativeSocket{}}
 	if err != nil || p.doorbell.SetReadDeadline(time.Time{}) != nil {
 		p.close()
 		return nil
@@ -113,33 +109,12 @@ func (p *epoll) poll() {
 	}
 }
 
-var sNap = knob.NewStage("over")
-
 func (p *epoll) nap(length time.Duration) {
 	interval := unix.NsecToTimespec(int64(length))
-	began := time.Now()
-	defer func() { sNap.Note(time.Since(began) - length) }()
-	if kRaw.On() {
-		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0)
-		return
-	}
 	_ = unix.Nanosleep(&interval, nil) // a signal only makes it shorter
 }
 
-var kPark = knob.New("PARK", 0)
-
 func (p *epoll) park(limit time.Duration) {
-	if brief := min(limit, kPark.Micro()); brief > 0 {
-		watched := unix.PollFd{Fd: int32(p.sockets), Events: unix.POLLIN}
-		timeout := unix.NsecToTimespec(int64(brief))
-		count, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-		if count != 0 || brief == limit {
-			return
-		}
-		if limit != Forever {
-			limit -= brief
-		}
-	}
 	if limit != Forever {
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(limit))}
 		unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
@@ -158,11 +133,4 @@ func (p *epoll) park(limit time.Duration) {
 	}
 }
 
-func (p *epoll) interrupt() {
-	if kPark.On() {
-		one := uint64(1)
-		unix.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), 8)
-		return
-	}
-	p.doorbell.SetReadDeadline(time.Unix(1, 0))
-}
+func (p *epoll) interrupt() { p.doorbell.SetReadDeadline(time.Unix(1, 0)) }

@@ -11,7 +11,6 @@
 package reactor
 
 import (
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"math"
 	"runtime"
 	"sync"
@@ -82,7 +81,7 @@ func (r *Reactor) Wait(limit time.Duration) {
 		r.yieldedAt = now
 	}
 	// Go takes a goroutine that runs for 10 ms for a hog, and watches closely for a while, at some cost.
-	if now.Sub(r.yieldedAt) > kYield.Micro() {
+	if now.Sub(r.yieldedAt) > 8*time.Millisecond {
 		r.yieldedAt = now
 		runtime.Gosched()
 	}
@@ -114,7 +113,7 @@ func (r *Reactor) Run(helpers int) {
 		r.pace.note(began, len(jobs))
 	}
 	count := len(jobs)
-	if helpers = min(helpers, count-1, int(time.Duration(count)*r.jobTime/kLong.Micro())); helpers > 0 {
+	if helpers = min(helpers, count-1, int(time.Duration(count)*r.jobTime/longRound)); helpers > 0 {
 		count, r.spare = share(jobs, helpers), nil
 	} else {
 		for _, job := range jobs {
@@ -130,7 +129,7 @@ func (r *Reactor) Run(helpers int) {
 }
 
 // longRound is as much work as is worth waking another thread for.
-var kLong, kYield = knob.New("LONG", 400), knob.New("YIELD", 8000)
+const longRound = 400 * time.Microsecond
 
 // share returns how many of the jobs the caller ran.
 func share(jobs []func(), helpers int) int {

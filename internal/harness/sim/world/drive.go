@@ -32,6 +32,7 @@ type drive struct {
 	boot            *boot
 	written, synced int // batches since the boot
 	syncing         bool
+	syncs           int
 	reading         int // in the background
 	scanned         int // bytes of rows
 	scannedLater    int // of those, in the background
@@ -93,6 +94,7 @@ func (d *drive) startSync() {
 		return
 	}
 	d.syncing = true
+	d.syncs++
 	m, count := d.boot.machine, d.written-d.synced
 	usual := m.world.SyncTime + m.DiskDelay
 	if d == d.boot.state {
@@ -203,6 +205,9 @@ func (m *Machine) ScannedBytes() int { return m.boot.state.scanned }
 func (m *Machine) ScannedInCore() (log, state int) {
 	return m.boot.log.scanned - m.boot.log.scannedLater, m.boot.state.scanned - m.boot.state.scannedLater
 }
+
+// LogSyncs returns how many syncs the running node's log store has begun.
+func (m *Machine) LogSyncs() int { return m.boot.log.syncs }
 
 // LogBytes returns the size of the running node's log store.
 func (m *Machine) LogBytes() int { return m.boot.log.Size() }

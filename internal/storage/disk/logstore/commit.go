@@ -1,20 +1,15 @@
 package logstore
 
 import (
-	"github.com/quayside/tidemark/internal/sys/bell"
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // mostCommitBytes ends a commit, so that a long queue is acknowledged in steps. A single batch is never split.
 const mostCommitBytes = 4 << 20
-
-var kBell, sSync = knob.New("BELL", 0), knob.NewStage("sync")
 
 type write struct {
 	batch *disk.Batch
@@ -27,7 +22,6 @@ type write struct {
 type queue struct {
 	mutex   sync.Mutex
 	changed sync.Cond
-	bell    bell.Bell
 	writes  []write
 	closed  bool
 	bytes   atomic.Int64 // of these writes, and of those being committed
@@ -38,7 +32,6 @@ func (q *queue) add(next write) {
 	q.mutex.Lock()
 	q.writes = append(q.writes, next)
 	q.mutex.Unlock()
-	q.bell.Ring()
 	q.changed.Signal()
 }
 
@@ -53,12 +46,6 @@ func (q *queue) close() {
 func (q *queue) await() (size int, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.writes) == 0 && kBell.On() {
-		q.bell.Clear()
-		q.mutex.Unlock()
-		q.bell.Wait(5 * time.Millisecond)
-		q.mutex.Lock()
-	}
 	for len(q.writes) == 0 {
 		if q.closed {
 			return 0, false
@@ -117,9 +104,7 @@ func (c *committer) run() {
 		c.writes = c.queue.take(c.writes[:0], min(c.room(), mostCommitBytes))
 		c.encode()
 		if len(c.payload) > commitHeaderBytes {
-			began := time.Now()
 			c.commit()
-			sSync.Note(time.Since(began))
 		}
 		c.committing.Store(false)
 		c.acknowledge()

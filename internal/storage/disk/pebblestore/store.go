@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"github.com/quayside/tidemark/internal/sys/knob"
 	"io/fs"
 	"strings"
 	"sync"
@@ -73,8 +72,6 @@ type Store struct {
 	reclaiming  bool
 	reclaimedAt time.Time
 }
-
-var sCommit = knob.NewStage("sync")
 
 type write struct {
 	batch *disk.Batch
@@ -189,11 +186,7 @@ func (s *Store) commitQueued() {
 			return
 		}
 		s.committing.Store(true)
-		began := time.Now()
 		s.commit(writes)
-		if s.options.Use == Log {
-			sCommit.Note(time.Since(began))
-		}
 		s.committing.Store(false)
 		if s.pace.due() {
 			s.adjustPace()
