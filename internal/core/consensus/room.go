@@ -49,14 +49,14 @@ func (g *Group) GoesOnElsewhere() bool {
 }
 
 func (g *Group) tickRoom() {
-	below := func(room peers.Room) func(uint64) bool {
-		return func(voter uint64) bool { return g.Peers.Room(machineOf(voter)) < room }
+	hasRoom := func(voter uint64) bool { return g.Peers.Room(machineOf(voter)) < peers.Full }
+	helps := func(voter uint64) bool {
+		return g.mayAcknowledge(voter) && g.Peers.Room(machineOf(voter)) < peers.Exhausted
 	}
-	helps := func(voter uint64) bool { return g.mayAcknowledge(voter) && below(peers.Exhausted)(voter) }
 	switch {
 	case !g.majorityOfVoters(helps) && g.majorityOfVoters(g.mayAcknowledge):
 		g.room = peers.Exhausted
-	case !g.majorityOfVoters(below(peers.Full)):
+	case !g.majorityOfVoters(hasRoom):
 		g.room = peers.Full
 	default:
 		g.room = peers.Ample

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
-	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -163,9 +162,8 @@ func (m *Machine) Apply(encoded []byte) error {
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	switch r := wire.NewReader(encoded); r.Byte() {
 	case writeCommand:
-		var c command.Command
-		decodeWrite(r, &c)
-		m.data.table.Expect(store, c.Key)
+		decodeWrite(r, &m.expected)
+		m.data.table.Expect(store, m.expected.Key)
 	case chainCommand:
 		for r.More() {
 			m.Expect(store, r.Blob())

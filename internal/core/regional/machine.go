@@ -38,9 +38,10 @@ type Machine struct {
 	outcome Outcome
 	chain   chain
 	// Reused from one command to the next.
-	command command.Command
-	writer  evaluate.Writer
-	name    []byte // of the command's id
+	command  command.Command
+	expected command.Command // apart from that, as an entry may enter the log while another is applied
+	writer   evaluate.Writer
+	name     []byte // of the command's id
 }
 
 // Outcome is the result of a command.
