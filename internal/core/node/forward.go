@@ -40,6 +40,8 @@ type forwarded struct {
 	shard  topology.ShardID
 	to     topology.NodeID
 	sentAt time.Duration
+	// diskDelay is how slow that node's disk was then.
+	diskDelay time.Duration
 }
 
 func newForwarder(shardCount int) forwarder {
@@ -135,7 +137,7 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 		f.askedAt[to] = n.Clock.Elapsed()
 	}
 	f.lastID++
-	f.pending[f.lastID] = forwarded{c, shard, to, n.Clock.Elapsed()}
+	f.pending[f.lastID] = forwarded{c, shard, to, n.Clock.Elapsed(), n.Peers.DurableTrip(to) - n.Peers.RoundTrip(to)}
 	n.Counters["requests forwarded"]++
 	// The other node gives up first, so that a refusal has time to get back.
 	request := *c.Request
@@ -289,6 +291,10 @@ func (n *Node) seemsLost(sent forwarded) bool {
 	lag := steps * n.longestTrip(sent.shard)
 	if sent.call.Level == command.Strong || sent.call.Operation.SpansShard() {
 		patience = time.Second
+		// A node soon forgets a slow write, and may do so while it is still reading this request's key from the same disk.
+		if !n.Peers.Hung(sent.to) {
+			lag = max(lag, steps*sent.diskDelay)
+		}
 	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to {
 		patience, lag = 4*busyTick, n.Peers.RoundTrip(sent.to)
 	}
