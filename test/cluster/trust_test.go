@@ -101,7 +101,11 @@ func TestTheWordCountsInStrongLogsOnlyWithItsFlag(t *testing.T) {
 	cluster.faultEach("crash", "ap-1", "us-1")
 	cluster.fault("start us-1")
 	awaitStatus(t, "--dir", cluster.dir, func(overview admin.Overview) bool {
-		return everyShardBlockedIn("us")(overview) && everyShardBlockedIn("")(overview)
+		// The restarted node and eu-1 take a moment to hear each other.
+		unheard := slices.ContainsFunc(overview.Blocked, func(b admin.Blockage) bool {
+			return !slices.Equal(b.WaitingFor, []string{"ap-1"}) && b.Region == ""
+		})
+		return !unheard && everyShardBlockedIn("us")(overview) && everyShardBlockedIn("")(overview)
 	})
 	fails(t, "--risk-strong-writes` ends the wait", "status", "--dir", cluster.dir)
 	succeeds(t, "trust-disks", "--dir", cluster.dir, "--timeout", "50s", "--yes", "us")
