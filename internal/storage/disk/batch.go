@@ -47,6 +47,16 @@ func (b *Batch) At(place Place) Change {
 	return change
 }
 
+// Overwrite changes the value that was put at a place, if the key is that one and the size is the same.
+// It returns what a Put would have added to Size, or zero if it did nothing.
+func (b *Batch) Overwrite(place Place, key, value []byte) (size int) {
+	old := b.At(place)
+	if old.Action != Put || len(old.Value) != len(value) || string(old.Key) != string(key) {
+		return 0
+	}
+	return changeHeaderSize + len(key) + copy(old.Value, value)
+}
+
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { b.add(Delete, key, nil) }
 

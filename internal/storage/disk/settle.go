@@ -26,7 +26,7 @@ func (b *Batch) Settle() (spans []Span, rows iter.Seq[Change]) {
 			offset += size
 		}
 	}
-	b.sort(changes, 0)
+	b.sort(changes, make([]located, len(changes)), 0)
 	return Unite(spans), func(yield func(Change) bool) {
 		for index, at := range changes {
 			b.readAhead(changes, index)
@@ -70,7 +70,7 @@ func (b *Batch) readAhead(changes []located, index int) {
 
 // sort orders changes whose keys agree up to depth. It takes seven more bytes at a
 // time, because keys share long prefixes and comparing them whole misses the cache.
-func (b *Batch) sort(changes []located, depth int) {
+func (b *Batch) sort(changes, room []located, depth int) {
 	const step = 7
 	for index := range changes {
 		b.readAhead(changes, index)
@@ -78,22 +78,53 @@ func (b *Batch) sort(changes []located, depth int) {
 		digits[step] = byte(copy(digits[:step], b.change(changes[index]).Key[depth:]))
 		changes[index].digits = binary.BigEndian.Uint64(digits[:])
 	}
-	slices.SortFunc(changes, func(a, b located) int {
-		if a.digits != b.digits {
-			return cmp.Compare(a.digits, b.digits)
-		}
-		return compareOrder(a, b)
-	})
+	sortByDigits(changes, room)
 	for len(changes) > 0 {
 		alike := 1
 		for alike < len(changes) && changes[alike].digits == changes[0].digits {
 			alike++
 		}
 		if alike > 1 && byte(changes[0].digits) == step {
-			b.sort(changes[:alike], depth+step)
+			b.sort(changes[:alike], room, depth+step)
 		}
 		changes = changes[alike:]
 	}
+}
+
+// sortByDigits keeps the order of equals. It makes one pass for each byte in which any differ.
+func sortByDigits(changes, room []located) {
+	const few = 32
+	if len(changes) <= few {
+		slices.SortStableFunc(changes, func(a, b located) int { return cmp.Compare(a.digits, b.digits) })
+		return
+	}
+	var differing uint64
+	for _, change := range changes {
+		differing |= change.digits ^ changes[0].digits
+	}
+	from := changes
+	to := room[:len(changes)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var starts [256]int
+		for _, change := range from {
+			starts[byte(change.digits>>shift)]++
+		}
+		total := 0
+		for digit, count := range starts {
+			starts[digit] = total
+			total += count
+		}
+		for _, change := range from {
+			digit := byte(change.digits >> shift)
+			to[starts[digit]] = change
+			starts[digit]++
+		}
+		from, to = to, from
+	}
+	copy(changes, from)
 }
 
 // Unite returns the same keys as spans, in order and apart.

@@ -45,6 +45,8 @@ type Table struct {
 	awaiting *awaiting // inside Await
 
 	changes        disk.Batch
+	hot            *hotRows // nil while changes is small
+	overwritten    int      // the size of the rows that hot has replaced, which were work all the same
 	late           lateRows
 	pinned         int // about the size of the elements that are cached with keys which have changed
 	begun, durable checkpoint
@@ -73,7 +75,7 @@ func (t *Table) Close() { t.cache.forget(t) }
 // Unsaved returns the size of what has changed since the last checkpoint. The cache cannot let go of any of a
 // key that has changed, however little, so the rest of such keys counts too, at a quarter of its size.
 func (t *Table) Unsaved() int {
-	return max(t.changes.Size()+t.late.bytes+t.deadlines.unsaved(), t.pinned/4)
+	return max(t.changes.Size()+t.overwritten+t.late.bytes+t.deadlines.unsaved(), t.pinned/4)
 }
 
 // Waits counts the times that the core has waited for any of the node's tables to be read.
@@ -86,6 +88,8 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	batch.Take(&t.changes)
 	t.begun++
 	t.pinned = 0
+	t.hot = nil
+	t.overwritten = 0
 	deadlinesSaved := t.deadlines.checkpoint(batch)
 	return func() {
 		deadlinesSaved()
@@ -218,10 +222,17 @@ func ElementNameSize(rowName []byte) int {
 
 // write adds a row to the next checkpoint, or deletes it if it is empty.
 func (t *Table) write(key []byte, name string, row []byte) {
-	if len(row) == 0 {
-		t.changes.Delete(t.keyOf(key, name))
-	} else {
-		t.changes.Put(t.keyOf(key, name), row)
+	rowKey := t.keyOf(key, name)
+	if t.hot == nil && t.changes.Size() > hotRowsAfterBytes {
+		t.hot = new(hotRows)
+	}
+	switch {
+	case t.hot != nil:
+		t.overwritten += t.hot.write(&t.changes, t.cache.hash(rowKey), rowKey, row)
+	case len(row) == 0:
+		t.changes.Delete(rowKey)
+	default:
+		t.changes.Put(rowKey, row)
 	}
 }
 
