@@ -158,9 +158,8 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 	r.count(digestKey, cell.Part{Name: name, Cell: updated}, 1)
 	row := encodeElement(&r.room, updated)
 	r.handled += rowEffort + len(r.key) + len(name) + len(row)
-	if len(row) > lateRowBytes {
-		r.table.late.note(r.key, name, len(row))
-	} else {
+	postponed := r.table.late.postpone(r.key, name, len(row))
+	if !postponed {
 		r.table.write(r.key, name, row)
 	}
 	r.putElement(element{name, row, r.table.begun + 1})
@@ -173,9 +172,8 @@ func (r *Record) save() {
 		// There is no row to keep its vector in.
 		t.Collected = t.Collected.Join(r.vector)
 	}
-	if r.value.Size() > lateRowBytes {
-		t.late.note(r.key, "", r.value.Size())
-	} else {
+	postponed := t.late.postpone(r.key, "", r.value.Size())
+	if !postponed {
 		r.writeHead(t)
 	}
 	if r.savedBy <= t.begun {
