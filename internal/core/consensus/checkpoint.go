@@ -18,7 +18,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// A checkpoint starts early once this much has changed, to bound memory.
+// A checkpoint starts early once about this much has changed, to bound memory.
 // At twice as much, applying waits for the disk.
 const checkpointBytes = 16 << 20
 
@@ -35,6 +35,7 @@ const (
 type checkpoints struct {
 	saved         uint64 // the index applied as of the latest checkpoint
 	dueAt         time.Duration
+	extraBytes    int // how much more than checkpointBytes must change before the next one, or less if negative
 	keepUntil     time.Duration
 	unsavedBytes  int
 	saving        bool
@@ -181,7 +182,7 @@ func (g *Group) maybeCheckpoint() {
 	if g.noteSaving(); c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
-	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes {
+	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes+c.extraBytes {
 		g.checkpoint()
 	}
 }
@@ -198,8 +199,7 @@ func (g *Group) checkpoint() {
 
 	waiting := c.waiting
 	c.waiting, c.saving, c.unsavedBytes = nil, true, 0
-	// The jitter keeps a node's groups from all saving at once.
-	c.dueAt = g.Clock.Elapsed() + g.CheckpointInterval/2 + time.Duration(g.Random.Int64N(int64(g.CheckpointInterval)+1))
+	g.scheduleCheckpoint()
 	c.writing = batch.Size()
 	g.noteSaving()
 	g.State.Write(batch, func() {
@@ -220,6 +220,15 @@ func (g *Group) checkpoint() {
 		}
 		g.maybeCheckpoint()
 	})
+}
+
+// scheduleCheckpoint draws from half to one and a half of the usual interval, and of the usual size. All copies of
+// a shard grow alike, and so do all shards, so under heavy load a fixed size would have a whole cluster save at once.
+func (g *Group) scheduleCheckpoint() {
+	c := &g.checkpoints
+	jitter := time.Duration(g.Random.Int64N(int64(g.CheckpointInterval) + 1))
+	c.dueAt = g.Clock.Elapsed() + g.CheckpointInterval/2 + jitter
+	c.extraBytes = int(checkpointBytes*float64(jitter)/float64(g.CheckpointInterval+1)) - checkpointBytes/2
 }
 
 // truncateLog drops the saved entries that no member lacks, and more past a limit. The limit is higher
