@@ -22,6 +22,9 @@ import (
 // At twice as much, applying waits for the disk.
 const checkpointBytes = 16 << 20
 
+// mostPatience bounds the time over which a checkpoint is spread. It is far short of what counts as a slow disk.
+const mostPatience = time.Second
+
 // While this much of all a node's groups together waits for the disk, none of them applies more.
 const mostSavingBytes = 256 << 20
 
@@ -33,15 +36,15 @@ const (
 )
 
 type checkpoints struct {
-	saved         uint64 // the index applied as of the latest checkpoint
-	dueAt         time.Duration
-	extraBytes    int // how much more than checkpointBytes must change before the next one, or less if negative
-	keepUntil     time.Duration
-	unsavedBytes  int
-	saving        bool
-	writing, held int  // the size of the checkpoint that is being saved; that, and what is due behind it
-	hasPieces     bool // on disk, of any command
-	savedPieces   int  // how many of the present command's are
+	saved          uint64 // the index applied as of the latest checkpoint
+	begunAt, dueAt time.Duration
+	extraBytes     int // how much more than checkpointBytes must change before the next one, or less if negative
+	keepUntil      time.Duration
+	unsavedBytes   int
+	saving         bool
+	writing, held  int  // the size of the checkpoint that is being saved; that, and what is due behind it
+	hasPieces      bool // on disk, of any command
+	savedPieces    int  // how many of the present command's are
 	// waiting is those who want a view as of a checkpoint not yet started.
 	waiting []func(view disk.View, generation uint64, mark []byte)
 }
@@ -196,6 +199,12 @@ func (g *Group) checkpoint() {
 	mark{g.version, applied, g.voters, g.history, g.placedBy, g.Committed(), header.Bytes}.encode(&row)
 	batch.Put(g.generation(generation).Sub(markRow).Prefix, row.Bytes)
 	g.savePieces(batch, g.generation(generation).Sub(piecesSpace))
+
+	if len(c.waiting) == 0 {
+		// It must be done well before the next is due, however fast the writes come.
+		batch.Patience = min(g.Clock.Since(c.begunAt)/4, mostPatience)
+	}
+	c.begunAt = g.Clock.Elapsed()
 
 	waiting := c.waiting
 	c.waiting, c.saving, c.unsavedBytes = nil, true, 0

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 )
 
 // Action is what a Change does.
@@ -24,6 +25,9 @@ type Change struct {
 // Batch is a list of changes, packed in a few buffers. It copies what it is
 // given. The zero value is an empty batch.
 type Batch struct {
+	// Patience is how long a store may take over the batch on purpose, so as not to disturb other work.
+	Patience time.Duration
+
 	pieces      [][]byte
 	size, count int
 }

@@ -10,12 +10,16 @@ import (
 	"github.com/quayside/tidemark/internal/storage/prefetch"
 )
 
+const rowsBetweenRests = 32
+
 // Settle returns a batch's net effect: the spans that it deletes, in order and
 // apart, and then the last change to each row that outlives them, in order.
-func (b *Batch) Settle() (spans []Span, rows iter.Seq[Change]) {
+// It calls mayRest after every few rows of work, and so do the rows as they are read.
+func (b *Batch) Settle(mayRest func()) (spans []Span, rows iter.Seq[Change]) {
 	changes := make([]located, 0, b.count)
 	var deletions []located
 	for piece, content := range b.pieces {
+		mayRest()
 		for offset := 0; offset < len(content); {
 			change, size := changeAt(content[offset:])
 			if at := (located{piece: uint32(piece), offset: uint32(offset)}); change.Action != DeleteSpan {
@@ -26,10 +30,13 @@ func (b *Batch) Settle() (spans []Span, rows iter.Seq[Change]) {
 			offset += size
 		}
 	}
-	b.sort(changes, make([]located, len(changes)), 0)
+	b.sort(changes, make([]located, len(changes)), 0, mayRest)
 	return Unite(spans), func(yield func(Change) bool) {
 		for index, at := range changes {
 			b.readAhead(changes, index)
+			if index%rowsBetweenRests == rowsBetweenRests-1 {
+				mayRest()
+			}
 			change := b.change(at)
 			replaced := index+1 < len(changes) && bytes.Equal(change.Key, b.change(changes[index+1]).Key)
 			deleted := slices.ContainsFunc(deletions, func(deletion located) bool {
@@ -70,29 +77,32 @@ func (b *Batch) readAhead(changes []located, index int) {
 
 // sort orders changes whose keys agree up to depth. It takes seven more bytes at a
 // time, because keys share long prefixes and comparing them whole misses the cache.
-func (b *Batch) sort(changes, room []located, depth int) {
+func (b *Batch) sort(changes, room []located, depth int, mayRest func()) {
 	const step = 7
 	for index := range changes {
 		b.readAhead(changes, index)
+		if index%rowsBetweenRests == rowsBetweenRests-1 {
+			mayRest()
+		}
 		var digits [step + 1]byte
 		digits[step] = byte(copy(digits[:step], b.change(changes[index]).Key[depth:]))
 		changes[index].digits = binary.BigEndian.Uint64(digits[:])
 	}
-	sortByDigits(changes, room)
+	sortByDigits(changes, room, mayRest)
 	for len(changes) > 0 {
 		alike := 1
 		for alike < len(changes) && changes[alike].digits == changes[0].digits {
 			alike++
 		}
 		if alike > 1 && byte(changes[0].digits) == step {
-			b.sort(changes[:alike], room, depth+step)
+			b.sort(changes[:alike], room, depth+step, mayRest)
 		}
 		changes = changes[alike:]
 	}
 }
 
 // sortByDigits keeps the order of equals. It makes one pass for each byte in which any differ.
-func sortByDigits(changes, room []located) {
+func sortByDigits(changes, room []located, mayRest func()) {
 	const few = 32
 	if len(changes) <= few {
 		slices.SortStableFunc(changes, func(a, b located) int { return cmp.Compare(a.digits, b.digits) })
@@ -108,6 +118,7 @@ func sortByDigits(changes, room []located) {
 		if byte(differing>>shift) == 0 {
 			continue
 		}
+		mayRest()
 		var starts [256]int
 		for _, change := range from {
 			starts[byte(change.digits>>shift)]++

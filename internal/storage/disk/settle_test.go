@@ -19,7 +19,7 @@ func TestSettleGivesTheLastChangeToEachRowInOrder(t *testing.T) {
 			batch.Put([]byte(key), []byte(last[key]))
 		}
 		var keys []string
-		_, rows := batch.Settle()
+		_, rows := batch.Settle(func() {})
 		for row := range rows {
 			keys = append(keys, string(row.Key))
 			if last[string(row.Key)] != string(row.Value) {
@@ -39,7 +39,7 @@ func BenchmarkSettle(b *testing.B) {
 		batch.Put(fmt.Appendf(nil, "a shard's prefix:kind %d:%d", index%4, items.Uint64()), make([]byte, 100))
 	}
 	for b.Loop() {
-		_, rows := batch.Settle()
+		_, rows := batch.Settle(func() {})
 		for range rows {
 		}
 	}

@@ -34,7 +34,7 @@ func (s *Store) startTables() {
 		table := &incoming{s.files.PathJoin(s.folder, incomingTables[s.tablesBegun%most]), make(chan error, 1)}
 		s.queue[index].table = table
 		s.tablesBegun++
-		go func() { table.written <- s.writeTable(table.path, queued.batch) }()
+		go func() { table.written <- s.writeTable(table.path, queued) }()
 	}
 }
 
@@ -57,13 +57,13 @@ func (s *Store) ingest(table *incoming) error {
 	return s.syncRecords.saveInventoryBeside(table.path)
 }
 
-func (s *Store) writeTable(path string, batch *disk.Batch) error {
+func (s *Store) writeTable(path string, queued write) error {
 	file, err := s.files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.tableOptions)
-	spans, rows := batch.Settle()
+	spans, rows := queued.batch.Settle(queued.slicer.mayRest)
 	// Within one table a deleted span does not hide the table's own rows.
 	for _, span := range spans {
 		err = errors.Join(err, table.DeleteRange(span.Start, span.End))

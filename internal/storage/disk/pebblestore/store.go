@@ -50,8 +50,9 @@ type Store struct {
 	compactions   *scheduler
 	options       Options
 	failure       sync.Once
-	queued        atomic.Int64 // bytes not yet durable
-	bytes         atomic.Int64 // on the disk
+	queued        atomic.Int64  // bytes not yet durable
+	bytes         atomic.Int64  // on the disk
+	impatient     atomic.Uint64 // counts the batches that had no Patience
 	committing    atomic.Bool
 	deletedSpan   atomic.Bool // since Reclaim last flushed the memtable
 	finished      chan struct{}
@@ -74,9 +75,10 @@ type Store struct {
 }
 
 type write struct {
-	batch *disk.Batch
-	done  func()
-	table *incoming // of a large batch, once it has been begun
+	batch  *disk.Batch
+	done   func()
+	slicer slicer
+	table  *incoming // of a large batch, once it has been begun
 }
 
 // Open opens or creates the store in a folder. On a full disk it waits for space.
@@ -142,7 +144,7 @@ func (s *Store) fail(err error) {
 func (s *Store) Write(batch *disk.Batch, done func()) {
 	s.queued.Add(int64(batch.Size()))
 	s.mutex.Lock()
-	queued := write{batch: batch, done: done}
+	queued := write{batch: batch, done: done, slicer: s.newSlicer(batch)}
 	s.queue = append(s.queue, queued)
 	if s.ingests(queued) {
 		s.startTables()
