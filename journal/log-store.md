@@ -37,3 +37,18 @@ the whole ring. Rows are now moved whenever garbage exceeds the live rows by 64 
 Segments grow from 1 to 16 MiB with the store, so a test cluster or a small disk does not begin by writing the prototype's 224 MiB a node.
 
 **Conversion** is at a start, once the floor is version 3. To convert while serving would need a store that changes beneath its readers, for a gain that one rolling restart gives.
+
+**What it gains by itself.** `bench --items 100000 --users 100000 --duration 12s` on nine nodes and 32 cores, `4912f30` against `14a20aa`, in three alternating runs.
+The first pair met a busy host. No answer was wrong.
+
+| | causal write p50, ms | p99 | ops per CPU-second | a node's MiB |
+| --- | --- | --- | --- | --- |
+| 400,000, Pebble | 8.8, 6.1, 5.9 | 32.1, 16.5, 15.4 | 24,000 to 25,500 | 907 to 919 |
+| 400,000, segments | 5.6, 4.8, 4.5 | 18.4, 15.8, 14.5 | 26,800 to 28,200 | 785 to 810 |
+| 800,000, Pebble | 127, 24, 25 | 487, 111, 94 | 43,300 to 44,000 | 1,106 to 1,137 |
+| 800,000, segments | 40, 17, 17 | 170, 101, 82 | 44,400 to 45,100 | 969 to 992 |
+
+The median falls by a quarter, but the p99 hardly moves. It comes from a few bad seconds, which are [checkpoints](checkpoints.md).
+
+With one log that kept 600,000 entries (103 MiB) while 1.5 GB of another's passed, the store peaked at 326 MiB and its index at 48.
+It then opened in 1.9 s on a crowded machine, since opening reads every segment.
