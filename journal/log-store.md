@@ -48,7 +48,7 @@ The first pair met a busy host. No answer was wrong.
 | 800,000, Pebble | 127, 24, 25 | 487, 111, 94 | 43,300 to 44,000 | 1,106 to 1,137 |
 | 800,000, segments | 40, 17, 17 | 170, 101, 82 | 44,400 to 45,100 | 969 to 992 |
 
-The median falls by a quarter, but the p99 hardly moves. It comes from a few bad seconds, which are [checkpoints](checkpoints.md).
+The median falls by a quarter, but the p99 hardly moves. At 800,000 much of that is [checkpoints](checkpoints.md).
 
 With one log that kept 600,000 entries (103 MiB) while 1.5 GB of another's passed, the store peaked at 326 MiB and its index at 48.
 It then opened in 1.9 s on a crowded machine, since opening reads every segment.
