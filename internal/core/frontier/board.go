@@ -19,11 +19,12 @@ type Board struct {
 	news    news
 	shards  []hlc.Vector
 	flowing []Origins
+	ends    []Ends
 }
 
 // NewBoard returns one for a cluster with this many shards.
 func NewBoard(shards int) *Board {
-	return &Board{shards: make([]hlc.Vector, shards), flowing: make([]Origins, shards)}
+	return &Board{shards: make([]hlc.Vector, shards), flowing: make([]Origins, shards), ends: make([]Ends, shards)}
 }
 
 // seat is a tracker's place at a board. A node with one lane has neither.
@@ -61,10 +62,12 @@ func (t *Tracker) Exchange() (posted Posted) {
 		case !t.seat.listens && !t.seat.owns(shard):
 			t.Note(shard, b.shards[shard], 0)
 			t.NoteFlowing(shard, b.flowing[shard])
+			t.NoteEnds(shard, b.ends[shard])
 		case t.seat.listens && t.seat.owns(shard):
 			posted.ForSpeaker = posted.ForSpeaker || b.shards[shard] != t.shards[shard]
 			b.shards[shard] = t.shards[shard]
 			b.flowing[shard] = t.flowing[shard]
+			b.ends[shard] = t.ends[shard]
 		}
 	}
 	t.Frontier()

@@ -41,6 +41,8 @@ type Tracker struct {
 	drains   [hlc.Regions]drain
 	flows    [hlc.Regions]flows
 	flowing  []Origins // for each shard that this node holds
+	ends     []Ends    // likewise
+	leaps    leaps
 
 	strodeAt  time.Duration // when strides last grew
 	absentAt  time.Duration // when absences last grew
@@ -73,6 +75,7 @@ type news struct {
 	strides uint64
 	// absences counts the times that a shard has said that the leap waits for machines which are away.
 	absences uint64
+	aim      aim
 }
 
 // New returns a tracker that knows nothing yet.
@@ -81,6 +84,8 @@ func New(cluster *topology.Map, others *peers.Peers, clock *hlc.Clock) *Tracker 
 	t := &Tracker{cluster: cluster, peers: others, clock: clock, region: region}
 	t.shards = make([]hlc.Vector, len(cluster.Shards))
 	t.flowing = make([]Origins, len(cluster.Shards))
+	t.ends = make([]Ends, len(cluster.Shards))
+	t.leaps.reaches = make([]reach, len(cluster.Shards))
 	for origin := range t.flows {
 		t.flows[origin].shards = make([]flow, len(cluster.Shards))
 	}
@@ -188,7 +193,10 @@ func (t *Tracker) Tick() {
 		return
 	}
 	t.tickLeap()
-	draining := t.tickDrains()
+	if !t.seat.listens {
+		t.findLeap()
+	}
+	draining := t.tickDrains() || t.leaps.ready != 0
 	refresh := t.peers.Beat(refreshEvery) != t.refreshedAt
 	if !t.Untold() && !refresh {
 		return
@@ -256,7 +264,7 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 		if t.peers.Near(to) {
 			w.Vector(hlc.Vector{t.drains[0].matched, t.drains[1].matched, t.drains[2].matched})
 		} else {
-			w.Vector(t.complete.Join(t.frontier))
+			w.Vector(t.received())
 		}
 		if withShards {
 			for _, shard := range t.held {
@@ -265,6 +273,7 @@ func (t *Tracker) tell(to topology.NodeID, withShards bool) {
 				w.Byte(byte(t.flowing[shard]))
 			}
 		}
+		t.encodeSpans(w, withShards)
 	})
 }
 
@@ -279,6 +288,9 @@ func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 		t.Want(origin, theirs.wanted[origin])
 		t.Want(t.region, theirs.wanted[t.region])
 		t.match(t.region.Third(origin), matched)
+		if r.More() && r.Uint() == uint64(len(t.shards)) {
+			return t.receiveSpans(r, false)
+		}
 		return r.Err()
 	}
 	for _, origin := range t.region.Others() {
@@ -286,12 +298,19 @@ func (t *Tracker) Receive(from topology.NodeID, body []byte) error {
 	}
 	t.join(theirs)
 	for r.More() {
-		shard, closed, flowing := r.Uint(), r.Vector(), Origins(r.Byte())
+		shard := r.Uint()
+		if shard == uint64(len(t.shards)) {
+			return t.receiveSpans(r, true)
+		}
+		closed, flowing := r.Vector(), Origins(r.Byte())
 		if shard >= uint64(len(t.shards)) {
 			return wire.ErrMalformed
 		}
 		t.raise(topology.ShardID(shard), closed)
 		t.hearFlowing(topology.ShardID(shard), flowing)
+		if flowing.Has(t.region) { // this is its leader, who names any spans further on
+			t.leaps.reaches[shard] = reach{}
+		}
 	}
 	return r.Err()
 }
@@ -304,5 +323,6 @@ func (t *Tracker) join(theirs news) {
 	t.LeapTo(theirs.leap)
 	t.hearStrides(theirs.strides)
 	t.hearAbsences(theirs.absences)
+	t.joinAim(theirs.aim)
 	t.frontier, t.wanted, t.abroad = t.frontier.Join(theirs.frontier), t.wanted.Join(theirs.wanted), t.abroad.Join(theirs.abroad)
 }

@@ -83,6 +83,8 @@ type Limits struct {
 	CacheBytes         int           // keys held in memory; the least used are dropped
 	LogBytes           int           // log kept per group for a lagging member, which past it gets a snapshot
 	BacklogBytes       int           // stream kept per shard for an absent region, which past it copies whole state
+	SpanWrites         int           // how many writes a stream must be behind, for backlogs to be sent merged by key
+	SpanBytes          int           // of a stream, merged in memory at one time
 	ChunkBytes         int           // one piece of a stream, snapshot or copy
 	Requests           int           // requests in progress; more are OVERLOADED
 	CrowdPerSecond     int           // commands for a lane's regional logs, from which its rounds are longer
@@ -98,6 +100,8 @@ func DefaultLimits() Limits {
 		CacheBytes:         1120 << 20,
 		LogBytes:           128 << 20,
 		BacklogBytes:       4 << 30,
+		SpanWrites:         30_000,
+		SpanBytes:          256 << 20,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
 		CrowdPerSecond:     5000,

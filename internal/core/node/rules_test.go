@@ -21,6 +21,7 @@ var (
 // TryRead and Peers.Elsewhere run beside the core's events, so what they read needs a guard. So does what lanes share.
 var sharedWithReaders = map[string][]string{
 	"storage/arena":  {"sync", "sync/atomic"},
+	"storage/table":  {"sync/atomic"},
 	"core/regional":  {"sync/atomic"},
 	"core/node":      {"sync", "sync/atomic"},
 	"core/peers":     {"sync", "sync/atomic"},

@@ -41,6 +41,8 @@ const (
 	chainCommand
 	lapseCommand
 	reclaimCommand
+	receiveSpanCommand
+	foldCommand
 	endOfCommands
 )
 
@@ -72,13 +74,15 @@ func (m *Machine) Begin(term uint64, encoded []byte) {
 	p := decodePreamble(encoded)
 	m.data.effort = table.Effort{}
 	m.streams.beginEntry(term, p.clock, p.lease)
-	m.repair.advance(p.clock, p.frontier)
+	m.advance(p.clock, p.frontier)
 	m.data.age(p.elapsed)
 	if m.repair.Stages() { // which will replay the streams, so they are not trimmed
 		m.repair.stagedLedger.Age(p.elapsed)
 	} else {
 		m.streams.trim(p.trim)
 	}
+	m.spans.trimSpans(p.trim)
+	m.reviewSpans()
 	m.streams.checkPromises()
 }
 
@@ -103,9 +107,13 @@ func (m *Machine) Apply(encoded []byte) error {
 	case publishCommand:
 		m.applyPublish(r)
 	case coverCommand:
-		m.repair.advance(r.Stamp(), r.Vector())
+		m.advance(r.Stamp(), r.Vector())
 	case receiveCommand:
 		m.applyReceive(DecodeBatch(r))
+	case receiveSpanCommand:
+		m.outcome = m.applyReceiveSpan(DecodeSpanPart(r))
+	case foldCommand:
+		m.spans.applyFold(decodeSize(r))
 	case collectCommand:
 		m.applyCollect(r.Stamp(), r.Stamp(), r.Stamp())
 	case lapseCommand:
@@ -127,7 +135,7 @@ func (m *Machine) Apply(encoded []byte) error {
 	case closeGapsCommand:
 		m.applyCloseGaps(r.Uint(), r.Vector())
 	case beginCopyCommand:
-		m.outcome = m.repair.applyBeginCopy(r.Uint(), r.Blob(), decodeRewinds(r))
+		m.outcome = m.applyBeginCopy(r.Uint(), r.Blob(), decodeRewinds(r))
 	case continueCopyCommand:
 		m.outcome = m.repair.applyContinueCopy(r.Uint(), r.Blob(), r.Blob())
 	case copyRowsCommand:
@@ -154,6 +162,7 @@ func (m *Machine) Apply(encoded []byte) error {
 	if err == nil {
 		r.Must()
 	}
+	m.reviewSpans()
 	m.streams.checkPromises()
 	return err
 }
@@ -205,11 +214,18 @@ func Cover(clock hlc.Timestamp, frontier hlc.Vector) []byte {
 func (m *Machine) applyCollect(place, horizon, gcClock hlc.Timestamp) {
 	// A fence has told the region that reconciles how far tombstones are gone.
 	_, fenced := m.streams.Gaps()
-	if fenced || m.Settled() < horizon {
+	if fenced || m.spans.Folding() || m.Settled() < horizon {
 		m.outcome = refused
 		return
 	}
 	m.data.collect(place, horizon, gcClock)
+}
+
+func (m *Machine) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcome {
+	if m.spans.Folding() {
+		return refused
+	}
+	return m.repair.applyBeginCopy(id, saved, rewinds)
 }
 
 // Admits reports whether a batch belongs to its stream as that now is, wherever it starts.

@@ -9,17 +9,18 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// header is the part of the state that a checkpoint writes whole. The stored form mixes the three parts' fields.
+// header is the part of the state that a checkpoint writes whole. The stored form mixes the parts' fields.
 type header struct {
 	version version.Number
 	dataHeader
 	streamsHeader
 	repairHeader
+	spansHeader
 }
 
 // header returns the present one, with what the tables leave to their owner to save.
 func (m *Machine) header() *header {
-	h := &header{m.version, m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader}
+	h := &header{m.version, m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader, m.spans.spansHeader}
 	h.collected = m.data.table.Collected
 	if m.repair.Stages() {
 		h.copy.staging.collected = m.repair.staged.Collected
@@ -72,6 +73,9 @@ func (h *header) encode(w *wire.Writer) {
 		h.lineages[origin].Encode(w)
 		h.reach[origin].encode(w)
 	}
+	if h.version >= version.Third {
+		h.spansHeader.encode(w)
+	}
 }
 
 func (h *header) decode(r *wire.Reader) {
@@ -96,6 +100,9 @@ func (h *header) decode(r *wire.Reader) {
 	}
 	for origin := range h.positions {
 		h.positions[origin], h.lineages[origin], h.reach[origin] = DecodePosition(r), DecodeLineage(r), decodeReach(r)
+	}
+	if h.version >= version.Third {
+		h.spansHeader = decodeSpansHeader(r)
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 	deadlinesSpace = 'd' // each table's index of its deadlines, which another region does not copy
 	deletionsSpace = 'g'
 	heavySpace     = 'h' // each table's list of its heavy keys, which another region does not copy
+	spanSpace      = 'm'
 	streamSpace    = 's'
 	tableSpace     = 't'
 )
@@ -34,6 +35,7 @@ type Machine struct {
 	data
 	streams
 	repair
+	spans
 
 	outcome Outcome
 	chain   chain
@@ -68,6 +70,7 @@ func New(region hlc.Region, cache *table.Cache, onceWindow time.Duration) *Machi
 	m.data = data{region: region, cache: cache, onceWindow: onceWindow}
 	m.streams = streams{region: region, into: &m.data}
 	m.repair = repair{region: region, data: &m.data, streams: &m.streams}
+	m.spans = spans{region: region, data: &m.data, streams: &m.streams}
 	return m
 }
 
@@ -98,10 +101,12 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	m.data.open(space, h.dataHeader)
 	m.streams.open(space, h.streamsHeader)
 	m.repair.open(h.repairHeader)
+	m.spans.open(h.spansHeader)
 	if saved != nil {
 		m.data.restore(r)
 		m.streams.restore(r)
 		m.repair.restore(r)
+		m.spans.restore(r)
 	}
 	return r.Err()
 }
@@ -112,7 +117,9 @@ func (m *Machine) Checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	dataSaved := m.data.checkpoint(batch, w)
 	m.streams.checkpoint(batch, w)
 	repairSaved := m.repair.checkpoint(batch, w)
+	spansSaved := m.spans.checkpoint(batch)
 	return func() {
+		spansSaved()
 		repairSaved()
 		dataSaved()
 	}
@@ -131,7 +138,7 @@ func (m *Machine) Waits() int { return m.data.table.Waits() + m.data.ledger.Wait
 
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int {
-	unsaved := m.data.table.Unsaved() + m.data.ledger.Unsaved()
+	unsaved := m.data.table.Unsaved() + m.data.ledger.Unsaved() + m.spans.unsaved()
 	if m.repair.Stages() { // a page of a few bytes can bring much of a stream with it
 		unsaved += m.repair.staged.Unsaved() + m.repair.stagedLedger.Unsaved()
 	}
@@ -145,6 +152,7 @@ func (m *Machine) ReadAhead(store disk.Store) {
 		m.repair.stagedLedger.ReadAhead(store)
 	}
 	m.data.deletions.ReadAhead(store)
+	m.spans.readAhead(store)
 	for _, queue := range m.streams.queues {
 		queue.ReadAhead(store)
 	}

@@ -48,12 +48,13 @@ func (m *Machine) Settled() hlc.Timestamp {
 	if !m.repair.Serving() || m.repair.Copying() || m.repair.standIn.active {
 		return 0
 	}
-	return revealed(m.streams.positions).Earliest()
+	return min(revealed(m.streams.positions).Earliest(), m.spans.foldedThrough())
 }
 
 // ListReceipts calls done, at once or in a later event, with the receipts of the writes that a key holds now.
 func (m *Machine) ListReceipts(store disk.Store, key []byte, done func(once.List)) {
-	if m.repair.merging() || m.repair.standIn.active { // the ledger is then not that of the table which answers
+	// In these cases the ledger is not that of the table which answers.
+	if m.repair.merging() || m.repair.standIn.active || m.spans.mayHaveReceipts(key) {
 		done(once.List{})
 		return
 	}
@@ -74,6 +75,9 @@ func (m *Machine) MayBringOrphans(agreed cell.Delta) bool {
 
 // Awaits reports whether an entry carrying frontier would reveal anything, or end a repair.
 func (m *Machine) Awaits(frontier hlc.Vector) bool {
+	if m.spans.LeapWithin(frontier) != 0 {
+		return true
+	}
 	frontier = m.streams.admitting(frontier)
 	endsRepair := !m.repair.awaited.Within(m.streams.frontier) && m.repair.awaited.Within(frontier)
 	return m.streams.hidesAny(frontier) || m.streams.Revealing() || endsRepair

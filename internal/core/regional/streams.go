@@ -158,8 +158,8 @@ func (s *streams) Closed() hlc.Vector {
 	return hlc.Vector{s.positions[0].Closed, s.positions[1].Closed, s.positions[2].Closed}
 }
 
-// WouldTrim reports whether trimming the streams this far would remove anything.
-func (s *streams) WouldTrim(through hlc.Vector) (would bool) {
+// wouldTrim reports whether trimming the streams this far would remove a record.
+func (s *streams) wouldTrim(through hlc.Vector) (would bool) {
 	for origin, queue := range s.queues {
 		queue.Read(0, func(stamp hlc.Timestamp, _ []byte) bool {
 			would = would || stamp <= through[origin]

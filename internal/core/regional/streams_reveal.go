@@ -160,9 +160,9 @@ func (s *streams) noteRevealed(origin hlc.Region, stamp hlc.Timestamp, number ui
 	s.lastRevealed[origin] = stamp
 }
 
-// Step returns as much of frontier as one entry should apply, after one that had previous.
+// step returns as much of frontier as one entry should apply, after one that had previous.
 // A backlog is revealed a little at a time, so that requests are served in between.
-func (s *streams) Step(previous, frontier hlc.Vector) hlc.Vector {
+func (s *streams) step(previous, frontier hlc.Vector) hlc.Vector {
 	const mostRevealed = 1024 // of each stream
 	for _, origin := range s.region.Others() {
 		position, count := &s.positions[origin], 0

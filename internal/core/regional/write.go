@@ -79,7 +79,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 
 // admit brings the state up to what a local write depends on, or refuses the write.
 func (m *Machine) admit(above hlc.Timestamp, dependencies hlc.Vector) bool {
-	m.repair.advance(above, dependencies)
+	m.advance(above, dependencies)
 	m.outcome.Refused = !m.repair.Serving() || !dependencies.Without(m.region).Within(m.repair.shownFrontier())
 	if m.repair.Serving() && (m.data.effort.Spent() || m.outcome.Refused && m.streams.Revealing()) {
 		m.outcome = deferred

@@ -40,15 +40,17 @@ type Host struct {
 	Frontier *frontier.Tracker
 	Cache    *table.Cache
 
-	BacklogBytes   int
-	OnceWindow     time.Duration
-	TombstoneGrace time.Duration
-	CheckWrite     func(*command.Request) *command.Error // as in node.Config
+	BacklogBytes          int
+	SpanWrites, SpanBytes int
+	OnceWindow            time.Duration
+	TombstoneGrace        time.Duration
+	CheckWrite            func(*command.Request) *command.Error // as in node.Config
 
 	// DiskCramped means that the disk may have too little room for a compaction.
 	DiskCramped bool
 
 	Pace        stream.Pace
+	Merges      stream.Merges
 	Rations     Rations
 	ScanReaders ScanReaders
 	*Totals
@@ -144,6 +146,7 @@ type Replica struct {
 		at   time.Duration
 	}
 	streams     [hlc.Regions]streamWatch
+	spans       spanWatch
 	tidiedAt    time.Duration
 	sweeper     sweeper
 	resweeper   resweeper
@@ -191,6 +194,7 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 	r.exchange = stream.New(stream.Config{
 		Cluster: host.Cluster, Shard: shard, Group: r.regionalLog, Machine: r.regional,
 		Lease: r.lease, Frontier: host.Frontier, Pace: &host.Pace, BacklogBytes: host.BacklogBytes,
+		Merges: &host.Merges, SpanWrites: host.SpanWrites, SpanBytes: host.SpanBytes,
 		FencedInStrongLog: r.fencesOnceFoundingIsNoted, HistoryInStrongLog: r.agreedHistory, StrongLogCaughtUp: r.strongLog.CaughtUp,
 		Accounted: r.accounted, WrittenOffInStrongLog: r.agreed.WrittenOff, SecondhandInStrongLog: r.secondhandGiven,
 		Room:        func() peers.Room { return max(host.Peers.Room(host.Peers.Self()), r.regionalLog.Room()) },
@@ -357,6 +361,7 @@ func (r *Replica) Flush() {
 			// The frontier passes a stopped shard only as far as is needed, and a copied table needs its past as a request does.
 			r.Frontier.Await(r.regional.Awaited())
 		}
+		r.Frontier.Learn(r.regional.Leapt()) // the other shards must follow, even if every node has restarted
 		r.Frontier.Note(r.shard, r.regional.Closed(), r.regional.Latest())
 		if now := r.progress(); now != r.polled {
 			r.polled = now
@@ -381,7 +386,9 @@ func (r *Replica) Tick() {
 	r.exchange.Tick()
 	r.noteSecondCopy()
 	r.Frontier.NoteFlowing(r.shard, r.exchange.Flowing())
+	r.Frontier.NoteEnds(r.shard, r.exchange.Ends())
 	r.watchStreams()
+	r.watchSpans()
 	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
 	r.regional.ReadAhead(r.State)
 	r.agreed.ReadAhead(r.State)
@@ -495,6 +502,7 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 		}
 	}
 	report.Repairing = report.Repairing || report.Regional.AwaitsRegions
+	report.Spans = r.spans.Spans
 	report.BacklogBytes = r.backlogBytes()
 	report.ReservationsHeld, report.ReservationsKept = r.agreed.Reservations().Counts()
 	ready = r.Serving() && !report.Repairing && r.regionalLog.Current() && r.strongLog.Current() && r.regionalLog.Rejoined() && r.strongLog.Rejoined()

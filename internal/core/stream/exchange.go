@@ -19,6 +19,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -38,7 +39,10 @@ type Config struct {
 	Machine  *regional.Machine
 	Lease    *regional.Lease
 	Frontier *frontier.Tracker
-	Pace     *Pace // shared by all of the node's exchanges
+	Pace     *Pace   // shared by all of the node's exchanges
+	Merges   *Merges // likewise
+	// SpanWrites is how many writes a stream must be behind for spans to be used. SpanBytes bounds the records in one.
+	SpanWrites, SpanBytes int
 	// BacklogBytes bounds a stream kept for a region that is making no progress.
 	BacklogBytes int
 	// FencedInStrongLog returns the latest epoch of each region whose operations the strong log refuses.
@@ -67,6 +71,10 @@ type Exchange struct {
 	region  hlc.Region
 	address peers.Address
 	source  transfer.Source
+	closed  bool
+	own     *ownSpan
+	// awaitingFold is those who have called Freeze. Each kind of caller bounds its own.
+	awaitingFold []func(transfer.Frozen)
 	tenure
 }
 
@@ -78,6 +86,9 @@ type tenure struct {
 	remotes     [hlc.Regions]remote
 	intakes     [hlc.Regions]intake
 	trims       [hlc.Regions]trim
+	relays      [hlc.Regions]relay
+	merging     merging
+	cursor      cursor
 
 	round      frontier.Round
 	reports    uint64
@@ -95,6 +106,7 @@ type remote struct {
 	node       topology.NodeID
 	reportedAt time.Duration
 	heardAt    time.Duration // the same, but moving on while it dozes
+	returnedAt time.Duration // when it was first heard after a silence
 	flows      [hlc.Regions]flow
 	// keepUntil is how long all that it lacks is kept, whatever the bound, for the sake of a copy.
 	keepUntil time.Duration
@@ -119,7 +131,11 @@ func New(config Config) *Exchange {
 }
 
 // Close gives up what the exchange holds of the disk.
-func (e *Exchange) Close() { e.source.Close() }
+func (e *Exchange) Close() {
+	e.closed = true
+	e.dropOwnSpan()
+	e.source.Close()
+}
 
 // active reports whether this replica leads, and starts afresh if the term is new.
 func (e *Exchange) active() bool {
@@ -127,6 +143,7 @@ func (e *Exchange) active() bool {
 		return false
 	}
 	if e.term != e.Group.Term() {
+		e.dropOwnSpan()
 		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1}
 	}
 	return true
@@ -181,7 +198,10 @@ func (e *Exchange) Exported(through hlc.Timestamp) bool {
 
 // Tick sends what the other regions lack, and moves any repair along.
 func (e *Exchange) Tick() {
-	if e.source.Tick(); !e.active() {
+	e.source.Tick()
+	e.resumeFreezes()
+	if !e.active() {
+		e.dropOwnSpan()
 		return
 	}
 	for _, region := range e.region.Others() {
@@ -189,21 +209,39 @@ func (e *Exchange) Tick() {
 			r.heardAt = e.Clock.Elapsed()
 		}
 	}
+	e.tickSpans()
 	e.tickRepair()
 	e.tickLeap()
 	e.tickReconcile()
 	for origin := range e.intakes {
-		e.feed(&e.intakes[origin])
+		e.feed(hlc.Region(origin))
 	}
 	newRound := e.Frontier.Begins(&e.round)
 	if newRound {
 		e.report()
 	}
 	for _, region := range e.region.Others() {
-		if e.heard(region) && e.mayShip(region) && !e.awaitsVetting(region) {
+		if e.ships(region) {
 			e.ship(region, newRound)
 		}
 	}
+}
+
+// ships reports whether a region may be sent any stream.
+func (e *Exchange) ships(region hlc.Region) bool {
+	return e.heard(region) && e.mayShip(region) && !e.awaitsVetting(region)
+}
+
+func (e *Exchange) tickSpans() {
+	if e.Peers.Version() < version.Third {
+		return
+	}
+	e.aim()
+	e.tickMerge()
+	for _, origin := range e.region.Others() {
+		e.tickRelay(origin)
+	}
+	e.tickFold()
 }
 
 func (e *Exchange) report() {
@@ -231,6 +269,12 @@ func (e *Exchange) Receive(from topology.NodeID, body []byte) error {
 			r.Fail()
 		} else if r.Err() == nil && e.active() && !e.awaitsVetting(region) {
 			e.onBatch(&e.remotes[region], batch)
+		}
+	case spanMessage:
+		if part := regional.DecodeSpanPart(r); !part.Readable() {
+			r.Fail()
+		} else if r.Err() == nil && e.active() && !e.awaitsVetting(region) {
+			e.onSpanPart(&e.remotes[region], part)
 		}
 	case pageRequestMessage:
 		if request := transfer.DecodeRequest(r); r.Err() == nil && e.mayBeCopied() && !(e.active() && e.awaitsVetting(region)) {

@@ -27,6 +27,7 @@ type flow struct {
 	unrevealed []shipment
 	progressAt time.Duration // when the region last received more, or was owed nothing
 	revealedAt time.Duration // when it last revealed more, or had nothing left to
+	spans      spanFlow
 }
 
 type shipment struct {
@@ -84,6 +85,9 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 		}
 		if origin == e.region && e.Machine.Purging() {
 			continue // in its present epoch it would pass for whole, and narrow the gap
+		}
+		if e.shipSpans(region, origin) {
+			continue
 		}
 		if origin != e.region && !theirs.wanted || f.sent < retainedAfter || !newRound && !f.draining {
 			continue

@@ -20,8 +20,10 @@ type intake struct {
 	// waiting holds two senders' windows at most. Further batches are dropped, and sent again.
 	waiting                      []arrival
 	waitingBytes, submittedBytes int
-	// lately is the last few whole chunks that this replica has applied, oldest first.
-	lately [leadChunks]applied
+	// Those commands bring the span with spanID up to so many blocks.
+	spanID     uint64
+	spanBlocks int
+	lead       lead
 	// pausedUntil is when the Pace allows the next command.
 	pausedUntil time.Duration
 }
@@ -29,8 +31,18 @@ type intake struct {
 // arrival is a batch that is ready for the log.
 type arrival struct {
 	command []byte
-	// span is how long its origin took to write it, if it is a whole chunk of a backlog, and otherwise zero.
-	span time.Duration
+	// took is how long its origin took to write it, if it is a whole chunk of a backlog, and otherwise zero.
+	took time.Duration
+	// closed is the batch's. It is zero for a part of a merged span.
+	closed hlc.Timestamp
+}
+
+// lead is the last few large commands that this replica has applied, oldest first.
+type lead [leadChunks]applied
+
+func (l *lead) note(index uint64, now time.Duration) {
+	copy(l[:], l[1:])
+	l[leadChunks-1] = applied{index, now}
 }
 
 type applied struct {
@@ -47,8 +59,8 @@ const (
 )
 
 // outruns reports whether another chunk would be too far ahead of a follower.
-func (e *Exchange) outruns(in *intake) bool {
-	oldest := in.lately[0]
+func (e *Exchange) outruns(lately *lead) bool {
+	oldest := lately[0]
 	return e.Clock.Since(oldest.at) < followerPatience && e.Group.AppliedByAll() < oldest.index
 }
 
@@ -107,20 +119,28 @@ func (e *Exchange) onBatch(from *remote, batch regional.Batch) {
 		e.Frontier.Stride()
 	}
 	batch.WrittenOff = e.Machine.WrittenOff()[batch.Origin]
-	next := arrival{command: regional.Receive(batch)}
+	next := arrival{command: regional.Receive(batch), closed: batch.Closed}
 	if len(batch.Records) >= e.ChunkBytes && e.Clock.Now().Sub(batch.Closed) > paceMemory {
-		next.span = batch.Closed.Sub(accepted)
+		next.took = batch.Closed.Sub(accepted)
 	}
 	in.accepted, in.waiting, in.waitingBytes = batch.Closed, append(in.waiting, next), in.waitingBytes+len(next.command)
-	e.feed(in)
+	e.feed(batch.Origin)
 }
 
-func (e *Exchange) feed(in *intake) {
+func (e *Exchange) feed(origin hlc.Region) {
+	in := &e.intakes[origin]
+	// A switch passes the batches that were waiting beneath its spans.
+	for len(in.waiting) > 0 && in.waiting[0].closed != 0 && in.waiting[0].closed <= e.Machine.Position(origin).Closed {
+		in.waitingBytes -= len(in.waiting[0].command)
+		in.waiting = slices.Delete(in.waiting, 0, 1)
+	}
 	now := e.Clock.Elapsed()
-	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && now >= in.pausedUntil && !e.outruns(in) {
+	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && now >= in.pausedUntil && !e.outruns(&in.lead) {
 		command, term := in.waiting[0].command, e.term
-		if span := in.waiting[0].span; span > 0 {
-			in.pausedUntil = now + e.Pace.after(span, now)
+		if took := in.waiting[0].took; took > 0 {
+			in.pausedUntil = now + e.Pace.after(took, now)
+		} else if in.waiting[0].closed == 0 {
+			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), now)
 		}
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)
@@ -135,8 +155,7 @@ func (e *Exchange) feed(in *intake) {
 			if in.submittedBytes -= len(command); result != consensus.Applied || e.Machine.Outcome().Refused {
 				*in = intake{submittedBytes: in.submittedBytes}
 			} else if len(command) >= e.ChunkBytes {
-				copy(in.lately[:], in.lately[1:])
-				in.lately[leadChunks-1] = applied{e.Group.Applied().Index, e.Clock.Elapsed()}
+				in.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
 			}
 		})
 	}

@@ -58,3 +58,23 @@ func (p *Pace) after(span, now time.Duration) time.Duration {
 	}
 	return min(p.pause, span/leastSpeed)
 }
+
+// What a pause between two chunks of batches is worth in other work. Storing a span costs the core next to
+// nothing, and folding it costs about a third of what replaying as many bytes does.
+const storedPerPause, foldedPerPause = 2 << 20, 768 << 10
+
+// afterSpanPart returns how long a stream must wait after a part of a span.
+func (p *Pace) afterSpanPart(size int, now time.Duration) time.Duration {
+	return p.after(leastSpeed*longestPause, now) * time.Duration(size) / storedPerPause
+}
+
+// foldStep returns how much the cursor's next command should fold, and how long the one after it must wait.
+// Steps are small while there are clients to hold up.
+func (p *Pace) foldStep(chunkBytes int, now time.Duration) (size int, pause time.Duration) {
+	pause = p.after(leastSpeed*longestPause, now)
+	if now >= p.writingUntil {
+		return 2 * chunkBytes, 0
+	}
+	size = chunkBytes / 4
+	return size, pause * time.Duration(size) / foldedPerPause
+}

@@ -80,6 +80,9 @@ func (e *Exchange) answer(region hlc.Region) {
 	if !r.reconciling() || r.answered == r.question || r.fencing {
 		return
 	}
+	if e.Machine.LeapWithin(hlc.Vector{hlc.Never, hlc.Never, hlc.Never}) != 0 && e.Clock.Since(e.startedAt) < leapGrace {
+		return // a fence would discard the spans, and a new leader may have yet to hear that other shards show theirs
+	}
 	question, term := r.question, e.term
 	r.fencing = true
 	e.repair.copier = nil // its first page may be on its way from a history that is lost

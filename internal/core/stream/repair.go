@@ -48,7 +48,7 @@ func (e *Exchange) tickRepair() {
 		e.repair.usefulAt = now
 	}
 	switch {
-	case needed && now-e.repair.wantedAt > 2*reportEvery:
+	case needed && now-e.repair.wantedAt > 2*reportEvery && !e.Machine.Folding():
 		e.startCopy(source)
 	case e.Machine.Copying() && now-max(e.startedAt, e.repair.usefulAt) > abandonCopyAfter:
 		e.submitOnce(regional.AbandonCopy())
@@ -165,6 +165,9 @@ func (e *Exchange) lacks(origin hlc.Region, theirs holding) bool {
 	if theirs.Strays > ours.Strays && reached && max(theirs.StrayedAt, ours.StrayedAt) <= theirs.Revealed {
 		return true
 	}
+	if e.relayGoal(origin) != 0 {
+		return false
+	}
 	others := e.region.Others()
 	return theirs.retainedAfter > ours.Closed && !slices.ContainsFunc(others[:], func(region hlc.Region) bool {
 		r := &e.remotes[region]
@@ -179,7 +182,7 @@ func (e *Exchange) onPage(page transfer.Page) {
 }
 
 func (e *Exchange) freezeTable(ready func(transfer.Frozen)) {
-	e.Group.Freeze(func(machine transfer.Frozen) { ready(regional.ForCopy(machine)) })
+	e.Freeze(func(machine transfer.Frozen) { ready(regional.ForCopy(machine)) })
 }
 
 func (e *Exchange) sendPage(to topology.NodeID, page transfer.Page) {

@@ -14,6 +14,7 @@ const (
 	batchMessage
 	pageRequestMessage
 	pageMessage
+	spanMessage // from version.Third on
 )
 
 func (e *Exchange) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
@@ -45,6 +46,8 @@ type report struct {
 	vetted        uint64
 	purging       bool
 	rewrittenFrom hlc.Timestamp
+
+	spans spanReport
 }
 
 func (r *report) reconciling() bool { return r.question != 0 }
@@ -80,6 +83,7 @@ func (e *Exchange) ownReport() report {
 	m := e.Machine
 	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), resumedIn: m.ResumedIn()}
 	own.vouches = e.vouches()
+	own.spans = e.ownSpanReport()
 	own.writtenOff, own.vetted = m.WrittenOff(), m.Vetted()
 	own.purging = m.Purging()
 	own.rewrittenFrom = m.RewrittenFrom()
@@ -89,7 +93,7 @@ func (e *Exchange) ownReport() report {
 	}
 	others := e.region.Others()
 	comparing := own.reconciling() || e.remotes[others[0]].reconciling() || e.remotes[others[1]].reconciling()
-	needed := e.Frontier.Leap().Join(e.Accounted())
+	needed := e.Frontier.Leap().Join(e.Accounted()).Join(e.Frontier.Relayed())
 	for origin := range hlc.Region(hlc.Regions) {
 		held := holding{Position: m.Position(origin), needed: needed[origin], wanted: own.reconciling()}
 		held.retainedAfter, held.last, _ = m.Retained(origin)
@@ -97,7 +101,7 @@ func (e *Exchange) ownReport() report {
 			held.lineage = m.Lineage(origin)
 		}
 		if source := &e.remotes[origin]; origin != e.region {
-			held.wanted = !e.heard(origin) || source.reconciling() || source.streams[origin].retainedAfter > held.Closed
+			held.wanted = e.wantsRelay(origin)
 			if source.reconciling() {
 				own.answers[origin] = source.answered
 				if theirs := source.streams[origin]; m.Contradicts(origin, theirs.Position, theirs.last) {
@@ -108,6 +112,12 @@ func (e *Exchange) ownReport() report {
 		own.streams[origin] = held
 	}
 	return own
+}
+
+// wantsRelay reports whether another region's stream must come from the third.
+func (e *Exchange) wantsRelay(origin hlc.Region) bool {
+	source := &e.remotes[origin]
+	return !e.heard(origin) || source.reconciling() || source.streams[origin].retainedAfter > e.Machine.Position(origin).Closed
 }
 
 // sendReport goes to all of a region's replicas while it is not known which leads.
@@ -131,6 +141,9 @@ func (e *Exchange) onReport(from topology.NodeID, sequence uint64, theirs report
 	}
 	if theirs.term != r.term {
 		e.askAgain()
+	}
+	if !e.heard(region) {
+		r.returnedAt = now
 	}
 	newLeader := theirs.term != r.term || !e.heard(region)
 	for origin := range r.flows {
@@ -171,6 +184,7 @@ func (r *report) encode(w *wire.Writer) {
 		held.lineage.Encode(w)
 		w.Uint(uint64(held.contradicts))
 	}
+	r.spans.encode(w)
 }
 
 func decodeReport(r *wire.Reader) report {
@@ -185,5 +199,6 @@ func decodeReport(r *wire.Reader) report {
 			regional.DecodePosition(r), r.Stamp(), r.Stamp(), r.ShortStamp(), r.Bool(), regional.DecodeLineage(r), r.ShortStamp(),
 		}
 	}
+	decoded.spans = decodeSpanReport(r)
 	return decoded
 }

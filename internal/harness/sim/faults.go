@@ -70,7 +70,9 @@ func (r *run) injectFaults() {
 			upgrading = false
 		})
 	}
-	if len(r.shape.Faults) > 0 {
+	if r.result.Options.Spans && len(r.shape.Faults) > 0 {
+		r.injectAtSpans(end)
+	} else if len(r.shape.Faults) > 0 {
 		r.Together(r.shape.Overlap, func(int) {
 			for r.rest(); r.Now() < end; r.rest() {
 				faults[pick(r.Random, r.shape.Faults...)](r)

@@ -134,6 +134,18 @@ func drawLimits(random *rand.Rand) node.Limits {
 	return limits
 }
 
+// drawSpans has most seeds send backlogs of a few writes as spans, and some of those in long chains.
+func (s *Shape) drawSpans(random *rand.Rand, always bool) {
+	if random.IntN(4) > 0 || always {
+		s.Limits.SpanWrites = spread(random, 1, 8)
+		shrink(random, 0.5, &s.Limits.SpanBytes, 512, 8<<10)
+	}
+	if always {
+		s.FaultTime += 4 * time.Second
+		s.Limits.BacklogBytes = max(s.Limits.BacklogBytes, pick(random, 0, 1<<30, 1<<30))
+	}
+}
+
 func shrink[N ~int | ~int64](random *rand.Rand, chance float64, limit *N, least, most N) {
 	if random.Float64() < chance {
 		*limit = spread(random, least, most)

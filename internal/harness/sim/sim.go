@@ -31,6 +31,8 @@ type Options struct {
 	Moves bool
 	// Upgrades has machines go back and forth between two releases all through the run, and the gate raised.
 	Upgrades bool
+	// Spans has each fault begin at some step of the spans that heal a cut.
+	Spans bool
 	// Lasting has the run go on to faults that stay, and checks what is served meanwhile.
 	Lasting bool
 	// Partial adds to those the faults that leave a machine or a link half working, and moves.
@@ -58,6 +60,7 @@ func Run(seed uint64, options Options) Result {
 	if seed%3 == 2 {
 		shape.Limits.CrowdPerSecond = 40 // about what a few clients send, so that lanes often change their tempo
 	}
+	shape.drawSpans(rand.New(rand.NewPCG(seed, 38)), options.Spans)
 	if options.Lasting {
 		shape.addLasting()
 	}
@@ -92,6 +95,9 @@ func (r Result) Replay() string {
 	}
 	if r.Options.Upgrades {
 		line += " --upgrades"
+	}
+	if r.Options.Spans {
+		line += " --spans"
 	}
 	if r.Options.Lasting {
 		line += " --lasting"

@@ -58,6 +58,8 @@ type Replica struct {
 	Strong   Group `json:"strong"`
 	// Voteless means that the shard is moving to this node or from it, and that the node passes its requests on meanwhile.
 	Voteless bool `json:"voteless,omitempty"`
+	// Spans is set while the replica takes in a long backlog that has been merged.
+	Spans Spans `json:"spans,omitzero"`
 	// BacklogBytes is the size of the streams kept for regions that lack them.
 	BacklogBytes uint64 `json:"backlog_bytes"`
 	// ReservationsHeld counts those that await confirmation, and ReservationsKept the ids that are remembered after it.
@@ -182,3 +184,22 @@ type Location struct {
 // Counters counts events by name, for operators and for tests that must prove
 // that they reached a rare path.
 type Counters map[string]uint64
+
+// Spans is how far a replica has come with a merged backlog.
+type Spans struct {
+	Step SpanStep `json:"step"`
+	// These are of the step. SecondsLeft goes by its speed so far, and is zero until that is known.
+	DoneBytes   int     `json:"done_bytes"`
+	TotalBytes  int     `json:"total_bytes"`
+	SecondsLeft float64 `json:"seconds_left"`
+}
+
+// SpanStep is what a replica is doing with a merged backlog.
+type SpanStep string
+
+// The steps, in order. The backlog's writes show from the start of the last.
+const (
+	ReceivingSpans SpanStep = "receiving"
+	AwaitingLeap   SpanStep = "waiting" // for the region's other shards
+	FoldingSpans   SpanStep = "folding"
+)

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -66,7 +67,8 @@ func describe(answer Answer) string {
 		backlogBytes += replica.BacklogBytes
 	}
 	return fmt.Sprintf("%s\t%d\t%s\t%s\t%d MiB\t%d MiB",
-		condition(report), len(report.Replicas), ranges(regional), ranges(strong), backlogBytes>>20, report.ResidentBytes>>20)
+		condition(report)+spanProgress(report.Replicas), len(report.Replicas), ranges(regional), ranges(strong),
+		backlogBytes>>20, report.ResidentBytes>>20)
 }
 
 func condition(report *Report) string {
@@ -85,6 +87,29 @@ func condition(report *Report) string {
 		return "unwell"
 	}
 	return "ready"
+}
+
+// spanProgress describes the earliest step that any of a node's replicas is at with a merged backlog, if any is at one.
+func spanProgress(replicas []status.Replica) string {
+	for _, step := range [...]status.SpanStep{status.ReceivingSpans, status.AwaitingLeap, status.FoldingSpans} {
+		var sum status.Spans
+		for _, replica := range replicas {
+			if replica.Spans.Step == step {
+				sum.DoneBytes += replica.Spans.DoneBytes
+				sum.TotalBytes += replica.Spans.TotalBytes
+				sum.SecondsLeft = max(sum.SecondsLeft, replica.Spans.SecondsLeft)
+			}
+		}
+		if sum.TotalBytes == 0 {
+			continue
+		}
+		text := fmt.Sprintf(", backlog %s: %d of %d MiB", step, sum.DoneBytes>>20, sum.TotalBytes>>20)
+		if sum.SecondsLeft > 0 {
+			text += fmt.Sprintf(", %.0f s left", math.Ceil(sum.SecondsLeft))
+		}
+		return text
+	}
+	return ""
 }
 
 // ranges writes shard numbers in the form 0-3,7.

@@ -8,6 +8,7 @@ func (t *Table) Partial() bool { return t.coldFrom != nil || t.dropped }
 
 // Expect starts to fetch what a write to a key is about to need.
 func (t *Table) Expect(store disk.Store, key []byte) {
+	t.expectBlocks(store, key)
 	if !t.Partial() {
 		t.Touch(key)
 		return
@@ -25,13 +26,16 @@ func (t *Table) Expect(store disk.Store, key []byte) {
 // Foresee is Expect for a write that will be applied later, and that no request waits for yet.
 // Few of these fetches go on at once, so that the others do not queue behind them.
 func (t *Table) Foresee(store disk.Store, key []byte) {
+	t.expectBlocks(store, key)
 	if t.Foresees() && t.lacksForWrite(key) {
 		t.join(store, turn{foreseen: true}, key, false, nil)
 	}
 }
 
 // Foresees reports whether Foresee could do anything now.
-func (t *Table) Foresees() bool { return t.Partial() && t.awaiting == nil }
+func (t *Table) Foresees() bool {
+	return (t.Partial() || len(t.folding.layers) > 0) && t.awaiting == nil
+}
 
 // ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.
 // It is only for the inside of Await.

@@ -52,12 +52,12 @@ type fetcher struct {
 
 // FetchForWrite is FetchFor without a thread's entries, none of which a new one needs.
 func (t *Table) FetchForWrite(store disk.Store, user string, key []byte, done func()) {
-	t.fetch(store, user, key, false, done)
+	t.fetchFolded(store, user, key, false, done)
 }
 
 // FetchFor is Fetch in a user's turn.
 func (t *Table) FetchFor(store disk.Store, user string, key []byte, done func()) {
-	t.fetch(store, user, key, true, done)
+	t.fetchFolded(store, user, key, true, done)
 }
 
 // Fetch reads a key into the cache without holding up the core, and then calls
@@ -66,6 +66,9 @@ func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.FetchFor(st
 
 // Cached reports whether a Fetch would bring nothing that is needed to compare a key with another copy.
 func (t *Table) Cached(key []byte) bool {
+	if t.awaitsBlocks(key) {
+		return false
+	}
 	record, cached := t.cached(key, t.cache.packed.Get)
 	if !cached {
 		return !t.mayStore(key)
@@ -77,6 +80,7 @@ func (t *Table) Cached(key []byte) bool {
 func (t *Table) Known(key []byte) *Record {
 	record, found := t.working, false
 	record.head = head{}
+	record.mark = 0
 	if record.packed, found = t.cache.packed.Get(t.owner, key, record.packed[:0]); found {
 		record.unpackStub(wire.NewReader(record.packed))
 	} else if large := t.large[string(key)]; large != nil {
@@ -87,6 +91,9 @@ func (t *Table) Known(key []byte) *Record {
 
 // Knows reports whether Known would give a key's true size.
 func (t *Table) Knows(key []byte) bool {
+	if t.awaitsBlocks(key) {
+		return false
+	}
 	if !t.mayStore(key) || t.large[string(key)] != nil {
 		return true
 	}

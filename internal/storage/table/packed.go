@@ -8,17 +8,19 @@ import (
 	"github.com/quayside/tidemark/internal/storage/arena"
 )
 
-// A packed record is a stub, which is the checkpoint that saves it and its head,
+// A packed record is a stub, which is the checkpoint that saves it, its mark and its head,
 // and then any cached elements: all their sizes, and all their names and rows.
 // So a stub can stand alone, and finding an element reads none of the others.
 
 func (r *Record) packStub(w *wire.Writer) {
 	w.Uint(uint64(r.savedBy))
+	w.Uint(r.mark)
 	r.head.encode(w)
 }
 
 func (r *Record) unpackStub(reader *wire.Reader) {
 	r.savedBy = checkpoint(reader.Uint())
+	r.mark = reader.Uint()
 	r.head.decode(&r.room, reader)
 }
 

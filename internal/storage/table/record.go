@@ -24,6 +24,7 @@ type Record struct {
 
 	savedBy         checkpoint // that has, or will have, the latest change
 	shedAt          checkpoint // that was durable at the last shed
+	mark            uint64     // as in folding
 	peeking, missed bool
 	handled         int // bytes, for Effort
 
@@ -180,6 +181,7 @@ func (r *Record) save() {
 		t.pinned += r.elementBytes
 	}
 	r.savedBy = t.begun + 1
+	r.mark = t.folding.lastMark // no key is changed before it has been folded
 	r.store()
 	if t.cache.OnChange != nil {
 		t.cache.OnChange(r.key)

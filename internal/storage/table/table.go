@@ -28,6 +28,8 @@ type Table struct {
 	// deadlines is nil unless the table is a region's.
 	deadlines *Deadlines
 
+	folding folding
+
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record
 	large   map[string]*Record
@@ -111,6 +113,9 @@ func (t *Table) Record(key []byte) *Record {
 		t.cache.packed.Use(t.owner, key)
 	}
 	record.inherit()
+	if t.unmarked(record) {
+		t.fold(record)
+	}
 	return record
 }
 
@@ -119,6 +124,11 @@ func (t *Table) Record(key []byte) *Record {
 func (t *Table) Peek(key []byte) *Record {
 	record, cached := t.cached(key, t.cache.packed.Read)
 	record.inherit()
+	if t.unmarked(record) && (cached || !t.mayStore(key)) {
+		record.missed = !t.tryFold(record)
+		record.peeking = true
+		return record
+	}
 	if record.peeking, record.missed = true, !cached && t.mayStore(key); !cached && !record.missed {
 		record.store() // so that the next TryRead finds that it is missing
 	} else if record.memory != 0 && record.shedAt != t.durable && len(record.elements) > 0 {
@@ -130,7 +140,8 @@ func (t *Table) Peek(key []byte) *Record {
 // TryRead is Peek for any goroutine, which brings a record of its own to fill.
 // It misses more: all but the small keys that are in the cache.
 func (t *Table) TryRead(key []byte, into *Record) {
-	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key)
+	mark := t.folding.mark.Load() // first, since the fold may end while an unfolded key is being copied
+	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key) || into.mark < mark
 	into.peeking = true
 }
 

@@ -1,0 +1,225 @@
+package regional
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+)
+
+// randomWrite encodes a write of any kind to one of a few keys. Half have an id.
+func randomWrite(t *testing.T, random *rand.Rand) []byte {
+	number, field := fmt.Sprint(random.IntN(12)), fmt.Sprint(random.IntN(4))
+	choices := [][]string{
+		{"SET", "v" + number, field}, {"INCR", "v" + number}, {"DEL", "v" + number}, {"EXPIRE", "v" + number, "1000"},
+		{"HSET", "h" + number, field, "1"}, {"HINCRBY", "h" + number, field, "2"}, {"HDEL", "h" + number, field},
+		{"DEL", "h" + number}, {"XADD", "thread" + field, "*", "text", number},
+	}
+	var words [][]byte
+	for _, word := range choices[random.IntN(len(choices))] {
+		words = append(words, []byte(word))
+	}
+	parsed, err := command.Parse(words)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request := command.Request{Command: parsed, Level: command.Causal}
+	if random.IntN(2) == 0 {
+		request.Once = fmt.Append(nil, random.Uint64())
+	}
+	return Write(&request)
+}
+
+// spansOf returns the commands that bring the machine's own writes in (after, target] as a chain of spans.
+func (m *Machine) spansOf(after, target hlc.Timestamp, spanBytes int) (commands [][]byte) {
+	view := m.data.space.Reader.(*memory.Store).Freeze()
+	defer view.Close()
+	for after < target {
+		merge := m.BeginMerge(view, uint64(after)<<2+uint64(m.region)+1, after, target, spanBytes, 100)
+		for !merge.Step(500) {
+		}
+		for first := 0; first == 0 || first < len(merge.Content); first += 3 {
+			content := merge.Content[first:min(first+3, len(merge.Content))]
+			commands = append(commands, ReceiveSpan(&SpanPart{Span: merge.Span, First: first, Content: content}))
+		}
+		after = merge.Span.End
+	}
+	return commands
+}
+
+func applyAll(machines []*Machine, commands ...[]byte) {
+	for _, m := range machines {
+		for _, encoded := range commands {
+			m.Apply(encoded)
+		}
+	}
+}
+
+func rowsIn(space disk.Space) map[string]string {
+	rows := map[string]string{}
+	space.Scan(space.Span(), disk.Ascending, func(name, row []byte) bool {
+		rows[string(name)] = string(row)
+		return true
+	})
+	return rows
+}
+
+// converse has us and eu write, each seeing some of the other's writes. It returns the time up to which both have closed.
+func converse(t *testing.T, random *rand.Rand, speakers []*Machine, turns int) hlc.Timestamp {
+	for range turns {
+		index := random.IntN(2)
+		speaker, other := speakers[index], speakers[1-index]
+		if random.IntN(4) == 0 {
+			speaker.Apply(Receive(other.batchFor(speaker)))
+			speaker.Apply(Cover(other.clock, speaker.Closed()))
+		}
+		if random.IntN(50) == 0 {
+			speaker.saveNow()
+		}
+		speaker.Apply(randomWrite(t, random))
+	}
+	end := max(speakers[0].clock, speakers[1].clock) + 1
+	applyAll(speakers, Cover(end, hlc.Vector{}))
+	return end
+}
+
+// One replica of ap replays the streams. Two take spans, which overlap writes whose tombstones may be gone,
+// and one of those is read and restarted at random.
+func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		speakers := []*Machine{servingMachine(t, us), servingMachine(t, eu)}
+		listeners := []*Machine{servingMachine(t, ap), servingMachine(t, ap), servingMachine(t, ap)}
+		replaying, spanning := listeners[:1], listeners[1:]
+
+		middle := converse(t, random, speakers, 100)
+		applyAll(listeners, Receive(speakers[0].batchFor(listeners[0])), Receive(speakers[1].batchFor(listeners[0])))
+		applyAll(listeners, Cover(middle, hlc.Vector{middle, middle}))
+		collected := seed%2 == 0
+		if collected {
+			applyAll(listeners, Collect(hlc.Max, middle, 0))
+		}
+		target := converse(t, random, speakers, random.IntN(200))
+		for _, speaker := range speakers {
+			applyAll(replaying, Receive(speaker.batchFor(listeners[0])))
+			applyAll(spanning, speaker.spansOf(1, target, 2000<<random.IntN(5))...)
+		}
+		applyAll(listeners, randomWrite(t, random), Cover(target, hlc.Vector{target, target}))
+		if !spanning[0].Folding() {
+			t.Fatalf("seed %d: nothing was switched on", seed)
+		}
+		for spanning[0].Folding() {
+			if settled := spanning[0].Settled(); settled > middle {
+				t.Fatalf("seed %d: %d has settled, though the cursor has yet to end", seed, settled)
+			}
+			spanning[1].Record(fmt.Append(nil, "v", random.IntN(12)))
+			if random.IntN(20) == 0 {
+				spanning[1] = spanning[1].restarted(t)
+			}
+			applyAll(listeners, randomWrite(t, random))
+			applyAll(spanning, Fold(random.IntN(600)))
+		}
+		applyAll(listeners, Collect(hlc.Max, target, 0))
+
+		listeners[0].saveNow()
+		if !bytes.Equal(spanning[0].saveNow(), spanning[1].saveNow()) {
+			t.Fatalf("seed %d: the headers of two replicas differ", seed)
+		}
+		expectSameRows(t, fmt.Sprint("seed ", seed, ", two replicas"), spanning[0], spanning[1])
+		if !maps.Equal(liveValues(spanning[0]), liveValues(replaying[0])) {
+			t.Fatalf("seed %d: spans left %q, and the replay %q", seed, liveValues(spanning[0]), liveValues(replaying[0]))
+		}
+		if !collected { // or else a span brings back tombstones, which a later count may keep
+			expectSameRows(t, fmt.Sprint("seed ", seed, ", spans and a replay"), spanning[0], replaying[0])
+		}
+	}
+}
+
+func liveValues(m *Machine) map[string]string {
+	values := map[string]string{}
+	m.Table().Stored().Cells("", func(key []byte, part cell.Part) bool {
+		if part.Cell.Live() {
+			values[string(key)+" "+part.Name] = string(part.Cell.Value())
+		}
+		return true
+	})
+	return values
+}
+
+// expectSameRows compares two machines' saved tables and ledgers.
+func expectSameRows(t *testing.T, which string, first, second *Machine) {
+	these, those := rowsIn(first.data.space.Sub(tableSpace)), rowsIn(second.data.space.Sub(tableSpace))
+	all := maps.Clone(these)
+	maps.Copy(all, those)
+	for name := range all {
+		if these[name] != those[name] {
+			t.Fatalf("%s: row %q is\n%q and\n%q", which, name, these[name], those[name])
+		}
+	}
+}
+
+// waitingSpans returns ap with us's stream in a span that waits, and the commands that bring eu's.
+func waitingSpans(t *testing.T) (listener *Machine, fromEU [][]byte, leap hlc.Vector) {
+	speakers := []*Machine{servingMachine(t, us), servingMachine(t, eu)}
+	target := converse(t, rand.New(rand.NewPCG(1, 1)), speakers, 100)
+	listener = servingMachine(t, ap)
+	for _, speaker := range speakers {
+		batch, _ := speaker.ReadBatch(speaker.region, Position{}, 0, target, 1)
+		listener.Apply(Receive(batch))
+	}
+	listener.Apply(Cover(0, listener.Closed()))
+	applyAll([]*Machine{listener}, speakers[0].spansOf(0, target, 1<<20)...)
+	return listener, speakers[1].spansOf(0, target, 1<<20), hlc.Vector{target, target}
+}
+
+func TestASwitchNeedsBothStreamsWholeAndTheLeapInBoth(t *testing.T) {
+	listener, fromEU, leap := waitingSpans(t)
+	for _, part := range fromEU {
+		listener.Apply(Cover(0, leap))
+		listener.Apply(part)
+		listener.Apply(Cover(0, hlc.Vector{leap[us], leap[eu] - 1}))
+		if listener.Folding() {
+			t.Fatal("a span was switched on too soon")
+		}
+	}
+	listener.Apply(Cover(0, leap))
+	if !listener.Folding() || listener.Frontier() != leap || !listener.Serving() {
+		t.Fatal("the leap switched nothing on")
+	}
+}
+
+func TestAnythingUnusualDiscardsASpanThatWaits(t *testing.T) {
+	for name, unusual := range map[string][]byte{
+		"fence": Fence(us, 0), "write-off": WriteOff(WriteOffs{us: 1}), "purge": Purge(1, 1),
+		"copy": BeginCopy(1, servingMachine(t, us).saveNow(), Rewinds{}),
+	} {
+		listener, fromEU, leap := waitingSpans(t)
+		applyAll([]*Machine{listener}, slices.Concat(fromEU, [][]byte{unusual, Cover(0, leap)})...)
+		if listener.Folding() {
+			t.Errorf("a span was switched on after a %s", name)
+		}
+	}
+}
+
+func TestCollectionAndCopiesWaitForAFold(t *testing.T) {
+	listener, fromEU, leap := waitingSpans(t)
+	applyAll([]*Machine{listener}, append(fromEU, Cover(0, leap))...)
+	commands := [][]byte{Collect(hlc.Max, 0, 0), BeginCopy(1, servingMachine(t, us).saveNow(), Rewinds{})}
+	for _, folding := range []bool{true, false} {
+		for _, encoded := range commands {
+			listener.Apply(encoded)
+			if listener.Outcome().Refused != folding {
+				t.Errorf("command %d: refused is %v while folding is %v", encoded[0], !folding, folding)
+			}
+		}
+		listener.Apply(Fold(1 << 20))
+	}
+}

@@ -1,0 +1,295 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/span"
+)
+
+// This file is the sender's side of spans. regional/spans.go has the rules.
+//
+// Batches alone always get a region there in the end. A stream's batches rest while its spans are being merged and
+// sent, since replaying them is the work that spans save. They go on as soon as that stops for any reason.
+const (
+	// targetSettles lets the targets that leaders raise at one moment become one, before any is merged for.
+	targetSettles = 300 * time.Millisecond
+	// leapGrace is how long batches go on resting once a region has all of a stream's spans, for the other shards' sake.
+	leapGrace = 2 * time.Second
+	// spanPatience is how long a region may take none of a span that is ready, before it is sent batches instead.
+	spanPatience = 5 * time.Second
+	// mergeStepChunks is how much is merged between two chances to give up.
+	mergeStepChunks = 32
+	// blockBytes is how much a receiver reads to fold one key.
+	blockBytes = 4 << 10
+	// maxMerges bounds the spans that the exchanges of one loop hold in memory, being merged or sent.
+	maxMerges = 4
+)
+
+// Merges counts those. All of a loop's exchanges share it.
+type Merges struct{ count int }
+
+// ownSpan is the one span of its own stream that a leader has in memory.
+type ownSpan struct {
+	*regional.Merge
+	view disk.View // nil once the merge has ended, after which the core may read it
+	// target and epoch are those for which it was begun.
+	target, epoch hlc.Timestamp
+}
+
+// merging is what a leader knows, in one term, of spans of its own stream.
+type merging struct {
+	target      hlc.Timestamp
+	targetSince time.Duration
+	obstacle    hlc.Timestamp // the latest, as in regional.Merge
+}
+
+// spanFlow is one stream's spans on their way to one region.
+type spanFlow struct {
+	// goal is the region's, if the stream is going there by spans, and forgone one for which that has been given up.
+	goal, forgone hlc.Timestamp
+	// hopefulAt is when the region last took more, or had nothing ready for it yet.
+	hopefulAt time.Duration
+
+	id          uint64
+	sent, taken int // blocks
+	inFlight    []spanShipment
+	progressAt  time.Duration // when the region last took more, or the flow went back
+	reading     bool          // blocks to relay are on their way from the disk
+}
+
+type spanShipment struct{ endBlock, size int }
+
+// shipSpans sends a region the next part of a stream's spans, and reports whether its batches should rest.
+func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
+	r, now := &e.remotes[region], e.Clock.Elapsed()
+	theirs, f := &r.spans.streams[origin], &r.flows[origin].spans
+	if theirs.goal == 0 || theirs.goal == f.forgone || !e.maySpan(region, origin) {
+		f.goal = 0
+		return origin == e.region && e.expectsTarget(r)
+	}
+	if f.goal != theirs.goal {
+		f.goal = theirs.goal
+		f.hopefulAt = now
+	}
+	if theirs.reached >= theirs.goal {
+		return now-f.hopefulAt < leapGrace
+	}
+	if now-f.hopefulAt > spanPatience+e.stalledAfter(region) {
+		e.Counters["spans given up"]++
+		f.forgone = f.goal
+		return false
+	}
+	r.flows[origin].revealedAt = now // it has not stalled, and so must not lose its backlog
+	if origin == e.region {
+		e.shipOwnSpan(r)
+	} else {
+		e.relaySpan(r, origin)
+	}
+	return true
+}
+
+// expectsTarget reports whether a region has just come back, so far behind that it is about to ask for spans.
+func (e *Exchange) expectsTarget(r *remote) bool {
+	if e.Clock.Since(r.returnedAt) > silentAfter || e.Peers.Version() < version.Third || r.reconciling() {
+		return false
+	}
+	return e.isFarBehind(r.streams[e.region].Position, e.Machine.Position(e.region), e.Machine.LastWrite(e.region))
+}
+
+// maySpan reports whether a stream should go to a region by spans, given that the region would take them.
+func (e *Exchange) maySpan(region, origin hlc.Region) bool {
+	r := &e.remotes[region]
+	theirs, f := &r.spans.streams[origin], &r.flows[origin]
+	if origin != e.region {
+		_, end := e.Machine.Relayable(origin)
+		return r.streams[origin].wanted && theirs.goal == end
+	}
+	own := e.Machine.Position(origin)
+	retainedAfter, _, _ := e.Machine.Retained(origin)
+	plain := !e.Machine.Reconciling() && r.streams[origin].Epoch == own.Epoch
+	mergeable := theirs.reached >= max(retainedAfter, own.Epoch, e.merging.obstacle)
+	// The region can leap only with the third one's stream too.
+	third := e.region.Third(region)
+	possible := theirs.goal == e.merging.target && (e.heard(third) || r.streams[third].Closed >= theirs.goal)
+	begun := f.spans.goal != 0 || theirs.reached > r.streams[origin].Closed
+	// The switch must replay whatever has come in batches, so even a fairly short backlog is worth merging.
+	long := f.draining || own.Number > r.streams[origin].Number+uint64(e.SpanWrites/4)
+	return plain && mergeable && possible && (begun || long)
+}
+
+// nextBlock returns the block of a span that a region should be sent next, if its window has room for one.
+func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due bool) {
+	theirs, f, now := &r.spans.streams[offered.Origin], &r.flows[offered.Origin].spans, e.Clock.Elapsed()
+	taken := 0
+	if theirs.arriving == offered.ID {
+		taken = min(theirs.blocks, offered.Blocks)
+	}
+	if f.id != offered.ID || taken > f.taken {
+		f.hopefulAt = now
+		f.progressAt = now
+	}
+	f.taken = taken
+	f.inFlight = slices.DeleteFunc(f.inFlight, func(s spanShipment) bool { return taken > 0 && s.endBlock <= taken })
+	lost := len(f.inFlight) > 0 &&
+		now-f.progressAt > resendAfter+consensus.TimeToCarry(f.inFlight[0].size)+e.Peers.RoundTrip(r.node)
+	if f.id != offered.ID || lost || len(f.inFlight) == 0 {
+		f.id = offered.ID
+		f.sent = taken
+		f.inFlight = nil
+		f.progressAt = now
+	}
+	windowUsed := 0
+	for _, shipped := range f.inFlight {
+		windowUsed += shipped.size
+	}
+	// A span with no blocks is sent as one empty part.
+	return f.sent, len(f.inFlight) == 0 || (f.sent < offered.Blocks && windowUsed < windowChunks*e.ChunkBytes)
+}
+
+// sendSpanPart sends about a chunk of the blocks that nextBlock has asked for.
+func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byte) {
+	f := &r.flows[offered.Origin].spans
+	count, size := 0, 0
+	for ; count < len(blocks) && size < e.ChunkBytes; count++ {
+		size += len(blocks[count])
+	}
+	part := regional.SpanPart{Span: offered, Fenced: r.streams[offered.Origin].Fenced, First: f.sent, Content: blocks[:count]}
+	f.sent += count
+	f.inFlight = append(f.inFlight, spanShipment{f.sent, size})
+	e.send(r.node, spanMessage, part.Encode)
+}
+
+// continues reports whether the span has been merged, and would take a stream further than a time.
+func (s *ownSpan) continues(reached hlc.Timestamp) bool {
+	return s != nil && s.view == nil && s.Span.After <= reached && reached < s.Span.End
+}
+
+func (e *Exchange) shipOwnSpan(r *remote) {
+	if !e.own.continues(r.spans.streams[e.region].reached) {
+		r.flows[e.region].spans.hopefulAt = e.Clock.Elapsed()
+		return
+	}
+	if block, due := e.nextBlock(r, &e.own.Span); due {
+		e.sendSpanPart(r, e.own.Span, e.own.Content[block:])
+	}
+}
+
+func (e *Exchange) relaySpan(r *remote, origin hlc.Region) {
+	kept, rows := e.Machine.SpanToRelay(origin, r.spans.streams[origin].reached)
+	if rows == nil || r.flows[origin].spans.reading {
+		return
+	}
+	if block, due := e.nextBlock(r, &kept); due {
+		e.relayFrom(r, kept, rows, block)
+	}
+}
+
+func (e *Exchange) relayFrom(r *remote, kept regional.Span, rows *span.Rows, block int) {
+	f, term, fenced := &r.flows[kept.Origin].spans, e.term, r.streams[kept.Origin].Fenced
+	f.reading = true
+	rows.ReadLater(e.State, block, e.ChunkBytes, func(blocks [][]byte) {
+		if e.closed || e.term != term {
+			return
+		}
+		f.reading = false
+		// A part must not pass a fence that came after it was chosen.
+		if r.streams[kept.Origin].Fenced == fenced {
+			e.Counters["span parts relayed"]++
+			e.sendSpanPart(r, kept, blocks)
+		}
+	})
+}
+
+// tickMerge keeps in memory the span that a region needs next of this one's stream, and no other.
+func (e *Exchange) tickMerge() {
+	m := &e.merging
+	if target := e.Frontier.Target(); target != m.target {
+		m.target = target
+		m.targetSince = e.Clock.Elapsed()
+	}
+	wanted, inUse := false, false
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		theirs := &r.spans.streams[e.region]
+		if e.ships(region) && r.flows[e.region].spans.goal != 0 && theirs.reached < theirs.goal && e.maySpan(region, e.region) {
+			wanted = true
+			inUse = inUse || e.own.continues(theirs.reached)
+		}
+	}
+	if own := e.own; own != nil {
+		outdated := own.target != m.target || own.epoch != e.Machine.Position(e.region).Epoch
+		if !wanted || outdated || (own.view == nil && !inUse) {
+			e.dropOwnSpan()
+		}
+	}
+	mayBegin := wanted && e.own == nil && e.Merges.count < maxMerges && e.Clock.Since(m.targetSince) >= targetSettles
+	if mayBegin && e.Lease.Close(m.target) >= m.target {
+		e.beginMerge()
+	}
+}
+
+// mergeFrom returns where the next span should start: at the hindmost region, whether or not that is to be sent it.
+// The other can then relay it there.
+func (e *Exchange) mergeFrom() hlc.Timestamp {
+	retainedAfter, _, _ := e.Machine.Retained(e.region)
+	earliest := max(retainedAfter, e.Machine.Position(e.region).Epoch, e.merging.obstacle)
+	after, chained := hlc.Never, false
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		if theirs := &r.spans.streams[e.region]; r.flows[e.region].spans.goal != 0 && theirs.goal != 0 {
+			after = min(after, theirs.reached)
+			chained = chained || theirs.reached > r.streams[e.region].Revealed
+		}
+	}
+	_, _, size := e.Machine.Retained(e.region)
+	if !chained && size <= uint64(e.SpanBytes) { // or else the span might end before it was of any use
+		for _, region := range e.region.Others() {
+			after = min(after, e.remotes[region].streams[e.region].Revealed)
+		}
+	}
+	return max(after, earliest)
+}
+
+func (e *Exchange) beginMerge() {
+	view, target := e.State.Freeze(), e.merging.target
+	merge := e.Machine.BeginMerge(view, e.Random.Uint64()|1, e.mergeFrom(), target, e.SpanBytes, min(blockBytes, e.ChunkBytes/2))
+	e.own = &ownSpan{Merge: merge, view: view, target: target, epoch: merge.Span.Epoch}
+	e.Merges.count++
+	e.stepMerge(e.own)
+}
+
+func (e *Exchange) stepMerge(own *ownSpan) {
+	ended, stepBytes := false, mergeStepChunks*e.ChunkBytes
+	e.State.ReadLater(func() { ended = own.Step(stepBytes) }, func() {
+		if e.own == own && !ended {
+			e.stepMerge(own)
+			return
+		}
+		own.view.Close()
+		own.view = nil
+		switch {
+		case e.own != own:
+			e.Merges.count--
+		case own.Obstacle != 0:
+			e.Counters["spans not merged"]++
+			e.merging.obstacle = own.Obstacle
+			e.dropOwnSpan()
+		default:
+			e.Counters["spans merged"]++
+		}
+	})
+}
+
+// dropOwnSpan gives up the span in memory. If it is still being merged, the step under way does the rest.
+func (e *Exchange) dropOwnSpan() {
+	if e.own != nil && e.own.view == nil {
+		e.Merges.count--
+	}
+	e.own = nil
+}

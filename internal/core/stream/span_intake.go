@@ -1,0 +1,273 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/frontier"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// This file is the receiver's side of spans. regional/spans.go has the rules.
+
+// spanHolding is what a report says of one stream's spans.
+type spanHolding struct {
+	// goal is the time up to which the region would take spans, or zero. Its whole ones go as far as reached.
+	goal, reached hlc.Timestamp
+	// arriving names the span of which it has only so many blocks.
+	arriving uint64
+	blocks   int
+	// It can relay spans that stand for (relaysAfter, relaysTo].
+	relaysAfter, relaysTo hlc.Timestamp
+}
+
+func (h *spanHolding) encode(w *wire.Writer) {
+	w.Uint(uint64(h.goal))
+	w.Uint(uint64(h.reached))
+	w.Uint(h.arriving)
+	w.Count(h.blocks)
+	w.Uint(uint64(h.relaysAfter))
+	w.Uint(uint64(h.relaysTo))
+}
+
+func decodeSpanHolding(r *wire.Reader) spanHolding {
+	return spanHolding{r.ShortStamp(), r.ShortStamp(), r.Uint(), int(uint32(r.Uint())), r.ShortStamp(), r.ShortStamp()}
+}
+
+// spanReport ends a report, unless it is zero. It always is before version.Third.
+type spanReport struct {
+	// busy means that the region has yet to reach the target, or to fold what took it there.
+	busy    bool
+	streams [hlc.Regions]spanHolding
+}
+
+func (s *spanReport) encode(w *wire.Writer) {
+	if *s == (spanReport{}) {
+		return
+	}
+	w.Bool(s.busy)
+	for origin := range s.streams {
+		s.streams[origin].encode(w)
+	}
+}
+
+func decodeSpanReport(r *wire.Reader) (s spanReport) {
+	if !r.More() {
+		return s
+	}
+	s.busy = r.Bool()
+	for origin := range s.streams {
+		s.streams[origin] = decodeSpanHolding(r)
+	}
+	return s
+}
+
+func (e *Exchange) ownSpanReport() spanReport {
+	own := spanReport{busy: e.Frontier.Aiming() || e.Machine.Folding()}
+	for _, origin := range e.region.Others() {
+		held := &own.streams[origin]
+		held.relaysAfter, held.relaysTo = e.Machine.Relayable(origin)
+		held.goal = e.spanGoal(origin)
+		if held.goal != 0 {
+			held.reached = e.Machine.SpannedTo(origin, held.goal)
+			held.arriving, held.blocks = e.Machine.Arriving(origin)
+		}
+	}
+	return own
+}
+
+// spanGoal returns the time up to which this region would take spans of an origin's stream, or zero.
+func (e *Exchange) spanGoal(origin hlc.Region) hlc.Timestamp {
+	if e.wantsRelay(origin) {
+		return e.relayGoal(origin)
+	}
+	target := e.Frontier.Target()
+	if target <= e.Machine.Position(origin).Closed || !e.takesSpans(origin) {
+		return 0
+	}
+	return target
+}
+
+func (e *Exchange) takesSpans(origin hlc.Region) bool {
+	return e.Machine.TakesSpans(origin) && e.Room() == peers.Ample
+}
+
+// relayGoal returns the end of the third region's spans of an origin's stream, if they can and must stand in for batches.
+func (e *Exchange) relayGoal(origin hlc.Region) hlc.Timestamp {
+	if origin == e.region {
+		return 0
+	}
+	third := e.region.Third(origin)
+	r := &e.remotes[third]
+	ours, theirs, offered := e.Machine.Position(origin), &r.streams[origin], &r.spans.streams[origin]
+	needed := ours.Closed < min(offered.relaysTo, theirs.retainedAfter) && offered.relaysTo != e.relays[origin].forgone
+	if !needed || !e.heard(third) || !r.vouches || theirs.Epoch != ours.Epoch || !e.takesSpans(origin) {
+		return 0
+	}
+	if e.Machine.SpannedTo(origin, offered.relaysTo) < offered.relaysAfter {
+		return 0
+	}
+	return offered.relaysTo
+}
+
+// relayPatience ends the wait for a leap by relayed spans, once the region gets no nearer to it. A copy then takes over.
+const relayPatience = 3 * time.Second
+
+// relay is the wait for the third region's spans of one stream.
+type relay struct {
+	goal    hlc.Timestamp
+	since   time.Duration
+	forgone hlc.Timestamp // a goal that is no longer waited for
+}
+
+func (e *Exchange) tickRelay(origin hlc.Region) {
+	var goal hlc.Timestamp
+	if e.wantsRelay(origin) {
+		goal = e.relayGoal(origin)
+	}
+	wait := &e.relays[origin]
+	if goal != wait.goal {
+		wait.goal = goal
+		wait.since = e.Clock.Elapsed()
+	}
+	if goal == 0 {
+		return
+	}
+	e.Frontier.NeedRelayed(goal)
+	if e.Clock.Since(wait.since) > relayPatience && !e.Frontier.Striding() {
+		wait.forgone = goal
+	}
+}
+
+// isFarBehind compares a copy of a stream with its origin's, whose last write is given.
+// The count alone would not do, since a busy stream has many writes on their way at any moment.
+func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timestamp) bool {
+	many := source.Number > copied.Number+uint64(e.SpanWrites)
+	return many && source.Epoch == copied.Epoch && last.Sub(copied.Closed) > paceMemory
+}
+
+// aim raises the target if this shard is far behind. It waits until every region is done with the last one,
+// since a target that kept moving would never be reached.
+func (e *Exchange) aim() {
+	farBehind := false
+	var latest hlc.Timestamp
+	for _, origin := range e.region.Others() {
+		r := &e.remotes[origin]
+		if !e.heard(origin) || r.reconciling() || r.spans.busy {
+			return
+		}
+		ours, theirs := e.Machine.Position(origin), &r.streams[origin]
+		farBehind = farBehind || (e.isFarBehind(ours, theirs.Position, theirs.last) && e.takesSpans(origin))
+		latest = max(latest, theirs.last)
+	}
+	if farBehind && !e.Frontier.Aiming() && !e.Machine.Folding() {
+		e.Counters["span targets"]++
+		e.Frontier.AimAt(max(latest, e.Machine.LastWrite(e.region)))
+	}
+}
+
+// Ends returns the times to which spans let this shard leap, if this replica leads.
+func (e *Exchange) Ends() (ends frontier.Ends) {
+	if !e.active() || e.repair.wanted {
+		return ends
+	}
+	limit := hlc.Never
+	for index := range ends {
+		ends[index] = e.Machine.LeapWithin(hlc.Vector{limit, limit, limit})
+		if ends[index] == 0 {
+			break
+		}
+		limit = ends[index] - 1
+	}
+	return ends
+}
+
+func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
+	in := &e.intakes[part.Origin]
+	accepted := 0
+	if id, blocks := e.Machine.Arriving(part.Origin); id == part.ID {
+		accepted = blocks
+	}
+	// With nothing on its way, the machine's word is the latest. It may have discarded what it had.
+	if in.spanID == part.ID && in.waitingBytes+in.submittedBytes > 0 {
+		accepted = max(accepted, in.spanBlocks)
+	}
+	end := part.First + len(part.Content)
+	repeated := end <= accepted && part.Blocks > 0
+	if part.First > accepted || repeated || in.waitingBytes > 2*windowChunks*e.ChunkBytes {
+		return // the sender goes back when it sees no progress
+	}
+	part.WrittenOff = e.Machine.WrittenOff()[part.Origin]
+	if !e.trusts(from) || !e.takesSpans(part.Origin) || !e.Machine.AdmitsSpan(part) {
+		return
+	}
+	e.Clock.Observe(part.End)
+	if e.relays[part.Origin].goal != 0 {
+		e.Frontier.Stride()
+	}
+	next := arrival{command: regional.ReceiveSpan(part)}
+	in.spanID = part.ID
+	in.spanBlocks = end
+	in.waiting = append(in.waiting, next)
+	in.waitingBytes += len(next.command)
+	e.feed(part.Origin)
+}
+
+// cursor is the leader's part in a fold. It has one command on its way at a time.
+type cursor struct {
+	submitted   bool
+	pausedUntil time.Duration
+	lead        lead
+}
+
+func (e *Exchange) tickFold() {
+	c, now, term := &e.cursor, e.Clock.Elapsed(), e.term
+	if !e.Machine.Folding() || c.submitted || now < c.pausedUntil || e.outruns(&c.lead) {
+		return
+	}
+	size, pause := e.Pace.foldStep(e.ChunkBytes, now)
+	c.submitted = true
+	c.pausedUntil = now + pause
+	e.Group.Submit(regional.Fold(size), e.commitDeadline(), func(consensus.ProposalResult) {
+		if e.term != term {
+			return
+		}
+		c.submitted = false
+		c.lead.note(e.Group.Applied().Index, e.Clock.Elapsed())
+		if !e.Machine.Folding() {
+			e.Counters["span folds"]++
+		}
+	})
+}
+
+// Freeze is as in consensus.Group, but gives a checkpoint whose rows have all that the table shows.
+// So it waits for any fold to end.
+func (e *Exchange) Freeze(ready func(transfer.Frozen)) {
+	if e.Machine.Folding() {
+		e.awaitingFold = append(e.awaitingFold, ready)
+		return
+	}
+	e.Group.Freeze(func(frozen transfer.Frozen) {
+		if regional.WasFolding(frozen.Header) {
+			frozen.View.Close()
+			e.awaitingFold = append(e.awaitingFold, ready)
+			return
+		}
+		ready(frozen)
+	})
+}
+
+func (e *Exchange) resumeFreezes() {
+	if len(e.awaitingFold) == 0 || e.Machine.Folding() {
+		return
+	}
+	waiting := e.awaitingFold
+	e.awaitingFold = nil
+	for _, ready := range waiting {
+		e.Freeze(ready)
+	}
+}

@@ -1,0 +1,266 @@
+package sim
+
+// In these scripts ap returns from a cut whose backlogs are long enough to be sent as merged spans.
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+const spanShards = 2
+
+// withSpans makes each span many parts long, so that faults can fall within its steps.
+func withSpans(shape *Shape) {
+	sized(3, spanShards)(shape)
+	shape.Limits.SpanWrites = 20
+	shape.Limits.ChunkBytes = 300
+	shape.Limits.CheckpointInterval = 200 * time.Millisecond
+	shape.Limits.TombstoneGrace = 0
+}
+
+// backlogs is what both sides of a cut have written.
+type backlogs struct {
+	scene
+	writers [hlc.Regions]*visitor
+	heal    func()
+}
+
+// lastKey names a key that the cursor reaches last, since a table orders its keys by length.
+func (b backlogs) lastKey(shard int, name string) string {
+	return b.keyIn(shard, "a-long-name-that-comes-last-"+name)
+}
+
+// cutAndWrite returns with ap still cut off. Every region has added one to a count in each shard, with a ONCE id.
+func (s scene) cutAndWrite() backlogs {
+	b := backlogs{scene: s}
+	s.Sleep(2 * time.Second)
+	s.visit(us).gets(causal, "SET "+b.lastKey(0, "deleted")+" old", "OK")
+	s.Sleep(time.Second)
+	b.heal = s.isolate(s.in(ap)...)
+	s.Sleep(1500 * time.Millisecond)
+	for region := range hlc.Region(hlc.Regions) {
+		b.writers[region] = s.visit(region)
+		for shard := range spanShards {
+			s.fillShard(region, shard, "k", 60+140*shard)
+			b.writers[region].gets(causal, "ONCE id INCR "+b.lastKey(shard, "count"), "1", "2")
+			b.writers[region].gets(causal, "SET "+b.lastKey(shard, fmt.Sprint("news", region))+" new", "OK")
+		}
+	}
+	b.writers[us].gets(causal, "DEL "+b.lastKey(0, "deleted"), "1")
+	return b
+}
+
+func (b backlogs) await(region hlc.Region, step spanStep) {
+	b.atOnceWhen("a span is "+step.name, func() bool { return b.anyReplica(b.in(region), step.reached) })
+}
+
+// showsIn demands that every machine of a region serves the token of another's writer, on every shard.
+func (b backlogs) showsIn(region, origin hlc.Region) {
+	for _, machine := range b.in(region) {
+		reader := b.writers[origin].handTo(region)
+		reader.machine = machine
+		for shard := range spanShards {
+			reader.gets(causal, "GET "+b.lastKey(shard, fmt.Sprint("news", origin)), "new")
+		}
+	}
+}
+
+func (b backlogs) converge() {
+	b.Until(time.Minute, b.allHealthy)
+	for shard := range spanShards {
+		b.settlesOn("GET "+b.lastKey(shard, "count"), "3")
+	}
+	b.settlesOn("GET "+b.lastKey(0, "deleted"), "nil")
+	holdsSpans := func(m *regional.Machine) bool { return m.Leapt() != hlc.Vector{} || m.SpanProgress().Arriving > 0 }
+	gone := b.Until(30*time.Second, func() bool { return !b.anyReplica(b.Machines, holdsSpans) })
+	b.expect(gone, "a span is kept for good")
+}
+
+func (b backlogs) expectNoCopy() {
+	for region := range hlc.Region(hlc.Regions) {
+		b.expect(b.counter(region, "table copies") == 0, "region %d copied a table", region)
+	}
+}
+
+func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
+	t.Parallel()
+	for name, spanBytes := range map[string]int{"whole": 1 << 20, "chained": 3000} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, func(shape *Shape) {
+				withSpans(shape)
+				shape.Limits.SpanBytes = spanBytes
+			}, func(s scene) {
+				b := s.cutAndWrite()
+				b.heal()
+				s.Together(hlc.Regions, func(region int) {
+					shopper := s.visit(hlc.Region(region))
+					for round := 1; round <= 100; round++ {
+						for shard := range spanShards {
+							shopper.gets(causal, "GET "+b.lastKey(shard, "count"), "1", "2", "3")
+							shopper.gets(causal, "INCR "+s.keyIn(shard, fmt.Sprint("cart", region)), fmt.Sprint(round))
+						}
+						s.Sleep(40 * time.Millisecond)
+					}
+				})
+				b.converge()
+				b.expectNoCopy()
+				for region := range hlc.Region(hlc.Regions) {
+					s.expect(s.counter(region, "span folds") >= spanShards, "region %d did not fold on every shard", region)
+				}
+				s.expect(s.counter(ap, "tombstones collected") > 0, "a tombstone that came in a span is kept for good")
+			})
+		})
+	}
+}
+
+// Each fault meets each step, on the side that returns and on the majority's.
+func TestAFaultAtEachStepOfASpanLosesNothing(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(backlogs, hlc.Region){
+		"second cut": cutAgain,
+		"power cut": func(b backlogs, region hlc.Region) {
+			heal := b.isolate(b.in(region)...)
+			restart(b.in(region)...)
+			b.Sleep(3 * time.Second)
+			cutAgain(b, region)
+			heal()
+		},
+		"empty disk": func(b backlogs, region hlc.Region) {
+			victim := pick(b.Random, b.in(region)...)
+			victim.Crash()
+			victim.ReplaceDisk(emptyDisks(victim))
+			victim.Start()
+		},
+		"senders restart": func(b backlogs, region hlc.Region) { restart(b.except(b.in(region))...) },
+	}
+	for name, fault := range faults {
+		for index, step := range spanSteps {
+			t.Run(name+"/"+step.name, func(t *testing.T) {
+				stageWith(t, 1, withSpans, func(s scene) {
+					b, region := s.cutAndWrite(), []hlc.Region{ap, us}[(index+len(name))%2]
+					b.heal()
+					b.await(region, step)
+					fault(b, region)
+					b.converge()
+				})
+			})
+		}
+	}
+}
+
+// cutAgain has a client go from shard to shard in a region that is cut off. Whatever one shows, the others must serve.
+func cutAgain(b backlogs, region hlc.Region) {
+	heal := b.isolate(b.in(region)...)
+	shopper := b.visit(region)
+	for range 20 {
+		for shard := range spanShards {
+			shopper.gets(causal, "GET "+b.lastKey(shard, "count"), "1", "2", "3")
+			shopper.gets(causal, "SET "+b.keyIn(shard, "cart")+" full", "OK")
+		}
+		b.Sleep(100 * time.Millisecond)
+	}
+	heal()
+}
+
+func TestAKeyIsFoldedBeforeItIsReadOrWritten(t *testing.T) {
+	stageWith(t, 2, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		for _, machine := range s.in(ap) { // so that it is cached as it was
+			s.visitAt(machine).gets(eventual, "GET "+b.lastKey(1, fmt.Sprint("news", us)), "nil")
+		}
+		b.heal()
+		s.atOnceWhen("the larger shard switches", func() bool { return s.leaderIs(ap, 1, spanFolding.reached) })
+		b.showsIn(ap, us)
+		b.writers[us].handTo(ap).gets(causal, "INCRBY "+b.lastKey(1, "count")+" 0", "3")
+		s.expect(s.leaderIs(ap, 1, spanSwitched.reached), "the cursor had ended, so this shows nothing")
+		b.converge()
+	})
+}
+
+// leapInUsAlone returns with ap cut off again. Only us has its backlog, and only as spans.
+func (s scene) leapInUsAlone() (b backlogs, heal func()) {
+	b = s.cutAndWrite()
+	for _, machine := range s.in(eu) { // so that it takes no writes in any form
+		machine.SetRoom(peers.Exhausted)
+	}
+	b.heal()
+	s.atOnceWhen("us has its spans", func() bool {
+		return s.leaderIs(us, 0, spanWaiting.reached) && s.leaderIs(us, 1, spanWaiting.reached)
+	})
+	heal = s.isolate(s.in(ap)...)
+	b.await(us, spanSwitched)
+	for _, machine := range s.in(eu) {
+		machine.SetRoom(peers.Ample)
+	}
+	return b, heal
+}
+
+func TestARegionThatHasLeaptRelaysItsSpans(t *testing.T) {
+	stageWith(t, 2, withSpans, func(s scene) {
+		b, heal := s.leapInUsAlone()
+		s.Sleep(5 * time.Second)
+		b.showsIn(eu, ap)
+		b.writers[ap].handTo(eu).gets(strong, "GET "+b.lastKey(1, "count"), "3")
+		s.expect(s.counter(us, "span parts relayed") > 0, "nothing was relayed")
+		heal()
+		b.converge()
+		b.expectNoCopy()
+	})
+}
+
+func TestARegionGetsBackWritesAndIDsThatSurviveOnlyInSpans(t *testing.T) {
+	stageWith(t, 2, withSpans, func(s scene) {
+		b, heal := s.leapInUsAlone()
+		s.restartOn(ap, emptyDisks)
+		heal()
+		b.converge()
+		for shard := range spanShards {
+			s.visit(ap).gets(causal, "ONCE id INCR "+b.lastKey(shard, "count"), "1")
+		}
+		b.converge()
+	})
+}
+
+func TestAScanDuringAFoldMissesNoKey(t *testing.T) {
+	stageWith(t, 2, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		b.heal()
+		s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, spanSwitched.reached) })
+		key := b.lastKey(0, fmt.Sprint("news", us))
+		request := parse(causal, "SCAN", "0", "MATCH", key, "COUNT", "1000")
+		request.Past = b.writers[us].past
+		request.Timeout = 5 * time.Second
+		response := s.in(ap)[0].Call(&request)
+		s.expect(bytes.Contains(response.Reply, []byte(key)), "the scan gave %q, %v", response.Reply, response.Error)
+		b.converge()
+	})
+}
+
+func TestSeedsWithFaultsAimedAtSpans(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(12)
+	if testing.Short() {
+		seeds = 4
+	}
+	var folds atomic.Uint64
+	t.Cleanup(func() {
+		if folds.Load() == 0 {
+			t.Error("no seed folded a span")
+		}
+	})
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := Run(seed, Options{Spans: true})
+			folds.Add(result.Counters["span folds"])
+			expectPass(t, result)
+		})
+	}
+}

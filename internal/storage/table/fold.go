@@ -1,0 +1,207 @@
+package table
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/span"
+)
+
+// Layer is a span that lies over a table. A key's state is its row merged with its entries in all the layers.
+//
+// The table folds those into the row before it gives the key to anybody, and marks the key in the cache. So no caller
+// can tell whether a key had been folded, and replicas may do it at different times. A key that loses its mark is
+// folded again, which changes nothing so long as no cell is dropped while there are layers.
+type Layer struct {
+	Rows *span.Rows
+	// Horizon is zero, or else the table has had every write up to it, and may have dropped the tombstones of some.
+	Horizon hlc.Timestamp
+	// Passed counts the blocks, from the first, all of whose keys the table's owner has asked for.
+	Passed int
+}
+
+// folding is a table's layers.
+type folding struct {
+	layers []*Layer
+	// mark is what a key bears once it has been folded from all of them. It is zero if there are none.
+	mark     atomic.Uint64
+	lastMark uint64
+	fetches  map[string][]func() // by key, those who wait for its blocks
+
+	// Reused from one key to the next.
+	fragments []span.Fragment
+	decoded   cell.Delta
+	parts     []cell.Part
+}
+
+// SetLayers replaces the table's layers. One may be left out only once all its blocks have been passed.
+// A TryRead that began before a layer was added may lack that layer.
+func (t *Table) SetLayers(layers []*Layer) {
+	f := &t.folding
+	f.layers = layers
+	f.fragments = nil
+	f.decoded = cell.Delta{}
+	f.parts = nil
+	if len(layers) == 0 {
+		f.mark.Store(0)
+		return
+	}
+	if f.fetches == nil {
+		f.fetches = map[string][]func(){}
+	}
+	f.lastMark++
+	f.mark.Store(f.lastMark)
+}
+
+// find returns the block in which a key's entry would begin, if that may have yet to be folded.
+func (l *Layer) find(key []byte) (block int, pending bool) {
+	block, mayHold := l.Rows.Find(key)
+	return block, mayHold && block >= l.Passed
+}
+
+func (t *Table) unmarked(record *Record) bool {
+	return len(t.folding.layers) > 0 && record.mark != t.folding.lastMark
+}
+
+// pending reports whether any layer may have more for a key, and whether finding out would wait for the disk.
+func (t *Table) pending(key []byte) (pending, onDisk bool) {
+	for _, layer := range t.folding.layers {
+		block, found := layer.find(key)
+		pending = pending || found
+		onDisk = onDisk || (found && !layer.Rows.InMemory(block))
+	}
+	return pending, onDisk
+}
+
+// fold merges a key's entries from all layers in one change, since a write in one may depend on a write in another.
+func (t *Table) fold(record *Record) {
+	f := &t.folding
+	f.parts = f.parts[:0]
+	var vector hlc.Vector
+	for _, layer := range f.layers {
+		block, pending := layer.find(record.key)
+		if !pending {
+			continue
+		}
+		if !layer.Rows.InMemory(block) {
+			t.cache.waits++
+		}
+		f.fragments = layer.Rows.AppendCells(f.fragments[:0], record.key, block)
+		for _, fragment := range f.fragments {
+			written, err := fragment.DecodeCells(&f.decoded)
+			invariant.Check(32, err == nil, "a stored span does not decode")
+			vector = vector.Join(written)
+			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts)
+		}
+	}
+	// A key with no cells has no row for a vector. To save one would raise Collected, at a time that is in no log.
+	if len(f.parts) > 0 || (!record.empty() && !vector.Within(record.vector)) {
+		record.Merge(f.parts, vector)
+	}
+	if t.unmarked(record) { // a change is marked as it is saved
+		record.mark = f.lastMark
+		record.store()
+	}
+	record.handled = 0 // Effort must not depend on when a key was folded
+}
+
+// appendUncollected leaves out the writes up to the horizon, which could otherwise come back from a deletion.
+func (l *Layer) appendUncollected(kept, parts []cell.Part) []cell.Part {
+	if l.Horizon == 0 {
+		return append(kept, parts...)
+	}
+	for _, part := range parts {
+		part.Cell = part.Cell.Only(func(_ cell.Origin, stamp hlc.Timestamp) bool { return stamp > l.Horizon })
+		if !part.Cell.IsZero() {
+			kept = append(kept, part)
+		}
+	}
+	return kept
+}
+
+// tryFold folds a key whose head is known, unless that would probably wait for the disk.
+func (t *Table) tryFold(record *Record) (folded bool) {
+	pending, onDisk := t.pending(record.key)
+	if onDisk || (pending && record.lacksElements()) {
+		return false
+	}
+	t.fold(record)
+	return true
+}
+
+// awaitsBlocks reports whether folding a key would wait for a layer's blocks.
+func (t *Table) awaitsBlocks(key []byte) bool {
+	if len(t.folding.layers) == 0 || !t.unmarked(t.Known(key)) {
+		return false
+	}
+	_, onDisk := t.pending(key)
+	return onDisk
+}
+
+// expectBlocks starts to fetch any blocks that a key needs.
+func (t *Table) expectBlocks(store disk.Store, key []byte) {
+	if t.awaitsBlocks(key) {
+		t.fetchBlocks(store, key, func() {})
+	}
+}
+
+// fetchFolded is fetch, after any blocks that the key needs.
+func (t *Table) fetchFolded(store disk.Store, user string, key []byte, threadsToo bool, done func()) {
+	if !t.awaitsBlocks(key) {
+		t.fetch(store, user, key, threadsToo, done)
+		return
+	}
+	key = bytes.Clone(key)
+	t.fetchBlocks(store, key, func() {
+		if t.cache.tables[t.owner] != t || t.Cached(key) {
+			done()
+		} else {
+			t.fetch(store, user, key, threadsToo, done)
+		}
+	})
+}
+
+// fetchBlocks reads a key's blocks without holding up the core, folds the key if it then can, and calls done.
+func (t *Table) fetchBlocks(store disk.Store, key []byte, done func()) {
+	f := &t.folding
+	waiting, begun := f.fetches[string(key)]
+	if !begun && len(f.fetches) >= mostFetches {
+		done()
+		return
+	}
+	f.fetches[string(key)] = append(waiting, done)
+	if begun {
+		return
+	}
+	key = bytes.Clone(key)
+	remaining := 1
+	finishOne := func() {
+		remaining--
+		if remaining == 0 {
+			t.blocksFetched(key)
+		}
+	}
+	for _, layer := range f.layers {
+		block, pending := layer.find(key)
+		if pending && !layer.Rows.InMemory(block) {
+			remaining++
+			layer.Rows.Fetch(store, block, finishOne)
+		}
+	}
+	finishOne()
+}
+
+func (t *Table) blocksFetched(key []byte) {
+	if t.cache.tables[t.owner] == t {
+		t.Peek(key)
+	}
+	waiting := t.folding.fetches[string(key)]
+	delete(t.folding.fetches, string(key))
+	for _, done := range waiting {
+		done()
+	}
+}
