@@ -41,3 +41,6 @@ With 40 million users and 120 shards, merging gained only twofold.
   because batches won the race. The origin now rests its batches for 600 ms when a region returns far behind. Forty seeds then folded 400 times.
 - Spans were expected to leave exactly the rows of a replay. They do, unless a span overlaps deletions that the receiver has collected.
   It then brings back tombstones, and a later count keeps their spent tallies. The values are equal, and so are all of a region's replicas.
+- A sender first dropped its span whenever no region asked for it, and named each merge at random. On an overloaded machine, where
+  leaders changed and fell silent all the time, 18 streams were merged 80 times and each transfer began again. A span now outlasts
+  five seconds of silence, and is named by its checksum.

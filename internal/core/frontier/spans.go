@@ -111,7 +111,8 @@ func (t *Tracker) findLeap() {
 	}
 }
 
-// allReach reports whether every shard can reach a time. As in least, one that has stopped counts as having what is needed.
+// allReach reports whether every shard can reach a time.
+// As in least, one that has stopped counts as having what is needed.
 func (t *Tracker) allReach(end hlc.Timestamp) bool {
 	for shard, closed := range t.shards {
 		if slices.Contains(t.leaps.reaches[shard].ends[:], end) {
@@ -148,7 +149,9 @@ func (t *Tracker) received() hlc.Vector {
 
 // encodeSpans ends a message, if there is anything to say of spans. It begins with a number that no shard has.
 func (t *Tracker) encodeSpans(w *wire.Writer, withShards bool) {
-	holdsAny := withShards && slices.ContainsFunc(t.held, func(shard topology.ShardID) bool { return t.ends[shard][0] != 0 })
+	holdsAny := withShards && slices.ContainsFunc(t.held, func(shard topology.ShardID) bool {
+		return t.ends[shard][0] != 0
+	})
 	if t.aim == (aim{}) && !holdsAny {
 		return
 	}

@@ -64,7 +64,8 @@ type spansHeader struct {
 // Span describes one.
 type Span struct {
 	Origin hlc.Region
-	// ID tells it from another merge of the same writes, whose blocks may be cut differently. It is not zero.
+	// ID is a checksum of all the rest and of the blocks, and is not zero. So a new leader that merges the same
+	// writes goes on where the last one stopped.
 	ID         uint64
 	After, End hlc.Timestamp
 	// AtTarget means that End is a target, and not only the end of a link in a chain.
@@ -255,7 +256,8 @@ func (s *spans) Relayable(origin hlc.Region) (after, end hlc.Timestamp) {
 	return after, end
 }
 
-// SpanToRelay returns the first shown span that goes on from a time in an origin's stream. Its rows are nil if none does.
+// SpanToRelay returns the first shown span that goes on from a time in an origin's stream.
+// Its rows are nil if none does.
 func (s *spans) SpanToRelay(origin hlc.Region, from hlc.Timestamp) (Span, *span.Rows) {
 	for _, held := range s.held {
 		if held.Origin == origin && held.shown && held.After <= from && from < held.End {

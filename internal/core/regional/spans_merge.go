@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"hash/crc64"
+
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -29,11 +31,12 @@ type Merge struct {
 	receipt wire.Writer
 }
 
-// BeginMerge starts on a span of the writes in (after, target], or of about the first mostBytes of them. The stream must be
-// retained from after, which must be in its present epoch, and closed up to target. The view must just have been taken.
-func (s *streams) BeginMerge(view disk.View, id uint64, after, target hlc.Timestamp, mostBytes, blockBytes int) *Merge {
+// BeginMerge starts on a span of the writes in (after, target], or of about the first mostBytes of them.
+// The stream must be retained from after, which must be in its present epoch, and closed up to target.
+// The view must just have been taken.
+func (s *streams) BeginMerge(view disk.View, after, target hlc.Timestamp, mostBytes, blockBytes int) *Merge {
 	return &Merge{
-		Span:  Span{Origin: s.region, ID: id, After: after, End: target, AtTarget: true, Epoch: s.positions[s.region].Epoch},
+		Span:  Span{Origin: s.region, After: after, End: target, AtTarget: true, Epoch: s.positions[s.region].Epoch},
 		queue: s.queues[s.region].Freeze(view), reached: after, spareBytes: mostBytes, blockBytes: blockBytes,
 	}
 }
@@ -99,9 +102,16 @@ func (m *Merge) finish() {
 	m.queue = nil
 	m.Content, m.Span.WidestBytes = m.merger.Finish(m.blockBytes)
 	m.Span.Blocks = len(m.Content)
+	checksum := crc64.New(crc64.MakeTable(crc64.ECMA))
+	var w wire.Writer
 	for _, block := range m.Content {
 		m.Span.Bytes += len(block)
+		checksum.Write(block)
+		w.Count(len(block))
 	}
+	m.Span.encode(&w)
+	checksum.Write(w.Bytes)
+	m.Span.ID = checksum.Sum64() | 1
 	if m.Span.WidestBytes > MaxWidestBytes {
 		m.Obstacle = m.Span.End
 	}

@@ -97,7 +97,8 @@ func ReceiveSpan(part *SpanPart) []byte {
 // TakesSpans reports whether the machine and an origin's stream are in the plain state that a span needs.
 func (m *Machine) TakesSpans(origin hlc.Region) bool {
 	r := &m.repair
-	repairing := r.Reconciling() || r.forked || r.NeedsTable() || r.standIn.active || !r.awaited.Within(m.streams.frontier)
+	repairing := r.Reconciling() || r.forked || r.NeedsTable() || r.standIn.active ||
+		!r.awaited.Within(m.streams.frontier)
 	return m.version >= version.Third && origin != m.region && !repairing && !m.streams.positions[origin].InFencedEpoch()
 }
 
@@ -134,7 +135,8 @@ func (s *spans) arriving(origin hlc.Region) *heldSpan {
 	return nil
 }
 
-// Arriving names the span of an origin's that is here only in part, and counts its blocks. Both are zero if there is none.
+// Arriving names the span of an origin's that is here only in part, and counts its blocks.
+// Both are zero if there is none.
 func (s *spans) Arriving(origin hlc.Region) (id uint64, blocks int) {
 	held := s.arriving(origin)
 	if held == nil {

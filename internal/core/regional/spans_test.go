@@ -43,7 +43,7 @@ func (m *Machine) spansOf(after, target hlc.Timestamp, spanBytes int) (commands 
 	view := m.data.space.Reader.(*memory.Store).Freeze()
 	defer view.Close()
 	for after < target {
-		merge := m.BeginMerge(view, uint64(after)<<2+uint64(m.region)+1, after, target, spanBytes, 100)
+		merge := m.BeginMerge(view, after, target, spanBytes, 100)
 		for !merge.Step(500) {
 		}
 		for first := 0; first == 0 || first < len(merge.Content); first += 3 {

@@ -117,7 +117,8 @@ func (e *Exchange) ownReport() report {
 // wantsRelay reports whether another region's stream must come from the third.
 func (e *Exchange) wantsRelay(origin hlc.Region) bool {
 	source := &e.remotes[origin]
-	return !e.heard(origin) || source.reconciling() || source.streams[origin].retainedAfter > e.Machine.Position(origin).Closed
+	return !e.heard(origin) || source.reconciling() ||
+		source.streams[origin].retainedAfter > e.Machine.Position(origin).Closed
 }
 
 // sendReport goes to all of a region's replicas while it is not known which leads.

@@ -40,6 +40,7 @@ type ownSpan struct {
 	view disk.View // nil once the merge has ended, after which the core may read it
 	// target and epoch are those for which it was begun.
 	target, epoch hlc.Timestamp
+	wantedAt      time.Duration
 }
 
 // merging is what a leader knows, in one term, of spans of its own stream.
@@ -159,7 +160,8 @@ func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byt
 	for ; count < len(blocks) && size < e.ChunkBytes; count++ {
 		size += len(blocks[count])
 	}
-	part := regional.SpanPart{Span: offered, Fenced: r.streams[offered.Origin].Fenced, First: f.sent, Content: blocks[:count]}
+	part := regional.SpanPart{Span: offered, Fenced: r.streams[offered.Origin].Fenced, First: f.sent}
+	part.Content = blocks[:count]
 	f.sent += count
 	f.inFlight = append(f.inFlight, spanShipment{f.sent, size})
 	e.send(r.node, spanMessage, part.Encode)
@@ -215,16 +217,16 @@ func (e *Exchange) tickMerge() {
 	}
 	wanted, inUse := false, false
 	for _, region := range e.region.Others() {
-		r := &e.remotes[region]
-		theirs := &r.spans.streams[e.region]
-		if e.ships(region) && r.flows[e.region].spans.goal != 0 && theirs.reached < theirs.goal && e.maySpan(region, e.region) {
+		if e.awaitsOwnSpan(region) {
 			wanted = true
-			inUse = inUse || e.own.continues(theirs.reached)
+			inUse = inUse || e.own.continues(e.remotes[region].spans.streams[e.region].reached)
 		}
 	}
 	if own := e.own; own != nil {
-		outdated := own.target != m.target || own.epoch != e.Machine.Position(e.region).Epoch
-		if !wanted || outdated || (own.view == nil && !inUse) {
+		if inUse || (wanted && own.view != nil) {
+			own.wantedAt = e.Clock.Elapsed()
+		}
+		if !e.isWorthKeeping(own) {
 			e.dropOwnSpan()
 		}
 	}
@@ -232,6 +234,31 @@ func (e *Exchange) tickMerge() {
 	if mayBegin && e.Lease.Close(m.target) >= m.target {
 		e.beginMerge()
 	}
+}
+
+func (e *Exchange) awaitsOwnSpan(region hlc.Region) bool {
+	r := &e.remotes[region]
+	theirs := &r.spans.streams[e.region]
+	lacksSome := r.flows[e.region].spans.goal != 0 && theirs.reached < theirs.goal
+	return lacksSome && e.ships(region) && e.maySpan(region, e.region)
+}
+
+// isWorthKeeping lets a span outlast a short silence or a change of leader in a region that lacks it.
+func (e *Exchange) isWorthKeeping(own *ownSpan) bool {
+	outdated := own.target != e.merging.target || own.epoch != e.Machine.Position(e.region).Epoch
+	if outdated || e.Machine.Reconciling() || e.Clock.Since(own.wantedAt) > spanPatience {
+		return false
+	}
+	if own.view != nil {
+		return true
+	}
+	for _, region := range e.region.Others() {
+		r := &e.remotes[region]
+		if own.continues(max(r.spans.streams[e.region].reached, r.streams[e.region].Revealed)) {
+			return true
+		}
+	}
+	return false
 }
 
 // mergeFrom returns where the next span should start: at the hindmost region, whether or not that is to be sent it.
@@ -242,7 +269,7 @@ func (e *Exchange) mergeFrom() hlc.Timestamp {
 	after, chained := hlc.Never, false
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
-		if theirs := &r.spans.streams[e.region]; r.flows[e.region].spans.goal != 0 && theirs.goal != 0 {
+		if theirs := &r.spans.streams[e.region]; e.awaitsOwnSpan(region) {
 			after = min(after, theirs.reached)
 			chained = chained || theirs.reached > r.streams[e.region].Revealed
 		}
@@ -258,8 +285,8 @@ func (e *Exchange) mergeFrom() hlc.Timestamp {
 
 func (e *Exchange) beginMerge() {
 	view, target := e.State.Freeze(), e.merging.target
-	merge := e.Machine.BeginMerge(view, e.Random.Uint64()|1, e.mergeFrom(), target, e.SpanBytes, min(blockBytes, e.ChunkBytes/2))
-	e.own = &ownSpan{Merge: merge, view: view, target: target, epoch: merge.Span.Epoch}
+	merge := e.Machine.BeginMerge(view, e.mergeFrom(), target, e.SpanBytes, min(blockBytes, e.ChunkBytes/2))
+	e.own = &ownSpan{Merge: merge, view: view, target: target, epoch: merge.Span.Epoch, wantedAt: e.Clock.Elapsed()}
 	e.Merges.count++
 	e.stepMerge(e.own)
 }

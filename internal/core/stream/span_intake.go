@@ -96,7 +96,7 @@ func (e *Exchange) takesSpans(origin hlc.Region) bool {
 	return e.Machine.TakesSpans(origin) && e.Room() == peers.Ample
 }
 
-// relayGoal returns the end of the third region's spans of an origin's stream, if they can and must stand in for batches.
+// relayGoal returns the end of the third region's spans of an origin's stream, if they must stand in for batches.
 func (e *Exchange) relayGoal(origin hlc.Region) hlc.Timestamp {
 	if origin == e.region {
 		return 0

@@ -112,7 +112,7 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 				b.converge()
 				b.expectNoCopy()
 				for region := range hlc.Region(hlc.Regions) {
-					s.expect(s.counter(region, "span folds") >= spanShards, "region %d did not fold on every shard", region)
+					s.expect(s.counter(region, "span folds") >= spanShards, "region %d folded too few", region)
 				}
 				s.expect(s.counter(ap, "tombstones collected") > 0, "a tombstone that came in a span is kept for good")
 			})
