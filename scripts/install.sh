@@ -37,6 +37,7 @@ install_for_tests() {
 	# The tests run real Redis clients against the cluster.
 	install redis-cli redis-tools redis
 	install redis-benchmark redis-tools redis
+	install redis-server redis-server redis # whose replies they compare
 	install_modules test/interop examples/node
 	install_redis_py
 	# The race detector needs a C compiler.

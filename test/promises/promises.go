@@ -26,6 +26,7 @@ var checkPromises = map[string]string{
 	"stuck":        "P32",
 	"mget":         "P49",
 	"del":          "P49",
+	"expiry":       "P90",
 	"scan":         "P50",
 	"reserve":      "P1 P100",
 	"backup":       "P56",

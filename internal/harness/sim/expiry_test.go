@@ -161,6 +161,17 @@ func TestADeadlineTakesEveryTypeThatAKeyHasAndEndsWithItsLastField(t *testing.T)
 	})
 }
 
+func TestAReleaseBringsBackNoCountThatHasExpired(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		client := s.visit(us)
+		client.gets(strong, "SET stock 5 PX 1000", "OK")
+		client.gets(strong, "RESERVE stock ann 2 PX 1500", "[3 2]")
+		s.Sleep(4 * time.Second)
+		client.gets(strong, "RESERVE stock bo 1 PX 1500", "[0 0]")
+		s.settlesOn("GET stock", "nil")
+	})
+}
+
 func TestARepeatNeitherExtendsAKeyNorBringsItBack(t *testing.T) {
 	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
 		client := s.visit(us)
@@ -214,13 +225,32 @@ func TestALateCommandReclaimsNoKeyThatHasBeenWrittenSince(t *testing.T) {
 
 // The extensions are in the agreed state alone until the sweep comes to them, and the old deadlines pass before that.
 func TestAnExtensionThatIsNotYetPublishedKeepsItsKey(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
-		s.Sleep(4 * time.Second) // for leaders to stop moving
+	t.Parallel()
+	for phase := range time.Duration(3) { // of the sweep's period
+		t.Run(fmt.Sprint(int(phase)), func(t *testing.T) { extendUnpublished(t, phase*170*time.Millisecond) })
+	}
+}
+
+func extendUnpublished(t *testing.T, delay time.Duration) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		s.Sleep(4*time.Second + delay) // for leaders to stop moving
 		leader, follower, _ := s.cast(ap)
-		s.visit(us).eachGets(strong, "SET lock%d ann PX 1000", "OK")
-		s.Sleep(700 * time.Millisecond)
-		s.Network.SetAside(follower, leader, func() {
-			s.visitAt(follower).eachGets(strong, "EXPIRE lock%d 1000", "UNKNOWN", "1")
+		s.Go(func() {
+			for range 150 { // other deletions keep the horizon and the floor close behind
+				s.visit(eu).gets(causal, "DEL other", "0")
+				s.Sleep(20 * time.Millisecond)
+			}
+		})
+		s.Together(severalKeys+1, func(index int) {
+			if index == severalKeys {
+				s.Sleep(900 * time.Millisecond)
+				s.Network.SetAside(follower, leader, func() { s.Sleep(3 * time.Second) })
+				return
+			}
+			s.Sleep(time.Duration(index) * 5 * time.Millisecond)
+			s.Go(func() { s.visit(eu).gets(strong, fmt.Sprintf("SET lock%d ann PX 1000", index), "OK") })
+			s.Sleep(930 * time.Millisecond)
+			s.visitAt(follower).gets(strong, fmt.Sprintf("EXPIRE lock%d 1000", index), "UNKNOWN", "1")
 		})
 		s.Sleep(collection)
 		s.eachSettlesOn("GET lock%d", "ann")

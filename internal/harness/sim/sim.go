@@ -232,6 +232,7 @@ func (r *run) judge() {
 	// Faults overlap too freely to say which answers were owed during them. The
 	// world holds requests to their timeouts, and recover holds the cluster to a bound.
 	record.FaultsUnknown = true
+	record.Losses = r.Destructions()
 	report := check.Check(record)
 	for _, violation := range report.Violations {
 		r.Failf("broken promise: "+string(violation.Promise), "%v", violation)

@@ -32,9 +32,10 @@ type Write struct {
 
 // copies knows where each write is, from what the machines hold and never from what they tell clients.
 type copies struct {
-	writes  []*Write
-	known   map[writeID]bool
-	streams [][hlc.Regions]stream // by shard and origin
+	writes       []*Write
+	known        map[writeID]bool
+	streams      [][hlc.Regions]stream // by shard and origin
+	destructions []time.Duration
 }
 
 // writeID is the same at every replica that applies a write.
@@ -64,6 +65,9 @@ func newCopies(shards int) copies {
 
 // Writes returns all the causal and eventual writes so far, in the order in which they took effect.
 func (w *World) Writes() []*Write { return w.copies.writes }
+
+// Destructions returns the time of each NoteDestruction.
+func (w *World) Destructions() []time.Duration { return w.copies.destructions }
 
 // watchWrites has the replicas report their writes. A replica applies none before its first Flush.
 func (b *boot) watchWrites() {
@@ -143,6 +147,7 @@ func (w *World) ForgetCopiesIn(region hlc.Region) {
 //
 // The strong logs need no search. They take in a weaker write only once a second region has it.
 func (w *World) NoteDestruction(region hlc.Region, struck ...*Machine) {
+	w.copies.destructions = append(w.copies.destructions, w.now)
 	w.ForgetCopiesIn(region)
 	for shard := range topology.ShardID(len(w.copies.streams)) {
 		s, logs := &w.copies.streams[shard][region], w.logsLeft(region, shard, struck)

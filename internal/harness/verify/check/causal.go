@@ -62,6 +62,9 @@ func (c *checker) judge(read *attempt) (buried []burial) {
 	case read.view.totalOnly:
 		j.checkTotal()
 		return nil
+	case read.key.expires:
+		j.judgeExpiring()
+		return nil
 	case read.key.kind == thread && read.view.from == entryID{}:
 		j.checkTotalHasNotFallen(int64(len(read.view.shown)))
 	}

@@ -36,6 +36,7 @@ const (
 	Once         Promise = "once"
 	Durable      Promise = "nothing acknowledged is lost"
 	Gone         Promise = "a destroyed write stays gone"
+	Expiry       Promise = "expiry" // a key goes only by a deadline, and then stays gone
 	Convergent   Promise = "convergence"
 	Minority     Promise = "the minority refuses"
 	Available    Promise = "availability"

@@ -44,6 +44,7 @@ type key struct {
 	attempts []*attempt
 	writes   []*write
 	byValue  map[string]*write // by the value, entry or amount that it is the first to add
+	expires  bool              // some command sets or removes its deadline
 	hasBare  bool              // some command on it must see its region
 	totals   []*attempt        // the reads of a count, in order of return
 	lapsedBy time.Duration     // of a reservable key
@@ -54,10 +55,11 @@ type key struct {
 type effect uint8
 
 const (
-	assign effect = iota // gives a field a value; the later timestamp wins
-	erase                // takes a field's value away; the later timestamp wins
-	add                  // adds to a count or a thread
-	sweep                // removes whatever it saw of a cart or a count
+	assign   effect = iota // gives a field a value; the later timestamp wins
+	erase                  // takes a field's value away; the later timestamp wins
+	add                    // adds to a count or a thread
+	sweep                  // removes whatever it saw of a cart or a count
+	schedule               // sets or removes a deadline
 )
 
 // write is all the attempts that together may take effect once.
@@ -89,6 +91,8 @@ type write struct {
 	shownBy map[string]*attempt
 	seen    []*attempt // the tokens where it enters a past
 	buried  []burial
+	// foundGone is the reads that found it to have expired.
+	foundGone []*attempt
 }
 
 // A burial is a read's finding that a write had been overwritten or removed.
@@ -106,7 +110,8 @@ type syntax struct {
 }
 
 var syntaxes = map[string]syntax{
-	"GET": {value, []int{2}, false}, "SET": {value, []int{3, 4, 5}, true},
+	"GET": {value, []int{2}, false}, "SET": {value, []int{3, 4, 5, 6}, true},
+	"PEXPIRE": {value, []int{3}, true}, "PERSIST": {value, []int{2}, true},
 	"DEL": {value, []int{2}, true}, "DELIFEQ": {value, []int{3}, true},
 	"HGET": {cart, []int{3}, false}, "HGETALL": {cart, []int{2}, false},
 	"HLEN": {cart, []int{2}, false}, "HSET": {cart, []int{4}, true}, "HDEL": {cart, []int{3}, true},
@@ -133,6 +138,9 @@ func (c *checker) index() error {
 		next.key.attempts = append(next.key.attempts, next)
 		next.key.kind = max(next.key.kind, syntaxes[next.Words[0]].kind)
 		next.key.hasBare = next.key.hasBare || next.seesRegion()
+		if _, given := next.lifetime(); given {
+			next.key.expires = true
+		}
 		c.attempts = append(c.attempts, next)
 		c.settled = c.settled || next.Final
 	}
@@ -286,6 +294,8 @@ func (w *write) describe() {
 		}
 	case "RESERVE", "CONFIRM", "RELEASE":
 		w.describeReservation()
+	case "PEXPIRE", "PERSIST":
+		w.effect = schedule
 	case "XADD":
 		w.effect, w.value = add, words[4]
 	case "INCRBY":
@@ -322,7 +332,7 @@ func (w *write) conditionFailed() bool {
 	switch reply := w.answer.reply; w.Words[0] {
 	case "SET":
 		return reply.Nil
-	case "DELIFEQ":
+	case "DELIFEQ", "PEXPIRE", "PERSIST":
 		return reply.Text == "0"
 	case "INCREX":
 		return len(reply.Items) == 2 && reply.Items[1].Text == "0"
@@ -364,5 +374,6 @@ func (a *attempt) strong() bool { return a.Level == command.Strong }
 // covers reports whether the operation must act on a state that includes its token.
 // An eventual write that replaces or removes does too.
 func (a *attempt) covers() bool {
-	return a.Level != command.Eventual || slices.Contains([]string{"SET", "DEL", "HSET", "HDEL"}, a.Words[0])
+	replacing := []string{"SET", "DEL", "HSET", "HDEL", "PEXPIRE", "PERSIST"}
+	return a.Level != command.Eventual || slices.Contains(replacing, a.Words[0])
 }

@@ -34,6 +34,12 @@ func (c *checker) checkLinearizable(key *key) {
 	if !slices.ContainsFunc(key.attempts, func(a *attempt) bool { return a.strong() && a.Answered() && !a.Final }) {
 		return
 	}
+	if key.expires {
+		if key.kind == value {
+			c.checkLock(key)
+		}
+		return
+	}
 	model, fits := newModel(key)
 	if !fits {
 		c.undecided("%s has too many fields or writes, or weaker increments that cannot be told apart, to be linearized", key.name)

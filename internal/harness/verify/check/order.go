@@ -105,7 +105,7 @@ func (c *checker) checkConvergence(key *key) {
 			return
 		case first == nil:
 			first = read
-		case read.Reply != first.Reply:
+		case read.Reply != first.Reply && !read.expiredSince(first):
 			c.violate(Convergent, just(first, read), "%s still differs between %s and %s, %.0f s after faults and writes ended",
 				key.name, first.Node, read.Node, (read.Call - c.record.Quiet).Seconds())
 			return

@@ -24,6 +24,14 @@ type History struct {
 	FaultsUnknown bool `json:"faults_unknown,omitempty"`
 	// Quiet is when the last fault and the last write had both ended.
 	Quiet time.Duration `json:"quiet"`
+	// Losses are the times at which a region's disks were destroyed or struck. The store's own writes, by which keys
+	// expire, may have been lost then, as any others. Only one who can see every disk may say so.
+	Losses []time.Duration `json:"losses,omitempty"`
+}
+
+// LostBetween reports whether there was such a loss in a span of time.
+func (h *History) LostBetween(from, until time.Duration) bool {
+	return slices.ContainsFunc(h.Losses, func(at time.Duration) bool { return from <= at && at <= until })
 }
 
 // Operation is one attempt at one request. A retry is another Operation with

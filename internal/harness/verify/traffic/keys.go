@@ -27,6 +27,8 @@ const (
 	stock    shape = "stock"    // a count with a floor
 	views    shape = "views"    // a count raised by one
 	reserved shape = "reserved" // a count that is sold by reservation
+	lock     shape = "lock"     // a value that expires
+	login    shape = "login"    // a cart that expires
 )
 
 // writers says at which levels a key is written.
@@ -79,6 +81,9 @@ func newKeyspace(prefix string, clients int, active version.Number) keyspace {
 	if active >= version.Third {
 		sold := flavour{reserved, strongOnly, 30}
 		keys.live = append(keys.live, keys.create(sold), keys.create(sold))
+		for _, expiring := range expiringFlavours {
+			keys.live = append(keys.live, keys.create(expiring))
+		}
 	}
 	return keys
 }
@@ -139,7 +144,7 @@ func (s *keyspace) learn(operation *history.Operation, random *rand.Rand) *key {
 
 func (k *key) readAll() []string {
 	switch k.shape {
-	case cart:
+	case cart, login:
 		return []string{"HGETALL", k.name}
 	case thread:
 		return []string{"XRANGE", k.name, "-", "+"}
@@ -188,6 +193,10 @@ func (k *key) write(random *rand.Rand, unique string) (command.Level, []string) 
 		return level, []string{"INCREX", k.name, "BYINT", strconv.Itoa(-1 - roll%3), "LBOUND", "0"}
 	case reserved:
 		return level, k.writeReserved(random, roll)
+	case lock:
+		return level, k.writeLock(random, roll, unique)
+	case login:
+		return level, k.writeLogin(random, roll, unique)
 	case views:
 		return level, []string{"INCRBY", k.name, "1"}
 	}

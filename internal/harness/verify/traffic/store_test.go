@@ -167,8 +167,10 @@ func evaluate(fields map[string]string, words []string, entryID string) history.
 			return null
 		}
 		return history.Bulk(old)
+	case "PEXPIRE", "PERSIST": // its clocks stand still
+		return flag(len(fields) > 0)
 	case "SET":
-		if last == "NX" && exists || last == "XX" && !exists || len(words) == 5 && old != last {
+		if slices.Contains(words, "NX") && exists || last == "XX" && !exists || len(words) == 5 && old != last {
 			return null
 		}
 		fields[field] = words[2]

@@ -1,0 +1,187 @@
+package check
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// These checks are for keys that get deadlines. Clocks may be wrong by any amount, so they never ask when a key went.
+// They ask only that a lifetime of a year or more does not end. Nothing deletes such a key, and each HSET names a new
+// field, so whatever is missing from a cart has expired. A value that expires is a lock, and has only strong writes.
+const longLifetime = 365 * 24 * time.Hour
+
+// lifetime returns the one that a command gives its key. That of PERSIST is forever.
+func (a *attempt) lifetime() (lifetime time.Duration, given bool) {
+	var milliseconds string
+	switch a.Words[0] {
+	case "SET":
+		milliseconds, given = a.option("PX")
+	case "PERSIST":
+		return forever, true
+	case "PEXPIRE":
+		milliseconds = a.Words[2]
+		given = true
+	}
+	number, _ := strconv.ParseInt(milliseconds, 10, 64)
+	return time.Duration(number) * time.Millisecond, given
+}
+
+// dooms reports whether a command gives its key a deadline that may come.
+func (a *attempt) dooms() bool {
+	lifetime, given := a.lifetime()
+	return given && lifetime < longLifetime
+}
+
+// judgeExpiring is the rest of judge for a key that gets deadlines.
+func (j *judgement) judgeExpiring() {
+	read := j.read
+	for _, shown := range read.view.shown {
+		j.checkStaysGone(shown)
+	}
+	for _, w := range j.required {
+		if w.effect != assign || read.view.holder(w.field) != nil {
+			continue
+		}
+		explains := func(e *write) bool { return j.mayHaveExpiredBy(w, e) }
+		if !slices.ContainsFunc(read.key.writes, explains) {
+			j.violate(Expiry, func() []*attempt { return append(read.why(w, j.known), read.key.writesBy(read)...) },
+				"#%d lacks the write of #%d, which no deadline can have removed", read.ID, w.ID)
+		} else if read.covers() {
+			w.foundGone = append(w.foundGone, read)
+		}
+	}
+}
+
+// mayHaveExpiredBy reports whether the deadline of e can explain why the read lacks a write.
+func (j *judgement) mayHaveExpiredBy(missing, e *write) bool {
+	writes := j.read.key.writes
+	if !e.dooms() || !e.possibleBy(j.read.Return) {
+		return false
+	}
+	// A write that follows the key's end is later than the deadline, if that can only be this one.
+	another := func(other *write) bool { return other != e && other.dooms() }
+	followed := func(gone *attempt) bool {
+		return missing.sentAfter(gone) && !j.record.LostBetween(gone.Call, j.read.Return)
+	}
+	cameAfterEnd := func(old *write) bool { return slices.ContainsFunc(old.foundGone, followed) }
+	if !slices.ContainsFunc(writes, another) && slices.ContainsFunc(writes, cameAfterEnd) {
+		return false
+	}
+	for _, extension := range j.required {
+		if extension.effect != schedule || extension.dooms() || !e.precedes(extension) {
+			continue
+		}
+		// Even a write whose condition failed destroys what it finds gone.
+		mayHaveFoundItGone := func(other *write) bool {
+			between := !other.precedes(e) && !extension.precedes(other)
+			return other != e && other != extension && other.Call <= j.read.Return && between
+		}
+		if !slices.ContainsFunc(writes, mayHaveFoundItGone) {
+			return false
+		}
+	}
+	return true
+}
+
+// sentAfter reports whether the write's token includes a read's. One that is being judged has none yet.
+func (w *write) sentAfter(read *attempt) bool { return read.token != nil && w.after.has(read) }
+
+// checkStaysGone rejects a write that the reader knows to have expired, unless another can have brought it back.
+func (j *judgement) checkStaysGone(shown *write) {
+	read := j.read
+	for _, gone := range shown.foundGone {
+		inToken := gone.carried && j.known.has(gone)
+		agreed := gone.strong() && read.strong() && gone.Return < read.Call
+		if !agreed && (!inToken || j.record.LostBetween(gone.Call, read.Return)) {
+			continue
+		}
+		revives := func(w *write) bool { return w.possibleBy(read.Return) && !gone.sent().holds(w) && !w.sentAfter(gone) }
+		if !slices.ContainsFunc(read.key.writes, revives) {
+			j.violate(Expiry, func() []*attempt { return append(read.key.writesBy(read), gone, read) },
+				"#%d shows %s, which #%d had found gone", read.ID, shown.value, gone.ID)
+			return
+		}
+	}
+}
+
+// writesBy returns the attempts to write the key that were sent before a read ended.
+func (k *key) writesBy(read *attempt) []*attempt {
+	return slices.DeleteFunc(slices.Clone(k.attempts), func(a *attempt) bool { return a.write == nil || a.Call > read.Return })
+}
+
+// lock is the agreed state of a value that expires. If it is doomed, it may be gone at any later operation.
+type lock struct {
+	holder string
+	doomed bool
+}
+
+// checkLock checks that a lock's strong operations are linearizable.
+func (c *checker) checkLock(key *key) {
+	var operations []porcupine.Operation
+	var evidence []*attempt
+	add := func(a *attempt, from, until time.Duration) {
+		operations = append(operations, porcupine.Operation{Input: a, Call: int64(from), Return: int64(until)})
+		evidence = append(evidence, a)
+	}
+	for _, read := range key.attempts {
+		if read.write == nil && read.strong() && read.Answered() {
+			add(read, read.Call, read.Return)
+		}
+	}
+	for _, w := range key.writes {
+		switch {
+		case !w.strong():
+			c.undecided("%s is a value that expires, and has a weaker write", key.name)
+			return
+		case w.answer != nil:
+			add(w.answer, w.earliest, w.answer.Return)
+		case w.possible:
+			add(w.attempt, w.earliest, forever)
+		}
+	}
+	model := porcupine.NondeterministicModel{Init: func() []any { return []any{lock{}} }, Step: stepLock}
+	if porcupine.CheckOperations(model.ToModel(), operations) {
+		c.report.Coverage.LinearizedKeys++
+	} else {
+		c.violate(Linearizable, just(evidence...), "the strong operations on the lock %s fit no single order", key.name)
+	}
+}
+
+func stepLock(before, input, _ any) (after []any) {
+	a := input.(*attempt)
+	starts := []lock{before.(lock)}
+	if starts[0].doomed {
+		starts = append(starts, lock{})
+	}
+	for _, start := range starts {
+		next, reply := start.apply(a)
+		if !a.Answered() || reply == a.reply.Text {
+			after = append(after, next)
+		}
+	}
+	return after
+}
+
+// apply takes GET, SET with NX and PX, or PEXPIRE. A reply of nil is empty.
+func (l lock) apply(a *attempt) (next lock, reply string) {
+	switch name := a.Words[0]; {
+	case name == "GET":
+		return l, l.holder
+	case name == "SET" && l.holder == "":
+		return lock{a.Words[2], a.dooms()}, "OK"
+	case name == "SET":
+		return l, ""
+	case l.holder == "":
+		return l, "0"
+	}
+	return lock{l.holder, a.dooms()}, "1"
+}
+
+// expiredSince reports whether a read can differ from an earlier one only because its key has expired in between.
+func (a *attempt) expiredSince(earlier *attempt) bool {
+	empty := a.reply.Text == "" && len(a.reply.Items) == 0
+	return a.key.expires && empty && a.strong() && a.Call >= earlier.Return
+}

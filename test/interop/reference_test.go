@@ -1,0 +1,121 @@
+package interop
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// startReference starts a real Redis of version 7 or later, or the program that REFERENCE_SERVER names, such as Valkey.
+func startReference(t *testing.T) driver {
+	socket := filepath.Join(t.TempDir(), "s")
+	program := cmp.Or(os.Getenv("REFERENCE_SERVER"), "redis-server")
+	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "")
+	if err := server.Start(); err != nil {
+		t.Fatalf("%v; scripts/test installs what these tests need", err)
+	}
+	t.Cleanup(func() { server.Wait() })
+	eventually(t, program+" to start", func() bool {
+		connection, err := net.Dial("unix", socket)
+		return err == nil && connection.Close() == nil
+	})
+	return driveGoRedis(t, redis.NewClient(&redis.Options{Network: "unix", Addr: socket, ReadTimeout: patience}))
+}
+
+// grammar gives the words that can take the place of each name in angle brackets.
+type grammar map[string][]string
+
+func (g grammar) draw(random *rand.Rand, name string) string {
+	choices, isName := g[name]
+	if !isName {
+		return name
+	}
+	var words []string
+	for word := range strings.FieldsSeq(choices[random.IntN(len(choices))]) {
+		words = append(words, strings.Fields(g.draw(random, word))...)
+	}
+	return strings.Join(words, " ")
+}
+
+// Every deadline here has either passed or is over a day off, so the replies do not depend on how fast the test runs.
+var expiryGrammar = grammar{
+	"<line>": {
+		"SET @ <value> <option> <option> <option>", "SET @ <value> <lifetime>", "SET @ <value> <option>",
+		"SETEX @ <span> <value>", "PSETEX @ <span> <value>", "SETNX @ <value>", "GETDEL @",
+		"GETEX @", "GETEX @ <lifetime>", "GETEX @ <option> <option>",
+		"EXPIRE @ <span>", "PEXPIRE @ <span>", "EXPIREAT @ <second>", "PEXPIREAT @ <millisecond>", "PERSIST @",
+		"HSETNX @ <value> 1", "HSET @ <value> 2", "HDEL @ <value>", "HINCRBY @ <value> 1", "INCR @", "DEL @",
+		"XADD @ * f v", "GET @", "HGETALL @", "XLEN @", "PTTL @", "<name>", "<name> @ a b c",
+	},
+	"<name>":        {"SETEX", "PSETEX", "SETNX", "HSETNX", "GETDEL", "PERSIST", "TTL", "PTTL"},
+	"<value>":       {"7", "lamp"},
+	"<option>":      {"", "", "", "NX", "xx", "GET", "get", "<lifetime>", "<lifetime>", "EX", "soon"},
+	"<lifetime>":    {"EX <span>", "px <span>", "EXAT <second>", "PXAT <millisecond>", "KEEPTTL", "PERSIST"},
+	"<span>":        {"100000000", "200000000", "3000000000", "<odd>"},
+	"<second>":      {"1", "5000000000", "253402300799", "<odd>"},
+	"<millisecond>": {"1", "5000000000", "6000000000000", "9007199254740991", "<odd>"},
+	"<odd>":         {"0", "-1", "-9223372036854775808", "9223372036854775808", "1.5", "+9", "x"},
+}
+
+func (c cluster) testRepliesMatchARealServer(t *testing.T) {
+	const keys = 32
+	steps, _ := strconv.Atoi(cmp.Or(os.Getenv("REFERENCE_STEPS"), "60"))
+	reference := startReference(t)
+	var runs sync.WaitGroup
+	for seed := range uint64(keys) {
+		level := []string{"causal", "strong"}[seed%2]
+		ours := driveGoRedis(t, redis.NewClient(&redis.Options{
+			Addr: c.addresses["eu-2"], Username: "default+" + level, Password: "any", ReadTimeout: patience,
+		}))
+		runs.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range steps {
+				drawn := expiryGrammar.draw(random, "<line>")
+				for _, line := range []string{drawn, "TYPE @", "TTL @"} {
+					line = strings.ReplaceAll(line, "@", fmt.Sprint("reference:", seed))
+					got := ours(line)
+					want := reference(line)
+					if !sameReply(line, got, want) {
+						t.Errorf("seed %d, at %s: %s gave %s, and the real server %s", seed, drawn, line, got, want)
+						return
+					}
+				}
+			}
+		})
+	}
+	runs.Wait()
+}
+
+func sameReply(line, got, want string) bool {
+	switch name, _, _ := strings.Cut(line, " "); {
+	case got == want:
+		return true
+	case name == "XADD":
+		return entryID.MatchString(got) && entryID.MatchString(want)
+	case name == "GETEX": // Redis looks at the key before it reads the time, and Tidemark refuses a bad one in any case
+		badTime := strings.Contains(got, "invalid expire time") || strings.Contains(got, "not an integer")
+		return badTime && (want == "(nil)" || strings.Contains(want, "WRONGTYPE"))
+	case name == "TTL":
+		return closeTimes(got, want, int64(patience/time.Second))
+	case name == "PTTL":
+		return closeTimes(got, want, patience.Milliseconds())
+	}
+	return false
+}
+
+func closeTimes(got, want string, slack int64) bool {
+	ours, _ := strconv.ParseInt(got, 10, 64)
+	theirs, _ := strconv.ParseInt(want, 10, 64)
+	return min(ours, theirs) > 0 && max(ours, theirs)-min(ours, theirs) <= slack
+}
