@@ -80,3 +80,8 @@ no longer share a frame. It is bounded by a node's replicas, and does not grow w
   processes, and by the race detector.
 - Shards are dealt by number and not by load, and only at a start. The cache is divided in the same way.
 - A cluster founded with the default number of shards gives each node six, and so at most six lanes.
+- A sender with nothing else to do drains a backlog more slowly with lanes: 33 to 39 s against 23 to 26, in the script of
+  `TestARegionThatRebootedInALongCutServesWhileItDrains`, which therefore fails with `LANES=2`. A backlog goes at one chunk
+  a tick, and sending it does not count as work, so ticks are 20 ms apart. A single lane gets more by chance, from its
+  other shards' events. Having all lanes share their busyness changed nothing. With idle ticks of 5 ms both took 15 s,
+  so the remedy is to count a stream that drains as work.
