@@ -267,6 +267,7 @@ func (c *connection) readReplies() error {
 		if err != nil {
 			return err
 		}
+		c.repliedAt = c.readAt
 		answered, err := c.match(reply)
 		if err != nil {
 			return err

@@ -77,3 +77,25 @@ func TestAConnectionIsGivenUpOnlyForAReplyThatIsOverdue(t *testing.T) {
 		})
 	}
 }
+
+func TestAConnectionIsKeptWhileItsNodeGoesOnAnswering(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 5
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, far)
+		c := connect(t.Context(), func(context.Context, string) (net.Conn, error) { return near, nil }, "node")
+		sent := time.Now()
+		done := make(chan *attempt, count)
+		for range count {
+			c.send(&attempt{sent: sent, deadline: sent.Add(time.Hour), done: done}, &request{words: []string{"PING"}})
+		}
+		for number := range count {
+			time.Sleep(silenceLimit - time.Second)
+			io.WriteString(far, "+PONG\r\n")
+			answered := <-done
+			if answered.err != nil {
+				t.Fatalf("attempt %d ended with %v", number, answered.err)
+			}
+		}
+	})
+}
