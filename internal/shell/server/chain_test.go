@@ -172,3 +172,39 @@ func TestSlowReadsThatWereHeldGiveWay(t *testing.T) {
 		t.Errorf("one round waited for %d of %d reads", most.Load(), count)
 	}
 }
+
+// The replies wait behind a strong one, so that none can leave.
+func TestTheValuesThatWritesReturnStayWithinTheNodesMemory(t *testing.T) {
+	const count, total = 64, 16 << 20
+	value := resp.AppendBulk(nil, make([]byte, command.MaxValueBytes))
+	for _, line := range []string{"CAUSAL - GETEX k EX 9", "GETEX k EX 9"} {
+		strong := make(chan Call, 1)
+		var served atomic.Int64
+		h := start(t, Limits{TotalBytes: total}, func(call Call) {
+			if call.Request.Level == command.Strong {
+				strong <- call
+				return
+			}
+			links := len(call.Request.Chain)
+			call.Done(command.Response{Reply: value, Chain: slices.Repeat([]command.Response{{Reply: value}}, links)})
+			served.Add(int64(1 + links))
+		})
+		client := h.dial()
+		client.send(append([]string{"STRONG - GET k"}, slices.Repeat([]string{line}, count)...)...)
+		h.eventually("the writes have run", func() bool { return served.Load() == count })
+		describe(<-strong)
+		client.expect("[STRONG…")
+		kept := 0
+		for range count {
+			reply := client.read()
+			if len(reply) >= command.MaxValueBytes {
+				kept += command.MaxValueBytes
+			} else if !strings.HasPrefix(reply, "(error) UNKNOWN") {
+				t.Fatalf("%s took effect, and got %s", line, reply)
+			}
+		}
+		if kept > total || kept < total/2 {
+			t.Errorf("%s: the node kept %d bytes of replies, with a limit of %d", line, kept, total)
+		}
+	}
+}

@@ -32,6 +32,9 @@ var (
 		"command is too large: the limits are %d bytes for a key, %d for a value, and %d bytes and %d words in all",
 		command.MaxKeyBytes, command.MaxValueBytes, command.MaxCommandBytes, maxWireWords)
 	errNoMemory = command.Errorf(command.Overloaded, "this node has no memory free for a request or reply so large; retry later, or ask for less")
+
+	errReplyLost = command.Errorf(command.Unknown,
+		"the write was made, but this node has no memory free for its reply; retry with the same ONCE id")
 )
 
 // connection is one client, as the goroutine that reads from it sees it.

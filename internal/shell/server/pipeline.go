@@ -232,7 +232,7 @@ func (p *pipeline) finish(c *call, response command.Response) {
 	}
 	switch bytes := replyBytes(response); {
 	case c.request.Operation.Writes():
-		// Unlike a read it cannot be repeated or refused now. Its reply is small, and paid for.
+		response = p.keepWritten(c, response)
 	case bytes == 0 || p.charge(bytes, c == p.head):
 		c.charged += bytes
 	case c == p.head:
@@ -243,6 +243,20 @@ func (p *pipeline) finish(c *call, response command.Response) {
 		return
 	}
 	p.conclude(c, response)
+}
+
+// keepWritten pays for the value that a write such as GETEX returns. Unlike a read, the write cannot be repeated or
+// refused now. So it may pass the connection's limit, and past the node's its reply is lost. The mutex is held.
+func (p *pipeline) keepWritten(c *call, response command.Response) command.Response {
+	bytes := replyBytes(response)
+	paid := bytes == 0 || p.memory.charge(bytes)
+	if paid {
+		c.charged += bytes
+	} else {
+		response.Reply = nil
+		response.Error = errReplyLost
+	}
+	return response
 }
 
 // postpone drops a read before it has run, if an earlier reply has found no room.

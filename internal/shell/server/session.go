@@ -194,6 +194,7 @@ func (p *pipeline) concludeBare(response *command.Response) {
 		s.past = response.Past
 	}
 	p.concludeLinks(response)
+	response.Chain = nil // it would hold on to replies that were not kept
 	s.busy = false
 	if s.claim() {
 		p.reactor.Post(p.advance)
@@ -209,7 +210,7 @@ func (p *pipeline) concludeLinks(first *command.Response) {
 	for index, link := range links {
 		switch {
 		case index < len(first.Chain):
-			link.response = first.Chain[index]
+			link.response = p.keepWritten(link, first.Chain[index])
 		case first.DoubtsChain():
 			link.response = command.Response{Error: first.Error}
 		default:
