@@ -480,24 +480,42 @@ func TestAPowerCutEverywhereStopsNoCheckoutWithAnID(t *testing.T) {
 				s.visit(us).gets(strong, "ONCE id INCR "+s.keyIn(0, "before"), "1")
 				s.Sleep(2 * time.Second)
 				s.cutPower(s.Machines...)
-				for _, machine := range s.except(off) {
-					s.switchOn(machine)
+				if absent == 0 {
+					s.switchOnAll(s.Machines)
+				} else {
+					s.switchOnForFirstShardOnly(off[0])
 				}
-				s.Sleep(2 * time.Second)
-				for _, machine := range off {
-					s.strike(machine)
-				}
-				s.Sleep(13 * time.Second)
+				s.Sleep(15 * time.Second)
 				for region := range hlc.Region(hlc.Regions) {
 					buyer := s.visitAt(s.roster(0, region)[0])
 					buyer.gets(strong, "INCR "+s.keyIn(0, fmt.Sprint("bare", region)), "1")
 					s.visitAt(buyer.machine).gets(strong, "ONCE id INCR "+s.keyIn(0, fmt.Sprint("sold", region)), "1")
 					s.visitAt(buyer.machine).gets(causal, "ONCE id INCR "+s.keyIn(0, fmt.Sprint("views", region)), "1")
 				}
+				if absent > 0 {
+					s.visitAt(s.roster(1, us)[0]).gets(strong, "GET "+s.keyIn(1, "waits"), "NOQUORUM")
+				}
 				s.switchOnLater(off...)
 			})
 		})
 	}
+}
+
+func (s scene) switchOnAll(machines []*world.Machine) {
+	for _, machine := range machines {
+		s.switchOn(machine)
+	}
+}
+
+// switchOnForFirstShardOnly leaves off a machine that holds all the other shards. A strike would free those too.
+// So it runs in turn with another such machine: the first shard hears from each, and the others never have both.
+func (s scene) switchOnForFirstShardOnly(off *world.Machine) {
+	second := s.except(append(s.machines(s.Map.Holders(0)), off))[0]
+	s.switchOnAll(s.except([]*world.Machine{second}))
+	s.Sleep(3 * time.Second)
+	s.cutPower(off)
+	s.Sleep(2 * time.Second)
+	s.switchOn(second)
 }
 
 // The machine that is left in eu is in touch, but its region can send nothing. With a true word the strong log has lost nothing.
