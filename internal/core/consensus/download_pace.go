@@ -3,10 +3,9 @@ package consensus
 import "time"
 
 const (
-	// A download never goes slower than this, or its source's log could outgrow its limit before a large shard was copied.
-	slowestDownload, fastestDownload = 16 << 20, 512 << 20 // bytes a second
-	// firstMovePace is where a move starts, since nothing waits for it. Any other download starts at full speed.
-	firstMovePace = 32 << 20
+	// These are bytes a second, for one log. A move starts at its slowest, since nothing waits for it. Any other
+	// download starts at full speed, and gives way less, since its shard lacks a copy meanwhile.
+	slowestMove, slowestRefill, fastestDownload = 32 << 20, 64 << 20, 512 << 20
 	// tolerableDelay is how much longer than at their best the logs' writes may take during a download.
 	tolerableDelay = 2 * time.Millisecond
 	// paceSlack is how far a download may run ahead of its pace, or make up for lost time. A rest ends only at a tick.
@@ -25,14 +24,18 @@ type downloadPace struct {
 func (p *downloadPace) after(pageBytes int, urgent bool, trip, now time.Duration) time.Duration {
 	const faster, slower = 1.03, 0.8
 	if p.bytesPerSecond == 0 {
-		*p = downloadPace{bytesPerSecond: firstMovePace, bestTrip: trip, dueAt: now}
+		*p = downloadPace{bytesPerSecond: slowestMove, bestTrip: trip, dueAt: now}
 		if urgent {
 			p.bytesPerSecond = fastestDownload
 		}
 	}
+	slowest := float64(slowestMove)
+	if urgent {
+		slowest = slowestRefill
+	}
 	p.bestTrip = min(p.bestTrip, trip)
 	if trip > p.bestTrip+tolerableDelay {
-		p.bytesPerSecond = max(slowestDownload, p.bytesPerSecond*slower)
+		p.bytesPerSecond = max(slowest, p.bytesPerSecond*slower)
 	} else {
 		p.bytesPerSecond = min(fastestDownload, p.bytesPerSecond*faster)
 	}

@@ -20,9 +20,9 @@ func settledPace(urgent bool, tripAt func(bytesPerSecond float64) time.Duration)
 }
 
 func TestADownloadTakesWhatClientsLeave(t *testing.T) {
-	for _, urgent := range []bool{false, true} {
+	for urgent, slowest := range map[bool]float64{false: 32, true: 64} {
 		for _, usualTrip := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
-			for spareMiB, want := range map[float64]float64{0: 16, 100: 100, 10_000: 512} {
+			for spareMiB, want := range map[float64]float64{0: slowest, 100: 100, 10_000: 512} {
 				got := settledPace(urgent, func(bytesPerSecond float64) time.Duration {
 					if bytesPerSecond > spareMiB*(1<<20) {
 						return usualTrip + 5*time.Millisecond

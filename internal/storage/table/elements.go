@@ -135,7 +135,7 @@ func (r *Record) mayStore(name string) bool {
 func (r *Record) mayWait() bool {
 	if r.missed = r.peeking; !r.peeking {
 		r.table.cache.waits++
-		r.table.dropped = true
+		r.table.dropped = r.table.dropped || r.small() // looking ahead does nothing for a larger one
 	}
 	return !r.peeking
 }
