@@ -1,5 +1,7 @@
 # New keys after a restart
 
+*Partly superseded: [entries now wait for their keys, and the store compacts early while it is searched](beyond-memory.md).*
+
 **Problem.** A table knows that a key is new only once it has read all its rows. It stopped reading when the cache was full, so with
 more data than cache every new key was searched for on disk, and the core waited for those that were not fetched in time.
 

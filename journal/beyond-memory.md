@@ -1,0 +1,71 @@
+# Twenty times as much data as memory
+
+**Problem.** With data 14 times its caches, a node at 11,000 ops/s had a p99 of about 20 ms. On a disk that takes half a
+millisecond a third of its requests failed, while the disk was 94% idle: the node blocked its own threads.
+
+`test/large` makes the figures below. All are **single runs**, and those of serving lasted only 20 s, on a 32-core virtual
+machine whose host was busy, beside a second cluster on the same disk. Trust the collapses and the counts, not the tails.
+
+## Serving
+
+Two million items, 64 MiB for keys, 64 for blocks and 48 of page cache, on three cores. The versions took turns on one
+folder, in this order. The slow disk adds 500 µs to every block that a search reads, even from the page cache.
+
+| | ops/s | read p50 / p99, ms | write | failed | reads by the core, a second |
+| --- | ---: | --- | --- | ---: | ---: |
+| new, straight after loading, from 32 sublevels to 4 | 11,000 | 2.2 / 15 | 3.3 / 20 | 0 | 5 |
+| old, on the store that this left, and with 160 MiB for blocks | 11,000 | 3.6 / 12 | 3.8 / 12 | 0 | |
+| new, slow disk | 11,000 | 5.3 / 16 | 4.4 / 16 | 0 | 31 |
+| that, without threads for the readers | 11,000 | 2,130 / 2,900 | 1,253 / 2,671 | 67% | 850 |
+| that, with threads, but entries do not wait for keys | 11,000 | 1,507 / 2,802 | 746 / 1,589 | 68% | |
+| new, in the other cluster, straight after loading, for 210 s | 22,000 | 30 / 2,228 | 81 / 1,958 | 11% | |
+
+So the slow disk no longer brings a node down, and it takes both changes. No run kept to 10 ms, and none shows a gain on
+the fast disk. At 22,000 the three cores were full: compactions had 28% of the profile, reads of files 12% and the core 15%.
+
+- **Threads.** A goroutine in a read of a file keeps its place among `GOMAXPROCS`. A trial gave the place up through two
+  of the runtime's private functions. We add a place for each reader instead, while the store is searched. Asynchronous
+  reads were not built: containers often forbid `io_uring`, and Linux's older kind bypasses the page cache.
+- **Entries wait for their keys.** This had [twice shown no gain](census.md), perhaps because the readers lacked threads.
+  It now also starts the fetches that are missing, which covers collection, a drain and a replay. A member that is far
+  behind sends for many entries' keys at once. Waiting for each in turn is our guess at why it did harm after a restart.
+  The price is that an entry which reveals many cold keys delays its own shard's writes.
+- **Warming** reads in the background. Past the cache's size it reads on only while searches are for absent keys.
+- **A collection's rows stay together.** Pebble took them for old versions, and moved their values to the file's end. An
+  earlier trial of this change brought a cart from 1.8 reads to 1.1, and a thread from 3.5 to 1.2, with full compaction.
+- Lasting readers, and compacting at three sublevels while the store is searched, were not measured by themselves.
+
+## Growing a store
+
+Ids are scattered, so every checkpoint overlaps its whole shard. The first two runs had six cores and a disk of a crowded
+machine, where a write took about 3 ms.
+
+| | reached | what happened |
+| --- | --- | --- |
+| transfers of 64 KiB | 19 GB | Four compactions wrote about 25 MB/s together. They now use 1 MiB when they are behind. |
+| 1 MiB | 50 GB, at 210,000 writes/s | They wrote 60 to 110 MB/s, and **did not keep up**: 177 sublevels, and 191 after two minutes at 50,000 writes/s. Then the disk ran short. |
+
+We had assumed that Pebble stops writes at 96 sublevels. It does not stop ingested tables, so the node now refuses writes
+at 128. The third run had the 32 cores, and held its growth to 48 sublevels. Each column is 20 s.
+
+| GB | 4.5 | 8.5 | 12 | 14 | 17 | 19 | 21 | 22 | 25 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thousand writes/s | 885 | 732 | 751 | 280 | 512 | 450 | 490 | 89 | 666 |
+| bytes written for each | 1.7 | 2.9 | 2.2 | 7.3 | 4.3 | 3.8 | 5.1 | 12.5 | 3.8 |
+
+Then, at 50,000 writes and up to 5,000 checked reads a second, the sublevels went 39, 26, 21, 12, 8, 9, and the bytes written
+for each 24, 40, 31, 22, 10, 4. That is too short to have settled. At 1.5 TB we expect 20 to 30, which is within the
+490 MB/s seen here, so there is still one store, with up to eight compactions and files of up to 64 MiB.
+
+## Refills, moves and loading
+
+Several tables are now written at once. A download slows down while the logs' writes at either end take 2 ms longer than
+at their best. With a floor of 16 MiB/s for each shard, six shards of 981 MiB came in 11.9 s, or 82 MiB/s, with no client to
+give way to. That is about the floor, and the receiver used under two cores, so the machine's noise probably held it there.
+The floors are now 64 MiB/s for a refill and 32, the old cap, for a move. **That has not been measured, nor has either under load.**
+
+Loading 14 million writes went at 95,000 a second, falling from 154,000 to 55,000, with two clusters loading at once.
+The loader has a fixed number of writes in flight for each kind of key, and the kinds end at different times, which may
+be part of the fall.
+
+**Left open.** Ten-minute runs on a quiet machine; the CPU of a fetch; and what all this costs when the data fits in memory.
