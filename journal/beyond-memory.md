@@ -31,8 +31,8 @@ the fast disk. At 22,000 the three cores were full: compactions had 28% of the p
   behind sends for many entries' keys at once. Waiting for each in turn is our guess at why it did harm after a restart.
   The price is that an entry which reveals many cold keys delays its own shard's writes.
 - **Warming** reads in the background. Past the cache's size it reads on only while searches are for absent keys.
-- **A collection's rows stay together.** Pebble took them for old versions, and moved their values to the file's end. An
-  earlier trial of this change brought a cart from 1.8 reads to 1.1, and a thread from 3.5 to 1.2, with full compaction.
+- **A collection's rows stay together.** Pebble took them for old versions, and moved their values to the file's end. In
+  the store's test, four rows cost 2.1 reads before and 1.0 now. An earlier trial brought a cart from 1.8 reads to 1.1, and a thread from 3.5 to 1.2, with full compaction.
 - Lasting readers, and compacting at three sublevels while the store is searched, were not measured by themselves.
 
 ## Growing a store
@@ -69,3 +69,7 @@ The loader has a fixed number of writes in flight for each kind of key, and the 
 be part of the fall.
 
 **Left open.** Ten-minute runs on a quiet machine; the CPU of a fetch; and what all this costs when the data fits in memory.
+
+In the simulator, with a cache of 1 MiB, collecting from 1,000 carts of 1,500 bytes cost the core 512 reads without the look
+ahead, and at most 20 with it. With carts of 4,000 bytes it still made 59. Probably unsaved keys then fill the cache, and
+fetched ones are evicted before they are used. We did not confirm that.

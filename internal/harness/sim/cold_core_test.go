@@ -30,8 +30,9 @@ func TestColdKeysAreNotReadInTheCore(t *testing.T) {
 			heal()
 		},
 		"collection": func(s scene, watched *world.Machine) {
-			eachKey(s, "DEL k%d", "1")
-			eachKey(s, "SET other%d "+strings.Repeat("x", 4000), "OK")
+			// The large field has each cart evicted again before its tombstone is due.
+			eachKey(s, "HSET cart%d gone 1 kept "+strings.Repeat("x", 1500), "2")
+			eachKey(s, "HDEL cart%d gone", "1")
 			leader, _, _ := s.cast(us)
 			collected := func() bool { return leader.Status().Counters["tombstones collected"] >= keys }
 			s.expect(s.Until(time.Minute, collected), "the tombstones stay")
