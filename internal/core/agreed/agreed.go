@@ -363,7 +363,7 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 	}
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
-		m.settleDeadline(record, c.Key)
+		m.settleDeadline(record, c)
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, cell.Author{Origin: cell.Strong, Stamp: m.clock, Epoch: m.epoch}); len(parts) > 0 {
 			record.Merge(parts, token)

@@ -11,6 +11,8 @@ import (
 // A lease reaches LeaseLength past real time, and at least leaseMargin past the
 // logical clock. Measuring it from the logical clock alone would push the
 // region's clocks further ahead at every handover.
+//
+// The strong log allows for LeaseLength as it evaluates a write, so to change that is a change of format.
 const (
 	LeaseLength = 200 * time.Millisecond
 	leaseMargin = 20 * time.Millisecond

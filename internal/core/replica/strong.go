@@ -118,7 +118,8 @@ func (r *Replica) compareAndOffer(c *Call) {
 		c.Reroute(c, errOrphansAwaited)
 		return
 	}
-	if !c.Operation.Writes() && r.awaitsMark(c, ours, (*Replica).offerWhenCovered) {
+	mayOnlyRead := !c.Operation.Writes() || c.Operation.Conditional()
+	if mayOnlyRead && r.awaitsMark(c, ours, (*Replica).offerWhenCovered) {
 		return
 	}
 	cost := strongCost(&c.Command, ours, theirs)
