@@ -88,5 +88,10 @@ func (m *Machine) decodeReservations(r *wire.Reader) {
 	}
 }
 
-// IsReservationRow reports whether a row of the machine's space belongs to its reservations.
-func IsReservationRow(name []byte) bool { return len(name) > 0 && name[0] == reservedSpace }
+// ReservationRow returns a row's name among the reservations, given that in the machine's space, or nil.
+func ReservationRow(name []byte) []byte {
+	if len(name) > 0 && name[0] == reservedSpace {
+		return name[1:]
+	}
+	return nil
+}

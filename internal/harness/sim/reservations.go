@@ -4,8 +4,11 @@ import (
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/harness/verify/check"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/reservation"
 )
 
 // awaitLapses leaves a record by which the final reads must find every brief reservation released.
@@ -24,8 +27,26 @@ func (r *run) awaitLapses() {
 	r.Sleep(check.LapseLimit)
 }
 
-// isReservation reports whether a row of the state store is one of those, which outlast their keys.
-func isReservation(rowKey []byte) bool {
-	log, name := consensus.MachineRow(rowKey)
-	return log == peers.StrongLog && agreed.IsReservationRow(name)
+// reservationBytes returns the size of the rows that rightly outlast their keys: the marks of doubt, and for each id
+// that is held or remembered, its row and its place in an index. It is zero if there are more.
+func reservationBytes(machine *world.Machine) (size int) {
+	rowsLeft := 0
+	for _, replica := range machine.Status().Replicas {
+		rowsLeft += 2 * int(replica.ReservationsHeld+replica.ReservationsKept)
+	}
+	machine.State().Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(key, value []byte) bool {
+		log, name := consensus.MachineRow(key)
+		name = agreed.ReservationRow(name)
+		if log == peers.StrongLog && name != nil {
+			size += len(key) + len(value)
+			if !reservation.IsMarkRow(name) {
+				rowsLeft--
+			}
+		}
+		return true
+	})
+	if rowsLeft < 0 {
+		return 0
+	}
+	return size
 }

@@ -42,6 +42,23 @@ func TestAReservationIsReleasedOnceThoughNobodyAsks(t *testing.T) {
 	})
 }
 
+func TestOnlyHeldAndConfirmedReservationsTakeSpace(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		buyer := s.visit(us)
+		buyer.gets(strong, "SET stock 99", "OK")
+		s.Together(severalKeys, func(index int) {
+			for _, rest := range []string{"held 1 PX 999000", "kept 1 PX 999000", "freed 1 PX 999000", "late 1 PX 9"} {
+				s.visit(us).ask(strong, fmt.Sprintf("RESERVE stock %d%s", index, rest))
+			}
+		})
+		s.Sleep(2 * s.Limits.CheckpointInterval)
+		buyer.eachGets(strong, "CONFIRM stock %dkept", "1")
+		buyer.eachGets(strong, "RELEASE stock %dfreed", "1")
+		buyer.gets(strong, "DEL stock", "1")
+		s.awaitCollection()
+	})
+}
+
 // The agreed state has heard of neither weaker write when the first two lapse, and has dropped the third key.
 func TestAReleaseAddsNothingToAKeyThatIsGoneOrNoCount(t *testing.T) {
 	stageWith(t, 1, func(shape *Shape) {

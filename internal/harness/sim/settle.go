@@ -275,12 +275,10 @@ func (r *run) awaitCollection() {
 		machine.State().Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(key, value []byte) bool {
 			if isHeader(key) && len(value) <= allowed && headers < 2*replicas {
 				headers, headerBytes = headers+1, headerBytes+len(key)+len(value)
-			} else if isReservation(key) {
-				headerBytes += len(key) + len(value)
 			}
 			return true
 		})
-		return machine.StateBytes()-headerBytes > bytesPerReplica*replicas
+		return machine.StateBytes()-headerBytes-reservationBytes(machine) > bytesPerReplica*replicas
 	}
 	for deadline := r.Now() + 2*shortOnceWindow + recoveryBound; r.Now() < deadline; r.Sleep(time.Second) {
 		if !slices.ContainsFunc(r.Machines, bloated) {

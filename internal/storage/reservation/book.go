@@ -112,6 +112,15 @@ func (b *Book) MarkDoubt(key []byte, through hlc.Timestamp) {
 	b.write(b.rows.load(key, nil), Row{State: InDoubt, MadeAt: through})
 }
 
+// IsMarkRow reports whether a row of a book's space is from MarkDoubt.
+func IsMarkRow(name []byte) bool {
+	if name[0] != rowSpace {
+		return false
+	}
+	_, id := SplitName(name[1:])
+	return len(id) == 0
+}
+
 // Doubts reports whether a mark has put one of a key's rows in doubt.
 func (b *Book) Doubts(key []byte, row Row) bool {
 	return b.anyMarked && b.Get(key, nil).covers(row)
