@@ -173,26 +173,35 @@ func TestSlowReadsThatWereHeldGiveWay(t *testing.T) {
 	}
 }
 
-// The replies wait behind a strong one, so that none can leave.
+// The replies wait behind a strong one, so that none can leave. None comes until the whole pipeline has been read,
+// since the node would stop reading it.
 func TestTheValuesThatWritesReturnStayWithinTheNodesMemory(t *testing.T) {
 	const count, total = 64, 16 << 20
 	value := resp.AppendBulk(nil, make([]byte, command.MaxValueBytes))
 	for _, line := range []string{"CAUSAL - GETEX k EX 9", "GETEX k EX 9"} {
-		strong := make(chan Call, 1)
+		strong := make(chan Call, 2)
+		allRead := make(chan struct{})
 		var served atomic.Int64
 		h := start(t, Limits{TotalBytes: total}, func(call Call) {
 			if call.Request.Level == command.Strong {
 				strong <- call
 				return
 			}
-			links := len(call.Request.Chain)
-			call.Done(command.Response{Reply: value, Chain: slices.Repeat([]command.Response{{Reply: value}}, links)})
-			served.Add(int64(1 + links))
+			links := slices.Repeat([]command.Response{{Reply: value}}, len(call.Request.Chain))
+			go func() {
+				<-allRead
+				call.Done(command.Response{Reply: value, Chain: links})
+				served.Add(int64(1 + len(links)))
+			}()
 		})
 		client := h.dial()
 		client.send(append([]string{"STRONG - GET k"}, slices.Repeat([]string{line}, count)...)...)
-		h.eventually("the writes have run", func() bool { return served.Load() == count })
+		client.send("STRONG - GET last")
+		first := <-strong
 		describe(<-strong)
+		close(allRead)
+		h.eventually("the writes have run", func() bool { return served.Load() == count })
+		describe(first)
 		client.expect("[STRONG…")
 		kept := 0
 		for range count {
