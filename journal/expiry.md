@@ -49,6 +49,14 @@ Most of the keys had been found cached, and were evicted before their marks came
 The first script for an extension that is agreed but not published did not catch its mutant. It needed other deletions
 to keep the floor close behind, and several phases of the sweep.
 
+## A crowd, on a machine with no time to spare
+
+One run had 478,000 keys due within one second, on nine nodes that shared four cores with other work. All were marked
+within 50 s, by 482,537 marks, so the regions hardly repeated each other. 96% were reclaimed within 80 s. But one client's
+median write went from 21 ms to between 145 and 252 ms during the marking. Of its 115 reads in the first 40 s, 29 showed
+an overdue key, which fits a wait of only 100 ms for a mark. The pace goes by estimated costs, and does not yield when a node is short of time.
+Resting longer after a slow round is the next thing to try. Neither this nor the cost to `shop` has been measured on a quiet machine.
+
 ## Limits
 
 - A causal reader in a cut-off region sees an extended lock go, and come back at the heal. Only strong readers never do.
