@@ -40,7 +40,9 @@ With 40 million users and 120 shards, merging gained only twofold.
 - Lowering the threshold was expected to make random seeds use spans. Twelve seeds with a cut every few seconds folded 16 times,
   because batches won the race. The origin now rests its batches for 600 ms when a region returns far behind. Forty seeds then folded 400 times.
 - Spans were expected to leave exactly the rows of a replay. They do, unless a span overlaps deletions that the receiver has collected.
-  It then brings back tombstones, and a later count keeps their spent tallies. The values are equal, and so are all of a region's replicas.
+  It then brings back tombstones, which was thought harmless. But a later count went on from an outdated spent tally, and read 1 here
+  and -4 in a region that still had the last deletion. Filtering by stamp alone also lost the late mark of an old deadline.
+  A fold now takes an old tally or pending deadline only if the key still has it.
 - A sender first dropped its span whenever no region asked for it, and named each merge at random. On an overloaded machine, where
   leaders changed and fell silent all the time, 18 streams were merged 80 times and each transfer began again. A span now outlasts
   five seconds of silence, and is named by its checksum.

@@ -223,3 +223,65 @@ func TestCollectionAndCopiesWaitForAFold(t *testing.T) {
 		listener.Apply(Fold(1 << 20))
 	}
 }
+
+// hear has the machine receive and show all that another has written.
+func (m *Machine) hear(other *Machine) {
+	m.Apply(Receive(other.batchFor(m)))
+	m.Apply(Cover(other.clock, m.Closed()))
+}
+
+// foldWholeStream has the machine leap to the end of another's stream, by a span that goes back to its start.
+func (m *Machine) foldWholeStream(t *testing.T, other *Machine) {
+	target := max(m.clock, other.clock) + 1
+	silent := servingMachine(t, m.region.Third(other.region))
+	applyAll([]*Machine{other, silent}, Cover(target, hlc.Vector{}))
+	m.hear(silent)
+	applyAll([]*Machine{m}, other.spansOf(1, target, 1<<20)...)
+	m.Apply(Cover(target, m.both(target)))
+	if !m.Folding() {
+		t.Fatal("nothing was switched on")
+	}
+	m.Apply(Fold(1 << 20))
+}
+
+// The span has the first of two deletions. A count that went on from that one would meet the second in us.
+func TestASpanBringsBackNoTallyThatWasCollected(t *testing.T) {
+	sender, receiver := servingMachine(t, us), servingMachine(t, ap)
+	receiver.do(t, "INCR", "count")
+	sender.hear(receiver)
+	sender.do(t, "DEL", "count")
+	receiver.hear(sender)
+	receiver.do(t, "INCRBY", "count", "5")
+	receiver.do(t, "DEL", "count")
+	sender.hear(receiver)
+	receiver.hear(sender)
+	receiver.data.collect(hlc.Max, receiver.clock, 0)
+
+	receiver.foldWholeStream(t, sender)
+	receiver.do(t, "INCR", "count")
+	sender.hear(receiver)
+	for _, m := range []*Machine{sender, receiver} {
+		if count := m.Record([]byte("count")).Cell("").Value(); string(count) != "1" {
+			t.Errorf("region %d counts %q, after a deletion and one increment", m.region, count)
+		}
+	}
+}
+
+// A mark bears the stamp of its deadline's write, which may be long before the horizon.
+func TestASpanBringsTheMarkOfAnOldDeadline(t *testing.T) {
+	sender, receiver := servingMachine(t, us), servingMachine(t, ap)
+	key := []byte("lock")
+	sender.do(t, "SET", "lock", "held", "EX", "1")
+	receiver.hear(sender)
+	receiver.data.collect(hlc.Max, receiver.clock, 0)
+	sender.Apply(Cover(sender.Record(key).Deadline().At+1, hlc.Vector{}))
+	sender.Apply(Lapse(key))
+	if !sender.Record(key).Gone() {
+		t.Fatal("the key did not expire")
+	}
+
+	receiver.foldWholeStream(t, sender)
+	if !receiver.Record(key).Gone() {
+		t.Error("the key is still shown, though the frontier has passed its mark")
+	}
+}

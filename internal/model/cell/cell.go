@@ -255,6 +255,24 @@ func (c Cell) Only(keep func(Origin, hlc.Timestamp) bool) Cell {
 	return c
 }
 
+// WithoutCollected returns what of the cell may be merged into held, which has had every write up to a time and may have
+// dropped the tombstones of some. A reset or a lapse bears the stamp of what it ends, however late it was made, so it
+// stays if held still has that. Otherwise even a spent tally goes: Add would go on from its total, which may be outdated.
+func (c Cell) WithoutCollected(held Cell, through hlc.Timestamp) Cell {
+	if c.present && c.stamp <= through {
+		c = c.withoutValue()
+	}
+	holdsDeadline := c.deadline.compareWrite(held.deadline.stamp, held.deadline.origin) == 0
+	if c.deadline.Pending() && c.deadline.stamp <= through && !holdsDeadline {
+		c.deadline = Deadline{}
+	}
+	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {
+		_, found := slices.BinarySearchFunc(held.tallies, t, compareIdentity)
+		return t.total.stamp <= through && !found
+	})
+	return c
+}
+
 // NarrowedTo returns no more of a cell than the size of part, which it includes. It keeps whatever deletes any of part. It leaves out
 // a later value and other tallies, so it is only for a copy that has had those already, and has them still unless they were deleted.
 func (c Cell) NarrowedTo(part Cell) Cell {

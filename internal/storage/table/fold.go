@@ -95,7 +95,7 @@ func (t *Table) fold(record *Record) {
 			written, err := fragment.DecodeCells(&f.decoded)
 			invariant.Check(32, err == nil, "a stored span does not decode")
 			vector = vector.Join(written)
-			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts)
+			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts, record)
 		}
 	}
 	// A key with no cells has no row for a vector. To save one would raise Collected, at a time that is in no log.
@@ -110,12 +110,13 @@ func (t *Table) fold(record *Record) {
 }
 
 // appendUncollected leaves out the writes up to the horizon, which could otherwise come back from a deletion.
-func (l *Layer) appendUncollected(kept, parts []cell.Part) []cell.Part {
+func (l *Layer) appendUncollected(kept, parts []cell.Part, record *Record) []cell.Part {
 	if l.Horizon == 0 {
 		return append(kept, parts...)
 	}
+	record.LookAheadTo(parts)
 	for _, part := range parts {
-		part.Cell = part.Cell.Only(func(_ cell.Origin, stamp hlc.Timestamp) bool { return stamp > l.Horizon })
+		part.Cell = part.Cell.WithoutCollected(record.Cell(part.Name), l.Horizon)
 		if !part.Cell.IsZero() {
 			kept = append(kept, part)
 		}
