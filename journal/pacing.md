@@ -1,0 +1,47 @@
+# Rounds that cost what the load needs
+
+**Problem.** Nine nodes used over eight cores at 20,000 ops/s, and each synced 1,000 to 1,200 times a second. By a count on paper, three
+rounds in four carried nothing of a client's: only another region's batch, or a step of the frontier. A write waited behind their syncs.
+
+**Method.** Each candidate was behind a switch, and `scripts/trial` changed the switches every second of one run, in random order.
+A figure is one run's median second, on 32 cores of an EPYC Milan, which is slower than the machine of earlier pages.
+The switches are in `0b72af5` and `8ac139c`. Those were rebased after the runs, and need an unused import removed from `peers.go`.
+
+## Options, with the log in Pebble
+
+Three runs, with 40,000 items and 60,000 users. Rows marked + add to the one above.
+
+| at 20,000 ops/s | server cores | write p50, ms | p99 |
+| --- | --- | --- | --- |
+| as it was | 8.7, 8.4, 8.1 | 3.2, 3.1, 2.9 | 5.3, 4.9, 5.2 |
+| + naps and waits that bypass Go's scheduler | 8.5, 8.3, 8.0 | 3.2, 3.1, 2.8 | 5.6, 5.5, 5.3 |
+| + **other regions' writes wait up to 5 ms, and leaders join each other's rounds** | 8.3, 7.5, 7.2 | 2.9, 2.6, 2.5 | 4.7, 4.6, 5.3 |
+| that, with no naps and rounds of 0.5 ms | 8.0, 7.8, 7.5 | 2.7, 2.6, 2.4 | 4.3, 4.6, 4.7 |
+| that, with ticks and waits of 10 ms, and no naps in the core | 7.0, 7.1, 6.4 | 2.6, 2.5, 2.2 | 6.8, 4.2, 5.2 |
+| that, with the crowded tempo below, and no naps in the core | 7.0, 6.5, 6.4 | 3.9, 3.8, 3.7 | 6.1, 6.3, 6.4 |
+
+| at 400,000 ops/s | server cores | write p50, ms | p99 |
+| --- | --- | --- | --- |
+| as it was | 16.9, 16.4, 16.9 | 7.6, 6.1, 6.3 | 19.8, 14.8, 13.8 |
+| + the first two changes above | 17.1, 16.2, 16.7 | 7.3, 6.1, 5.6 | 15.5, 12.0, 13.8 |
+| + **the crowded tempo: rounds of 2 ms with one sync, and strong rounds of 4** | 16.0, 14.5, 15.4 | 7.0, 5.8, 6.4 | 16.1, 14.0, 16.9 |
+| that, forwarding only just before a round | 15.3, 14.7, 15.0 | 8.1, 6.9, 7.1 | 20.7, 17.7, 15.2 |
+| that, with rounds of 3 ms and naps of 0.4 | 15.7, 13.3, 13.5 | 8.1, 6.9, 7.1 | 23.4, 13.6, 14.4 |
+| that, with each node held to three cores | 15.9, 14.0, 14.2 | 7.5, 5.7, 6.6 | 17.5, 13.7, 16.6 |
+| that, with time slices of 0.1 ms | 16.5, 15.1, 14.9 | 7.9, 6.6, 6.4 | 19.1, 13.8, 15.4 |
+
+In two earlier runs, one of them on a busy host, twelve threads for six and a collector that ran only at its memory limit changed no more than the noise.
+
+**Choice.** The bold rows. The crowded tempo costs over a millisecond when the load is light, so a lane takes it only from 5,000 commands a second.
+That threshold is reasoned, not searched for. We meant to go by how busy the loop is, but rounds alone keep it 45% busy at 20,000 ops/s, against 85% at 400,000.
+Longer ticks would delay every stream, and so strong writes.
+
+**No common clock.** A prototype aligned rounds by the wall clock. Here a leader that gets another's entries starts its own round up to half a period early.
+Of any two, one is in its later half, so they fall into step. Real nodes then synced 500 to 525 times a second. In the simulator, taking out either that
+rule or the gate raises the syncs by half.
+
+**Wrong guesses.** We expected the scheduler's hand-offs to be most of a light load's cost, and bypassing them saved 1 to 2%. We also expected fewer rounds to mean
+fewer turns. A loop still takes about 4,000 a second at 20,000 ops/s, at 0.1 ms each.
+
+**The hot path is flat.** In a profile with the batches of 400,000 ops/s, applying was 15% of a node, and no function of ours over 3%. We removed the largest
+sources of small allocations, about 1% of the profile. Changing a count in place could save under 2%, and was not built.
