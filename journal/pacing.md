@@ -45,3 +45,34 @@ fewer turns. A loop still takes about 4,000 a second at 20,000 ops/s, at 0.1 ms 
 
 **The hot path is flat.** In a profile with the batches of 400,000 ops/s, applying was 15% of a node, and no function of ours over 3%. We removed the largest
 sources of small allocations, about 1% of the profile. Changing a count in place could save under 2%, and was not built.
+
+## With the segment log and sliced checkpoints
+
+Three more runs, made in the same way.
+
+| | server cores | write p50, ms | p99 |
+| --- | --- | --- | --- |
+| 20,000: no switch on | 8.4, 7.9, 8.2 | 2.5, 2.5, 2.6 | 4.2, 4.7, 5.0 |
+| + **waiting and joining** | 8.5, 8.0, 8.3 | 2.3, 2.3, 2.4 | 4.5, 5.8, 4.2 |
+| + bypassing the scheduler, in the log's goroutine too | 7.2, 7.9, 7.4 | 2.2, 2.2, 2.2 | 4.1, 4.1, 5.1 |
+| 400,000: no switch on | 15.8, 15.1, 15.3 | 4.7, 5.3, 5.5 | 12.3, 14.6, 14.7 |
+| + **waiting and joining** | 15.8, 15.0, 15.1 | 4.5, 5.3, 5.3 | 13.2, 15.6, 15.3 |
+| + **the crowded tempo** | 14.5, 13.7, 14.1 | 5.7, 5.7, 5.8 | 15.1, 12.7, 13.0 |
+| + bypassing the scheduler | 13.9, 13.6, 14.0 | 4.8, 5.0, 6.1 | 10.7, 12.1, 18.0 |
+
+So with cheap syncs, waiting saves no CPU at light load, and only 0.2 ms. The crowded tempo saves 8% of the CPU and three syncs in five. It adds 0.3 to 1 ms to the median,
+and does not move the p99. Bypassing the scheduler now saves 1 to 15% at light load. It is not in the product, and should be tried next.
+
+The product itself, in runs of 4 to 7 s. These p99s are of causal writes in the whole run. Nothing failed, and no answer was wrong.
+
+| ops/s | p99, ms | ops per CPU-second |
+| --- | --- | --- |
+| 300,000 | 9.4, 11.1, 11.2 | 23,100 to 23,300 |
+| 400,000 | 12.8, 13.2, 15.2 | 28,600 to 29,400 |
+| 800,000 | 55, 43, 44 | 45,700 to 46,500 |
+| 200,000, a tenth strong, Zipf 1.2 | 16.8, 16.5, 19.2 | 13,800 to 14,700 |
+
+**Why latency rises beside idle cores.** At 400,000 a node's one loop is busy 82 to 86% of the time, and a write must pass through such a loop about five times.
+Of each second, applying takes 310 to 335 ms, receiving frames 125, sending them 100, new calls and finished syncs 80, and ticks 30. A frame costs 20 µs to send.
+About 20 turns a second take over 2 ms, and the kernel had preempted four in five of those. Page faults caused almost none. The generator takes another 3.4 cores.
+At 20,000 a node sends as many frames as at 400,000, about 4,600 a second, and its threads are switched 12,000 times. Those are what is left to cut.
