@@ -242,11 +242,13 @@ func (c Cell) RemovedIn(other Cell, accept func(Origin, hlc.Timestamp) bool) (to
 }
 
 // Only returns the cell without the value, the increments and the deadline that keep rejects. Deletions stay.
-func (c Cell) Only(keep func(Origin, hlc.Timestamp) bool) Cell {
+// So does the lapse of a deadline that is held: it bears that one's stamp, but is a later write.
+func (c Cell) Only(held Deadline, keep func(Origin, hlc.Timestamp) bool) Cell {
 	if c.present && !keep(c.origin, c.stamp) {
 		c = c.withoutValue()
 	}
-	if c.deadline.Pending() && !keep(c.deadline.origin, c.deadline.stamp) {
+	isHeld := c.deadline.compareWrite(held.stamp, held.origin) == 0
+	if c.deadline.Pending() && !isHeld && !keep(c.deadline.origin, c.deadline.stamp) {
 		c.deadline = Deadline{}
 	}
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {

@@ -252,14 +252,14 @@ func (t *Table) write(key []byte, name string, row []byte) {
 func (t *Table) Import(rowName, row []byte, keep func(cell.Origin, hlc.Timestamp) bool) (*Record, cell.Delta) {
 	key, name := splitRowName(rowName)
 	delta := cell.Delta{Key: key, Parts: []cell.Part{{Name: name}}}
+	record := t.Record(delta.Key)
 	var theirs head
 	if name == "" {
 		theirs.load(row)
-		delta.Parts[0].Cell = theirs.value.Only(keep)
+		delta.Parts[0].Cell = theirs.value.Only(record.Deadline(), keep)
 	} else {
-		delta.Parts[0].Cell = decodeElement(row).Only(keep)
+		delta.Parts[0].Cell = decodeElement(row).Only(cell.Deadline{}, keep)
 	}
-	record := t.Record(delta.Key)
 	record.Merge(delta.Parts, theirs.vector)
 	return record, delta
 }
