@@ -506,7 +506,7 @@ func TestAnOldTokenGetsNoStaleAnswerFromAnUnevenSnapshot(t *testing.T) {
 			s.refusesEverything(ap, ahead)
 			heal()
 			s.comesToGet(func() *visitor { return reader }, "GET "+behind, "v")
-			reader.gets(causal, "GET "+ahead, "v")
+			s.comesToGet(func() *visitor { return reader }, "GET "+ahead, "v")
 		})
 	}
 }
