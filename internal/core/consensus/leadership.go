@@ -196,6 +196,11 @@ func (g *Group) handOver() {
 		leavers := slices.Clone(g.config.Roster[g.config.Seats:])
 		successor = g.successor(slices.DeleteFunc(leavers, func(leaver topology.NodeID) bool { return !g.leadsInPlaceOf(leaver, g.self) }), needed)
 	}
+	// An exhausted leader takes no other region's writes, so a member that is only full is the better one.
+	if successor == 0 && g.exhausted() {
+		notJustFull := func(member topology.NodeID) bool { return g.Peers.Room(member) != peers.Full }
+		successor = g.successor(slices.DeleteFunc(slices.Clone(candidates), notJustFull), peers.Unwell)
+	}
 	if successor != 0 && (g.Clock.Elapsed() >= m.leading.staysUntil || g.Retiring) {
 		g.logger.Info("handing over", "to", g.Peers.Name(machineOf(successor)), "because", g.Peers.Complaint())
 		g.Counters["handovers"]++
