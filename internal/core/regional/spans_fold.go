@@ -99,6 +99,17 @@ func WasFolding(saved []byte) bool {
 	return slices.ContainsFunc(h.held, (*heldSpan).folds)
 }
 
+// FoldAllKeys folds at once, in memory, every key that the cursor has yet to pass. It is for a reader of a stopped log.
+func (s *spans) FoldAllKeys() {
+	for _, held := range s.folding {
+		for block := held.Passed; block < held.Blocks; block++ {
+			for fragments := wire.NewReader(held.Rows.Block(block)); fragments.More(); {
+				s.data.table.Record(span.NextFragment(fragments).Key)
+			}
+		}
+	}
+}
+
 // foldedThrough returns a time up to which no write waits for the cursor.
 func (s *spans) foldedThrough() hlc.Timestamp {
 	through := hlc.Never

@@ -104,7 +104,7 @@ type shardCopy struct {
 	region   hlc.Region
 	regional *regional.Machine
 	agreed   *agreed.Machine
-	// changed has the keys that the logs have changed since their checkpoints. The logs' bounds are its bound.
+	// changed has the keys that the logs, or spans, have changed since the checkpoints. Their bounds are its bound.
 	changed map[string]bool
 	// unconfirmed has the places of the cells in those of the region's publications that another region may lack.
 	unconfirmed map[string]bool
@@ -151,6 +151,7 @@ func (c *Copy) replay(layout *topology.Map, shard topology.ShardID) (*shardCopy,
 // keys yields each key of either table once.
 func (s *shardCopy) keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		s.regional.FoldAllKeys() // or a key that only a span has would be missed, and one that it changes come twice
 		more := true
 		ours, theirs := s.regional.Table().Stored(), s.agreed.Table().Stored()
 		ours.Keys("", func(key []byte, _ *table.Record) bool {
