@@ -139,7 +139,7 @@ func (m *Machine) Apply(encoded []byte) error {
 	case continueCopyCommand:
 		m.outcome = m.repair.applyContinueCopy(r.Uint(), r.Blob(), r.Blob())
 	case copyRowsCommand:
-		m.outcome = m.repair.applyCopyRows(r.Uint(), r.Blob(), r.Blob())
+		m.outcome = m.repair.applyCopyRows(r.Uint(), r.Blob(), r.Blob(), m.version)
 	case copyOwnRowsCommand:
 		m.outcome = m.repair.applyCopyOwnRows(r.Uint(), r.Blob(), r.Blob())
 	case foreseeIDsCommand:

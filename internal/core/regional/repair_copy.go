@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/once"
 )
@@ -248,7 +249,7 @@ func CopyRows(id uint64, page transfer.Page) []byte {
 	return w.Bytes
 }
 
-func (r *repair) applyCopyRows(id uint64, rows, next []byte) Outcome {
+func (r *repair) applyCopyRows(id uint64, rows, next []byte, logVersion version.Number) Outcome {
 	if id != r.copy.id || (len(next) == 0 && r.copy.staging.needsOwnRows) {
 		return refused
 	}
@@ -264,6 +265,7 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte) Outcome {
 	if r.Stages() {
 		into, number = r.staged, r.data.lastTable
 	}
+	take := func(key []byte, theirs cell.Part) cell.Cell { return r.take(key, theirs, logVersion) }
 	full := false
 	transfer.EachRow(rows, func(name, row []byte) {
 		switch {
@@ -274,7 +276,7 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte) Outcome {
 			r.copy.next = bytes.Clone(name)
 			full = true
 		default:
-			record, delta := into.Import(name[1:], row, func(_ cell.Origin, stamp hlc.Timestamp) bool { return r.takes(stamp) })
+			record, delta := into.Import(name[1:], row, take)
 			r.data.queueDeletion(number, record, delta)
 			r.data.effort.Add(record)
 		}
@@ -295,8 +297,23 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte) Outcome {
 // takes reports whether the copy under way may bring a write.
 // A source that has gone back past deletions has no news but what it has written since.
 func (r *repair) takes(stamp hlc.Timestamp) bool {
-	outdated := !r.copy.afresh && revealed(r.copy.source.streams).Earliest() < r.data.horizon
-	return !outdated || stamp > r.data.horizon
+	return !r.sourceIsOutdated() || stamp > r.data.horizon
+}
+
+func (r *repair) sourceIsOutdated() bool {
+	return !r.copy.afresh && revealed(r.copy.source.streams).Earliest() < r.data.horizon
+}
+
+// take returns what the copy under way may bring of a cell. It asks the first table what is held, since a staged
+// one may not have that yet.
+func (r *repair) take(key []byte, theirs cell.Part, logVersion version.Number) cell.Cell {
+	switch {
+	case !r.sourceIsOutdated():
+		return theirs.Cell
+	case logVersion < version.Third:
+		return theirs.Cell.Only(func(_ cell.Origin, stamp hlc.Timestamp) bool { return r.takes(stamp) })
+	}
+	return theirs.Cell.WithoutCollected(r.data.table.Record(key).Cell(theirs.Name), r.data.horizon)
 }
 
 func (r *repair) finishCopy(source source) {

@@ -152,7 +152,7 @@ func (r *repair) applyCopyOwnRows(id uint64, rows, next []byte) Outcome {
 			s.ownNext = bytes.Clone(name)
 			full = true
 		default:
-			record, delta := r.staged.Import(name[1:], row, func(cell.Origin, hlc.Timestamp) bool { return true })
+			record, delta := r.staged.Import(name[1:], row, func(_ []byte, own cell.Part) cell.Cell { return own.Cell })
 			r.data.queueDeletion(r.data.lastTable, record, delta)
 			r.data.effort.Add(record)
 		}

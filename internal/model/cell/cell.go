@@ -242,13 +242,11 @@ func (c Cell) RemovedIn(other Cell, accept func(Origin, hlc.Timestamp) bool) (to
 }
 
 // Only returns the cell without the value, the increments and the deadline that keep rejects. Deletions stay.
-// So does the lapse of a deadline that is held: it bears that one's stamp, but is a later write.
-func (c Cell) Only(held Deadline, keep func(Origin, hlc.Timestamp) bool) Cell {
+func (c Cell) Only(keep func(Origin, hlc.Timestamp) bool) Cell {
 	if c.present && !keep(c.origin, c.stamp) {
 		c = c.withoutValue()
 	}
-	isHeld := c.deadline.compareWrite(held.stamp, held.origin) == 0
-	if c.deadline.Pending() && !isHeld && !keep(c.deadline.origin, c.deadline.stamp) {
+	if c.deadline.Pending() && !keep(c.deadline.origin, c.deadline.stamp) {
 		c.deadline = Deadline{}
 	}
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {

@@ -248,18 +248,19 @@ func (t *Table) write(key []byte, name string, row []byte) {
 }
 
 // Import merges a row of another table, named without that table's prefix, and
-// returns its key's record and the cell that it held, as far as keep accepts its writes.
-func (t *Table) Import(rowName, row []byte, keep func(cell.Origin, hlc.Timestamp) bool) (*Record, cell.Delta) {
+// returns its key's record and as much of its cell as take has let in.
+func (t *Table) Import(rowName, row []byte, take func(key []byte, theirs cell.Part) cell.Cell) (*Record, cell.Delta) {
 	key, name := splitRowName(rowName)
 	delta := cell.Delta{Key: key, Parts: []cell.Part{{Name: name}}}
-	record := t.Record(delta.Key)
 	var theirs head
 	if name == "" {
 		theirs.load(row)
-		delta.Parts[0].Cell = theirs.value.Only(record.Deadline(), keep)
+		delta.Parts[0].Cell = theirs.value
 	} else {
-		delta.Parts[0].Cell = decodeElement(row).Only(cell.Deadline{}, keep)
+		delta.Parts[0].Cell = decodeElement(row)
 	}
+	delta.Parts[0].Cell = take(key, delta.Parts[0])
+	record := t.Record(delta.Key)
 	record.Merge(delta.Parts, theirs.vector)
 	return record, delta
 }
