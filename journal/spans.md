@@ -46,3 +46,29 @@ With 40 million users and 120 shards, merging gained only twofold.
 - A sender first dropped its span whenever no region asked for it, and named each merge at random. On an overloaded machine, where
   leaders changed and fell silent all the time, 18 streams were merged 80 times and each transfer began again. A span now outlasts
   five seconds of silence, and is named by its checksum.
+
+## Under load, the fold is worse than the replay
+
+`scripts/benchmarks catch-up --peak 400000 --cut-seconds 60 --after-seconds 22` ran once for each column, with the flash sale, on nine
+nodes that shared 32 quiet cores. No answer was wrong. Times count from the heal.
+
+| | replay (a2394e0) | spans (0a9d917) | spans, a million users |
+| --- | ---: | ---: | ---: |
+| the switch, in `us` and in `ap` | | 3 s, 5 s | 10 s, 12 s |
+| the fold's end, in the same | | 16 s, 24 s | 27 s, 28 s |
+| every level first worked, in the same | 15 s, 22 s | 6 s, 24 s | 24 s, 29 s |
+| failed weaker requests that stayed in their region | 0 | **1,640,000** | 950,000 |
+| the worst second's causal p99, before the cut and after the heal | 29 ms, 371 ms | 32 ms, **3,015 ms** | 2,294 ms, 2,867 ms |
+| a node's peak memory | 1,853 MiB | 1,854 MiB | 2,164 MiB |
+
+The load stopped at 22 s, so `ap` recovered under load in no run. The last column was already slow before its cut.
+
+Spans arrive as quickly as was hoped. The failures begin with the switch, and last as long as the fold. No profile was taken, so
+these causes are guesses:
+
+- Every cached key loses its fast path at the switch, even one that no span has. Its next read goes through the core, which stores it
+  again with its mark. `TryRead` could ask the spans' filters itself.
+- An eventual read waits for its fold, though the design lets it be answered unfolded.
+- Each key that is folded on demand costs a background read for each span, and a write that gets there first waits for the disk.
+
+The p99 of 336 ms in the first second comes before any span, and the replay has 279 ms there too.
