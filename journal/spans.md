@@ -72,3 +72,5 @@ these causes are guesses:
 - Each key that is folded on demand costs a background read for each span, and a write that gets there first waits for the disk.
 
 The p99 of 336 ms in the first second comes before any span, and the replay has 279 ms there too.
+
+So spans are off in production (`Limits.SpanWrites`) until that is mended. The simulator still uses them.

@@ -97,10 +97,13 @@ type Limits struct {
 // DefaultLimits suits a machine with 2 GiB to spare.
 func DefaultLimits() Limits {
 	return Limits{
-		CacheBytes:         1120 << 20,
-		LogBytes:           128 << 20,
-		BacklogBytes:       4 << 30,
-		SpanWrites:         30_000,
+		CacheBytes:   1120 << 20,
+		LogBytes:     128 << 20,
+		BacklogBytes: 4 << 30,
+		// Spans showed a minute's backlog after 3 to 5 s, where a replay took 15 to 22. They are off, by a count that no
+		// stream reaches, because at full load the fold then fails clients. Set 30,000 once it does not.
+		// See journal/spans.md.
+		SpanWrites:         1<<31 - 1,
 		SpanBytes:          256 << 20,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
