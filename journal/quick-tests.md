@@ -35,3 +35,9 @@ a priority means nothing to the host of a virtual machine.
 **Half of the cores for each kind** failed too, with nothing else on the machine: two tests in real time missed their deadlines, and a weak write's median was 150 ms.
 The simulator was still running after ten minutes. So the tests in real time now go first, with the machine to themselves, and all else follows.
 The simulator's package needs over 4,000 CPU-seconds, and six minutes in all would take making that cheaper.
+
+**Deciding less often** as a wait grows removes most of `recovery.Decide`, which a profile put at 15% of the simulator. It was not timed alone.
+With `-short` the package still took 3,350 CPU-seconds before that, so two cores cannot run it in half an hour.
+
+**Four or five stages in real time at once** failed twice when the host gave the machine only five to ten cores: a dozen clusters started together,
+and a test of 2 s took 28. They now run two at a time, which adds about seven minutes.
