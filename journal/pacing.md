@@ -76,3 +76,17 @@ The product itself, in runs of 4 to 7 s. These p99s are of causal writes in the 
 Of each second, applying takes 310 to 335 ms, receiving frames 125, sending them 100, new calls and finished syncs 80, and ticks 30. A frame costs 20 µs to send.
 About 20 turns a second take over 2 ms, and the kernel had preempted four in five of those. Page faults caused almost none. The generator takes another 3.4 cores.
 At 20,000 a node sends as many frames as at 400,000, about 4,600 a second, and its threads are switched 12,000 times. Those are what is left to cut.
+
+## Against 8e9f96d, with everything together
+
+`scripts/benchmarks --rates 20000,200000,300000,400000,800000 --seconds 6 load`, three alternating runs at 1448ae6. The host kept the machine
+waiting for 42 to 122 CPU-seconds in each. These are weaker writes' p50 / p99 in ms.
+
+| ops/s | 8e9f96d | now |
+| --- | --- | --- |
+| 200,000 | 4.0 / 10.6, 3.4 / 7.7, 4.4 / 14.8 | 5.4 / 16.5, 5.2 / 11.4, 4.7 / 36.1 |
+| 300,000 | 5.5 / 13.7, 4.2 / 11.5, 9.0 / 20.6 | 5.6 / 15.6, 5.1 / 10.8, 5.1 / 15.9 |
+| 400,000 | 15.9 / 48.4, 5.5 / 18.9, 6.6 / 17.9 | 8.8 / 39.2, 7.0 / 22.8, 6.2 / 14.0 |
+| 800,000 | 206 / 1,163 with 162,206 failed, 184 / 561, 26 / 77 | 115 / 224, 61 / 158, 24 / 57 |
+
+At 200,000 the median is a millisecond worse, and a strong request's about 7. The crowded tempo is the suspect: its threshold is probably far too low. That has not been tried.
