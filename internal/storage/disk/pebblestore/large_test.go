@@ -29,6 +29,16 @@ func families(count int) *disk.Batch {
 	return batch
 }
 
+// writeLarge sets no time limit, since the race detector can make one such batch take a minute.
+func (f fixture) writeLarge(t *testing.T, batch *disk.Batch) {
+	t.Helper()
+	select {
+	case <-f.start(batch):
+	case err := <-f.failed:
+		t.Fatalf("the store failed: %v", err)
+	}
+}
+
 func TestAColdFamilyCostsAboutOneRead(t *testing.T) {
 	t.Parallel()
 	const count, apart = 20_000, 100
@@ -41,9 +51,9 @@ func TestAColdFamilyCostsAboutOneRead(t *testing.T) {
 			return nil
 		}))
 		store := open(t, files, "store", State)
-		store.await(t, store.start(families(count)))
+		store.writeLarge(t, families(count))
 		if compacted {
-			store.await(t, store.start(families(count)))
+			store.writeLarge(t, families(count))
 			store.compact(t.Context(), everything)
 		}
 		for _, first := range []int{0, apart / 2} { // the first pass also reads the index
