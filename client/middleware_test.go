@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// The rules for cookies are the same in every language, and are tested with the other clients'.
+func TestMiddlewareSendsTheTokenHoweverTheResponseBegins(t *testing.T) {
+	t.Parallel()
+	c := startRegion(t, succeed).dial(t)
+	old, want := tokenOf(hlc.Vector{1}), tokenOf(hlc.Vector{2})
+	for name, respond := range map[string]func(http.ResponseWriter){
+		"nothing": func(http.ResponseWriter) {},
+		"body":    func(w http.ResponseWriter) { io.WriteString(w, "body") },
+		"status":  func(w http.ResponseWriter) { w.WriteHeader(http.StatusConflict) },
+		"flush":   func(w http.ResponseWriter) { w.(http.Flusher).Flush() },
+	} {
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if err := client.SessionFrom(r.Context()).Set(r.Context(), client.Causal, "key", "value"); err != nil {
+				t.Error(err)
+			}
+			respond(w)
+		})
+		request := httptest.NewRequest("POST", "https://shop.test/", nil)
+		request.AddCookie(&http.Cookie{Name: "tidemark-token-" + old, Value: "1"})
+		recorder := httptest.NewRecorder()
+		c.Middleware(handler, client.MiddlewareOptions{}).ServeHTTP(recorder, request)
+
+		response := recorder.Result()
+		if got := response.Header.Get(client.TokenHeader); got != want {
+			t.Errorf("%s: the header has %q, and not %q", name, got, want)
+		}
+		cookies := response.Cookies()
+		if len(cookies) != 2 || cookies[0].Name != "tidemark-token-"+want || !cookies[0].Secure ||
+			cookies[1].Name != "tidemark-token-"+old || cookies[1].MaxAge >= 0 {
+			t.Errorf("%s: the cookies are %v", name, cookies)
+		}
+	}
+}
