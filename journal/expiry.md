@@ -32,6 +32,12 @@ That rule is kept, and costs a strong read for each strong key that expires.
 - **Repair needed two more rules.** A mark carries its whole deadline, so it brought back a strong write that a purge had
   given up. A strong log that had gone back brought back a deadline whose `PERSIST` had been collected. Each has a script and a mutant.
 
+- **A strong write waits for a deadline that may not have come.** After a failover stamps are up to 200 ms ahead. The first
+  rule spared only writes whose condition failed, so the holder's own extension, or a write of the wrong type, still ended
+  a lock early. Evaluating those against the old value is no better: their stamps outlive the deadline, and so cancel it.
+  Now the log defers any such write. That costs another trip between regions for one that crosses its key's deadline.
+  A mark also names the time that had come when it was asked for, since a new leader may apply it.
+
 ## Wrong guesses
 
 Every replica fetches keys ahead of their marks. With 10,000 keys due at once in the simulator, the three cores still

@@ -110,6 +110,8 @@ type Outcome struct {
 	Refused bool
 	// Deferred means that it did nothing, since its entry had done enough. It may be sent again.
 	Deferred bool
+	// Awaited, unless zero, is the other reason for that: a deadline that may not have come. Only the merge was done.
+	Awaited hlc.Timestamp
 	// TooLarge means that it did nothing, since the key would have become too large to publish.
 	TooLarge bool
 	// Crowded means that only the merge was done, since the key's tombstones left the write no room. It may be sent again.
@@ -363,7 +365,9 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 	}
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
-		m.settleDeadline(record, c)
+		if !m.settleDeadline(record, c.Key) {
+			return nil
+		}
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, cell.Author{Origin: cell.Strong, Stamp: m.clock, Epoch: m.epoch}); len(parts) > 0 {
 			record.Merge(parts, token)

@@ -25,8 +25,8 @@ import (
 //     key is outlived, the deadline is cleared. Otherwise it lapses and every live cell is retracted, or the write
 //     would bring those back by outliving it. A deadline that is still ahead is cleared if the key is empty.
 //     This is a write of its own, and stands even if the command then fails. But stamps can be a lease ahead of
-//     real time, which must not hand a lock over early. So until the deadline has surely passed, a write whose
-//     condition fails is taken for the read that it is, and goes only by the mark (OnlyReads).
+//     real time, which must not end a lock early. So the strong log defers a write whose stamp has reached a deadline
+//     until that is marked, or a lease has passed (Premature).
 //  5. One region, the deadline's keeper, reclaims a lapsed key: it clears the deadline, and retracts every live cell
 //     unless the key is outlived (Reclaim, replica/reclaim.go). That must change nothing that any reader could see.
 //     So the horizon and the strong log's floor must first pass all of the key's vector, and not only its mark.
@@ -85,11 +85,10 @@ func BeforeWrite(record *table.Record, stamp hlc.Timestamp) []cell.Part {
 	return retractAll(record, cell.Lapsed)
 }
 
-// OnlyReads reports whether a write must be evaluated without BeforeWrite, given a time that has surely come.
-// It will then change nothing.
-func OnlyReads(record *table.Record, c *command.Command, passed hlc.Timestamp) bool {
+// Premature reports whether a stamp has reached a deadline that real time may not have, given a time that has surely come.
+func Premature(record *table.Record, stamp, passed hlc.Timestamp) bool {
 	deadline := record.Deadline()
-	return deadline.Pending() && !reached(deadline, passed) && failsCondition(record, c)
+	return deadline.Pending() && reached(deadline, stamp) && !reached(deadline, passed)
 }
 
 // Reclaim returns the write that ends a lapsed deadline, or nothing for any other.

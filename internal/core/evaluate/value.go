@@ -129,22 +129,6 @@ func (w *Writer) meets(condition command.Operation, c *command.Command) bool {
 	return true
 }
 
-// failsCondition reports whether a command has a condition on the key's value or existence, which does not hold.
-func failsCondition(record *table.Record, c *command.Command) bool {
-	w := Writer{record: record}
-	switch c.Operation {
-	case command.SetIfAbsent, command.SetIfPresent, command.SetIfEqual:
-		return !w.meets(c.Operation, c)
-	case command.SetExpiringIf, command.SetExpiringIfEqual, command.GetAndSet:
-		return !w.meets(command.Operation(c.Number), c)
-	case command.SetNew:
-		return !w.meets(command.SetIfAbsent, c)
-	case command.DeleteIfEqual:
-		return !w.meets(command.SetIfEqual, c)
-	}
-	return false
-}
-
 func (w *Writer) holds(expected []byte) bool {
 	plain := w.record.Cell("")
 	return plain.Live() && bytes.Equal(plain.Value(), expected)

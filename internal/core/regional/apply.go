@@ -180,9 +180,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	case publishCommand:
 		_, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
 		m.data.table.Expect(store, cell.KeyOf(r))
-	case lapseCommand:
-		m.expectKeys(store, r)
-	case reclaimCommand:
+	case lapseCommand, reclaimCommand:
 		r.Stamp()
 		m.expectKeys(store, r)
 	case receiveCommand:

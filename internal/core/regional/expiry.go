@@ -11,19 +11,21 @@ import (
 
 // This file commits the writes that expiry makes by itself. The rules are in evaluate/expiry.go.
 
-// Lapse encodes the command that marks those of some keys whose deadlines the log's clock has reached.
-func Lapse(keys ...[]byte) []byte { return appendKeys([]byte{lapseCommand}, keys) }
+// Lapse encodes the command that marks those of some keys whose deadlines are no later than a time that has come.
+// The log's clock must have reached them too, but is not enough, since it may be ahead.
+func Lapse(passed hlc.Timestamp, keys ...[]byte) []byte {
+	return encodeKeys(lapseCommand, passed, keys)
+}
 
 // Reclaim encodes the command that reclaims those of some keys that have lapsed, and have had no write after a time.
 // The horizon and the strong log's floor had passed that time when the keys were compared with the agreed state.
 func Reclaim(through hlc.Timestamp, keys ...[]byte) []byte {
-	w := wire.Writer{Bytes: []byte{reclaimCommand}}
-	w.Stamp(through)
-	return appendKeys(w.Bytes, keys)
+	return encodeKeys(reclaimCommand, through, keys)
 }
 
-func appendKeys(encoded []byte, keys [][]byte) []byte {
-	w := wire.Writer{Bytes: encoded}
+func encodeKeys(command byte, through hlc.Timestamp, keys [][]byte) []byte {
+	w := wire.Writer{Bytes: []byte{command}}
+	w.Stamp(through)
 	for _, key := range keys {
 		w.Blob(key)
 	}
@@ -38,22 +40,23 @@ func (m *Machine) expectKeys(store disk.Store, r *wire.Reader) {
 
 // applyLapse may leave keys to a later command, as applyReclaim may. They stay in the index.
 func (m *Machine) applyLapse(r *wire.Reader) {
+	passed := r.Stamp()
 	if !m.admit(0, hlc.Vector{}) {
 		return
 	}
 	for r.More() && !m.data.effort.Spent() {
 		key := r.Blob()
 		record := m.Record(key)
-		if m.markIfDue(record, key) {
+		if m.markIfDue(record, key, passed) {
 			m.outcome.Keys++
 		}
 		m.data.effort.Add(record)
 	}
 }
 
-func (m *Machine) markIfDue(record *table.Record, key []byte) (marked bool) {
+func (m *Machine) markIfDue(record *table.Record, key []byte, passed hlc.Timestamp) (marked bool) {
 	stamp := m.streams.author(record.Vector()).Stamp
-	mark := cell.Delta{Key: key, Parts: evaluate.Mark(record, stamp)}
+	mark := cell.Delta{Key: key, Parts: evaluate.Mark(record, min(stamp, passed))}
 	m.commit(record, mark, receipt{}, stamp, hlc.Vector{})
 	return len(mark.Parts) > 0
 }

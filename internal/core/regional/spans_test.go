@@ -275,7 +275,7 @@ func TestASpanBringsTheMarkOfAnOldDeadline(t *testing.T) {
 	receiver.hear(sender)
 	receiver.data.collect(hlc.Max, receiver.clock, 0)
 	sender.Apply(Cover(sender.Record(key).Deadline().At+1, hlc.Vector{}))
-	sender.Apply(Lapse(key))
+	sender.Apply(Lapse(hlc.Max, key))
 	if !sender.Record(key).Gone() {
 		t.Fatal("the key did not expire")
 	}

@@ -168,6 +168,6 @@ func (m *Machine) applyPublish(r *wire.Reader) {
 	answered.published = m.version >= version.Purges || orphans != 0
 	m.commit(record, news, answered, m.streams.author(record.Vector()).Stamp, vector)
 	// If an earlier publication was destroyed, its mark may have been too, and some token has seen the key gone.
-	m.markIfDue(record, offered.Key)
+	m.markIfDue(record, offered.Key, m.streams.clock.Add(-LeaseLength))
 	m.outcome.Vector = record.Vector()
 }

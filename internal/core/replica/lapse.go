@@ -20,6 +20,8 @@ const (
 	markPatience = 100 * time.Millisecond
 )
 
+var errExpiring = command.Errorf(command.Behind, "this key is just expiring; retry")
+
 // marker has deadlines marked as lapsed (rule 3 in evaluate/expiry.go).
 //
 // The leader marks them in rounds, at a pace that leaves the node to its clients. So when very many come due together,
@@ -68,7 +70,7 @@ func (r *Replica) tickDeadlines() {
 	m.own.gather(&round, now, keys)
 	m.others.gather(&round, now, keys)
 	if len(round.keys) > 0 {
-		r.submitRound(&m.pace, regional.Lapse(round.keys...), "keys expired")
+		r.submitRound(&m.pace, regional.Lapse(now, round.keys...), "keys expired")
 		r.restAfter(&m.pace, round, now.Sub(earliest))
 	}
 }
@@ -82,7 +84,7 @@ func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, 
 	r.Counters["reads that waited for an expiry"]++
 	now := r.Clock.Elapsed()
 	giveUpAt := now + min(markPatience, (c.Deadline-now)/2)
-	r.regionalLog.Submit(regional.Lapse(c.Key), giveUpAt, func(result consensus.ProposalResult) {
+	r.regionalLog.Submit(regional.Lapse(r.expiryTime(), c.Key), giveUpAt, func(result consensus.ProposalResult) {
 		r.countKeys(result, "keys expired")
 		giveUpAt = 0
 		r.fetches++ // so that the call is looked at again
@@ -94,6 +96,21 @@ func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, 
 		return nil
 	}, func() { next(r, c) })
 	return true
+}
+
+// awaitDeadline has a strong write sent again shortly, by when its key is normally marked. But if clocks have been set
+// back, stamps stand still and no mark comes. So once the write has itself waited a lease, it asks for one.
+func (r *Replica) awaitDeadline(c *Call, deadline hlc.Timestamp) {
+	if c.awaited != deadline {
+		c.awaited = deadline
+		c.awaitedSince = r.Clock.Elapsed()
+	}
+	if r.Clock.Since(c.awaitedSince) >= regional.LeaseLength && r.mayMark() {
+		r.regionalLog.Submit(regional.Lapse(deadline, c.Key), c.Deadline, func(result consensus.ProposalResult) {
+			r.countKeys(result, "keys expired")
+		})
+	}
+	c.Reroute(c, errExpiring)
 }
 
 // offerWhenCovered takes up a strong read after such a wait, in which a repair may have begun.

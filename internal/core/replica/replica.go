@@ -86,6 +86,9 @@ type Call struct {
 	founding uint64
 	// triedMark means that it has waited for its key to be marked as lapsed.
 	triedMark bool
+	// awaited is a deadline for which the strong log has deferred it, first at awaitedSince.
+	awaited      hlc.Timestamp
+	awaitedSince time.Duration
 }
 
 // Replica is a member of a shard's regional log and of its strong log.

@@ -220,6 +220,8 @@ func (r *Replica) agree(c *Call, operation []byte, settled hlc.Timestamp) {
 		switch outcome := r.agreed.Outcome(); {
 		case result != consensus.Applied:
 			retry(c, result, errNoStrongQuorum)
+		case outcome.Awaited != 0:
+			r.awaitDeadline(c, outcome.Awaited)
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.TooLarge:

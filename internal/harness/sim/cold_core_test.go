@@ -31,7 +31,7 @@ func TestColdKeysAreNotReadInTheCore(t *testing.T) {
 		},
 		"collection": func(s scene, watched *world.Machine) {
 			// The large field has each cart evicted again before its tombstone is due.
-			eachKey(s, "HSET cart%d gone 1 kept "+strings.Repeat("x", 1500), "2")
+			eachKey(s, "HSET cart%d gone 1 kept "+strings.Repeat("x", 4000), "2")
 			eachKey(s, "HDEL cart%d gone", "1")
 			leader, _, _ := s.cast(us)
 			collected := func() bool { return leader.Status().Counters["tombstones collected"] >= keys }

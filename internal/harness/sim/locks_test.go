@@ -11,9 +11,12 @@ import (
 // A new regional leader stamps up to a lease ahead of real time, and the strong log's clock follows.
 func TestAChangeOfLeaderHandsNoLockOverEarly(t *testing.T) {
 	const lifetime, left = time.Second, 180 * time.Millisecond
-	attempts := [][2]string{
-		{"SET %s bo NX EX 1", "nil"}, {"SET %s bo NX", "nil"}, {"SETNX %s bo", "0"}, {"SET %s bo NX GET", "ann"},
-		{"DELIFEQ %s cy", "0"}, {"SET %s cy IFEQ cy", "nil"}, {"SET %s cy IFEQ cy EX 1", "nil"},
+	attempts := [][3]string{ // a write, its reply while the lock is held, and that once it has gone
+		{"SET %s bo NX EX 1", "nil", "OK"}, {"SET %s bo NX", "nil", "OK"}, {"SETNX %s bo", "0", "1"},
+		{"SET %s bo NX GET", "ann", "nil"}, {"DELIFEQ %s cy", "0", "0"}, {"SET %s cy IFEQ cy", "nil", "nil"},
+		{"SET %s cy IFEQ cy EX 1", "nil", "nil"}, {"SET %s ann IFEQ ann KEEPTTL", "OK", "nil"},
+		{"SET %s ann IFEQ ann PX 100", "OK", "nil"}, {"PEXPIRE %s 100", "1", "0"},
+		{"HSETNX %s f v", "WRONGTYPE", "1"}, {"INCR %s", "ERR", "1"},
 	}
 	stageWith(t, 2, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second) // for leaders to stop moving
@@ -28,19 +31,37 @@ func TestAChangeOfLeaderHandsNoLockOverEarly(t *testing.T) {
 		s.Sleep(40 * time.Millisecond)
 		s.Together(len(attempts), func(index int) {
 			key := fmt.Sprint("lock", index)
-			// The second shows that the first, in failing, did not end the lock.
-			turns := [][2]string{attempts[index], {"SET %s di NX", "nil"}}
+			// The second shows that the first did not end the lock.
+			turns := [][3]string{attempts[index], {"SET %s di NX", "nil", "OK"}}
 			s.Together(len(turns), func(turn int) {
 				rival := s.visitAt(follower)
 				rival.gets(causal, "SET cart rug", "OK")
 				s.Sleep(time.Duration(turn) * 10 * time.Millisecond)
 				line := fmt.Sprintf(turns[turn][0], key)
 				reply := rival.ask(strong, line)
-				s.expect(reply == turns[turn][1], "%s gave %s with %v left", line, reply, heldUntil-s.Now())
+				held := reply == turns[turn][1]
+				gone := reply == turns[turn][2] && s.Now() >= heldUntil
+				s.expect(held || gone, "%s gave %s with %v left", line, reply, heldUntil-s.Now())
 			})
 			s.Sleep(heldUntil + 100*time.Millisecond - s.Now())
-			s.visit(eu).gets(strong, "SET "+key+" ed NX", "OK")
+			s.visit(eu).gets(strong, "DELIFEQ "+key+" ann", "0", "WRONGTYPE")
 		})
 		restart(leader)
+	})
+}
+
+func TestALockThatExpiresWhileStampsStandStillCanBeWritten(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		client := s.visit(us)
+		client.gets(strong, "SET other v", "OK")
+		for _, machine := range s.Machines {
+			machine.Skew = -time.Hour
+		}
+		s.Sleep(2 * time.Second)
+		client.gets(strong, "SET lock ann PX 1", "OK")
+		for range 3 { // each write takes a stamp, which is a microsecond
+			s.Together(400, func(int) { s.visit(us).gets(strong, "SET other v", "OK") })
+		}
+		client.gets(strong, "SET lock bo NX", "OK")
 	})
 }
