@@ -25,9 +25,10 @@ type request struct {
 	token string
 	once  string // set on every write, and only on writes
 	words []string
+	block time.Duration // unless zero, each attempt ends with BLOCK and what is left of this
 }
 
-func (r *request) appendTo(dst []byte, timeout time.Duration) []byte {
+func (r *request) appendTo(dst []byte, timeout, block time.Duration) []byte {
 	if r.level == "" {
 		return resp.AppendCommand(dst, r.words...)
 	}
@@ -36,7 +37,11 @@ func (r *request) appendTo(dst []byte, timeout time.Duration) []byte {
 	if r.once != "" {
 		words = append(words, "ONCE", r.once)
 	}
-	return resp.AppendCommand(dst, append(words, r.words...)...)
+	words = append(words, r.words...)
+	if block > 0 {
+		words = append(words, "BLOCK", decimal(block.Milliseconds()))
+	}
+	return resp.AppendCommand(dst, words...)
 }
 
 func (r *request) namesSeveralKeys() bool {
@@ -53,6 +58,9 @@ type attempt struct {
 	// deadline is the call's.
 	deadline time.Time
 	done     chan<- *attempt
+	// These are set if it has BLOCK.
+	block time.Duration
+	own   *connection
 
 	reply resp.Value
 	err   *Error

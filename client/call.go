@@ -64,13 +64,16 @@ func (c *Client) execute(ctx context.Context, r request) (resp.Value, error) {
 		return resp.Value{}, refusal
 	}
 	defer own.leave()
-	k := call{request: r, client: c, flow: own, began: began, deadline: began.Add(c.timeout), free: true, probe: probe}
+	k := call{request: r, client: c, flow: own, began: began, deadline: began.Add(r.block + c.timeout), free: true, probe: probe}
 	if sooner, has := ctx.Deadline(); has && sooner.Before(k.deadline) {
 		k.deadline = sooner
 	}
 	k.margin = min(k.deadline.Sub(began)/8, 250*time.Millisecond)
 	k.takeWorkspace()
 	defer k.releaseWorkspace()
+	if r.block > 0 {
+		defer k.hangUp()
+	}
 	return k.run(ctx)
 }
 
@@ -105,6 +108,9 @@ func (k *call) step(ctx context.Context) (ended bool, err error) {
 
 func (k *call) onFinished(finished *attempt) (ended bool, err error) {
 	k.inFlight = slices.DeleteFunc(k.inFlight, func(a *attempt) bool { return a == finished })
+	if finished.own != nil {
+		finished.node.spares.put(finished.own)
+	}
 	if finished.err == nil {
 		k.noteSuccess(finished)
 		k.reply = finished.reply
@@ -194,6 +200,10 @@ func (k *call) launch(target *node, now time.Time) time.Duration {
 	k.inFlight = append(k.inFlight, a)
 	k.tried = append(k.tried, target)
 	k.free = false
+	if k.block > 0 {
+		k.sendBlocking(a)
+		return min(a.block+patience, k.deadline.Sub(now))
+	}
 	line := queue{lane: k.flow.lane, atHomeIn: k.flow.atHomeIn, patient: timeout > brief}
 	target.connection(k.client, line, now.Add(-min(patience/4, brief))).send(a, &k.request)
 	return min(patience*time.Duration(len(k.inFlight)), k.deadline.Sub(now)/3)

@@ -163,6 +163,21 @@ func (s *Session) XLen(ctx context.Context, level Level, key string) (int64, err
 	return asInteger(s.read(ctx, level, "XLEN", key))
 }
 
+// XDel removes entries of a thread, and returns how many of them it found.
+func (s *Session) XDel(ctx context.Context, level Level, key string, ids ...string) (int64, error) {
+	return asInteger(s.write(ctx, level, append([]string{"XDEL", key}, ids...)...))
+}
+
+// XTrimMaxLen removes all but the newest entries that it finds in a thread, and returns how many it removed.
+func (s *Session) XTrimMaxLen(ctx context.Context, level Level, key string, length int64) (int64, error) {
+	return asInteger(s.write(ctx, level, "XTRIM", key, "MAXLEN", decimal(length)))
+}
+
+// XTrimMinID removes the entries that it finds before an id, and returns how many it removed.
+func (s *Session) XTrimMinID(ctx context.Context, level Level, key, id string) (int64, error) {
+	return asInteger(s.write(ctx, level, "XTRIM", key, "MINID", id))
+}
+
 func (r Range) words(name, key string) []string {
 	words := []string{name, key, cmp.Or(r.First, "-"), cmp.Or(r.Last, "+")}
 	if r.Count > 0 {

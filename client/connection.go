@@ -150,7 +150,7 @@ func (c *connection) enqueue(a *attempt, r *request) *Error {
 	if len(c.unsent) == 0 || a.deadline.Before(c.unsentBy) {
 		c.unsentBy = a.deadline
 	}
-	c.unsent = r.appendTo(c.unsent, a.timeout)
+	c.unsent = r.appendTo(c.unsent, a.timeout, a.block)
 	c.setWaiting(append(c.waiting, waiter{a, r.level != ""}))
 	return nil
 }
@@ -180,7 +180,7 @@ func (c *connection) patienceLeft(now time.Time) time.Duration {
 		return silenceLimit
 	}
 	first := c.waiting[0]
-	return max(silenceLimit-now.Sub(c.repliedAt), max(silenceLimit, first.timeout+replyGrace)-now.Sub(first.sent))
+	return max(silenceLimit-now.Sub(c.repliedAt), max(silenceLimit, first.block+first.timeout+replyGrace)-now.Sub(first.sent))
 }
 
 func (c *connection) failure() *Error {

@@ -114,7 +114,9 @@ func (f *flow) noteSuccess(a *attempt, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// A sample is capped, so that one stall does not put off hedging.
-	f.latency.observe(min(now.Sub(a.sent), f.latency.patience(f.lane, now)), now)
+	if a.block == 0 {
+		f.latency.observe(min(now.Sub(a.sent), f.latency.patience(f.lane, now)), now)
+	}
 	// In an overload a retry succeeds only in place of some other attempt, which is no reason to send more.
 	f.budget.earn(a.paid && !f.overload.lasts(now))
 	f.answered.add(now)

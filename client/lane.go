@@ -15,6 +15,7 @@ const (
 	readLane lane = iota
 	writeLane
 	strongLane
+	blockLane
 	laneCount
 )
 
@@ -28,12 +29,15 @@ var lanes = [laneCount]struct {
 	readLane:   {20 * time.Millisecond, 250 * time.Millisecond, 1},
 	writeLane:  {50 * time.Millisecond, 500 * time.Millisecond, 1},
 	strongLane: {400 * time.Millisecond, 2 * time.Second, 4},
+	blockLane:  {250 * time.Millisecond, time.Second, 1},
 }
 
 func laneOf(r *request) lane {
 	switch {
 	case r.level == Strong:
 		return strongLane
+	case r.block > 0:
+		return blockLane
 	case r.once != "":
 		return writeLane
 	}
@@ -51,7 +55,7 @@ type queue struct {
 
 // atHomeIn returns the regions in which a request does not wait for its token.
 func (r *request) atHomeIn() uint8 {
-	if r.level == Eventual && !slices.Contains([]string{"SET", "DEL", "HSET", "HDEL"}, r.words[0]) {
+	if r.level == Eventual && !slices.Contains([]string{"SET", "DEL", "HSET", "HDEL", "XDEL", "XTRIM"}, r.words[0]) {
 		return token.Everywhere
 	}
 	return token.AtHomeIn(r.token)

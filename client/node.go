@@ -23,6 +23,7 @@ const (
 // node is what the client knows of one machine.
 type node struct {
 	address string
+	spares  spares
 
 	// Every call reads these, for all its holders. Behind a mutex they made a busy client's calls take turns.
 	avoidedUntil atomic.Pointer[time.Time]

@@ -43,7 +43,8 @@ func fill(t *testing.T, address string) (reads [][]string) {
 		patiently(t, address, "CAUSAL", words...)
 	}
 	patiently(t, address, "STRONG", "INCRBY", "stock", "3")
-	return [][]string{{"GET", ""}, {"GET", "\x00\xff\r\n"}, {"GET", "deleted"}, {"HGETALL", "wide"}, {"XRANGE", "thread", "-", "+"}, {"GET", "stock"}}
+	return [][]string{{"GET", ""}, {"GET", "\x00\xff\r\n"}, {"GET", "deleted"}, {"HGETALL", "wide"}, {"XRANGE", "thread", "-", "+"}, {"GET", "stock"},
+		{"XFOLLOW", "thread", "0"}}
 }
 
 func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {

@@ -83,6 +83,11 @@ var everyLevel = []step{
 	{"XRANGE @thread (#2 +", "[[#3 [text bye]]]"},
 	{"XREVRANGE @thread + - COUNT 1", "[[#3 [text bye]]]"},
 	{"XREVRANGE @thread (#3 #1", "[[#2 [text hi from bo]] [#1 [text hello]]]"},
+	{"XADD @thread * text again", "#4"},
+	{"XDEL @thread #2 #2 7-7", "1"},
+	{"XTRIM @thread MAXLEN ~ 0 LIMIT 1", "1"},
+	{"XTRIM @thread MINID #4", "1"},
+	{"XRANGE @thread - +", "[[#4 [text again]]]"},
 
 	{"EXPIRE @login 100", "0"},
 	{"TTL @login", "-2"},
@@ -171,6 +176,7 @@ func syntaxOf(line string) command.Syntax {
 
 func TestTheStepsCoverEveryCommand(t *testing.T) {
 	covered := map[string]bool{"SCAN": true} // it takes several commands, and has testScan
+	covered["XFOLLOW"] = true                // it cannot be strong, and has testStockClientsFollow
 	for _, s := range append(everyLevel, strongOnly...) {
 		covered[syntaxOf(s.line).Name] = true
 	}

@@ -27,6 +27,7 @@ var checkPromises = map[string]string{
 	"mget":         "P49",
 	"del":          "P49",
 	"expiry":       "P90",
+	"follow":       "P110",
 	"scan":         "P50",
 	"reserve":      "P1 P100",
 	"backup":       "P56",

@@ -44,7 +44,11 @@ func Answer(request *command.Request, reply []byte, seen command.Past, region hl
 		class, message, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
 		return command.Response{Error: &command.Error{Class: command.Class(class), Message: string(message)}, Past: past}
 	}
-	return command.Response{Reply: reply, Past: past}
+	response := command.Response{Reply: reply, Past: past}
+	if request.Block > 0 {
+		_, response.Drained = command.NothingNew(reply)
+	}
+	return response
 }
 
 // PastAfter returns the past of a client whose request was evaluated in region, on a state with the past seen.

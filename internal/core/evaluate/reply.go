@@ -1,9 +1,6 @@
 package evaluate
 
 import (
-	"bytes"
-	"strconv"
-
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -38,14 +35,4 @@ func appendCell(reply []byte, found cell.Cell) []byte {
 		return resp.AppendNil(reply)
 	}
 	return resp.AppendBulk(reply, found.Value())
-}
-
-// arrayLength returns how many items a reply has, or zero if it is no array.
-func arrayLength(reply []byte) int {
-	if reply[0] != '*' {
-		return 0
-	}
-	header, _, _ := bytes.Cut(reply[1:], []byte("\r"))
-	length, _ := strconv.Atoi(string(header))
-	return length
 }

@@ -15,22 +15,24 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// This file has the operations on threads, which have an element for each entry.
+// This file has the operations on threads, which have an element for each entry. XFOLLOW is in follow.go.
 
 var threadReads = meanings[read]{
 	command.ThreadRange:    {answer: readOldestFirst, estimate: rangeCost, unseen: walkingCost},
 	command.ThreadRevRange: {answer: readNewestFirst, estimate: rangeCost, unseen: walkingCost},
 	command.ThreadLength:   {answer: readThreadLength},
+	command.ThreadFollow:   {answer: readNewEntries, estimate: followCost, unseen: walkingCost},
 }
 
 var threadWrites = meanings[write]{
-	command.ThreadAdd: {apply: (*Writer).addEntry},
+	command.ThreadAdd:    {apply: (*Writer).addEntry},
+	command.ThreadDelete: {apply: (*Writer).deleteEntries, cells: namedEntries, held: deletingCost},
+	command.ThreadTrim:   {apply: (*Writer).trimThread, held: trimmingCost},
 }
 
 // entryName sorts as entry ids do.
 func entryName(id command.EntryID) string {
-	name := append(make([]byte, 0, 32), table.Entries...)
-	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(name, id.Milliseconds), id.Sequence))
+	return string(id.AppendBytes(append(make([]byte, 0, 32), table.Entries...)))
 }
 
 func appendEntryID(reply []byte, name string) []byte {
@@ -65,17 +67,21 @@ func readNewestFirst(buffer []byte, record *table.Record, c *command.Command) []
 
 func readThread(buffer []byte, record *table.Record, c *command.Command, order disk.Order) []byte {
 	entries := make([]cell.Part, 0, 32)
-	size := bulkFraming
 	if c.Number != 0 {
-		record.Scan(entryName(c.First), entryName(c.Last)+"\x00", order, func(entry cell.Part) bool {
-			if entry.Cell.Live() {
-				entries = append(entries, entry)
-				size += entry.Cell.Size() + 4*bulkFraming
-			}
+		record.ScanEntries(entryName(c.First), entryName(c.Last)+"\x00", order, func(entry cell.Part) bool {
+			entries = append(entries, entry)
 			return int64(len(entries)) != c.Number
 		})
 	}
-	reply := resp.AppendArray(slices.Grow(buffer, size), len(entries))
+	return appendEntries(buffer, entries)
+}
+
+func appendEntries(reply []byte, entries []cell.Part) []byte {
+	size := bulkFraming
+	for index := range entries {
+		size += entries[index].Cell.Size() + 4*bulkFraming
+	}
+	reply = resp.AppendArray(slices.Grow(reply, size), len(entries))
 	for _, entry := range entries {
 		reply = appendEntryID(resp.AppendArray(reply, 2), entry.Name)
 		body := wire.NewReader(entry.Cell.Value())
@@ -95,12 +101,7 @@ func readThreadLength(_ []byte, record *table.Record, _ *command.Command) []byte
 // addEntry derives the id from the write's timestamp and origin, which makes
 // it unique across regions and later than every entry that the writer has seen.
 func (w *Writer) addEntry(c *command.Command) []byte {
-	const origins = uint64(cell.Strong) + 1
-	microseconds := uint64(w.by.Stamp)
-	name := entryName(command.EntryID{
-		Milliseconds: microseconds / 1000,
-		Sequence:     microseconds%1000*origins + uint64(w.by.Origin),
-	})
+	name := table.NameAt(uint64(w.by.Stamp)*table.Origins + uint64(w.by.Origin))
 	body := wire.Writer{Bytes: make([]byte, 0, c.Size())}
 	body.Count(len(c.Arguments))
 	for _, argument := range c.Arguments {
@@ -108,6 +109,68 @@ func (w *Writer) addEntry(c *command.Command) []byte {
 	}
 	w.put(name, cell.Cell{}.Set(w.by, body.Bytes))
 	return w.admit(keytype.Thread, appendEntryID(make([]byte, 0, 32), name))
+}
+
+// deleteEntries leaves no tombstone for an entry that has not arrived, unlike HDEL. That entry would be lost to its
+// followers here, although nobody had seen it.
+func (w *Writer) deleteEntries(c *command.Command) []byte {
+	names := make([]string, len(c.Arguments))
+	for index, id := range c.Arguments {
+		names[index] = table.Entries + string(id)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	w.record.LookAhead(len(names), func(index int) string { return names[index] })
+	for _, name := range names {
+		if entry := w.record.Cell(name); entry.Live() {
+			w.put(name, entry.Retract())
+		}
+	}
+	return w.countRemovedEntries()
+}
+
+func (w *Writer) trimThread(c *command.Command) []byte {
+	if most := mostTrimmed(w.record, c); most > 0 {
+		w.record.ScanEntries(table.Entries, entryName(c.First), disk.Ascending, func(entry cell.Part) bool {
+			w.retract(entry)
+			return len(w.parts) < most
+		})
+	}
+	return w.countRemovedEntries()
+}
+
+func mostTrimmed(record *table.Record, c *command.Command) int {
+	excess := int64(record.Live(keytype.Thread)) - max(c.Number, 0)
+	return int(max(min(excess, c.Upper), 0))
+}
+
+func (w *Writer) countRemovedEntries() []byte {
+	reply := integerReply(len(w.parts))
+	w.keepOnly(keytype.Thread)
+	return reply
+}
+
+func namedEntries(c *command.Command) int { return len(c.Arguments) }
+
+func deletingCost(record *table.Record, c *command.Command) time.Duration {
+	return answerCost(record, c, 0) + bulkyCost(record, len(c.Arguments))
+}
+
+func trimmingCost(record *table.Record, c *command.Command) time.Duration {
+	most := mostTrimmed(record, c)
+	if most == 0 {
+		return 0
+	}
+	length := record.Live(keytype.Thread)
+	share, foundFirst := record.ShareBefore(entryName(c.First))
+	removed := min(most, 1+int(share*float64(length)))
+	scanned, _ := elementCosts(record)
+	finding := times(removed, scanned)
+	if !foundFirst {
+		finding = entriesCost(record, removed)
+	}
+	reading := max(times(removed*(record.LiveBytes()/length), readByte), bulkyCost(record, removed))
+	return finding + reading + MergeCost(removed, 0)
 }
 
 func rangeCost(record *table.Record, c *command.Command) time.Duration {
@@ -122,8 +185,9 @@ func rangeCost(record *table.Record, c *command.Command) time.Duration {
 	return max(average, Negligible)
 }
 
-func walkingCost(record *table.Record, _ *command.Command, reply []byte) time.Duration {
-	return entriesCost(record, arrayLength(reply))
+func walkingCost(record *table.Record, _ *command.Command, _ []byte) time.Duration {
+	scanned, _ := elementCosts(record)
+	return times(record.Scanned(), scanned)
 }
 
 // entriesCost is that of finding some entries, which may lie beyond all of the key's tombstones.

@@ -170,6 +170,10 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 		}
 		return nil
 	}
+	if kind == wakeMessage || kind == unwatchMessage {
+		n.receiveOfWatch(kind, remoteName{from, boot, id}, shard)
+		return r.Err()
+	}
 	var response command.Response
 	response.Decode(r)
 	response.DecodeChain(r)
@@ -177,9 +181,15 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	if r.Err() != nil || boot != n.Peers.Boot() {
 		return r.Err()
 	}
+	if kind == watchingMessage {
+		response.Drained = true
+		response.Watcher = int32(from)
+		response.WatchID = id
+	}
 	if c := n.forwarder.givenUp[id]; c != nil && response.Error == nil {
 		n.Counters["attempts that answered late"]++
-		c.LateAnswer = &command.Response{Reply: bytes.Clone(response.Reply), Past: response.Past}
+		c.LateAnswer = &command.Response{Reply: bytes.Clone(response.Reply), Past: response.Past,
+			Drained: response.Drained, Watcher: response.Watcher, WatchID: response.WatchID}
 	}
 	sent, pending := n.forwarder.pending[id]
 	if !pending {
@@ -195,12 +205,20 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 
 func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.ShardID, id uint64, request *command.Request, inDoubt bool) {
 	kind := responseMessage
+	watch := n.keepWatch(remoteName{from, boot, id}, request)
 	reply := func(response command.Response) {
+		if watch != nil {
+			kind = watch.answered(response, kind)
+		}
 		n.sendForwarding(from, shard, kind, id, func(w *wire.Writer) {
 			w.Fixed(boot)
 			response.Encode(w)
 			response.EncodeChain(w)
 		})
+	}
+	if request.Block > 0 && watch == nil {
+		reply(command.Response{Error: errTooManyBlocked})
+		return
 	}
 	if response, answered := n.answerAtOnce(shard, request); answered {
 		reply(response)

@@ -145,6 +145,7 @@ type Node struct {
 	parked       call.Waitlist // for somewhere to go
 	breakers     []breaker     // by shard
 	forwarder    forwarder
+	blocking     blocking
 	lulls        [hlc.Regions]lull
 	catchUp      catchUp
 
@@ -266,6 +267,10 @@ func (n *Node) Flush() (next time.Duration) {
 	n.pacer.dispatch(now)
 	n.Peers.FlushNear()
 	n.flushReplicas()
+	if n.blocking.count > 0 {
+		n.blocking.alarms.ringSome(now)
+		n.flushReplicas()
+	}
 	if n.busy() {
 		n.busyAt = now
 		n.Peers.Work()
@@ -296,7 +301,7 @@ func (n *Node) nextFlush() time.Duration {
 	} else if n.idle() {
 		next = n.tickedAt.Truncate(idleTick) + idleTick
 	}
-	return n.Peers.Earlier(n.pacer.earlier(next))
+	return n.Peers.Earlier(n.pacer.earlier(n.blocking.alarms.earlier(next)))
 }
 
 func (n *Node) flushReplicas() {

@@ -38,7 +38,8 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 	if held == nil || !n.knownActive(request.LeastVersion()) {
 		return response, false
 	}
-	return held.TryRead(now, request, record, buffer)
+	response, answered = held.TryRead(now, request, record, buffer)
+	return response, answered && !response.Drained
 }
 
 // Ticket returns the ticket of the bare requests that have arrived by now. Any goroutine may call it at any time.
@@ -50,6 +51,10 @@ func (n *Node) Ticket() uint64 { return n.Tickets.Next() }
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	if refusal := n.checkVersion(request); refusal != nil {
 		done(command.Response{Error: refusal})
+		return
+	}
+	if request.Block > 0 {
+		n.serveBlocking(request, done)
 		return
 	}
 	n.serveSince(n.Clock.Elapsed(), request, done)

@@ -118,6 +118,8 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
 	n.forwarder = newForwarder(len(own.Map.Shards))
+	n.blocking = newBlocking()
+	n.Cache.OnShown = n.Watches.KeyChanged
 	n.breakers = make([]breaker, len(own.Map.Shards))
 	n.orders = all.orders.Load()
 	return n

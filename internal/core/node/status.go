@@ -23,6 +23,7 @@ func JoinStatus(lanes []status.Node) status.Node {
 		whole.Replicas = append(whole.Replicas, part.Replicas...)
 		whole.Leftovers = append(whole.Leftovers, part.Leftovers...)
 		whole.InProgress += part.InProgress
+		whole.Blocked += part.Blocked
 		for store, took := range part.SyncMicroseconds {
 			whole.SyncMicroseconds[store] = max(whole.SyncMicroseconds[store], took)
 		}
@@ -42,7 +43,8 @@ func (n *Node) Status() status.Node {
 		ActiveVersion: n.Peers.Version(), MapVersion: n.Cluster.Version, Ready: true, Unwell: n.Peers.Complaint(),
 		Lanes:              len(n.shared.lanes),
 		BehindMilliseconds: map[string]int64{}, ClockErrorMilliseconds: n.Peers.ClockError().Milliseconds(),
-		InProgress: n.inProgress, SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),
+		InProgress: n.inProgress, Blocked: n.blocking.count,
+		SyncMicroseconds: map[string]int64{}, Counters: maps.Clone(n.Counters),
 	}
 	report.Counters["keys read by the core"] = uint64(n.Cache.Waits())
 	report.Counters["keys fetched"] = uint64(n.Cache.Fetched())

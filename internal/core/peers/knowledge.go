@@ -142,6 +142,9 @@ func (p *knowledge) Self() topology.NodeID { return p.self }
 // Boot returns the number that tells this run of the node from all others.
 func (p *knowledge) Boot() uint64 { return p.boot }
 
+// BootOf returns the same of a peer, as it was last heard.
+func (p *knowledge) BootOf(id topology.NodeID) uint64 { return p.all[id].boot }
+
 // Neighbours lists the nodes that this one keeps in touch with.
 func (p *knowledge) Neighbours() []topology.NodeID { return p.neighbours }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/invariant"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -28,6 +29,7 @@ type data struct {
 	region     hlc.Region
 	cache      *table.Cache
 	onceWindow time.Duration
+	logVersion *version.Number // the machine's
 
 	dataHeader
 	space     disk.Space
@@ -117,6 +119,7 @@ func deadlinesName(number uint64) []byte { return binary.AppendUvarint([]byte{de
 func (d *data) openTable(number uint64) *table.Table {
 	opened := table.OpenListed(d.space.Sub(tableName(number)...), d.space.Sub(heavyName(number)...), d.cache)
 	opened.IndexDeadlines(d.space.Sub(deadlinesName(number)...), d.region)
+	opened.IndexThreads(d.logVersion)
 	return opened
 }
 

@@ -46,6 +46,9 @@ func (d *data) RevokeView() {
 	d.view.Store(nil)
 }
 
+// Withdrawals counts the calls of RevokeView.
+func (d *data) Withdrawals() uint64 { return d.withdrawals }
+
 // TryRead is as in table.Table, but fails unless the key's state includes all of past. It returns that state's past.
 // A ticket other than zero must have been confirmed.
 func (d *data) TryRead(

@@ -67,7 +67,7 @@ var (
 // New returns the machine of one of region's replicas. Restore gives it a state.
 func New(region hlc.Region, cache *table.Cache, onceWindow time.Duration) *Machine {
 	m := &Machine{region: region}
-	m.data = data{region: region, cache: cache, onceWindow: onceWindow}
+	m.data = data{region: region, cache: cache, onceWindow: onceWindow, logVersion: &m.version}
 	m.streams = streams{region: region, into: &m.data}
 	m.repair = repair{region: region, data: &m.data, streams: &m.streams}
 	m.spans = spans{region: region, data: &m.data, streams: &m.streams}

@@ -53,6 +53,7 @@ type Host struct {
 	Merges      stream.Merges
 	Rations     Rations
 	ScanReaders ScanReaders
+	Watches     call.Watches
 	*Totals
 }
 
@@ -287,6 +288,12 @@ func (r *Replica) Serving() bool {
 func (r *Replica) fit() bool {
 	return r.regionalLog.Leads() || r.regionalLog.Current() && !r.regionalLog.Leaving() && r.Peers.Health(r.Peers.Self()) != peers.Unwell
 }
+
+// KeepsUp reports whether the region's writes soon show in this replica.
+func (r *Replica) KeepsUp() bool { return !r.closed && r.Serving() && r.fit() }
+
+// Upheavals counts the times that what the replica shows may have changed, other than key by key.
+func (r *Replica) Upheavals() uint64 { return r.regional.Withdrawals() }
 
 // Shard returns which shard this is a replica of.
 func (r *Replica) Shard() topology.ShardID { return r.shard }

@@ -31,6 +31,7 @@ func (r *run) startClients() {
 	if r.shape.Clients > 0 {
 		r.work(r.scribble)
 		r.work(r.surveyShards)
+		r.startFollowers()
 		r.glanceInsideEvents(r.traffic.ReadAll)
 	}
 }
@@ -147,7 +148,8 @@ func (r *run) scribble() {
 		[]string{"HSET", key, field, number}, []string{"HINCRBY", key, field, number}, []string{"HDEL", key, field},
 		[]string{"PEXPIRE", key, lifetime}, []string{"PSETEX", key, lifetime, number}, []string{"PERSIST", key},
 		[]string{"SET", key, number, "KEEPTTL"},
-		[]string{"HLEN", key}, []string{"XADD", key, "*", field, number}, []string{"XLEN", key})
+		[]string{"HLEN", key}, []string{"XADD", key, "*", field, number}, []string{"XLEN", key},
+		[]string{"XTRIM", key, "MAXLEN", "1"})
 	request := parse(pick(r.Random, command.Eventual, command.Causal, command.Causal, command.Strong), words...)
 	machine := pick(r.Random, r.Machines...)
 	response := machine.Call(&request)

@@ -227,6 +227,9 @@ func (r *run) deleteEverything() {
 	for _, key := range slices.Concat(scribbledKeys, r.bookKeys) {
 		reads = append(reads, []string{"EXISTS", key})
 	}
+	for _, box := range r.inboxes {
+		reads = append(reads, []string{"EXISTS", box.key})
+	}
 	deleted := true
 	r.Together(len(reads), func(index int) {
 		key, machine := reads[index][1], pick(r.Random, r.Machines...)

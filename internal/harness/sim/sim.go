@@ -150,6 +150,7 @@ type run struct {
 	strongRequests int
 	bookKeys       []string
 	bookWrites     int
+	inboxes        []*inbox
 	// mayShowLostWrites is, for each region, the latest time in which it had strong writes that the others went on without.
 	mayShowLostWrites [hlc.Regions]span
 }
@@ -205,6 +206,7 @@ func (r *run) play(trouble func(*run)) Result {
 		if r.result.Options.Upgrades {
 			r.awaitOneVersion()
 		}
+		r.closeInboxes()
 		r.repeatSurvivors()
 		if r.shape.DeletesAll || r.shape.patient() {
 			r.deleteEverything()

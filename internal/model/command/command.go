@@ -8,6 +8,7 @@ package command
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/version"
 )
@@ -38,6 +39,7 @@ type Command struct {
 	First, Last  EntryID // inclusive
 	Cursor       Cursor
 	Lifetime     Lifetime
+	Block        time.Duration // how long to wait for something new; see block.go
 }
 
 // LeastVersion returns the first version of the formats in which the command can be stored or sent to another node.

@@ -23,6 +23,9 @@ func (c *Command) Encode(w *wire.Writer) {
 	if used&lifetime != 0 {
 		c.Lifetime.encode(w)
 	}
+	if used&wait != 0 {
+		w.Int(int64(c.Block))
+	}
 	if used&cursor != 0 {
 		w.Uint(uint64(c.Cursor))
 	}
@@ -48,6 +51,9 @@ func (c *Command) Decode(r *wire.Reader) {
 	}
 	if used&lifetime != 0 {
 		c.Lifetime = decodeLifetime(r)
+	}
+	if used&wait != 0 {
+		c.Block = time.Duration(r.Int())
 	}
 	if used&cursor != 0 {
 		c.Cursor = Cursor(r.Uint())

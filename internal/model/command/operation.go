@@ -27,6 +27,7 @@ const (
 	blind                         // the opposite of Reveals
 	anyType                       // see Accepts
 	spansShard                    // see SpansShard
+	weakOnly                      // see WeakOnly
 )
 
 // operands are the fields of a Command that are encoded only for the operations that use them.
@@ -37,6 +38,7 @@ const (
 	cursor                          // Cursor
 	entryRange                      // First and Last
 	lifetime                        // Lifetime
+	wait                            // Block
 )
 
 // argumentCount says how many Arguments a Command has: so many groups of a size, or if they repeat, one or more.
@@ -89,6 +91,9 @@ func (o Operation) Conditional() bool { return o.has(conditional) }
 
 // SpansShard reports whether the operation reads a shard's keys. Its own key only chooses the shard.
 func (o Operation) SpansShard() bool { return o.has(spansShard) }
+
+// WeakOnly reports whether the operation exists only at the causal and eventual levels.
+func (o Operation) WeakOnly() bool { return o.has(weakOnly) }
 
 // KeyType returns the type that the operation belongs to, or None if it belongs to them all.
 func (o Operation) KeyType() keytype.Type { return table[o].keyType }

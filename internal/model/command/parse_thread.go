@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"strconv"
 )
@@ -25,6 +26,88 @@ func parseThreadAdd(c *Command, words [][]byte) *Error {
 	}
 	c.Arguments = words[1:]
 	return nil
+}
+
+// AppendBytes writes the id so that ids sort as their bytes do.
+func (id EntryID) AppendBytes(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, id.Milliseconds), id.Sequence)
+}
+
+func parseThreadFollow(c *Command, words [][]byte) *Error {
+	if _, ok := ParseFollowCursor(words[0], c.Key); !ok {
+		return ErrFollowCursor
+	}
+	c.Arguments = words[:1]
+	c.Number = -1
+	var upper Keyword
+	for options := words[1:]; len(options) > 0; options = options[2:] {
+		if len(options) < 2 {
+			return ErrSyntax
+		}
+		err := ErrSyntax
+		switch string(upper.Of(options[0])) {
+		case "COUNT":
+			c.Number, err = parseAtLeast(1, "COUNT", options[1])
+		case "BLOCK":
+			err = c.takeBlock(options[1])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseAtLeast(least int64, option string, word []byte) (int64, *Error) {
+	number, err := ParseInteger(word)
+	if err == nil && number < least {
+		err = Errorf(Invalid, "The %s argument must be >= %d.", option, least)
+	}
+	return number, err
+}
+
+func parseThreadDelete(c *Command, words [][]byte) *Error {
+	c.Arguments = make([][]byte, len(words))
+	for index, word := range words {
+		id, err := parseEntryID(word, 0)
+		if err != nil {
+			return err
+		}
+		c.Arguments[index] = id.AppendBytes(make([]byte, 0, 16))
+	}
+	return nil
+}
+
+// parseThreadTrim reads "MAXLEN|MINID [=|~] threshold [LIMIT count]". With ~ Redis may keep more, but need not.
+func parseThreadTrim(c *Command, words [][]byte) *Error {
+	strategy, words := words[0], words[1:]
+	roughly := string(words[0]) == "~"
+	if len(words) > 1 && (roughly || string(words[0]) == "=") {
+		words = words[1:]
+	}
+	var upper Keyword
+	err := ErrSyntax
+	switch string(upper.Of(strategy)) {
+	case "MAXLEN":
+		c.First = lastEntryID
+		c.Number, err = parseAtLeast(0, "MAXLEN", words[0])
+	case "MINID":
+		c.First, err = parseEntryID(words[0], 0)
+	}
+	if err != nil || len(words) == 1 {
+		return err
+	}
+	if len(words) != 3 || string(upper.Of(words[1])) != "LIMIT" {
+		return ErrSyntax
+	}
+	limit, err := parseAtLeast(0, "LIMIT", words[2])
+	if err == nil && !roughly {
+		return Errorf(Invalid, "syntax error, LIMIT cannot be used without the special ~ option")
+	}
+	if limit > 0 {
+		c.Upper = limit
+	}
+	return err
 }
 
 func parseThreadRange(c *Command, words [][]byte) *Error {
@@ -94,6 +177,11 @@ func parseBound(word []byte, missingSequence uint64) (id EntryID, exclusive bool
 		return lastEntryID, false, nil
 	}
 	word, exclusive = bytes.CutPrefix(word, []byte("("))
+	id, err := parseEntryID(word, missingSequence)
+	return id, exclusive, err
+}
+
+func parseEntryID(word []byte, missingSequence uint64) (id EntryID, _ *Error) {
 	milliseconds, sequence, hasSequence := bytes.Cut(word, []byte("-"))
 	id.Sequence = missingSequence
 	var err error
@@ -101,7 +189,7 @@ func parseBound(word []byte, missingSequence uint64) (id EntryID, exclusive bool
 		id.Sequence, err = strconv.ParseUint(string(sequence), 10, 64)
 	}
 	if err != nil {
-		return EntryID{}, false, errEntryID
+		return EntryID{}, errEntryID
 	}
-	return id, exclusive, nil
+	return id, nil
 }

@@ -62,6 +62,11 @@ type Response struct {
 	Error *Error
 	// Chain answers the first so many of the request's. DoubtsChain says what became of the rest.
 	Chain []Response
+	// Drained means that a read with BLOCK has found nothing new, and should wait. If another node said so, it
+	// is the Watcher, and WatchID is not zero. None of the three is encoded.
+	Drained bool
+	Watcher int32
+	WatchID uint64
 }
 
 // HasPast reports whether the client should go on with the response's past, in place of the one that it sent.

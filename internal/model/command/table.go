@@ -66,6 +66,14 @@ const (
 	ImportReservations Operation = 64 // Arguments: id, its row as a backup has it, ...
 )
 
+// The operations that follow and trim threads.
+const (
+	ThreadFollow Operation = 70 // Arguments: cursor; Number: most entries, or -1 for all; Block
+	ThreadDelete Operation = 71 // Arguments: ids, as EntryID.AppendBytes writes them
+	// Number: how many entries to keep; First: the id from which all are kept; Upper: the most to remove
+	ThreadTrim Operation = 72
+)
+
 // table has a place for every byte, so that looking up an operation needs no check.
 var table = [1 << 8]row{
 	// Keys of any type.
@@ -247,4 +255,19 @@ var table = [1 << 8]row{
 		{Name: "XADD", Arity: -5, parse: parseThreadAdd, Usage: "key, *, field value...",
 			Summary: "Add an entry to a thread"},
 	}},
+	ThreadFollow: {version: 3, keyType: keytype.Thread, flags: weakOnly, arguments: one, operands: wait,
+		syntaxes: []Syntax{
+			{Name: "XFOLLOW", Arity: -3, parse: parseThreadFollow, Usage: "key, cursor, [COUNT n], [BLOCK milliseconds]",
+				Summary: "Read the entries that a cursor has not had, late ones too"},
+		}},
+	ThreadDelete: {version: 3, keyType: keytype.Thread, flags: writes | replaces | blind, arguments: some,
+		syntaxes: []Syntax{
+			{Name: "XDEL", Arity: -3, parse: parseThreadDelete, Usage: "key, id...",
+				Summary: "Delete entries of a thread"},
+		}},
+	ThreadTrim: {version: 3, keyType: keytype.Thread, flags: writes | replaces, operands: bounds | entryRange,
+		syntaxes: []Syntax{
+			{Name: "XTRIM", Arity: -4, parse: parseThreadTrim, Usage: "key, MAXLEN length|MINID id",
+				Summary: "Delete a thread's oldest entries"},
+		}},
 }

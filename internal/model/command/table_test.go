@@ -77,6 +77,7 @@ func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 	for _, syntax := range Syntaxes {
 		for _, rest := range []string{
 			"7", "7 1", "7 1 2", "7 1 2 3", "7 1 2 3 4", "7 * 1 2", "7 1 NX", "7 1 XX", "7 1 IFEQ 2",
+			"7 0 COUNT 1 BLOCK 2", "7 MAXLEN 1", "7 MINID 1-2",
 			"7 LBOUND 1 UBOUND 2", "7 1-2 3-4 COUNT 5", "7 MATCH a TYPE b", "7 1 2 PX 3",
 			"7 EX 1", "7 1 NX PXAT 2", "7 1 IFEQ 2 KEEPTTL", "7 1 IFEQ 2 GET",
 		} {

@@ -45,6 +45,8 @@ type Node struct {
 	Leftovers []int `json:"leftovers,omitempty"`
 	// InProgress counts the requests that wait for something, a large one as several.
 	InProgress int `json:"in_progress"`
+	// Blocked counts the reads that wait in BLOCK, here or at another node for which this one watches.
+	Blocked int `json:"blocked"`
 	// SyncMicroseconds gives, for each store, how long a write has lately taken to become durable.
 	SyncMicroseconds map[string]int64 `json:"sync_us"`
 	// Counters only grow while the node runs.

@@ -120,6 +120,7 @@ func (s scrape) surroundings(node status.Node) {
 		float64(node.ClockErrorMilliseconds)/1e3)
 	s.gauge("lanes", "Threads that the node divides its shards among.", float64(node.Lanes))
 	s.gauge("requests_in_progress", "Requests that are waiting for something. A large one counts as several.", float64(node.InProgress))
+	s.gauge("blocked_reads", "Reads that are waiting in BLOCK.", float64(node.Blocked))
 	for store, microseconds := range node.SyncMicroseconds {
 		s.gauge("disk_sync_seconds", "Moving average of the time for a write to become durable.", float64(microseconds)/1e6, "store", store)
 	}

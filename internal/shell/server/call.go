@@ -46,7 +46,7 @@ type call struct {
 	orphaned bool
 	sent     command.Past // what the client's token said
 	origin   token.Origin // of that token
-	// A bare command was authorized for this user, under this policy.
+	// It was authorized for this user, under this policy.
 	user     *access.User
 	policy   *access.Policy
 	party    *party

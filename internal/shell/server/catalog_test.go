@@ -9,7 +9,7 @@ import (
 
 // example returns a well-formed command on a key.
 func example(t *testing.T, syntax command.Syntax, key string) string {
-	for _, rest := range []string{"", " 1", " 1 2", " * 1 2", " 1 2 PX 3"} {
+	for _, rest := range []string{"", " 1", " 1 2", " * 1 2", " 1 2 PX 3", " 0", " MAXLEN 1"} {
 		line := syntax.Name + " " + key + rest
 		if _, err := command.Parse(wordsOf(line)); err == nil {
 			return line
@@ -37,7 +37,11 @@ func TestEveryCommandOnAKeyNeedsItsRight(t *testing.T) {
 		if syntax.Operation.Writes() {
 			forbidden = example(t, syntax, "item:1") // which it may only read
 		}
+		strongest := "STRONG - "
+		if syntax.Operation.WeakOnly() {
+			strongest = "CAUSAL - "
+		}
 		shop.script(forbidden, "(error) NOPERM…", "STRONG - "+forbidden, "(error) NOPERM…",
-			"STRONG - "+example(t, syntax, "cart:1"), "[…")
+			strongest+example(t, syntax, "cart:1"), "[…")
 	}
 }

@@ -49,7 +49,12 @@ func (c *connection) countStranger() {
 // authorize checks a request, whose level must be set, against the user's rights and the strong-only prefixes.
 func (c *connection) authorize(request *command.Request) *command.Error {
 	request.User = c.user.Name()
-	return checkRights(c.policy, c.user, request)
+	refusal := checkRights(c.policy, c.user, request)
+	if refusal == nil && request.Level == command.Strong && request.Operation.WeakOnly() {
+		return command.Errorf(command.WrongLevel,
+			"this command follows one region's copy, and cannot be STRONG; send it as CAUSAL")
+	}
+	return refusal
 }
 
 // reauthorize checks a bare command again, if the policy has changed while it was held.

@@ -27,7 +27,11 @@ func (c *call) timeRepeat() (inTime bool) {
 	} else if p.failedAt > c.readAt {
 		grace = shortGrace
 	}
-	left := c.request.Timeout - (time.Since(p.server.started) - c.readAt)
+	waited := time.Since(p.server.started) - c.readAt
+	left := c.request.Timeout - max(waited-c.request.Block, 0)
+	if c.request.Block > 0 {
+		c.request.Block = max(c.request.Block-waited, time.Millisecond)
+	}
 	c.repeated, c.request.Timeout = true, max(left, min(c.request.Timeout, grace))
 	return c.request.Timeout > 0
 }
@@ -74,7 +78,7 @@ func (p *pipeline) failOverdue(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for c := p.head; c != nil && !p.aborted; c = c.next {
-		if c.progress != running || now-c.readAt < c.request.Timeout {
+		if c.progress != running || now-c.readAt < c.request.Timeout+c.request.Block {
 			continue
 		}
 		reason := errStalledRead

@@ -39,6 +39,8 @@ type pipeline struct {
 
 	// crowded means that a reply has been dropped since the last was made again.
 	crowded atomic.Bool
+	// inputEnded means that no more requests will be read.
+	inputEnded atomic.Bool
 
 	mutex      sync.Mutex
 	changed    sync.Cond
@@ -126,7 +128,9 @@ func (p *pipeline) enqueue(c *call, bytes int) bool {
 	if c.progress == running && !c.prefixed {
 		p.session.busy = true
 	}
-	if c.request.Operation.SpansShard() {
+	if c.request.Block > 0 {
+		c.request.CallerGone = p.stoppedSending
+	} else if c.request.Operation.SpansShard() {
 		c.request.CallerGone = p.hasAborted
 	}
 	return true
@@ -229,6 +233,9 @@ func (p *pipeline) finish(c *call, response command.Response) {
 	if p.aborted {
 		p.drop(c)
 		return
+	}
+	if c.request.Block > 0 {
+		response = c.afterBlock(response)
 	}
 	switch bytes := replyBytes(response); {
 	case c.request.Operation.Writes():
@@ -398,6 +405,7 @@ func (p *pipeline) releaseSent(count, bytes int, err error) {
 
 // abort ends the connection from any goroutine. Unsent replies are lost.
 func (p *pipeline) abort() {
+	p.inputEnded.Store(true)
 	p.mutex.Lock()
 	p.aborted = true
 	p.changed.Broadcast()

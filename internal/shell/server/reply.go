@@ -48,7 +48,8 @@ func (o *output) send(calls *call, through io.Writer) error {
 	for calls != nil {
 		c := calls
 		calls = c.next
-		if c.readAt != 0 {
+		// The time that a client asked to wait is no latency.
+		if c.readAt != 0 && (c.request.Block == 0 || c.response.Error != nil) {
 			o.meter.Count(&c.request, now-c.readAt, c.response.Error)
 		}
 		// The limit is for each reply. No time passes between two but in waiting for the socket

@@ -89,6 +89,8 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 		request.Once = nil // reads are safe to repeat as they are
 	}
 	call.prefixed, call.sent, call.readAt = true, request.Past, c.readAt
+	call.user = c.user
+	call.policy = c.policy
 	call.followsMoved = c.followsMoved
 	call.queued = c.pipeline.beneath.Queued()
 	return c.pipeline.add(call)

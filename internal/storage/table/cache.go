@@ -25,6 +25,8 @@ type Cache struct {
 	// OnChange, unless nil, is called as soon as TryRead can see a change to a key, which is in the middle
 	// of an event. It stands for a reader on another goroutine, and so may call nothing but TryRead.
 	OnChange func(key []byte)
+	// OnShown, unless nil, is called at the same moments, but only for a region's tables. It must not use the cache.
+	OnShown func(key []byte)
 
 	secrets Secrets
 	packed  *arena.Arena

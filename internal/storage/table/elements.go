@@ -214,8 +214,12 @@ func (r *Record) shed() {
 // to but not including end, until visit returns false. It must not change the record.
 // Names, like cells, are only lent: whoever keeps one after the table is next asked for a key must copy it.
 func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
-	r.settle()
 	r.handled += r.effortToScan()
+	r.scan(start, end, order, visit)
+}
+
+func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
+	r.settle()
 	if start < r.knownFrom && r.small() && r.mayWait() {
 		r.adopt(readElements(r.table.space, r.key, &r.head))
 		r.store()

@@ -81,6 +81,8 @@ func (t *Table) Known(key []byte) *Record {
 	record, found := t.working, false
 	record.head = head{}
 	record.mark = 0
+	record.elements = record.elements[:0]
+	record.knownFrom = ""
 	if record.packed, found = t.cache.packed.Get(t.owner, key, record.packed[:0]); found {
 		record.unpackStub(wire.NewReader(record.packed))
 	} else if large := t.large[string(key)]; large != nil {

@@ -64,6 +64,7 @@ type head struct {
 	// the same key, so it can be stored, sent in a snapshot, and compared between a shard's two tables.
 	digest    keyed.Digest
 	outliving outliving
+	thread    threadIndex
 }
 
 func (h *head) encode(w *wire.Writer) {
@@ -107,6 +108,7 @@ func (h *head) decode(room *cell.Room, r *wire.Reader) {
 func (h *head) load(row []byte) {
 	r := wire.NewReader(row)
 	h.decode(nil, r)
+	h.thread.decode(r)
 	r.Must()
 }
 

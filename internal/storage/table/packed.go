@@ -16,12 +16,18 @@ func (r *Record) packStub(w *wire.Writer) {
 	w.Uint(uint64(r.savedBy))
 	w.Uint(r.mark)
 	r.head.encode(w)
+	if r.hasHadEntries() {
+		r.thread.pack(w)
+	}
 }
 
 func (r *Record) unpackStub(reader *wire.Reader) {
 	r.savedBy = checkpoint(reader.Uint())
 	r.mark = reader.Uint()
 	r.head.decode(&r.room, reader)
+	if r.hasHadEntries() {
+		r.thread.unpack(reader)
+	}
 }
 
 func (r *Record) pack(w *wire.Writer) {

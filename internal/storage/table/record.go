@@ -27,6 +27,7 @@ type Record struct {
 	mark            uint64     // as in folding
 	peeking, missed bool
 	handled         int // bytes, for Effort
+	scanned         int // see Scanned
 
 	// packed is the storage of a record that came from the arena. Its cells alias it, and room.
 	packed []byte
@@ -154,9 +155,15 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 		r.value = updated
 		return
 	}
+	if name[:1] == Entries && !old.Live() && !updated.IsZero() {
+		r.indexEntry(name, updated)
+	}
 	digestKey := &r.table.cache.secrets.Digest
 	r.count(digestKey, cell.Part{Name: name, Cell: old}, -1)
 	r.count(digestKey, cell.Part{Name: name, Cell: updated}, 1)
+	if r.elementCount == 0 {
+		r.thread = threadIndex{} // as it would be if the record were read again
+	}
 	row := encodeElement(&r.room, updated)
 	r.handled += rowEffort + len(r.key) + len(name) + len(row)
 	postponed := r.table.late.postpone(r.key, name, len(row))
@@ -183,6 +190,9 @@ func (r *Record) save() {
 	r.savedBy = t.begun + 1
 	r.mark = t.folding.lastMark // no key is changed before it has been folded
 	r.store()
+	if t.cache.OnShown != nil && t.logVersion != nil {
+		t.cache.OnShown(r.key)
+	}
 	if t.cache.OnChange != nil {
 		t.cache.OnChange(r.key)
 	}
@@ -191,6 +201,9 @@ func (r *Record) save() {
 func (r *Record) writeHead(t *Table) {
 	if t.row.Bytes = t.row.Bytes[:0]; !r.empty() {
 		r.head.encode(&t.row)
+	}
+	if r.hasHadEntries() {
+		r.thread.encode(&t.row)
 	}
 	t.write(r.key, "", t.row.Bytes)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/arena"
 	"github.com/quayside/tidemark/internal/storage/bloom"
@@ -25,8 +26,9 @@ type Table struct {
 	space disk.Space
 	cache *Cache
 	owner arena.Owner
-	// deadlines is nil unless the table is a region's.
-	deadlines *Deadlines
+	// These are nil unless the table is a region's.
+	deadlines  *Deadlines
+	logVersion *version.Number
 
 	folding folding
 
@@ -157,6 +159,7 @@ func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
 		}
 	}
 	record.table, record.peeking, record.missed, record.handled = t, false, false, 0
+	record.scanned = 0
 	if t.cache.ahead.record == record {
 		t.cache.ahead = lookahead{}
 	}

@@ -179,6 +179,13 @@ func (c *Connection) Backlogged() bool {
 	return c.drained != nil || c.failure != nil
 }
 
+// HungUp reports whether the other end is known to have stopped sending, even if some input is unread.
+func (c *Connection) HungUp() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.socket.ended()
+}
+
 // Drain blocks until the system has taken all that was written, or the write deadline has passed.
 func (c *Connection) Drain() error {
 	c.mutex.Lock()

@@ -74,6 +74,8 @@ func (s *nativeSocket) empty() bool {
 	return err == nil && waiting == 0
 }
 
+func (s *nativeSocket) ended() bool { return s.hungUp.Load() }
+
 func (s *nativeSocket) readNow(buffer []byte) (int, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -74,7 +74,7 @@ func (c *call) arrive() {
 
 func (c *call) serve() {
 	w := c.boot.machine.world
-	c.deadline = w.now + c.request.Timeout
+	c.deadline = w.now + c.request.Block + c.request.Timeout
 	if response, answered := c.boot.node.TryRead(c.boot.time().Monotonic, c.request, &c.boot.glanced, nil); answered {
 		c.answer(response)
 		return
@@ -142,5 +142,5 @@ func (c *call) release(response command.Response) {
 func (c *call) fail(kind string) {
 	m, r := c.boot.machine, c.request
 	m.world.Failf(kind, "%s got %v operation %d on %q at %v, with a timeout of %v",
-		m, r.Level, r.Operation, r.Key, c.deadline-r.Timeout, r.Timeout)
+		m, r.Level, r.Operation, r.Key, c.deadline-r.Timeout-r.Block, r.Timeout)
 }

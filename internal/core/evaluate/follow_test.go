@@ -1,0 +1,275 @@
+package evaluate_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// thread is one region's copy of the key k.
+type thread struct {
+	testing.TB
+	store   *memory.Store
+	table   *table.Table
+	version version.Number
+	clock   hlc.Timestamp
+	writer  evaluate.Writer
+	scanned int             // by the latest command
+	removed map[string]bool // ids, unless nil
+}
+
+func newThread(t testing.TB, logVersion version.Number) *thread {
+	k := &thread{TB: t, store: memory.New(), version: logVersion, clock: 1.8e15}
+	k.open()
+	return k
+}
+
+func (k *thread) open() {
+	k.table = table.Open(disk.Space{Reader: k.store, Prefix: []byte("t")}, table.NewCache(4<<20, table.Secrets{}, nil))
+	k.table.IndexThreads(&k.version)
+}
+
+func (k *thread) record() *table.Record { return k.table.Record([]byte("k")) }
+
+func (k *thread) save() {
+	var batch disk.Batch
+	k.store.Write(&batch, k.table.Checkpoint(&batch))
+	k.store.Sync(1)
+}
+
+func (k *thread) restart() {
+	k.save()
+	k.open()
+}
+
+func (k *thread) parse(line string) *command.Command {
+	parsed, err := command.Parse(bytes.Fields([]byte(line)))
+	if err != nil {
+		k.Fatalf("%s: %v", line, err)
+	}
+	return &parsed
+}
+
+func (k *thread) write(origin cell.Origin, line string) {
+	k.clock += 300
+	record := k.record()
+	parts, _ := k.writer.Write(record, k.parse(line), cell.Author{Origin: origin, Stamp: k.clock})
+	k.scanned = record.Scanned()
+	for _, part := range parts {
+		if k.removed != nil {
+			k.removed[evaluate.EntryID(part.Name)] = !part.Cell.Live()
+		}
+	}
+	record.Merge(parts, hlc.Vector{})
+}
+
+// entry returns another origin's next entry. Such entries can take a thread past its limit.
+func (k *thread) entry(origin cell.Origin) cell.Part {
+	k.clock += 300
+	parts, _ := k.writer.Write(new(table.Record), k.parse("XADD k * text hello"), cell.Author{Origin: origin, Stamp: k.clock})
+	return parts[0]
+}
+
+func (k *thread) receive(origin cell.Origin, count int) {
+	var parts []cell.Part
+	for range count {
+		parts = append(parts, k.entry(origin))
+	}
+	k.record().Merge(parts, hlc.Vector{})
+}
+
+func (k *thread) read(line string) resp.Value {
+	record := k.record()
+	reply, err := resp.NewReader(bytes.NewReader(evaluate.Read(nil, record, k.parse(line)))).Read()
+	if err != nil || reply.Kind == resp.Error {
+		k.Fatalf("%s: %v, %v", line, reply, err)
+	}
+	k.scanned = record.Scanned()
+	return reply
+}
+
+func idsIn(entries resp.Value) (ids []string) {
+	for _, entry := range entries.Elements {
+		ids = append(ids, entry.Elements[0].String())
+	}
+	return ids
+}
+
+func (k *thread) follow(cursor *string, options string) []string {
+	reply := k.read("XFOLLOW k " + *cursor + options)
+	*cursor = reply.Elements[0].String()
+	return idsIn(reply.Elements[1])
+}
+
+// Each copy gets each origin's entries in order, but at a pace of its own. A follower goes from copy to copy.
+func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		copies := []*thread{newThread(t, version.Purges), newThread(t, version.Third), newThread(t, version.Third)}
+		var written [table.Origins][]cell.Part
+		var received [3][table.Origins]int
+		cursor, given, removed := "0", map[string]bool{}, map[string]bool{}
+		for _, k := range copies {
+			k.removed = removed
+		}
+		for step := range 300 {
+			place, origin := random.IntN(len(copies)), random.IntN(len(written))
+			k := copies[place]
+			switch choice := random.IntN(20); {
+			case choice < 3:
+				copies[0].clock -= hlc.Timestamp(random.IntN(2) * 299)
+				for range 1 << random.IntN(7) {
+					written[origin] = append(written[origin], copies[0].entry(cell.Origin(origin)))
+				}
+			case choice < 10:
+				waiting := written[origin][received[place][origin]:]
+				waiting = waiting[:min(len(waiting), 1<<random.IntN(8))]
+				k.record().Merge(waiting, hlc.Vector{})
+				received[place][origin] += len(waiting)
+			case choice == 10:
+				k.write(0, fmt.Sprint("XTRIM k MAXLEN ", random.IntN(3)*random.IntN(100)))
+			case choice == 11:
+				isLive := func(part cell.Part) bool { return part.Cell.Live() }
+				k.record().Drop(slices.DeleteFunc(k.record().CopyElements(), isLive)...)
+			case choice == 12:
+				k.restart()
+			default:
+				count := 1 << random.IntN(8)
+				want := slices.DeleteFunc(idsIn(k.read("XRANGE k - +")), func(id string) bool { return given[id] })
+				got := k.follow(&cursor, fmt.Sprint(" COUNT ", count))
+				// It may pass over what another copy has removed.
+				want = slices.DeleteFunc(want, func(id string) bool { return removed[id] && !slices.Contains(got, id) })
+				if !slices.Equal(got, want[:min(count, len(want))]) || len(cursor) > 64 {
+					t.Fatalf("seed %d, step %d: got %v, want the first %d of %v", seed, step, got, count, want)
+				}
+				for _, id := range got {
+					given[id] = true
+				}
+			}
+		}
+	}
+}
+
+// A span or a copied table can bring an entry's tombstone without the entry.
+func TestAnEntryThatWasPassedAsATombstoneDoesNotComeLate(t *testing.T) {
+	for _, logVersion := range []version.Number{version.Purges, version.Third} {
+		ahead, behind := newThread(t, logVersion), newThread(t, logVersion)
+		question, answer := ahead.entry(0), ahead.entry(1)
+		behind.record().Merge([]cell.Part{question, answer}, hlc.Vector{})
+		question.Cell = question.Cell.Retract()
+		ahead.record().Merge([]cell.Part{question, answer}, hlc.Vector{})
+		cursor := "0"
+		if got := append(ahead.follow(&cursor, ""), behind.follow(&cursor, "")...); len(got) != 1 {
+			t.Errorf("the question came after its answer: %v", got)
+		}
+	}
+}
+
+func TestAFollowerOfALongThreadPaysForWhatItGets(t *testing.T) {
+	for _, logVersion := range []version.Number{version.Purges, version.Third} {
+		k, cursor := newThread(t, logVersion), "0"
+		k.receive(1, 1)
+		k.receive(0, 100_000)
+		k.restart()
+		k.version = version.Third
+		k.follow(&cursor, "")
+		// One origin has been silent since the start, and two have never written.
+		for origin := range cell.Origin(table.Origins) {
+			k.receive(origin, 3)
+			k.save()
+			if logVersion == version.Third {
+				k.restart()
+			}
+			estimate := evaluate.ReadCost(k.table.Known([]byte("k")), k.parse("XFOLLOW k "+cursor))
+			got := k.follow(&cursor, "")
+			if len(got) != 3 || k.scanned != 3 || estimate >= evaluate.Negligible {
+				t.Errorf("version %d: %d entries took a scan of %d, priced at %v", logVersion, len(got), k.scanned, estimate)
+			}
+		}
+	}
+}
+
+// Replicas must have the same rows, whichever of them were read. And a release of version 2 must find its own format.
+func TestAReaderOfAnOldThreadChangesNoRow(t *testing.T) {
+	var sizes []int
+	for _, follows := range []bool{false, true} {
+		k := newThread(t, version.Purges)
+		k.receive(0, 3)
+		if follows {
+			k.version = version.Third
+			k.follow(new("0"), "")
+		}
+		k.receive(1, 1)
+		k.save()
+		sizes = append(sizes, k.store.Size())
+	}
+	if sizes[0] != sizes[1] {
+		t.Errorf("the rows have %v bytes", sizes)
+	}
+}
+
+func TestATrimmedThreadPassesItsTombstonesOnce(t *testing.T) {
+	k := newThread(t, version.Third)
+	k.receive(0, 30_000)
+	k.write(0, "XTRIM k MAXLEN 100")
+	k.restart()
+	k.read("XRANGE k - + COUNT 1")
+	for range 3 {
+		k.write(0, "XADD k * text hello")
+		estimate := evaluate.HeldCost(k.record(), k.parse("XTRIM k MAXLEN 100"))
+		k.write(0, "XTRIM k MAXLEN 100")
+		if k.scanned > 2 || estimate >= evaluate.Negligible {
+			t.Errorf("XTRIM looked at %d entries, and was priced at %v", k.scanned, estimate)
+		}
+		for _, line := range []string{"XFOLLOW k 0", "XRANGE k - +", "XREVRANGE k + -"} {
+			k.read(line)
+			if k.scanned > 101 {
+				t.Errorf("%s looked at %d entries", line, k.scanned)
+			}
+		}
+	}
+}
+
+func BenchmarkThreads(b *testing.B) {
+	for _, length := range []int{20, 60_000} {
+		k, cursor := newThread(b, version.Third), "0"
+		k.receive(0, length-1)
+		k.follow(&cursor, "")
+		k.receive(1, 1)
+		k.save()
+		follow := k.parse("XFOLLOW k " + cursor)
+		b.Run(fmt.Sprint("XFOLLOW/", length), func(b *testing.B) {
+			buffer := make([]byte, 0, 1024)
+			for b.Loop() {
+				record := k.table.Peek(follow.Key)
+				evaluate.ReadCost(record, follow)
+				evaluate.Read(buffer, record, follow)
+			}
+		})
+		b.Run(fmt.Sprint("XADD+XTRIM/", length), func(b *testing.B) {
+			trim := fmt.Sprint("XTRIM k MAXLEN ", length)
+			for count := 0; b.Loop(); count++ {
+				if count%50_000 == 0 { // or its tombstones would fill it
+					b.StopTimer()
+					k = newThread(b, version.Third)
+					k.receive(0, length)
+					b.StartTimer()
+				}
+				k.write(0, "XADD k * text hello")
+				k.write(0, trim)
+			}
+		})
+	}
+}

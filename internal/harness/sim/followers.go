@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/harness/verify/history"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+// An inbox is a thread that is added to, trimmed and followed at every level, each time at any machine. Its oracle
+// knows only the ids in replies, and never looks into a cursor.
+type inbox struct {
+	key     string
+	expires bool
+	// seenBy has, for an entry, those that its writer had been shown.
+	seenBy    map[string][]string
+	followers []*follower
+}
+
+type follower struct {
+	cursor string
+	given  map[string]int // the place of each id in all that it has got
+	// skipped has the ids that it lacked after a whole reply, although its token named them. They must have been removed.
+	skipped map[string]bool
+}
+
+func (r *run) startFollowers() {
+	r.inboxes = []*inbox{{key: "inbox:kept"}, {key: "inbox:expiring", expires: true}}
+	for _, box := range r.inboxes {
+		box.seenBy = map[string][]string{}
+		for range 2 {
+			box.followers = append(box.followers, &follower{"0", map[string]int{}, map[string]bool{}})
+		}
+	}
+	r.work(func() { r.writeToInbox(pick(r.Random, r.inboxes...)) })
+	r.work(func() { r.writeToInbox(r.inboxes[0]) })
+	r.work(func() { r.followInbox(pick(r.Random, r.inboxes...)) })
+}
+
+// callOnInbox keeps to the faults' rules for the recorded clients, so that it loses no write that those could not.
+func (r *run) callOnInbox(machine *world.Machine, level command.Level, past command.Past, words ...string) command.Response {
+	region := &r.regions[machine.Region]
+	if region.closed || (r.strongClosed && level == command.Strong) {
+		r.Sleep(r.shape.Think)
+		return command.Response{Error: command.Errorf(command.NoQuorum, "not sent")}
+	}
+	region.operations++
+	defer func() { region.operations-- }()
+	if level == command.Strong {
+		r.strongRequests++
+		defer func() { r.strongRequests-- }()
+	}
+	request := parse(level, words...)
+	request.Past = past
+	request.Timeout = min(r.shape.Timeout, 500*time.Millisecond)
+	request.Bare = r.Chance(0.3)
+	response := machine.Call(&request)
+	r.Tracef("inbox", "at %v: %v %q -> %q %v", machine, level, words, response.Reply, response.Error)
+	return response
+}
+
+// idsIn returns those of a list of entries.
+func idsIn(entries history.Reply) (ids []string) {
+	for _, entry := range entries.Items {
+		ids = append(ids, entry.Items[0].Text)
+	}
+	return ids
+}
+
+// replyOf is empty for an error.
+func replyOf(response command.Response) history.Reply {
+	reply, _ := history.ParseReply(string(response.Reply))
+	return reply
+}
+
+func (r *run) writeToInbox(box *inbox) {
+	machine := pick(r.Random, r.Machines...)
+	read := r.callOnInbox(machine, command.Eventual, command.Past{}, "XREVRANGE", box.key, "+", "-", "COUNT", "8")
+	seen := idsIn(replyOf(read))
+	words := []string{"XADD", box.key, "*", "text", "hello"}
+	switch {
+	case len(seen) > 0 && r.Chance(0.15):
+		words = []string{"XDEL", box.key, pick(r.Random, seen...), seen[0]}
+	case len(seen) > 0 && r.Chance(0.03):
+		words = pick(r.Random, []string{"XTRIM", box.key, "MINID", seen[len(seen)-1]}, []string{"XTRIM", box.key, "MAXLEN", "20"})
+	case box.expires && r.Chance(0.2):
+		words = pick(r.Random, []string{"DEL", box.key}, []string{"PERSIST", box.key}, []string{"PERSIST", box.key},
+			[]string{"PEXPIRE", box.key, strconv.Itoa(spread(r.Random, 1, 1000))})
+	}
+	level := pick(r.Random, command.Eventual, command.Causal, command.Causal, command.Strong)
+	written := r.callOnInbox(machine, level, read.Past, words...)
+	if written.Error == nil && words[0] == "XADD" && level != command.Eventual {
+		box.seenBy[replyOf(written).Text] = seen
+	}
+}
+
+func (r *run) followInbox(box *inbox) {
+	f, machine := pick(r.Random, box.followers...), pick(r.Random, r.Machines...)
+	words := []string{"XFOLLOW", box.key, f.cursor}
+	if r.Chance(0.5) {
+		words = append(words, "BLOCK", strconv.Itoa(spread(r.Random, 1, 700)))
+	}
+	if box.expires || r.Chance(0.6) {
+		words = append(words, "COUNT", strconv.Itoa(spread(r.Random, 1, 20)))
+		r.noteFollowed(box, f, r.callOnInbox(machine, pick(r.Random, command.Eventual, command.Causal), command.Past{}, words...))
+		return
+	}
+	read := r.callOnInbox(pick(r.Random, r.Machines...), command.Eventual, command.Past{}, "XRANGE", box.key, "-", "+")
+	r.noteFollowedAfter(box, f, read, r.callOnInbox(machine, command.Causal, read.Past, words...))
+}
+
+func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
+	if response.Error != nil {
+		return
+	}
+	reply := replyOf(response)
+	f.cursor = reply.Items[0].Text
+	for _, id := range idsIn(reply.Items[1]) {
+		if f.given[id] > 0 {
+			r.Failf("XFOLLOW gave an entry twice", "%s of %s", id, box.key)
+			return
+		}
+		place := len(f.given) + 1
+		f.given[id] = place
+		r.Counters["simulator: entries followed"]++
+	}
+}
+
+// noteFollowedAfter is for a response with no COUNT, to a request with the token of a read.
+func (r *run) noteFollowedAfter(box *inbox, f *follower, read, response command.Response) {
+	r.noteFollowed(box, f, response)
+	for _, id := range idsIn(replyOf(read)) {
+		if response.Error == nil && f.given[id] == 0 {
+			f.skipped[id] = true
+		}
+	}
+}
+
+// closeInboxes has every follower read to the end in a healthy cluster, and judges all that it got.
+func (r *run) closeInboxes() {
+	if r.Map.Gate.Active < version.Third {
+		return
+	}
+	for _, box := range r.inboxes {
+		readAll := parse(command.Causal, "XRANGE", box.key, "-", "+")
+		before := r.require(pick(r.Random, r.Machines...), readAll)
+		for _, f := range box.followers {
+			followed := r.require(pick(r.Random, r.Machines...), parse(command.Causal, "XFOLLOW", box.key, f.cursor))
+			r.noteFollowedAfter(box, f, before, followed)
+		}
+		left := idsIn(replyOf(r.require(pick(r.Random, r.Machines...), readAll)))
+		for _, f := range box.followers {
+			r.judgeFollower(box, f, left)
+		}
+	}
+}
+
+func (r *run) judgeFollower(box *inbox, f *follower, left []string) {
+	if index := slices.IndexFunc(left, func(id string) bool { return f.skipped[id] }); index >= 0 {
+		r.Failf("XFOLLOW passed over an entry", "%s of %s", left[index], box.key)
+	}
+	var early []string
+	for id, place := range f.given {
+		if slices.ContainsFunc(box.seenBy[id], func(cause string) bool { return f.given[cause] > place }) {
+			early = append(early, id)
+		}
+	}
+	if len(early) > 0 {
+		r.Failf("XFOLLOW gave an entry before one that its writer had seen", "%s of %s", slices.Min(early), box.key)
+	}
+}

@@ -1,0 +1,254 @@
+package table
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+// This file lets a reader of a thread skip what it does not want: a follower the entries that it has had, and anybody
+// the tombstones that trimming has left.
+
+// Origins is how many logs can add to a thread.
+const Origins = uint64(cell.Strong) + 1
+
+// An entry's position is its id as one number: its write's timestamp times Origins, plus its origin.
+const positionsPerMillisecond = 1000 * Origins
+
+// PositionOf returns an entry's position. It comes from the name, since a restore gives the cell another stamp.
+func PositionOf(name string) uint64 {
+	var id [16]byte
+	copy(id[:], name[len(Entries):])
+	milliseconds := min(binary.BigEndian.Uint64(id[:]), math.MaxInt64/positionsPerMillisecond)
+	sequence := min(binary.BigEndian.Uint64(id[8:]), positionsPerMillisecond-1)
+	return milliseconds*positionsPerMillisecond + sequence
+}
+
+// NameAt returns the name of the entry at a position.
+func NameAt(position uint64) string {
+	name := append(make([]byte, 0, 32), Entries...)
+	name = binary.BigEndian.AppendUint64(name, position/positionsPerMillisecond)
+	return string(binary.BigEndian.AppendUint64(name, position%positionsPerMillisecond))
+}
+
+// Trail says where one origin's entries are in a thread.
+type Trail struct {
+	// Latest is the position of its last entry, which may have been removed since. It is zero if there was none.
+	Latest uint64
+	// It has no entry between these two, which are the ends of its latest long silence.
+	silentAfter, resumedAt uint64
+	// overtaken counts the entries that others have added since its last, up to longSilence.
+	overtaken uint8
+}
+
+// longSilence is how many of the others' entries a follower may have to pass over, to find an origin's next.
+const longSilence = tailElements / 2
+
+// NextAfter returns the least position at which the origin may have a later entry.
+func (t Trail) NextAfter(position uint64) uint64 {
+	if position >= t.silentAfter {
+		return max(position+1, t.resumedAt)
+	}
+	return position + 1
+}
+
+func (t *Trail) add(position uint64) {
+	switch {
+	case position > t.Latest && (t.Latest == 0 || t.overtaken == longSilence):
+		t.silentAfter = t.Latest
+		t.resumedAt = position
+	case t.silentAfter < position && position < t.resumedAt: // as in a restore, which keeps no order
+		t.resumedAt = position
+	}
+	t.Latest = max(t.Latest, position)
+	t.overtaken = 0
+}
+
+// Trails is indexed by origin.
+type Trails [Origins]Trail
+
+func (t *Trails) add(position uint64) {
+	for origin := range t {
+		if uint64(origin) == position%Origins {
+			t[origin].add(position)
+		} else if t[origin].Latest != 0 {
+			t[origin].overtaken = min(t[origin].overtaken+1, longSilence)
+		}
+	}
+}
+
+func (t *Trails) encode(w *wire.Writer) {
+	for _, trail := range t {
+		w.Uint(trail.Latest)
+		if trail.Latest != 0 {
+			w.Uint(trail.Latest - trail.resumedAt)
+			w.Uint(trail.silentAfter)
+			w.Byte(trail.overtaken)
+		}
+	}
+}
+
+func (t *Trails) decode(r *wire.Reader) {
+	for origin := range t {
+		trail := &t[origin]
+		trail.Latest = r.Uint()
+		if trail.Latest != 0 {
+			trail.resumedAt = trail.Latest - r.Uint()
+			trail.silentAfter = r.Uint()
+			trail.overtaken = r.Byte()
+		}
+	}
+}
+
+// trailsState says how a head has come by its trails.
+type trailsState uint8
+
+const (
+	// trailsUnknown is for a thread that began before version.Third, or is not in a region's table.
+	trailsUnknown trailsState = iota
+	// trailsCached were found by a reader. Replicas do that at different times, so these stay out of the row.
+	trailsCached
+	// trailsStored have been kept since the thread's first entry, and end its row.
+	trailsStored
+)
+
+// threadIndex is a head's knowledge of its entries.
+type threadIndex struct {
+	state  trailsState
+	trails Trails
+	// No live entry has a position before liveFrom. It is only cached, and zero until a scan has raised it.
+	liveFrom uint64
+}
+
+func (x *threadIndex) encode(w *wire.Writer) {
+	if x.state == trailsStored {
+		x.trails.encode(w)
+	}
+}
+
+func (x *threadIndex) decode(r *wire.Reader) {
+	if r.More() {
+		x.state = trailsStored
+		x.trails.decode(r)
+	}
+}
+
+func (x *threadIndex) pack(w *wire.Writer) {
+	w.Byte(byte(x.state))
+	w.Uint(x.liveFrom)
+	if x.state != trailsUnknown {
+		x.trails.encode(w)
+	}
+}
+
+func (x *threadIndex) unpack(r *wire.Reader) {
+	x.state = trailsState(r.Byte())
+	x.liveFrom = r.Uint()
+	if x.state != trailsUnknown {
+		x.trails.decode(r)
+	}
+}
+
+// IndexThreads has the table store the trails of the threads that begin while its log's version allows that.
+func (t *Table) IndexThreads(logVersion *version.Number) { t.logVersion = logVersion }
+
+func (h *head) hasHadEntries() bool { return h.elementCount > 0 && h.latestEntry > 0 }
+
+// indexEntry notes a new entry, before it is counted. One that comes as a tombstone is on the trail too: a follower
+// who has had later entries here must not get it from a region that has yet to hear of its removal.
+func (r *Record) indexEntry(name string, entry cell.Cell) {
+	x, position := &r.thread, PositionOf(name)
+	if !r.hasHadEntries() && r.table.logVersion != nil && *r.table.logVersion >= version.Third {
+		*x = threadIndex{state: trailsStored, liveFrom: position}
+	}
+	if entry.Live() {
+		x.liveFrom = min(x.liveFrom, position)
+	}
+	if x.state != trailsUnknown {
+		x.trails.add(position)
+	}
+}
+
+// KnowsTrails reports whether Trails would return without a scan of the whole thread.
+func (r *Record) KnowsTrails() bool { return r.thread.state != trailsUnknown || !r.hasEntries() }
+
+// Trails returns where each origin's entries are.
+func (r *Record) Trails() *Trails {
+	if r.KnowsTrails() {
+		return &r.thread.trails
+	}
+	var found Trails
+	start, end := Names(keytype.Thread)
+	r.scan(start, end, disk.Ascending, func(entry cell.Part) bool {
+		r.scanned++
+		found.add(PositionOf(entry.Name))
+		return true
+	})
+	if !r.missed {
+		r.thread.state = trailsCached
+		r.thread.trails = found
+		r.keepIndex()
+	}
+	return &r.thread.trails
+}
+
+// keepIndex caches what a scan has found out, unless the record is a copy from TryRead.
+func (r *Record) keepIndex() {
+	if r.table != nil {
+		r.store()
+	}
+}
+
+// ScanEntries is Scan for a thread's live entries. Only those that it visits count as Effort.
+func (r *Record) ScanEntries(start, end string, order disk.Order, visit func(cell.Part) bool) {
+	if !r.hasEntries() {
+		return
+	}
+	floor := NameAt(r.thread.liveFrom)
+	var lowest uint64
+	finished, tombstones := true, 0
+	r.scan(max(start, floor), max(end, floor), order, func(entry cell.Part) bool {
+		r.scanned++
+		if !entry.Cell.Live() {
+			tombstones++
+			return true
+		}
+		if lowest == 0 || order == disk.Descending {
+			lowest = PositionOf(entry.Name)
+		}
+		r.handled += rowEffort + entry.Cell.Size()
+		finished = visit(entry)
+		return finished
+	})
+	sawFirstEntry := start <= floor && lowest != 0 && (order == disk.Ascending || finished)
+	if sawFirstEntry && !r.missed && (tombstones > 0 || r.thread.liveFrom == 0) && lowest > r.thread.liveFrom {
+		r.thread.liveFrom = lowest
+		r.keepIndex()
+	}
+}
+
+// Scanned returns how many elements Trails and ScanEntries have looked at, since the table was asked for the record.
+func (r *Record) Scanned() int { return r.scanned }
+
+// CachedFrom counts the cached elements from a position on, and reports whether the disk has no others.
+func (r *Record) CachedFrom(position uint64) (count int, all bool) {
+	start := NameAt(max(position, r.thread.liveFrom))
+	index, _ := r.search(start)
+	return len(r.elements) - index + len(r.newcomers), start >= r.knownFrom
+}
+
+// ShareBefore guesses what part of the live entries come before a name, as if they were evenly spread in time.
+// It is not sure of anything until a scan has found the first of them.
+func (r *Record) ShareBefore(name string) (share float64, foundFirst bool) {
+	first, end := r.thread.liveFrom, (r.latestEntry+1)*positionsPerMillisecond
+	if first == 0 || end <= first {
+		return 1, false
+	}
+	position := min(max(PositionOf(name), first), end)
+	return float64(position-first) / float64(end-first), true
+}
