@@ -45,6 +45,7 @@ func main() {
 		newUserCommand(),
 		newReloadCommand(),
 		newStrongOnlyCommand(),
+		newFeedCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newCompareCommand(),

@@ -43,6 +43,7 @@ const (
 	reclaimCommand
 	receiveSpanCommand
 	foldCommand
+	feedCommand
 	endOfCommands
 )
 
@@ -74,6 +75,7 @@ func (m *Machine) Begin(term uint64, encoded []byte) {
 	p := decodePreamble(encoded)
 	m.data.effort = table.Effort{}
 	m.streams.beginEntry(term, p.clock, p.lease)
+	m.data.feed.age(p.elapsed)
 	m.advance(p.clock, p.frontier)
 	m.data.age(p.elapsed)
 	if m.repair.Stages() { // which will replay the streams, so they are not trimmed
@@ -83,6 +85,7 @@ func (m *Machine) Begin(term uint64, encoded []byte) {
 	}
 	m.spans.trimSpans(p.trim)
 	m.reviewSpans()
+	m.reviewFeed()
 	m.streams.checkPromises()
 }
 
@@ -114,6 +117,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.outcome = m.applyReceiveSpan(DecodeSpanPart(r))
 	case foldCommand:
 		m.spans.applyFold(decodeSize(r))
+	case feedCommand:
+		m.applySetFeed(r.Fixed(), topology.DecodeFeed(r))
 	case collectCommand:
 		m.applyCollect(r.Stamp(), r.Stamp(), r.Stamp())
 	case lapseCommand:
@@ -163,6 +168,7 @@ func (m *Machine) Apply(encoded []byte) error {
 		r.Must()
 	}
 	m.reviewSpans()
+	m.reviewFeed()
 	m.streams.checkPromises()
 	return err
 }

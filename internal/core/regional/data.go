@@ -36,7 +36,8 @@ type data struct {
 	table     *table.Table
 	ledger    *once.Ledger   // the receipts of the table's writes
 	deletions *backlog.Queue // in the order in which they may be collected
-	retired   []disk.Span    // rows to delete at the next checkpoint
+	feed      Feed
+	retired   []disk.Span // rows to delete at the next checkpoint
 
 	view        atomic.Pointer[view]
 	overdue     atomic.Uint64 // see NoteOverdue
@@ -93,7 +94,9 @@ func (d *data) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	tableSaved := d.table.Checkpoint(batch)
 	ledgerSaved := d.ledger.Checkpoint(batch, w)
 	d.deletions.Checkpoint(batch, w)
+	feedSaved := d.feed.checkpoint(batch)
 	return func() {
+		feedSaved()
 		tableSaved()
 		ledgerSaved()
 	}
@@ -104,8 +107,8 @@ func (d *data) summarize(w *wire.Writer) {
 	d.deletions.Summarize(w)
 }
 
-// Remembers reports whether there are ONCE ids that need time to pass.
-func (d *data) Remembers() bool { return !d.ledger.Empty() }
+// Remembers reports whether there are ONCE ids or recorded changes that need time to pass.
+func (d *data) Remembers() bool { return !d.ledger.Empty() || d.feed.hasRows() }
 
 // copyName is the prefix of what another region copies: a table and its ledger.
 func copyName(number uint64) []byte { return binary.AppendUvarint([]byte{tableSpace}, number) }
@@ -137,6 +140,7 @@ func (d *data) merge(record *table.Record, delta cell.Delta, vector hlc.Vector) 
 	d.visible = d.visible.Join(vector)
 	if len(delta.Parts) > 0 && record.Merge(delta.Parts, vector) {
 		d.queueDeletion(d.tableNumber, record, delta)
+		d.feed.note(delta.Key)
 	}
 }
 

@@ -7,8 +7,8 @@
 // A [Machine] has four parts. Each has its own state, its own share of the checkpoint's header, and the files
 // that begin with its name.
 //
-//   - data is what the region holds: the table of keys, the ledger of ONCE ids, and the queue of tombstones that
-//     wait to be collected. It takes writes in whatever order it is given them, and uses no other part.
+//   - data is what the region holds: the table of keys, the ledger of ONCE ids, the queue of tombstones that
+//     wait to be collected, and the change feed. It takes writes in any order, and uses no other part.
 //   - streams is the order of writes: a queue for each origin, how far each is closed and revealed, and the epochs
 //     and gaps in their histories. It stamps local writes and reveals remote ones. It reaches data only through
 //     the four methods of revealer.

@@ -16,11 +16,15 @@ type header struct {
 	streamsHeader
 	repairHeader
 	spansHeader
+	feed feedHeader
 }
 
 // header returns the present one, with what the tables leave to their owner to save.
 func (m *Machine) header() *header {
-	h := &header{m.version, m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader, m.spans.spansHeader}
+	h := &header{
+		m.version, m.data.dataHeader, m.streams.streamsHeader, m.repair.repairHeader, m.spans.spansHeader,
+		m.data.feed.feedHeader,
+	}
 	h.collected = m.data.table.Collected
 	if m.repair.Stages() {
 		h.copy.staging.collected = m.repair.staged.Collected
@@ -75,6 +79,7 @@ func (h *header) encode(w *wire.Writer) {
 	}
 	if h.version >= version.Third {
 		h.spansHeader.encode(w)
+		h.feed.encode(w)
 	}
 }
 
@@ -103,6 +108,7 @@ func (h *header) decode(r *wire.Reader) {
 	}
 	if h.version >= version.Third {
 		h.spansHeader = decodeSpansHeader(r)
+		h.feed = decodeFeedHeader(r)
 	}
 }
 

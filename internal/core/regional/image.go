@@ -57,7 +57,7 @@ func (i *Image) Close() { i.view.Close() }
 
 // StoredAt returns the prefix of the table's rows. It changes whenever a snapshot or a copy replaces them.
 func (m *Machine) StoredAt() []byte {
-	return m.data.space.Key(tableName(m.repair.standIn.shownTable(m.data.tableNumber)))
+	return m.data.space.Key(tableName(m.shownTable()))
 }
 
 // OpenTap returns a tap that fails once it has collected about mostBytes, or

@@ -17,6 +17,7 @@ import (
 // The parts of the machine's space.
 const (
 	deadlinesSpace = 'd' // each table's index of its deadlines, which another region does not copy
+	feedSpace      = 'f'
 	deletionsSpace = 'g'
 	heavySpace     = 'h' // each table's list of its heavy keys, which another region does not copy
 	spanSpace      = 'm'
@@ -99,6 +100,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 	}
 	m.version = h.version
 	m.data.open(space, h.dataHeader)
+	m.data.openFeed(h.feed)
 	m.streams.open(space, h.streamsHeader)
 	m.repair.open(h.repairHeader)
 	m.spans.open(h.spansHeader)
@@ -138,7 +140,7 @@ func (m *Machine) Waits() int { return m.data.table.Waits() + m.data.ledger.Wait
 
 // Unsaved implements consensus.Machine.
 func (m *Machine) Unsaved() int {
-	unsaved := m.data.table.Unsaved() + m.data.ledger.Unsaved() + m.spans.unsaved()
+	unsaved := m.data.table.Unsaved() + m.data.ledger.Unsaved() + m.data.feed.unsaved() + m.spans.unsaved()
 	if m.repair.Stages() { // a page of a few bytes can bring much of a stream with it
 		unsaved += m.repair.staged.Unsaved() + m.repair.stagedLedger.Unsaved()
 	}

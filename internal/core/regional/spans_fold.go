@@ -178,6 +178,7 @@ func (s *spans) pass(held *heldSpan, fragment span.Fragment, delta *cell.Delta, 
 		delta.Parts = slices.DeleteFunc(delta.Parts, isLiveEntry)
 		record.LookAheadTo(delta.Parts)
 		s.data.queueDeletion(s.data.tableNumber, record, *delta)
+		s.data.feed.note(fragment.Key)
 		effort.Add(record)
 	}
 	for receipts := wire.NewReader(fragment.Receipts); receipts.More(); {

@@ -123,6 +123,8 @@ type Replica struct {
 	trusting bool       // one is on its way with an operator's word for this machine's disk
 	// accounting means that the region's account is on its way to the strong log.
 	accounting bool
+	// settingFeed means that the change feed's prefixes are on their way to the regional log.
+	settingFeed bool
 	// writingOff means that a step of a write-off or of a vetting is on its way to either log.
 	writingOff bool
 	// trustingFounding means that an operator's word for this machine's disk is on its way there.
@@ -241,6 +243,8 @@ func (r *Replica) Serve(c *Call) bool {
 		return true
 	case c.Operation == command.Scan:
 		return r.serveScan(c)
+	case c.Operation == command.Changes:
+		return r.serveChanges(c)
 	case c.Level == command.Strong:
 		return r.serveStrong(c)
 	case c.Operation.Writes():
@@ -421,6 +425,7 @@ func (r *Replica) Tick() {
 		r.resweep()
 	}
 	r.tickWriteOffs()
+	r.tickFeed()
 	if r.Serving() && r.strongLog.Current() {
 		r.giveAccount()
 		r.sweep()

@@ -182,10 +182,15 @@ func (r *Replica) takeStep(c *Call, bookmark scan.Bookmark) {
 	})
 	stored, from := table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}}, bookmark.Place
 	r.Counters["scan steps"]++
+	r.readInTurn(view, func() { step.Take(stored, from) }, read)
+}
+
+// readInTurn runs work on one of the ScanReaders, which must be free. It then closes the view, and calls done.
+func (r *Replica) readInTurn(view disk.View, work, done func()) {
 	r.ScanReaders.busy++
-	r.State.ReadLater(func() { step.Take(stored, from) }, func() {
+	r.State.ReadLater(work, func() {
 		view.Close()
-		read()
+		done()
 		r.ScanReaders.busy--
 		r.ScanReaders.Poll(r.Clock.Elapsed())
 	})

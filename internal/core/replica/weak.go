@@ -79,8 +79,16 @@ func (r *Replica) mayRead(request *command.Request) bool {
 // covers reports whether the key's state here includes every write to it in the request's token.
 func (r *Replica) covers(request *command.Request) bool {
 	past := request.Past.Vector
-	hasLocalWrites := r.lease.Close(past[r.region]) >= past[r.region]
-	return hasLocalWrites && r.answersFor(past) && r.regional.Shows(request.Key, past) && !r.gapMayHide(request)
+	return r.hasLocalWrites(past) && r.regional.Shows(request.Key, past) && !r.gapMayHide(request)
+}
+
+// showsAll reports whether every write in a past that the region still has is visible, whatever its key.
+func (r *Replica) showsAll(past hlc.Vector) bool {
+	return r.hasLocalWrites(past) && past.Without(r.region).Within(r.regional.Frontier())
+}
+
+func (r *Replica) hasLocalWrites(past hlc.Vector) bool {
+	return r.lease.Close(past[r.region]) >= past[r.region] && r.answersFor(past)
 }
 
 // serveRead waits only on the leader, which no other replica is ahead of.

@@ -1,7 +1,7 @@
-// Package scan owns the walk that SCAN makes through one shard's stored keys.
+// Package scan owns the walks that SCAN and CHANGES make through one shard's stored keys, and through its changes.
 //
 // Rows are in the order of their keys, so a place among them is a key, and too
-// long for a cursor. The replica keeps it as a bookmark, and the cursor has its number.
+// long for SCAN's cursor. The replica keeps it as a bookmark, and the cursor has its number.
 package scan
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/prefixes"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -26,25 +27,35 @@ const (
 const (
 	rowByteCost     = time.Nanosecond
 	patternByteCost = 5 * time.Nanosecond
+	changeCost      = 20 * time.Nanosecond
 	seekCost        = 20 * time.Microsecond // to get past a collection's elements, or other prefixes
 )
 
-// Step is the work of one SCAN command.
+// Step is the work of one SCAN command, or a part of that of CHANGES.
 type Step struct {
 	// Next is where the following step starts, or empty after the last key.
 	Next string
 
-	pattern  []byte
-	typeName string
-	budget   int64
-	cost     time.Duration
-	found    int
-	keys     []byte // as RESP
+	pattern   []byte
+	starts    [][]byte // every key that is wanted begins with one of these
+	typeName  string
+	budget    int64 // of keys to examine
+	mostFound int
+	cost      time.Duration
+	found     int
+	keys      []byte // as RESP
 }
 
 // NewStep copies what it needs of c, so that a step may outlast its request.
 func NewStep(c *command.Command) *Step {
-	return &Step{pattern: bytes.Clone(c.Arguments[0]), typeName: string(c.Arguments[1]), budget: min(max(c.Number, 1), mostExamined)}
+	s := &Step{pattern: bytes.Clone(c.Arguments[0]), typeName: string(c.Arguments[1]), mostFound: mostExamined}
+	s.budget = min(max(c.Number, 1), mostExamined)
+	s.starts = [][]byte{prefixes.OfPattern(s.pattern)}
+	return s
+}
+
+func (s *Step) full() bool {
+	return s.budget == 0 || s.found == s.mostFound || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost
 }
 
 // Take examines keys from a place on. It may run outside the core.
@@ -52,18 +63,14 @@ func NewStep(c *command.Command) *Step {
 // It passes over, uncounted, the keys that lack the pattern's literal prefix. The user may have no right to those,
 // and could otherwise count them by the steps that they take.
 func (s *Step) Take(stored table.Stored, from string) {
-	prefix := s.pattern
-	if special := bytes.IndexAny(prefix, `*?[\`); special >= 0 {
-		prefix = prefix[:special]
-	}
-	for again := true; again; {
+	for again := len(s.starts) > 0; again; {
 		again = false
 		stored.Keys(from, func(key []byte, record *table.Record) bool {
-			if !bytes.HasPrefix(key, prefix) {
-				from, again = table.Place(nextWithPrefix(key, prefix), ""), true
+			if next := s.skipFrom(key); next != "" {
+				from, again = next, true
 				return false
 			}
-			if s.budget == 0 || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost {
+			if s.full() {
 				s.Next = table.Place(key, "")
 				return false
 			}
@@ -76,6 +83,21 @@ func (s *Step) Take(stored table.Stored, from string) {
 			return
 		}
 	}
+}
+
+// skipFrom returns the first place after a key at which a wanted one can be, or nothing if that key is wanted itself.
+func (s *Step) skipFrom(key []byte) (next string) {
+	for _, start := range s.starts {
+		if bytes.HasPrefix(key, start) {
+			return ""
+		}
+	}
+	for _, start := range s.starts {
+		if place := table.Place(nextWithPrefix(key, start), ""); next == "" || place < next {
+			next = place
+		}
+	}
+	return next
 }
 
 // nextWithPrefix returns the first possible key with a prefix that comes after a key without it. Keys sort by length first.
@@ -99,6 +121,10 @@ func (s *Step) examine(key []byte, record *table.Record) {
 	if typeName == "none" || (s.typeName != "" && s.typeName != typeName) {
 		return
 	}
+	s.match(key)
+}
+
+func (s *Step) match(key []byte) {
 	matched, work := Matches(s.pattern, key)
 	s.cost += time.Duration(work) * patternByteCost
 	if matched {

@@ -38,8 +38,9 @@ func parseScan(c *Command, words [][]byte) (err *Error) {
 		var upper Keyword
 		switch value := words[1]; string(upper.Of(words[0])) {
 		case "MATCH":
-			if pattern = value; len(pattern) > MaxKeyBytes {
-				return Errorf(Invalid, "pattern is too large: %d bytes, and the limit is %d", len(pattern), MaxKeyBytes)
+			pattern = value
+			if err = checkPattern(pattern); err != nil {
+				return err
 			}
 		case "TYPE":
 			typeName = bytes.ToLower(value)
@@ -56,4 +57,19 @@ func parseScan(c *Command, words [][]byte) (err *Error) {
 	}
 	c.Arguments = [][]byte{pattern, typeName}
 	return nil
+}
+
+func checkPattern(pattern []byte) *Error {
+	if len(pattern) > MaxKeyBytes {
+		return Errorf(Invalid, "pattern is too large: %d bytes, and the limit is %d", len(pattern), MaxKeyBytes)
+	}
+	return nil
+}
+
+// Pattern returns that of an operation which SpansShard.
+func (c *Command) Pattern() []byte {
+	if c.Operation == Changes {
+		return c.Arguments[1]
+	}
+	return c.Arguments[0]
 }

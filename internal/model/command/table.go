@@ -73,6 +73,8 @@ const (
 	// Number: how many entries to keep; First: the id from which all are kept; Upper: the most to remove
 	ThreadTrim Operation = 72
 )
+// Changes reads the change feed. Cursor: the shard; Key: any of its; Arguments: cursor, pattern; Number: most keys.
+const Changes Operation = 110
 
 // table has a place for every byte, so that looking up an operation needs no check.
 var table = [1 << 8]row{
@@ -92,6 +94,11 @@ var table = [1 << 8]row{
 		{Name: "SCAN", Arity: -2, Keys: NoWord, parse: parseScan,
 			Usage:   "cursor, [MATCH pattern], [COUNT n], [TYPE type]",
 			Summary: "List the region's keys, a few at a time"},
+	}},
+	Changes: {version: 3, flags: spansShard, arguments: two, operands: cursor, syntaxes: []Syntax{
+		{Name: "CHANGES", Arity: -3, Keys: NoWord, parse: parseChanges,
+			Usage:   "shard, cursor, [MATCH pattern], [COUNT n], [BLOCK milliseconds]",
+			Summary: "List a shard's keys, and then those that change"},
 	}},
 	Import: {version: 1, flags: writes, arguments: pairs}, // only a restore sends it
 

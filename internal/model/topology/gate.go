@@ -66,6 +66,7 @@ const (
 	renumberedFlag = 1 << iota
 	gatedFlag
 	releasesFlag
+	feedFlag
 )
 
 // encodeOpening writes what no version may change, since the gate says how to read the rest.
@@ -81,6 +82,9 @@ func (m *Map) encodeOpening(w *wire.Writer) {
 	if len(m.Releases) > 0 {
 		flags |= releasesFlag
 	}
+	if len(m.Feed) > 0 {
+		flags |= feedFlag
+	}
 	w.Byte(flags)
 	if flags&gatedFlag != 0 {
 		w.Byte(byte(m.Gate.Floor))
@@ -88,6 +92,9 @@ func (m *Map) encodeOpening(w *wire.Writer) {
 	}
 	if flags&releasesFlag != 0 {
 		encodeReleases(w, m.Releases)
+	}
+	if flags&feedFlag != 0 {
+		EncodeFeed(w, m.Feed)
 	}
 }
 
@@ -100,6 +107,9 @@ func decodeOpening(r *wire.Reader) *Map {
 	}
 	if flags&releasesFlag != 0 {
 		m.Releases = decodeReleases(r)
+	}
+	if flags&feedFlag != 0 {
+		m.Feed = DecodeFeed(r)
 	}
 	return m
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/prefixes"
 	"github.com/quayside/tidemark/internal/model/slot"
 )
 
@@ -79,6 +80,8 @@ type Map struct {
 	Releases  []Release `json:"releases,omitempty"`
 	TokenKeys TokenKeys `json:"token_keys,omitzero"`
 	Gate      Gate      `json:"gate,omitzero"`
+	// Feed is the keys whose changes are recorded, in sorted order. Each regional leader passes it on to its log.
+	Feed prefixes.Set `json:"feed,omitempty"`
 }
 
 // AsFounded reports whether nothing in the map has been changed since the cluster was founded.
@@ -131,6 +134,7 @@ func (m *Map) Clone() *Map {
 	cloned := *m
 	cloned.Nodes, cloned.Shards = slices.Clone(m.Nodes), slices.Clone(m.Shards)
 	cloned.Releases = slices.Clone(m.Releases)
+	cloned.Feed = slices.Clone(m.Feed)
 	cloned.Recoveries = slices.Clone(m.Recoveries)
 	cloned.TokenKeys.Accepted = slices.Clone(m.TokenKeys.Accepted)
 	for index := range cloned.Shards {

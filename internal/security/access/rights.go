@@ -7,39 +7,15 @@
 package access
 
 import (
-	"bytes"
-	"fmt"
-	"slices"
-	"strings"
-
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/prefixes"
 )
 
 // EveryKey is the prefix that all keys have.
-const EveryKey = "*"
+const EveryKey = prefixes.EveryKey
 
 // Prefixes is a set of keys: those that begin with any of its strings.
-type Prefixes []string
-
-// Cover reports whether key is in the set.
-func (p Prefixes) Cover(key []byte) bool {
-	for _, prefix := range p {
-		if prefix == EveryKey || len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
-			return true
-		}
-	}
-	return false
-}
-
-// Check refuses what was probably meant as a pattern, and would match nothing.
-func (p Prefixes) Check() error {
-	if index := slices.IndexFunc(p, func(prefix string) bool {
-		return prefix == "" || prefix != EveryKey && strings.HasSuffix(prefix, "*")
-	}); index >= 0 {
-		return fmt.Errorf(`%q is not a prefix; write the start of a key, such as "cart:", or "*" for every key`, p[index])
-	}
-	return nil
-}
+type Prefixes = prefixes.Set
 
 // Rights is what a user may do.
 type Rights struct {
@@ -68,10 +44,7 @@ func (r *Rights) Check(operation command.Operation, key []byte) *command.Error {
 // CheckScan returns NOPERM unless the rights allow reading every key that a pattern can match.
 // An admin may list them all, as a restore must and a backup does anyway.
 func (r *Rights) CheckScan(pattern []byte) *command.Error {
-	if special := bytes.IndexAny(pattern, `*?[\`); special >= 0 {
-		pattern = pattern[:special]
-	}
-	if !r.Admin && !r.Read.Cover(pattern) {
+	if !r.Admin && !r.Read.Cover(prefixes.OfPattern(pattern)) {
 		return command.Errorf(command.NoPermission, "this user may not read every key that could match; start MATCH with a prefix that they may read")
 	}
 	return nil

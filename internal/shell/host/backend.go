@@ -104,6 +104,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.addTokenKey(ctx)
 	case is("TOKEN-KEY", 3):
 		return h.changeTokenKeys(ctx, words[1], words[2])
+	case is("FEED", 3):
+		return h.changeFeed(ctx, words[1], words[2])
 	case is("UPGRADE", 2):
 		return h.upgrade(ctx, words[1])
 	case is("FENCE", 1):
@@ -113,7 +115,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, CHECK-RESTART, " +
 		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | REPLACED-BY <host>], " +
-		"RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
+		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
 }
 
 func (h *host) strike(name string, poweredOff bool) (string, error) {

@@ -70,8 +70,8 @@ func (c *call) reauthorize(policy *access.Policy) *command.Error {
 }
 
 func checkRights(policy *access.Policy, user *access.User, request *command.Request) *command.Error {
-	if request.Operation == command.Scan {
-		return user.CheckScan(request.Arguments[0])
+	if request.Operation.SpansShard() {
+		return user.CheckScan(request.Pattern())
 	}
 	keys := [][]byte{request.Key}
 	if request.Several {

@@ -70,7 +70,7 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	if words, err = parseOptions(request, words[2:]); err != nil {
 		return err
 	}
-	if err = request.Parse(words); err != nil {
+	if err = c.parse(request, words); err != nil {
 		if keyword(words[0]) == "TIME" {
 			return c.timeAfterLevel(call, words)
 		}
@@ -94,6 +94,14 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	call.followsMoved = c.followsMoved
 	call.queued = c.pipeline.beneath.Queued()
 	return c.pipeline.add(call)
+}
+
+// parse reads a data command.
+func (c *connection) parse(request *command.Request, words [][]byte) *command.Error {
+	if err := request.Parse(words); err != nil {
+		return err
+	}
+	return request.ChooseShard(c.server.config.Map)
 }
 
 func errUsage(level command.Level) *command.Error {
@@ -135,7 +143,7 @@ func parseOptions(request *command.Request, words [][]byte) ([][]byte, *command.
 func (c *connection) startBare(words [][]byte) *command.Error {
 	call := newCall(c.resp3)
 	request := &call.request
-	if err := request.Parse(words); err != nil {
+	if err := c.parse(request, words); err != nil {
 		return err
 	}
 	request.Level, request.Timeout = c.bareLevel(), defaultTimeout

@@ -15,6 +15,12 @@ func (t *Table) Stored() Stored { return Stored{t.space} }
 // Place returns where a cell comes in a stored table. Places sort as the rows do.
 func Place(key []byte, name string) string { return string(appendRowKey(nil, disk.Space{}, key, name)) }
 
+// KeyAt returns the key that a place is in.
+func KeyAt(place string) string {
+	key, _ := splitRowName([]byte(place))
+	return string(key)
+}
+
 // Has reports whether the table has any cell of a key.
 func (s Stored) Has(key []byte) bool {
 	_, found := s.Get(appendRowKey(nil, s.Space, key, ""))
