@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/prefixes"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 )
@@ -34,6 +35,10 @@ type Shape struct {
 	Faults    []string
 	Overlap   int           // how many faults may be in force at once
 	FaultTime time.Duration // for how long new faults begin
+
+	// Feed is the change feed's prefixes at first, and ChangesFeed has them change all through the run.
+	Feed        prefixes.Set
+	ChangesFeed bool
 
 	Lasting    bool // those faults are followed by others that stay
 	DeletesAll bool // the run ends by deleting every key
@@ -171,6 +176,9 @@ func (s Shape) layout() *topology.Map {
 	}
 	layout := topology.New(regions, s.Home, nodes, s.Shards)
 	layout.Gate = topology.Gate{Floor: s.Version, Active: s.Version}
+	if s.Version >= version.Third {
+		layout.Feed = s.Feed
+	}
 	return layout
 }
 

@@ -64,6 +64,7 @@ func Run(seed uint64, options Options) Result {
 	if options.Lasting {
 		shape.addLasting()
 	}
+	shape.drawFeed(rand.New(rand.NewPCG(seed, 40)))
 	// Few seeds have a machine to spare, which a move needs.
 	if options.Partial && options.NodesPerRegion == 0 && seed%5 == 0 {
 		shape.NodesPerRegion = max(shape.NodesPerRegion, topology.CopiesPerRegion+1)
@@ -153,6 +154,9 @@ type run struct {
 	inboxes        []*inbox
 	// mayShowLostWrites is, for each region, the latest time in which it had strong writes that the others went on without.
 	mayShowLostWrites [hlc.Regions]span
+
+	mirrors     []*mirror
+	feedChanges int // of its prefixes, that have been asked for
 }
 
 // region is what the simulator knows of one region's clients.
@@ -196,6 +200,7 @@ func (r *run) play(trouble func(*run)) Result {
 			return
 		}
 		r.startClients()
+		r.startMirrors()
 		r.Go(r.keepBackups)
 		trouble(r)
 		r.note("faults are over")
@@ -208,6 +213,7 @@ func (r *run) play(trouble func(*run)) Result {
 		}
 		r.closeInboxes()
 		r.repeatSurvivors()
+		r.finishMirrors()
 		if r.shape.DeletesAll || r.shape.patient() {
 			r.deleteEverything()
 		}
