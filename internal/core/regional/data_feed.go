@@ -189,7 +189,7 @@ func (f *Feed) History() uint64 { return f.history }
 // Prefixes returns the keys whose changes are recorded. The result never changes.
 func (f *Feed) Prefixes() prefixes.Set { return f.prefixes }
 
-// Log returns the changes.
+// Log returns the changes, or nil if there is no history.
 func (f *Feed) Log() *changelog.Log { return f.log }
 
 // Reached reports whether this replica has come as far as a position.

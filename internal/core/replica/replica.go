@@ -24,6 +24,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/changelog"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -54,6 +55,7 @@ type Host struct {
 	Rations     Rations
 	ScanReaders ScanReaders
 	Watches     call.Watches
+	Compactor   changelog.Compactor
 	*Totals
 }
 
@@ -406,6 +408,7 @@ func (r *Replica) Tick() {
 	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
 	r.regional.ReadAhead(r.State)
 	r.agreed.ReadAhead(r.State)
+	r.Compactor.Tend(r.regional.Feed().Log(), r.State, r.ChunkBytes, r.Clock.Elapsed())
 	r.tidy()
 	r.tickReservations()
 	r.saveFences()

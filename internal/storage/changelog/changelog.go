@@ -1,11 +1,11 @@
 // Package changelog owns the list of a shard's changed keys, which may outgrow memory.
 //
 // Each change has a position, and positions only grow. A change may be left out once its key has a later one, since a
-// reader who has yet to pass the first will come to the second. That is done between checkpoints, so a key takes one
-// entry in each, however busy it is. Replicas save at different times, and so their rows differ. But after any
-// position they all have the same keys, each with the same last position.
+// reader who has yet to pass the first will come to the second. That is done in memory between checkpoints, and on
+// disk by a Compactor. Replicas do both at different times, and so their rows differ. But after any position they all
+// have the same keys, each with the same last position.
 //
-// Adding a change reads nothing. A checkpoint packs many in a row, which is named for its last and never changes.
+// Adding a change reads nothing. A checkpoint packs many in a row, which is named for its last.
 package changelog
 
 import (
@@ -23,7 +23,8 @@ type Position uint64
 
 // Log is a list of changes.
 type Log struct {
-	space disk.Space
+	space   disk.Space
+	hashKey keyed.Key
 
 	// unsaved has the changes after unsavedAfter.
 	unsaved      unsaved
@@ -34,11 +35,20 @@ type Log struct {
 
 	durable Position
 	deleted Position // no row ends at or before this
+
+	// compactedBytes is what the latest pass left, and addedBytes what has left memory since it began.
+	compactedBytes, addedBytes int
+	rewrites                   []rewrite // for the next checkpoint
+	rewrittenBytes             int
+	savingRewrites             bool
 }
 
 // Open returns the log stored in space, as of a checkpoint at some position. It reads nothing.
 func Open(space disk.Space, at Position, hashKey keyed.Key) *Log {
-	return &Log{space: space, unsaved: unsaved{hashKey: hashKey}, unsavedAfter: at, recentAfter: at, durable: at}
+	return &Log{
+		space: space, hashKey: hashKey, unsaved: unsaved{hashKey: hashKey},
+		unsavedAfter: at, recentAfter: at, durable: at,
+	}
 }
 
 // Add notes a change, which must be later than all others and than the last checkpoint. It copies the key.
@@ -56,6 +66,8 @@ func (l *Log) Durable() Position { return l.durable }
 // Checkpoint adds the changes up to the present position to batch, and deletes the rows that end by unwanted.
 // Call saved once that is durable, and before the next checkpoint.
 func (l *Log) Checkpoint(batch *disk.Batch, present, unwanted Position) (saved func()) {
+	l.saveRewrites(batch, unwanted)
+	l.addedBytes += sizeOf(l.recent)
 	l.recent = nil
 	for after := l.unsavedAfter; after < l.unsaved.last(); {
 		next := l.unsaved.pack(after, rowBytes)
@@ -70,7 +82,10 @@ func (l *Log) Checkpoint(batch *disk.Batch, present, unwanted Position) (saved f
 	l.unsaved.reset()
 	l.recentAfter = l.unsavedAfter
 	l.unsavedAfter = present
-	return func() { l.durable = present }
+	return func() {
+		l.durable = present
+		l.savingRewrites = false
+	}
 }
 
 func rowKey(space disk.Space, last Position) []byte {

@@ -31,3 +31,10 @@ func readRow(packed []byte, after Position, visit func(Position, []byte) bool) (
 	}
 	return true
 }
+
+func sizeOf(rows []row) (size int) {
+	for _, r := range rows {
+		size += len(r.packed)
+	}
+	return size
+}

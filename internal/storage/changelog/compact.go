@@ -1,0 +1,160 @@
+package changelog
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/keyed"
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
+
+const (
+	// mostSeen bounds the keys that a pass remembers, to about 20 MB. The older changes of any others stay.
+	mostSeen = 800_000
+	// mostRewrittenBytes bounds the rows that wait for a checkpoint.
+	mostRewrittenBytes = 4 << 20
+	// abandonAfter is how long a pass waits to be tended. Its log may have been closed or replaced.
+	abandonAfter = 5 * time.Second
+)
+
+// Compactor drops stored changes whose keys have later ones, so that a log grows with the keys that change, and not
+// with how often they do. It works on one log at a time.
+//
+// A pass goes from the newest stored row to the oldest, and keeps only the first change that it meets of each key. It
+// begins when as much has been added as the last one left, so its cost is a fixed multiple of that of adding.
+// It may stop after any step. Its rows are written by the log's checkpoints, so a reader sees all of a step or none.
+type Compactor struct {
+	pass     *pass
+	tendedAt time.Duration
+}
+
+type pass struct {
+	log *Log
+	// reading means that a step is under way in the background, and owns the fields below.
+	reading bool
+
+	seen      map[keyed.Digest]struct{}
+	before    Position // the rows that end before this have yet to be read
+	keptBytes int
+}
+
+// rewrite replaces the rows that end from first up to, but not at, before.
+type rewrite struct {
+	first, before Position
+	rows          []row
+}
+
+// Tend starts a step of about stepBytes, if a log needs one and no other is being compacted.
+// It must be called regularly for every log. A nil one needs nothing.
+func (c *Compactor) Tend(l *Log, store disk.Store, stepBytes int, now time.Duration) {
+	if c.pass != nil && now-c.tendedAt > abandonAfter {
+		c.pass = nil
+	}
+	if c.pass == nil && l != nil && l.needsPass(stepBytes) {
+		c.pass = &pass{log: l, seen: map[keyed.Digest]struct{}{}, before: l.recentAfter + 1}
+		l.addedBytes = 0
+	}
+	p := c.pass
+	if p == nil || p.log != l {
+		return
+	}
+	c.tendedAt = now
+	switch {
+	case p.reading || l.rewrittenBytes >= mostRewrittenBytes:
+	case p.before == 0:
+		l.compactedBytes = p.keptBytes
+		c.pass = nil
+	default:
+		c.startStep(store, stepBytes)
+	}
+}
+
+// needsPass waits for the last one's rows to be durable. A step that read the old rows could end inside a new one.
+func (l *Log) needsPass(leastBytes int) bool {
+	return l.addedBytes >= max(leastBytes, l.compactedBytes) && len(l.rewrites) == 0 && !l.savingRewrites
+}
+
+func (c *Compactor) startStep(store disk.Store, stepBytes int) {
+	p := c.pass
+	var made rewrite
+	var changed bool
+	p.reading = true
+	disk.ScanLater(store, func() { made, changed = p.step(stepBytes) }, func() {
+		p.reading = false
+		if changed && c.pass == p { // or another pass may have read the same rows
+			p.log.rewrites = append(p.log.rewrites, made)
+			p.log.rewrittenBytes += sizeOf(made.rows)
+		}
+	})
+}
+
+// step reads only the store, so it may run in the background. Changed means that it dropped something.
+func (p *pass) step(stepBytes int) (made rewrite, changed bool) {
+	made.before = p.before
+	changes := p.readBack(stepBytes)
+	made.first = p.before
+	kept := changes[:0]
+	for _, c := range changes {
+		if p.isLatest(c.key) {
+			kept = append(kept, c)
+		}
+	}
+	for _, c := range slices.Backward(kept) {
+		if len(made.rows) == 0 || len(made.rows[len(made.rows)-1].packed) >= rowBytes {
+			made.rows = append(made.rows, row{})
+		}
+		made.rows[len(made.rows)-1].add(c.at, c.key)
+	}
+	p.keptBytes += sizeOf(made.rows)
+	return made, len(kept) < len(changes)
+}
+
+type storedChange struct {
+	at  Position
+	key []byte
+}
+
+// readBack returns the changes in the next rows, newest first, and moves the pass beyond them.
+func (p *pass) readBack(stepBytes int) (changes []storedChange) {
+	space := p.log.space
+	rows := disk.Span{Start: rowKey(space, 0), End: rowKey(space, p.before)}
+	p.before = 0
+	space.Scan(rows, disk.Descending, func(_, packed []byte) bool {
+		first := len(changes)
+		readRow(bytes.Clone(packed), 0, func(at Position, key []byte) bool {
+			changes = append(changes, storedChange{at, key})
+			return true
+		})
+		slices.Reverse(changes[first:])
+		p.before = changes[len(changes)-1].at // not the row's name, or the next step could meet this one's rows
+		stepBytes -= len(packed)
+		return stepBytes > 0
+	})
+	return changes
+}
+
+// isLatest reports whether the pass meets a key for the first time, as far as it remembers.
+func (p *pass) isLatest(key []byte) bool {
+	digest := p.log.hashKey.Digest(key)
+	_, seen := p.seen[digest]
+	if !seen && len(p.seen) < mostSeen {
+		p.seen[digest] = struct{}{}
+	}
+	return !seen
+}
+
+// saveRewrites leaves out the rows that end by unwanted, which may have been deleted since they were read.
+func (l *Log) saveRewrites(batch *disk.Batch, unwanted Position) {
+	for _, made := range l.rewrites {
+		batch.DeleteSpan(disk.Span{Start: rowKey(l.space, made.first), End: rowKey(l.space, made.before)})
+		for _, kept := range made.rows {
+			if kept.last > unwanted {
+				batch.Put(rowKey(l.space, kept.last), kept.packed)
+			}
+		}
+	}
+	l.savingRewrites = len(l.rewrites) > 0
+	l.rewrites = nil
+	l.rewrittenBytes = 0
+}
