@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -26,7 +27,12 @@ type request struct {
 	once  string // set on every write, and only on writes
 	words []string
 	block time.Duration // unless zero, each attempt ends with BLOCK and what is left of this
+	// inShard is a key of the shard that the command is for, if the word after its name is not.
+	inShard string
 }
+
+// key returns a key that leads to the request's shard.
+func (r *request) key() string { return cmp.Or(r.inShard, r.words[1]) }
 
 func (r *request) appendTo(dst []byte, timeout, block time.Duration) []byte {
 	if r.level == "" {

@@ -47,7 +47,7 @@ func (c *Client) flowOf(r *request) *flow {
 	if r.namesSeveralKeys() {
 		key.lastSlot = severalShards
 	} else if r.level != "" {
-		key.lastSlot = c.routes.Load().shardOf(r.words[1]).lastSlot
+		key.lastSlot = c.routes.Load().shardOf(r.key()).lastSlot
 	}
 	found, known := c.flows.Load(key)
 	if !known {

@@ -47,7 +47,7 @@ func (r *routes) candidates(request *request) []*node {
 		start := rand.N(len(nodes))
 		return slices.Concat(nodes[start:], nodes[:start])
 	}
-	return r.shardOf(request.words[1]).holders
+	return r.shardOf(request.key()).holders
 }
 
 func (r *routes) shardOf(key string) *shard {

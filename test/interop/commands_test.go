@@ -177,6 +177,7 @@ func syntaxOf(line string) command.Syntax {
 func TestTheStepsCoverEveryCommand(t *testing.T) {
 	covered := map[string]bool{"SCAN": true} // it takes several commands, and has testScan
 	covered["XFOLLOW"] = true                // it cannot be strong, and has testStockClientsFollow
+	covered["CHANGES"] = true                // it must be turned on, and has test/cluster/feed_test.go
 	for _, s := range append(everyLevel, strongOnly...) {
 		covered[syntaxOf(s.line).Name] = true
 	}

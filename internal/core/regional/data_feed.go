@@ -198,8 +198,11 @@ func (f *Feed) Reached(at changelog.Position) bool { return at <= f.position }
 // ChangedAfter reports whether a key has changed after a position.
 func (f *Feed) ChangedAfter(at changelog.Position) bool { return f.last > at }
 
+// Latest returns the position of the last change, to a key or to the prefixes.
+func (f *Feed) Latest() changelog.Position { return max(f.last, f.setAt) }
+
 // End returns the position for a reader who has had every change so far.
-func (f *Feed) End() changelog.Position { return max(f.last, f.setAt, roundDown(f.position)) }
+func (f *Feed) End() changelog.Position { return max(f.Latest(), roundDown(f.position)) }
 
 // Continues reports whether the feed can tell a reader all that has changed after a position in a history,
 // of the keys that begin with start. It cannot if those that it records are not the same as then.
@@ -217,5 +220,5 @@ func (f *Feed) Continues(history uint64, after changelog.Position, start []byte)
 
 // Stored reports whether the table on disk has every change up to a position.
 func (f *Feed) Stored(through changelog.Position) bool {
-	return f.log.Durable() >= min(through, max(f.last, f.setAt))
+	return f.log.Durable() >= min(through, f.Latest())
 }

@@ -27,10 +27,7 @@ const (
 	spareExamined = 64
 )
 
-var (
-	errStrongChanges = command.Errorf(command.WrongLevel, "CHANGES cannot be STRONG; send it as CAUSAL")
-	errFeedOff       = command.Errorf(command.Invalid, "the change feed is off; run `tidemark feed add PREFIX`")
-)
+var errFeedOff = command.Errorf(command.Invalid, "the change feed is off; run `tidemark feed add PREFIX`")
 
 // tickFeed has the leader's log follow the shard map's prefixes, and begin a new history when one has ended.
 func (r *Replica) tickFeed() {
@@ -42,14 +39,20 @@ func (r *Replica) tickFeed() {
 		func(consensus.ProposalResult) { r.settingFeed = false })
 }
 
+// wakeFeedReaders ends the waits of those in BLOCK, if the feed has news.
+func (r *Replica) wakeFeedReaders() {
+	if latest := r.regional.Feed().Latest(); latest != r.feedWokenAt {
+		r.feedWokenAt = latest
+		r.Watches.ShardChanged(r.shard)
+	}
+}
+
 // serveChanges leaves every call to the leader. A follower that lagged would take a new history for a foreign one.
 func (r *Replica) serveChanges(c *Call) bool {
 	cursor, err := command.ParseFeedCursor(c.Arguments[0])
 	switch {
 	case err != nil:
 		c.Fail(err)
-	case c.Level == command.Strong:
-		c.Fail(errStrongChanges)
 	case !r.regionalLog.Leads():
 		return false
 	default:
@@ -75,7 +78,7 @@ type feedRead struct {
 func (f *feedRead) position() changelog.Position { return changelog.Position(f.cursor.Position) }
 
 func (f *feedRead) awaitFeed() {
-	if f.call.Level == command.Causal {
+	if f.call.NeedsPast() {
 		f.Clock.Observe(f.call.Past.Vector[f.region])
 		f.toCover = f.toCover.Join(f.call.Past.Vector)
 	}
@@ -89,7 +92,7 @@ func (f *feedRead) obstacle() *command.Error {
 		return errNoRegionalQuorum
 	}
 	past := f.call.Past.Vector
-	if f.call.Level == command.Eventual || f.showsAll(past) {
+	if !f.call.NeedsPast() || f.showsAll(past) {
 		return nil
 	}
 	if !f.Received(past) {
@@ -196,11 +199,18 @@ func (f *feedRead) endStep() {
 	}
 	f.moveCursor()
 	if f.step.Found() > 0 || f.cursor.Phase == command.FeedFollowing || f.searchedLong() {
-		// Every write that the feed or a checkpoint can name has been revealed, and so is in this past.
-		f.call.Done(f.answer(f.call.Request, f.step.FeedReply(f.cursor, f.restarted), f.regional.Visible()))
+		f.reply()
 		return
 	}
 	f.when(f.call, f.awaitFeed, f.nothingToExamine)
+}
+
+func (f *feedRead) reply() {
+	// Every write that the feed or a checkpoint can name has been revealed, and so is in this past.
+	response := f.answer(f.call.Request, f.step.FeedReply(f.cursor, f.restarted), f.regional.Visible())
+	// BLOCK goes on from a drained reply's cursor, and the client would never see that it had restarted.
+	response.Drained = response.Drained && f.cursor.Phase == command.FeedFollowing && !f.restarted
+	f.call.Done(response)
 }
 
 func (f *feedRead) moveCursor() {

@@ -127,6 +127,7 @@ type Replica struct {
 	accounting bool
 	// settingFeed means that the change feed's prefixes are on their way to the regional log.
 	settingFeed bool
+	feedWokenAt changelog.Position
 	// writingOff means that a step of a write-off or of a vetting is on its way to either log.
 	writingOff bool
 	// trustingFounding means that an operator's word for this machine's disk is on its way there.
@@ -386,6 +387,7 @@ func (r *Replica) Flush() {
 		}
 		r.submitPublications()
 	}
+	r.wakeFeedReaders()
 	if r.Serving() {
 		r.regional.PublishView(r.lease.Close(r.Clock.Now()), r.regionalLog.StandingUntil())
 	} else {

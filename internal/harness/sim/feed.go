@@ -57,7 +57,7 @@ func (r *run) newMirror(region hlc.Region, shard topology.ShardID, pattern strin
 }
 
 func (r *run) startMirrors() {
-	if len(r.shape.Feed) == 0 {
+	if len(r.shape.Feed) == 0 || r.shape.Clients == 0 {
 		return
 	}
 	for region := range hlc.Region(hlc.Regions) {
@@ -151,13 +151,34 @@ func (m *mirror) recorded(key string) bool {
 	})
 }
 
-func (m *mirror) anyMachine() *world.Machine { return pick(m.Random, m.in(m.region)...) }
+// anyMachine avoids those that are off, or a page of many keys could seldom be read whole.
+func (m *mirror) anyMachine() *world.Machine {
+	machines := m.shuffled(m.in(m.region))
+	return machines[max(0, slices.IndexFunc(machines, (*world.Machine).Up))]
+}
+
+func (r *run) changesRequest(level command.Level, shard topology.ShardID, from string, options ...string) command.Request {
+	request := parse(level, append([]string{"CHANGES", fmt.Sprint(shard), from}, options...)...)
+	request.ChooseShard(func() *topology.Map { return r.Map })
+	return request
+}
+
+// parsePage returns the three parts of a reply to CHANGES.
+func parsePage(response command.Response) []resp.Value {
+	page, err := resp.NewReader(bytes.NewReader(response.Reply)).Read()
+	if err != nil {
+		panic(fmt.Sprintf("CHANGES gave %q and %v", response.Reply, response.Error))
+	}
+	return page.Elements
+}
 
 // nextPage reports whether it got a page and read all of its keys. If not, it keeps its cursor, as if it had crashed.
 func (m *mirror) nextPage() bool {
-	request := parse(command.Causal, "CHANGES", fmt.Sprint(m.shard), m.cursor,
-		"MATCH", m.pattern, "COUNT", fmt.Sprint(spread(m.Random, 2, 200)))
-	request.ChooseShard(func() *topology.Map { return m.Map })
+	options := []string{"MATCH", m.pattern, "COUNT", fmt.Sprint(spread(m.Random, 2, 200))}
+	if m.Chance(0.2) {
+		options = append(options, "BLOCK", fmt.Sprint(spread(m.Random, 1, 500)))
+	}
+	request := m.changesRequest(command.Causal, m.shard, m.cursor, options...)
 	request.Bare = m.Chance(0.3)
 	if len(m.owed) > 0 || m.Chance(0.5) {
 		request.Past = m.past
@@ -169,19 +190,19 @@ func (m *mirror) nextPage() bool {
 	if response.Error != nil {
 		return false
 	}
-	page, _ := resp.NewReader(bytes.NewReader(response.Reply)).Read()
-	if page.Elements[1].Integer == 1 || m.cursor == "0" {
-		m.restarts += int(page.Elements[1].Integer)
+	page := parsePage(response)
+	if page[1].Integer == 1 || m.cursor == "0" {
+		m.restarts += int(page[1].Integer)
 		clear(m.values)
 		clear(m.owed)
 		m.cursor = "0"
 	}
-	for _, key := range page.Elements[2].Elements {
+	for _, key := range page[2].Elements {
 		if !m.refresh(string(key.Bytes), response.Past) {
 			return false
 		}
 	}
-	m.cursor = string(page.Elements[0].Bytes)
+	m.cursor = string(page[0].Bytes)
 	return true
 }
 

@@ -99,6 +99,8 @@ func (c *Command) takeChangesOption(name, value []byte) (err *Error) {
 		err = checkPattern(value)
 	case "COUNT":
 		c.Number, err = ParseInteger(value)
+	case "BLOCK":
+		err = c.takeBlock(value)
 	default:
 		err = ErrSyntax
 	}

@@ -73,7 +73,9 @@ const (
 	// Number: how many entries to keep; First: the id from which all are kept; Upper: the most to remove
 	ThreadTrim Operation = 72
 )
-// Changes reads the change feed. Cursor: the shard; Key: any of its; Arguments: cursor, pattern; Number: most keys.
+
+// Changes reads the change feed.
+// Cursor: the shard; Key: any of the shard's; Arguments: cursor, pattern; Number: most keys; Block
 const Changes Operation = 110
 
 // table has a place for every byte, so that looking up an operation needs no check.
@@ -95,7 +97,7 @@ var table = [1 << 8]row{
 			Usage:   "cursor, [MATCH pattern], [COUNT n], [TYPE type]",
 			Summary: "List the region's keys, a few at a time"},
 	}},
-	Changes: {version: 3, flags: spansShard, arguments: two, operands: cursor, syntaxes: []Syntax{
+	Changes: {version: 3, flags: spansShard | weakOnly, arguments: two, operands: cursor | wait, syntaxes: []Syntax{
 		{Name: "CHANGES", Arity: -3, Keys: NoWord, parse: parseChanges,
 			Usage:   "shard, cursor, [MATCH pattern], [COUNT n], [BLOCK milliseconds]",
 			Summary: "List a shard's keys, and then those that change"},

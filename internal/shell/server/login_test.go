@@ -81,6 +81,8 @@ func TestRightsGoByPrefix(t *testing.T) {
 		"CAUSAL - EXISTS cart:1 hold:1", "(error) NOPERM…",
 		"DEL cart:1 item:1", "(error) NOPERM…",
 		"SCAN 0", "(error) NOPERM…",
+		"CHANGES 0 0", "(error) NOPERM…",
+		"CAUSAL - CHANGES 0 0 MATCH cart:* MATCH car*", "(error) NOPERM…",
 		"CAUSAL - SCAN 0 MATCH cart:* MATCH *", "(error) NOPERM…",
 		"TIDEMARK BACKUP BEGIN", "(error) NOPERM…",
 		"SET log:1 x", "CAUSAL log:1…",
