@@ -49,7 +49,7 @@ func (s *Session) CountKeys(ctx context.Context, level Level, keys ...string) (i
 	return asInteger(s.read(ctx, level, append([]string{"EXISTS"}, keys...)...))
 }
 
-// Type returns "string", "hash", "stream" or "none".
+// Type returns "string", "hash", "stream", "set", "zset" or "none".
 func (s *Session) Type(ctx context.Context, level Level, key string) (string, error) {
 	return asString(s.read(ctx, level, "TYPE", key))
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,7 +19,10 @@ import (
 )
 
 // startReference starts a real Redis of version 7 or later, or the program that REFERENCE_SERVER names, such as Valkey.
-func startReference(t *testing.T) driver {
+func startReference(t *testing.T) driver { return startReferenceIn(t, 3) }
+
+// startReferenceIn is the same, in RESP2 or RESP3.
+func startReferenceIn(t *testing.T, protocol int) driver {
 	socket := filepath.Join(t.TempDir(), "s")
 	program := cmp.Or(os.Getenv("REFERENCE_SERVER"), "redis-server")
 	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "")
@@ -30,7 +34,9 @@ func startReference(t *testing.T) driver {
 		connection, err := net.Dial("unix", socket)
 		return err == nil && connection.Close() == nil
 	})
-	return driveGoRedis(t, redis.NewClient(&redis.Options{Network: "unix", Addr: socket, ReadTimeout: patience}))
+	return driveGoRedis(t, redis.NewClient(&redis.Options{
+		Network: "unix", Addr: socket, ReadTimeout: patience, Protocol: protocol,
+	}))
 }
 
 // grammar gives the words that can take the place of each name in angle brackets.
@@ -69,21 +75,29 @@ var expiryGrammar = grammar{
 }
 
 func (c cluster) testRepliesMatchARealServer(t *testing.T) {
+	c.compareReplies(t, "reference:", expiryGrammar)
+}
+
+// compareReplies sends the same random commands to the cluster and to a real server, in RESP2 and RESP3.
+func (c cluster) compareReplies(t *testing.T, prefix string, commands grammar) {
 	const keys = 32
 	steps, _ := strconv.Atoi(cmp.Or(os.Getenv("REFERENCE_STEPS"), "60"))
-	reference := startReference(t)
+	references := map[int]driver{2: startReferenceIn(t, 2), 3: startReferenceIn(t, 3)}
 	var runs sync.WaitGroup
 	for seed := range uint64(keys) {
 		level := []string{"causal", "strong"}[seed%2]
+		protocol := 2 + int(seed/2%2)
+		reference := references[protocol]
 		ours := driveGoRedis(t, redis.NewClient(&redis.Options{
 			Addr: c.addresses["eu-2"], Username: "default+" + level, Password: "any", ReadTimeout: patience,
+			Protocol: protocol,
 		}))
 		runs.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range steps {
-				drawn := expiryGrammar.draw(random, "<line>")
+				drawn := commands.draw(random, "<line>")
 				for _, line := range []string{drawn, "TYPE @", "TTL @"} {
-					line = strings.ReplaceAll(line, "@", fmt.Sprint("reference:", seed))
+					line = strings.ReplaceAll(line, "@", fmt.Sprint(prefix, seed))
 					got := ours(line)
 					want := reference(line)
 					if !sameReply(line, got, want) {
@@ -106,6 +120,11 @@ func sameReply(line, got, want string) bool {
 	case name == "GETEX": // Redis looks at the key before it reads the time, and Tidemark refuses a bad one in any case
 		badTime := strings.Contains(got, "invalid expire time") || strings.Contains(got, "not an integer")
 		return badTime && (want == "(nil)" || strings.Contains(want, "WRONGTYPE"))
+	case name == "SMEMBERS": // Redis gives them in any order
+		members := slices.Sorted(strings.FieldsSeq(strings.Trim(want, "[]")))
+		return got == fmt.Sprint(members)
+	case strings.HasPrefix(name, "Z") && os.Getenv("REFERENCE_SERVER") == "":
+		return respelled(got) == respelled(want)
 	case name == "TTL":
 		return closeTimes(got, want, int64(patience/time.Second))
 	case name == "PTTL":

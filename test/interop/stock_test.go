@@ -66,6 +66,8 @@ func TestAHealthyCluster(t *testing.T) {
 	t.Run("lock-recipe", c.testLockRecipe)
 	t.Run("limit-recipe", c.testRateLimitRecipe)
 	t.Run("go-client-expiry", c.testGoClientExpiry)
+	t.Run("go-client-sets", c.testGoClientSets)
+	t.Run("sets", c.testSetsMatchARealServer)
 	t.Run("real", c.testRepliesMatchARealServer)
 	t.Run("follow", c.testFollowingMissesNothing)
 	t.Run("stock-follow", c.testStockClientsFollow)

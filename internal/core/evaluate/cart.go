@@ -1,9 +1,7 @@
 package evaluate
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -87,32 +85,9 @@ func readCartLength(_ []byte, record *table.Record, _ *command.Command) []byte {
 	return integerReply(record.Live(keytype.Cart))
 }
 
-// namedField is a cell's name, and its place among a command's arguments.
-type namedField struct {
-	name  string
-	index int
-}
-
-// fieldsNamed returns the fields that every step-th argument names, and readies the record for them. Of one that is
-// named twice the last counts. They are in the table's order, so every region finds, merges and at last collects them
-// as neighbours.
-func (w *Writer) fieldsNamed(c *command.Command, step int) []namedField {
-	fields := make([]namedField, 0, len(c.Arguments)/step)
-	for index := 0; index < len(c.Arguments); index += step {
-		fields = append(fields, namedField{fieldName(c.Arguments[index]), index})
-	}
-	slices.SortFunc(fields, func(a, b namedField) int {
-		return cmp.Or(strings.Compare(a.name, b.name), b.index-a.index)
-	})
-	fields = slices.CompactFunc(fields, func(a, b namedField) bool { return a.name == b.name })
-	w.record.LookAhead(len(fields), func(index int) string { return fields[index].name })
-	w.parts = slices.Grow(w.parts, len(fields))
-	return fields
-}
-
 func (w *Writer) setFields(c *command.Command) []byte {
 	added := 0
-	for _, field := range w.fieldsNamed(c, 2) {
+	for _, field := range w.elementsNamed(table.Fields, c.Arguments, 2) {
 		old := w.record.Cell(field.name)
 		if !old.Live() {
 			added++
@@ -133,7 +108,7 @@ func (w *Writer) setNewField(c *command.Command) []byte {
 func (w *Writer) deleteFields(c *command.Command) []byte {
 	w.keepOnly(keytype.Cart)
 	removed, roomy := 0, w.hasRoomForTombstones(c)
-	for _, field := range w.fieldsNamed(c, 1) {
+	for _, field := range w.elementsNamed(table.Fields, c.Arguments, 1) {
 		old := w.record.Cell(field.name)
 		if old.Live() {
 			removed++

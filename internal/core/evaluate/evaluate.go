@@ -4,9 +4,9 @@
 // All three levels use it, on different copies of the key, so they cannot
 // disagree about a command. It changes no key itself.
 //
-// Each type has one file, which begins with its reads and writes and what they cost: value.go, cart.go and
-// thread.go, and key.go and expiry.go for what acts on any type. Every replica evaluates a log's writes for itself,
-// so a change to what a write does is a change of format.
+// Each type has one file, which begins with its reads and writes and what they cost: value.go, cart.go, thread.go,
+// set.go and sorted_set.go, and key.go and expiry.go for what acts on any type. Every replica evaluates a log's writes
+// for itself, so a change to what a write does is a change of format.
 package evaluate
 
 import (
@@ -49,8 +49,9 @@ type write struct {
 type meanings[Meaning read | write] map[command.Operation]Meaning
 
 var (
-	reads  = index(keyReads, expiryReads, valueReads, cartReads, threadReads)
-	writes = index(keyWrites, expiryWrites, valueWrites, cartWrites, threadWrites, importWrites, reservationWrites)
+	reads  = index(keyReads, expiryReads, valueReads, cartReads, threadReads, setReads, sortedSetReads)
+	writes = index(keyWrites, expiryWrites, valueWrites, cartWrites, threadWrites, importWrites, reservationWrites,
+		setWrites, sortedSetWrites)
 )
 
 // index makes an array, since a map would slow every request.

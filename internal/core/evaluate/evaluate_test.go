@@ -85,6 +85,53 @@ var scripts = map[string]string{
 		HSET k new 1 -> 1
 		heal
 		eu: HGETALL k -> [new 1]`,
+	"a removal takes only the additions that it saw, even if the others are older": `
+		SADD k seen again -> 2
+		heal
+		eu: SADD k unseen again -> 1
+		SADD k unseen -> 1
+		SREM k seen unseen again missing -> 3
+		heal
+		SMEMBERS k -> [again unseen]
+		eu: SADD k late -> 1
+		DEL k -> 1
+		heal
+		eu: SMEMBERS k -> [late]`,
+	"a removal takes only the scores that it saw": `
+		ZADD k 100 b -> 1
+		heal
+		eu: ZADD k 1 a -> 1
+		eu: ZINCRBY k 0.1 b -> 100.1
+		ZADD k 2 a -> 1
+		ZREMRANGEBYSCORE k -inf inf -> 2
+		heal
+		ZRANGE k 0 -1 WITHSCORES -> [b 0.1 a 1]`,
+	"the later score wins, and increments add up": `
+		ZADD k 1 a -> 1
+		eu: ZADD k 20 a -> 1
+		ZINCRBY k 300 a -> 301
+		eu: ZINCRBY k 4000 a -> 4020
+		heal
+		ZSCORE k a -> 4320
+		ZINCRBY k inf a -> inf
+		eu: ZINCRBY k -inf a -> -inf
+		heal
+		ZINCRBY k inf a -> (error) ERR resulting score is not a number
+		ZRANGE k -inf -inf BYSCORE -> [a]`,
+	"a sorted set hides a set, which the next write discards": `
+		ZADD k 1 a -> 1
+		eu: SADD k b -> 1
+		heal
+		eu: SCARD k -> (error) WRONGTYPE
+		eu: ZREM k a -> 1
+		heal
+		TYPE k -> none`,
+	"a sorted set expires": `
+		ZINCRBY k 5 a -> 5
+		PEXPIRE k 2 -> 1
+		ZRANGE k 0 -1 -> [a]
+		ZRANGEBYSCORE k 0 9 -> []
+		ZINCRBY k 1 a -> 1`,
 	"overflow": `
 		INCRBY k 9223372036854775807 -> 9223372036854775807
 		INCR k -> (error) ERR increment or decrement would overflow

@@ -11,6 +11,7 @@ import (
 // A restore paces itself, and must not be refused for its cost.
 var importWrites = meanings[write]{
 	command.Import:         {apply: (*Writer).importCells, free: true},
+	command.ImportMembers:  {apply: (*Writer).importCells, free: true},
 	command.ImportDeadline: {apply: (*Writer).importDeadline, free: true},
 }
 
@@ -27,6 +28,14 @@ func (w *Writer) importCells(c *command.Command) []byte {
 	w.record.LookAhead(len(c.Arguments)/2, func(index int) string { return string(c.Arguments[2*index]) })
 	for index := 0; index < len(c.Arguments); index += 2 {
 		name := string(c.Arguments[index])
+		if c.Operation == command.ImportMembers && table.IsMember(name) {
+			imported := w.importMember(name, c.Arguments[index+1], hlc.Timestamp(c.Number))
+			if !imported {
+				w.parts = nil
+				return replyNotFloat
+			}
+			continue
+		}
 		if !namesCell(name) {
 			w.parts = nil
 			return replyBadName
@@ -36,6 +45,21 @@ func (w *Writer) importCells(c *command.Command) []byte {
 		}
 	}
 	return replyOK
+}
+
+// importMember reports false if a sorted set's member has no score.
+func (w *Writer) importMember(name string, value []byte, began hlc.Timestamp) bool {
+	old := w.record.Cell(name)
+	if old.Live() || old.LastWrite() > began {
+		return true
+	}
+	if strings.HasPrefix(name, table.Members) {
+		w.put(name, old.Add(w.by, 0))
+		return true
+	}
+	score, err := command.ParseScore(value)
+	w.put(name, old.SetScore(w.by, score))
+	return err == nil
 }
 
 // importDeadline gives a restored key its deadline, unless the key has been written since its cells were imported.

@@ -1,6 +1,10 @@
 package evaluate
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
@@ -45,6 +49,29 @@ func (w *Writer) put(name string, written cell.Cell) {
 }
 
 func (w *Writer) retract(part cell.Part) { w.put(part.Name, part.Cell.Retract()) }
+
+// namedElement is a cell's name, and its place among some words.
+type namedElement struct {
+	name  string
+	index int
+}
+
+// elementsNamed returns the fields or members that every step-th word names, and readies the record for them. Of one
+// that is named twice the last counts. They are in the table's order, so every region finds, merges and at last
+// collects them as neighbours.
+func (w *Writer) elementsNamed(prefix string, words [][]byte, step int) []namedElement {
+	named := make([]namedElement, 0, (len(words)+step-1)/step)
+	for index := 0; index < len(words); index += step {
+		named = append(named, namedElement{prefix + string(words[index]), index})
+	}
+	slices.SortFunc(named, func(a, b namedElement) int {
+		return cmp.Or(strings.Compare(a.name, b.name), b.index-a.index)
+	})
+	named = slices.CompactFunc(named, func(a, b namedElement) bool { return a.name == b.name })
+	w.record.LookAhead(len(named), func(index int) string { return named[index].name })
+	w.parts = slices.Grow(w.parts, len(named))
+	return named
+}
 
 // keepOnly retracts whatever the key holds that is not of one type.
 func (w *Writer) keepOnly(kept keytype.Type) {

@@ -35,7 +35,7 @@ func (n *Node) Credible(past hlc.Vector) bool {
 // read does nothing with its past, and a restore has limits of its own.
 func needsCredence(request *command.Request) bool {
 	eventualRead := request.Level == command.Eventual && !request.Operation.Writes()
-	return !eventualRead && request.Operation != command.Import
+	return !eventualRead && !request.Operation.ImportsCells()
 }
 
 // serveWhenCredible holds a request until news of its timestamps has come. It

@@ -52,7 +52,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 		m.outcome = refused
 		return nil
 	}
-	if c.Operation == command.Import && m.data.horizon > hlc.Timestamp(c.Number) {
+	if c.Operation.ImportsCells() && m.data.horizon > hlc.Timestamp(c.Number) {
 		m.outcome.Reply = evaluate.ReplyLateImport
 		return nil
 	}

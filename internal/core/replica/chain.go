@@ -45,7 +45,7 @@ func (r *Replica) admitLink(link *command.Request) bool {
 	if r.CheckWrite != nil && r.CheckWrite(link) != nil {
 		return false
 	}
-	cost := evaluate.WriteCost(&link.Command) + evaluate.HeldCost(keys.Known(link.Key), &link.Command)
+	cost := evaluate.WriteCost(&link.Command) + evaluate.HeldCost(r.toPrice(&link.Command), &link.Command)
 	share := r.Rations.of(link, cost)
 	if !share.affords() {
 		return false

@@ -244,8 +244,8 @@ func (r *Replica) serveWrite(c *Call) bool {
 // submitWrite first learns the size of the key. Taken for empty, any number of large keys would pass the rations.
 func (r *Replica) submitWrite(c *Call) {
 	keys := r.regional.Table()
-	if c.Operation == command.Import || keys.Knows(c.Key) {
-		r.submitSizedWrite(c, keys.Known(c.Key))
+	if c.Operation.ImportsCells() || keys.Knows(c.Key) {
+		r.submitSizedWrite(c, r.toPrice(&c.Command))
 		return
 	}
 	r.fetch(c, keys.FetchForWrite, func() {
@@ -253,6 +253,14 @@ func (r *Replica) submitWrite(c *Call) {
 			r.mayLoad(c, r.regional.Table().LoadsLittle(c.Key), func() { r.submitSizedWrite(c, r.regional.Record(c.Key)) })
 		}, func() *command.Error { return nil })
 	})
+}
+
+// toPrice returns as much of a known key as it takes to price a write.
+func (r *Replica) toPrice(c *command.Command) *table.Record {
+	if evaluate.CountsRange(c) {
+		return r.regional.Record(c.Key)
+	}
+	return r.regional.Table().Known(c.Key)
 }
 
 // sendAgain is for a call whose entry had no room left for it, and so did nothing with it.

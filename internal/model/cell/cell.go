@@ -1,5 +1,5 @@
 // Package cell owns the mergeable unit of state. A value, a count, a cart's
-// field and a thread's entry are each one Cell.
+// field, a thread's entry and a set's member are each one Cell.
 //
 // Cells form a join-semilattice: Merge is idempotent, commutative and
 // associative, so copies that have merged the same writes are equal whatever
@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
 )
 
 // Origin is a log that orders writes: a region's, numbered as the region is, or Strong.
@@ -54,6 +55,7 @@ type Cell struct {
 type tally struct {
 	born   hlc.Timestamp
 	origin Origin
+	kind   tallyKind
 	total  sum
 	reset  sum // the latest total that a SET or DEL saw
 }
@@ -62,8 +64,9 @@ const tallyBytes = 48
 
 // sum is a running total as of one of its increments.
 type sum struct {
-	stamp  hlc.Timestamp
-	amount int64
+	stamp      hlc.Timestamp
+	amount     int64
+	increments *increments // nil unless they are to a score
 }
 
 func (s sum) later(other sum) sum {
@@ -91,6 +94,15 @@ func (c Cell) Stamp() hlc.Timestamp { return c.stamp }
 
 // Origin returns the log that ordered the write of which Stamp gives the time.
 func (c Cell) Origin() Origin { return c.origin }
+
+// LastWrite returns the stamp of the latest value or increment that the cell has had, even if that has been removed.
+func (c Cell) LastWrite() hlc.Timestamp {
+	last := c.stamp
+	for _, t := range c.tallies {
+		last = max(last, t.total.stamp)
+	}
+	return last
+}
 
 func (c Cell) counted() bool {
 	return slices.ContainsFunc(c.tallies, func(t tally) bool { return t.total.stamp > t.reset.stamp })
@@ -122,6 +134,9 @@ func parseCanonical(text []byte) (int64, bool) {
 // Value returns what a reader sees. A value that is not a number hides concurrent increments.
 func (c Cell) Value() []byte {
 	if c.counted() {
+		if c.scored() {
+			return resp.AppendFloatText(nil, c.Score())
+		}
 		if count, ok := c.Integer(); ok {
 			return strconv.AppendInt(nil, count, 10)
 		}
@@ -134,6 +149,11 @@ func (c Cell) Size() int {
 	size := len(c.value) + tallyBytes*len(c.tallies)
 	if c.deadline.Phase != 0 {
 		size += deadlineBytes
+	}
+	for index := range c.tallies {
+		if t := &c.tallies[index]; t.kind == adding {
+			size += t.addedBytes()
+		}
 	}
 	return size
 }
@@ -190,14 +210,20 @@ func (c Cell) resetTallies() []tally {
 
 // Add returns the write that adds change to the count.
 func (c Cell) Add(by Author, change int64) Cell {
-	own := tally{born: by.Stamp, origin: by.Origin}
+	own := c.ownTally(by, counting)
+	own.total = sum{stamp: by.Stamp, amount: own.total.amount + change}
+	return Cell{tallies: []tally{own}}
+}
+
+// ownTally returns the tally of a kind that a write may extend, which is new if the cell has none.
+func (c Cell) ownTally(by Author, kind tallyKind) tally {
+	own := tally{born: by.Stamp, origin: by.Origin, kind: kind}
 	for _, t := range c.tallies {
-		if t.origin == by.Origin && t.born >= by.Epoch {
+		if t.kind == kind && t.origin == by.Origin && t.born >= by.Epoch {
 			own = t
 		}
 	}
-	own.total = sum{by.Stamp, own.total.amount + change}
-	return Cell{tallies: []tally{own}}
+	return own
 }
 
 // WithoutResetUnknownTo returns a write from Add without the reset that it carries, if held lacks that. Any other write
@@ -235,7 +261,7 @@ func (c Cell) RemovedIn(other Cell, accept func(Origin, hlc.Timestamp) bool) (to
 			removed = t.total
 		}
 		if removed.stamp > t.reset.stamp && accept(t.origin, removed.stamp) {
-			tombstone.tallies = append(tombstone.tallies, tally{t.born, t.origin, removed, removed})
+			tombstone.tallies = append(tombstone.tallies, tally{t.born, t.origin, t.kind, removed, removed})
 		}
 	}
 	return tombstone

@@ -51,7 +51,9 @@ func history(random *rand.Rand) []cell.Cell {
 
 func fingerprint(c cell.Cell) keyed.Digest { return c.Fingerprint(&keyed.Key{1}, "f") }
 
-func TestCellsFormALattice(t *testing.T) {
+func TestCellsFormALattice(t *testing.T) { checkLattice(t, history) }
+
+func checkLattice(t *testing.T, history func(*rand.Rand) []cell.Cell) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		cells := history(random)

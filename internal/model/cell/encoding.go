@@ -15,6 +15,9 @@ const (
 	hasDeadline
 )
 
+// A tally's kind is in the top bits of its origin's byte.
+const kindShift = 6
+
 // Encode writes the cell.
 func (c Cell) Encode(w *wire.Writer) {
 	w.Uint(uint64(c.stamp))
@@ -30,10 +33,13 @@ func (c Cell) Encode(w *wire.Writer) {
 	w.Count(len(c.tallies))
 	for _, t := range c.tallies {
 		w.Stamp(t.born)
-		w.Byte(byte(t.origin))
+		w.Byte(byte(t.origin) | byte(t.kind)<<kindShift)
 		for _, s := range [...]sum{t.total, t.reset} {
 			w.Uint(uint64(s.stamp))
 			w.Int(s.amount)
+		}
+		if t.kind == adding {
+			t.encodeIncrements(w)
 		}
 	}
 	w.Blob(c.value)
@@ -65,10 +71,15 @@ func DecodeIn(room *Room, r *wire.Reader) Cell {
 		c.tallies = room.takeTallies(min(count, 16))
 	}
 	for ; count > 0 && r.More(); count-- {
+		born := r.Stamp()
+		packed := r.Byte()
 		c.tallies = append(c.tallies, tally{
-			born: r.Stamp(), origin: Origin(r.Byte()),
-			total: sum{r.ShortStamp(), r.Int()}, reset: sum{r.ShortStamp(), r.Int()},
+			born: born, origin: Origin(packed % (1 << kindShift)), kind: tallyKind(packed >> kindShift),
+			total: sum{stamp: r.ShortStamp(), amount: r.Int()}, reset: sum{stamp: r.ShortStamp(), amount: r.Int()},
 		})
+		if t := &c.tallies[len(c.tallies)-1]; t.kind != counting {
+			t.decodeScored(r)
+		}
 	}
 	if value := r.Blob(); len(value) > 0 {
 		c.value = value

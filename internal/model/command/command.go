@@ -15,7 +15,7 @@ import (
 
 // Limits on what one request may carry.
 const (
-	MaxKeyBytes   = 1 << 10 // also the limit on a cart's field names
+	MaxKeyBytes   = 1 << 10 // also the limit on a cart's field names, and on a set's members
 	MaxValueBytes = 1 << 20
 	MaxOnceBytes  = 64
 	MaxKeys       = 1000

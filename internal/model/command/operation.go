@@ -95,6 +95,9 @@ func (o Operation) SpansShard() bool { return o.has(spansShard) }
 // WeakOnly reports whether the operation exists only at the causal and eventual levels.
 func (o Operation) WeakOnly() bool { return o.has(weakOnly) }
 
+// ImportsCells reports whether the operation writes a backup's cells.
+func (o Operation) ImportsCells() bool { return o == Import || o == ImportMembers }
+
 // KeyType returns the type that the operation belongs to, or None if it belongs to them all.
 func (o Operation) KeyType() keytype.Type { return table[o].keyType }
 

@@ -40,6 +40,12 @@ const (
 	Map
 	// OK is that word, whatever the core said.
 	OK
+	// Unordered is an array, and a set in RESP3.
+	Unordered
+	// Score is a number's text or nil, and a double in RESP3.
+	Score
+	// ScoredList is an array of members and scores. In RESP3 each member and its double are an array of their own.
+	ScoredList
 )
 
 // Syntaxes lists every data command. It is read-only.

@@ -74,6 +74,24 @@ const (
 	ThreadTrim Operation = 72
 )
 
+// The operations on sets and sorted sets.
+const (
+	MemberAdd       Operation = 80 // Arguments: members
+	MemberRemove    Operation = 81 // Arguments: members
+	MemberExists    Operation = 82 // Arguments: member
+	MemberList      Operation = 83
+	MemberCount     Operation = 84
+	SortedAdd       Operation = 85 // Arguments: score, member, ...
+	SortedIncrement Operation = 86 // Arguments: member; Number: the bits of the change
+	SortedRemove    Operation = 87 // Arguments: members
+	SortedScore     Operation = 88 // Arguments: member
+	SortedCount     Operation = 89
+	RangeByRank     Operation = 90 // Lower, Upper: inclusive ranks; Number: a Selection
+	RangeByScore    Operation = 91 // Lower, Upper: inclusive Ordinals; Number: a Selection
+	RemoveByScore   Operation = 92 // Lower, Upper: inclusive Ordinals
+	ImportMembers   Operation = 93 // as Import, but members may be among the cells
+)
+
 // Changes reads the change feed.
 // Cursor: the shard; Key: any of the shard's; Arguments: cursor, pattern; Number: most keys; Block
 const Changes Operation = 110
@@ -246,6 +264,65 @@ var table = [1 << 8]row{
 	HashIncrement: {version: 1, keyType: keytype.Cart, flags: writes, arguments: one, syntaxes: []Syntax{
 		{Name: "HINCRBY", Arity: 4, parse: parseHashIncrement, Usage: "key, field, increment",
 			Summary: "Add to a count in a hash"},
+	}},
+
+	// Sets.
+	MemberAdd: {version: 3, keyType: keytype.Set, flags: writes | blind, arguments: some, syntaxes: []Syntax{
+		{Name: "SADD", Arity: -3, parse: parseMembers, Usage: "key, member...", Summary: "Add members to a set"},
+	}},
+	MemberRemove: {version: 3, keyType: keytype.Set, flags: writes | replaces | blind, arguments: some,
+		syntaxes: []Syntax{
+			{Name: "SREM", Arity: -3, parse: parseMembers, Usage: "key, member...", Summary: "Remove members of a set"},
+		}},
+	MemberExists: {version: 3, keyType: keytype.Set, arguments: one, syntaxes: []Syntax{
+		{Name: "SISMEMBER", Arity: 3, parse: parseMembers, Usage: "key, member",
+			Summary: "Say whether a set has a member"},
+	}},
+	MemberList: {version: 3, keyType: keytype.Set, syntaxes: []Syntax{
+		{Name: "SMEMBERS", Arity: 2, Shape: Unordered, Usage: "key", Summary: "List the members of a set"},
+	}},
+	MemberCount: {version: 3, keyType: keytype.Set, syntaxes: []Syntax{
+		{Name: "SCARD", Arity: 2, Usage: "key", Summary: "Count the members of a set"},
+	}},
+	ImportMembers: {version: 3, flags: writes, arguments: pairs}, // only a restore sends it
+
+	// Sorted sets.
+	SortedAdd: {version: 3, keyType: keytype.SortedSet, flags: writes | replaces | blind, arguments: pairs,
+		syntaxes: []Syntax{
+			{Name: "ZADD", Arity: -4, parse: parseSortedAdd, Usage: "key, score member...",
+				Summary: "Give scores to members of a sorted set"},
+		}},
+	SortedIncrement: {version: 3, keyType: keytype.SortedSet, flags: writes, arguments: one, syntaxes: []Syntax{
+		{Name: "ZINCRBY", Arity: 4, Shape: Score, parse: parseSortedIncrement, Usage: "key, increment, member",
+			Summary: "Add to a member's score"},
+	}},
+	SortedRemove: {version: 3, keyType: keytype.SortedSet, flags: writes | replaces | blind, arguments: some,
+		syntaxes: []Syntax{
+			{Name: "ZREM", Arity: -3, parse: parseMembers, Usage: "key, member...",
+				Summary: "Remove members of a sorted set"},
+		}},
+	RemoveByScore: {version: 3, keyType: keytype.SortedSet, flags: writes | replaces, operands: bounds,
+		syntaxes: []Syntax{
+			{Name: "ZREMRANGEBYSCORE", Arity: 4, parse: parseRemoveByScore, Usage: "key, min, max",
+				Summary: "Remove the members in a range of scores"},
+		}},
+	SortedScore: {version: 3, keyType: keytype.SortedSet, arguments: one, syntaxes: []Syntax{
+		{Name: "ZSCORE", Arity: 3, Shape: Score, parse: parseMembers, Usage: "key, member",
+			Summary: "Read a member's score"},
+	}},
+	SortedCount: {version: 3, keyType: keytype.SortedSet, syntaxes: []Syntax{
+		{Name: "ZCARD", Arity: 2, Usage: "key", Summary: "Count the members of a sorted set"},
+	}},
+	RangeByRank: {version: 3, keyType: keytype.SortedSet, operands: bounds, syntaxes: []Syntax{
+		{Name: "ZRANGE", Arity: -4, parse: rangeSyntax{general: true}.parse,
+			Usage:   "key, start, stop, [BYSCORE], [REV], [LIMIT offset count], [WITHSCORES]",
+			Summary: "List the members in a range of ranks or scores"},
+		{Name: "ZREVRANGE", Arity: -4, parse: rangeSyntax{reverse: true}.parse, Usage: "key, start, stop, [WITHSCORES]",
+			Summary: "The same as ZRANGE with REV"},
+	}},
+	RangeByScore: {version: 3, keyType: keytype.SortedSet, operands: bounds, syntaxes: []Syntax{
+		{Name: "ZRANGEBYSCORE", Arity: -4, parse: rangeSyntax{}.parse,
+			Usage: "key, min, max, [WITHSCORES], [LIMIT offset count]", Summary: "The same as ZRANGE with BYSCORE"},
 	}},
 
 	// Threads.

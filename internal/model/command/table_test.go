@@ -73,7 +73,9 @@ func TestTheRowsAreConsistent(t *testing.T) {
 
 // A row whose arguments or operands do not match its parser would work until a request was forwarded or logged.
 func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
-	reached := map[Operation]bool{Import: true, ImportDeadline: true, LapseReservations: true, ImportReservations: true}
+	reached := map[Operation]bool{
+		Import: true, ImportDeadline: true, ImportMembers: true, LapseReservations: true, ImportReservations: true,
+	}
 	for _, syntax := range Syntaxes {
 		for _, rest := range []string{
 			"7", "7 1", "7 1 2", "7 1 2 3", "7 1 2 3 4", "7 * 1 2", "7 1 NX", "7 1 XX", "7 1 IFEQ 2",

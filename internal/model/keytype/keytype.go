@@ -10,6 +10,8 @@ const (
 	Value             // a count is a value too
 	Cart
 	Thread
+	Set
+	SortedSet
 
 	// Count is the length of an array that is indexed by type.
 	Count
@@ -17,9 +19,9 @@ const (
 
 // Collections lists the types whose keys hold elements. If concurrent writes give a key several types, each of these
 // hides a value and those before it. Replicas must agree on that, so the order of these never changes.
-var Collections = [...]Type{Cart, Thread}
+var Collections = [...]Type{Cart, Thread, Set, SortedSet}
 
-var names = [Count]string{None: "none", Value: "string", Cart: "hash", Thread: "stream"}
+var names = [Count]string{None: "none", Value: "string", Cart: "hash", Thread: "stream", Set: "set", SortedSet: "zset"}
 
 // String returns what Redis calls the type.
 func (t Type) String() string { return names[t] }

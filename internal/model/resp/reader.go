@@ -26,6 +26,12 @@ const (
 	Nil     Kind = '_'
 )
 
+// Two kinds of RESP3 that are read as RESP2 has them: as a Bulk and an Array.
+const (
+	double Kind = ','
+	set    Kind = '~'
+)
+
 // Value is one reply. It shares no memory with the Reader.
 type Value struct {
 	Kind     Kind
@@ -106,6 +112,10 @@ func (r *Reader) read(depth int) (Value, error) {
 		return Value{Kind: kind, Bytes: bytes.Clone(text)}, nil
 	case Nil:
 		return Value{Kind: Nil}, nil
+	case double:
+		return Value{Kind: Bulk, Bytes: bytes.Clone(text)}, nil
+	case set:
+		kind = Array
 	}
 	number, err := strconv.ParseInt(string(text), 10, 64)
 	switch {

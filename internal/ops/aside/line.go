@@ -11,12 +11,14 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// line is one line of the list. Each any is from text, but for a stream entry's content, which is a list of those.
+// line is one line of the list. Each any is from text, but for a stream entry's content, which is a list of
+// those, and that of a set's member, which is true.
 type line struct {
-	Key   any    `json:"key"`
-	Type  string `json:"type"`
-	Field any    `json:"field,omitempty"`
-	ID    string `json:"id,omitempty"`
+	Key    any    `json:"key"`
+	Type   string `json:"type"`
+	Field  any    `json:"field,omitempty"`
+	Member any    `json:"member,omitempty"`
+	ID     string `json:"id,omitempty"`
 	// Copy and Cluster are nil where there is no value.
 	Copy    any `json:"copy"`
 	Cluster any `json:"cluster"`
@@ -42,6 +44,13 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 	case isField:
 		l.Type = keytype.Cart.String()
 		l.Field = text([]byte(field))
+	case table.IsMember(held.Name):
+		collection := table.CollectionOf(held.Name)
+		l.Type = collection.String()
+		l.Member = text([]byte(held.Name[len(table.Members):]))
+		if collection == keytype.Set {
+			content = func(cell.Cell) any { return true }
+		}
 	case held.Name != "":
 		l.Type = keytype.Thread.String()
 		l.ID = evaluate.EntryID(held.Name)

@@ -52,7 +52,7 @@ func (p *Policy) Renew(earlier *User) *User {
 // CheckLevel returns LEVEL if a request is a weaker write and key, one of its own, is strong-only.
 // A restore's writes are weaker, but fill a cluster that has no clients yet.
 func (p *Policy) CheckLevel(request *command.Request, key []byte) *command.Error {
-	restores := request.Operation == command.Import || request.Operation == command.ImportDeadline
+	restores := request.Operation.ImportsCells() || request.Operation == command.ImportDeadline
 	if request.Level != command.Strong && request.Operation.Writes() && !restores && p.StrongOnly.Cover(key) {
 		return command.Errorf(command.WrongLevel, "the key %.64q takes only strong writes; send this as STRONG, or log in as <user>+strong", key)
 	}

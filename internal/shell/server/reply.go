@@ -122,13 +122,27 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 }
 
 // writeAsRESP3 converts a backend's reply. The two protocols differ only in
-// how they spell a missing value, and in that RESP3 has maps.
+// how they spell a missing value, and in that RESP3 has maps, sets and doubles.
 func writeAsRESP3(writer *bufio.Writer, shape command.Shape, reply []byte) {
 	switch shape {
 	case command.Map:
 		count, elements := cutHeader(reply)
 		writer.Write(resp.AppendMap(writer.AvailableBuffer(), count/2))
 		writer.Write(elements)
+	case command.Unordered:
+		count, elements := cutHeader(reply)
+		writer.Write(resp.AppendSet(writer.AvailableBuffer(), count))
+		writer.Write(elements)
+	case command.Score:
+		writeDouble(writer, reply)
+	case command.ScoredList:
+		count, elements := cutHeader(reply)
+		writer.Write(resp.AppendArray(writer.AvailableBuffer(), count/2))
+		for range count / 2 {
+			size, rest := cutHeader(elements)
+			writer.Write(resp.AppendBulk(resp.AppendArray(writer.AvailableBuffer(), 2), rest[:size]))
+			elements = writeDouble(writer, rest[size+len("\r\n"):])
+		}
 	case command.ValueList:
 		count, elements := cutHeader(reply)
 		writer.Write(resp.AppendArray(writer.AvailableBuffer(), count))
@@ -147,6 +161,17 @@ func writeAsRESP3(writer *bufio.Writer, shape command.Shape, reply []byte) {
 			writer.Write(reply)
 		}
 	}
+}
+
+// writeDouble converts the bulk string or nil that comes first in some elements, and returns the rest.
+func writeDouble(writer *bufio.Writer, elements []byte) []byte {
+	size, rest := cutHeader(elements)
+	if size < 0 {
+		writer.Write(resp.AppendNull(writer.AvailableBuffer()))
+		return rest
+	}
+	writer.Write(resp.AppendDouble(writer.AvailableBuffer(), rest[:size]))
+	return rest[size+len("\r\n"):]
 }
 
 // cutHeader reads the length that opens a well-formed array or bulk string.

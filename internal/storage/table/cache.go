@@ -146,7 +146,10 @@ func (c *Cache) pack(r *Record) bool {
 // unwieldy reports whether a record has too many elements to unpack for each use.
 // A long thread has more than its tail only while it is being written to often.
 func (r *Record) unwieldy() bool {
-	return len(r.elements) > mostWholeElements || len(r.elements) > 2*tailElements && !r.small()
+	if len(r.elements) > mostWholeElements || len(r.newcomers) > 0 {
+		return true
+	}
+	return len(r.elements) > 2*tailElements && !r.small()
 }
 
 // release stops keeping a record as a large one, if it was.

@@ -115,7 +115,7 @@ func (r *Record) ElementsLiveAfter(at hlc.Timestamp) (count int) {
 	if r.LiveElements() == 0 || (regional && r.vector.Latest() <= at) {
 		return 0
 	}
-	r.Scan(firstName, afterLastName, disk.Ascending, func(part cell.Part) bool {
+	r.Scan(firstName, scoreRows, disk.Ascending, func(part cell.Part) bool {
 		if part.Cell.LiveAfter(at) {
 			count++
 		}

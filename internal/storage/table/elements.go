@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -20,8 +21,8 @@ const (
 	tailBytes            = 64 << 10
 )
 
-// The bounds of all element names.
-const firstName, afterLastName = Entries, "g"
+// The bounds of all element names, and those of score rows.
+const firstName, afterLastName = Entries, "{"
 
 // element is a cached cell, as it is stored. An empty row hides one that is about to be deleted.
 type element struct {
@@ -52,7 +53,9 @@ func decodeElement(row []byte) cell.Cell {
 }
 
 func (h *head) small() bool {
-	return h.elementCount <= mostWholeElements && h.liveBytes <= mostWholeCartBytes && (!h.hasEntries() || h.liveBytes <= mostWholeThreadBytes)
+	rows := h.elementCount + int(h.live[keytype.SortedSet])
+	return rows <= mostWholeElements && h.liveBytes <= mostWholeCartBytes &&
+		(!h.hasEntries() || h.liveBytes <= mostWholeThreadBytes)
 }
 
 func (r *Record) search(name string) (index int, found bool) {
@@ -93,7 +96,7 @@ func inOrder(elements []element) []element {
 	return slices.CompactFunc(elements, func(a, b element) bool { return a.name == b.name })
 }
 
-// settle moves the newcomers among the other elements, for whatever walks through those.
+// settle moves the newcomers among the other elements.
 func (r *Record) settle() {
 	r.weaveIn(r.newcomers)
 	r.newcomers = nil
@@ -218,8 +221,8 @@ func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part)
 	r.scan(start, end, order, visit)
 }
 
+// scan is Scan for a caller that counts its own effort.
 func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
-	r.settle()
 	if start < r.knownFrom && r.small() && r.mayWait() {
 		r.adopt(readElements(r.table.space, r.key, &r.head))
 		r.store()
@@ -288,7 +291,7 @@ func (r *Record) adopt(stored []element, from string) {
 
 func (r *Record) allElements() []cell.Part {
 	parts := make([]cell.Part, 0, r.elementCount)
-	r.Scan(firstName, afterLastName, disk.Ascending, func(part cell.Part) bool {
+	r.Scan(firstName, scoreRows, disk.Ascending, func(part cell.Part) bool {
 		parts = append(parts, part)
 		return true
 	})
@@ -297,14 +300,36 @@ func (r *Record) allElements() []cell.Part {
 
 // cursor walks cached elements in either direction.
 type cursor struct {
-	rest  []element
-	order disk.Order
+	// The next element is in rest. Others is a second list, since to settle the newcomers could move every element.
+	rest, others []element
+	order        disk.Order
 }
 
 func (r *Record) cachedBetween(start, end string, order disk.Order) *cursor {
 	low, _ := r.search(start)
 	high, _ := r.search(end)
-	return &cursor{r.elements[low:max(low, high)], order}
+	c := &cursor{rest: r.elements[low:max(low, high)], order: order}
+	if len(r.newcomers) > 0 {
+		low, _ = slices.BinarySearchFunc(r.newcomers, start, compareToName)
+		high, _ = slices.BinarySearchFunc(r.newcomers, end, compareToName)
+		c.others = r.newcomers[low:max(low, high)]
+		c.chooseList()
+	}
+	return c
+}
+
+// chooseList makes rest the list that has the next element.
+func (c *cursor) chooseList() {
+	if len(c.others) == 0 {
+		return
+	}
+	rival := &c.others[0]
+	if c.order == disk.Descending {
+		rival = &c.others[len(c.others)-1]
+	}
+	if !c.reaches(rival.name) {
+		c.rest, c.others = c.others, c.rest
+	}
 }
 
 // reaches reports whether the next element comes no later in the walk than name.
@@ -324,6 +349,7 @@ func (c *cursor) pop() (next *element) {
 	} else {
 		next, c.rest = &c.rest[last], c.rest[:last]
 	}
+	c.chooseList()
 	return next
 }
 

@@ -86,8 +86,9 @@ func (t *Table) Known(key []byte) *Record {
 	if record.packed, found = t.cache.packed.Get(t.owner, key, record.packed[:0]); found {
 		record.unpackStub(wire.NewReader(record.packed))
 	} else if large := t.large[string(key)]; large != nil {
-		return large
+		record = large
 	}
+	record.sizeOnly = true
 	return record
 }
 

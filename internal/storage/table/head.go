@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -12,11 +13,15 @@ import (
 
 // The first byte of an element's name says which collection it belongs to.
 const (
-	Entries = "e" // of a thread, followed by the entry's id
-	Fields  = "f" // of a cart, followed by the field's name
+	Entries       = "e" // of a thread, followed by the entry's id
+	Fields        = "f" // of a cart, followed by the field's name
+	Members       = "m" // of a set, followed by the member
+	SortedMembers = "n" // the same for a sorted set
 )
 
-var prefixes = [keytype.Count]string{keytype.Cart: Fields, keytype.Thread: Entries}
+var prefixes = [keytype.Count]string{
+	keytype.Cart: Fields, keytype.Thread: Entries, keytype.Set: Members, keytype.SortedSet: SortedMembers,
+}
 
 // Names returns the bounds of the names of a collection's elements, as Scan takes them.
 func Names(collection keytype.Type) (start, end string) {
@@ -32,6 +37,11 @@ func CollectionOf(name string) keytype.Type {
 		}
 	}
 	return keytype.None
+}
+
+// IsMember reports whether a cell's name is that of a member of a set or a sorted set.
+func IsMember(name string) bool {
+	return strings.HasPrefix(name, Members) || strings.HasPrefix(name, SortedMembers)
 }
 
 // ElementFraming is what an element takes, when encoded, beyond its name and value.
@@ -72,8 +82,7 @@ func (h *head) encode(w *wire.Writer) {
 	h.value.Encode(w)
 	w.Count(h.elementCount)
 	if h.elementCount > 0 {
-		// A new collection's count needs a new layout, so these are named and not listed.
-		w.Count(int(h.live[keytype.Cart]))
+		h.encodeFieldsAndMembers(w)
 		w.Count(int(h.live[keytype.Thread]))
 		w.Count(h.liveBytes)
 		w.Count(h.deadBytes)
@@ -90,7 +99,7 @@ func (h *head) encode(w *wire.Writer) {
 func (h *head) decode(room *cell.Room, r *wire.Reader) {
 	h.vector, h.value, h.elementCount = r.Vector(), cell.DecodeIn(room, r), int(r.Uint())
 	if h.elementCount > 0 {
-		h.live[keytype.Cart] = int32(r.Uint())
+		h.decodeFieldsAndMembers(r)
 		h.live[keytype.Thread] = int32(r.Uint())
 		h.liveBytes = int(r.Uint())
 		h.deadBytes = int(r.Uint())
@@ -102,6 +111,30 @@ func (h *head) decode(room *cell.Room, r *wire.Reader) {
 		if h.elementCount > 0 {
 			h.outliving.count = int(r.Uint())
 		}
+	}
+}
+
+// hasMembers is added to the count of a cart's fields if those of a set and a sorted set follow it.
+// No key has members before version.Third.
+const hasMembers = 1 << 32
+
+func (h *head) encodeFieldsAndMembers(w *wire.Writer) {
+	fields := uint64(h.live[keytype.Cart])
+	if h.live[keytype.Set] == 0 && h.live[keytype.SortedSet] == 0 {
+		w.Uint(fields)
+		return
+	}
+	w.Uint(fields | hasMembers)
+	w.Count(int(h.live[keytype.Set]))
+	w.Count(int(h.live[keytype.SortedSet]))
+}
+
+func (h *head) decodeFieldsAndMembers(r *wire.Reader) {
+	fields := r.Uint()
+	h.live[keytype.Cart] = int32(fields &^ hasMembers)
+	if fields&hasMembers != 0 {
+		h.live[keytype.Set] = int32(r.Uint())
+		h.live[keytype.SortedSet] = int32(r.Uint())
 	}
 }
 

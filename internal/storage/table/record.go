@@ -26,8 +26,9 @@ type Record struct {
 	shedAt          checkpoint // that was durable at the last shed
 	mark            uint64     // as in folding
 	peeking, missed bool
-	handled         int // bytes, for Effort
-	scanned         int // see Scanned
+	sizeOnly        bool // it is from Known
+	handled         int  // bytes, for Effort
+	scanned         int  // see Scanned
 
 	// packed is the storage of a record that came from the arena. Its cells alias it, and room.
 	packed []byte
@@ -171,6 +172,9 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 		r.table.write(r.key, name, row)
 	}
 	r.putElement(element{name, row, r.table.begun + 1})
+	if name[0] == SortedMembers[0] {
+		r.rescore(name, old, updated)
+	}
 }
 
 // save ends a change, by passing the head to the next checkpoint and the record to the cache.

@@ -50,7 +50,7 @@ func cellIn(name string, row []byte) cell.Cell {
 func (s Stored) Cells(from string, visit func(key []byte, part cell.Part) bool) {
 	s.Scan(disk.Span{Start: s.Key([]byte(from)), End: s.Span().End}, disk.Ascending, func(rowKey, row []byte) bool {
 		key, name := splitRowName(rowKey[len(s.Prefix):])
-		return visit(key, cell.Part{Name: name, Cell: cellIn(name, row)})
+		return isScoreRow(name) || visit(key, cell.Part{Name: name, Cell: cellIn(name, row)})
 	})
 }
 

@@ -52,6 +52,7 @@ type Table struct {
 	hot            *hotRows // nil while changes is small
 	overwritten    int      // the size of the rows that hot has replaced, which were work all the same
 	late           lateRows
+	scores         scoreChanges
 	pinned         int // about the size of the elements that are cached with keys which have changed
 	begun, durable checkpoint
 	rowKey         []byte
@@ -79,7 +80,7 @@ func (t *Table) Close() { t.cache.forget(t) }
 // Unsaved returns the size of what has changed since the last checkpoint. The cache cannot let go of any of a
 // key that has changed, however little, so the rest of such keys counts too, at a quarter of its size.
 func (t *Table) Unsaved() int {
-	return max(t.changes.Size()+t.overwritten+t.late.bytes+t.deadlines.unsaved(), t.pinned/4)
+	return max(t.changes.Size()+t.overwritten+t.late.bytes+t.scores.bytes+t.deadlines.unsaved(), t.pinned/4)
 }
 
 // Waits counts the times that the core has waited for any of the node's tables to be read.
@@ -89,6 +90,7 @@ func (t *Table) Waits() int { return t.cache.waits }
 // before the next checkpoint.
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	t.writeLateRows()
+	t.scores.checkpoint(&t.changes)
 	batch.Take(&t.changes)
 	t.begun++
 	t.pinned = 0
@@ -97,6 +99,7 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	deadlinesSaved := t.deadlines.checkpoint(batch)
 	return func() {
 		deadlinesSaved()
+		t.scores.saved()
 		t.durable = t.begun
 	}
 }
@@ -160,6 +163,7 @@ func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
 	}
 	record.table, record.peeking, record.missed, record.handled = t, false, false, 0
 	record.scanned = 0
+	record.sizeOnly = false
 	if t.cache.ahead.record == record {
 		t.cache.ahead = lookahead{}
 	}
@@ -254,6 +258,9 @@ func (t *Table) write(key []byte, name string, row []byte) {
 // returns its key's record and as much of its cell as take has let in.
 func (t *Table) Import(rowName, row []byte, take func(key []byte, theirs cell.Part) cell.Cell) (*Record, cell.Delta) {
 	key, name := splitRowName(rowName)
+	if isScoreRow(name) {
+		return t.Record(key), cell.Delta{Key: key}
+	}
 	delta := cell.Delta{Key: key, Parts: []cell.Part{{Name: name}}}
 	var theirs head
 	if name == "" {

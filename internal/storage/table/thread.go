@@ -232,7 +232,8 @@ func (r *Record) ScanEntries(start, end string, order disk.Order, visit func(cel
 	}
 }
 
-// Scanned returns how many elements Trails and ScanEntries have looked at, since the table was asked for the record.
+// Scanned returns how many elements Trails, ScanEntries and ScanScores have looked at, since the table
+// was asked for the record.
 func (r *Record) Scanned() int { return r.scanned }
 
 // CachedFrom counts the cached elements from a position on, and reports whether the disk has no others.

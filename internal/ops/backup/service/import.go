@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // MostImported bounds the items of one IMPORT, which the core starts in one event.
@@ -79,6 +80,9 @@ func (s *Service) importItems(ctx context.Context, page archive.Page, model comm
 // importOf returns the command that restores an item, unless that would undo a write made after a time.
 func importOf(item archive.Item, after hlc.Timestamp) (command.Command, error) {
 	imported := command.Command{Operation: command.Import, Key: item.Key, Number: int64(after)}
+	if table.IsMember(string(item.Name)) {
+		imported.Operation = command.ImportMembers
+	}
 	if !item.IsDeadline() {
 		imported.Arguments = [][]byte{item.Name, item.Value}
 		return imported, nil
