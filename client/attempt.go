@@ -25,6 +25,7 @@ type request struct {
 	among *routes // has the nodes to ask, for such a command
 	token string
 	once  string // set on every write, and only on writes
+	fresh string // a read's bound in milliseconds, if it has one
 	words []string
 	block time.Duration // unless zero, each attempt ends with BLOCK and what is left of this
 	// inShard is a key of the shard that the command is for, if the word after its name is not.
@@ -42,6 +43,9 @@ func (r *request) appendTo(dst []byte, timeout, block time.Duration) []byte {
 	words := append(make([]string, 0, 16), string(r.level), r.token, "TIMEOUT", milliseconds)
 	if r.once != "" {
 		words = append(words, "ONCE", r.once)
+	}
+	if r.fresh != "" {
+		words = append(words, "FRESH", r.fresh)
 	}
 	words = append(words, r.words...)
 	if block > 0 {

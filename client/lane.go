@@ -16,6 +16,7 @@ const (
 	writeLane
 	strongLane
 	blockLane
+	freshLane
 	laneCount
 )
 
@@ -30,6 +31,7 @@ var lanes = [laneCount]struct {
 	writeLane:  {50 * time.Millisecond, 500 * time.Millisecond, 1},
 	strongLane: {400 * time.Millisecond, 2 * time.Second, 4},
 	blockLane:  {250 * time.Millisecond, time.Second, 1},
+	freshLane:  {400 * time.Millisecond, time.Second, 1},
 }
 
 func laneOf(r *request) lane {
@@ -40,6 +42,8 @@ func laneOf(r *request) lane {
 		return blockLane
 	case r.once != "":
 		return writeLane
+	case r.fresh != "":
+		return freshLane
 	}
 	return readLane
 }

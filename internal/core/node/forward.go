@@ -307,7 +307,7 @@ func (n *Node) seemsLost(sent forwarded) bool {
 	patience, waited := 250*time.Millisecond, n.Clock.Since(sent.sentAt)
 	const steps = 4 // of a request, each of which may need the replica that lags most
 	lag := steps * n.longestTrip(sent.shard)
-	if sent.call.Level == command.Strong || sent.call.Operation.SpansShard() {
+	if sent.call.Level == command.Strong || sent.call.Operation.SpansShard() || sent.call.Fresh != 0 {
 		patience = time.Second
 		// A node soon forgets a slow write, and may do so while it is still reading this request's key from the same disk.
 		if !n.Peers.Hung(sent.to) {

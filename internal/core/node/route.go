@@ -168,7 +168,7 @@ const weightBytes = 4 << 10
 // working is the weight of the requests in progress, less about that of those held back on purpose.
 func (n *Node) working() int {
 	count, size := n.Rations.Waiting()
-	return n.inProgress - n.arrivals.Len() - count - size/weightBytes
+	return n.inProgress - n.arrivals.Len() - n.AwaitingProofs - count - size/weightBytes
 }
 
 // begin counts a request as in progress until it is answered.

@@ -117,6 +117,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TombstoneGrace: limits.TombstoneGrace,
 		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
+	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }
 	n.forwarder = newForwarder(len(own.Map.Shards))
 	n.blocking = newBlocking()
 	n.Cache.OnShown = n.Watches.KeyChanged

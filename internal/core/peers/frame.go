@@ -22,6 +22,7 @@ const (
 	Forwarding
 	Frontier
 	Directory
+	Probes // from the third version on
 )
 
 // Address is a channel of one shard.

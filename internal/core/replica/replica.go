@@ -49,6 +49,10 @@ type Host struct {
 
 	// DiskCramped means that the disk may have too little room for a compaction.
 	DiskCramped bool
+	// Crowded reports whether the node has no room for another request that waits for other regions.
+	Crowded func() bool
+	// AwaitingProofs counts the fresh reads in progress that have had to wait.
+	AwaitingProofs int
 
 	Pace        stream.Pace
 	Merges      stream.Merges
@@ -92,6 +96,8 @@ type Call struct {
 	// awaited is a deadline for which the strong log has deferred it, first at awaitedSince.
 	awaited      hlc.Timestamp
 	awaitedSince time.Duration
+	// awaitedProof means that it counts in AwaitingProofs.
+	awaitedProof bool
 }
 
 // Replica is a member of a shard's regional log and of its strong log.
@@ -115,6 +121,7 @@ type Replica struct {
 
 	confirmations confirmations
 	secondCopy    secondCopy
+	prober        prober
 
 	waitlist call.Waitlist
 	fetches  uint64 // finished
@@ -244,6 +251,8 @@ func (r *Replica) Serve(c *Call) bool {
 		r.Counters["requests refused for a stopped shard"]++
 		c.Fail(errStreamStopped)
 		return true
+	case !r.freshEnough(c.Request):
+		return r.serveFresh(c)
 	case c.Operation == command.Scan:
 		return r.serveScan(c)
 	case c.Operation == command.Changes:
@@ -339,6 +348,8 @@ func (r *Replica) Receive(from topology.NodeID, channel peers.Channel, body []by
 		return r.strongLog.Receive(from, body)
 	case peers.Stream:
 		return r.exchange.Receive(from, body)
+	case peers.Probes:
+		return r.receiveProbing(from, body)
 	}
 	return wire.ErrMalformed
 }
@@ -407,6 +418,7 @@ func (r *Replica) Tick() {
 	r.Frontier.NoteEnds(r.shard, r.exchange.Ends())
 	r.watchStreams()
 	r.watchSpans()
+	r.pruneProofs()
 	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
 	r.regional.ReadAhead(r.State)
 	r.agreed.ReadAhead(r.State)

@@ -30,6 +30,13 @@ func (r *Replica) TryRead(now time.Duration, request *command.Request, record *t
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
 	}
+	if request.Fresh != 0 {
+		proven, ok := r.tryProof(now, request)
+		if !ok {
+			return response, false
+		}
+		needed = needed.Join(proven)
+	}
 	var ticket uint64
 	if request.SeesRegion() {
 		ticket = cmp.Or(request.Ticket, math.MaxUint64)
@@ -73,7 +80,8 @@ func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
-	return r.Serving() && r.confirmed(request) && (request.Level == command.Eventual || r.covers(request))
+	return r.Serving() && r.confirmed(request) && (request.Level == command.Eventual || r.covers(request)) &&
+		r.freshEnough(request)
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.

@@ -59,7 +59,7 @@ func (r *run) operate(client int) {
 	for first := true; first || r.traffic.Repeating(client); first = false {
 		operation := r.traffic.Next(client, r.Now())
 		// Half of those that a stock client could send are sent as it would.
-		operation.Bare = operation.Once == "" && operation.ID%2 == 0
+		operation.Bare = operation.Once == "" && operation.Fresh == 0 && operation.ID%2 == 0
 		r.traffic.History().Operations[operation.ID].Bare = operation.Bare
 		machine := r.Machines[r.Map.Find(operation.Node)]
 		outcome := history.Outcome{Error: history.Unsent}
@@ -80,6 +80,7 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 	request := parse(operation.Level, operation.Words...)
 	request.Once, request.Timeout = []byte(operation.Once), operation.Timeout
 	request.Bare = operation.Bare
+	request.Fresh = operation.Fresh
 	request.Pipelined = operation.Bare && operation.ID%4 == 0
 	shownBy := uint8(everyRegion)
 	for index, id := range operation.Carries {
@@ -109,6 +110,7 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 		}
 		r.tokens[operation.ID] = token{response.Past, shownBy & here}
 		region.told = region.told.Join(response.Past.Vector)
+	case operation.Fresh != 0: // it waits for every region
 	case response.Error.Class == command.Behind && operation.Level != command.Strong && request.NeedsPast() && shownBy&here != 0:
 		r.Failf("BEHIND for a client that stayed in its region", "%v", operation)
 	}

@@ -80,7 +80,7 @@ func (c *Command) Size() int {
 // Encode writes the request for a peer.
 func (q *Request) Encode(w *wire.Writer) {
 	q.Command.Encode(w)
-	w.Byte(byte(q.Level))
+	q.encodeLevel(w)
 	q.Past.encode(w)
 	w.Blob(q.Once)
 	w.Int(int64(q.Timeout))
@@ -91,12 +91,36 @@ func (q *Request) Encode(w *wire.Writer) {
 // Decode reads what Encode wrote.
 func (q *Request) Decode(r *wire.Reader) {
 	q.Command.Decode(r)
-	q.Level, q.Past = Level(r.Byte()), decodePast(r)
+	q.decodeLevel(r)
+	q.Past = decodePast(r)
 	q.Once = r.Blob()
 	q.Timeout = time.Duration(r.Int())
 	q.Bare = r.Bool()
 	if q.User = string(r.Blob()); q.Level > Strong {
 		r.Fail()
+	}
+}
+
+// From the third version on, the byte of a request's level also says which options follow it.
+const freshFlag = 0x80
+
+func (q *Request) encodeLevel(w *wire.Writer) {
+	flagsAt := len(w.Bytes)
+	w.Byte(byte(q.Level))
+	if q.Fresh != 0 {
+		w.Bytes[flagsAt] |= freshFlag
+		w.Int(int64(q.Fresh))
+	}
+}
+
+func (q *Request) decodeLevel(r *wire.Reader) {
+	flags := r.Byte()
+	q.Level = Level(flags &^ freshFlag)
+	if flags&freshFlag != 0 {
+		q.Fresh = time.Duration(r.Int())
+		if q.Fresh <= 0 || q.Fresh > MaxFresh || q.CheckFresh() != nil {
+			r.Fail()
+		}
 	}
 }
 

@@ -3,6 +3,9 @@ package command
 import (
 	"fmt"
 	"time"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // Level is the guarantee that a request asks for.
@@ -38,6 +41,19 @@ type Request struct {
 	Ticket uint64
 	// Chain has writes that follow a bare one, and may share its commit. See chain.go.
 	Chain []Command
+
+	// Fresh, unless zero, is how long before it was sent a read may miss an acknowledged write.
+	Fresh time.Duration
+	// Proof, once a replica has found one, includes all the earlier writes. It does not travel to other nodes.
+	Proof *hlc.Vector
+}
+
+// LeastVersion is as in Command, but allows for the request's options too.
+func (q *Request) LeastVersion() version.Number {
+	if q.Fresh != 0 {
+		return max(q.Command.LeastVersion(), version.Third)
+	}
+	return q.Command.LeastVersion()
 }
 
 // SeesRegion reports whether the request must include every write to its key that

@@ -139,6 +139,29 @@ func TestFramesReadAfterAPauseDoNotComeFromTheFuture(t *testing.T) {
 	})
 }
 
+// The process stands still just after a turn has read the clock. A fresh read that came meanwhile would seem that much older.
+func TestAnEventIsRunWithATimeFromAfterItCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, core := startTally(0)
+		defer l.stop()
+		told := make(chan time.Duration, 1)
+		pause := sync.OnceFunc(func() {
+			time.Sleep(time.Minute)
+			l.post(func() { told <- core.now.Monotonic })
+		})
+		l.run(func() {
+			l.release = func() time.Duration {
+				pause()
+				return reactor.Forever
+			}
+		})
+		l.run(func() {})
+		if now := <-told; now < time.Minute {
+			t.Errorf("an event that came after a minute was run as of %v", now)
+		}
+	})
+}
+
 func TestAFloodOfCallsIsSpreadOverTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const batches, batchSize, each = 10, 128, time.Millisecond

@@ -53,7 +53,7 @@ func levelNamed(upper []byte) (command.Level, bool) {
 	return 0, false
 }
 
-// startPrefixed runs "LEVEL token [ONCE id] [TIMEOUT ms] command key ...".
+// startPrefixed runs "LEVEL token [ONCE id] [FRESH ms] [TIMEOUT ms] command key ...".
 func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *command.Error) {
 	if len(words) < 3 {
 		return errUsage(level)
@@ -74,6 +74,9 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 		if keyword(words[0]) == "TIME" {
 			return c.timeAfterLevel(call, words)
 		}
+		return err
+	}
+	if err = request.CheckFresh(); err != nil {
 		return err
 	}
 	if request.Operation.Conditional() && level != command.Strong {
@@ -109,22 +112,29 @@ func errUsage(level command.Level) *command.Error {
 		"wrong number of arguments; write %v <token> [ONCE <id>] [TIMEOUT <ms>] <command> <key> ..., with - for no token", level)
 }
 
-// parseOptions reads ONCE and TIMEOUT, and returns the words that follow them.
+// parseOptions reads ONCE, FRESH and TIMEOUT, and returns the words that follow them.
 func parseOptions(request *command.Request, words [][]byte) ([][]byte, *command.Error) {
 	var upper command.Keyword
 	for ; ; words = words[2:] {
 		option := upper.Of(words[0])
 		once, timeout := string(option) == "ONCE", string(option) == "TIMEOUT"
+		fresh := string(option) == "FRESH"
 		switch {
-		case !once && !timeout:
+		case !once && !timeout && !fresh:
 			if request.Timeout == 0 {
 				request.Timeout = defaultTimeout
 			}
 			return words, nil
 		case len(words) < 3:
 			return nil, errUsage(request.Level)
-		case once && request.Once != nil, timeout && request.Timeout != 0:
+		case once && request.Once != nil, timeout && request.Timeout != 0, fresh && request.Fresh != 0:
 			return nil, command.ErrSyntax
+		case fresh:
+			bound, err := command.ParseFresh(words[1])
+			if err != nil {
+				return nil, err
+			}
+			request.Fresh = bound
 		case once:
 			if request.Once = words[1]; len(request.Once) == 0 || len(request.Once) > command.MaxOnceBytes {
 				return nil, command.Errorf(command.Invalid, "a ONCE id must have 1 to %d bytes", command.MaxOnceBytes)

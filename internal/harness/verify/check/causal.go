@@ -95,6 +95,9 @@ func (c *checker) newJudgement(read *attempt) *judgement {
 	if read.seesRegion() {
 		j.promise = Regional
 	}
+	if read.Fresh != 0 {
+		j.promise = Fresh
+	}
 	for _, w := range read.view.shown {
 		j.known = j.known.join(w.dependencies())
 	}
@@ -111,7 +114,8 @@ func (c *checker) newJudgement(read *attempt) *judgement {
 func (j *judgement) findRequired() {
 	j.required = j.required[:0]
 	for _, w := range j.read.key.writes {
-		known := w.witness != nil && w.outlasts(j.read) && (j.read.Final || j.known.holds(w) || w.owedTo(j.read))
+		owed := j.read.Final || j.known.holds(w) || w.owedTo(j.read) || w.olderThanBoundOf(j.read)
+		known := w.witness != nil && w.outlasts(j.read) && owed
 		if w != j.read.write && known || slices.Contains(j.deduced, w) {
 			j.required = append(j.required, w)
 		}

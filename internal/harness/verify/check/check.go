@@ -31,6 +31,7 @@ const (
 	Causal       Promise = "causal"       // a reply includes its token's past, and that of all it shows
 	OneOrder     Promise = "one order"    // everyone agrees which write won, and how a thread runs
 	Regional     Promise = "a bare command sees its region"
+	Fresh        Promise = "a fresh read is within its bound"
 	Written      Promise = "only what was written"
 	Refusal      Promise = "refused means never"
 	Once         Promise = "once"

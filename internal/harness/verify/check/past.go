@@ -189,6 +189,9 @@ func (a *attempt) why(w *write, known past) []*attempt {
 	if w.owedTo(a) {
 		steps = append(steps, w.shownBy[a.Region])
 	}
+	if w.olderThanBoundOf(a) {
+		steps = append(steps, w.answer)
+	}
 	if w.witness != nil && !known.holds(w) {
 		steps = append(steps, w.witness)
 	}

@@ -35,3 +35,8 @@ func (w *write) owedTo(a *attempt) bool { return a.seesRegion() && w.shownByThen
 func (a *attempt) follows(earlier *attempt) bool {
 	return a.seesRegion() && earlier.Region == a.Region && earlier.Return <= a.Call
 }
+
+// olderThanBoundOf reports whether a fresh read is owed the write, which may have been acknowledged in any region.
+func (w *write) olderThanBoundOf(a *attempt) bool {
+	return a.Fresh != 0 && w.answer != nil && w.answer.Return+a.Fresh <= a.Call
+}

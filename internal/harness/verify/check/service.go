@@ -44,6 +44,7 @@ func (c *checker) checkReplies() {
 		switch {
 		case !a.Answered() && !slices.Contains(faultClasses, a.Class()):
 			c.violate(Protocol, just(a), "#%d was well formed, but was blamed for its failure", a.ID)
+		case a.Class() == string(command.Behind) && a.Fresh != 0: // it waits for every region, whatever its token
 		case a.Class() == string(command.Behind) && !a.covers():
 			c.violate(Protocol, just(a), "#%d is an eventual read, increment or append, and must not wait for its token", a.ID)
 		case a.Class() == string(command.Behind) && a.Level == command.Eventual && stayed(a):
@@ -172,6 +173,9 @@ func (c *checker) owed(a *attempt, sources []string) (during string, isOwed bool
 			return source != a.Region && (slices.Contains(fault.Apart, source) || slices.Contains(fault.Apart, a.Region))
 		})
 		if inForce && (fault.Down.Include(a.Operation) || a.strong() && weakened || a.covers() && crosses) {
+			return "", false
+		}
+		if inForce && a.Fresh != 0 && len(fault.Apart) > 0 {
 			return "", false
 		}
 		if inForce && fault.Start >= latest {

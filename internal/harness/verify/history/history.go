@@ -48,6 +48,9 @@ type Operation struct {
 	// Bare marks a command sent with no level and token. A causal one must include every write
 	// to its key that its region had acknowledged or shown before it was sent.
 	Bare bool `json:"bare,omitempty"`
+	// Fresh, unless zero, is a read's bound. It must include every write to its key that was acknowledged,
+	// in any region, more than this long before it was sent.
+	Fresh time.Duration `json:"fresh,omitempty"`
 	// Carries lists the earlier, answered operations whose tokens were sent.
 	Carries []int         `json:"carries,omitempty"`
 	Timeout time.Duration `json:"timeout"`
@@ -108,6 +111,9 @@ func (o Operation) String() string {
 	fmt.Fprintf(&line, "#%d %.3f-%.3fs client %d at %s: %s", o.ID, o.Call.Seconds(), o.Return.Seconds(), o.Client, o.Node, o.Level)
 	if o.Bare {
 		line.WriteString(" bare")
+	}
+	if o.Fresh != 0 {
+		fmt.Fprintf(&line, " FRESH %v", o.Fresh)
 	}
 	if len(o.Carries) > 0 {
 		fmt.Fprintf(&line, " token of %v", o.Carries)

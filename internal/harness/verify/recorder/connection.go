@@ -88,6 +88,9 @@ func (c connections) perform(address string, operation history.Operation, tokens
 	if operation.Once != "" {
 		words = append(words, "ONCE", operation.Once)
 	}
+	if operation.Fresh != 0 {
+		words = append(words, "FRESH", strconv.FormatInt(operation.Fresh.Milliseconds(), 10))
+	}
 	words = append(words, "TIMEOUT", strconv.FormatInt(operation.Timeout.Milliseconds(), 10))
 	reply, err := c.call(address, operation.Timeout+patience, append(words, operation.Words...)...)
 	switch {

@@ -154,6 +154,9 @@ func (g *Generator) fresh(client *client) history.Operation {
 		}
 	}
 	client.follow, client.speaks, client.attempts = nil, nil, 1
+	if !writes && operation.Level != command.Strong && g.config.Version >= version.Third {
+		operation.Fresh = freshBound(id)
+	}
 
 	// With no token, nothing but the store's own ordering keeps a strong request fresh.
 	client.keepsToken = !g.chance(15) || writes && operation.Level != command.Strong
@@ -161,6 +164,16 @@ func (g *Generator) fresh(client *client) history.Operation {
 		g.travel(client, &operation)
 	}
 	return operation
+}
+
+// freshBound gives one read in thirteen a bound, from far below a trip between regions to far above.
+func freshBound(id int) time.Duration {
+	const oneIn = 13
+	if id%oneIn != 0 {
+		return 0
+	}
+	milliseconds := [...]time.Duration{1, 20, 100, 300, 1000, 5000}
+	return milliseconds[id/oneIn%len(milliseconds)] * time.Millisecond
 }
 
 // travel gives the operation its tokens, and perhaps sends it abroad.

@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/frontier"
+	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// A probe asks one of the shard's replicas in each region, this one included, what its region shows. That replica
+// answers after a quorum read of its regional log, so it does no harm if it lags or has been deposed. Every write is in
+// its region's log before it is acknowledged, a strong one as its publication. So the three answers, joined, are a
+// proof: a vector that includes every write to the shard that was acknowledged before the probe was sent.
+//
+// Only a region can answer for itself. What another holds of its stream says nothing of what it has written since.
+
+// The kinds of message on the channel peers.Probes.
+const (
+	probeMessage byte = iota + 1
+	probeAnswerMessage
+)
+
+const (
+	// leastProbeSpacing is that of frames between regions.
+	leastProbeSpacing = 2 * time.Millisecond
+	// While reads keep coming, a proof is renewed this often within their bound, so that they need not wait for one.
+	renewalsPerBound = 8
+	longestRenewal   = time.Second
+	// reprobeAfter is how soon a read that still waits has another probe sent, in case one was lost.
+	reprobeAfter = 50 * time.Millisecond
+	// probeLife is how long an answer is waited for.
+	probeLife = 10 * time.Second
+	// Probes are apart by at least the age of the oldest that is open, over this. Under 200 are thus ever open.
+	probesPerAge = 32
+	// mostProofs bounds those that are kept while the shard lags behind them.
+	mostProofs = 64
+
+	everyRegion frontier.Origins = 1<<hlc.Regions - 1
+)
+
+// proof includes every write to the shard that was acknowledged before askedAt. It never changes once it is whole.
+type proof struct {
+	askedAt time.Duration
+	vector  hlc.Vector
+}
+
+// openProbe is a proof that lacks some region's answer.
+type openProbe struct {
+	proof
+	// number is random. An answer may reach a later process or replica than the one that asked, which would count alike.
+	number   uint64
+	answered frontier.Origins
+}
+
+// prober is a replica's probes and proofs, each oldest first.
+type prober struct {
+	open   []openProbe
+	proofs []*proof
+	// answerers has, for each region, the replica that was first to answer the latest probe, or nothing.
+	answerers [hlc.Regions][]topology.NodeID
+
+	// Any goroutine may use these.
+	oldest   atomic.Pointer[proof]
+	probedAt atomic.Int64
+}
+
+// renewalDue reports whether a read with this bound should have a probe sent, for the sake of those that follow it.
+func (p *prober) renewalDue(bound, now time.Duration) bool {
+	return now-time.Duration(p.probedAt.Load()) >= min(bound/renewalsPerBound, longestRenewal)
+}
+
+// oldestSince returns the first proof that was asked for at or after a time, which is the likeliest to be covered.
+func (p *prober) oldestSince(since time.Duration) *hlc.Vector {
+	for _, held := range p.proofs {
+		if held.askedAt >= since {
+			return &held.vector
+		}
+	}
+	return nil
+}
+
+// probeFor sees that a probe is on its way that was sent at or after a time.
+func (r *Replica) probeFor(since time.Duration) {
+	probedAt := time.Duration(r.prober.probedAt.Load())
+	if len(r.prober.open) == 0 || probedAt < since || r.Clock.Since(probedAt) >= reprobeAfter {
+		r.probe()
+	}
+}
+
+// probe sends one, unless it is too soon after the last.
+func (r *Replica) probe() {
+	p, now := &r.prober, r.Clock.Elapsed()
+	for len(p.open) > 0 && now-p.open[0].askedAt > probeLife {
+		p.open = p.open[1:]
+	}
+	if len(p.open) > 0 {
+		spacing := max(leastProbeSpacing, (now-p.open[0].askedAt)/probesPerAge)
+		if now-p.open[len(p.open)-1].askedAt < spacing {
+			return
+		}
+	}
+	number := r.Random.Uint64()
+	p.open = append(p.open, openProbe{proof: proof{askedAt: now}, number: number})
+	p.probedAt.Store(int64(now))
+	r.Counters["probes for fresh reads"]++
+	for _, other := range r.region.Others() {
+		for _, target := range r.probeTargets(other) {
+			r.sendProbing(target, probeMessage, number, hlc.Vector{})
+		}
+	}
+	r.answerProbe(r.Peers.Self(), number)
+}
+
+// probeTargets returns the replica of a region that answered last, or all of them if its answer is in doubt.
+func (r *Replica) probeTargets(region hlc.Region) []topology.NodeID {
+	p := &r.prober
+	last := p.answerers[region]
+	unanswered := slices.IndexFunc(p.open, func(open openProbe) bool { return !open.answered.Has(region) })
+	waited := r.Clock.Since(p.open[unanswered].askedAt)
+	if len(last) > 0 && r.Peers.Health(last[0]) != peers.Unwell && waited < r.Peers.RoundTrip(last[0])+reprobeAfter/2 {
+		return last
+	}
+	return r.Cluster.HoldersIn(r.shard, region)
+}
+
+func (r *Replica) sendProbing(to topology.NodeID, kind byte, number uint64, shown hlc.Vector) {
+	r.Peers.Send(to, peers.Address{Channel: peers.Probes, Shard: r.shard}, func(w *wire.Writer) {
+		w.Byte(kind)
+		w.Fixed(number)
+		w.Vector(shown)
+	})
+}
+
+func (r *Replica) receiveProbing(from topology.NodeID, body []byte) error {
+	reader := wire.NewReader(body)
+	kind := reader.Byte()
+	number := reader.Fixed()
+	shown := reader.Vector()
+	switch {
+	case reader.Err() != nil:
+		return reader.Err()
+	case kind == probeMessage:
+		r.answerProbe(from, number)
+	case kind == probeAnswerMessage:
+		r.takeProbeAnswer(from, number, shown)
+	default:
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+// answerProbe stays silent if this replica cannot speak for its region. The asker then tries the others.
+func (r *Replica) answerProbe(asker topology.NodeID, number uint64) {
+	if !r.regionalLog.CaughtUp() {
+		return
+	}
+	r.regionalLog.ReadNow(r.Clock.Elapsed()+probeLife, func(ok bool) {
+		// A region that is not serving may have yet to take back writes that it acknowledged.
+		if ok && r.Serving() {
+			r.giveProbeAnswer(asker, number)
+		}
+	})
+}
+
+func (r *Replica) giveProbeAnswer(asker topology.NodeID, number uint64) {
+	shown := r.regional.Visible()
+	// A recovery may have destroyed the publication of a strong write. The new epoch lies beyond the gap that
+	// this left, so a proof that names it is covered only once its key has been checked against the strong log.
+	shown[r.region] = max(shown[r.region], r.regional.Position(r.region).Epoch)
+	if asker == r.Peers.Self() {
+		r.takeProbeAnswer(asker, number, shown)
+	} else {
+		r.sendProbing(asker, probeAnswerMessage, number, shown)
+	}
+}
+
+// takeProbeAnswer counts an answer for the earlier probes too, since it was given after all of those were sent.
+func (r *Replica) takeProbeAnswer(from topology.NodeID, number uint64, shown hlc.Vector) {
+	p, region := &r.prober, r.Cluster.Nodes[from].Region
+	last := slices.IndexFunc(p.open, func(open openProbe) bool { return open.number == number })
+	for index := range last + 1 {
+		if open := &p.open[index]; !open.answered.Has(region) {
+			open.answered = open.answered.With(region)
+			open.vector = open.vector.Join(shown)
+			p.answerers[region] = append(p.answerers[region][:0], from)
+		}
+	}
+	for len(p.open) > 0 && p.open[0].answered == everyRegion {
+		whole := p.open[0].proof
+		p.open = p.open[1:]
+		p.proofs = append(p.proofs, &whole)
+		r.fetches++ // so that the calls which wait are looked at again
+	}
+	r.pruneProofs()
+}
+
+// pruneProofs drops those that are older than one whose writes all show.
+func (r *Replica) pruneProofs() {
+	p := &r.prober
+	if len(p.proofs) == 0 {
+		return
+	}
+	for len(p.proofs) > 1 && r.regional.Passed(p.proofs[1].vector) {
+		p.proofs = p.proofs[1:]
+	}
+	// The oldest may be the only one that is covered, and the latest are those that reads wait for.
+	if excess := len(p.proofs) - mostProofs; excess > 0 {
+		p.proofs = slices.Delete(p.proofs, 1, 1+excess)
+	}
+	p.oldest.Store(p.proofs[0])
+}
