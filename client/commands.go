@@ -31,8 +31,8 @@ func (s *Session) Exists(ctx context.Context, level Level, key string) (bool, er
 	return asBool(s.read(ctx, level, "EXISTS", key))
 }
 
-// MGet reads up to 1,000 values. Missing ones are left out of the result. Each
-// key is read by itself, so the values are not a snapshot.
+// MGet reads up to 1,000 values. Missing ones are left out of the result. At Causal they are a snapshot:
+// with each write that it shows come the writes to its other keys on which that one depended.
 func (s *Session) MGet(ctx context.Context, level Level, keys ...string) (map[string]string, error) {
 	reply, err := s.read(ctx, level, append([]string{"MGET"}, keys...)...)
 	return asFound(keys, reply, err)

@@ -38,6 +38,7 @@ func gives(t *testing.T, want string) func(results ...any) {
 
 func (c cluster) testGoClientCommands(t *testing.T) {
 	ctx, s := t.Context(), c.client(t, "ap-1").Session()
+	abroad := c.client(t, "us-1")
 	for _, level := range []client.Level{client.Strong, client.Causal, client.Eventual} {
 		value, count, cart, thread := "go:value:"+string(level), "go:count:"+string(level), "go:cart:"+string(level), "go:thread:"+string(level)
 		reads := level
@@ -53,6 +54,8 @@ func (c cluster) testGoClientCommands(t *testing.T) {
 		gives(t, "-4")(s.Once("once").IncrBy(ctx, level, count, -4))
 		gives(t, "-4")(s.Once("once").IncrBy(ctx, level, count, -4))
 
+		gives(t, "-4 true")(abroad.Session().Fresh(0).Get(ctx, client.Eventual, count))
+		gives(t, "map["+count+":-4]")(abroad.Session().Fresh(0).MGet(ctx, client.Causal, value, count))
 		gives(t, "map["+count+":-4]")(s.MGet(ctx, reads, value, count))
 		gives(t, "1")(s.CountKeys(ctx, reads, value, count))
 		gives(t, "1")(s.DeleteKeys(ctx, level, value, count))

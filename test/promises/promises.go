@@ -25,6 +25,8 @@ var checkPromises = map[string]string{
 	"crashed":      "P32",
 	"stuck":        "P32",
 	"mget":         "P49",
+	"fresh":        "P120",
+	"snapshot":     "P121",
 	"del":          "P49",
 	"expiry":       "P90",
 	"follow":       "P110",

@@ -189,7 +189,7 @@ func (n *Node) receiveForwarding(from topology.NodeID, shard topology.ShardID, b
 	if c := n.forwarder.givenUp[id]; c != nil && response.Error == nil {
 		n.Counters["attempts that answered late"]++
 		c.LateAnswer = &command.Response{Reply: bytes.Clone(response.Reply), Past: response.Past,
-			Drained: response.Drained, Watcher: response.Watcher, WatchID: response.WatchID}
+			Drained: response.Drained, Watcher: response.Watcher, WatchID: response.WatchID, Coverage: response.Coverage}
 	}
 	sent, pending := n.forwarder.pending[id]
 	if !pending {
@@ -313,7 +313,7 @@ func (n *Node) seemsLost(sent forwarded) bool {
 		if !n.Peers.Hung(sent.to) {
 			lag = max(lag, steps*sent.diskDelay)
 		}
-	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to {
+	} else if leader := n.leader(sent.shard); leader != topology.Nobody && leader != sent.to && sent.call.Step != command.ReadPinned {
 		patience, lag = 4*busyTick, n.Peers.RoundTrip(sent.to)
 	}
 	// A log may need a laggard or a slow disk that this node has never heard of, so each attempt

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -35,7 +36,7 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 		return response, false
 	}
 	held := n.Replica(topology.ShardOf(request.Key, len(n.shared.replicas)))
-	if held == nil || !n.knownActive(request.LeastVersion()) {
+	if held == nil || request.Step != 0 || !n.knownActive(request.LeastVersion()) {
 		return response, false
 	}
 	response, answered = held.TryRead(now, request, record, buffer)
@@ -55,6 +56,10 @@ func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	}
 	if request.Block > 0 {
 		n.serveBlocking(request, done)
+		return
+	}
+	if request.Step != 0 && n.Peers.Version() < version.Third {
+		n.serveWithoutSnapshot(request, done)
 		return
 	}
 	n.serveSince(n.Clock.Elapsed(), request, done)
@@ -145,7 +150,8 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 
 func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bool {
 	if request.Level == command.Causal {
-		return n.Frontier.Includes(request.Past.Vector)
+		pinnedElsewhere := request.Step == command.ReadPinned && request.Pin.Holder != n.self
+		return !pinnedElsewhere && n.Frontier.Includes(request.Past.Vector)
 	}
 	return request.Level == command.Eventual
 }
@@ -197,6 +203,10 @@ func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.
 		c.Done(*c.LateAnswer)
 		return
 	}
+	if c.Step == command.ReadPinned {
+		n.routeToPin(c, shard, declined)
+		return
+	}
 	if n.Replica(shard) != nil && n.ageUnknown(c, shard, n.self) {
 		c.Fail(errAgeUnknown)
 		return
@@ -217,6 +227,10 @@ func (n *Node) reroute(c *replica.Call, reason *command.Error) { n.park(c, reaso
 // park routes a call again shortly: at once if a leader has appeared meanwhile.
 func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.NodeID) {
 	const pause = 20 * time.Millisecond
+	if c.Step == command.ReadPinned {
+		c.Fail(command.ErrPinLost)
+		return
+	}
 	shard := n.Cluster.ShardOf(c.Key)
 	leader, parkedAt := n.leader(shard), n.Clock.Elapsed()
 	if n.leaderless(shard) && n.breakers[shard].refuses(parkedAt) {

@@ -43,6 +43,7 @@ type data struct {
 	overdue     atomic.Uint64 // see NoteOverdue
 	withdrawals uint64
 	confirmed   uint64 // the number of the latest confirmation since the last of those
+	pins        pins
 
 	// effort is what the present entry's commands have cost.
 	effort table.Effort
@@ -138,6 +139,9 @@ func TableRow(name []byte) []byte {
 
 func (d *data) merge(record *table.Record, delta cell.Delta, vector hlc.Vector) {
 	d.visible = d.visible.Join(vector)
+	if d.pins.table == d.table {
+		d.pins.note(record, delta, vector)
+	}
 	if len(delta.Parts) > 0 && record.Merge(delta.Parts, vector) {
 		d.queueDeletion(d.tableNumber, record, delta)
 		d.feed.note(delta.Key)

@@ -43,6 +43,7 @@ func (d *data) Confirms(ticket uint64) bool { return ticket != 0 && ticket <= d.
 func (d *data) RevokeView() {
 	d.withdrawals++
 	d.confirmed = 0
+	d.pins.loseAll()
 	d.view.Store(nil)
 }
 

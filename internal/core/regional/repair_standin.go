@@ -89,6 +89,9 @@ func (r *repair) openStandIn() {
 // mergeLocal makes a local write visible. Record is its key's in the table that answers.
 func (r *repair) mergeLocal(record *table.Record, delta cell.Delta, vector hlc.Vector) {
 	if r.standIn.active {
+		if r.data.pins.table == r.old {
+			r.data.pins.note(record, delta, vector)
+		}
 		if len(delta.Parts) > 0 && record.Merge(delta.Parts, vector) {
 			r.data.feed.note(delta.Key) // the new table may have had a publication's cells already
 		}

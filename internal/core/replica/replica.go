@@ -65,8 +65,9 @@ type Host struct {
 
 // Totals is what all the replicas of a node keep count of together. Any lane may use it.
 type Totals struct {
-	Tickets regional.Tickets
-	carried atomic.Int64 // by strong calls in progress
+	Tickets     regional.Tickets
+	PinnedBytes regional.PinnedBytes
+	carried     atomic.Int64 // by strong calls in progress
 }
 
 // Call is a request in progress, with the way to give it back.
@@ -122,6 +123,7 @@ type Replica struct {
 	confirmations confirmations
 	secondCopy    secondCopy
 	prober        prober
+	pinsSweptAt   time.Duration
 
 	waitlist call.Waitlist
 	fetches  uint64 // finished
@@ -419,6 +421,7 @@ func (r *Replica) Tick() {
 	r.watchStreams()
 	r.watchSpans()
 	r.pruneProofs()
+	r.sweepPins()
 	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
 	r.regional.ReadAhead(r.State)
 	r.agreed.ReadAhead(r.State)

@@ -67,11 +67,18 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 
 // answerOn reads at a ration's expense.
 func (r *Replica) answerOn(share share, request *command.Request, record *table.Record) command.Response {
+	if request.Step != 0 {
+		return r.answerStep(share, request, record)
+	}
+	return r.answer(request, r.evaluateOn(share, request, record), record.Vector())
+}
+
+func (r *Replica) evaluateOn(share share, request *command.Request, record *table.Record) []byte {
 	reply := evaluate.ReadAt(r.expiryTime(), record, &request.Command)
 	if share.ration != nil {
 		share.spend(evaluate.ReplyCost(record, &request.Command, reply))
 	}
-	return r.answer(request, reply, record.Vector())
+	return reply
 }
 
 // answer returns the response to a request that was evaluated here, on a state with this vector.
@@ -99,13 +106,15 @@ func (r *Replica) hasLocalWrites(past hlc.Vector) bool {
 	return r.lease.Close(past[r.region]) >= past[r.region] && r.answersFor(past)
 }
 
-// serveRead waits only on the leader, which no other replica is ahead of.
+// serveRead waits only on the leader, which no other replica is ahead of, or on the holder of a pin.
 func (r *Replica) serveRead(c *Call) bool {
 	switch {
 	case r.mayRead(c.Request):
 		r.fetchAndRead(c)
 	case !r.confirmed(c.Request):
 		return r.serveUnconfirmed(c)
+	case c.Step == command.ReadPinned:
+		r.whenCovered(c, func() { r.fetchAndRead(c) })
 	case r.regionalLog.Leads():
 		r.Counters["reads that waited at the leader"]++
 		r.whenCovered(c, func() { r.fetchAndRead(c) })

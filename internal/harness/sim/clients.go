@@ -32,6 +32,7 @@ func (r *run) startClients() {
 		r.work(r.scribble)
 		r.work(r.surveyShards)
 		r.startFollowers()
+		r.work(r.readTogether)
 		r.glanceInsideEvents(r.traffic.ReadAll)
 	}
 }

@@ -102,7 +102,17 @@ func (q *Request) Decode(r *wire.Reader) {
 }
 
 // From the third version on, the byte of a request's level also says which options follow it.
-const freshFlag = 0x80
+const (
+	freshFlag = 0x80
+	stepFlag  = 0x40
+)
+
+// The kinds of response. The last answers only a request with a Step.
+const (
+	plainResponse byte = iota
+	errorResponse
+	coveredResponse
+)
 
 func (q *Request) encodeLevel(w *wire.Writer) {
 	flagsAt := len(w.Bytes)
@@ -111,14 +121,26 @@ func (q *Request) encodeLevel(w *wire.Writer) {
 		w.Bytes[flagsAt] |= freshFlag
 		w.Int(int64(q.Fresh))
 	}
+	if q.Step != 0 {
+		w.Bytes[flagsAt] |= stepFlag
+		w.Byte(byte(q.Step))
+		q.Pin.encode(w)
+	}
 }
 
 func (q *Request) decodeLevel(r *wire.Reader) {
 	flags := r.Byte()
-	q.Level = Level(flags &^ freshFlag)
+	q.Level = Level(flags &^ (freshFlag | stepFlag))
 	if flags&freshFlag != 0 {
 		q.Fresh = time.Duration(r.Int())
 		if q.Fresh <= 0 || q.Fresh > MaxFresh || q.CheckFresh() != nil {
+			r.Fail()
+		}
+	}
+	if flags&stepFlag != 0 {
+		q.Step = SnapshotStep(r.Byte())
+		q.Pin = decodePin(r)
+		if q.Step < Look || q.Step > ReadPinned || (q.Operation != Get && q.Operation != ValueLength) {
 			r.Fail()
 		}
 	}
@@ -127,11 +149,18 @@ func (q *Request) decodeLevel(r *wire.Reader) {
 // Encode writes the response for a peer.
 func (p *Response) Encode(w *wire.Writer) {
 	p.Past.encode(w)
-	w.Bool(p.Error != nil)
-	if p.Error != nil {
+	switch {
+	case p.Error != nil:
+		w.Byte(errorResponse)
 		w.String(string(p.Error.Class))
 		w.String(p.Error.Message)
 		return
+	case p.Coverage != nil:
+		w.Byte(coveredResponse)
+		w.Vector(p.Coverage.Covered)
+		p.Coverage.Pin.encode(w)
+	default:
+		w.Byte(plainResponse)
 	}
 	w.Blob(p.Reply)
 }
@@ -139,9 +168,16 @@ func (p *Response) Encode(w *wire.Writer) {
 // Decode reads what Encode wrote.
 func (p *Response) Decode(r *wire.Reader) {
 	*p = Response{Past: decodePast(r)}
-	if r.Bool() {
+	kind := r.Byte()
+	switch kind {
+	case plainResponse:
+	case errorResponse:
 		p.Error = &Error{Class(r.Blob()), string(r.Blob())}
 		return
+	case coveredResponse:
+		p.Coverage = &Coverage{Covered: r.Vector(), Pin: decodePin(r)}
+	default:
+		r.Fail()
 	}
 	p.Reply = r.Blob()
 }

@@ -46,6 +46,10 @@ type Request struct {
 	Fresh time.Duration
 	// Proof, once a replica has found one, includes all the earlier writes. It does not travel to other nodes.
 	Proof *hlc.Vector
+
+	// Step, unless zero, makes the request a part of a causal MGET. Pin is for a ReadPinned.
+	Step SnapshotStep
+	Pin  Pin
 }
 
 // LeastVersion is as in Command, but allows for the request's options too.
@@ -83,6 +87,8 @@ type Response struct {
 	Drained bool
 	Watcher int32
 	WatchID uint64
+	// Coverage is set if a Look or a PinKey succeeds.
+	Coverage *Coverage
 }
 
 // HasPast reports whether the client should go on with the response's past, in place of the one that it sent.

@@ -148,7 +148,7 @@ var table = [1 << 8]row{
 	Get: {version: 1, keyType: keytype.Value, syntaxes: []Syntax{
 		{Name: "GET", Arity: 2, Usage: "key", Summary: "Read a value or a count"},
 		{Name: "MGET", Arity: -2, Keys: EveryWord, Shape: ValueList, Usage: "key...",
-			Summary: "Read several values, each by itself"},
+			Summary: "Read several values, as one snapshot if causal"},
 	}},
 	ValueLength: {version: 2, keyType: keytype.Value, syntaxes: []Syntax{
 		{Name: "STRLEN", Arity: 2, Usage: "key", Summary: "Count the bytes of a value"},

@@ -3,7 +3,9 @@ package server
 import (
 	"bytes"
 	"slices"
+	"time"
 
+	"github.com/quayside/tidemark/internal/core/snapshot"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
 )
@@ -16,11 +18,14 @@ var errReplyTooLarge = command.Errorf(command.Invalid, "the reply would be over 
 // gathering runs a command on several keys. The backend gets an ordinary
 // request for each key, all with the command's level, token, ONCE id and
 // timeout, and the client is answered when the last of them has been.
+// A causal MGET may take further rounds of such requests.
 //
 // The pipeline's mutex guards it.
 type gathering struct {
 	call      *call
 	responses []command.Response // in the order of the keys
+	rounds    snapshot.Rounds
+	beganAt   time.Duration // on the server's clock
 	waiting   int
 	gathered  int  // the size of the values so far, kept or not
 	starved   bool // a reply was not kept, so the call must run again at its turn, unless the client has gone
@@ -38,15 +43,41 @@ func (c *call) appendTo(batch []Call) []Call {
 		keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
 	}
 	g := &gathering{call: c, responses: make([]command.Response, len(keys)), waiting: len(keys)}
+	g.beganAt = time.Since(c.pipeline.server.started)
 	for index, key := range keys {
-		part := c.request
-		part.Several, part.Key, part.Arguments = false, key, nil
-		batch = append(batch, Call{Request: &part, owner: g, Done: func(response command.Response) {
-			if g.keep(index, response) {
-				g.finish()
-			}
-		}})
+		batch = append(batch, g.part(index, key))
 	}
+	return batch
+}
+
+// part returns this round's call for one key.
+func (g *gathering) part(index int, key []byte) Call {
+	part := g.rounds.Part(&g.call.request, index, key)
+	return Call{Request: &part, owner: g, Done: func(response command.Response) {
+		last := g.keep(index, response)
+		if last {
+			g.finish()
+		}
+	}}
+}
+
+// nextRound returns the calls of one, if it is needed, and forgets the responses that they replace. The mutex is held.
+func (g *gathering) nextRound() (batch []Call) {
+	c, p := g.call, g.call.pipeline
+	g.starved = g.starved || p.aborted || c.abandoned
+	if g.starved || g.refused {
+		return nil
+	}
+	timeLeft := c.request.Timeout - (time.Since(p.server.started) - g.beganAt)
+	for _, index := range g.rounds.Next(&c.request, g.responses, timeLeft) {
+		replaced := g.responses[index]
+		g.responses[index] = command.Response{}
+		g.gathered -= valueBytes(replaced.Reply)
+		c.gathered -= replyBytes(replaced)
+		p.memory.refund(replyBytes(replaced))
+		batch = append(batch, g.part(index, c.request.Arguments[index]))
+	}
+	g.waiting = len(batch)
 	return batch
 }
 
@@ -104,6 +135,13 @@ func (g *gathering) postpone() (postponed bool) {
 func (g *gathering) finish() {
 	c, p := g.call, g.call.pipeline
 	p.mutex.Lock()
+	batch := g.nextRound()
+	if len(batch) > 0 {
+		p.mutex.Unlock()
+		// This runs within a call's Done, which must not call the backend.
+		p.reactor.Post(func() { p.server.config.Backend.Serve(batch) })
+		return
+	}
 	if !p.aborted {
 		p.memory.refund(c.gathered)
 		c.gathered = 0

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,6 +68,27 @@ func TestAnMGETMayHaveExactlyItsLimitOfValues(t *testing.T) {
 	}).dial()
 	full := "CAUSAL - MGET" + strings.Repeat(" large", maxGatheredBytes/command.MaxValueBytes)
 	client.script(full+" empty", "[[v…", full+" byte", "(error) ERR the reply would be over …")
+}
+
+// Every read outdates the others, and the first two pins are lost. All the rounds' values together would pass the limit.
+func TestAnMGETPaysOnlyForItsLastRound(t *testing.T) {
+	var reads, pinnedReads atomic.Uint64
+	h := start(t, Limits{TotalBytes: 5 << 20}, func(call Call) {
+		request := call.Request
+		response := command.Response{Reply: resp.AppendBulk(nil, []byte(largeValue)), Past: request.Past}
+		switch {
+		case request.Step != command.ReadPinned:
+			response.Past.Vector[0] = hlc.Timestamp(reads.Add(1))
+			response.Coverage = &command.Coverage{Covered: request.Past.Vector}
+		case pinnedReads.Add(1) <= 2 || string(request.Key) == "unlucky":
+			response = command.Response{Error: command.ErrPinLost}
+		default:
+			response.Reply = resp.AppendInteger(nil, int64(request.Past.Vector[0]))
+		}
+		call.Done(response)
+	})
+	h.dial().script("MGET a b", "[8 8]")
+	h.dial().script("CAUSAL - TIMEOUT 20 MGET a unlucky", "(error) OVERLOADED the time ran out…")
 }
 
 func TestAClientMayLeaveWhileItsKeysAreGathered(t *testing.T) {

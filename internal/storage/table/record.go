@@ -38,6 +38,9 @@ type Record struct {
 	used                 bool
 }
 
+// RecordOf returns a key that has only a plain cell and is in no table, to be read.
+func RecordOf(value cell.Cell) *Record { return &Record{head: head{value: value}} }
+
 // Vector returns the join of the vectors of the key's writes.
 func (r *Record) Vector() hlc.Vector { return r.vector }
 

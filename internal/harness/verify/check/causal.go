@@ -15,7 +15,9 @@ func (c *checker) checkReads() {
 		if a.write != nil {
 			a.acknowledge()
 		}
-		if a.write == nil || a.write.answer == a {
+		if a.snapshot != nil {
+			c.decodeTogether(a.snapshot)
+		} else if a.write == nil || a.write.answer == a {
 			a.view = c.decode(a)
 		}
 		var buried []burial
@@ -94,6 +96,10 @@ func (c *checker) newJudgement(read *attempt) *judgement {
 	}
 	if read.seesRegion() {
 		j.promise = Regional
+	}
+	if read.snapshot != nil {
+		j.promise = Snapshot
+		j.known = j.known.join(read.snapshot.known)
 	}
 	if read.Fresh != 0 {
 		j.promise = Fresh

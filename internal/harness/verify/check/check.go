@@ -32,6 +32,7 @@ const (
 	OneOrder     Promise = "one order"    // everyone agrees which write won, and how a thread runs
 	Regional     Promise = "a bare command sees its region"
 	Fresh        Promise = "a fresh read is within its bound"
+	Snapshot     Promise = "a causal MGET is a snapshot"
 	Written      Promise = "only what was written"
 	Refusal      Promise = "refused means never"
 	Once         Promise = "once"
@@ -111,6 +112,7 @@ func Check(record *history.History) Report {
 	}
 	c.checkReplies()
 	c.checkOnce()
+	c.groupSnapshots()
 	c.checkReads()
 	for _, key := range c.keys {
 		c.checkConvergence(key)

@@ -19,6 +19,8 @@ type attempt struct {
 	reply   history.Reply
 	carries []*attempt
 
+	snapshot *snapshot // nil unless it is a part of one
+
 	carried         bool  // a later operation sent its token
 	chain, position int32 // its place among tokens, if carried
 	token           past

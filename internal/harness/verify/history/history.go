@@ -51,6 +51,8 @@ type Operation struct {
 	// Fresh, unless zero, is a read's bound. It must include every write to its key that was acknowledged,
 	// in any region, more than this long before it was sent.
 	Fresh time.Duration `json:"fresh,omitempty"`
+	// Snapshot, unless zero, is shared by the GETs that stand for the keys of one causal MGET.
+	Snapshot int `json:"snapshot,omitempty"`
 	// Carries lists the earlier, answered operations whose tokens were sent.
 	Carries []int         `json:"carries,omitempty"`
 	Timeout time.Duration `json:"timeout"`

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -26,7 +27,7 @@ type store struct {
 	tokens  map[int]*big.Int  // by operation
 	results map[string]result // by ONCE id
 
-	forgetsDependencies bool // a flaw
+	forgetsDependencies, ignoresFresh bool // flaws
 }
 
 type write struct {
@@ -34,6 +35,7 @@ type write struct {
 	words         []string
 	closure       *big.Int // itself and what it depends on
 	saw           *big.Int
+	sentAt        time.Duration
 }
 
 type result struct {
@@ -62,6 +64,11 @@ func (s *store) perform(operation history.Operation) history.Reply {
 	if operation.Level != command.Eventual {
 		region.Or(region, token)
 	}
+	for _, w := range s.byKey[operation.Key()] {
+		if operation.Fresh != 0 && w.sentAt+operation.Fresh <= operation.Call && !s.ignoresFresh {
+			region.Or(region, w.closure)
+		}
+	}
 	first, repeated := s.results[operation.Once]
 	if !repeated || operation.Once == "" {
 		first = s.run(operation, token)
@@ -87,7 +94,7 @@ func (s *store) run(operation history.Operation, token *big.Int) result {
 	visible := slices.DeleteFunc(slices.Clone(s.byKey[operation.Key()]), func(w *write) bool { return seen.Bit(w.number) == 0 })
 	before := materialize(visible)
 	after := maps.Clone(before)
-	next := &write{number: len(s.writes), stamp: stamp, words: operation.Words, saw: seen}
+	next := &write{number: len(s.writes), stamp: stamp, words: operation.Words, saw: seen, sentAt: operation.Call}
 	reply := evaluate(after, operation.Words, next.entryID())
 	if !maps.Equal(before, after) {
 		next.closure = new(big.Int).SetBit(seen, next.number, 1)

@@ -261,6 +261,16 @@ func (g *Generator) ReadAll(name string) []string {
 	return key.readAll()
 }
 
+// LiveValues returns the keys that are being written now, and that GET reads.
+func (g *Generator) LiveValues() (names []string) {
+	for _, key := range g.keys.live {
+		if key.readAll()[0] == "GET" {
+			names = append(names, key.name)
+		}
+	}
+	return names
+}
+
 // Record adds an operation of the caller's own, such as a final read, and gives it its ID.
 func (g *Generator) Record(operation history.Operation) history.Operation {
 	operation.ID = len(g.record.Operations)

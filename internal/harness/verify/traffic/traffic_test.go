@@ -113,6 +113,10 @@ func TestFlawsAreFound(t *testing.T) {
 		},
 		check.Linearizable: fromEmptyCopy(command.Strong, "GET"),
 		check.Durable:      fromEmptyCopy(command.Eventual, "XADD"),
+		check.Fresh: func(s *store, _ history.Operation) *history.Outcome {
+			s.ignoresFresh = true
+			return nil
+		},
 		check.Once: func(s *store, operation history.Operation) *history.Outcome {
 			delete(s.results, operation.Once)
 			return nil

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// This file is a replica's part in a causal MGET. Package snapshot has the rules.
+
+const (
+	// longestPin bounds the life of a pin whose reader has failed, however long its timeout.
+	longestPin    = 10 * time.Second
+	pinSweepEvery = 100 * time.Millisecond
+)
+
+// answerStep is answerOn for a request that has a Step.
+func (r *Replica) answerStep(share share, request *command.Request, record *table.Record) command.Response {
+	if record.Missed() { // it will be read again, and must not make or end a pin twice
+		return command.Response{}
+	}
+	if request.Step == command.ReadPinned {
+		return r.readPinned(share, request, record)
+	}
+	response := r.answer(request, r.evaluateOn(share, request, record), record.Vector())
+	if response.Error != nil {
+		return response
+	}
+	response.Coverage = &command.Coverage{Covered: r.coveredBeside(request.Past.Vector)}
+	if request.Step == command.PinKey {
+		// The number is random, so that a later process or replica does not take the pin for one of its own.
+		pin := command.Pin{Holder: r.Peers.Self(), Number: r.Random.Uint64()}
+		r.regional.Pin(request.Key, pin.Number, r.Clock.Elapsed()+min(request.Timeout, longestPin), &r.PinnedBytes)
+		r.Counters["keys pinned"]++
+		response.Coverage.Pin = pin
+	}
+	return response
+}
+
+// coveredBeside returns what this replica covers for any key, if that includes a token which it covers for one.
+// The two cannot be joined, since a write can be within their join and within neither.
+func (r *Replica) coveredBeside(token hlc.Vector) hlc.Vector {
+	covered := r.regional.Covered(r.lease.Close(r.Clock.Now()))
+	if token.Within(covered) && r.answersFor(covered) {
+		return covered
+	}
+	return token
+}
+
+func (r *Replica) readPinned(share share, request *command.Request, current *table.Record) command.Response {
+	pinned := r.regional.Unpin(request.Pin.Number, request.Past.Vector, current)
+	if pinned == nil {
+		r.Counters["pins lost"]++
+		return command.Response{Error: command.ErrPinLost}
+	}
+	return r.answer(request, r.evaluateOn(share, request, pinned), hlc.Vector{})
+}
+
+func (r *Replica) sweepPins() {
+	if r.Clock.Since(r.pinsSweptAt) >= pinSweepEvery {
+		r.pinsSweptAt = r.Clock.Elapsed()
+		r.regional.ExpirePins(r.pinsSweptAt)
+	}
+}
