@@ -111,9 +111,14 @@ func (r *Rows) Checkpoint(batch *disk.Batch) (saved func()) {
 // durable returns how many blocks the disk is sure to have.
 func (r *Rows) durable() int { return r.Len() - len(r.recent) }
 
+// MayHold reports false only if the span has no entry for a key. Any goroutine may call it, after the last Append.
+func (r *Rows) MayHold(key []byte) bool {
+	return r.filter == nil || r.filter.MayHold(r.hashKey.Hash(key))
+}
+
 // Find returns the block in which a key's entry would begin, unless the span is sure to have none.
 func (r *Rows) Find(key []byte) (block int, mayHold bool) {
-	if r.filter != nil && !r.filter.MayHold(r.hashKey.Hash(key)) {
+	if !r.MayHold(key) {
 		return 0, false
 	}
 	block, _ = slices.BinarySearchFunc(r.lastKeys, key, Compare)

@@ -27,15 +27,34 @@ type Layer struct {
 // folding is a table's layers.
 type folding struct {
 	layers []*Layer
-	// mark is what a key bears once it has been folded from all of them. It is zero if there are none.
-	mark     atomic.Uint64
+	// lastMark is what a key bears once it has been folded from all of them.
 	lastMark uint64
-	fetches  map[string][]func() // by key, those who wait for its blocks
+	shared   atomic.Pointer[layerSet] // nil if there are none
+	fetches  map[string][]func()      // by key, those who wait for its blocks
 
 	// Reused from one key to the next.
 	fragments []span.Fragment
 	decoded   cell.Delta
 	parts     []cell.Part
+}
+
+// layerSet is what any goroutine may know of the layers. Their spans are whole, so none of it changes.
+type layerSet struct {
+	mark  uint64
+	spans []*span.Rows
+}
+
+// mayAddTo reports whether a key must be folded before it is used. One that is in no span needs no mark.
+func (s *layerSet) mayAddTo(key []byte, mark uint64) bool {
+	if s == nil || mark >= s.mark {
+		return false
+	}
+	for _, rows := range s.spans {
+		if rows.MayHold(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // SetLayers replaces the table's layers. One may be left out only once all its blocks have been passed.
@@ -47,14 +66,18 @@ func (t *Table) SetLayers(layers []*Layer) {
 	f.decoded = cell.Delta{}
 	f.parts = nil
 	if len(layers) == 0 {
-		f.mark.Store(0)
+		f.shared.Store(nil)
 		return
 	}
 	if f.fetches == nil {
 		f.fetches = map[string][]func(){}
 	}
 	f.lastMark++
-	f.mark.Store(f.lastMark)
+	set := &layerSet{mark: f.lastMark}
+	for _, layer := range layers {
+		set.spans = append(set.spans, layer.Rows)
+	}
+	f.shared.Store(set)
 }
 
 // find returns the block in which a key's entry would begin, if that may have yet to be folded.
@@ -63,8 +86,8 @@ func (l *Layer) find(key []byte) (block int, pending bool) {
 	return block, mayHold && block >= l.Passed
 }
 
-func (t *Table) unmarked(record *Record) bool {
-	return len(t.folding.layers) > 0 && record.mark != t.folding.lastMark
+func (t *Table) unfolded(record *Record) bool {
+	return t.folding.shared.Load().mayAddTo(record.key, record.mark)
 }
 
 // pending reports whether any layer may have more for a key, and whether finding out would wait for the disk.
@@ -102,7 +125,7 @@ func (t *Table) fold(record *Record) {
 	if len(f.parts) > 0 || (!record.empty() && !vector.Within(record.vector)) {
 		record.Merge(f.parts, vector)
 	}
-	if t.unmarked(record) { // a change is marked as it is saved
+	if t.unfolded(record) { // a change is marked as it is saved
 		record.mark = f.lastMark
 		record.store()
 	}
@@ -136,7 +159,8 @@ func (t *Table) tryFold(record *Record) (folded bool) {
 
 // awaitsBlocks reports whether folding a key would wait for a layer's blocks.
 func (t *Table) awaitsBlocks(key []byte) bool {
-	if len(t.folding.layers) == 0 || !t.unmarked(t.Known(key)) {
+	layers := t.folding.shared.Load()
+	if layers == nil || !layers.mayAddTo(key, t.Known(key).mark) {
 		return false
 	}
 	_, onDisk := t.pending(key)

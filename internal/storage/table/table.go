@@ -118,7 +118,7 @@ func (t *Table) Record(key []byte) *Record {
 		t.cache.packed.Use(t.owner, key)
 	}
 	record.inherit()
-	if t.unmarked(record) {
+	if t.unfolded(record) {
 		t.fold(record)
 	}
 	return record
@@ -129,7 +129,7 @@ func (t *Table) Record(key []byte) *Record {
 func (t *Table) Peek(key []byte) *Record {
 	record, cached := t.cached(key, t.cache.packed.Read)
 	record.inherit()
-	if t.unmarked(record) && (cached || !t.mayStore(key)) {
+	if t.unfolded(record) && (cached || !t.mayStore(key)) {
 		record.missed = !t.tryFold(record)
 		record.peeking = true
 		return record
@@ -145,8 +145,8 @@ func (t *Table) Peek(key []byte) *Record {
 // TryRead is Peek for any goroutine, which brings a record of its own to fill.
 // It misses more: all but the small keys that are in the cache.
 func (t *Table) TryRead(key []byte, into *Record) {
-	mark := t.folding.mark.Load() // first, since the fold may end while an unfolded key is being copied
-	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key) || into.mark < mark
+	layers := t.folding.shared.Load() // first, since the fold may end while an unfolded key is being copied
+	into.missed = !into.unpack(t.cache.packed.Read, t.owner, key) || layers.mayAddTo(key, into.mark)
 	into.peeking = true
 }
 
