@@ -39,8 +39,6 @@ type Rows struct {
 	fetched      map[int][]byte
 	fetchOrder   []int // oldest first
 	fetchedBytes int
-	wanted       []blockFetch // that have yet to start, oldest first
-	fetchGroups  int          // under way
 
 	ahead     [][]byte // the blocks from aheadFrom on
 	aheadFrom int
@@ -183,6 +181,17 @@ func (r *Rows) keep(block int, content []byte) {
 	r.fetched[block] = content
 	r.fetchOrder = append(r.fetchOrder, block)
 	r.fetchedBytes += len(content)
+}
+
+// Fetch reads a block that is not in memory without holding up the core, and then calls done. It only saves time.
+func (r *Rows) Fetch(store disk.Store, block int, done func()) {
+	var content []byte
+	store.ReadLater(func() { content, _ = r.space.Get(r.rowKey(blockRows, block)) }, func() {
+		if len(content) > 0 { // or else the span has been deleted
+			r.keep(block, content)
+		}
+		done()
+	})
 }
 
 // ReadLater calls done, in a later event, with about mostBytes of the blocks from one on. There is at least one,
