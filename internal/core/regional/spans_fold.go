@@ -147,6 +147,7 @@ func (s *spans) applyFold(mostBytes int) {
 		for fragments := wire.NewReader(block); fragments.More(); {
 			s.pass(held, span.NextFragment(fragments), &delta, effort)
 		}
+		held.Rows.Release(held.Passed)
 		held.Passed++
 		mostBytes -= len(block)
 	}

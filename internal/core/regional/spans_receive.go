@@ -161,9 +161,19 @@ func (m *Machine) applyReceiveSpan(part *SpanPart) Outcome {
 		return refused
 	}
 	repeated := min(held.received-part.First, len(part.Content))
-	held.Rows.Append(part.Content[repeated:])
+	held.Rows.Append(part.Content[repeated:], m.data.cache.SpanBytes()-m.spans.keptBytes())
 	held.received = held.Rows.Len()
 	return Outcome{}
+}
+
+// keptBytes returns the size of the blocks that stay in memory for the fold. After a switch a busy shard needs
+// thousands of them a second, in no order, and would stop for each that was on disk.
+func (s *spans) keptBytes() (total int) {
+	for _, held := range s.held {
+		_, size := held.Rows.Kept()
+		total += size
+	}
+	return total
 }
 
 // reviewSpans follows every command. It discards the spans that no longer belong, or that batches have overtaken.

@@ -26,7 +26,8 @@ const (
 )
 
 // Rows is one span's blocks in a store. It is part of a replicated state machine: new blocks are in memory until a
-// checkpoint has saved them. After that only each block's last key is, and a filter of all the keys.
+// checkpoint has saved them. After that each block's last key is, a filter of all the keys, and as many of the blocks
+// as there was room to keep.
 type Rows struct {
 	space    disk.Space
 	hashKey  keyed.Key
@@ -35,6 +36,9 @@ type Rows struct {
 
 	changes disk.Batch
 	recent  [][]byte // the last blocks, which the disk may lack
+
+	kept      map[int][]byte // from their arrival until Release
+	keptBytes int
 
 	fetched      map[int][]byte
 	fetchOrder   []int // oldest first
@@ -47,12 +51,14 @@ type Rows struct {
 
 // New returns an empty span that will live in space.
 func New(space disk.Space, hashKey keyed.Key) *Rows {
-	return &Rows{space: space, hashKey: hashKey, filter: new(bloom.Filter), fetched: map[int][]byte{}}
+	return &Rows{
+		space: space, hashKey: hashKey, filter: new(bloom.Filter), kept: map[int][]byte{}, fetched: map[int][]byte{},
+	}
 }
 
 // Open returns the span that checkpoints have left in space.
 func Open(space disk.Space) *Rows {
-	r := &Rows{space: space, fetched: map[int][]byte{}}
+	r := &Rows{space: space, kept: map[int][]byte{}, fetched: map[int][]byte{}}
 	space.Scan(space.Sub(indexRows).Span(), disk.Ascending, func(_, row []byte) bool {
 		r.addIndexRow(bytes.Clone(row))
 		return true
@@ -76,8 +82,8 @@ func (r *Rows) Len() int { return len(r.lastKeys) }
 // LastKey returns that of a block.
 func (r *Rows) LastKey(block int) []byte { return r.lastKeys[block] }
 
-// Append adds copies of the next blocks.
-func (r *Rows) Append(blocks [][]byte) {
+// Append adds copies of the next blocks. It keeps up to spareBytes of them in memory even once they have been saved.
+func (r *Rows) Append(blocks [][]byte, spareBytes int) {
 	if len(blocks) == 0 {
 		return
 	}
@@ -93,10 +99,24 @@ func (r *Rows) Append(blocks [][]byte) {
 		index.Blob(key)
 		place := r.changes.PutPlaced(r.rowKey(blockRows, r.Len()+offset), block)
 		r.recent = append(r.recent, r.changes.At(place).Value)
+		if len(block) <= spareBytes {
+			r.kept[r.Len()+offset] = bytes.Clone(block)
+			r.keptBytes += len(block)
+			spareBytes -= len(block)
+		}
 	}
 	r.changes.Put(r.rowKey(indexRows, r.Len()), index.Bytes)
 	r.addIndexRow(index.Bytes)
 }
+
+// Release lets go of a block, if Append kept it.
+func (r *Rows) Release(block int) {
+	r.keptBytes -= len(r.kept[block])
+	delete(r.kept, block)
+}
+
+// Kept returns the number and size of the blocks that await Release.
+func (r *Rows) Kept() (count, size int) { return len(r.kept), r.keptBytes }
 
 // Unsaved returns the size of what has been appended since the last checkpoint.
 func (r *Rows) Unsaved() int { return r.changes.Size() }
@@ -144,6 +164,9 @@ func (r *Rows) AppendCells(found []Fragment, key []byte, block int) []Fragment {
 
 // inMemory returns a block, or nil if only the disk has it.
 func (r *Rows) inMemory(block int) []byte {
+	if content := r.kept[block]; content != nil {
+		return content
+	}
 	if block >= r.durable() {
 		return r.recent[block-r.durable()]
 	}
@@ -163,12 +186,12 @@ func (r *Rows) Block(block int) []byte {
 		var found bool
 		content, found = r.space.Get(r.rowKey(blockRows, block))
 		invariant.Check(32, found, "a block of a span is not on the disk")
-		r.keep(block, content)
+		r.addFetched(block, content)
 	}
 	return content
 }
 
-func (r *Rows) keep(block int, content []byte) {
+func (r *Rows) addFetched(block int, content []byte) {
 	if r.fetched[block] != nil {
 		return
 	}
@@ -188,7 +211,7 @@ func (r *Rows) Fetch(store disk.Store, block int, done func()) {
 	var content []byte
 	store.ReadLater(func() { content, _ = r.space.Get(r.rowKey(blockRows, block)) }, func() {
 		if len(content) > 0 { // or else the span has been deleted
-			r.keep(block, content)
+			r.addFetched(block, content)
 		}
 		done()
 	})
@@ -234,7 +257,11 @@ func (r *Rows) ReadAhead(store disk.Store, from int) {
 	for _, block := range r.ahead {
 		size += len(block)
 	}
-	if size >= aheadBytes {
+	for ; size < aheadBytes && r.kept[next] != nil; next++ {
+		r.ahead = append(r.ahead, r.kept[next])
+		size += len(r.kept[next])
+	}
+	if size >= aheadBytes || next >= r.durable() {
 		return
 	}
 	r.reading = true

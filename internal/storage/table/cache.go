@@ -30,6 +30,7 @@ type Cache struct {
 
 	secrets Secrets
 	packed  *arena.Arena
+	budget  int
 
 	largeBudget, largeSize int
 	large                  []*Record // oldest first
@@ -65,10 +66,14 @@ func NewCache(budget int, secrets Secrets, supply func(size int) []byte) *Cache 
 	if supply == nil {
 		supply = func(size int) []byte { return make([]byte, size) }
 	}
-	c := &Cache{secrets: secrets, largeBudget: budget / 16, tables: map[arena.Owner]*Table{}}
+	c := &Cache{secrets: secrets, budget: budget, largeBudget: budget / 16, tables: map[arena.Owner]*Table{}}
 	c.packed = arena.New(budget-c.largeBudget, secrets.Memory, keeper(c.tables), supply)
 	return c
 }
+
+// SpanBytes returns how much memory one shard's spans may keep until they are folded. A shard has two tables, so all
+// shards together add a quarter to the budget.
+func (c *Cache) SpanBytes() int { return c.budget / 2 / max(2, len(c.tables)) }
 
 // Loaded counts the bytes of values that the core has itself read from the disk.
 func (c *Cache) Loaded() int { return c.loaded }

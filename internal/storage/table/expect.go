@@ -34,7 +34,7 @@ func (t *Table) Foresee(store disk.Store, key []byte) {
 
 // Foresees reports whether Foresee could do anything now.
 func (t *Table) Foresees() bool {
-	return (t.Partial() || len(t.folding.layers) > 0) && t.awaiting == nil
+	return (t.Partial() || t.folding.mayReadDisk()) && t.awaiting == nil
 }
 
 // ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.

@@ -157,10 +157,20 @@ func (t *Table) tryFold(record *Record) (folded bool) {
 	return true
 }
 
+// mayReadDisk reports whether any block that has yet to be passed is not kept in memory.
+func (f *folding) mayReadDisk() bool {
+	for _, layer := range f.layers {
+		kept, _ := layer.Rows.Kept()
+		if layer.Passed+kept < layer.Rows.Len() {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitsBlocks reports whether folding a key would wait for a layer's blocks.
 func (t *Table) awaitsBlocks(key []byte) bool {
-	layers := t.folding.shared.Load()
-	if layers == nil || !layers.mayAddTo(key, t.Known(key).mark) {
+	if !t.folding.mayReadDisk() || !t.folding.shared.Load().mayAddTo(key, t.Known(key).mark) {
 		return false
 	}
 	_, onDisk := t.pending(key)
