@@ -84,6 +84,7 @@ type Limits struct {
 	LogBytes           int           // log kept per group for a lagging member, which past it gets a snapshot
 	BacklogBytes       int           // stream kept per shard for an absent region, which past it copies whole state
 	SpanWrites         int           // how many writes a stream must be behind, for backlogs to be sent merged by key
+	LeapWrites         int           // about the most writes of a stream that one leap takes; a longer backlog takes several
 	SpanBytes          int           // of a stream, merged in memory at one time
 	ChunkBytes         int           // one piece of a stream, snapshot or copy
 	Requests           int           // requests in progress; more are OVERLOADED
@@ -104,6 +105,7 @@ func DefaultLimits() Limits {
 		// stream reaches, because at full load the fold then fails clients. Set 30,000 once it does not.
 		// See journal/spans.md.
 		SpanWrites:         1<<31 - 1,
+		LeapWrites:         160_000,
 		SpanBytes:          256 << 20,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,

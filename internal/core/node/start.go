@@ -113,7 +113,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
 		},
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),
-		SpanWrites: limits.SpanWrites, SpanBytes: limits.SpanBytes,
+		SpanWrites: limits.SpanWrites, LeapWrites: limits.LeapWrites, SpanBytes: limits.SpanBytes,
 		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TombstoneGrace: limits.TombstoneGrace,
 		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}

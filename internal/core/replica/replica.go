@@ -43,6 +43,7 @@ type Host struct {
 
 	BacklogBytes          int
 	SpanWrites, SpanBytes int
+	LeapWrites            int
 	OnceWindow            time.Duration
 	TombstoneGrace        time.Duration
 	CheckWrite            func(*command.Request) *command.Error // as in node.Config
@@ -212,7 +213,7 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 	r.exchange = stream.New(stream.Config{
 		Cluster: host.Cluster, Shard: shard, Group: r.regionalLog, Machine: r.regional,
 		Lease: r.lease, Frontier: host.Frontier, Pace: &host.Pace, BacklogBytes: host.BacklogBytes,
-		Merges: &host.Merges, SpanWrites: host.SpanWrites, SpanBytes: host.SpanBytes,
+		Merges: &host.Merges, SpanWrites: host.SpanWrites, LeapWrites: host.LeapWrites, SpanBytes: host.SpanBytes,
 		FencedInStrongLog: r.fencesOnceFoundingIsNoted, HistoryInStrongLog: r.agreedHistory, StrongLogCaughtUp: r.strongLog.CaughtUp,
 		Accounted: r.accounted, WrittenOffInStrongLog: r.agreed.WrittenOff, SecondhandInStrongLog: r.secondhandGiven,
 		Room:        func() peers.Room { return max(host.Peers.Room(host.Peers.Self()), r.regionalLog.Room()) },

@@ -43,6 +43,8 @@ type Config struct {
 	Merges   *Merges // likewise
 	// SpanWrites is how many writes a stream must be behind for spans to be used. SpanBytes bounds the records in one.
 	SpanWrites, SpanBytes int
+	// LeapWrites is about the most writes of a stream that one target should be ahead of any region.
+	LeapWrites int
 	// BacklogBytes bounds a stream kept for a region that is making no progress.
 	BacklogBytes int
 	// FencedInStrongLog returns the latest epoch of each region whose operations the strong log refuses.

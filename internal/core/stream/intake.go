@@ -139,6 +139,9 @@ func (e *Exchange) feed(origin hlc.Region) {
 		command, term := in.waiting[0].command, e.term
 		if took := in.waiting[0].took; took > 0 {
 			in.pausedUntil = now + e.Pace.after(took, now)
+			if e.awaitsNextLeap(origin) { // the core's time is better spent on the fold
+				in.pausedUntil = max(in.pausedUntil, now+min(took, longestPause))
+			}
 		} else if in.waiting[0].closed == 0 {
 			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), now)
 		}

@@ -166,8 +166,40 @@ func (e *Exchange) aim() {
 	}
 	if farBehind && !e.Frontier.Aiming() && !e.Machine.Folding() {
 		e.Counters["span targets"]++
-		e.Frontier.AimAt(max(latest, e.Machine.LastWrite(e.region)))
+		e.Frontier.AimAt(min(max(latest, e.Machine.LastWrite(e.region)), e.furthestTarget()))
 	}
+}
+
+// furthestTarget keeps every region's spans small enough to be folded from memory. It looks at all the copies of all
+// the streams, since the latest target that anybody names is everybody's.
+func (e *Exchange) furthestTarget() hlc.Timestamp {
+	furthest := hlc.Never
+	own, ownLast := e.Machine.Position(e.region), e.Machine.LastWrite(e.region)
+	for _, other := range e.region.Others() {
+		source := &e.remotes[other].streams[other]
+		inThird := e.remotes[e.region.Third(other)].streams[other].Position
+		furthest = min(furthest,
+			timeOfWrite(e.LeapWrites, e.Machine.Position(other), source.Number, source.last),
+			timeOfWrite(e.LeapWrites, inThird, source.Number, source.last),
+			timeOfWrite(e.LeapWrites, e.remotes[other].streams[e.region].Position, own.Number, ownLast))
+	}
+	return furthest
+}
+
+// timeOfWrite estimates when a stream had count more writes than a copy of it shows, given the number and time of its
+// last. It supposes an even rate, and returns Never if there are not so many.
+func timeOfWrite(count int, copied regional.Position, lastNumber uint64, last hlc.Timestamp) hlc.Timestamp {
+	if lastNumber <= copied.RevealedNumber+uint64(count) || copied.Revealed == 0 || last <= copied.Revealed {
+		return hlc.Never
+	}
+	share := float64(count) / float64(lastNumber-copied.RevealedNumber)
+	return copied.Revealed + hlc.Timestamp(share*float64(last-copied.Revealed))
+}
+
+// awaitsNextLeap reports whether more spans are likely to take an origin's backlog, once this fold has ended.
+func (e *Exchange) awaitsNextLeap(origin hlc.Region) bool {
+	source := &e.remotes[origin].streams[origin]
+	return e.Machine.Folding() && e.isFarBehind(e.Machine.Position(origin), source.Position, source.last)
 }
 
 // Ends returns the times to which spans let this shard leap, if this replica leads.
