@@ -73,4 +73,38 @@ these causes are guesses:
 
 The p99 of 336 ms in the first second comes before any span, and the replay has 279 ms there too.
 
-So spans are off in production (`Limits.SpanWrites`) until that is mended. The simulator still uses them.
+## The fold waited for the disk
+
+Each variant ran once, with a cut of 40 s and 14 s of load after it. "Failed" counts weaker requests that stayed in their region.
+
+| variant | failed | every level worked after |
+| --- | ---: | ---: |
+| replay | 0 | 11.9 s |
+| spans as above, which here were already slow while they arrived | 53,776 | 17.7 s |
+| `TryRead` asks the filters, and blocks are fetched in groups | 43,847 | 11.5 s |
+| that, with a faster cursor | 24,606 | 8.6 s |
+| that, with the usual cursor and every block in memory | 0 | 5.7 s |
+| every block in memory, and the faster cursor | 0 | 6.5 s |
+
+In five seconds of the third variant, `ap-1`'s core read the disk 3,383 times, shed 12,074 requests and ran for only 3.3 s. With the
+blocks in memory it ran for 4.5 s and kept up. Clients' reads were a wrong guess: serving took 0.2 s, and revealing, which folds each
+key, took 1 s. So eventual reads still fold. Wakeups were another, and "Fetch a span's blocks in groups" was taken out again.
+
+- Blocks now stay in memory until the cursor passes them, up to a quarter of the key cache's size on top of it. The rest, and all
+  after a restart, come from the disk.
+- A target is at most about 160,000 writes ahead in any stream (`Limits.LeapWrites`), so that its spans fit. A longer cut takes several
+  leaps, and batches slow down during the folds between them. The latest target wins, so a much busier shard can still overflow.
+
+| cut | | failed | every level worked after | the CPUs waited for their host |
+| --- | --- | ---: | ---: | ---: |
+| 60 s | spans, three runs | 0; 0; **53,968** | 7.6; 8.2; **25.3 s** | 2; 237; 426 s |
+| 60 s | replay, two runs | 0; 0 | 18.1; 19.4 s | 110; 422 s |
+| 180 s | spans | 0 | 46.2 s | 259 s |
+| 180 s | replay | 86,462 | 65.5 s | 834 s |
+
+The host was busy, so the last two rows are no fair pair. Both runs with failures recovered only once the load had stopped.
+In the bad run of spans the failures came while they were being received, before `ap` switched. That has no profile. The suspect is
+the pace of storing, which never falls below 4 MiB a second in each stream (`storedPerPause`).
+
+So spans are still off in production (`Limits.SpanWrites`). The simulator uses them. Leaps gain about four seconds of backlog a
+second under this load, so they will not heal ten minutes in 30 s: during a fold the core is 90% busy.

@@ -101,8 +101,8 @@ func DefaultLimits() Limits {
 		CacheBytes:   1120 << 20,
 		LogBytes:     128 << 20,
 		BacklogBytes: 4 << 30,
-		// Spans showed a minute's backlog after 3 to 5 s, where a replay took 15 to 22. They are off, by a count that no
-		// stream reaches, because at full load the fold then fails clients. Set 30,000 once it does not.
+		// Spans healed a minute's cut in 8 s, where a replay took 18. They are off, by a count that no stream reaches,
+		// because storing them failed clients in one run of three at full load. Set 30,000 once it does not.
 		// See journal/spans.md.
 		SpanWrites:         1<<31 - 1,
 		LeapWrites:         160_000,

@@ -120,6 +120,37 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 	}
 }
 
+func TestALeapTakesOnlyPartOfALongBacklog(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		withSpans(shape)
+		shape.Limits.LeapWrites = 40
+	}, func(s scene) {
+		b := s.cutAndWrite()
+		s.Together(hlc.Regions, func(region int) {
+			for round := range 300 {
+				for shard := range spanShards {
+					b.writers[region].gets(causal, "SET "+s.keyIn(shard, fmt.Sprint("late", round%10))+" new", "OK")
+				}
+				s.Sleep(30 * time.Millisecond)
+			}
+		})
+		var lastWrite hlc.Timestamp
+		b.anyReplica(s.in(us), func(m *regional.Machine) bool {
+			lastWrite = max(lastWrite, m.LastWrite(us))
+			return false
+		})
+		b.heal()
+		b.await(ap, spanSwitched)
+		tookAll := b.anyReplica(s.in(ap), func(m *regional.Machine) bool {
+			return m.Leapt()[us].Add(5*time.Second) > lastWrite
+		})
+		s.expect(!tookAll, "the first leap took most of the backlog")
+		cutAgain(b, ap)
+		b.converge()
+		b.expectNoCopy()
+	})
+}
+
 // Each fault meets each step, on the side that returns and on the majority's.
 func TestAFaultAtEachStepOfASpanLosesNothing(t *testing.T) {
 	t.Parallel()
