@@ -135,6 +135,9 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 		"check out by RESERVE and CONFIRM; the flash sale's buyers reserve for this long, and walk away")
 	flags.Int64Var(&o.FlashStock, "flash-stock", o.FlashStock, "stock of that item")
 	flags.Float64Var(&o.HotCountRate, "hot-count", 0, "add this many eventual increments a second of one count")
+	flags.Float64Var(&o.Rush.Speed, "rush", 0, "for a while, write this many times as fast and leave out plain reads")
+	flags.DurationVar(&o.Rush.From, "rush-from", 0, "when that begins, counted from the start of the warm-up")
+	flags.DurationVar(&o.Rush.Until, "rush-until", 0, "when it ends")
 }
 
 func (f *benchFlags) addTargetFlags(command *cobra.Command) {

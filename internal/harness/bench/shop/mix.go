@@ -58,6 +58,7 @@ type errand struct {
 	weight   float64
 	requests float64
 	start    func(*page)
+	writes   bool
 }
 
 // plan is a mix as errands.
@@ -78,20 +79,21 @@ func (m Mix) plan() (plan, error) {
 	if min(cartReads, threadReads) < -rounding {
 		return plan{}, errors.New("writes are read back, so the mix needs cart >= cart-change + cart-clear and thread >= 1.5 * message")
 	}
+	const reads, writes = false, true
 	p := plan{errands: []errand{
-		{m["listing"], 1, (*page).glanceAtListing},
-		{m["views"], 1, (*page).readViews},
-		{m["view"], 1, (*page).countView},
-		{m["price"] / 2, 2, (*page).comparePrice},
-		{m["edit"] / 2, 2, (*page).editItem},
-		{cartReads, 1, (*page).readCart},
-		{m["cart-change"], 2, (*page).changeCart},
-		{m["cart-clear"], 2, (*page).clearCart},
-		{m["strong-cart"], 1, (*page).reviewCart},
-		{threadReads, 1, (*page).readThread},
-		{m["message"] / 2, 5, (*page).askSeller},
-		{m["stock"], 1, (*page).readStock},
-		{m["checkout"] / 3, 3, (*page).checkOut},
+		{m["listing"], 1, (*page).glanceAtListing, reads},
+		{m["views"], 1, (*page).readViews, reads},
+		{m["view"], 1, (*page).countView, writes},
+		{m["price"] / 2, 2, (*page).comparePrice, reads},
+		{m["edit"] / 2, 2, (*page).editItem, writes},
+		{cartReads, 1, (*page).readCart, reads},
+		{m["cart-change"], 2, (*page).changeCart, writes},
+		{m["cart-clear"], 2, (*page).clearCart, writes},
+		{m["strong-cart"], 1, (*page).reviewCart, reads},
+		{threadReads, 1, (*page).readThread, reads},
+		{m["message"] / 2, 5, (*page).askSeller, writes},
+		{m["stock"], 1, (*page).readStock, reads},
+		{m["checkout"] / 3, 3, (*page).checkOut, writes},
 	}}
 	var requests float64
 	for _, each := range p.errands {

@@ -48,12 +48,21 @@ type Options struct {
 	HotCountRate float64              `json:"hot_count_per_second"`
 	// Reserve, unless zero, has stock sold by reservation. It is for how long the flash sale's buyers reserve theirs.
 	Reserve time.Duration `json:"reserve_ns,omitempty"`
+	Rush    Rush          `json:"rush,omitzero"`
 
 	// Generator, from zero, is this process's place among the Generators of a run.
 	Generator  int `json:"generator"`
 	Generators int `json:"generators"`
 	// WorkerRate is the most requests a second that one thread is given.
 	WorkerRate float64 `json:"worker_rate"`
+}
+
+// Rush is a part of a run in which the errands that write come Speed times as often, and the others are left out.
+// It makes a long cut's backlog in a short one. Its times count from the start of the warm-up.
+type Rush struct {
+	Speed float64       `json:"speed"`
+	From  time.Duration `json:"from_ns"`
+	Until time.Duration `json:"until_ns"`
 }
 
 // DefaultOptions returns the standard workload.
@@ -85,6 +94,8 @@ func (o *Options) Validate() error {
 		return errors.New("a visit has at least one page")
 	case o.Reserve != 0 && o.Reserve < time.Millisecond:
 		return errors.New("a reservation lasts for at least a millisecond")
+	case o.Rush != Rush{} && (o.Rush.Speed < 1 || o.Rush.Until <= o.Rush.From):
+		return errors.New("a rush needs a speed of at least 1, and must end after it begins")
 	case o.WorkerRate < 1000:
 		return errors.New("a worker's rate must be at least 1000")
 	}

@@ -76,7 +76,12 @@ func (p *page) nextErrand() {
 	}
 	p.errandsLeft--
 	p.actor = &p.shopper.session
-	p.shop.plan.draw(p.random).start(p)
+	next := p.shop.plan.draw(p.random)
+	if p.rushing && !next.writes {
+		p.nextErrand()
+		return
+	}
+	next.start(p)
 }
 
 // actAsGuest sends the rest of the errand from region, on a copy of token.

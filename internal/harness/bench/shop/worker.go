@@ -31,6 +31,7 @@ type worker struct {
 	random *rand.Rand
 
 	arrivals []*arrivals
+	rushing  bool
 	// The worker's users are in a page, thinking between pages, or away.
 	thinking, away queue
 	// It edits the items firstItem, firstItem+itemStride, and so on.
@@ -75,9 +76,12 @@ func (w *worker) run(ctx context.Context, end time.Time, recorder *report.Record
 		each.next = time.Now().Add(w.gap(each))
 	}
 	var recordAt time.Time
+	began := time.Now()
+	rush := w.shop.options.Rush
 	return w.loop.Run(ctx, func() bool {
 		now := w.loop.Now()
 		w.moveHotSpot(now)
+		w.rushing = now.Sub(began) >= rush.From && now.Sub(began) < rush.Until
 		for _, each := range w.arrivals {
 			for ; !each.next.After(now) && each.next.Before(end); each.next = each.next.Add(w.gap(each)) {
 				each.start(each.next)
@@ -93,7 +97,11 @@ func (w *worker) run(ctx context.Context, end time.Time, recorder *report.Record
 }
 
 func (w *worker) gap(process *arrivals) time.Duration {
-	return time.Duration(w.random.ExpFloat64() / process.perSecond * float64(time.Second))
+	perSecond := process.perSecond
+	if w.rushing {
+		perSecond *= w.shop.options.Rush.Speed
+	}
+	return time.Duration(w.random.ExpFloat64() / perSecond * float64(time.Second))
 }
 
 // moveHotSpot follows the wall clock, so all generators favour the same items.
