@@ -22,7 +22,7 @@ func (g *Group) applyCommitted() {
 	defer g.noteReplaying()
 	if budget.at != g.Clock.Elapsed() {
 		if budget.at, budget.bytes = g.Clock.Elapsed(), whole; g.replaying {
-			budget.bytes = max(whole/g.replayingGroups, 1)
+			budget.bytes = max(whole/g.replayingGroups/max(1, g.ReplayDivisor), 1)
 		}
 	}
 	for len(m.unapplied) > 0 && budget.bytes > 0 && !g.checkpointOverdue() {
@@ -59,6 +59,9 @@ func (g *Group) noteReplaying() {
 		g.replayingGroups++
 	}
 }
+
+// Replaying reports whether any strong log is far behind.
+func (h *Host) Replaying() bool { return h.replayingGroups > 0 }
 
 // budget is what a group may still apply at one reading of the clock.
 type budget struct {

@@ -111,6 +111,8 @@ type Host struct {
 
 	// RegionalCommands counts those that the regional logs have applied, as a measure of the load.
 	RegionalCommands int
+	// ReplayDivisor, unless zero, divides what strong logs that are far behind may apply in one turn.
+	ReplayDivisor int
 
 	// lastTicket numbers the commands of all groups. A log names a command by its process and its ticket, and a shard can leave a
 	// process and come back while a leader still has the earlier member's commands. So no process may ever use a ticket twice

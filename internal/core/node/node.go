@@ -348,7 +348,10 @@ func (n *Node) tick() {
 	}
 	n.tickLeftovers()
 	n.tickLanes()
-	if n.Cache.Warm(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).Applying) {
+	if n.Replaying() {
+		n.ReplayDivisor = n.Pace.ReplayDivisor(n.Clock.Elapsed())
+	}
+	if n.Cache.Warm(n.State) || n.Rations.Owing() || slices.ContainsFunc(n.held, (*replica.Replica).NeedsTicks) {
 		n.busyAt = n.Clock.Elapsed()
 	}
 }

@@ -357,8 +357,10 @@ func (r *Replica) Receive(from topology.NodeID, channel peers.Channel, body []by
 	return wire.ErrMalformed
 }
 
-// Applying reports whether committed entries wait for a later Flush.
-func (r *Replica) Applying() bool { return r.regionalLog.Applying() || r.strongLog.Applying() }
+// NeedsTicks reports whether the replica has work that goes on by a step at each tick.
+func (r *Replica) NeedsTicks() bool {
+	return r.regionalLog.Applying() || r.strongLog.Applying() || r.exchange.Draining()
+}
 
 // CatchingUp reports whether the replica has a table to copy, or much of its strong log to apply.
 func (r *Replica) CatchingUp() bool {

@@ -83,6 +83,7 @@ type Exchange struct {
 // tenure is what a leader knows in one term.
 type tenure struct {
 	awaitedVoid bool // at the last tick
+	sentBacklog bool // likewise
 	term        uint64
 	startedAt   time.Duration
 	remotes     [hlc.Regions]remote
@@ -211,6 +212,7 @@ func (e *Exchange) Tick() {
 			r.heardAt = e.Clock.Elapsed()
 		}
 	}
+	e.sentBacklog = false
 	e.tickSpans()
 	e.tickRepair()
 	e.tickLeap()
@@ -228,6 +230,9 @@ func (e *Exchange) Tick() {
 		}
 	}
 }
+
+// Draining reports whether this replica is sending a backlog or folding one. Either goes a step at each tick.
+func (e *Exchange) Draining() bool { return e.active() && (e.sentBacklog || e.Machine.Folding()) }
 
 // ships reports whether a region may be sent any stream.
 func (e *Exchange) ships(region hlc.Region) bool {

@@ -109,6 +109,7 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 			if origin == e.region.Third(region) {
 				e.Counters["batches relayed"]++
 			}
+			e.sentBacklog = e.sentBacklog || f.draining
 			e.send(r.node, batchMessage, batch.Encode)
 		}
 	}

@@ -31,7 +31,8 @@ type intake struct {
 // arrival is a batch that is ready for the log.
 type arrival struct {
 	command []byte
-	// took is how long its origin took to write it, if it is a whole chunk of a backlog, and otherwise zero.
+	// took is how long its origin took to write it, if it is a whole chunk of a backlog or part of a span.
+	// Otherwise it is zero.
 	took time.Duration
 	// closed is the batch's. It is zero for a part of a merged span.
 	closed hlc.Timestamp
@@ -137,13 +138,14 @@ func (e *Exchange) feed(origin hlc.Region) {
 	now := e.Clock.Elapsed()
 	for len(in.waiting) > 0 && in.submittedBytes < e.ChunkBytes && now >= in.pausedUntil && !e.outruns(&in.lead) {
 		command, term := in.waiting[0].command, e.term
-		if took := in.waiting[0].took; took > 0 {
+		took := in.waiting[0].took
+		if in.waiting[0].closed == 0 {
+			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), took, now)
+		} else if took > 0 {
 			in.pausedUntil = now + e.Pace.after(took, now)
 			if e.awaitsNextLeap(origin) { // the core's time is better spent on the fold
 				in.pausedUntil = max(in.pausedUntil, now+min(took, longestPause))
 			}
-		} else if in.waiting[0].closed == 0 {
-			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), now)
 		}
 		in.waiting = slices.Delete(in.waiting, 0, 1)
 		in.waitingBytes, in.submittedBytes = in.waitingBytes-len(command), in.submittedBytes+len(command)

@@ -10,6 +10,8 @@ const (
 	paceInterval, slowShare = 100 * time.Millisecond, 8
 	// The pauses are between two chunks of one stream. A drain begins gently, since what it takes in must also be revealed.
 	leastPause, firstPause, longestPause = 20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond
+	// Cheaper work waits for a share of the pause, which may grow until even the cheapest waits for longestPause.
+	mostPause = longestPause * storedPerPause / (256 << 10)
 	// However slow the writes, a stream goes in this many times as fast as it was written, so a drain ends.
 	leastSpeed = 3
 	// A batch belongs to a backlog if it is this old. A drain is over, and so are writes, after as long without any.
@@ -19,6 +21,9 @@ const (
 // Pace is how fast a node's leaders take backlogs into their logs. It gives way to the node's own causal and eventual
 // writes. Those pass through leaders and followers all over the region, so they show whichever core or disk a drain is
 // straining. The frontier waits for every shard, so one node that slows down slows the revealing on all of them.
+//
+// Every kind of catching up goes by the one pause, in proportion to its cost: batches, spans, their fold and the
+// replay of strong logs. A kind that did not would take all that the others gave up.
 type Pace struct {
 	pause          time.Duration
 	usual          time.Duration // how long a write takes outside a drain
@@ -44,37 +49,49 @@ func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
 		return
 	}
 	if p.slow*slowShare > p.answered {
-		p.pause = min(max(p.pause*3/2, leastPause), longestPause)
+		p.pause = min(max(p.pause*3/2, leastPause), mostPause)
 	} else {
 		p.pause -= p.pause * min(passed, paceMemory) / paceMemory
 	}
 	p.answered, p.slow, p.adjustedAt = 0, 0, now
 }
 
-// after returns how long a stream must wait after a chunk of a backlog, which took span to write.
-func (p *Pace) after(span, now time.Duration) time.Duration {
-	if p.drainingUntil = now + paceMemory; now >= p.writingUntil {
+// share notes that a drain goes on, and returns the pause after size bytes of a kind of work, of which perPause are
+// worth a whole one.
+func (p *Pace) share(size, perPause int, now time.Duration) time.Duration {
+	p.drainingUntil = now + paceMemory
+	if now >= p.writingUntil {
 		return 0
 	}
-	return min(p.pause, span/leastSpeed)
+	return min(p.pause*time.Duration(size)/time.Duration(perPause), longestPause)
+}
+
+// after returns how long a stream must wait after a chunk of a backlog, which took so long to write.
+func (p *Pace) after(took, now time.Duration) time.Duration {
+	return min(p.share(1, 1, now), took/leastSpeed)
 }
 
 // What a pause between two chunks of batches is worth in other work. Storing a span costs the core next to
 // nothing, and folding it costs about a third of what replaying as many bytes does.
 const storedPerPause, foldedPerPause = 2 << 20, 768 << 10
 
-// afterSpanPart returns how long a stream must wait after a part of a span.
-func (p *Pace) afterSpanPart(size int, now time.Duration) time.Duration {
-	return p.after(leastSpeed*longestPause, now) * time.Duration(size) / storedPerPause
+// afterSpanPart is after for a part of a span.
+func (p *Pace) afterSpanPart(size int, took, now time.Duration) time.Duration {
+	return min(p.share(size, storedPerPause, now), took/leastSpeed)
 }
 
 // foldStep returns how much the cursor's next command should fold, and how long the one after it must wait.
 // Steps are small while there are clients to hold up.
 func (p *Pace) foldStep(chunkBytes int, now time.Duration) (size int, pause time.Duration) {
-	pause = p.after(leastSpeed*longestPause, now)
-	if now >= p.writingUntil {
-		return 2 * chunkBytes, 0
-	}
 	size = chunkBytes / 4
-	return size, pause * time.Duration(size) / foldedPerPause
+	if now >= p.writingUntil {
+		size = 2 * chunkBytes
+	}
+	return size, p.share(size, foldedPerPause, now)
+}
+
+// ReplayDivisor returns by how much to divide what strong logs that are far behind may apply in one turn.
+func (p *Pace) ReplayDivisor(now time.Duration) int {
+	const mostDivisor = 8 // which still gains on a flash sale
+	return min(1+int(p.share(1, 1, now)/(2*leastPause)), mostDivisor)
 }

@@ -79,3 +79,26 @@ func TestTheSlowestPaceGainsOnAnyStreamAndEndsWithTheWrites(t *testing.T) {
 		t.Errorf("with no writes, the pause is %v", pause)
 	}
 }
+
+func TestEveryKindOfCatchingUpGivesWayAsFarAsBatchesDo(t *testing.T) {
+	const chunkBytes = 256 << 10
+	p := calm(3 * time.Millisecond)
+	p.run(5*time.Second, true, false, always(time.Second))
+	if pause := p.afterSpanPart(chunkBytes, time.Minute, p.now); pause != longestPause {
+		t.Errorf("a part of a span waits for %v", pause)
+	}
+	const took = 30 * time.Millisecond
+	if pause := p.afterSpanPart(chunkBytes, took, p.now); pause > took/leastSpeed {
+		t.Errorf("a part that took %v to write waits for %v", took, pause)
+	}
+	if _, pause := p.foldStep(chunkBytes, p.now); pause < longestPause/2 {
+		t.Errorf("a step of a fold waits for %v", pause)
+	}
+	if p.ReplayDivisor(p.now) == 1 {
+		t.Error("strong logs are replayed at full speed")
+	}
+	p.run(10*time.Second, true, false, always(3*time.Millisecond))
+	if divisor := p.ReplayDivisor(p.now); divisor != 1 {
+		t.Errorf("beside quick writes, the replay is still divided by %d", divisor)
+	}
+}

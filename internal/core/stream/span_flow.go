@@ -164,6 +164,7 @@ func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byt
 	part.Content = blocks[:count]
 	f.sent += count
 	f.inFlight = append(f.inFlight, spanShipment{f.sent, size})
+	e.sentBacklog = true
 	e.send(r.node, spanMessage, part.Encode)
 }
 

@@ -242,6 +242,7 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 		e.Frontier.Stride()
 	}
 	next := arrival{command: regional.ReceiveSpan(part)}
+	next.took = part.End.Sub(part.After) / time.Duration(max(1, part.Blocks)) * time.Duration(len(part.Content))
 	in.spanID = part.ID
 	in.spanBlocks = end
 	in.waiting = append(in.waiting, next)
