@@ -65,7 +65,7 @@ type spansHeader struct {
 // Span describes one.
 type Span struct {
 	Origin hlc.Region
-	// ID is a checksum of all the rest and of the blocks, and is not zero. So a new leader that merges the same
+	// ID is a checksum of all the rest, and is not zero. So a new leader that merges the same
 	// writes goes on where the last one stopped.
 	ID         uint64
 	After, End hlc.Timestamp
@@ -77,6 +77,8 @@ type Span struct {
 	Vector hlc.Vector
 	// WidestBytes is the size of the largest key's cells.
 	Blocks, Bytes, WidestBytes int
+	// Checksum is that of the blocks, as span.Checksum gives it.
+	Checksum uint32
 }
 
 func (s *Span) encode(w *wire.Writer) {
@@ -91,12 +93,14 @@ func (s *Span) encode(w *wire.Writer) {
 	w.Count(s.Blocks)
 	w.Count(s.Bytes)
 	w.Count(s.WidestBytes)
+	w.Uint(uint64(s.Checksum))
 }
 
 func decodeSpan(r *wire.Reader) Span {
 	return Span{
 		Origin: r.Region(), ID: r.Fixed(), After: r.Stamp(), End: r.Stamp(), AtTarget: r.Bool(), Epoch: r.Stamp(),
 		Number: r.Uint(), Vector: r.Vector(), Blocks: decodeSize(r), Bytes: decodeSize(r), WidestBytes: decodeSize(r),
+		Checksum: uint32(r.Uint()),
 	}
 }
 
@@ -111,7 +115,8 @@ type heldSpan struct {
 	// fenced and writtenOff are the stream's, when the span began to arrive.
 	fenced     hlc.Timestamp
 	writtenOff uint64
-	received   int // blocks
+	received   int    // blocks
+	checksum   uint32 // of those
 	// shown means that it has been switched on, and from is how far its stream had been revealed by then.
 	shown bool
 	from  hlc.Timestamp
@@ -136,6 +141,7 @@ func (h *spansHeader) encode(w *wire.Writer) {
 		w.Stamp(held.fenced)
 		w.Uint(held.writtenOff)
 		w.Count(held.received)
+		w.Uint(uint64(held.checksum))
 		w.Bool(held.shown)
 		w.Stamp(held.from)
 		w.Stamp(held.Horizon)
@@ -148,7 +154,8 @@ func decodeSpansHeader(r *wire.Reader) spansHeader {
 	for range r.Count() {
 		h.held = append(h.held, &heldSpan{
 			Span: decodeSpan(r), slot: r.Uint(), fenced: r.Stamp(), writtenOff: r.Uint(), received: decodeSize(r),
-			shown: r.Bool(), from: r.Stamp(), Layer: table.Layer{Horizon: r.Stamp(), Passed: decodeSize(r)},
+			checksum: uint32(r.Uint()), shown: r.Bool(), from: r.Stamp(),
+			Layer: table.Layer{Horizon: r.Stamp(), Passed: decodeSize(r)},
 		})
 	}
 	return h

@@ -102,16 +102,13 @@ func (m *Merge) finish() {
 	m.queue = nil
 	m.Content, m.Span.WidestBytes = m.merger.Finish(m.blockBytes)
 	m.Span.Blocks = len(m.Content)
-	checksum := crc64.New(crc64.MakeTable(crc64.ECMA))
-	var w wire.Writer
 	for _, block := range m.Content {
 		m.Span.Bytes += len(block)
-		checksum.Write(block)
-		w.Count(len(block))
 	}
+	m.Span.Checksum = span.Checksum(0, m.Content)
+	var w wire.Writer
 	m.Span.encode(&w)
-	checksum.Write(w.Bytes)
-	m.Span.ID = checksum.Sum64() | 1
+	m.Span.ID = crc64.Checksum(w.Bytes, crc64.MakeTable(crc64.ECMA)) | 1
 	if m.Span.WidestBytes > MaxWidestBytes {
 		m.Obstacle = m.Span.End
 	}

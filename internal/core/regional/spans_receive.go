@@ -163,6 +163,12 @@ func (m *Machine) applyReceiveSpan(part *SpanPart) Outcome {
 	repeated := min(held.received-part.First, len(part.Content))
 	held.Rows.Append(part.Content[repeated:], m.data.cache.SpanBytes()-m.spans.keptBytes())
 	held.received = held.Rows.Len()
+	held.checksum = span.Checksum(held.checksum, part.Content[repeated:])
+	// The parts may come from several merges and relays, and a block may have been in the sender's memory for long.
+	if held.whole() && held.checksum != held.Checksum {
+		m.spans.discardIf(func(other *heldSpan) bool { return other == held })
+		return refused
+	}
 	return Outcome{}
 }
 

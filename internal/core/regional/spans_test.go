@@ -196,6 +196,25 @@ func TestASwitchNeedsBothStreamsWholeAndTheLeapInBoth(t *testing.T) {
 	}
 }
 
+func TestASpanWithAChangedBlockIsDiscarded(t *testing.T) {
+	listener, fromEU, leap := waitingSpans(t)
+	damaged := slices.Clone(fromEU)
+	damaged[0] = slices.Clone(damaged[0])
+	damaged[0][len(damaged[0])-1] ^= 1
+	applyAll([]*Machine{listener}, append(damaged, Cover(0, leap))...)
+	if listener.Folding() {
+		t.Fatal("a damaged span was switched on")
+	}
+	for _, part := range fromEU {
+		listener.Apply(part)
+		listener = listener.restarted(t)
+	}
+	listener.Apply(Cover(0, leap))
+	if !listener.Folding() {
+		t.Fatal("the span was not taken when it came again unharmed")
+	}
+}
+
 func TestAnythingUnusualDiscardsASpanThatWaits(t *testing.T) {
 	for name, unusual := range map[string][]byte{
 		"fence": Fence(us, 0), "write-off": WriteOff(WriteOffs{us: 1}), "purge": Purge(1, 1),

@@ -23,6 +23,8 @@ const (
 	leapGrace = 2 * time.Second
 	// spanPatience is how long a region may take none of a span that is ready, before it is sent batches instead.
 	spanPatience = 5 * time.Second
+	// mostSetbacks is likewise how often it may lose what it had of a span, as it does if the checksum is wrong.
+	mostSetbacks = 2
 	// mergeStepChunks is how much is merged between two chances to give up.
 	mergeStepChunks = 32
 	// blockBytes is how much a receiver reads to fold one key.
@@ -56,6 +58,7 @@ type spanFlow struct {
 	goal, forgone hlc.Timestamp
 	// hopefulAt is when the region last took more, or had nothing ready for it yet.
 	hopefulAt time.Duration
+	setbacks  int
 
 	id          uint64
 	sent, taken int // blocks
@@ -76,12 +79,13 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 	}
 	if f.goal != theirs.goal {
 		f.goal = theirs.goal
+		f.setbacks = 0
 		f.hopefulAt = now
 	}
 	if theirs.reached >= theirs.goal {
 		return now-f.hopefulAt < leapGrace
 	}
-	if now-f.hopefulAt > spanPatience+e.stalledAfter(region) {
+	if now-f.hopefulAt > spanPatience+e.stalledAfter(region) || f.setbacks > mostSetbacks {
 		e.Counters["spans given up"]++
 		f.forgone = f.goal
 		return false
@@ -134,6 +138,9 @@ func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due 
 	if f.id != offered.ID || taken > f.taken {
 		f.hopefulAt = now
 		f.progressAt = now
+	}
+	if f.id == offered.ID && taken < f.taken {
+		f.setbacks++
 	}
 	f.taken = taken
 	f.inFlight = slices.DeleteFunc(f.inFlight, func(s spanShipment) bool { return taken > 0 && s.endBlock <= taken })

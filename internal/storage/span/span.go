@@ -7,6 +7,7 @@ package span
 import (
 	"bytes"
 	"cmp"
+	"hash/crc32"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -45,6 +46,16 @@ func (f Fragment) DecodeCells(into *cell.Delta) (hlc.Vector, error) {
 	}
 	into.Key = f.Key
 	return vector, r.Err()
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum extends that of some blocks, which is zero for none, by the next ones.
+func Checksum(sum uint32, blocks [][]byte) uint32 {
+	for _, block := range blocks {
+		sum = crc32.Update(sum+uint32(len(block)), castagnoli, block)
+	}
+	return sum
 }
 
 // Compare orders keys as a table's rows are ordered.
