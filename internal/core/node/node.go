@@ -85,7 +85,7 @@ type Limits struct {
 	BacklogBytes       int           // stream kept per shard for an absent region, which past it copies whole state
 	SpanWrites         int           // how many writes a stream must be behind, for backlogs to be sent merged by key
 	LeapWrites         int           // about the most writes of a stream that one leap takes; a longer backlog takes several
-	SpanBytes          int           // of a stream, merged in memory at one time
+	SpanBytes          int           // the memory of one merge; more writes make a chain of spans
 	ChunkBytes         int           // one piece of a stream, snapshot or copy
 	Requests           int           // requests in progress; more are OVERLOADED
 	CrowdPerSecond     int           // commands for a lane's regional logs, from which its rounds are longer
@@ -98,15 +98,12 @@ type Limits struct {
 // DefaultLimits suits a machine with 2 GiB to spare.
 func DefaultLimits() Limits {
 	return Limits{
-		CacheBytes:   1120 << 20,
-		LogBytes:     128 << 20,
-		BacklogBytes: 4 << 30,
-		// Spans healed a minute's cut in 8 s, where a replay took 18. They are off, by a count that no stream reaches,
-		// because storing them failed clients in one run of three at full load. Set 30,000 once it does not.
-		// See journal/spans.md.
-		SpanWrites:         1<<31 - 1,
-		LeapWrites:         160_000,
-		SpanBytes:          256 << 20,
+		CacheBytes:         1120 << 20,
+		LogBytes:           128 << 20,
+		BacklogBytes:       4 << 30,
+		SpanWrites:         30_000,
+		LeapWrites:         2_000_000,
+		SpanBytes:          128 << 20,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
 		CrowdPerSecond:     5000,

@@ -158,7 +158,7 @@ func (m *Machine) ShownBeforeLoss() hlc.Vector {
 func (m *Machine) Regained() bool { return m.ShownBeforeLoss().Within(m.shownFrontier()) }
 
 // Partial implements consensus.Machine.
-func (m *Machine) Partial() bool { return m.data.table.Partial() }
+func (m *Machine) Partial() bool { return m.data.table.MayReadDisk() }
 
 // Await implements consensus.Machine. Keys are expected in the newest table, also while a stand-in answers for it.
 func (m *Machine) Await(expect, done func()) (fetches int) { return m.data.table.Await(expect, done) }

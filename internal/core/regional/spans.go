@@ -20,6 +20,7 @@ import (
 //  1. Merge (spans_merge.go). The cluster picks a target time, and each origin merges its stream up to exactly that.
 //     A long stretch makes a chain of spans. Only plain history is merged: one epoch, an unbroken count, no orphan.
 //     A backlog whose spans would not fit in memory takes several targets, each after the fold of the last.
+//     What was written while they were on their way takes a short leap of its own, during their fold.
 //  2. Wait (spans_receive.go). The span comes through the log, and is stored beside its stream. It counts for nothing
 //     yet: Closed does not move, and batches are still taken beneath it. So a second cut cannot leave a region with
 //     half of something that it must show whole.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -22,7 +23,8 @@ type Merge struct {
 	queue      *backlog.Frozen
 	merger     span.Merger
 	reached    hlc.Timestamp
-	spareBytes int // of records, that the span may yet take
+	writes     uint64
+	mostBytes  int // of memory
 	blockBytes int
 
 	// Reused from one write to the next.
@@ -31,24 +33,42 @@ type Merge struct {
 	receipt wire.Writer
 }
 
-// BeginMerge starts on a span of the writes in (after, target], or of about the first mostBytes of them.
+// BeginMerge starts on a span of the writes in (after, target], or of as many as fit in mostBytes of memory.
 // The stream must be retained from after, which must be in its present epoch, and closed up to target.
 // The view must just have been taken.
+//
+// With a target of Never the merge is open. It takes what the stream has now, and makes no span until it is continued.
 func (s *streams) BeginMerge(view disk.View, after, target hlc.Timestamp, mostBytes, blockBytes int) *Merge {
 	return &Merge{
 		Span:  Span{Origin: s.region, After: after, End: target, AtTarget: true, Epoch: s.positions[s.region].Epoch},
-		queue: s.queues[s.region].Freeze(view), reached: after, spareBytes: mostBytes, blockBytes: blockBytes,
+		queue: s.queues[s.region].Freeze(view), reached: after, mostBytes: mostBytes, blockBytes: blockBytes,
 	}
 }
+
+// ContinueMerge gives an open merge more steps, after its last. The target must not be before Reached.
+// The rest is as in BeginMerge.
+func (s *streams) ContinueMerge(m *Merge, view disk.View, target hlc.Timestamp) {
+	invariant.Check(32, m.Span.End == hlc.Never && m.reached <= target, "a merge went past its target")
+	m.Span.End = target
+	m.queue = s.queues[s.region].Freeze(view)
+}
+
+// Reached returns the time up to which the stream has been merged.
+func (m *Merge) Reached() hlc.Timestamp { return m.reached }
+
+// NumberBefore returns that of the last write before those that have been merged, if any have.
+func (m *Merge) NumberBefore() uint64 { return m.Span.Number - m.writes }
 
 // Step merges about mostBytes of records, and reports whether that was the last step.
 func (m *Merge) Step(mostBytes int) (ended bool) {
 	ended = true
+	open := m.Span.End == hlc.Never
 	m.queue.Read(m.reached, func(stamp hlc.Timestamp, record []byte) bool {
+		full := m.merger.Size() >= m.mostBytes
 		switch {
-		case stamp > m.Span.End:
+		case stamp > m.Span.End || (full && open):
 			return false
-		case m.spareBytes <= 0:
+		case full:
 			m.Span.End = m.reached
 			m.Span.AtTarget = false
 			return false
@@ -58,11 +78,13 @@ func (m *Merge) Step(mostBytes int) (ended bool) {
 		}
 		m.add(stamp, record)
 		m.reached = stamp
-		m.spareBytes -= len(record)
 		mostBytes -= len(record)
 		return m.Obstacle == 0
 	})
-	if ended && m.Obstacle == 0 {
+	if ended {
+		m.queue = nil
+	}
+	if ended && !open && m.Obstacle == 0 {
 		m.finish()
 	}
 	return ended
@@ -89,6 +111,7 @@ func (m *Merge) add(stamp hlc.Timestamp, record []byte) {
 		m.receipt.Raw(answered.reply)
 	}
 	m.merger.Add(m.delta, write.vector, m.receipt.Bytes)
+	m.writes++
 	m.Span.Number = write.number
 	m.Span.Vector = write.vector
 }
@@ -99,7 +122,6 @@ func decodeStampedReceipt(r *wire.Reader) (hlc.Timestamp, receipt) {
 }
 
 func (m *Merge) finish() {
-	m.queue = nil
 	m.Content, m.Span.WidestBytes = m.merger.Finish(m.blockBytes)
 	m.Span.Blocks = len(m.Content)
 	for _, block := range m.Content {

@@ -17,6 +17,9 @@ const (
 	// MaxWidestBytes bounds what one origin's spans may bring to one key, since that is folded in one event.
 	// Past either bound a span is refused, and its stream goes on in batches.
 	MaxWidestBytes = 2 * table.EntryEffort
+	// ShortLeapShare is how many times shorter than the longest a leap must be, to come during another's fold.
+	// Such leaps have that share of the spans' memory to themselves.
+	ShortLeapShare = 12
 )
 
 // SpanPart is some consecutive blocks of a span.
@@ -161,7 +164,7 @@ func (m *Machine) applyReceiveSpan(part *SpanPart) Outcome {
 		return refused
 	}
 	repeated := min(held.received-part.First, len(part.Content))
-	held.Rows.Append(part.Content[repeated:], m.data.cache.SpanBytes()-m.spans.keptBytes())
+	held.Rows.Append(part.Content[repeated:], m.spans.spareBytes(held))
 	held.received = held.Rows.Len()
 	held.checksum = span.Checksum(held.checksum, part.Content[repeated:])
 	// The parts may come from several merges and relays, and a block may have been in the sender's memory for long.
@@ -170,6 +173,15 @@ func (m *Machine) applyReceiveSpan(part *SpanPart) Outcome {
 		return refused
 	}
 	return Outcome{}
+}
+
+// spareBytes returns how much more of a span may stay in memory.
+func (s *spans) spareBytes(held *heldSpan) int {
+	allowed := s.data.cache.SpanBytes()
+	if held.Bytes > allowed/ShortLeapShare {
+		allowed -= allowed / ShortLeapShare
+	}
+	return allowed - s.keptBytes()
 }
 
 // keptBytes returns the size of the blocks that stay in memory for the fold. After a switch a busy shard needs

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 )
@@ -92,7 +93,7 @@ func converse(t *testing.T, random *rand.Rand, speakers []*Machine, turns int) h
 }
 
 // One replica of ap replays the streams. Two take spans, which overlap writes whose tombstones may be gone,
-// and one of those is read and restarted at random.
+// and one of those is read and restarted at random. In a third of the seeds they leap again during the fold.
 func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -107,12 +108,17 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 		if collected {
 			applyAll(listeners, Collect(hlc.Max, middle, 0))
 		}
-		target := converse(t, random, speakers, random.IntN(200))
-		for _, speaker := range speakers {
-			applyAll(replaying, Receive(speaker.batchFor(listeners[0])))
-			applyAll(spanning, speaker.spansOf(1, target, 2000<<random.IntN(5))...)
+		leapFrom := func(after hlc.Timestamp) hlc.Timestamp {
+			target := converse(t, random, speakers, random.IntN(200))
+			for _, speaker := range speakers {
+				applyAll(replaying, Receive(speaker.batchFor(listeners[0])))
+				applyAll(spanning, speaker.spansOf(after, target, 4000<<random.IntN(5))...)
+			}
+			applyAll(listeners, randomWrite(t, random), Cover(target, hlc.Vector{target, target}))
+			return target
 		}
-		applyAll(listeners, randomWrite(t, random), Cover(target, hlc.Vector{target, target}))
+		target := leapFrom(1)
+		leapsAgain := seed%3 == 0
 		if !spanning[0].Folding() {
 			t.Fatalf("seed %d: nothing was switched on", seed)
 		}
@@ -124,6 +130,10 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 			if random.IntN(20) == 0 {
 				spanning[1] = spanning[1].restarted(t)
 			}
+			if leapsAgain && random.IntN(5) == 0 {
+				target = leapFrom([]hlc.Timestamp{1, target}[random.IntN(2)])
+				leapsAgain = false
+			}
 			applyAll(listeners, randomWrite(t, random))
 			applyAll(spanning, Fold(random.IntN(600)))
 		}
@@ -134,29 +144,67 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 			t.Fatalf("seed %d: the headers of two replicas differ", seed)
 		}
 		expectSameRows(t, fmt.Sprint("seed ", seed, ", two replicas"), spanning[0], spanning[1])
-		if !maps.Equal(liveValues(spanning[0]), liveValues(replaying[0])) {
-			t.Fatalf("seed %d: spans left %q, and the replay %q", seed, liveValues(spanning[0]), liveValues(replaying[0]))
-		}
-		if !collected { // or else a span brings back tombstones, which a later count may keep
-			expectSameRows(t, fmt.Sprint("seed ", seed, ", spans and a replay"), spanning[0], replaying[0])
+		which := fmt.Sprint("seed ", seed, ", spans and a replay")
+		if collected {
+			expectSame(t, which, contentBeyond(spanning[0], middle), contentBeyond(replaying[0], middle))
+		} else {
+			expectSameRows(t, which, spanning[0], replaying[0])
 		}
 	}
 }
 
-func liveValues(m *Machine) map[string]string {
-	values := map[string]string{}
+// contentBeyond returns a machine's ids, cells and vectors, but for what a collection up to a horizon may have dropped.
+// A span that overlaps one brings back old tombstones, and a replay old spent tallies. A later count keeps either.
+func contentBeyond(m *Machine, horizon hlc.Timestamp) map[string]string {
+	content := rowsIn(m.data.space.Sub(append(copyName(m.data.tableNumber), ledgerRows)...))
+	collected := cell.Cell{}.Delete(cell.Author{Origin: cell.Strong, Stamp: horizon})
 	m.Table().Stored().Cells("", func(key []byte, part cell.Part) bool {
-		if part.Cell.Live() {
-			values[string(key)+" "+part.Name] = string(part.Cell.Value())
-		}
+		var w wire.Writer
+		w.Bool(part.Cell.Live())
+		w.Blob(part.Cell.Value())
+		w.Vector(m.Record(key).Vector().Join(hlc.Vector{horizon, horizon, horizon}))
+		part.Cell.WithoutCollected(cell.Cell{}, horizon).Merge(collected).Encode(&w) // all that is later
+		part.Cell.Forgotten(cell.Cell{}, horizon).Encode(&w)                         // and what lives of the rest
+		content[string(key)+" "+part.Name] = string(w.Bytes)
 		return true
 	})
-	return values
+	return content
+}
+
+func TestAnEarlyMergeGivesTheSpanThatALateOneDoes(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		speakers := []*Machine{servingMachine(t, us), servingMachine(t, eu)}
+		sender := speakers[0]
+		store := sender.data.space.Reader.(*memory.Store)
+		spanBytes := 4000 << random.IntN(4)
+		early := sender.BeginMerge(store.Freeze(), 1, hlc.Never, spanBytes, 100)
+		var target hlc.Timestamp
+		for range 5 {
+			target = converse(t, random, speakers, random.IntN(80))
+			sender.ContinueMerge(early, store.Freeze(), hlc.Never)
+			for !early.Step(500) {
+			}
+		}
+		target = max(target, converse(t, random, speakers, random.IntN(20)))
+		sender.ContinueMerge(early, store.Freeze(), target)
+		late := sender.BeginMerge(store.Freeze(), 1, target, spanBytes, 100)
+		for _, merge := range []*Merge{early, late} {
+			for !merge.Step(500) {
+			}
+		}
+		if early.Span != late.Span || early.Span.Blocks == 0 {
+			t.Fatalf("seed %d: the early merge gave %+v, and the late one %+v", seed, early.Span, late.Span)
+		}
+	}
 }
 
 // expectSameRows compares two machines' saved tables and ledgers.
 func expectSameRows(t *testing.T, which string, first, second *Machine) {
-	these, those := rowsIn(first.data.space.Sub(tableSpace)), rowsIn(second.data.space.Sub(tableSpace))
+	expectSame(t, which, rowsIn(first.data.space.Sub(tableSpace)), rowsIn(second.data.space.Sub(tableSpace)))
+}
+
+func expectSame(t *testing.T, which string, these, those map[string]string) {
 	all := maps.Clone(these)
 	maps.Copy(all, those)
 	for name := range all {

@@ -30,6 +30,7 @@ var (
 	errStrongScan    = command.Errorf(command.WrongLevel, "SCAN cannot be STRONG, since no level spans keys; send it as CAUSAL")
 	errForeignCursor = command.Errorf(command.Invalid, "this cursor is from another region; go on there, or start again from 0")
 	errTooManyScans  = command.Errorf(command.Overloaded, "too many scans are waiting for this node's disk; retry later")
+	errFolding       = command.Errorf(command.Overloaded, "this shard is still storing a backlog; retry later, or run tidemark status")
 	errCallerGone    = command.Errorf(command.Overloaded, "the scan was dropped, because its connection has closed")
 )
 
@@ -146,6 +147,10 @@ func (r *Replica) startScan(c *Call) {
 	}
 	settling := r.ownCall(c.Deadline-r.Clock.Elapsed(), func(failed command.Response) { c.Reroute(c, failed.Error) })
 	r.settle(settling, past, func() {
+		if r.regional.Folding() {
+			r.scanAfterFold(c)
+			return
+		}
 		var start scan.Bookmark
 		saved := r.awaitDisk(c, func() { r.scanFrom(c, start) })
 		r.Freeze(func(image *regional.Image) {
@@ -153,6 +158,20 @@ func (r *Replica) startScan(c *Call) {
 			image.Close()
 			saved()
 		})
+	})
+}
+
+// scanAfterFold waits without a place among the scans, which would stay taken long after the call had run out of time.
+func (r *Replica) scanAfterFold(c *Call) {
+	r.when(c, func() {
+		if !r.serveScan(c) {
+			c.Reroute(c, errNoRegionalQuorum)
+		}
+	}, func() *command.Error {
+		if r.regional.Folding() {
+			return errFolding
+		}
+		return nil
 	})
 }
 

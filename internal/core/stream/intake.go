@@ -38,6 +38,16 @@ type arrival struct {
 	closed hlc.Timestamp
 }
 
+// dropBatches keeps a span from waiting behind the batches that it stands for. If it fails they are sent again.
+func (in *intake) dropBatches() {
+	in.waiting = slices.DeleteFunc(in.waiting, func(next arrival) bool { return next.closed != 0 })
+	in.accepted = 0
+	in.waitingBytes = 0
+	for _, next := range in.waiting {
+		in.waitingBytes += len(next.command)
+	}
+}
+
 // lead is the last few large commands that this replica has applied, oldest first.
 type lead [leadChunks]applied
 

@@ -8,7 +8,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
-	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/span"
 )
 
@@ -17,40 +16,13 @@ import (
 // Batches alone always get a region there in the end. A stream's batches rest while its spans are being merged and
 // sent, since replaying them is the work that spans save. They go on as soon as that stops for any reason.
 const (
-	// targetSettles lets the targets that leaders raise at one moment become one, before any is merged for.
-	targetSettles = 300 * time.Millisecond
 	// leapGrace is how long batches go on resting once a region has all of a stream's spans, for the other shards' sake.
 	leapGrace = 2 * time.Second
 	// spanPatience is how long a region may take none of a span that is ready, before it is sent batches instead.
 	spanPatience = 5 * time.Second
 	// mostSetbacks is likewise how often it may lose what it had of a span, as it does if the checksum is wrong.
 	mostSetbacks = 2
-	// mergeStepChunks is how much is merged between two chances to give up.
-	mergeStepChunks = 32
-	// blockBytes is how much a receiver reads to fold one key.
-	blockBytes = 4 << 10
-	// maxMerges bounds the spans that the exchanges of one loop hold in memory, being merged or sent.
-	maxMerges = 4
 )
-
-// Merges counts those. All of a loop's exchanges share it.
-type Merges struct{ count int }
-
-// ownSpan is the one span of its own stream that a leader has in memory.
-type ownSpan struct {
-	*regional.Merge
-	view disk.View // nil once the merge has ended, after which the core may read it
-	// target and epoch are those for which it was begun.
-	target, epoch hlc.Timestamp
-	wantedAt      time.Duration
-}
-
-// merging is what a leader knows, in one term, of spans of its own stream.
-type merging struct {
-	target      hlc.Timestamp
-	targetSince time.Duration
-	obstacle    hlc.Timestamp // the latest, as in regional.Merge
-}
 
 // spanFlow is one stream's spans on their way to one region.
 type spanFlow struct {
@@ -175,11 +147,6 @@ func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byt
 	e.send(r.node, spanMessage, part.Encode)
 }
 
-// continues reports whether the span has been merged, and would take a stream further than a time.
-func (s *ownSpan) continues(reached hlc.Timestamp) bool {
-	return s != nil && s.view == nil && s.Span.After <= reached && reached < s.Span.End
-}
-
 func (e *Exchange) shipOwnSpan(r *remote) {
 	if !e.own.continues(r.spans.streams[e.region].reached) {
 		r.flows[e.region].spans.hopefulAt = e.Clock.Elapsed()
@@ -214,117 +181,4 @@ func (e *Exchange) relayFrom(r *remote, kept regional.Span, rows *span.Rows, blo
 			e.sendSpanPart(r, kept, blocks)
 		}
 	})
-}
-
-// tickMerge keeps in memory the span that a region needs next of this one's stream, and no other.
-func (e *Exchange) tickMerge() {
-	m := &e.merging
-	if target := e.Frontier.Target(); target != m.target {
-		m.target = target
-		m.targetSince = e.Clock.Elapsed()
-	}
-	wanted, inUse := false, false
-	for _, region := range e.region.Others() {
-		if e.awaitsOwnSpan(region) {
-			wanted = true
-			inUse = inUse || e.own.continues(e.remotes[region].spans.streams[e.region].reached)
-		}
-	}
-	if own := e.own; own != nil {
-		if inUse || (wanted && own.view != nil) {
-			own.wantedAt = e.Clock.Elapsed()
-		}
-		if !e.isWorthKeeping(own) {
-			e.dropOwnSpan()
-		}
-	}
-	mayBegin := wanted && e.own == nil && e.Merges.count < maxMerges && e.Clock.Since(m.targetSince) >= targetSettles
-	if mayBegin && e.Lease.Close(m.target) >= m.target {
-		e.beginMerge()
-	}
-}
-
-func (e *Exchange) awaitsOwnSpan(region hlc.Region) bool {
-	r := &e.remotes[region]
-	theirs := &r.spans.streams[e.region]
-	lacksSome := r.flows[e.region].spans.goal != 0 && theirs.reached < theirs.goal
-	return lacksSome && e.ships(region) && e.maySpan(region, e.region)
-}
-
-// isWorthKeeping lets a span outlast a short silence or a change of leader in a region that lacks it.
-func (e *Exchange) isWorthKeeping(own *ownSpan) bool {
-	outdated := own.target != e.merging.target || own.epoch != e.Machine.Position(e.region).Epoch
-	if outdated || e.Machine.Reconciling() || e.Clock.Since(own.wantedAt) > spanPatience {
-		return false
-	}
-	if own.view != nil {
-		return true
-	}
-	for _, region := range e.region.Others() {
-		r := &e.remotes[region]
-		if own.continues(max(r.spans.streams[e.region].reached, r.streams[e.region].Revealed)) {
-			return true
-		}
-	}
-	return false
-}
-
-// mergeFrom returns where the next span should start: at the hindmost region, whether or not that is to be sent it.
-// The other can then relay it there.
-func (e *Exchange) mergeFrom() hlc.Timestamp {
-	retainedAfter, _, _ := e.Machine.Retained(e.region)
-	earliest := max(retainedAfter, e.Machine.Position(e.region).Epoch, e.merging.obstacle)
-	after, chained := hlc.Never, false
-	for _, region := range e.region.Others() {
-		r := &e.remotes[region]
-		if theirs := &r.spans.streams[e.region]; e.awaitsOwnSpan(region) {
-			after = min(after, theirs.reached)
-			chained = chained || theirs.reached > r.streams[e.region].Revealed
-		}
-	}
-	_, _, size := e.Machine.Retained(e.region)
-	if !chained && size <= uint64(e.SpanBytes) { // or else the span might end before it was of any use
-		for _, region := range e.region.Others() {
-			after = min(after, e.remotes[region].streams[e.region].Revealed)
-		}
-	}
-	return max(after, earliest)
-}
-
-func (e *Exchange) beginMerge() {
-	view, target := e.State.Freeze(), e.merging.target
-	merge := e.Machine.BeginMerge(view, e.mergeFrom(), target, e.SpanBytes, min(blockBytes, e.ChunkBytes/2))
-	e.own = &ownSpan{Merge: merge, view: view, target: target, epoch: merge.Span.Epoch, wantedAt: e.Clock.Elapsed()}
-	e.Merges.count++
-	e.stepMerge(e.own)
-}
-
-func (e *Exchange) stepMerge(own *ownSpan) {
-	ended, stepBytes := false, mergeStepChunks*e.ChunkBytes
-	e.State.ReadLater(func() { ended = own.Step(stepBytes) }, func() {
-		if e.own == own && !ended {
-			e.stepMerge(own)
-			return
-		}
-		own.view.Close()
-		own.view = nil
-		switch {
-		case e.own != own:
-			e.Merges.count--
-		case own.Obstacle != 0:
-			e.Counters["spans not merged"]++
-			e.merging.obstacle = own.Obstacle
-			e.dropOwnSpan()
-		default:
-			e.Counters["spans merged"]++
-		}
-	})
-}
-
-// dropOwnSpan gives up the span in memory. If it is still being merged, the step under way does the rest.
-func (e *Exchange) dropOwnSpan() {
-	if e.own != nil && e.own.view == nil {
-		e.Merges.count--
-	}
-	e.own = nil
 }

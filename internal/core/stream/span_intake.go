@@ -40,16 +40,17 @@ func decodeSpanHolding(r *wire.Reader) spanHolding {
 
 // spanReport ends a report, unless it is zero. It always is before version.Third.
 type spanReport struct {
-	// busy means that the region has yet to reach the target, or to fold what took it there.
-	busy    bool
-	streams [hlc.Regions]spanHolding
+	// aiming means that the region has yet to reach the target.
+	aiming, folding bool
+	streams         [hlc.Regions]spanHolding
 }
 
 func (s *spanReport) encode(w *wire.Writer) {
 	if *s == (spanReport{}) {
 		return
 	}
-	w.Bool(s.busy)
+	w.Bool(s.aiming)
+	w.Bool(s.folding)
 	for origin := range s.streams {
 		s.streams[origin].encode(w)
 	}
@@ -59,7 +60,8 @@ func decodeSpanReport(r *wire.Reader) (s spanReport) {
 	if !r.More() {
 		return s
 	}
-	s.busy = r.Bool()
+	s.aiming = r.Bool()
+	s.folding = r.Bool()
 	for origin := range s.streams {
 		s.streams[origin] = decodeSpanHolding(r)
 	}
@@ -67,7 +69,7 @@ func decodeSpanReport(r *wire.Reader) (s spanReport) {
 }
 
 func (e *Exchange) ownSpanReport() spanReport {
-	own := spanReport{busy: e.Frontier.Aiming() || e.Machine.Folding()}
+	own := spanReport{aiming: e.Frontier.Aiming(), folding: e.Machine.Folding()}
 	for _, origin := range e.region.Others() {
 		held := &own.streams[origin]
 		held.relaysAfter, held.relaysTo = e.Machine.Relayable(origin)
@@ -146,42 +148,53 @@ func (e *Exchange) tickRelay(origin hlc.Region) {
 // isFarBehind compares a copy of a stream with its origin's, whose last write is given.
 // The count alone would not do, since a busy stream has many writes on their way at any moment.
 func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timestamp) bool {
-	many := source.Number > copied.Number+uint64(e.SpanWrites)
+	enough := e.SpanWrites
+	if e.Machine.Folding() { // a replay would also have to fold each write's key
+		enough -= enough / 2
+	}
+	many := source.Number > copied.Number+uint64(enough)
 	return many && source.Epoch == copied.Epoch && last.Sub(copied.Closed) > paceMemory
 }
 
-// aim raises the target if this shard is far behind. It waits until every region is done with the last one,
+// aim raises the target if this shard is far behind. It waits until every region has reached the last one,
 // since a target that kept moving would never be reached.
+//
+// A long leap also waits for the last one's fold, which has the memory. A short one does not. It takes what was
+// written while a long one was on its way.
 func (e *Exchange) aim() {
-	farBehind := false
+	farBehind, folding := false, e.Machine.Folding()
 	var latest hlc.Timestamp
 	for _, origin := range e.region.Others() {
 		r := &e.remotes[origin]
-		if !e.heard(origin) || r.reconciling() || r.spans.busy {
+		if !e.heard(origin) || r.reconciling() || r.spans.aiming {
 			return
 		}
+		folding = folding || r.spans.folding
 		ours, theirs := e.Machine.Position(origin), &r.streams[origin]
 		farBehind = farBehind || (e.isFarBehind(ours, theirs.Position, theirs.last) && e.takesSpans(origin))
 		latest = max(latest, theirs.last)
 	}
-	if farBehind && !e.Frontier.Aiming() && !e.Machine.Folding() {
+	if !farBehind || e.Frontier.Aiming() {
+		return
+	}
+	if !folding || e.furthestTarget(e.LeapWrites/regional.ShortLeapShare) == hlc.Never {
 		e.Counters["span targets"]++
-		e.Frontier.AimAt(min(max(latest, e.Machine.LastWrite(e.region)), e.furthestTarget()))
+		e.Frontier.AimAt(min(max(latest, e.Machine.LastWrite(e.region)), e.furthestTarget(e.LeapWrites)))
 	}
 }
 
-// furthestTarget keeps every region's spans small enough to be folded from memory. It looks at all the copies of all
-// the streams, since the latest target that anybody names is everybody's.
-func (e *Exchange) furthestTarget() hlc.Timestamp {
+// furthestTarget returns the time at which some copy of a stream first lacks so many writes, or Never. It looks at all
+// the copies of all the streams, since the latest target that anybody names is everybody's.
+func (e *Exchange) furthestTarget(writes int) hlc.Timestamp {
 	furthest := hlc.Never
 	own, ownLast := e.Machine.Position(e.region), e.Machine.LastWrite(e.region)
 	for _, other := range e.region.Others() {
 		source := &e.remotes[other].streams[other]
 		inThird := e.remotes[e.region.Third(other)].streams[other].Position
 		furthest = min(furthest,
-			timeOfWrite(e.LeapWrites, e.Machine.Position(other), source.Number, source.last),
-			timeOfWrite(e.LeapWrites, inThird, source.Number, source.last),
-			timeOfWrite(e.LeapWrites, e.remotes[other].streams[e.region].Position, own.Number, ownLast))
+			timeOfWrite(writes, e.Machine.Position(other), source.Number, source.last),
+			timeOfWrite(writes, inThird, source.Number, source.last),
+			timeOfWrite(writes, e.remotes[other].streams[e.region].Position, own.Number, ownLast))
 	}
 	return furthest
 }
@@ -196,7 +209,7 @@ func timeOfWrite(count int, copied regional.Position, lastNumber uint64, last hl
 	return copied.Revealed + hlc.Timestamp(share*float64(last-copied.Revealed))
 }
 
-// awaitsNextLeap reports whether more spans are likely to take an origin's backlog, once this fold has ended.
+// awaitsNextLeap reports whether more spans are likely to take an origin's backlog.
 func (e *Exchange) awaitsNextLeap(origin hlc.Region) bool {
 	source := &e.remotes[origin].streams[origin]
 	return e.Machine.Folding() && e.isFarBehind(e.Machine.Position(origin), source.Position, source.last)
@@ -241,6 +254,7 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 	if e.relays[part.Origin].goal != 0 {
 		e.Frontier.Stride()
 	}
+	in.dropBatches()
 	next := arrival{command: regional.ReceiveSpan(part)}
 	next.took = part.End.Sub(part.After) / time.Duration(max(1, part.Blocks)) * time.Duration(len(part.Content))
 	in.spanID = part.ID

@@ -5,12 +5,17 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -114,6 +119,7 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 				for region := range hlc.Region(hlc.Regions) {
 					s.expect(s.counter(region, "span folds") >= spanShards, "region %d folded too few", region)
 				}
+				s.expect(s.counter(ap, "spans merged early") > 0, "nothing was merged during the cut")
 				s.expect(s.counter(ap, "tombstones collected") > 0, "a tombstone that came in a span is kept for good")
 			})
 		})
@@ -123,13 +129,14 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 func TestALeapTakesOnlyPartOfALongBacklog(t *testing.T) {
 	stageWith(t, 2, func(shape *Shape) {
 		withSpans(shape)
-		shape.Limits.LeapWrites = 40
+		shape.Limits.LeapWrites = 150
 	}, func(s scene) {
 		b := s.cutAndWrite()
+		value := " " + strings.Repeat("v", 200) // so that one window of batches does not pass the target
 		s.Together(hlc.Regions, func(region int) {
 			for round := range 300 {
 				for shard := range spanShards {
-					b.writers[region].gets(causal, "SET "+s.keyIn(shard, fmt.Sprint("late", round%10))+" new", "OK")
+					b.writers[region].gets(causal, "SET "+s.keyIn(shard, fmt.Sprint("late", round%10))+value, "OK")
 				}
 				s.Sleep(30 * time.Millisecond)
 			}
@@ -184,6 +191,109 @@ func TestAFaultAtEachStepOfASpanLosesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The leaver leads the shard, so a sender's merge and a receiver's spans both change hands.
+func TestAMoveAtEachStepOfASpanLosesNothing(t *testing.T) {
+	t.Parallel()
+	for index, step := range spanSteps {
+		t.Run(step.name, func(t *testing.T) {
+			stageWith(t, 1, func(shape *Shape) {
+				withSpans(shape)
+				shape.NodesPerRegion = 4
+			}, func(s scene) {
+				b := s.cutAndWrite()
+				region := []hlc.Region{us, ap}[index%2]
+				for _, origin := range region.Others() {
+					s.fillShard(origin, 0, "more", 1500)
+				}
+				b.heal()
+				s.atOnceWhen("a span is "+step.name, func() bool { return s.leaderIs(region, 0, step.reached) })
+				outsiders := s.except(s.machines(s.Map.Holders(0)))
+				leaver, _, _ := s.cast(region)
+				s.drain(leaver)
+				s.atOnceWhen("a snapshot brings spans", func() bool {
+					return slices.ContainsFunc(outsiders, holdsSpansOfFirstShard)
+				})
+				s.awaitMove()
+				b.converge()
+				b.expectNoCopy()
+				for _, origin := range region.Others() {
+					b.showsIn(region, origin)
+				}
+			})
+		})
+	}
+}
+
+func holdsSpansOfFirstShard(machine *world.Machine) (holds bool) {
+	machine.Visit(func(n *node.Node) {
+		held := n.Replica(0)
+		holds = holds || (held != nil && held.Regional().SpanProgress() != regional.SpanProgress{})
+	})
+	return holds
+}
+
+// ap is cut off again at a step, and struck. By its return it has also merged the write that it must purge.
+func TestAPurgeAtEachStepOfASpanBringsBackOnlyTheWeakerWrites(t *testing.T) {
+	t.Parallel()
+	for index, step := range spanSteps {
+		t.Run(step.name, func(t *testing.T) {
+			stageWith(t, 1, withSpans, func(s scene) {
+				b := s.cutAndWrite()
+				b.heal()
+				b.await([]hlc.Region{ap, us}[index%2], step)
+				key := s.keyIn(0, "n")
+				endSecondCut := s.isolate(s.in(ap)...)
+				var heal func()
+				s.Together(2, func(part int) {
+					if part == 0 {
+						s.Sleep(5 * time.Second) // by when loseWithAP has made its own cut
+						endSecondCut()
+						return
+					}
+					heal = s.loseWithAP(true, func() {
+						shopper := s.visit(ap)
+						shopper.gets(strong, "INCR "+key, "1")
+						shopper.gets(causal, "INCRBY "+key+" 100", "101")
+						s.fillShard(ap, 0, "struck", 60)
+					})
+				})
+				s.visit(us).gets(strong, "GET "+key, "nil")
+				heal()
+				s.awaitPurge()
+				b.converge()
+				s.settlesOn("GET "+key, "100")
+				s.settlesOn("GET "+s.keyIn(0, "struck59"), "some value")
+			})
+		})
+	}
+}
+
+func TestAShortLeapComesDuringTheFoldOfALongOne(t *testing.T) {
+	stageWith(t, 1, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		s.fillShard(us, 0, "more", 3000)
+		b.heal()
+		var first hlc.Vector
+		leaptAgain := func(m *regional.Machine) bool {
+			if first == (hlc.Vector{}) {
+				first = m.Leapt()
+			}
+			return m.Folding() && m.Leapt() != first && m.Settled() < first[us]
+		}
+		key := s.keyIn(0, "meanwhile")
+		count := 0
+		for ; count < 2000 && !s.leaderIs(ap, 0, leaptAgain); count += 2 {
+			s.raw(s.in(us)[0], causal, "INCR", key)
+			s.raw(pick(s.Random, s.in(ap)...), causal, "INCR", key)
+			s.Sleep(20 * time.Millisecond)
+		}
+		s.expect(count < 2000, "what was written since the heal was replayed, or waited for the fold")
+		b.converge()
+		b.expectNoCopy()
+		s.settlesOn("GET "+key, fmt.Sprint(count))
+	})
 }
 
 // cutAgain has a client go from shard to shard in a region that is cut off. Whatever one shows, the others must serve.
@@ -270,6 +380,25 @@ func TestAScanDuringAFoldMissesNoKey(t *testing.T) {
 		request.Timeout = 5 * time.Second
 		response := s.in(ap)[0].Call(&request)
 		s.expect(bytes.Contains(response.Reply, []byte(key)), "the scan gave %q, %v", response.Reply, response.Error)
+		b.converge()
+	})
+}
+
+func TestScansThatGaveUpOnAFoldLeaveRoomForOthers(t *testing.T) {
+	stageWith(t, 1, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		s.fillShard(us, 0, "more", 1500)
+		b.heal()
+		s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, spanSwitched.reached) })
+		leader, _, _ := s.cast(ap)
+		scan := func(timeout time.Duration) *command.Error {
+			request := parse(causal, "SCAN", "0")
+			request.Timeout = timeout
+			return leader.Call(&request).Error
+		}
+		s.Together(100, func(int) { s.expect(scan(50*time.Millisecond) != nil, "a scan did not wait for the fold") })
+		failure := scan(5 * time.Second)
+		s.expect(failure == nil, "a patient scan got %v", failure)
 		b.converge()
 	})
 }

@@ -32,7 +32,7 @@ func (g *generation) add(hashed uint64) {
 // ReadAhead rebuilds a restored ledger's filters in the background. Until they
 // are whole, every new id costs a search of the disk.
 func (l *Ledger) ReadAhead(store disk.Store) {
-	const rowsAtOnce = 16 << 10
+	const rowsAtOnce = 64 << 10
 	lacking := l.current
 	if lacking.unread == nil {
 		lacking = l.previous
@@ -53,6 +53,7 @@ func (l *Ledger) ReadAhead(store disk.Store) {
 			}
 		}
 		l.reading = false
+		l.ReadAhead(store)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 // The zero Merger is empty.
 type Merger struct {
 	entries map[string]*entry
+	size    int
 
 	// Reused from one call to the next.
 	parts   []cell.Part
@@ -33,6 +34,12 @@ type entry struct {
 // leastToMerge spares small entries a merge at every second write.
 const leastToMerge = 512
 
+// entryOverhead is about what an entry costs besides its key, cells and receipts.
+const entryOverhead = 160
+
+// Size returns about how much memory the merger holds.
+func (m *Merger) Size() int { return m.size }
+
 // Add merges a write, and keeps its receipt unless that is empty. It keeps none of their memory.
 func (m *Merger) Add(delta cell.Delta, vector hlc.Vector, receipt []byte) {
 	if len(delta.Parts) == 0 && len(receipt) == 0 {
@@ -45,7 +52,14 @@ func (m *Merger) Add(delta cell.Delta, vector hlc.Vector, receipt []byte) {
 		}
 		e = &entry{key: slices.Clone(delta.Key)}
 		m.entries[string(delta.Key)] = e
+		m.size += entryOverhead + 2*len(delta.Key)
 	}
+	m.size -= len(e.cells) + len(e.receipts)
+	m.addTo(e, delta, vector, receipt)
+	m.size += len(e.cells) + len(e.receipts)
+}
+
+func (m *Merger) addTo(e *entry, delta cell.Delta, vector hlc.Vector, receipt []byte) {
 	if len(receipt) > 0 {
 		w := wire.Writer{Bytes: e.receipts}
 		w.Blob(receipt)
@@ -99,6 +113,7 @@ func (m *Merger) Finish(blockBytes int) (blocks [][]byte, widestBytes int) {
 		entries = append(entries, e)
 	}
 	m.entries = nil
+	m.size = 0
 	slices.SortFunc(entries, func(a, b *entry) int { return Compare(a.key, b.key) })
 	p := packer{blockBytes: blockBytes}
 	for index, e := range entries {

@@ -6,6 +6,9 @@ import "github.com/quayside/tidemark/internal/storage/disk"
 // Until then there is no need to look ahead.
 func (t *Table) Partial() bool { return t.coldFrom != nil || t.dropped }
 
+// MayReadDisk reports whether any use of the table could wait for its rows, or for a layer's.
+func (t *Table) MayReadDisk() bool { return t.Partial() || t.folding.mayReadDisk() }
+
 // Expect starts to fetch what a write to a key is about to need.
 func (t *Table) Expect(store disk.Store, key []byte) {
 	t.expectBlocks(store, key)
@@ -34,12 +37,13 @@ func (t *Table) Foresee(store disk.Store, key []byte) {
 
 // Foresees reports whether Foresee could do anything now.
 func (t *Table) Foresees() bool {
-	return (t.Partial() || t.folding.mayReadDisk()) && t.awaiting == nil
+	return t.MayReadDisk() && t.awaiting == nil
 }
 
 // ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.
 // It is only for the inside of Await.
 func (t *Table) ExpectForeseen(store disk.Store, key []byte) {
+	t.expectBlocks(store, key)
 	if t.lacksForWrite(key) && t.join(store, turn{foreseen: true}, key, false, t.awaiting.done) {
 		t.awaiting.fetches++
 	}

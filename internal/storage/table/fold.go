@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -22,6 +23,9 @@ type Layer struct {
 	Horizon hlc.Timestamp
 	// Passed counts the blocks, from the first, all of whose keys the table's owner has asked for.
 	Passed int
+
+	// mark is the least that a key bears once it has been folded from this layer.
+	mark uint64
 }
 
 // folding is a table's layers.
@@ -39,18 +43,20 @@ type folding struct {
 }
 
 // layerSet is what any goroutine may know of the layers. Their spans are whole, so none of it changes.
-type layerSet struct {
-	mark  uint64
-	spans []*span.Rows
+type layerSet []sharedLayer
+
+type sharedLayer struct {
+	rows *span.Rows
+	mark uint64
 }
 
 // mayAddTo reports whether a key must be folded before it is used. One that is in no span needs no mark.
 func (s *layerSet) mayAddTo(key []byte, mark uint64) bool {
-	if s == nil || mark >= s.mark {
+	if s == nil {
 		return false
 	}
-	for _, rows := range s.spans {
-		if rows.MayHold(key) {
+	for _, layer := range *s {
+		if mark < layer.mark && layer.rows.MayHold(key) {
 			return true
 		}
 	}
@@ -61,6 +67,7 @@ func (s *layerSet) mayAddTo(key []byte, mark uint64) bool {
 // A TryRead that began before a layer was added may lack that layer.
 func (t *Table) SetLayers(layers []*Layer) {
 	f := &t.folding
+	earlier := f.layers
 	f.layers = layers
 	f.fragments = nil
 	f.decoded = cell.Delta{}
@@ -73,15 +80,21 @@ func (t *Table) SetLayers(layers []*Layer) {
 		f.fetches = map[string][]func(){}
 	}
 	f.lastMark++
-	set := &layerSet{mark: f.lastMark}
+	var set layerSet
 	for _, layer := range layers {
-		set.spans = append(set.spans, layer.Rows)
+		if !slices.Contains(earlier, layer) {
+			layer.mark = f.lastMark
+		}
+		set = append(set, sharedLayer{layer.Rows, layer.mark})
 	}
-	f.shared.Store(set)
+	f.shared.Store(&set)
 }
 
-// find returns the block in which a key's entry would begin, if that may have yet to be folded.
-func (l *Layer) find(key []byte) (block int, pending bool) {
+// find returns the block in which a key's entry would begin, if by its mark that may have yet to be folded.
+func (l *Layer) find(key []byte, mark uint64) (block int, pending bool) {
+	if mark >= l.mark {
+		return 0, false
+	}
 	block, mayHold := l.Rows.Find(key)
 	return block, mayHold && block >= l.Passed
 }
@@ -91,9 +104,9 @@ func (t *Table) unfolded(record *Record) bool {
 }
 
 // pending reports whether any layer may have more for a key, and whether finding out would wait for the disk.
-func (t *Table) pending(key []byte) (pending, onDisk bool) {
+func (t *Table) pending(key []byte, mark uint64) (pending, onDisk bool) {
 	for _, layer := range t.folding.layers {
-		block, found := layer.find(key)
+		block, found := layer.find(key, mark)
 		pending = pending || found
 		onDisk = onDisk || (found && !layer.Rows.InMemory(block))
 	}
@@ -106,7 +119,7 @@ func (t *Table) fold(record *Record) {
 	f.parts = f.parts[:0]
 	var vector hlc.Vector
 	for _, layer := range f.layers {
-		block, pending := layer.find(record.key)
+		block, pending := layer.find(record.key, record.mark)
 		if !pending {
 			continue
 		}
@@ -149,7 +162,7 @@ func (l *Layer) appendUncollected(kept, parts []cell.Part, record *Record) []cel
 
 // tryFold folds a key whose head is known, unless that would probably wait for the disk.
 func (t *Table) tryFold(record *Record) (folded bool) {
-	pending, onDisk := t.pending(record.key)
+	pending, onDisk := t.pending(record.key, record.mark)
 	if onDisk || (pending && record.lacksElements()) {
 		return false
 	}
@@ -170,17 +183,22 @@ func (f *folding) mayReadDisk() bool {
 
 // awaitsBlocks reports whether folding a key would wait for a layer's blocks.
 func (t *Table) awaitsBlocks(key []byte) bool {
-	if !t.folding.mayReadDisk() || !t.folding.shared.Load().mayAddTo(key, t.Known(key).mark) {
+	if !t.folding.mayReadDisk() {
 		return false
 	}
-	_, onDisk := t.pending(key)
+	_, onDisk := t.pending(key, t.Known(key).mark)
 	return onDisk
 }
 
 // expectBlocks starts to fetch any blocks that a key needs.
 func (t *Table) expectBlocks(store disk.Store, key []byte) {
-	if t.awaitsBlocks(key) {
+	switch {
+	case !t.awaitsBlocks(key) || len(t.folding.fetches) >= mostFetches:
+	case t.awaiting == nil:
 		t.fetchBlocks(store, key, func() {})
+	default:
+		t.awaiting.fetches++
+		t.fetchBlocks(store, key, t.awaiting.done)
 	}
 }
 
@@ -220,8 +238,9 @@ func (t *Table) fetchBlocks(store disk.Store, key []byte, done func()) {
 			t.blocksFetched(key)
 		}
 	}
+	mark := t.Known(key).mark
 	for _, layer := range f.layers {
-		block, pending := layer.find(key)
+		block, pending := layer.find(key, mark)
 		if pending && !layer.Rows.InMemory(block) {
 			remaining++
 			layer.Rows.Fetch(store, block, finishOne)
