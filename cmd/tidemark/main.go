@@ -48,6 +48,8 @@ func main() {
 		newFeedCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newExportCommand(),
+		newImportCommand(),
 		newCompareCommand(),
 		newVersionCommand(),
 	)

@@ -48,9 +48,9 @@ func appendIDText(text []byte, name string) []byte {
 // EntryID returns the id, as clients see it, of the entry whose cell has this name.
 func EntryID(name string) string { return string(appendIDText(nil, name)) }
 
-// EntryWords returns the fields and values of a live entry, in turn.
-func EntryWords(entry cell.Cell) (words [][]byte) {
-	body := wire.NewReader(entry.Value())
+// EntryWords returns the fields and values of a live entry, in turn, given its cell's value.
+func EntryWords(value []byte) (words [][]byte) {
+	body := wire.NewReader(value)
 	for count := body.Count(); count > 0 && body.More(); count-- {
 		words = append(words, body.Blob())
 	}

@@ -3,15 +3,15 @@ package aside
 import (
 	"bytes"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/ops/record"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// line is one line of the list. Each any is from text, but for a stream entry's content, which is a list of
+// line is one line of the list. Each any is a record.Text, but for a stream entry's content, which is a list of
 // those, and that of a set's member, which is true.
 type line struct {
 	Key    any    `json:"key"`
@@ -37,17 +37,17 @@ var notes = map[finding]string{
 const noteOfEqualValues = "the values are equal, but the cluster's comes from other writes, which may be repeats"
 
 func newLine(held heldCell, theirs cell.Cell, found finding) line {
-	l := line{Key: text(held.key), Type: keytype.Value.String(), Certain: found == lacking, Note: notes[found]}
+	l := line{Key: record.Text(held.key), Type: keytype.Value.String(), Certain: found == lacking, Note: notes[found]}
 	content := valueOf
 	field, isField := strings.CutPrefix(held.Name, table.Fields)
 	switch {
 	case isField:
 		l.Type = keytype.Cart.String()
-		l.Field = text([]byte(field))
+		l.Field = record.Text(field)
 	case table.IsMember(held.Name):
 		collection := table.CollectionOf(held.Name)
 		l.Type = collection.String()
-		l.Member = text([]byte(held.Name[len(table.Members):]))
+		l.Member = record.Text(held.Name[len(table.Members):])
 		if collection == keytype.Set {
 			content = func(cell.Cell) any { return true }
 		}
@@ -80,20 +80,12 @@ func deadlineOf(plain cell.Cell) uint64 {
 	return uint64(plain.Deadline().At) / 1000
 }
 
-func valueOf(live cell.Cell) any { return text(live.Value()) }
+func valueOf(live cell.Cell) any { return record.Text(live.Value()) }
 
 func entryOf(live cell.Cell) any {
 	var words []any
-	for _, word := range evaluate.EntryWords(live) {
-		words = append(words, text(word))
+	for _, word := range evaluate.EntryWords(live.Value()) {
+		words = append(words, record.Text(word))
 	}
 	return words
-}
-
-// text returns a string if JSON can hold the bytes as one, and otherwise an object with them in base 64.
-func text(raw []byte) any {
-	if utf8.Valid(raw) {
-		return string(raw)
-	}
-	return map[string][]byte{"base64": raw}
 }

@@ -23,13 +23,16 @@ type Lookup struct {
 // Layout returns the cluster's shard map.
 func (c *Cluster) Layout() *topology.Map { return &c.layout }
 
+// ID returns what tells this cluster from any other.
+func (c *Cluster) ID() string { return c.id }
+
 // BeginLookup learns what the regions have acknowledged.
 func (c *Cluster) BeginLookup(ctx context.Context, options Options) (*Lookup, error) {
 	source, asked, err := c.choose(options)
 	if err != nil {
 		return nil, err
 	}
-	l := &Lookup{attempt: attempt{Cluster: c, source: source, session: rand.Uint64()}}
+	l := &Lookup{attempt: attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64()}}
 	l.frozen = make([]topology.NodeID, len(c.layout.Shards))
 	l.acknowledged, err = c.markFor(ctx, source, asked)
 	return l, err
@@ -37,8 +40,12 @@ func (c *Cluster) BeginLookup(ctx context.Context, options Options) (*Lookup, er
 
 // Freeze fixes what Cells finds in a shard. Release must follow, whether or not it fails.
 func (l *Lookup) Freeze(ctx context.Context, shard topology.ShardID) error {
-	request := service.Message{Shard: shard, Session: l.session, Vector: l.acknowledged}
-	reply, by, err := l.ask(ctx, l.holders(shard, l.source), service.Freeze, request)
+	return l.freezeAt(ctx, l.holders(shard, l.source), shard, l.acknowledged)
+}
+
+func (l *Lookup) freezeAt(ctx context.Context, nodes []topology.NodeID, shard topology.ShardID, past hlc.Vector) error {
+	request := service.Message{Shard: shard, Session: l.session, Vector: past}
+	reply, by, err := l.ask(ctx, nodes, service.Freeze, request)
 	l.frozen[shard] = by
 	if err == nil {
 		_, err = l.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: reply.Vector})

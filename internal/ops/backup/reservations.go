@@ -21,10 +21,7 @@ func (c *Cluster) mayHaveReservations() bool { return c.layout.Gate.Active >= ve
 // watchReservations takes an image of each shard's reservations, and returns a vector that includes all that those show.
 func (a *attempt) watchReservations(ctx context.Context, acknowledged hlc.Vector) (hlc.Vector, error) {
 	_, err := a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
-		request := service.Message{Shard: shard, Session: a.session, Vector: acknowledged}
-		_, by, err := a.ask(ctx, a.holders(shard, a.source), service.Watch, request)
-		a.frozen[shard] = by
-		return hlc.Vector{}, err
+		return hlc.Vector{}, a.watchShard(ctx, shard, acknowledged)
 	})
 	if err != nil {
 		return acknowledged, err
@@ -33,12 +30,19 @@ func (a *attempt) watchReservations(ctx context.Context, acknowledged hlc.Vector
 	return acknowledged.Join(later), err
 }
 
+func (a *attempt) watchShard(ctx context.Context, shard topology.ShardID, acknowledged hlc.Vector) error {
+	request := service.Message{Shard: shard, Session: a.session, Vector: acknowledged}
+	_, by, err := a.ask(ctx, a.holders(shard, a.source), service.Watch, request)
+	a.frozen[shard] = by
+	return err
+}
+
 // readReservations writes a shard's reservations to a part of their own. It returns none if there are none.
 func (a *attempt) readReservations(ctx context.Context, folder string, shard topology.ShardID) ([]archive.Part, error) {
 	if !a.mayHaveReservations() {
 		return nil, nil
 	}
-	return archive.WriteReservations(folder, int(shard), a.pages(ctx, service.ReadReservations, shard))
+	return archive.WriteReservations(folder, int(shard), a.pages(ctx, service.ReadReservations, shard, ""))
 }
 
 // restoreReservations must come after all else is written, since any of them may be released at once.

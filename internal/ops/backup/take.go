@@ -147,7 +147,7 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 	_, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (_ hlc.Vector, err error) {
 		_, err = a.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: into.Cut})
 		if err == nil {
-			into.Parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, service.Read, shard))
+			into.Parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, service.Read, shard, ""))
 		}
 		if err == nil {
 			reservations[shard], err = a.readReservations(ctx, folder, shard)
@@ -164,9 +164,10 @@ func (a *attempt) askFrozen(ctx context.Context, verb service.Verb, request serv
 	return reply, err
 }
 
-func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.ShardID) iter.Seq2[archive.Page, error] {
+func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.ShardID,
+	from string) iter.Seq2[archive.Page, error] {
 	return func(yield func(archive.Page, error) bool) {
-		for place := ""; ; {
+		for place := from; ; {
 			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place})
 			if place = reply.Place; !yield(reply.Data, err) || place == "" {
 				return

@@ -4,6 +4,7 @@ package textfile
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"unicode/utf8"
 
@@ -25,6 +26,11 @@ func Read(path string) ([]byte, error) {
 		number++
 	}
 	return text, nil
+}
+
+// NewReader is for text that is too long to hold. It decodes as Read does, and leaves all checks to its caller.
+func NewReader(text io.Reader) io.Reader {
+	return transform.NewReader(text, unicode.BOMOverride(transform.Nop))
 }
 
 // ReadLoosely is Read for a format that ignores all but ASCII. It passes on bytes that are not UTF-8.

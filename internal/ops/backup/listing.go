@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"context"
+	"iter"
+
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+)
+
+// FreezeWhole is Freeze for a caller of EachItem and EachReservation. It takes a backup's steps, for one shard.
+func (l *Lookup) FreezeWhole(ctx context.Context, shard topology.ShardID) error {
+	if !l.mayHaveReservations() {
+		return l.Freeze(ctx, shard)
+	}
+	err := l.watchShard(ctx, shard, l.acknowledged)
+	if err != nil {
+		return err
+	}
+	later, err := l.markFor(ctx, l.source, l.asked)
+	if err != nil {
+		return err
+	}
+	return l.freezeAt(ctx, []topology.NodeID{l.frozen[shard]}, shard, l.acknowledged.Join(later))
+}
+
+// EachItem visits a frozen shard's live cells and deadlines, from a table.Place on. Those of a key come together.
+func (l *Lookup) EachItem(ctx context.Context, shard topology.ShardID, from string,
+	visit func(archive.Item) error) error {
+	return eachItem(l.pages(ctx, service.Read, shard, from), visit)
+}
+
+// EachReservation visits a frozen shard's reservations. Each item has a key, an id and its row.
+func (l *Lookup) EachReservation(ctx context.Context, shard topology.ShardID, visit func(archive.Item) error) error {
+	if !l.mayHaveReservations() {
+		return nil
+	}
+	return eachItem(l.pages(ctx, service.ReadReservations, shard, ""), visit)
+}
+
+func eachItem(pages iter.Seq2[archive.Page, error], visit func(archive.Item) error) error {
+	for page, err := range pages {
+		if err != nil {
+			return err
+		}
+		items, err := page.Items()
+		if err != nil {
+			return err
+		}
+		for _, item := range items {
+			err = visit(item)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package exporter
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
+	"github.com/quayside/tidemark/internal/ops/record"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+var errUnreadable = errors.New("this program cannot read it; use the same release of tidemark as the nodes")
+
+// assembly collects one key's items. Concurrent writes may have given it elements of several types.
+type assembly struct {
+	key        string
+	elements   [keytype.Count][]record.Element
+	ids        []string
+	deadline   int64
+	unreadable bool
+}
+
+func (a *assembly) add(item archive.Item) {
+	name := string(item.Name)
+	of := keytype.Value
+	if name != "" {
+		of = table.CollectionOf(name)
+	}
+	var element record.Element
+	switch {
+	case item.IsDeadline():
+		a.deadline, _ = strconv.ParseInt(string(item.Value), 10, 64)
+		a.unreadable = a.unreadable || a.deadline <= 0
+		return
+	case of == keytype.Value:
+		element = record.Element{string(item.Value)}
+	case of == keytype.Cart:
+		element = record.Element{name[len(table.Fields):], string(item.Value)}
+	case of == keytype.Thread:
+		a.ids = append(a.ids, evaluate.EntryID(name))
+		for _, word := range evaluate.EntryWords(item.Value) {
+			element = append(element, string(word))
+		}
+	default:
+		a.unreadable = true
+		return
+	}
+	a.elements[of] = append(a.elements[of], element)
+}
+
+// record returns the key as clients see it, with only the type that hides the others. It may have no elements.
+func (a *assembly) record() (record.Record, error) {
+	if a.unreadable {
+		return record.Record{}, errUnreadable
+	}
+	shown := keytype.Value
+	for _, collection := range keytype.Collections {
+		if len(a.elements[collection]) > 0 {
+			shown = collection
+		}
+	}
+	return record.Record{
+		Key: a.key, Type: record.Type(shown.String()), Elements: a.elements[shown], IDs: a.ids, Deadline: a.deadline,
+	}, nil
+}

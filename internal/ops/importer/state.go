@@ -1,0 +1,256 @@
+package importer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/ops/record"
+)
+
+// intentPrefix starts the name of a file that lists one group's intents.
+const intentPrefix = "intents-"
+
+// An intent is on disk from before a collection's first write until after its last. It tells a later run that a part
+// of the key is the import's own work. And it gives that run the ONCE ids of the writes that may still be on their way.
+type intent struct {
+	Key   record.Text `json:"key"`
+	Nonce string      `json:"nonce"`
+}
+
+// checkpoint says that every key before Position has been carried or named.
+type checkpoint struct {
+	// Of names the source and the flags. A position means nothing with others.
+	Of string `json:"of"`
+	// Region is the only one in which the ids of the intents hold.
+	Region string `json:"region"`
+	// Token is any that the cluster has issued, since no other accepts it. It is empty before the first write.
+	Token    string `json:"token"`
+	Position string `json:"position"`
+	Named    int64  `json:"named"`
+	// Inherited has the intents of earlier runs, until their keys have been met again.
+	Inherited []intent `json:"inherited"`
+}
+
+// state keeps the folder from which an import can go on after a kill at any moment.
+type state struct {
+	folder *record.StateFolder
+	target *Target
+
+	mutex sync.Mutex
+	saved checkpoint
+	queue []*group // in the source's order, from the first that is not done
+	// namedSincePosition counts failures that a later run would name again.
+	namedSincePosition int64
+
+	// inheritedMutex is apart from the other, since that is held while the disk is waited for.
+	inheritedMutex sync.Mutex
+	inherited      map[string]string // nonces by key
+}
+
+func openState(ctx context.Context, i Import) (*state, error) {
+	folder, err := record.OpenStateFolder(i.StatePath)
+	if err != nil {
+		return nil, err
+	}
+	s := &state{folder: folder, target: i.Target, inherited: map[string]string{}}
+	err = s.load(ctx, i)
+	if err == nil {
+		err = s.inherit()
+	}
+	if err != nil {
+		folder.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *state) load(ctx context.Context, i Import) error {
+	s.saved.Region = s.target.region
+	found, err := s.folder.Load(record.CheckpointFile, &s.saved)
+	if err != nil {
+		return err
+	}
+	same, err := s.target.adoptToken(ctx, s.saved.Token)
+	switch {
+	case err != nil:
+		return err
+	case !same:
+		return fmt.Errorf("%s is from an interrupted import into another cluster; remove it, or give another --state",
+			s.folder.Path)
+	case s.saved.Region != s.target.region:
+		return fmt.Errorf("%s is from an interrupted import into the region %q; go on there", s.folder.Path, s.saved.Region)
+	}
+	of := fmt.Sprintf("%q %q %t", i.Source.Name(), i.Selection, i.Replace)
+	if s.saved.Of != of || s.saved.Token == "" {
+		s.rewind()
+	}
+	s.saved.Of = of
+	if found {
+		i.Report.Resume(s.saved.Named)
+	}
+	return nil
+}
+
+func (s *state) rewind() {
+	s.saved.Position = ""
+	s.saved.Named = 0
+}
+
+// inherit moves the intents that an earlier run has left into the checkpoint.
+func (s *state) inherit() error {
+	names, err := s.files(intentPrefix)
+	if err != nil {
+		return err
+	}
+	all := s.saved.Inherited
+	for _, name := range names {
+		var intents []intent
+		if strings.HasSuffix(name, ".json") { // any other was never whole, so no write followed it
+			_, err = s.folder.Load(name, &intents)
+		}
+		if err != nil {
+			return err
+		}
+		all = append(all, intents...)
+	}
+	for _, each := range all {
+		s.inherited[string(each.Key)] = each.Nonce
+	}
+	err = s.save()
+	if err != nil {
+		return err
+	}
+	return s.forget(intentPrefix)
+}
+
+func (s *state) files(prefix string) (names []string, _ error) {
+	entries, err := os.ReadDir(s.folder.Path)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (s *state) forget(prefix string) error {
+	names, err := s.files(prefix)
+	for _, name := range names {
+		err = errors.Join(err, s.folder.Forget(name))
+	}
+	return err
+}
+
+func (s *state) remove() error { return s.forget(record.CheckpointFile) }
+
+func (s *state) inheritedNonce(key string) (nonce string, found bool) {
+	s.inheritedMutex.Lock()
+	defer s.inheritedMutex.Unlock()
+	nonce, found = s.inherited[key]
+	return nonce, found
+}
+
+func (s *state) disinherit(key string) {
+	s.inheritedMutex.Lock()
+	defer s.inheritedMutex.Unlock()
+	delete(s.inherited, key)
+}
+
+// inheritedKeys is for when all groups have ended.
+func (s *state) inheritedKeys() []string { return slices.Sorted(maps.Keys(s.inherited)) }
+
+func (s *state) enqueue(g *group) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, g)
+}
+
+// begin gives jobs their nonces, and saves their intents. It returns the name of that file, if one is needed.
+func (s *state) begin(jobs []*job) (intentFile string, _ error) {
+	nonce := rand.Text()[:16] // 80 bits. The cluster stores every id, so they are kept short.
+	var intents []intent
+	for _, j := range jobs {
+		j.freshNonce = nonce
+		if j.resumed {
+			continue
+		}
+		j.nonce = nonce
+		if j.Type != record.String { // which takes one write, and a repeat of that does no harm
+			intents = append(intents, intent{record.Text(j.Key), nonce})
+		}
+	}
+	if len(intents) == 0 {
+		return "", nil
+	}
+	intentFile = intentPrefix + nonce + ".json"
+	return intentFile, s.folder.Save(intentFile, intents)
+}
+
+// end takes a group whose keys have all been carried or named.
+func (s *state) end(g *group, intentFile string) error {
+	if intentFile != "" {
+		err := s.folder.Forget(intentFile)
+		if err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	g.done = true
+	for len(s.queue) > 0 && s.queue[0].done {
+		s.pass(s.queue[0])
+		s.queue = s.queue[1:]
+	}
+	return nil
+}
+
+// keepSaving saves checkpoints until the context ends.
+func (s *state) keepSaving(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(record.CheckpointInterval):
+			err = s.save()
+		}
+	}
+	return err
+}
+
+func (s *state) pass(g *group) {
+	s.namedSincePosition += g.named.Load()
+	if g.position != "" {
+		s.saved.Position = g.position
+		s.saved.Named += s.namedSincePosition
+		s.namedSincePosition = 0
+	}
+}
+
+// saveAtExit is for when all groups have ended.
+func (s *state) saveAtExit(rewind bool) error {
+	if rewind {
+		s.rewind()
+	}
+	return s.save()
+}
+
+func (s *state) save() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.saved.Token = s.target.anyToken()
+	s.saved.Inherited = nil
+	s.inheritedMutex.Lock()
+	for key, nonce := range s.inherited {
+		s.saved.Inherited = append(s.saved.Inherited, intent{record.Text(key), nonce})
+	}
+	s.inheritedMutex.Unlock()
+	return s.folder.Save(record.CheckpointFile, s.saved)
+}

@@ -1,0 +1,163 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/ops/record"
+	"github.com/quayside/tidemark/internal/security/login"
+)
+
+const (
+	// mostLookups bounds those under way, each of which may hold readBytes.
+	mostLookups = 4
+	// sendingBytes bounds the writes under way. Nodes would only refuse more, and every repeat sends its bytes again.
+	sendingBytes = 4 << 20
+	// wordBytes is what a word counts for in that, besides its length.
+	wordBytes = 64
+)
+
+// Target is one region of the cluster that takes the keys.
+type Target struct {
+	region string
+	report *record.Report
+	// writes go through the Go client, which routes them and repeats them safely.
+	writes  *client.Client
+	sending *semaphore.Weighted
+	// reads are bare commands, since only those are sure to see all that the region has acknowledged.
+	reads   fetcher
+	lookups *semaphore.Weighted
+	token   atomic.Pointer[string]
+}
+
+// Dial connects to some nodes of one region, with the context's login.
+func Dial(ctx context.Context, addresses []string, report *record.Report) (*Target, error) {
+	entry := login.From(ctx)
+	writes, err := client.Dial(ctx, client.Options{
+		Addresses: addresses, TLS: entry.TLS, User: entry.User, Password: entry.Password,
+	})
+	if err != nil {
+		return nil, err
+	}
+	options := redis.Options{TLSConfig: entry.TLS, Password: entry.Password}
+	if entry.Password != "" {
+		options.Username = cmp.Or(entry.User, "default") + "+causal"
+	}
+	t := &Target{
+		report:  report,
+		writes:  writes,
+		sending: semaphore.NewWeighted(sendingBytes),
+		reads:   fetcher{server: newClusterClient(addresses, options)},
+		lookups: semaphore.NewWeighted(mostLookups),
+	}
+	info := redis.NewInfoCmd(ctx, "INFO", "server")
+	err = t.reads.send(ctx, info)
+	if err == nil {
+		err = cmp.Or(info.Err(), t.reads.readClock(ctx))
+	}
+	if err != nil {
+		t.Close()
+		return nil, fmt.Errorf("connecting to %v: %w", addresses, err)
+	}
+	t.region = info.Item("Server", "region")
+	return t, nil
+}
+
+// Close ends the connections.
+func (t *Target) Close() {
+	t.writes.Close()
+	t.reads.server.Close()
+}
+
+// now is by the cluster's clock, so that a wrong one on this machine drops no key as expired.
+func (t *Target) now() time.Time { return t.reads.now() }
+
+// anyToken returns a token that the cluster has issued, or nothing before the first write.
+func (t *Target) anyToken() string { return *cmp.Or(t.token.Load(), new(string)) }
+
+// adoptToken reports whether what anyToken gave an earlier run can have come from this cluster.
+func (t *Target) adoptToken(ctx context.Context, token string) (bool, error) {
+	if token == "" {
+		return true, nil
+	}
+	merge := redis.NewCmd(ctx, "MERGETOKENS", token)
+	err := t.reads.send(ctx, merge)
+	if redis.HasErrorPrefix(err, client.ErrBadToken.Class) {
+		return false, nil
+	}
+	t.token.Store(&token)
+	return true, cmp.Or(err, merge.Err())
+}
+
+// lookUp visits what the region has of each key.
+func (t *Target) lookUp(ctx context.Context, keys []string, visit func(index int, present *fetched)) error {
+	err := t.lookups.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer t.lookups.Release(1)
+	index := 0
+	for some := range slices.Chunk(keys, batchKeys) {
+		err = t.reads.fetch(ctx, some, func(found []fetched) error {
+			for at := range found {
+				visit(index, &found[at])
+				index++
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("looking for keys in the cluster: %w", err)
+		}
+	}
+	return nil
+}
+
+// writer sends one key's requests, each after the last.
+type writer struct {
+	target  *Target
+	session *client.Session
+	level   client.Level
+}
+
+func (t *Target) newWriter() *writer {
+	return &writer{target: t, session: t.writes.Session(), level: client.Causal}
+}
+
+// send goes on where the Go client gives up, as in an overload. A write needs a ONCE id.
+func (w *writer) send(ctx context.Context, once string, words []string) (reply any, err error) {
+	weight := int64(min(bytesOf(words)+wordBytes*len(words), sendingBytes))
+	err = w.target.sending.Acquire(ctx, weight)
+	if err != nil {
+		return nil, err
+	}
+	defer w.target.sending.Release(weight)
+	err = persist(ctx, func() (bool, error) {
+		reply, err = w.session.Once(once).Do(ctx, w.level, words...)
+		failure, failed := errors.AsType[*client.Error](err)
+		return failed && mayPass(failure.Class), err
+	})
+	if err == nil && once != "" {
+		w.target.report.Writes.Add(1)
+		if w.target.token.Load() == nil {
+			w.target.token.Store(new(w.session.Token()))
+		}
+	}
+	return reply, err
+}
+
+// faultsKey reports whether an error of this class is about one key, so that the others can go on.
+func faultsKey(class string) bool { return class == "ERR" || class == "NOPERM" || class == "WRONGTYPE" }
+
+// mayPass reports whether a request that has failed with this class of error is worth repeating.
+func mayPass(class string) bool {
+	return !faultsKey(class) && !slices.Contains([]string{"LEVEL", "NOAUTH", "WRONGPASS", "BADTOKEN"}, class)
+}

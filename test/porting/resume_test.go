@@ -1,0 +1,137 @@
+package porting
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/ops/backup"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+	"github.com/quayside/tidemark/internal/ops/exporter"
+	"github.com/quayside/tidemark/internal/ops/record"
+	"github.com/quayside/tidemark/internal/security/login"
+)
+
+// A strong write from the farthest region takes longer than the program needs to start again.
+// So each run finds some of the last one's entries still on their way.
+func (c cluster) testAnImportSurvivesKills(t *testing.T) {
+	const threads, strongEntries = 16, 30
+	address, source := startRedis(t, "")
+	const fill = "for i = 1, ARGV[1] do redis.call('XADD', KEYS[1], '*', 'n', math.floor(i / 2)) end"
+	for number := range threads {
+		do(t, source, "EVAL", fill, 1, fmt.Sprint(strongPrefix, "killed:", number), strongEntries)
+		do(t, source, "EVAL", fill, 1, fmt.Sprint("killed:", number), 300)
+	}
+	do(t, source, "EVAL", "for i = 1, 3000 do redis.call('HSET', KEYS[1], i, i) end", 1, strongPrefix+"killed:wide")
+	do(t, source, "PEXPIREAT", strongPrefix+"killed:wide", farOff)
+	members, err := c.Members()
+	must(t, err)
+	far := c.connect(t, members[2].Address)
+	length := func() int64 { return do(t, far, "XLEN", strongPrefix+"killed:0").(int64) }
+
+	folder := t.TempDir()
+	for kills := 0; length() < strongEntries/2; kills++ {
+		before := length()
+		var grewAt time.Time
+		c.runIn(t, folder, "", "import", "redis://"+address, "--region", "ap").killWhen(t, func() bool {
+			if length() < before+2 {
+				grewAt = time.Now()
+				return false
+			}
+			return time.Since(grewAt) > time.Duration(kills)*5*time.Millisecond
+		})
+	}
+	c.runIn(t, folder, "", "import", "redis://"+address).failed(t, `into the region "ap"`)
+	c.runIn(t, folder, "", "import", "redis://"+address, "--region", "ap").succeeded(t, "going on")
+	expectCopies(t, source, far)
+	if do(t, far, "TTL", strongPrefix+"killed:wide").(int64) <= 0 {
+		t.Error("the hash has lost its deadline")
+	}
+	must(t, os.Remove(folder)) // which fails if any state is left
+}
+
+func (c cluster) testAHalfWrittenKeyThatHasGoneIsNamed(t *testing.T) {
+	const key = strongPrefix + "gone"
+	address, source := startRedis(t, "")
+	for number := range 1000 {
+		do(t, source, "XADD", key, "*", "n", number)
+	}
+	folder := t.TempDir()
+	c.runIn(t, folder, "", "import", "redis://"+address).
+		killWhen(t, func() bool { return do(t, c.direct, "EXISTS", key) == int64(1) })
+	do(t, source, "DEL", key)
+	c.runIn(t, folder, "", "import", "redis://"+address).failed(t, key+`": an interrupted run may have written only part`)
+}
+
+func (c cluster) testBothGoOnFromTheirCheckpoints(t *testing.T) {
+	const keys = 20_000
+	var lines strings.Builder
+	for number := range keys {
+		lines.WriteString(stringLine(fmt.Sprint("resumed:", number), strings.Repeat("v", 300)))
+	}
+	const slowKey = strongPrefix + "slow"
+	slow := `{"key":"` + slowKey + `","type":"stream","value":[` + strings.Repeat(`{"fields":["f","v"]},`, 39) +
+		`{"fields":["f","v"]}]}`
+	input := "a bad line\n" + lines.String() + slow
+	folder := t.TempDir()
+	c.runIn(t, folder, input, "import", "-", "--state", "state").
+		killWhen(t, func() bool { return mentions(filepath.Join(folder, "state"), `"named":1`) })
+	must(t, os.CopyFS(filepath.Join(folder, "copy"), os.DirFS(filepath.Join(folder, "state"))))
+	c.runIn(t, folder, lines.String(), "import", "-", "--state", "copy").failed(t, "not those of the interrupted run")
+	do(t, c.direct, "SET", "resumed:0", "changed since") // it would be named, if it were looked at again
+	c.runIn(t, folder, input, "import", "-", "--state", "state").failed(t, "had named 1", "and 1 could not")
+	expect(t, c.direct, "40", "XLEN", slowKey)
+	do(t, c.direct, "SET", "resumed:0", strings.Repeat("v", 300))
+	expectLines(t, c.exportWithAnInterruption(t, "resumed:"), lines.String())
+}
+
+func mentions(stateFolder, text string) bool {
+	checkpoint, _ := os.ReadFile(filepath.Join(stateFolder, record.CheckpointFile))
+	return strings.Contains(string(checkpoint), text)
+}
+
+// exportWithAnInterruption runs in this process, since the program would end too soon to be killed at a chosen point.
+// An export that fails tidies nothing, so it leaves what a kill would.
+func (c cluster) exportWithAnInterruption(t *testing.T, prefix string) string {
+	entry, err := c.Login()
+	must(t, err)
+	members, err := c.Members()
+	must(t, err)
+	ctx, interrupt := context.WithCancel(login.With(t.Context(), entry))
+	defer interrupt()
+	source, err := backup.Open(ctx, members)
+	must(t, err)
+	call := source.Call
+	reads := 0
+	source.Call = func(ctx context.Context, address string, words ...string) (resp.Value, error) {
+		if words[2] != string(service.Read) {
+			return call(ctx, address, words...)
+		}
+		reads++
+		switch reads {
+		case 2:
+			time.Sleep(record.CheckpointInterval) // so that one is due at the next key
+			return resp.Value{}, service.ErrSessionLost
+		case 4:
+			interrupt()
+			return resp.Value{}, context.Canceled
+		}
+		return call(ctx, address, words...)
+	}
+	file := filepath.Join(t.TempDir(), "keys.jsonl")
+	export := exporter.Export{Cluster: source, Selection: []string{prefix}, Report: &record.Report{Log: t.Logf}}
+	err = export.ToFile(ctx, file)
+	if err == nil || exists(file) || mentions(file+".partial", `"bytes":0`) {
+		t.Fatalf("the export was not interrupted after a checkpoint: %v", err)
+	}
+	c.run(t, "", "export", file).failed(t, "other flags")
+	c.run(t, "", "export", file, "--prefix", prefix, "--region", "eu").succeeded(t, "going on", "exported 20000 keys")
+	saved, err := os.ReadFile(file)
+	must(t, err)
+	return string(saved)
+}
