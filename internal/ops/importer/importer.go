@@ -23,7 +23,7 @@ const (
 	batchKeys  = 1000
 	batchBytes = 4 << 20
 	// openKeys and openBytes bound the keys that have been read and are not yet written. A larger key goes alone.
-	openKeys  = 4096
+	openKeys  = 8192
 	openBytes = 64 << 20
 )
 

@@ -20,6 +20,9 @@ import (
 // replyTimeout allows for readBytes on a slow link.
 const replyTimeout = 30 * time.Second
 
+// routesInterval is how often a cluster's routes are read again. A node that has died redirects nobody.
+const routesInterval = 2 * time.Second
+
 // Redis is a live Redis or Valkey, standalone or a cluster. It is only read.
 type Redis struct {
 	fetcher
@@ -49,7 +52,7 @@ func OpenRedis(ctx context.Context, options redis.Options, databaseChosen bool, 
 	r.server = first
 	if info.Item("Cluster", "cluster_enabled") == "1" {
 		first.Close()
-		r.server = newClusterClient([]string{options.Addr}, r.options)
+		r.server = newClusterClient([]string{options.Addr}, options)
 	}
 	// An older or hosted server may lack these commands.
 	r.tellsDeadlines = knowsCommand(r.server.PExpireTime(ctx, "probe").Err())
@@ -67,7 +70,8 @@ func knowsCommand(err error) bool {
 func newClusterClient(addresses []string, like redis.Options) *redis.ClusterClient {
 	options := &redis.ClusterOptions{
 		Addrs: addresses, Username: like.Username, Password: like.Password, TLSConfig: like.TLSConfig,
-		Protocol: 2, ReadTimeout: replyTimeout,
+		Protocol: 2, ReadTimeout: like.ReadTimeout, MaxRedirects: 1, // fetcher.send repeats what fails
+		ClusterStateReloadInterval: routesInterval,
 	}
 	options.NewClient = func(node *redis.Options) *redis.Client {
 		node.DB = like.DB // a cluster of Valkey can have several

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 const (
 	// mostLookups bounds those under way, each of which may hold readBytes.
 	mostLookups = 4
+	// lookupTimeout is short enough to leave a paused node, and ask another within patience.
+	lookupTimeout = 10 * time.Second
 	// sendingBytes bounds the writes under way. Nodes would only refuse more, and every repeat sends its bytes again.
 	sendingBytes = 4 << 20
 	// wordBytes is what a word counts for in that, besides its length.
@@ -35,6 +38,7 @@ type Target struct {
 	sending *semaphore.Weighted
 	// reads are bare commands, since only those are sure to see all that the region has acknowledged.
 	reads   fetcher
+	nodes   *redis.ClusterClient
 	lookups *semaphore.Weighted
 	token   atomic.Pointer[string]
 }
@@ -48,15 +52,17 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	if err != nil {
 		return nil, err
 	}
-	options := redis.Options{TLSConfig: entry.TLS, Password: entry.Password}
+	options := redis.Options{TLSConfig: entry.TLS, Password: entry.Password, ReadTimeout: lookupTimeout}
 	if entry.Password != "" {
 		options.Username = cmp.Or(entry.User, "default") + "+causal"
 	}
+	nodes := newClusterClient(addresses, options)
 	t := &Target{
 		report:  report,
 		writes:  writes,
 		sending: semaphore.NewWeighted(sendingBytes),
-		reads:   fetcher{server: newClusterClient(addresses, options)},
+		reads:   fetcher{server: nodes},
+		nodes:   nodes,
 		lookups: semaphore.NewWeighted(mostLookups),
 	}
 	info := redis.NewInfoCmd(ctx, "INFO", "server")
@@ -75,7 +81,7 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 // Close ends the connections.
 func (t *Target) Close() {
 	t.writes.Close()
-	t.reads.server.Close()
+	t.nodes.Close()
 }
 
 // now is by the cluster's clock, so that a wrong one on this machine drops no key as expired.
@@ -107,7 +113,11 @@ func (t *Target) lookUp(ctx context.Context, keys []string, visit func(index int
 	defer t.lookups.Release(1)
 	index := 0
 	for some := range slices.Chunk(keys, batchKeys) {
-		err = t.reads.fetch(ctx, some, func(found []fetched) error {
+		fetch := t.reads.fetch
+		if t.hasNone(ctx, some) {
+			fetch = fetchMissing
+		}
+		err = fetch(ctx, some, func(found []fetched) error {
 			for at := range found {
 				visit(index, &found[at])
 				index++
@@ -119,6 +129,35 @@ func (t *Target) lookUp(ctx context.Context, keys []string, visit func(index int
 		}
 	}
 	return nil
+}
+
+// hasNone reports whether the region is sure to have none of the keys. Bare commands wait for the disk one after
+// another, whereas one EXISTS loads all its keys at once. So this is quick, and makes a fetch after it quick too.
+func (t *Target) hasNone(ctx context.Context, keys []string) bool {
+	byNode := map[*redis.Client][]string{}
+	for _, key := range keys {
+		node, err := t.nodes.MasterForKey(ctx, key)
+		if err != nil {
+			return false
+		}
+		byNode[node] = append(byNode[node], key)
+	}
+	var mayHaveSome atomic.Bool
+	var asking sync.WaitGroup
+	for node, own := range byNode {
+		asking.Go(func() {
+			count, err := node.Exists(ctx, own...).Result()
+			if err != nil || count > 0 {
+				mayHaveSome.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return !mayHaveSome.Load()
+}
+
+func fetchMissing(_ context.Context, keys []string, visit func([]fetched) error) error {
+	return visit(make([]fetched, len(keys)))
 }
 
 // writer sends one key's requests, each after the last.
