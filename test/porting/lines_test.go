@@ -14,6 +14,8 @@ const everyType = `{"key":"lines:count","type":"string","deadline":4102444800123
 {"key":{"base64":"bGluZXM6/w=="},"type":"string","value":{"base64":"/gA="}}
 {"key":"lines:é \"<\n","type":"string","value":""}
 {"key":"lines:cart","type":"hash","deadline":4102444800123,"value":[["hat","1"],[{"base64":"/w=="},"\u0000"]]}
+{"key":"lines:tags","type":"set","deadline":4102444800123,"value":["","red",{"base64":"/w=="}]}
+{"key":"lines:ranks","type":"zset","value":[["ann","1.5"],["bob","-inf"]]}
 `
 
 func stringLine(key, value string) string {
@@ -48,8 +50,11 @@ func (c cluster) testLinesComeBackTheSame(t *testing.T) {
 }
 
 func (c cluster) testExistingKeys(t *testing.T) {
+	lines := ""
+	export := []string{"export"}
 	for _, prefix := range []string{"existing:", strongPrefix + "existing:"} {
-		lines := strings.ReplaceAll(`{"key":"@value","type":"string","value":"new"}
+		export = append(export, "--prefix", prefix)
+		lines += strings.ReplaceAll(`{"key":"@value","type":"string","value":"new"}
 {"key":"@timed","type":"string","value":"1"}
 {"key":"@part","type":"hash","value":[["a","1"],["b","2"]]}
 {"key":"@other","type":"hash","value":[["a","1"]]}
@@ -62,12 +67,12 @@ func (c cluster) testExistingKeys(t *testing.T) {
 		} {
 			do(t, c.direct, append([]any{"STRONG", "-", "TIMEOUT", 60000}, write...)...)
 		}
-		before := c.run(t, "", "export", "--prefix", prefix).succeeded(t)
-		c.run(t, lines, "import", "-").failed(t, `part": the cluster has it`, "1 were there already", "5 could not")
-		expectLines(t, c.run(t, "", "export", "--prefix", prefix).succeeded(t), before)
-		c.run(t, lines, "import", "-", "--replace").succeeded(t, "imported 5 keys")
-		expectLines(t, c.run(t, "", "export", "--prefix", prefix).succeeded(t), lines)
 	}
+	before := c.run(t, "", export...).succeeded(t)
+	c.run(t, lines, "import", "-").failed(t, `part": the cluster has it`, "2 were there already", "10 could not")
+	expectLines(t, c.run(t, "", export...).succeeded(t), before)
+	c.run(t, lines, "import", "-", "--replace").succeeded(t, "imported 10 keys")
+	expectLines(t, c.run(t, "", export...).succeeded(t), lines)
 	repeats := stringLine("twice", "a") + stringLine("twice", "b")
 	c.run(t, repeats, "import", "-").failed(t, "imported 1 keys", `"twice"`)
 	expect(t, c.direct, "a", "GET", "twice")
@@ -92,7 +97,7 @@ func (c cluster) testRights(t *testing.T) {
 // The import judges a key's size before it writes, and must draw the line just where a node does.
 func (c cluster) testTheLargestKeys(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it writes over 60 MiB")
+		t.Skip("it writes 32 MiB")
 	}
 	// These are what a node counts for each element besides its value.
 	for kind, overhead := range map[string]int{"hash": 18, "stream": 39} {
@@ -116,6 +121,23 @@ func (c cluster) testTheLargestKeys(t *testing.T) {
 			t.Error("a node takes the hash that the import refused")
 		}
 		do(t, c.direct, "CAUSAL", "-", "TIMEOUT", 60000, "DEL", key)
+	}
+}
+
+func (c cluster) testTheLargestSortedSet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 16 MiB")
+	}
+	const memberBytes, overhead = 1024, 65
+	var members []string
+	for number := range command.MaxCollectionBytes / memberBytes {
+		members = append(members, fmt.Sprintf(`["%0*d","1"]`, memberBytes-overhead, number))
+	}
+	line := `{"key":"largest:ranks","type":"zset","value":[` + strings.Join(members, ",") + `]}`
+	c.run(t, strings.Replace(line, "0", "00", 1), "import", "-").failed(t, "it is too large", "in 0 writes")
+	c.run(t, line, "import", "-").succeeded(t, "imported 1 keys")
+	if c.direct.Do(t.Context(), "ZADD", "largest:ranks", 1, "").Err() == nil {
+		t.Error("a node has room for more")
 	}
 }
 

@@ -20,6 +20,8 @@ func (c cluster) testFromRedis(t *testing.T) {
 		do(t, source, "INCRBY", prefix+"count", 41)
 		do(t, source, "HSET", prefix+"cart", "hat", 2, "\xff", "")
 		do(t, source, "PEXPIREAT", prefix+"cart", farOff)
+		do(t, source, "SADD", prefix+"tags", "", 7, "\xff")
+		do(t, source, "ZADD", prefix+"ranks", "0.1", "\xff", "-inf", "last", "1e300", "first", "5e-324", "")
 		for number := range 5 {
 			do(t, source, "XADD", prefix+"chat", "*", "z", number, "a", "\xff", "z", "again")
 		}

@@ -65,6 +65,7 @@ func TestImportAndExport(t *testing.T) {
 		"AHalfWrittenKeyThatHasGoneIsNamed": c.testAHalfWrittenKeyThatHasGoneIsNamed,
 	})
 	t.Run("TheLargestKeys", c.testTheLargestKeys)
+	t.Run("TheLargestSortedSet", c.testTheLargestSortedSet)
 }
 
 func runLists(t *testing.T, lists ...map[string]func(*testing.T)) {
@@ -233,6 +234,12 @@ func content(t *testing.T, server *redis.Client, key string) string {
 		value, err = server.Get(ctx, key).Result()
 	case "hash":
 		value, err = server.HGetAll(ctx, key).Result()
+	case "set":
+		value, err = server.SMembersMap(ctx, key).Result()
+	case "zset":
+		var members []redis.Z
+		members, err = server.ZRangeWithScores(ctx, key, 0, -1).Result()
+		value = fmt.Sprint(members)
 	case "stream":
 		var entries []any
 		for _, entry := range do(t, server, "XRANGE", key, "-", "+").([]any) {

@@ -38,6 +38,10 @@ func (a *assembly) add(item archive.Item) {
 		element = record.Element{string(item.Value)}
 	case of == keytype.Cart:
 		element = record.Element{name[len(table.Fields):], string(item.Value)}
+	case of == keytype.Set:
+		element = record.Element{name[len(table.Members):]}
+	case of == keytype.SortedSet:
+		element = record.Element{name[len(table.SortedMembers):], string(item.Value)}
 	case of == keytype.Thread:
 		a.ids = append(a.ids, evaluate.EntryID(name))
 		for _, word := range evaluate.EntryWords(item.Value) {

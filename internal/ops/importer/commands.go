@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/ops/record"
@@ -113,9 +114,15 @@ func checkLimits(r *record.Record) error {
 	return nil
 }
 
+// memberBytes is the size of a new member's cell, which has one tally whether or not it has a score.
+var memberBytes = cell.Cell{}.Add(cell.Author{}, 0).Size()
+
 // storedBytes returns what an element counts for in its key's limit. A test holds it to what a node counts.
 func storedBytes(of record.Type, element record.Element) int {
 	const prefixBytes, idBytes = 1, 16
+	if of == record.Set || of == record.SortedSet {
+		return table.ElementFraming + prefixBytes + len(element[0]) + memberBytes
+	}
 	size := table.ElementFraming + prefixBytes + bytesOf(element)
 	if of != record.Stream {
 		return size

@@ -1,0 +1,64 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/ops/record"
+)
+
+// test/porting has the tests with real servers.
+
+func streamOf(values string) record.Record {
+	stream := record.Record{Key: "chat\xff", Type: record.Stream}
+	for _, value := range values {
+		stream.Elements = append(stream.Elements, record.Element{"says", string(value)})
+	}
+	return stream
+}
+
+func TestOnlyTheImportsOwnHalfOfAKeyIsCompleted(t *testing.T) {
+	for _, c := range []struct {
+		theirs           string
+		resumed, replace bool
+		outcome          error
+		present          int
+		overwrite        bool
+	}{
+		{theirs: "abc", outcome: errSame},
+		{theirs: "ab", outcome: errConflict},
+		{theirs: "ab", resumed: true, present: 2},
+		{theirs: "ac", resumed: true, outcome: errConflict},
+		{theirs: "abcd", resumed: true, outcome: errConflict},
+		{theirs: "ab", replace: true, present: 2},
+		{theirs: "ac", replace: true, overwrite: true},
+	} {
+		j := job{Record: streamOf("abc"), resumed: c.resumed}
+		outcome := j.judge(&fetched{Record: streamOf(c.theirs)}, c.replace)
+		if outcome != c.outcome || j.present != c.present || j.overwrite != c.overwrite {
+			t.Errorf("%+v: got %v, with %d present and overwrite %t", c, outcome, j.present, j.overwrite)
+		}
+	}
+}
+
+func TestIntentsOutlastEveryRunUntilTheirKeysAreMet(t *testing.T) {
+	settings := Import{
+		Source: NewLines("lines", strings.NewReader("")), Target: &Target{}, StatePath: t.TempDir(),
+		Report: &record.Report{Log: t.Logf},
+	}
+	j := &job{Record: streamOf("abc")}
+	for run := range 3 {
+		s, err := openState(t.Context(), settings)
+		if err == nil && run == 0 {
+			_, err = s.begin([]*job{j})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		nonce, found := s.inheritedNonce(j.Key)
+		if run > 0 && (!found || nonce != j.nonce) {
+			t.Errorf("run %d has the nonce %q, want %q", run, nonce, j.nonce)
+		}
+		s.folder.Close()
+	}
+}
