@@ -23,6 +23,7 @@ func tooLate(deadline time.Time) bool {
 type request struct {
 	level Level   // empty for a command that is about the cluster and not a key
 	among *routes // has the nodes to ask, for such a command
+	hurry hurry
 	token string
 	once  string // set on every write, and only on writes
 	fresh string // a read's bound in milliseconds, if it has one

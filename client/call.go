@@ -206,6 +206,9 @@ func (k *call) launch(target *node, now time.Time) time.Duration {
 	}
 	line := queue{lane: k.flow.lane, atHomeIn: k.flow.atHomeIn, patient: timeout > brief}
 	target.connection(k.client, line, now.Add(-min(patience/4, brief))).send(a, &k.request)
+	if k.hurry.time != 0 { // it has another choice to fall back on, and so need not hedge early
+		return min(patience*time.Duration(len(k.inFlight)), k.deadline.Sub(now))
+	}
 	return min(patience*time.Duration(len(k.inFlight)), k.deadline.Sub(now)/3)
 }
 

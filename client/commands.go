@@ -49,6 +49,11 @@ func (s *Session) CountKeys(ctx context.Context, level Level, keys ...string) (i
 	return asInteger(s.read(ctx, level, append([]string{"EXISTS"}, keys...)...))
 }
 
+// StrLen counts the bytes of a value.
+func (s *Session) StrLen(ctx context.Context, level Level, key string) (int64, error) {
+	return asInteger(s.read(ctx, level, "STRLEN", key))
+}
+
 // Type returns "string", "hash", "stream", "set", "zset" or "none".
 func (s *Session) Type(ctx context.Context, level Level, key string) (string, error) {
 	return asString(s.read(ctx, level, "TYPE", key))
@@ -110,6 +115,21 @@ func (s *Session) HGetAll(ctx context.Context, level Level, key string) (map[str
 		return nil, err
 	}
 	return asFields(reply), nil
+}
+
+// HKeys lists the names of a hash's fields.
+func (s *Session) HKeys(ctx context.Context, level Level, key string) ([]string, error) {
+	return asStrings(s.read(ctx, level, "HKEYS", key))
+}
+
+// HVals lists the values of a hash's fields.
+func (s *Session) HVals(ctx context.Context, level Level, key string) ([]string, error) {
+	return asStrings(s.read(ctx, level, "HVALS", key))
+}
+
+// HExists reports whether a hash has a field.
+func (s *Session) HExists(ctx context.Context, level Level, key, field string) (bool, error) {
+	return asBool(s.read(ctx, level, "HEXISTS", key, field))
 }
 
 // HDel removes fields of a hash, and returns how many of them existed.
@@ -204,6 +224,13 @@ func element(reply resp.Value, index int) resp.Value {
 }
 
 func asString(reply resp.Value, err error) (string, error) { return string(reply.Bytes), err }
+
+func asStrings(reply resp.Value, err error) (texts []string, _ error) {
+	for _, each := range reply.Elements {
+		texts = append(texts, each.TakeText())
+	}
+	return texts, err
+}
 
 func asInteger(reply resp.Value, err error) (int64, error) { return reply.Integer, err }
 

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -22,6 +24,29 @@ func milliseconds(lifetime time.Duration) string {
 func (s *Session) SetFor(ctx context.Context, level Level, key, value string, lifetime time.Duration) error {
 	_, err := s.write(ctx, level, "SET", key, value, "PX", milliseconds(lifetime))
 	return err
+}
+
+// SetUntil is Set for a value that expires at a deadline, by the cluster's clocks.
+func (s *Session) SetUntil(ctx context.Context, level Level, key, value string, deadline time.Time) error {
+	_, err := s.write(ctx, level, "SET", key, value, "PXAT", decimal(deadline.UnixMilli()))
+	return err
+}
+
+// SetKeepTTL is Set, but leaves the key's deadline as it is.
+func (s *Session) SetKeepTTL(ctx context.Context, level Level, key, value string) error {
+	_, err := s.write(ctx, level, "SET", key, value, "KEEPTTL")
+	return err
+}
+
+// Time reads some node's clock.
+func (c *Client) Time(ctx context.Context) (time.Time, error) {
+	reply, err := c.execute(ctx, request{words: []string{"TIME"}})
+	if err != nil {
+		return time.Time{}, err
+	}
+	seconds, badSeconds := strconv.ParseInt(string(element(reply, 0).Bytes), 10, 64)
+	microseconds, badMicroseconds := strconv.ParseInt(string(element(reply, 1).Bytes), 10, 64)
+	return time.Unix(seconds, 1000*microseconds), errors.Join(badSeconds, badMicroseconds)
 }
 
 // SetIfAbsentFor is SetIfAbsent with a lifetime, which takes a lock. Count the lifetime from before the call.

@@ -24,12 +24,14 @@ type flow struct {
 	shedAt   map[*node]time.Time // of the nodes that have shed an attempt lately
 	open     int                 // calls that have been admitted, and have not ended
 	answered recentCount
+	misses   misses
 }
 
 type flowKey struct {
 	lastSlot int // of the shard, or one of the two below
 	lane     lane
 	atHomeIn uint8
+	hurry    hurry
 }
 
 // These stand for the shard of a request that names no key, and of one that names several.
@@ -41,9 +43,9 @@ const probeGap = 100 * time.Millisecond
 // leastOpenCalls are admitted even in an overload in which nothing is answered, and find out when it has ended.
 const leastOpenCalls = 16
 
-// flowOf keeps every flow for good. There are at most 24 for a shard.
+// flowOf keeps every flow for good. A shard has eight for each lane and hurry, at most.
 func (c *Client) flowOf(r *request) *flow {
-	key := flowKey{lastSlot: noShard, lane: laneOf(r), atHomeIn: r.atHomeIn()}
+	key := flowKey{lastSlot: noShard, lane: laneOf(r), atHomeIn: r.atHomeIn(), hurry: r.hurry}
 	if r.namesSeveralKeys() {
 		key.lastSlot = severalShards
 	} else if r.level != "" {

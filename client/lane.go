@@ -59,7 +59,7 @@ type queue struct {
 
 // atHomeIn returns the regions in which a request does not wait for its token.
 func (r *request) atHomeIn() uint8 {
-	if r.level == Eventual && !slices.Contains([]string{"SET", "DEL", "HSET", "HDEL", "XDEL", "XTRIM"}, r.words[0]) {
+	if r.level == Eventual && (r.once == "" || slices.Contains([]string{"INCRBY", "HINCRBY", "XADD"}, r.words[0])) {
 		return token.Everywhere
 	}
 	return token.AtHomeIn(r.token)

@@ -25,12 +25,7 @@ func (s *Session) SIsMember(ctx context.Context, level Level, key, member string
 
 // SMembers reads a whole set, in the order of its members' bytes.
 func (s *Session) SMembers(ctx context.Context, level Level, key string) ([]string, error) {
-	reply, err := s.read(ctx, level, "SMEMBERS", key)
-	var members []string
-	for _, member := range reply.Elements {
-		members = append(members, member.TakeText())
-	}
-	return members, err
+	return asStrings(s.read(ctx, level, "SMEMBERS", key))
 }
 
 // SCard counts the members of a set.
