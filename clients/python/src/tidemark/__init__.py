@@ -1,0 +1,63 @@
+"""The Tidemark client. A Client talks to one region, and a Session carries one user's token from call to call."""
+
+from ._client import Client
+from ._commands import Commands, StrongCommands
+from ._errors import (
+    BadTokenError,
+    BehindError,
+    ClosedError,
+    InvalidError,
+    LevelError,
+    NoAuthError,
+    NoPermissionError,
+    NoQuorumError,
+    OverloadedError,
+    TidemarkError,
+    UnavailableError,
+    UnknownError,
+    WrongPasswordError,
+    WrongTypeError,
+)
+from ._feed import Changes
+from ._middleware import TOKEN_HEADER, ASGIMiddleware, WSGIMiddleware, session_of
+from ._ranked import Choice, Ranked
+from ._reads import Reads
+from ._replies import Batch, Bounded, Entry, Reservation, Scored
+from ._request import Level, Word
+from ._session import Session
+
+__all__ = [
+    "TOKEN_HEADER",
+    "ASGIMiddleware",
+    "BadTokenError",
+    "Batch",
+    "BehindError",
+    "Bounded",
+    "Changes",
+    "Choice",
+    "Client",
+    "ClosedError",
+    "Commands",
+    "Entry",
+    "InvalidError",
+    "Level",
+    "LevelError",
+    "NoAuthError",
+    "NoPermissionError",
+    "NoQuorumError",
+    "OverloadedError",
+    "Ranked",
+    "Reads",
+    "Reservation",
+    "Scored",
+    "Session",
+    "StrongCommands",
+    "TidemarkError",
+    "UnavailableError",
+    "UnknownError",
+    "WSGIMiddleware",
+    "Word",
+    "WrongPasswordError",
+    "WrongTypeError",
+    "session_of",
+]

@@ -1,0 +1,136 @@
+import contextlib
+import re
+import select
+import socket
+import ssl
+import struct
+import threading
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+import redis
+from redis.connection import DefaultParser
+
+from ._errors import UnavailableError, closed_error, parse_error
+from ._request import Word
+
+# This bounds each step of a dial, and each wait in the middle of a request or a reply.
+_SOCKET_TIMEOUT = 1.0
+_PIECE_BYTES = 64 << 10
+
+
+class _Parser(DefaultParser):  # type: ignore[misc, valid-type]  # which class that is depends on hiredis
+    def parse_error(self, response: str) -> redis.ResponseError:
+        """The library would drop the first word of some errors, and take others for a broken connection."""
+        return redis.ResponseError(response)
+
+
+class _Wire(redis.Connection):
+    """The library's connection on one given socket, so that it cannot connect again behind the client's back."""
+
+    def __init__(self, host: str, port: int, opened: socket.socket) -> None:
+        self._opened = opened
+        redis.Connection.__init__(self, host, port, parser_class=_Parser, encoding_errors="surrogateescape")
+        redis.Connection.connect(self)
+
+    def _connect(self) -> socket.socket:
+        return self._opened
+
+
+class Connection:
+    """Carries one attempt at a time. It raises a node's error, or UnavailableError once it is of no more use."""
+
+    def __init__(self, host: str, port: int, opened: socket.socket) -> None:
+        self.socket = opened
+        self.readable = select.poll()
+        self.readable.register(opened, select.POLLIN)
+        self.idle_since = 0.0
+        self._wire: redis.Connection = _Wire(host, port, opened)
+
+    def send(self, words: list[Word], too_late: Callable[[], bool]) -> None:
+        """Looks at the time between pieces, since a node may be slow to read."""
+        packed = b"".join(self._wire.pack_command(*words))
+        for start in range(0, len(packed), _PIECE_BYTES):
+            if too_late():
+                raise UnavailableError("the deadline is long past, as if this process had been paused")
+            try:
+                self.socket.sendall(packed[start : start + _PIECE_BYTES])
+            except OSError as error:
+                raise UnavailableError(f"{self._wire.host}:{self._wire.port}: {error}") from error
+
+    def receive(self) -> Any:
+        try:
+            return self._wire.read_response()
+        except redis.ResponseError as error:
+            raise parse_error(str(error)) from None
+        except (redis.RedisError, ValueError) as error:
+            raise UnavailableError(f"{self._wire.host}:{self._wire.port}: {error}") from error
+
+    def ask(self, *words: Word) -> Any:
+        self.send(list(words), lambda: False)
+        return self.receive()
+
+    def close(self) -> None:
+        self._wire.disconnect()
+
+
+class Dialer:
+    """Opens a client's connections."""
+
+    def __init__(self, tls: ssl.SSLContext | None, user: str, password: str | None) -> None:
+        self.closed = False
+        self._tls = tls
+        self._user = user
+        self._password = password
+        self._region: bytes | None = None  # of the first node that answered
+        self.forget_sockets()
+
+    def forget_sockets(self) -> None:
+        """After a fork, those are the parent's."""
+        self._lock = threading.Lock()
+        self._sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+    def close(self) -> None:
+        """Wakes the calls that wait. Each closes its own connections."""
+        with self._lock:
+            self.closed = True
+            for opened in self._sockets:
+                with contextlib.suppress(OSError):
+                    # A TLS socket's own method would first take TLS away from a thread that may be sending.
+                    socket.socket.shutdown(opened, socket.SHUT_RDWR)
+
+    def dial(self, host: str, port: int) -> Connection:
+        with contextlib.ExitStack() as on_failure:
+            try:
+                opened = on_failure.enter_context(socket.create_connection((host, port), _SOCKET_TIMEOUT))
+                opened.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                opened.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+                # Closing must drop what is unsent. The system would otherwise go on trying to deliver attempts
+                # that have been given up, and no node could tell how old they were.
+                opened.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                if self._tls:
+                    opened = on_failure.enter_context(self._tls.wrap_socket(opened, server_hostname=host))
+                connection = Connection(host, port, opened)
+            except (OSError, UnicodeError, redis.RedisError) as error:
+                raise UnavailableError(f"{host}:{port}: {error}") from error
+            if self._password:
+                connection.ask("AUTH", self._user, self._password)
+            self._admit(connection, connection.ask("INFO", "server"))
+            on_failure.pop_all()
+            return connection
+
+    def _admit(self, connection: Connection, info: bytes) -> None:
+        """An address may come to lead abroad, where a weaker write's id is unknown, so its repeat would count again."""
+        region = re.search(rb"\r\nregion:(.*)\r\n", info)
+        if not region:
+            raise UnavailableError("this is not a Tidemark node")
+        with self._lock:
+            if self.closed:
+                raise closed_error()
+            self._region = self._region or region[1]
+            if region[1] != self._region:
+                raise UnavailableError(
+                    f"this address now leads to the region {region[1].decode()}, and not to {self._region.decode()}"
+                )
+            self._sockets.add(connection.socket)

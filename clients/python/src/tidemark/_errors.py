@@ -1,0 +1,131 @@
+import re
+
+
+class TidemarkError(Exception):
+    """A failed call. Only UnknownError leaves open whether a write took effect: after any other it never will."""
+
+    code = "ERR"
+    """The first word of the node's error."""
+    passing = False
+    """Whether the same request might succeed later."""
+    token: str | None = None
+    """Set if the error tells of a key's state. The session has taken it."""
+
+    def __str__(self) -> str:
+        return f"{self.code} {super().__str__()}"
+
+
+class UnknownError(TidemarkError):
+    """A write may have taken effect, or may yet. To settle it, repeat it with session.once(once) within 15 minutes."""
+
+    code = "UNKNOWN"
+    passing = True
+
+    def __init__(self, detail: str, once: str = "") -> None:
+        super().__init__(detail)
+        self.once = once
+
+
+class NoQuorumError(TidemarkError):
+    """The machines or regions needed cannot be reached."""
+
+    code = "NOQUORUM"
+    passing = True
+
+
+class BehindError(TidemarkError):
+    """This region lacks something that the session has seen, or cannot show that it is fresh enough."""
+
+    code = "BEHIND"
+    passing = True
+
+
+class OverloadedError(TidemarkError):
+    """The call was shed."""
+
+    code = "OVERLOADED"
+    passing = True
+
+
+class UnavailableError(TidemarkError):
+    """No node answered."""
+
+    code = "UNAVAILABLE"
+    passing = True
+
+
+class BadTokenError(TidemarkError):
+    """The session holds a token that this cluster did not issue, so all its calls will fail."""
+
+    code = "BADTOKEN"
+
+
+class LevelError(TidemarkError):
+    """The command needs another level."""
+
+    code = "LEVEL"
+
+
+class NoAuthError(TidemarkError):
+    """The cluster wants a password, or has since removed this user."""
+
+    code = "NOAUTH"
+
+
+class WrongPasswordError(TidemarkError):
+    """The cluster knows no such user and password."""
+
+    code = "WRONGPASS"
+
+
+class NoPermissionError(TidemarkError):
+    """The user lacks the right to read or write the key."""
+
+    code = "NOPERM"
+
+
+class WrongTypeError(TidemarkError):
+    """The key holds another type."""
+
+    code = "WRONGTYPE"
+
+
+class InvalidError(TidemarkError):
+    """The request is at fault in some other way."""
+
+    code = "ERR"
+
+
+class ClosedError(TidemarkError):
+    """The client was closed."""
+
+    code = "CLOSED"
+
+
+_BY_CODE = {kind.code: kind for kind in TidemarkError.__subclasses__()}
+# An error that quotes a caller's words closes the quotation, so those never pass for a token.
+_TOKEN_AT_END = re.compile(r"; token=([A-Za-z0-9_-]+)\Z")
+
+
+def parse_error(text: str) -> TidemarkError:
+    code, _, detail = text.partition(" ")
+    ending = _TOKEN_AT_END.search(detail)
+    error = _BY_CODE.get(code, TidemarkError)(detail[: ending.start()] if ending else detail)
+    error.code = code
+    error.token = ending[1] if ending else None
+    return error
+
+
+def says_cut_off(error: TidemarkError) -> bool:
+    """The wire has one code for want of the other regions and of this one's machines, so this goes by the text."""
+    return isinstance(error, NoQuorumError) and "across regions cannot be reached" in str(error)
+
+
+def cut_off_error() -> TidemarkError:
+    return NoQuorumError(
+        "this region is cut off from the majority, and the call did nothing; retry later, or use a weaker level"
+    )
+
+
+def closed_error() -> TidemarkError:
+    return ClosedError("the client is closed")

@@ -1,0 +1,121 @@
+import contextlib
+import itertools
+import math
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from ._doubts import new_once_id
+from ._errors import BadTokenError, InvalidError, TidemarkError, UnknownError, WrongTypeError
+from ._region import Region
+from ._replies import encode
+from ._request import Level, Request, Word
+from ._tokens import MAX_HELD, MAX_MERGED, OVERFLOW, Past
+
+# The most that a call which has succeeded spends on merging its session's tokens.
+_SHORTEN_TIMEOUT = 1.0
+_BY_KEY = -1
+
+
+@dataclass(slots=True)
+class Sender:
+    """Sends a session's requests with its tokens, and keeps those that come back. Views of a session differ in it."""
+
+    region: Region
+    past: Past
+    once: str | None = None
+    fresh_ms: int | None = None
+    timeout: float = math.inf
+    # These are set for one choice of a ranked read.
+    deadline: float = math.inf
+    choice_time: float | None = None
+    read_only: bool = False
+
+    def write(self, level: Level, words: Iterable[Word]) -> Any:
+        if self.read_only:
+            raise InvalidError("a ranked read cannot write")
+        if self.once is None:
+            return self.send(level, words, new_once_id())
+        try:
+            return self.send(level, words, self.once)
+        except (WrongTypeError, InvalidError):
+            raise
+        except BaseException as error:
+            # Another exception, such as a signal handler's, can come at any point of a write.
+            if isinstance(error, UnknownError) or not isinstance(error, TidemarkError):
+                self.region.doubts.add(self.once)
+            elif self.once in self.region.doubts:
+                # A refusal speaks only for its own call, so it cannot lift the doubt that led to this one.
+                raise UnknownError(f"the write is still in doubt, and its repeat failed: {error}", self.once) from error
+            raise
+
+    def send(
+        self,
+        level: Level,
+        words: Iterable[Word],
+        once: str | None = None,
+        block: float = 0,
+        shard: int | None = _BY_KEY,
+    ) -> Any:
+        """The shard is for a command whose second word is no key. It is None if any node will do."""
+        encoded = list(map(encode, words))
+        if len(encoded) < 2:
+            raise InvalidError("the command needs at least one key")
+        if shard == _BY_KEY:
+            shard = self.region.routes.shard_of(encoded[1])
+        deadline = min(time.monotonic() + self.timeout + block, self.deadline)
+        fresh_ms = self.fresh_ms if once is None else None
+        sent = self.past.tokens
+        try:
+            if OVERFLOW in sent:
+                raise BadTokenError(
+                    "the session was given over 1,024 tokens between calls, or one of over 64 characters; start another"
+                )
+            if len(sent) > MAX_MERGED:
+                sent = self._condense(deadline)
+            token = ",".join(sent) or "-"
+            request = Request(encoded, deadline, level, token, shard, once, fresh_ms, block, self.choice_time)
+            reply, received = self.region.execute(request)
+        except TidemarkError as error:
+            if isinstance(error, BadTokenError):
+                self.past.rejected = True
+            if error.token:
+                self._advance(sent, error.token, deadline)
+            raise
+        self._advance(sent, received.decode(), deadline)
+        return reply
+
+    def _advance(self, sent: frozenset[str], received: str, deadline: float) -> None:
+        """Takes the token that came back in place of those that were sent."""
+        self.past.replace(sent, received)
+        if len(self.past.tokens) > MAX_MERGED:
+            self._shorten(min(deadline, time.monotonic() + _SHORTEN_TIMEOUT))
+
+    def _condense(self, deadline: float) -> frozenset[str]:
+        """Has a node merge the session's tokens until they fit in a request.
+
+        The session keeps the result even if the call then fails, or tokens would pile up through a cut.
+        """
+        tokens = self.past.tokens
+        while len(tokens) > MAX_MERGED:
+            some = list(itertools.islice(tokens, MAX_HELD))
+            lists = [encode(",".join(some[start : start + MAX_MERGED])) for start in range(0, len(some), MAX_MERGED)]
+            merged = self.region.execute(Request([b"MERGETOKENS", *lists], deadline)).decode()
+            self.past.replace(frozenset(some), merged)
+            tokens = tokens.difference(some) | {merged}
+        return tokens
+
+    def _shorten(self, deadline: float) -> None:
+        """Merges the tokens that many concurrent calls have left, so that they stay fit for a cookie.
+
+        Calls take turns, and most find it done. If it fails, the session only stays long until its next call.
+        """
+        has_turn = self.past.shortening.acquire(timeout=max(deadline - time.monotonic(), 0))
+        if not has_turn:
+            return
+        try:
+            with contextlib.suppress(TidemarkError):
+                self._condense(deadline)
+        finally:
+            self.past.shortening.release()

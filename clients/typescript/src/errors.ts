@@ -1,0 +1,69 @@
+/** The first word of a node's error, or one of the last three, which are the client's own. */
+export type ErrorCode =
+  | "UNKNOWN" // a write may have taken effect, or may yet
+  | "NOQUORUM" // the machines or regions needed cannot be reached
+  | "BEHIND" // this region lacks something that the session has seen, or cannot show that it is fresh enough
+  | "OVERLOADED"
+  | "BADTOKEN" // the session keeps the token, so all its calls will fail
+  | "LEVEL"
+  | "NOAUTH"
+  | "WRONGPASS"
+  | "NOPERM"
+  | "WRONGTYPE"
+  | "ERR"
+  | "UNAVAILABLE" // no node answered
+  | "ABORTED"
+  | "CLOSED";
+
+const PASSING: ReadonlySet<ErrorCode> = new Set(["UNKNOWN", "NOQUORUM", "BEHIND", "OVERLOADED", "UNAVAILABLE"]);
+
+/** A failed call. Only UNKNOWN leaves open whether a write took effect. After any other it did not and never will. */
+export class TidemarkError extends Error {
+  override readonly name = "TidemarkError";
+  /** Set on UNKNOWN. To settle the write, repeat it with `session.once` and this id, within 15 minutes of the call. */
+  readonly once: string | undefined;
+  /** Set if the error tells of a key's state. The session has taken it. */
+  readonly token: string | undefined;
+
+  constructor(
+    readonly code: ErrorCode,
+    detail: string,
+    options: { once?: string; token?: string; cause?: unknown } = {},
+  ) {
+    super(`${code} ${detail}`, options);
+    this.once = options.once;
+    this.token = options.token;
+  }
+
+  /** Whether the same request might succeed later. */
+  get passing(): boolean {
+    return PASSING.has(this.code);
+  }
+}
+
+export function parseError(text: string): TidemarkError {
+  const [code = ""] = text.split(" ", 1);
+  // An error that quotes a caller's words closes the quotation, so those never pass for a token.
+  const ending = /; token=([\w-]+)$/.exec(text);
+  return new TidemarkError(code as ErrorCode, text.slice(code.length + 1, ending?.index), { token: ending?.[1] });
+}
+
+/** The wire has one code for want of the other regions and of this one's machines, so this goes by the text. */
+export function saysCutOff(error: TidemarkError): boolean {
+  return error.code === "NOQUORUM" && error.message.includes("across regions cannot be reached");
+}
+
+export function cutOffError(): TidemarkError {
+  return new TidemarkError(
+    "NOQUORUM",
+    "this region is cut off from the majority, and the call did nothing; retry later, or use a weaker level",
+  );
+}
+
+export function closedError(): TidemarkError {
+  return new TidemarkError("CLOSED", "the client is closed");
+}
+
+export function abortedError(signal: AbortSignal): TidemarkError {
+  return new TidemarkError("ABORTED", "the call was aborted", { cause: signal.reason });
+}

@@ -1,0 +1,11 @@
+export { Client } from "./client.js";
+export type { Commands, StrongCommands, Fields } from "./commands.js";
+export { TidemarkError, type ErrorCode } from "./errors.js";
+export type { Changes, ChangesOptions } from "./feed.js";
+export { Exchange, middleware, sessionOf, TOKEN_HEADER, type MiddlewareOptions } from "./middleware.js";
+export type { Choice, Ranked } from "./ranked.js";
+export type { Batch, FollowOptions, Range, Reads, ScanOptions, ScoreRange } from "./reads.js";
+export type { ClientOptions } from "./region.js";
+export type { Entry, Scored } from "./replies.js";
+export type { Bytes, Level, Reply } from "./request.js";
+export type { Session } from "./session.js";

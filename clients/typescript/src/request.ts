@@ -1,0 +1,80 @@
+import type { Node } from "./node.js";
+import { atHomeIn, EVERYWHERE } from "./tokens.js";
+
+/** The guarantee that a call asks for. */
+export type Level = "strong" | "causal" | "eventual";
+/** A string stands for its UTF-8. */
+export type Bytes = string | Buffer;
+/** An integer comes as its decimal digits, since a number cannot hold them all. */
+export type Reply = Bytes | null | Reply[];
+
+/** What a call sends, the same at every attempt but for its TIMEOUT and BLOCK. */
+export interface Request {
+  words: Bytes[];
+  /** Absent from a command that is about the cluster and not its data. */
+  level?: Level;
+  token?: string;
+  /** Set on every write, and only on writes. */
+  once?: string;
+  freshMs?: number;
+  blockMs?: number;
+  /** Absent if any node will do. */
+  shard?: number;
+  /** The nodes to ask, in place of those that the routes name. */
+  among?: Node[];
+  /** Whether the reply is to have buffers, and not strings. */
+  binary?: boolean;
+  /** By `performance.now`. The client's timeout applies too. */
+  deadline?: number;
+  /** Set on a ranked read that has a later choice to fall back on: the time that its choice has in all. */
+  choiceMs?: number;
+  signal?: AbortSignal;
+}
+
+/** Requests that take about as long as each other. Replies come in order, so each lane has its own connections. */
+export interface Lane {
+  readonly index: number;
+  /** The soonest that a second node is asked. */
+  readonly leastHedgeMs: number;
+  /** The TIMEOUT of a brief attempt. */
+  readonly timeoutMs: number;
+  /** How many seconds' work stays open in an overload. Less than a call takes would idle the nodes. */
+  readonly openSeconds: number;
+}
+
+const READ_LANE: Lane = { index: 0, leastHedgeMs: 20, timeoutMs: 250, openSeconds: 1 };
+const WRITE_LANE: Lane = { index: 1, leastHedgeMs: 50, timeoutMs: 500, openSeconds: 1 };
+export const STRONG_LANE: Lane = { index: 2, leastHedgeMs: 400, timeoutMs: 2000, openSeconds: 4 };
+const FRESH_LANE: Lane = { index: 3, leastHedgeMs: 400, timeoutMs: 1000, openSeconds: 1 };
+const BLOCK_LANE: Lane = { index: 4, leastHedgeMs: 250, timeoutMs: 1000, openSeconds: 1 };
+
+export function laneOf(request: Request): Lane {
+  if (request.level === "strong") return STRONG_LANE;
+  if (request.blockMs) return BLOCK_LANE;
+  if (request.once !== undefined) return WRITE_LANE;
+  return request.freshMs === undefined ? READ_LANE : FRESH_LANE;
+}
+
+const ADDITIONS: ReadonlySet<unknown> = new Set(["INCRBY", "HINCRBY", "XADD"]);
+const WITH_SEVERAL_KEYS: ReadonlySet<unknown> = new Set(["MGET", "DEL", "EXISTS"]);
+
+/** Has a bit for each region in which the request does not wait for its token. */
+export function homesOf(request: Request): number {
+  const onlyReadsOrAdds = request.once === undefined || ADDITIONS.has(request.words[0]);
+  if (request.token === undefined || (request.level === "eventual" && onlyReadsOrAdds)) return EVERYWHERE;
+  return atHomeIn(request.token);
+}
+
+export function namesSeveralKeys(request: Request): boolean {
+  return request.words.length > 2 && WITH_SEVERAL_KEYS.has(request.words[0]);
+}
+
+export function wordsToSend(request: Request, timeoutMs: number, blockMs: number): Bytes[] {
+  if (request.level === undefined) return request.words;
+  const prefix: Bytes[] = [request.level, request.token ?? "-", "TIMEOUT", String(Math.max(Math.floor(timeoutMs), 1))];
+  if (request.once !== undefined) prefix.push("ONCE", request.once);
+  if (request.freshMs !== undefined) prefix.push("FRESH", String(Math.floor(request.freshMs)));
+  const words = prefix.concat(request.words);
+  if (blockMs > 0) words.push("BLOCK", String(Math.ceil(blockMs)));
+  return words;
+}

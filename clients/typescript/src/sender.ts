@@ -1,0 +1,149 @@
+import { newOnceId } from "./doubts.js";
+import { TidemarkError } from "./errors.js";
+import type { Region } from "./region.js";
+import { asList, asText } from "./replies.js";
+import type { Bytes, Level, Reply, Request } from "./request.js";
+import { joinTokens, MAX_HELD, MAX_MERGED, type Past } from "./tokens.js";
+
+/** The most that a call which has succeeded spends on merging its session's tokens. */
+const SHORTEN_MS = 1000;
+
+/** What the views of a session may differ in. */
+export interface Settings extends Pick<Request, "once" | "freshMs" | "binary" | "deadline" | "choiceMs" | "signal"> {
+  timeoutMs?: number;
+  readOnly?: boolean;
+}
+
+/** Sends a session's requests with its tokens, and keeps those that come back. */
+export class Sender {
+  constructor(
+    readonly region: Region,
+    readonly past: Past,
+    readonly settings: Settings,
+  ) {}
+
+  with(changes: Settings): Sender {
+    return new Sender(this.region, this.past, { ...this.settings, ...changes });
+  }
+
+  /** When a call that begins now must end, apart from the client's own timeout. */
+  deadline(): number {
+    const { deadline = Infinity, timeoutMs } = this.settings;
+    return timeoutMs === undefined ? deadline : Math.min(deadline, performance.now() + timeoutMs);
+  }
+
+  /** `shard` is for a command whose second word is no key. It is null if any node will do. */
+  read(level: Level, words: Bytes[], blockMs?: number, shard?: number | null): Promise<Reply> {
+    return this.send(level, words, undefined, blockMs, shard);
+  }
+
+  async write(level: Level, words: Bytes[]): Promise<Reply> {
+    const { once, readOnly } = this.settings;
+    if (readOnly) throw new TidemarkError("ERR", "a ranked read cannot write");
+    try {
+      return await this.send(level, words, once ?? newOnceId());
+    } catch (error) {
+      throw once === undefined || !(error instanceof TidemarkError) ? error : this.keepDoubt(once, error);
+    }
+  }
+
+  /** A refusal speaks only for its own call, so it cannot lift the doubt that led to a repeat. */
+  private keepDoubt(once: string, error: TidemarkError): TidemarkError {
+    if (error.code === "UNKNOWN") {
+      this.region.doubts.add(once);
+      return error;
+    }
+    const answered = error.code === "WRONGTYPE" || error.code === "ERR";
+    if (answered || !this.region.doubts.include(once)) return error;
+    const detail = `the write is still in doubt, and its repeat failed: ${error.message}`;
+    return new TidemarkError("UNKNOWN", detail, { once, cause: error });
+  }
+
+  private async send(level: Level, words: Bytes[], once?: string, blockMs = 0, given?: number | null): Promise<Reply> {
+    const { past, region } = this;
+    const { binary, choiceMs, signal } = this.settings;
+    const key = checkWords(words);
+    const shard = given === undefined ? region.routes.shardOf(key) : (given ?? undefined);
+    const freshMs = once === undefined ? this.settings.freshMs : undefined;
+    const deadline = Math.min(this.deadline() + blockMs, this.settings.deadline ?? Infinity);
+    let sent = past.tokens;
+    let received: string | undefined;
+    try {
+      if (past.overflowed) {
+        const detail = "the session was given over 1,024 tokens between calls, or one of over 64 characters";
+        throw new TidemarkError("BADTOKEN", `${detail}; start another`);
+      }
+      if (sent.length > MAX_MERGED) sent = await this.condense(deadline);
+      const token = joinTokens(sent);
+      const request = { words, level, token, once, freshMs, blockMs, shard, binary, deadline, choiceMs, signal };
+      const reply = asList(await region.execute(request));
+      received = asText(reply[1]);
+      return reply[0] ?? null;
+    } catch (error) {
+      if (error instanceof TidemarkError) {
+        received = error.token;
+        past.rejected ||= error.code === "BADTOKEN";
+      }
+      throw error;
+    } finally {
+      if (received !== undefined) {
+        past.replace(sent, [received]);
+        if (past.tokens.length > MAX_MERGED) await this.shorten(deadline);
+      }
+    }
+  }
+
+  /**
+   * Has a node merge the session's tokens until they fit in a request. The session keeps the result even if
+   * the call then fails, or tokens would pile up through a cut.
+   */
+  private async condense(deadline: number): Promise<readonly string[]> {
+    const held = this.past.tokens;
+    let tokens = held;
+    while (tokens.length > MAX_MERGED) {
+      const words = ["MERGETOKENS"];
+      for (let index = 0; index < Math.min(tokens.length, MAX_HELD); index += MAX_MERGED) {
+        words.push(joinTokens(tokens.slice(index, index + MAX_MERGED)));
+      }
+      const merged = asText(await this.region.execute({ words, deadline, signal: this.settings.signal }));
+      tokens = [...new Set(tokens.slice(MAX_HELD)).add(merged)];
+    }
+    this.past.replace(held, tokens);
+    return tokens;
+  }
+
+  /**
+   * Merges the tokens that many concurrent calls have left, so that they stay fit for a cookie. Calls share the work.
+   * If it fails, the session only stays long until its next call.
+   */
+  private async shorten(callDeadline: number): Promise<void> {
+    const deadline = Math.min(callDeadline, performance.now() + SHORTEN_MS);
+    try {
+      while (this.past.tokens.length > MAX_MERGED && performance.now() < deadline) {
+        this.past.shortening ??= this.shortenOnce(deadline);
+        await this.past.shortening;
+      }
+    } catch (error) {
+      if (!(error instanceof TidemarkError)) throw error;
+    }
+  }
+
+  private async shortenOnce(deadline: number): Promise<void> {
+    try {
+      await this.condense(deadline);
+    } finally {
+      this.past.shortening = undefined;
+    }
+  }
+}
+
+/** Returns the key. The library would send a missing value as an empty one, and spread an array over several words. */
+function checkWords(words: Bytes[]): Bytes {
+  for (const word of words) {
+    if (typeof word !== "string" && !Buffer.isBuffer(word)) {
+      throw new TypeError(`keys and values must be strings or buffers, and one is of type ${typeof word}`);
+    }
+  }
+  if (words[1] === undefined) throw new TidemarkError("ERR", `${String(words[0])} needs at least one key`);
+  return words[1];
+}

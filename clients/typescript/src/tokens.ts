@@ -1,0 +1,86 @@
+/** How many tokens one request may carry. */
+export const MAX_MERGED = 16;
+/** Tokens come from cookies and other untrusted places, so their number and length are bounded. */
+export const MAX_HELD = 1024;
+const MAX_LENGTH = 64;
+/**
+ * Takes the place of all the tokens of a session that has passed a bound. No node accepts it,
+ * so neither the session nor its export can act on less than it was given.
+ */
+const OVERFLOW = "overflow";
+
+export const EVERYWHERE = 0b111;
+
+export function joinTokens(tokens: readonly string[]): string {
+  return tokens.length === 0 ? "-" : tokens.join(",");
+}
+
+/** Whether some text could be a token, and so is safe in a header. */
+export function wellFormed(token: string): boolean {
+  return /^[\w-]{1,64}$/.test(token);
+}
+
+// A token of version 2 has its version, a bit for each region that holds all of it, a timestamp for each, and a MAC.
+const decoded = Buffer.alloc(39);
+
+/**
+ * Has a bit for each region in which some joined tokens wait for no other region's writes.
+ * It is only a hint for the choice of a connection, so a token of an unknown form costs nothing but time in a cut.
+ */
+export function atHomeIn(joined: string): number {
+  let regions = EVERYWHERE;
+  for (const token of joined.split(",")) {
+    if (token.length !== 52) continue;
+    const size = decoded.write(token, "base64url");
+    if (size !== decoded.length || decoded[0] !== 2) continue;
+    let writers = 0;
+    for (let region = 0; region < 3; region++) {
+      if (decoded.readInt32BE(2 + 8 * region) | decoded.readInt32BE(6 + 8 * region)) writers |= 1 << region;
+    }
+    const hasOneWriter = (writers & (writers - 1)) === 0;
+    if (writers !== 0) regions &= decoded.readUInt8(1) | (hasOneWriter ? writers : 0);
+  }
+  return regions;
+}
+
+/** All that a session has written and seen. It holds tokens side by side, because only a node can merge them. */
+export class Past {
+  /** Distinct. The array is replaced and never changed, so a call can keep the one that it sent. */
+  tokens: readonly string[] = [];
+  /** Whether a call has failed with BADTOKEN. */
+  rejected = false;
+  /** Set while a node is merging the tokens that concurrent calls have left. */
+  shortening: Promise<void> | undefined;
+  /** At most this many of the tokens came from outside. The calls under way bound the rest. */
+  private given = 0;
+
+  get overflowed(): boolean {
+    return this.tokens.includes(OVERFLOW);
+  }
+
+  /** Takes joined tokens from outside. */
+  add(joined: string): void {
+    const held = new Set(this.tokens);
+    for (const [token] of joined.matchAll(/[^,]+/g)) {
+      if (token === "-" || held.has(token)) continue;
+      held.add(token);
+      this.given++;
+      if (token.length > MAX_LENGTH || this.given > MAX_HELD || held.has(OVERFLOW)) {
+        this.tokens = [OVERFLOW];
+        return;
+      }
+    }
+    this.tokens = [...held];
+  }
+
+  /** Swaps some tokens for others that include them. Any that came meanwhile stay. */
+  replace(sent: readonly string[], received: readonly string[]): void {
+    if (this.tokens === sent) {
+      this.tokens = received;
+    } else {
+      const replaced = new Set(sent.concat(received));
+      this.tokens = this.tokens.filter((token) => !replaced.has(token)).concat(received);
+    }
+    this.given = Math.min(this.given, this.tokens.length);
+  }
+}

@@ -1,0 +1,119 @@
+// Carries out the orders of the conformance cases. test/clients/doc.go describes them.
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { createInterface } from "node:readline";
+import { Client, middleware, sessionOf, TidemarkError } from "@quayside/tidemark";
+import type { Bytes, Choice, ClientOptions, Level, MiddlewareOptions, Session } from "@quayside/tidemark";
+
+interface Order {
+  id: number;
+  verb: "connect" | "close" | "time" | "serve" | "session" | "token" | "call" | "next" | "stop";
+  on: number;
+  options: ClientOptions & MiddlewareOptions & { ca?: string };
+  tokens?: string[];
+  level: Level;
+  method: string;
+  args?: unknown[];
+  once?: string;
+  freshMs?: number;
+  timeoutMs?: number;
+  binary?: boolean;
+  choices?: Choice[];
+}
+
+const made = new Map<number, unknown>();
+
+function keep(order: Order, thing: unknown): number {
+  made.set(order.id, thing);
+  return order.id;
+}
+
+function argumentOf(given: unknown): unknown {
+  if (typeof given !== "object" || given === null) return given;
+  if ("ms" in given) return given.ms;
+  if ("at" in given) return new Date(given.at as number);
+  if ("hex" in given) return Buffer.from(given.hex as string, "hex");
+  if ("big" in given) return BigInt(given.big as string);
+  return "options" in given ? given.options : given;
+}
+
+function resultOf(value: unknown): unknown {
+  if (Buffer.isBuffer(value)) return value.toString("hex");
+  if (typeof value === "bigint") return String(value);
+  return value === Infinity ? -1 : (value ?? null);
+}
+
+function invoke(commands: object, order: Order): unknown {
+  const method = Reflect.get(commands, order.method) as (...args: unknown[]) => unknown;
+  const result = method.apply(commands, (order.args ?? []).map(argumentOf));
+  return result instanceof Promise ? result : keep(order, result);
+}
+
+function call(session: Session<Bytes>, order: Order): unknown {
+  if (order.once) session = session.once(order.once);
+  if (order.freshMs) session = session.fresh(order.freshMs);
+  if (order.binary) session = session.binary();
+  session = session.with({ timeoutMs: order.timeoutMs });
+  if (order.choices) return session.ranked(order.choices, (at) => Promise.resolve(invoke(at, order)));
+  return invoke(session[order.level], order);
+}
+
+async function respond(request: IncomingMessage, response: ServerResponse): Promise<void> {
+  const { causal } = sessionOf(request);
+  let status = 200;
+  try {
+    await (request.method === "PUT" ? causal.set("key", "value") : causal.get("key"));
+  } catch {
+    status = 500;
+  }
+  response.writeHead(status, { "Set-Cookie": "own=1" }).end();
+}
+
+async function serve(client: Client, options: MiddlewareOptions): Promise<number> {
+  const carryTokens = middleware(client, options);
+  const server = createServer((request, response) => {
+    carryTokens(request, response, () => void respond(request, response));
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return (server.address() as AddressInfo).port;
+}
+
+async function obey(order: Order): Promise<unknown> {
+  const on = made.get(order.on);
+  switch (order.verb) {
+    case "connect": {
+      const tls = order.options.ca ? { ca: readFileSync(order.options.ca) } : undefined;
+      return keep(order, await Client.connect({ ...order.options, tls }));
+    }
+    case "close":
+      return (on as Client).close();
+    case "time":
+      return (await (on as Client).time()).getTime();
+    case "serve":
+      return serve(on as Client, order.options);
+    case "session":
+      return keep(order, (on as Client).session(...(order.tokens ?? [])));
+    case "token":
+      return (on as Session).token;
+    case "call":
+      return call(on as Session, order);
+    case "next":
+      return (await (on as AsyncGenerator<unknown, void>).next()).value;
+    case "stop":
+      return (await (on as AsyncGenerator<unknown, void>).return()).value;
+  }
+}
+
+async function answer(order: Order): Promise<void> {
+  try {
+    console.log(JSON.stringify({ id: order.id, value: resultOf(await obey(order)) }));
+  } catch (error) {
+    if (!(error instanceof TidemarkError)) throw error;
+    console.log(JSON.stringify({ id: order.id, code: error.code, message: error.message, once: error.once }));
+  }
+}
+
+// The process must end by itself with its input, which shows that closed clients leave nothing behind.
+for await (const line of createInterface({ input: process.stdin })) void answer(JSON.parse(line) as Order);

@@ -1,0 +1,158 @@
+package clients
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/security/certificate"
+)
+
+// asDriver is in the environment of this program when it is the Go client's driver.
+const asDriver = "TIDEMARK_TEST_DRIVER"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asDriver) == "" {
+		m.Run()
+		return
+	}
+	var d goDriver
+	orders := json.NewDecoder(os.Stdin)
+	for {
+		var next order
+		if err := orders.Decode(&next); err != nil {
+			return
+		}
+		go d.answer(next)
+	}
+}
+
+type goDriver struct {
+	made     sync.Map
+	printing sync.Mutex
+}
+
+func (d *goDriver) answer(o order) {
+	value, err := d.obey(o)
+	answer := outcome{ID: o.ID}
+	failure, known := errors.AsType[*client.Error](err)
+	switch {
+	case err == nil:
+		answer.Value = []byte(jsonOf(value))
+	case known:
+		answer = outcome{ID: o.ID, Code: failure.Class, Message: err.Error(), Once: failure.Once}
+	default:
+		answer = outcome{ID: o.ID, Code: "CRASH", Message: err.Error()}
+	}
+	d.printing.Lock()
+	defer d.printing.Unlock()
+	os.Stdout.WriteString(jsonOf(answer) + "\n")
+}
+
+func (d *goDriver) keep(o order, thing any) int {
+	d.made.Store(o.ID, thing)
+	return o.ID
+}
+
+func (d *goDriver) obey(o order) (any, error) {
+	on, _ := d.made.Load(o.On)
+	switch o.Verb {
+	case "connect":
+		c, err := dial(o.Options)
+		return d.keep(o, c), err
+	case "close":
+		return nil, on.(*client.Client).Close()
+	case "time":
+		now, err := on.(*client.Client).Time(context.Background())
+		return now.UnixMilli(), err
+	case "serve":
+		handler := on.(*client.Client).Middleware(http.HandlerFunc(respond), client.MiddlewareOptions{
+			HeaderOnly: o.Options.HeaderOnly, CookiePrefix: o.Options.CookiePrefix,
+			Domain: o.Options.Domain, Secure: o.Options.Secure,
+		})
+		return httptest.NewServer(handler).Listener.Addr().(*net.TCPAddr).Port, nil
+	case "session":
+		return d.keep(o, on.(*client.Client).Session(o.Tokens...)), nil
+	case "token":
+		return on.(*client.Session).Token(), nil
+	case "call":
+		return d.call(on.(*client.Session), o)
+	case "next":
+		return on.(*iterator).next()
+	case "stop":
+		on.(*iterator).stop()
+		return nil, nil
+	}
+	panic(o.Verb)
+}
+
+func milliseconds(count int) time.Duration { return time.Duration(count) * time.Millisecond }
+
+func levelOf(name string) client.Level { return client.Level(strings.ToUpper(name)) }
+
+func dial(given options) (*client.Client, error) {
+	settings := client.Options{
+		Addresses: given.Addresses, Timeout: milliseconds(given.TimeoutMs), User: given.User, Password: given.Password,
+	}
+	if given.CA != "" {
+		trusted, err := certificate.LoadTrust(given.CA)
+		if err != nil {
+			return nil, err
+		}
+		settings.TLS = &tls.Config{RootCAs: trusted}
+	}
+	return client.Dial(context.Background(), settings)
+}
+
+func respond(w http.ResponseWriter, r *http.Request) {
+	session := client.SessionFrom(r.Context())
+	var err error
+	if r.Method == http.MethodPut {
+		err = session.Set(r.Context(), client.Causal, "key", "value")
+	} else {
+		_, _, err = session.Get(r.Context(), client.Causal, "key")
+	}
+	w.Header().Set("Set-Cookie", "own=1")
+	if err != nil {
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+}
+
+func (d *goDriver) call(session *client.Session, o order) (any, error) {
+	ctx := context.Background()
+	if o.TimeoutMs > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, milliseconds(o.TimeoutMs))
+		defer cancel()
+	}
+	session = session.Once(o.Once)
+	if o.FreshMs > 0 {
+		session = session.Fresh(milliseconds(o.FreshMs))
+	}
+	if o.Choices == nil {
+		return d.invoke(ctx, session, levelOf(o.Level), o)
+	}
+	var choices []client.Choice
+	for _, given := range o.Choices {
+		choices = append(choices, client.Choice{
+			Level: levelOf(given.Level), Fresh: milliseconds(given.FreshMs), Within: milliseconds(given.WithinMs),
+		})
+	}
+	var value any
+	read := func(ctx context.Context, s *client.Session, at client.Level) (err error) {
+		value, err = d.invoke(ctx, s, at, o)
+		return err
+	}
+	rank, err := session.Ranked(ctx, choices, read)
+	return object{"value": value, "rank": rank}, err
+}

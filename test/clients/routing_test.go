@@ -1,0 +1,161 @@
+package clients
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/slot"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/security/token"
+)
+
+func routesByShard(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	r.setHolders([]int{0}, []int{1}, []int{2}, []int{0})
+	s := r.connect(t, d).session()
+	for number := range 10 {
+		for _, pattern := range []string{"key%d", "clé-%d", "a{%d}b{c}", "{}%d", "}{%d"} {
+			s.call(causal, "get", fmt.Sprintf(pattern, number)).is(`"causal"`)
+		}
+	}
+	for _, q := range r.requests() {
+		shard := slot.Of([]byte(q.words[1])) / (slot.Count / 4)
+		if q.node != shard%3 || q.options["ONCE"] != "" {
+			t.Errorf("a read of shard %d was %+v", shard, q)
+		}
+	}
+}
+
+func staysInItsRegion(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	s := r.connect(t, d).session()
+	r.setRest(func(q request) string {
+		if q.words[0] == "INFO" {
+			return infoOf("eu")
+		}
+		return r.asUsual(q)
+	})
+	r.hangUpAll()
+	s.with(briefly).call(causal, "get", "key").fails("UNAVAILABLE")
+	if len(r.requests()) > 0 {
+		t.Errorf("another region was sent %+v", r.requests())
+	}
+}
+
+func asksItsAddressesOnceAllThatItLearntAreGone(t *testing.T, d *driver) {
+	r := startRegion(t, func(q request) string { return []string{noQuorum, hangUp, succeed(q)}[q.node] })
+	r.setRest(func(q request) string { return []string{r.asUsual(q), hangUp, r.asUsual(q)}[q.node] })
+	r.setHolders([]int{1})
+	s := r.connect(t, d).session()
+	r.setHolders([]int{2})
+	s.call(causal, "get", "key").is(`"causal"`)
+}
+
+// Only the first attempt is ever answered, and only once a second has come. So the two must have been open together.
+func asksASecondNodeBesideASlowOne(t *testing.T, d *driver) {
+	hedged := make(chan struct{})
+	noteHedge := sync.OnceFunc(func() { close(hedged) })
+	answer := firstThen(array(bulk("first"), bulk("1")), refusal("ERR the first attempt was given up"))
+	r := startRegion(t, func(q request) string {
+		if q.node != 0 {
+			noteHedge()
+			return noQuorum
+		}
+		reply := answer(q)
+		<-hedged
+		return reply
+	})
+	r.connect(t, d).session().call(causal, "get", "key").is(`"first"`)
+}
+
+func givesLaterAttemptsMoreTime(t *testing.T, d *driver) {
+	const commitMs = 3200 // longer than any first attempt, and than the silence that normally ends a connection
+	r := startRegion(t, func(q request) string {
+		timeoutMs, _ := strconv.Atoi(q.options["TIMEOUT"])
+		time.Sleep(milliseconds(min(timeoutMs, commitMs)))
+		if timeoutMs < commitMs {
+			return refusal("UNKNOWN it took too long")
+		}
+		return succeed(q)
+	})
+	r.connect(t, d).session().call(causal, "set", "key", "value").is("null")
+	if len(r.requests()) > 6 {
+		t.Errorf("one call took the attempts %+v", r.requests())
+	}
+}
+
+func retriesWithinOneBudget(t *testing.T, d *driver) {
+	const calls, budget, perSecond = 50, 100, 10
+	r := startRegion(t, always(noQuorum))
+	s := r.connect(t, d).session()
+	began := time.Now()
+	writes := together(calls, func(int) { s.call(strong, "set", "key", "value").is("null") })
+	await(t, "the budget has been spent for a while", func() bool { return len(r.requests()) >= calls+budget+30 })
+	attempts := len(r.requests())
+	if most := calls + budget + 1 + int(perSecond*time.Since(began).Seconds()); attempts > most {
+		t.Errorf("%d calls made %d attempts, and not at most %d", calls, attempts, most)
+	}
+	r.setData(succeed)
+	writes.Wait()
+}
+
+func failsFastWhileACutOrAnOverloadLasts(t *testing.T, d *driver) {
+	for _, trouble := range []string{"NOQUORUM a majority across regions cannot be reached", "OVERLOADED it is busy"} {
+		r := startRegion(t, always(refusal(trouble)))
+		s := r.connect(t, d).session()
+		code, _, _ := strings.Cut(trouble, " ")
+		level := map[string]string{"NOQUORUM": strong, "OVERLOADED": causal}[code]
+		began := time.Now()
+		together(30, func(int) {
+			got := s.call(level, "set", "key", "value")
+			// An overload ends with its first victim. The last few calls could pay for their retries, and would go on.
+			r.setData(succeed)
+			if got.Code != "" {
+				got.fails(code)
+			}
+		}).Wait()
+		if time.Since(began) > patience/2 {
+			t.Errorf("after %s, every call waited out its time", code)
+		}
+		await(t, "calls are served again", func() bool { return s.call(level, "set", "key", "value").Code == "" })
+	}
+}
+
+// In a cut, a token from the far side holds up every reply behind its own.
+func keepsTravellersOffOtherSessionsConnections(t *testing.T, d *driver) {
+	signer := token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
+	abroad := string(signer.Append(nil, command.Past{Vector: hlc.Vector{5, 7}, Complete: 0b010}))
+	atHome := string(signer.Append(nil, command.Past{Vector: hlc.Vector{5}}))
+	healed := make(chan struct{})
+	r := startRegion(t, func(q request) string {
+		if q.token == abroad {
+			<-healed
+		}
+		return succeed(q)
+	})
+	r.setHolders([]int{0})
+	c := r.connect(t, d)
+	var reads sync.WaitGroup
+	// Each comes once those before it have stalled, until they have all the connections that they may.
+	for number := range 10 {
+		s := c.session(abroad)
+		reads.Go(func() { s.call(causal, "get", "key").is(`"causal"`) })
+		await(t, "a traveller waits", func() bool { return len(r.requests()) > number })
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.session(atHome).call(causal, "get", "key").is(`"causal"`)
+	requests := r.requests()
+	close(healed)
+	reads.Wait()
+	home := requests[slices.IndexFunc(requests, func(q request) bool { return q.token == atHome })]
+	if slices.ContainsFunc(requests[:10], func(q request) bool { return q.connection == home.connection }) {
+		t.Errorf("a read at home was sent behind a traveller's: %+v", requests)
+	}
+}
