@@ -83,21 +83,47 @@ func AvoidInterrupts() {
 	}
 }
 
+// A thread's slack is how much longer than it asked the kernel may let it sleep.
+const (
+	usualSlack   = 50 * time.Microsecond
+	monitorSlack = 2 * time.Millisecond
+)
+
 // CalmMonitor lets the runtime's monitor thread oversleep, if the process has
 // threads to spare. Each fsync otherwise keeps it waking every 70 µs to look
 // for a thread whose work it could pass on, at a twentieth of a node's CPU.
 // It is the first thread that Go starts. Only a privileged process may do this.
 func CalmMonitor() {
-	const plenty, slack = 6, 2 * time.Millisecond
-	var ids []int
-	for _, id := range threads() {
-		if id > os.Getpid() {
-			ids = append(ids, id)
+	const plenty = 6
+	started := slices.DeleteFunc(threads(), func(id int) bool { return id <= os.Getpid() })
+	if len(started) == 0 || runtime.GOMAXPROCS(0) < plenty {
+		return
+	}
+	monitor := slices.Min(started)
+	err := setSlack(monitor, monitorSlack)
+	if err == nil {
+		go keepOthersPrompt(monitor)
+	}
+}
+
+// keepOthersPrompt gives every new thread the usual slack. One that the monitor starts inherits the monitor's,
+// and any goroutine may come to run on it: a reactor's nap of 0.2 ms would then last ten times as long.
+func keepOthersPrompt(monitor int) {
+	const interval = 250 * time.Millisecond
+	var known []int
+	for ; ; time.Sleep(interval) {
+		present := threads()
+		for _, id := range present {
+			if id != monitor && !slices.Contains(known, id) {
+				_ = setSlack(id, usualSlack) // it may have ended
+			}
 		}
+		known = present
 	}
-	if len(ids) > 0 && runtime.GOMAXPROCS(0) >= plenty {
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", slices.Min(ids)), fmt.Append(nil, slack.Nanoseconds()), 0) // only advice
-	}
+}
+
+func setSlack(thread int, slack time.Duration) error {
+	return os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", thread), fmt.Append(nil, slack.Nanoseconds()), 0)
 }
 
 func threads() (ids []int) {
