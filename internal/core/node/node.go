@@ -106,7 +106,7 @@ func DefaultLimits() Limits {
 		SpanBytes:          128 << 20,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
-		CrowdPerSecond:     5000,
+		CrowdPerSecond:     25000,
 		CheckpointInterval: 10 * time.Second,
 		OnceWindow:         20 * time.Minute, // the 15 that are promised, and LongestAttempt for a last repeat
 		DeadAfter:          10 * time.Minute,
