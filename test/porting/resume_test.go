@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -17,8 +18,7 @@ import (
 	"github.com/quayside/tidemark/internal/security/login"
 )
 
-// A strong write from the farthest region takes longer than the program needs to start again.
-// So each run finds some of the last one's entries still on their way.
+// Strong writes from the farthest region are slow enough for several kills to fall within one stream.
 func (c cluster) testAnImportSurvivesKills(t *testing.T) {
 	const threads, strongEntries = 16, 30
 	address, source := startRedis(t, "")
@@ -47,12 +47,31 @@ func (c cluster) testAnImportSurvivesKills(t *testing.T) {
 		})
 	}
 	c.runIn(t, folder, "", "import", "redis://"+address).failed(t, `into the region "ap"`)
+	nonce := savedNonce(t, folder, strongPrefix+"killed:0")
 	c.runIn(t, folder, "", "import", "redis://"+address, "--region", "ap").succeeded(t, "going on")
+	// This is a killed run's last entry, as a node that was paused could deliver it only now.
+	do(t, far, "STRONG", "-", "ONCE", fmt.Sprint(nonce, strongEntries-1), "TIMEOUT", 60000,
+		"XADD", strongPrefix+"killed:0", "*", "n", strongEntries/2)
 	expectCopies(t, source, far)
 	if do(t, far, "TTL", strongPrefix+"killed:wide").(int64) <= 0 {
 		t.Error("the hash has lost its deadline")
 	}
 	must(t, os.Remove(folder)) // which fails if any state is left
+}
+
+func savedNonce(t *testing.T, folder, key string) string {
+	files, err := filepath.Glob(filepath.Join(folder, "*", "*.json"))
+	must(t, err)
+	for _, file := range files {
+		saved, err := os.ReadFile(file)
+		must(t, err)
+		found := regexp.MustCompile(`"key":"` + key + `","nonce":"(\w+)"`).FindSubmatch(saved)
+		if found != nil {
+			return string(found[1])
+		}
+	}
+	t.Fatalf("no intent was saved for %s", key)
+	return ""
 }
 
 func (c cluster) testAHalfWrittenKeyThatHasGoneIsNamed(t *testing.T) {
