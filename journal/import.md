@@ -39,7 +39,8 @@ consistent, but a copy is let go after a minute's silence, and could not be resu
 ## Speed
 
 `test/porting/measure bin/tidemark 400000`: nine nodes and the tool on one machine of 32 cores, three runs in turn.
-Every run was stopped at 70 s, before its last export.
+Every run was stopped at 70 s, before its last export. The second column is c2888f1, and the first is that without its two
+settings of the collector.
 
 | 400,000 values of 100 bytes | first version | fewer garbage collections |
 | --- | --- | --- |
