@@ -15,6 +15,7 @@ func quickMachines(shape *Shape) {
 	shape.Shards = 3
 	shape.FlushDelay = 0
 	shape.SyncTime = 100 * time.Microsecond
+	shape.Limits.CrowdPerSecond = 5000 // a crowd of the default size would be slow to simulate
 	shape.fixLanes(1)
 }
 
