@@ -25,8 +25,7 @@ type pairs struct {
 }
 
 func dialEveryNode(b *testing.B) (clients []*redis.Client) {
-	trips := [3]time.Duration{40 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}
-	nodes, err := devtest.Start(b, dev.Options{RoundTrips: trips}).Nodes()
+	nodes, err := devtest.Start(b, dev.Options{RoundTrips: dev.DefaultRoundTrips}).Nodes()
 	if err != nil {
 		b.Fatal(err)
 	}

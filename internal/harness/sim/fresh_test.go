@@ -171,27 +171,27 @@ func TestAPauseAgesAProofAndTheAnswersToAProbe(t *testing.T) {
 	})
 }
 
-// One machine of ap has begun its quorum read, and gets the reply only after the asker has restarted and asked again.
+// One machine of ap sleeps on a probe until the asker has restarted. Its answer then comes just after the new process's first probe.
 func TestAnAnswerToAnEarlierProcessProvesNothing(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		_, reader, _ := s.cast(us)
-		leader, other, slow := s.cast(ap)
+		leader, _, slow := s.cast(ap)
 		s.must(leader, command.Causal, nil, "SET", "key", "old")
 		s.Sleep(time.Second)
-		healFromOther := s.Network.Sever([]*world.Machine{other}, []*world.Machine{slow})
-		defer healFromOther()
-		release := s.Network.SetAside(leader, slow, func() {
-			s.mustFresh(reader, rightNow, "key")
-			s.Sleep(50 * time.Millisecond)
-		})
-		majority := []*world.Machine{leader, other}
-		defer s.Network.Hold(leader, slow)()
-		defer s.Network.Sever(majority, s.except(s.in(ap)))()
-		s.must(leader, command.Causal, nil, "SET", "key", "new")
-		reader.Kill()
-		reader.Start()
+		wakesAt := s.Now() + 3*time.Second
+		slow.Pause(wakesAt - s.Now())
+		s.mustFresh(reader, rightNow, "key")
+		restart(reader)
+		s.Sleep(wakesAt - s.Now() - time.Millisecond)
+		release := s.Network.SetAside(slow, reader, func() { s.Sleep(200 * time.Millisecond) })
 		s.mustBare(reader, "GET", "key")
-		s.After(100*time.Millisecond, release)
+		defer s.Network.Sever(s.in(ap), s.except(append(s.in(ap), reader)))()
+		defer s.Network.Cut([]*world.Machine{reader}, s.in(ap))()
+		for _, machine := range s.in(ap) {
+			defer s.Network.Hold(machine, reader)()
+		}
+		s.must(leader, command.Causal, nil, "SET", "key", "new")
+		s.After(10*time.Millisecond, release)
 		read := s.tryFresh(reader, rightNow, "key")
 		s.expect(!read.Answered(), "want no answer: %v", read)
 	})
@@ -202,7 +202,11 @@ func TestAFreshReadIncludesAStrongWriteThatAnotherRegionHasLost(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		bystander, resume := s.stallStreams(0, ap)
+		s.Together(2000, func(index int) { s.raw(bystander, command.Strong, "SET", fmt.Sprint("earlier", index), "v") })
 		s.must(bystander, command.Strong, nil, "SET", "k", "new")
+		for _, machine := range s.Machines {
+			machine.DiskDelay = 40 * time.Millisecond
+		}
 		s.destroy(ap, emptyDisks)
 		resume()
 		s.Together(20, func(index int) {

@@ -120,6 +120,24 @@ func TestAnMGETOfKeysThatAreBusyInEveryRegionIsASnapshot(t *testing.T) {
 	})
 }
 
+// Both writes have reached us, where a third shard holds them back. The cause is read then, and the effect once it shows.
+func TestAnMGETDoesNotTakeAHiddenWriteForCovered(t *testing.T) {
+	stageWith(t, 2, withOutsiders, func(s scene) {
+		s.Sleep(4 * time.Second)
+		reader, resume := s.stallStreams(2, us)
+		counts := s.newRing(s.in(eu)[0], 0, 1)
+		counts.raiseNext()
+		counts.raiseNext()
+		s.Sleep(100 * time.Millisecond)
+		s.After(20*time.Millisecond, resume)
+		counts.expectSnapshot(s.mget(reader, counts.keys, func(part *command.Request) {
+			if string(part.Key) == counts.keys[1] {
+				s.Sleep(2 * time.Second)
+			}
+		}))
+	})
+}
+
 func TestAnMGETOfQuietKeysTakesOneRound(t *testing.T) {
 	stageWith(t, 2, withOutsiders, func(s scene) {
 		quiet, other := s.newRing(s.in(us)[0], 0, 1, 2, 3), s.newRing(s.in(eu)[0], 0, 1, 2, 3)
