@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -55,12 +56,37 @@ func (r *Record) ScanScores(least, most command.Ordinal, order disk.Order,
 	if least > most {
 		return
 	}
-	r.scan(scoreName(least, ""), scoreName(most+1, ""), order, func(row cell.Part) bool {
+	r.scanOccupied(scoreName(least, ""), scoreName(most+1, ""), order, func(row cell.Part) bool {
 		r.scanned++
 		r.handled += rowEffort + len(row.Name)
 		ordinal := binary.BigEndian.Uint64([]byte(row.Name[len(scoreRows):scoreNameBytes])) ^ signBit
 		return visit(row.Name[scoreNameBytes:], command.Ordinal(ordinal).Score())
 	})
+}
+
+// scanOccupied is scan for score rows. It uses and adds to what the table knows of a large key's vacancies.
+func (r *Record) scanOccupied(start, end string, order disk.Order, visit func(cell.Part) bool) {
+	if r.table == nil || r.small() { // a record from TryRead has no table
+		r.scan(start, end, order, visit)
+		return
+	}
+	passed := vacancy{start, end}
+	first := ""
+	start, end = r.table.vacancies.narrow(r.key, start, end)
+	if start < end {
+		r.scan(start, end, order, func(row cell.Part) bool {
+			first = cmp.Or(first, row.Name)
+			return visit(row)
+		})
+	}
+	if first != "" && order == disk.Ascending {
+		passed.end = first
+	} else if first != "" {
+		passed.start = first + "\x00"
+	}
+	if !r.missed {
+		r.table.vacancies.note(r.key, order, passed)
+	}
 }
 
 // MostScores returns a bound on how many members ScanScores would visit. It is exact if they are few, unless the
@@ -101,6 +127,7 @@ func (r *Record) rescore(name string, old, updated cell.Cell) {
 	if to != "" {
 		r.handled += rowEffort + len(r.key) + len(to)
 		t.scores.note(t.keyOf(r.key, to), true)
+		t.vacancies.fill(r.key, to)
 		r.putElement(element{to, scoreRow, t.begun + 1})
 	}
 }

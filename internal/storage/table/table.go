@@ -30,7 +30,8 @@ type Table struct {
 	deadlines  *Deadlines
 	logVersion *version.Number
 
-	folding folding
+	folding   folding
+	vacancies vacancies
 
 	// Most keys are packed in the cache's arena, and unpacked into working to be used.
 	working *Record
@@ -70,6 +71,7 @@ type checkpoint uint64
 // Open returns the table stored in space.
 func Open(space disk.Space, cache *Cache) *Table {
 	t := &Table{space: space, cache: cache, working: new(Record), large: map[string]*Record{}, fetches: map[string]*pendingFetch{}}
+	t.vacancies = vacancies{}
 	cache.register(t)
 	return t
 }
