@@ -14,6 +14,9 @@ const (
 	exactBits     = mostExponent - leastExponent
 )
 
+// floatDigits is how many binary digits a float64 has.
+const floatDigits = 53
+
 // exact is a sum of finite floats that has never been rounded, so the order of its terms does not matter.
 // The zero exact is zero.
 type exact struct {
@@ -30,7 +33,12 @@ func (e exact) asLong() *big.Float {
 }
 
 func (e exact) plus(other exact) exact {
-	if e.long == nil && other.long == nil {
+	switch {
+	case e == exact{}:
+		return other
+	case other == exact{}:
+		return e
+	case e.long == nil && other.long == nil:
 		// Taking the larger term from a rounded sum is exact, and so shows whether anything was rounded away.
 		total := e.short + other.short
 		if total-e.short == other.short && total-other.short == e.short {
@@ -38,8 +46,10 @@ func (e exact) plus(other exact) exact {
 		}
 	}
 	total := new(big.Float).SetPrec(exactBits).Add(e.asLong(), other.asLong())
-	if short, accuracy := total.Float64(); accuracy == big.Exact {
-		return exact{short: short}
+	if total.MinPrec() <= floatDigits {
+		if short, accuracy := total.Float64(); accuracy == big.Exact {
+			return exact{short: short}
+		}
 	}
 	return exact{long: total}
 }
@@ -53,6 +63,9 @@ func (e exact) negated() exact {
 
 // rounded returns the nearest float, which may be infinite.
 func (e exact) rounded() float64 {
+	if e == (exact{}) {
+		return 0 // and never minus zero
+	}
 	if e.long == nil {
 		return e.short
 	}
