@@ -23,8 +23,10 @@ var setsGrammar = grammar{
 		"SISMEMBER <key> <member>", "SCARD <key>", "ZCARD <key>", "DEL <key>", "GET <key>", "HLEN <key>", "TYPE <key>",
 		"EXPIRE <key> 100000000", "PEXPIREAT <key> 1", "<name> <key>", "<name> <key> 1 2 3",
 	},
-	"<key>":    {"@", "@:set", "@:set"},
-	"<name>":   {"SADD", "SREM", "SISMEMBER", "SCARD", "ZADD", "ZINCRBY", "ZREM", "ZSCORE", "ZRANGE", "ZREMRANGEBYSCORE"},
+	"<key>": {"@", "@:set", "@:set"},
+	"<name>": {
+		"SADD", "SREM", "SISMEMBER", "SCARD", "ZADD", "ZINCRBY", "ZREM", "ZSCORE", "ZRANGE", "ZREMRANGEBYSCORE",
+	},
 	"<member>": {"a", "ab", "b", "c", "d", "E"},
 	"<score>":  {"0", "1", "1", "2", "-3", "0.1", "0.2", "-0.3", "+2.5", ".7", "12345.678901234", "<rare>", "<rare>"},
 	"<rare>":   {"inf", "-inf", "+Infinity", "1e20", "-1e20", "1.5e308", "1e-7", "9007199254740993", "nan", "x", "1_0"},
@@ -66,7 +68,8 @@ func (c cluster) testGoClientSets(t *testing.T) {
 	gives(t, "0 false")(s.ZScore(ctx, client.Causal, key, "vase"))
 	gives(t, "[{cup -2}]")(s.ZRange(ctx, client.Causal, key, 0, 0))
 	gives(t, "[{hat +Inf}]")(s.ZRevRange(ctx, client.Strong, key, 0, 0))
-	gives(t, "[{cup -2}]")(s.ZRangeByScore(ctx, client.Causal, key, client.ScoreRange{Max: "(inf", Reverse: true, Offset: 1}))
+	second := client.ScoreRange{Max: "(inf", Reverse: true, Offset: 1}
+	gives(t, "[{cup -2}]")(s.ZRangeByScore(ctx, client.Causal, key, second))
 	gives(t, "[{cup -2}]")(s.ZRangeByScore(ctx, client.Causal, key, client.ScoreRange{Count: 1}))
 	gives(t, "1")(s.ZRemRangeByScore(ctx, client.Causal, key, "", "0"))
 	gives(t, "1")(s.ZRem(ctx, client.Causal, key, "hat", "cup"))

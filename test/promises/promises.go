@@ -31,6 +31,7 @@ var checkPromises = map[string]string{
 	"expiry":       "P90",
 	"follow":       "P110",
 	"feed":         "P130",
+	"sets":         "P140",
 	"scan":         "P50",
 	"reserve":      "P1 P100",
 	"backup":       "P56",

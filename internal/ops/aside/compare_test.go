@@ -61,6 +61,12 @@ func TestALineKeepsEveryByte(t *testing.T) {
 		`{"key":{"base64":"/w=="},"type":"stream","id":"5-7","copy":["a\"\n",{"base64":"/g=="}],"cluster":null,"certain":true}`: {
 			key: []byte("\xff"), Part: cell.Part{Name: name, Cell: cell.Cell{}.Set(at(1), body.Bytes)},
 		},
+		`{"key":"k","type":"set","member":"a","copy":true,"cluster":null,"certain":true}`: {
+			key: []byte("k"), Part: cell.Part{Name: table.Members + "a", Cell: cell.Cell{}.Add(at(1), 0)},
+		},
+		`{"key":"k","type":"zset","member":"a","copy":"0.1","cluster":null,"certain":true}`: {
+			key: []byte("k"), Part: cell.Part{Name: table.SortedMembers + "a", Cell: cell.Cell{}.SetScore(at(1), 0.1)},
+		},
 		`{"key":"k\u0000","type":"hash","field":"","copy":"","cluster":null,"certain":true}`: {
 			key: []byte("k\x00"), Part: cell.Part{Name: table.Fields, Cell: cell.Cell{}.Set(at(1), nil)},
 		},

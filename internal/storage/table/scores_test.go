@@ -104,7 +104,8 @@ func TestScoresStayInOrderThroughCheckpointsEvictionsAndRestarts(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(test *testing.T) {
 			t := &trial{T: test, random: rand.New(rand.NewPCG(seed, 0)), names: []int{4, 40, 600, 1800}[seed%4],
-				cache: table.NewCache([]int{0, 1 << 20, 16 << 20}[seed%3], table.Secrets{}, nil), durable: model{"k": {}}}
+				cache:   table.NewCache([]int{0, 1 << 20, 16 << 20}[seed%3], table.Secrets{}, nil),
+				durable: model{"k": {}}}
 			t.reopen(memory.New())
 			for range 500 {
 				switch roll := t.random.IntN(100); {
