@@ -35,6 +35,13 @@ func (h *alarms) hasten(a *alarm, at time.Duration) {
 	}
 }
 
+// hastenAll needs no sorting, since no alarm passes another.
+func (h alarms) hastenAll(at time.Duration) {
+	for _, a := range h {
+		a.at = min(a.at, at)
+	}
+}
+
 func (h *alarms) clear(a *alarm) {
 	if a.isSet {
 		heap.Remove(h, a.index)

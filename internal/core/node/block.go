@@ -20,8 +20,8 @@ import (
 //  3. When the watch fires, begin again. When the time is up or the client has gone, give the reply that was kept.
 //
 // The watch is always at the replica that answered. If that is another node's, see block_remote.go.
-// Some things change a key unseen, or end its changes: a repair, a span, a move, a lost leader. So each sleeper
-// is also reviewed at every resting beat, which takes no message.
+// Some things change a key unseen, or end its changes: a repair, a span, a move, a lost leader. The lane looks
+// for those at every resting beat, and only then reviews all its sleepers. In a calm cluster a sleeper costs no time.
 
 // mostSleepers bounds one user's blocked reads in a lane, with the watches that it keeps for other nodes.
 // The next user may have half as many, and all together twice.
@@ -39,10 +39,46 @@ type blocking struct {
 	awaited map[uint64]*blockedRead
 	// kept has the watches of other nodes' reads.
 	kept map[remoteName]*keptWatch
+	// These are as of the latest look for trouble.
+	lookedAt time.Duration
+	events   uint64
 }
 
 func newBlocking() blocking {
 	return blocking{byUser: map[string]int{}, awaited: map[uint64]*blockedRead{}, kept: map[remoteName]*keptWatch{}}
+}
+
+// tickBlocking has every sleeper reviewed, if any watch may have become useless.
+func (n *Node) tickBlocking() {
+	all, now := &n.blocking, n.Clock.Elapsed()
+	beat := now.Truncate(peers.RestingBeat)
+	if all.count == 0 || all.lookedAt == beat {
+		return
+	}
+	events, calm := n.surveyWatchers()
+	if !calm || events != all.events {
+		all.alarms.hastenAll(now)
+	}
+	all.lookedAt = beat
+	all.events = events
+}
+
+// surveyWatchers reports whether every replica that may have a watch for this lane is well.
+// The number changes with each move, upheaval or restart.
+func (n *Node) surveyWatchers() (events uint64, calm bool) {
+	events = n.Cluster.Version
+	calm = true
+	for shard := range n.shards {
+		if held := n.Replica(shard); held != nil {
+			events += held.Upheavals() << 32
+			calm = calm && held.KeepsUp()
+		}
+		for _, id := range n.roster(shard) {
+			events += n.Peers.BootOf(id)
+			calm = calm && (n.Peers.Alive(id) || len(n.blocking.awaited) == 0)
+		}
+	}
+	return events, calm
 }
 
 // sleeper is what a blocked read and a watch for another node have in common.
@@ -100,15 +136,15 @@ func (s *sleeper) setWatch(request *command.Request) {
 	}
 }
 
-// watching reports whether nothing has changed since the watch was set, and it would fire if anything did.
-func (s *sleeper) watching() bool {
-	return s.watch.IsSet() && s.held != nil && s.held.Upheavals() == s.upheavals && s.held.KeepsUp()
+// mayHaveChanged goes by this node's replica, since the watch was set.
+func (s *sleeper) mayHaveChanged() bool {
+	return !s.watch.IsSet() || s.held == nil || s.held.Upheavals() != s.upheavals
 }
 
-func (s *sleeper) sleep() {
-	review := s.node.Clock.Elapsed().Truncate(peers.RestingBeat) + peers.RestingBeat
-	s.node.blocking.alarms.set(&s.alarm, min(review, s.until))
-}
+// watching reports whether nothing has changed, and the watch would fire if anything did.
+func (s *sleeper) watching() bool { return !s.mayHaveChanged() && s.held.KeepsUp() }
+
+func (s *sleeper) sleep() { s.node.blocking.alarms.set(&s.alarm, s.until) }
 
 func (s *sleeper) wake() { s.node.blocking.alarms.hasten(&s.alarm, s.node.Clock.Elapsed()) }
 
@@ -123,6 +159,8 @@ type blockedRead struct {
 	drained command.Response
 	// remote names its watch, if another node keeps that.
 	remote remoteName
+	// stopListening, unless nil, ends its interest in whether the client has gone.
+	stopListening func() bool
 }
 
 func (n *Node) serveBlocking(request *command.Request, done func(command.Response)) {
@@ -132,6 +170,9 @@ func (n *Node) serveBlocking(request *command.Request, done func(command.Respons
 		return
 	}
 	b.request.Arguments = slices.Clone(request.Arguments)
+	if request.WhenCallerGone != nil {
+		b.stopListening = request.WhenCallerGone(func() { n.post(b.wake) })
+	}
 	n.serveSince(n.Clock.Elapsed(), b.nextAttempt(), b.answered)
 }
 
@@ -155,7 +196,8 @@ func (b *blockedRead) answered(response command.Response) {
 		b.sleep()
 		if response.WatchID != 0 {
 			b.awaitRemote(topology.NodeID(response.Watcher), response.WatchID)
-		} else if !b.watch.IsSet() {
+		}
+		if b.request.Abandoned() || (response.WatchID == 0 && b.mayHaveChanged()) {
 			b.wake()
 		}
 	}
@@ -193,5 +235,8 @@ func (b *blockedRead) readAgain() {
 func (b *blockedRead) finish(response command.Response) {
 	b.forgetRemote()
 	b.leave()
+	if b.stopListening != nil {
+		b.stopListening()
+	}
 	b.done(response)
 }

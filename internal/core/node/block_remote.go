@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -17,6 +19,8 @@ const (
 	// unwatchMessage ends a watch. If it is lost, the watch ends with its BLOCK.
 	unwatchMessage
 )
+
+const wakeAgainAfter = 250 * time.Millisecond
 
 // remoteName is a watch's id, with the process at its other end.
 type remoteName struct {
@@ -51,7 +55,7 @@ func (w *keptWatch) answered(response command.Response, usual byte) byte {
 	}
 	w.node.blocking.kept[w.name] = w
 	w.sleep()
-	if !w.watch.IsSet() {
+	if w.mayHaveChanged() {
 		w.wake()
 	}
 	return watchingMessage
@@ -62,10 +66,11 @@ func (w *keptWatch) review() {
 		w.end()
 		return
 	}
+	w.sleep()
 	if !w.watching() {
 		w.node.sendOfWatch(w.name.peer, w.shard, wakeMessage, w.name.id, w.name.boot)
+		w.node.blocking.alarms.hasten(&w.alarm, w.node.Clock.Elapsed()+wakeAgainAfter)
 	}
-	w.sleep()
 }
 
 func (w *keptWatch) end() {

@@ -337,6 +337,7 @@ func (n *Node) tick() {
 	n.Rations.Repay(busyTick/4, n.Clock.Elapsed())
 	n.ScanReaders.Poll(n.Clock.Elapsed())
 	n.tickForwards()
+	n.tickBlocking()
 	n.Frontier.Tick()
 	n.tickLulls()
 	n.tickCatchUp()

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
-	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -19,6 +19,7 @@ type subscriber struct {
 	scene
 	cursor string
 	gone   bool
+	notify func() // tells the node that it has gone
 }
 
 func (s scene) subscribe() *subscriber { return &subscriber{scene: s, cursor: "0"} }
@@ -27,6 +28,10 @@ func (s scene) subscribe() *subscriber { return &subscriber{scene: s, cursor: "0
 func (f *subscriber) next(machine *world.Machine, options ...string) string {
 	request := parse(causal, append([]string{"XFOLLOW", "chat", f.cursor}, options...)...)
 	request.CallerGone = func() bool { return f.gone }
+	request.WhenCallerGone = func(notify func()) func() bool {
+		f.notify = notify
+		return nil
+	}
 	response := machine.Call(&request)
 	if response.Error != nil {
 		return string(response.Error.Class)
@@ -186,7 +191,8 @@ func TestAFollowerThatHangsUpFreesItsPlace(t *testing.T) {
 		answered := f.block(s.outsider())
 		s.expectBlocked(2)
 		f.gone = true
-		s.Sleep(peers.RestingBeat + 10*time.Millisecond)
+		f.notify()
+		s.Sleep(10 * time.Millisecond)
 		answered("", 0)
 		s.expectBlocked(0)
 	})
@@ -227,6 +233,18 @@ func TestAFollowerIsWokenWhateverBecomesOfItsWatch(t *testing.T) {
 			failed.Kill() // and its watch with it
 			failed.Start()
 		}
+	})
+}
+
+func TestAFollowerIsWokenAfterItsShardHasMoved(t *testing.T) {
+	stageWith(t, 1, sized(4, 1), func(s scene) {
+		leaver := s.roster(0, us)[0]
+		atLeaver, atNewcomer := s.subscribe().block(leaver), s.subscribe().block(s.outsider())
+		s.expect(s.changeMap(placement.Drain(leaver.Name)), "the drain was not agreed")
+		s.expect(s.Until(recoveryBound, func() bool { return len(leaver.Status().Replicas) == 0 }), "the shard stays")
+		s.visit(eu).ask(causal, "XADD chat * text moved")
+		atLeaver("moved", time.Second)
+		atNewcomer("moved", time.Second)
 	})
 }
 

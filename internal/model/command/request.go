@@ -31,6 +31,8 @@ type Request struct {
 	User string
 	// CallerGone, if not nil, reports whether nobody will read the answer. It does not travel to other nodes.
 	CallerGone func() bool
+	// WhenCallerGone may be set beside it. It is like context.AfterFunc, so notify may run on any goroutine.
+	WhenCallerGone func(notify func()) (stop func() bool)
 
 	// Bare means that the client named no level and no token.
 	Bare bool

@@ -1,12 +1,17 @@
 package server
 
-import "github.com/quayside/tidemark/internal/model/command"
+import (
+	"context"
+
+	"github.com/quayside/tidemark/internal/model/command"
+)
 
 // stoppedSending reports whether the client has hung up. It may have closed only its sending half, which looks the
 // same. So a read with BLOCK is then cut short, and still answered.
-func (p *pipeline) stoppedSending() bool {
-	// The reader sees no end of input while it waits for room, or for the session.
-	return p.inputEnded.Load() || p.beneath.HungUp()
+func (p *pipeline) stoppedSending() bool { return p.input.Err() != nil }
+
+func (p *pipeline) whenStoppedSending(notify func()) (stop func() bool) {
+	return context.AfterFunc(p.input, notify)
 }
 
 // afterBlock withholds what a read has waited for, if its user has lost the right to it meanwhile.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/security/access"
@@ -21,8 +22,10 @@ func TestABlockedReadLearnsThatItsClientHasHungUp(t *testing.T) {
 		if blocked.Request.Abandoned() {
 			t.Fatal("the read is abandoned while its client waits")
 		}
+		var told atomic.Bool
+		blocked.Request.WhenCallerGone(func() { told.Store(blocked.Request.Abandoned()) })
 		client.CloseWrite()
-		h.eventually("the read is abandoned", blocked.Request.Abandoned)
+		h.eventually("the read is abandoned", told.Load)
 		describe(blocked)
 		client.expect("CAUSAL chat…")
 		h.eventually("the connection ends", func() bool { return h.connected() == 0 })

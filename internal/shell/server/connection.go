@@ -116,7 +116,7 @@ func (c *connection) converse() {
 			c.quitting = true
 		case err == io.EOF:
 			// The client may have closed only its sending half.
-			c.pipeline.inputEnded.Store(true)
+			c.pipeline.endInput()
 			c.pipeline.awaitEmpty()
 			return
 		default:

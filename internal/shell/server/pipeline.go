@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -39,8 +40,9 @@ type pipeline struct {
 
 	// crowded means that a reply has been dropped since the last was made again.
 	crowded atomic.Bool
-	// inputEnded means that no more requests will be read.
-	inputEnded atomic.Bool
+	// input ends once the client has hung up, or the connection has failed.
+	input    context.Context
+	endInput context.CancelFunc
 
 	mutex      sync.Mutex
 	changed    sync.Cond
@@ -60,6 +62,8 @@ func newPipeline(s *Server, socket net.Conn) *pipeline {
 	p := &pipeline{server: s, reactor: s.reactors.join(), beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
 	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
 	p.changed.L = &p.mutex
+	p.input, p.endInput = context.WithCancel(context.Background())
+	p.beneath.OnHangUp = p.endInput // the reader sees no end while it waits for room, or for the session
 	return p
 }
 
@@ -130,6 +134,7 @@ func (p *pipeline) enqueue(c *call, bytes int) bool {
 	}
 	if c.request.Block > 0 {
 		c.request.CallerGone = p.stoppedSending
+		c.request.WhenCallerGone = p.whenStoppedSending
 	} else if c.request.Operation.SpansShard() {
 		c.request.CallerGone = p.hasAborted
 	}
@@ -405,7 +410,7 @@ func (p *pipeline) releaseSent(count, bytes int, err error) {
 
 // abort ends the connection from any goroutine. Unsent replies are lost.
 func (p *pipeline) abort() {
-	p.inputEnded.Store(true)
+	p.endInput()
 	p.mutex.Lock()
 	p.aborted = true
 	p.changed.Broadcast()

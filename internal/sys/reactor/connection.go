@@ -22,6 +22,9 @@ type Connection struct {
 	Screen func(buffer []byte, read func([]byte) (int, error)) (int, error)
 	// BeforeRead, unless nil, comes before each such read, and may give way. TLS may make any number of them for one of its own.
 	BeforeRead func()
+	// OnHangUp, unless nil, is called once the other end is known to have stopped sending, even if some input is unread.
+	// Only Linux tells of that. It must be set before Serve, must not block, and may be called again.
+	OnHangUp func()
 	// BetweenRequests says that the input so far ends with a whole request. Only the served code may set it.
 	BetweenRequests bool
 
@@ -63,6 +66,7 @@ func Beneath(connection net.Conn) *Connection {
 // Body may wait in Read. Before it waits for anything else, or works for long, it must StepAside.
 func (r *Reactor) Serve(c *Connection, roundBytes int, body func()) {
 	served := newTask(r, roundBytes, body)
+	served.onHangUp = c.OnHangUp
 	c.mutex.Lock()
 	c.task, c.socket = served, r.poller.adopt(c.Conn, served)
 	c.socket.SetReadDeadline(c.readDeadline)
@@ -177,13 +181,6 @@ func (c *Connection) Backlogged() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.drained != nil || c.failure != nil
-}
-
-// HungUp reports whether the other end is known to have stopped sending, even if some input is unread.
-func (c *Connection) HungUp() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.socket.ended()
 }
 
 // Drain blocks until the system has taken all that was written, or the write deadline has passed.

@@ -26,8 +26,6 @@ type socket interface {
 	read([]byte) (int, error)
 	// empty reports whether there is known to be no input at this moment.
 	empty() bool
-	// ended reports whether the input is known to have an end, read or not.
-	ended() bool
 	writeNow([]byte) (int, error)
 	writeAll([]byte) error
 	SetReadDeadline(time.Time) error
@@ -75,8 +73,6 @@ func (s *portableSocket) read(buffer []byte) (int, error) {
 }
 
 func (s *portableSocket) empty() bool { return false }
-
-func (s *portableSocket) ended() bool { return false }
 
 func (s *portableSocket) writeNow([]byte) (int, error) { return 0, nil }
 

@@ -34,6 +34,9 @@ func (s *nativeSocket) notice(events uint32) {
 	const ending = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&ending != 0 {
 		s.hungUp.Store(true)
+		if s.reader.onHangUp != nil {
+			s.reader.onHangUp()
+		}
 	}
 	if events&(unix.EPOLLIN|ending) != 0 {
 		s.reader.wake()
@@ -73,8 +76,6 @@ func (s *nativeSocket) empty() bool {
 	waiting, err := unix.IoctlGetInt(s.descriptor, unix.SIOCINQ)
 	return err == nil && waiting == 0
 }
-
-func (s *nativeSocket) ended() bool { return s.hungUp.Load() }
 
 func (s *nativeSocket) readNow(buffer []byte) (int, error) {
 	s.mutex.RLock()

@@ -17,6 +17,7 @@ type task struct {
 	ended   chan struct{}
 	// roundBytes is how much it may read before it gives way.
 	roundBytes int
+	onHangUp   func() // as in Connection
 
 	// These belong to the coroutine.
 	yield func(stop) bool
