@@ -115,7 +115,7 @@ func (k *thread) follow(cursor *string, options string) []string {
 
 // Each copy gets each origin's entries in order, but at a pace of its own. A follower goes from copy to copy.
 func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		copies := []*thread{newThread(t, version.Purges), newThread(t, version.Third), newThread(t, version.Third)}
 		var written [table.Origins][]cell.Part

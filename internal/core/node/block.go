@@ -193,6 +193,7 @@ func (b *blockedRead) answered(response command.Response) {
 		b.drained = response
 		b.drained.Reply = bytes.Clone(response.Reply) // or it would keep a whole frame
 		b.request.Arguments[0], _ = command.NothingNew(b.drained.Reply)
+		b.request.Fresh = 0 // the cursor has had all that this asks for, and another proof would only delay what is new
 		b.sleep()
 		if response.WatchID != 0 {
 			b.awaitRemote(topology.NodeID(response.Watcher), response.WatchID)

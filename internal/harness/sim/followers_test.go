@@ -18,6 +18,7 @@ import (
 type subscriber struct {
 	scene
 	cursor string
+	fresh  time.Duration
 	gone   bool
 	notify func() // tells the node that it has gone
 }
@@ -27,6 +28,7 @@ func (s scene) subscribe() *subscriber { return &subscriber{scene: s, cursor: "0
 // next returns the texts of the entries that one call gives, or the class of its error.
 func (f *subscriber) next(machine *world.Machine, options ...string) string {
 	request := parse(causal, append([]string{"XFOLLOW", "chat", f.cursor}, options...)...)
+	request.Fresh = f.fresh
 	request.CallerGone = func() bool { return f.gone }
 	request.WhenCallerGone = func(notify func()) func() bool {
 		f.notify = notify
@@ -182,6 +184,20 @@ func TestBlockedFollowersLetTheClusterRestAndWakeAtOnce(t *testing.T) {
 			answered("hello", 0)
 		}
 		s.expectBlocked(0)
+	})
+}
+
+func TestAFollowerThatAsksForFreshnessWaitsForOneProof(t *testing.T) {
+	stageWith(t, 1, sized(3, 1), func(s scene) {
+		f := s.subscribe()
+		f.fresh = time.Millisecond
+		s.visit(ap).ask(causal, "XADD chat * text far")
+		s.Sleep(2 * time.Millisecond)
+		f.gets(s.in(us)[0], "far", "BLOCK", "1")
+		answered := f.block(s.in(us)[0])
+		s.Sleep(time.Second)
+		s.visit(us).ask(causal, "XADD chat * text near")
+		answered("near", 20*time.Millisecond)
 	})
 }
 
