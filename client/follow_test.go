@@ -76,7 +76,8 @@ func TestFollowKeepsItsPlaceThroughErrorsThatPass(t *testing.T) {
 			giveEntry(call)
 		}
 	})
-	c, err := client.Dial(t.Context(), client.Options{Addresses: []string{r.layout.Nodes[0].ClientAddress}, Timeout: 2 * time.Second})
+	options := client.Options{Addresses: []string{r.layout.Nodes[0].ClientAddress}, Timeout: 2 * time.Second}
+	c, err := client.Dial(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}

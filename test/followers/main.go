@@ -83,7 +83,8 @@ func (t target) usage() (time.Duration, int) {
 	const userTicks, systemTicks, residentPages = 13, 14, 23
 	fields := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", t.pid)))))
 	ticks := must(strconv.Atoi(fields[userTicks])) + must(strconv.Atoi(fields[systemTicks]))
-	return time.Duration(ticks) * 10 * time.Millisecond, must(strconv.Atoi(fields[residentPages])) * os.Getpagesize() >> 20
+	pages := must(strconv.Atoi(fields[residentPages]))
+	return time.Duration(ticks) * 10 * time.Millisecond, pages * os.Getpagesize() >> 20
 }
 
 func (t target) measure(name string, work func() string) {
@@ -91,7 +92,8 @@ func (t target) measure(name string, work func() string) {
 	began := time.Now()
 	result := work()
 	after, resident := t.usage()
-	fmt.Printf("%s: %.1f%% CPU, %d MiB %s\n", name, 100*float64(after-before)/float64(time.Since(began)), resident, result)
+	share := float64(after-before) / float64(time.Since(began))
+	fmt.Printf("%s: %.1f%% CPU, %d MiB %s\n", name, 100*share, resident, result)
 }
 
 type latencies struct {

@@ -28,7 +28,8 @@ func (c *caller) addNumbered(stop chan bool, key string) {
 			seen = fieldsOf(entries[0])
 		}
 		level := one(c.rng, []string{causal, causal, causal, causal, causal, causal, causal, strong})
-		_, ok := c.insist(stop, c.region, level, "XADD", key, "*", c.region, fmt.Sprint(number), fmt.Sprint(seen[0]), fmt.Sprint(seen[1]))
+		_, ok := c.insist(stop, c.region, level, "XADD", key, "*",
+			c.region, fmt.Sprint(number), fmt.Sprint(seen[0]), fmt.Sprint(seen[1]))
 		if !ok {
 			return
 		}

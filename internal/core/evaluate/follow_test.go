@@ -78,7 +78,8 @@ func (k *thread) write(origin cell.Origin, line string) {
 // entry returns another origin's next entry. Such entries can take a thread past its limit.
 func (k *thread) entry(origin cell.Origin) cell.Part {
 	k.clock += 300
-	parts, _ := k.writer.Write(new(table.Record), k.parse("XADD k * text hello"), cell.Author{Origin: origin, Stamp: k.clock})
+	by := cell.Author{Origin: origin, Stamp: k.clock}
+	parts, _ := k.writer.Write(new(table.Record), k.parse("XADD k * text hello"), by)
 	return parts[0]
 }
 

@@ -15,8 +15,8 @@ import (
 // BLOCK is a loop around an ordinary read, at the client's node.
 //
 //  1. Set a watch on the key, and then serve the read. So no change can fall between the two.
-//  2. If the reply has nothing new, keep it and sleep. The read is then not in progress: it is no load, no strain and no
-//     reason to stay awake.
+//  2. If the reply has nothing new, keep it and sleep. The read is then not in progress: it is no load, no strain and
+//     no reason to stay awake.
 //  3. When the watch fires, begin again. When the time is up or the client has gone, give the reply that was kept.
 //
 // The watch is always at the replica that answered. If that is another node's, see block_remote.go.

@@ -24,7 +24,8 @@ type inbox struct {
 type follower struct {
 	cursor string
 	given  map[string]int // the place of each id in all that it has got
-	// skipped has the ids that it lacked after a whole reply, although its token named them. They must have been removed.
+	// skipped has the ids that it lacked after a whole reply, although its token named them.
+	// They must have been removed.
 	skipped map[string]bool
 }
 
@@ -42,7 +43,9 @@ func (r *run) startFollowers() {
 }
 
 // callOnInbox keeps to the faults' rules for the recorded clients, so that it loses no write that those could not.
-func (r *run) callOnInbox(machine *world.Machine, level command.Level, past command.Past, words ...string) command.Response {
+func (r *run) callOnInbox(
+	machine *world.Machine, level command.Level, past command.Past, words ...string,
+) command.Response {
 	region := &r.regions[machine.Region]
 	if region.closed || (r.strongClosed && level == command.Strong) {
 		r.Sleep(r.shape.Think)
@@ -86,7 +89,8 @@ func (r *run) writeToInbox(box *inbox) {
 	case len(seen) > 0 && r.Chance(0.15):
 		words = []string{"XDEL", box.key, pick(r.Random, seen...), seen[0]}
 	case len(seen) > 0 && r.Chance(0.03):
-		words = pick(r.Random, []string{"XTRIM", box.key, "MINID", seen[len(seen)-1]}, []string{"XTRIM", box.key, "MAXLEN", "20"})
+		words = pick(r.Random, []string{"XTRIM", box.key, "MINID", seen[len(seen)-1]},
+			[]string{"XTRIM", box.key, "MAXLEN", "20"})
 	case box.expires && r.Chance(0.2):
 		words = pick(r.Random, []string{"DEL", box.key}, []string{"PERSIST", box.key}, []string{"PERSIST", box.key},
 			[]string{"PEXPIRE", box.key, strconv.Itoa(spread(r.Random, 1, 1000))})
@@ -106,7 +110,8 @@ func (r *run) followInbox(box *inbox) {
 	}
 	if box.expires || r.Chance(0.6) {
 		words = append(words, "COUNT", strconv.Itoa(spread(r.Random, 1, 20)))
-		r.noteFollowed(box, f, r.callOnInbox(machine, pick(r.Random, command.Eventual, command.Causal), command.Past{}, words...))
+		level := pick(r.Random, command.Eventual, command.Causal)
+		r.noteFollowed(box, f, r.callOnInbox(machine, level, command.Past{}, words...))
 		return
 	}
 	read := r.callOnInbox(pick(r.Random, r.Machines...), command.Eventual, command.Past{}, "XRANGE", box.key, "-", "+")
