@@ -39,7 +39,7 @@ ordinary read, and the replica keeps only a watch (`node/block.go`). A forwarded
 
 **A second wrong guess** was that looking at each sleeper twice a second, for a hang-up or a lost watch, would take 100 ns. Its
 memory is cold, and it took 2 µs: on a busy machine, an idle node went from 2.3% of a core to 5.9 and 6.3%. The commit "Spend no time on
-a blocked read until something happens" has hang-ups told to the core, and looks at sleepers only after trouble. It also cut the time to free 10,000 places
+a blocked read until something happens" (56cbc812) has hang-ups told to the core, and looks at sleepers only after trouble. It also cut the time to free 10,000 places
 from about 420 ms to 22. While a replica is down or behind, the old cost returns.
 
 These are three runs of `go run ./test/followers`, on one node of nine, with 10,000 connections. The traffic is 20,000 other
