@@ -47,7 +47,7 @@ func (c Changes) InShard(key string) bool {
 // Changes gives the keys that match a pattern, and then each one again after it changes, for as long as the loop goes
 // on. It needs `tidemark feed add`. Position is empty at first, and otherwise from a loop with the same pattern.
 //
-// After an error that may pass, such as ErrNoQuorum, the loop can go on and misses nothing. Any other ends it, as does ctx.
+// After an error that may pass, such as ErrNoQuorum, the loop can go on and misses nothing. Any other is the last.
 func (s *Session) Changes(ctx context.Context, pattern, position string) iter.Seq2[Changes, error] {
 	return func(yield func(Changes, error) bool) {
 		reading, stop := context.WithCancel(ctx)
@@ -56,7 +56,7 @@ func (s *Session) Changes(ctx context.Context, pattern, position string) iter.Se
 		defer stop()
 		pages := make(chan changesPage)
 		var cursors []string
-		for _, reader := range s.shardReaders(pattern, position) {
+		for _, reader := range s.shardReaders(cmp.Or(pattern, "*"), position) {
 			cursors = append(cursors, reader.cursor)
 			readers.Go(func() { reader.run(reading, pages) })
 		}
@@ -105,7 +105,7 @@ func (s *Session) shardReaders(pattern, position string) (readers []*shardReader
 	}
 	firstSlot := 0
 	for number, shard := range shards {
-		readers = append(readers, &shardReader{s, number, firstSlot, shard.lastSlot, cmp.Or(pattern, "*"), cursors[number]})
+		readers = append(readers, &shardReader{s, number, firstSlot, shard.lastSlot, pattern, cursors[number]})
 		firstSlot = shard.lastSlot + 1
 	}
 	return readers

@@ -97,3 +97,18 @@ func TestOnlyABootstrapThatMayHaveLostEntriesEndsAHistory(t *testing.T) {
 		t.Error("a history went on though the log may have gone back")
 	}
 }
+
+func TestAMergeIntoTheTableItselfEndsAHistory(t *testing.T) {
+	m, source := machineWithFeed(t, "k"), servingMachine(t, eu)
+	source.increment(t, "key", hlc.Vector{})
+	batch := source.batchFor(m)
+	batch.Records = nil
+	m.Apply(Receive(batch)) // so that it stops serving
+	m.claimStrays()         // so that it cannot start afresh
+	var saved wire.Writer
+	source.Summarize(&saved)
+	m.Apply(BeginCopy(1, saved.Bytes, Rewinds{}))
+	if !m.merging() || m.Feed().History() != 0 {
+		t.Errorf("whether rows are being merged is %v, and the history is %d", m.merging(), m.Feed().History())
+	}
+}

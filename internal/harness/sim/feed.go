@@ -157,8 +157,8 @@ func (m *mirror) anyMachine() *world.Machine {
 	return machines[max(0, slices.IndexFunc(machines, (*world.Machine).Up))]
 }
 
-func (r *run) changesRequest(level command.Level, shard topology.ShardID, from string, options ...string) command.Request {
-	request := parse(level, append([]string{"CHANGES", fmt.Sprint(shard), from}, options...)...)
+func (r *run) changesRequest(level command.Level, shard topology.ShardID, from string, rest ...string) command.Request {
+	request := parse(level, append([]string{"CHANGES", fmt.Sprint(shard), from}, rest...)...)
 	request.ChooseShard(func() *topology.Map { return r.Map })
 	return request
 }

@@ -166,6 +166,7 @@ func TestABlockedFeedWakesForAKeyThatMatchesAndForARestart(t *testing.T) {
 			request := s.changesRequest(causal, 0, "0", "MATCH", "*none", "BLOCK", "7000")
 			page := parsePage(s.in(us)[0].Call(&request))
 			s.expect(fmt.Sprint(page[1:]) == "[1 []]", "a restart with no keys gave %v", page)
+			s.expect(s.Now() < began+7*time.Second, "a restart with no keys did not end the wait")
 		})
 		s.Together(4, func(index int) {
 			cursor := "0"
