@@ -36,6 +36,15 @@ listing outlasts a failover, which [SCAN's bookmarks](scan.md) do not.
   file, which would not do here: replicas must record the same keys from the same entry on.
 - **Rights are as for SCAN.** Filtering by rights was the other choice, but a user whose rights grew would silently lack the older keys.
 
+## Cost
+
+These are single runs, with one node in each region, on four cores of a busy machine.
+
+- With the feed on for every key and no reader, at 50,000 of the shop's requests a second, it was 3.0% of a node's CPU profile:
+  0.23 s of 7.67. That leaves out Pebble's work on its rows. `scripts/benchmarks feed` compares whole rates, with readers.
+- After 200,000 keys had each been written six times, with checkpoints between, a cursor from before got 440,744 entries and not 1,200,000.
+- A reader in Python listed those keys in 1.5 s, and followed one change of each in 1.0 s.
+
 ## Mistakes
 
 The compactor first went on from the name of the oldest row that it had read. A rewritten row can end before that name, so the
