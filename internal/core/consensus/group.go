@@ -148,6 +148,8 @@ type Config struct {
 	Spares func(leaver topology.NodeID) bool
 	// Awaited, if not nil, reports whether the shard's other log may need this one before it can send its backlog.
 	Awaited func() bool
+	// Occupied, if not nil, reports whether the leader is in the middle of work that another would have to begin again.
+	Occupied func() bool
 }
 
 // Group is one member of a group.

@@ -163,8 +163,8 @@ func (g *Group) handOver() {
 	m := g.member
 	candidates, needed, patience := g.config.Roster[:g.config.Seats], peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
 	if g.Peers.Health(g.self) != peers.Unwell && !g.Leaving() {
-		if g.slowQuorumTrip() > 0 {
-			return // a mere preference is not worth a slow election
+		if g.slowQuorumTrip() > 0 || (g.config.Occupied != nil && g.config.Occupied()) {
+			return // a mere preference is not worth a slow election, or lost work
 		}
 		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
 		candidates = slices.DeleteFunc(candidates, g.busyCatchingUp)

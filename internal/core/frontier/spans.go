@@ -14,7 +14,8 @@ import (
 // shard can reach in both streams. Nothing is held back for that, and no timer matters to safety.
 
 // leapInStep is how long a region that could leap waits for the third, if both are draining one backlog.
-const leapInStep = 5 * time.Second
+// The spans of a longer cut take longer to arrive, so it also waits for one in inStepShare of the leap's length.
+const leapInStep, inStepShare = 5 * time.Second, 10
 
 // Ends is the latest few times to which spans let a shard leap, the latest first, and then zeros.
 type Ends [4]hlc.Timestamp
@@ -130,12 +131,13 @@ func (t *Tracker) allReach(end hlc.Timestamp) bool {
 
 // awaitsThird reports whether a leap should wait for the region that drains the same backlog, as in drain.go.
 func (t *Tracker) awaitsThird(end hlc.Timestamp) bool {
-	if t.clock.Since(t.leaps.readyAt) >= leapInStep || !t.peers.HearsEveryRegion() {
+	if !t.peers.HearsEveryRegion() {
 		return false
 	}
 	for _, origin := range t.region.Others() {
 		matched := t.drains[origin].matched
-		if matched < end && matched.Add(drainLag) >= t.frontier[origin] {
+		patience := min(leapInStep+end.Sub(t.frontier[origin])/inStepShare, longestDrain)
+		if matched < end && matched.Add(drainLag) >= t.frontier[origin] && t.clock.Since(t.leaps.readyAt) < patience {
 			return true
 		}
 	}

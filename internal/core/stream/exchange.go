@@ -231,8 +231,18 @@ func (e *Exchange) Tick() {
 	}
 }
 
-// Draining reports whether this replica is sending a backlog or folding one. Either goes a step at each tick.
-func (e *Exchange) Draining() bool { return e.active() && (e.sentBacklog || e.Machine.Folding()) }
+// Draining reports whether this replica is sending a backlog, taking one in or folding one. Each goes a step a tick.
+func (e *Exchange) Draining() bool {
+	if !e.active() {
+		return false
+	}
+	for origin := range e.intakes {
+		if e.intakes[origin].waitingBytes >= e.ChunkBytes {
+			return true
+		}
+	}
+	return e.sentBacklog || e.Machine.Folding()
+}
 
 // ships reports whether a region may be sent any stream.
 func (e *Exchange) ships(region hlc.Region) bool {

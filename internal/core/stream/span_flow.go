@@ -55,6 +55,11 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 		f.hopefulAt = now
 	}
 	if theirs.reached >= theirs.goal {
+		// By batches the quicker of two regions would show what the slower lacks, and stop the strong requests there.
+		if origin == e.region && e.awaitsOwnSpan(e.region.Third(region)) {
+			f.hopefulAt = now
+			r.flows[origin].revealedAt = now
+		}
 		return now-f.hopefulAt < leapGrace
 	}
 	if now-f.hopefulAt > spanPatience+e.stalledAfter(region) || f.setbacks > mostSetbacks {

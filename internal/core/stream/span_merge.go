@@ -115,6 +115,12 @@ func (e *Exchange) awaitsOwnSpan(region hlc.Region) bool {
 	return lacksSome && e.ships(region) && e.maySpan(region, e.region)
 }
 
+// SendsOwnSpan reports whether a region waits for a span that only this leader has.
+func (e *Exchange) SendsOwnSpan() bool {
+	others := e.region.Others()
+	return e.active() && e.own != nil && (e.awaitsOwnSpan(others[0]) || e.awaitsOwnSpan(others[1]))
+}
+
 // isWorthKeeping lets a span outlast a short silence or a change of leader in a region that lacks it.
 func (e *Exchange) isWorthKeeping(own *ownSpan) bool {
 	outdated := own.target != e.merging.target

@@ -325,6 +325,31 @@ func TestAKeyIsFoldedBeforeItIsReadOrWritten(t *testing.T) {
 	})
 }
 
+// eu's disks are slow, so it has the spans of a long cut many seconds after us.
+func TestTheMajorityLeapsInStep(t *testing.T) {
+	stageWith(t, 1, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		s.fillShard(ap, 0, "more", 1500)
+		s.Sleep(2 * time.Minute)
+		b.writers[ap].gets(causal, "SET "+s.keyIn(0, "last")+" new", "OK")
+		for _, machine := range s.in(eu) {
+			machine.DiskDelay = 40 * time.Millisecond
+		}
+		b.heal()
+		s.atOnceWhen("us has its spans", func() bool { return s.leaderIs(us, 0, spanWaiting.reached) })
+		readyAt := s.Now()
+		for sold := 1; s.counter(eu, "span folds") == 0 && sold < 200; sold++ {
+			shopper := s.visit(us)
+			shopper.gets(causal, "GET "+s.keyIn(0, "k0"), "some value")
+			shopper.gets(causal, "GET "+s.keyIn(0, "more0"), "nil", "some value")
+			shopper.gets(strong, "INCR stock", fmt.Sprint(sold))
+			s.visit(eu).gets(strong, "GET stock", fmt.Sprint(sold))
+		}
+		s.expect(s.Now()-readyAt > 7*time.Second, "eu was only %v later, so this shows nothing", s.Now()-readyAt)
+		b.converge()
+	})
+}
+
 // leapInUsAlone returns with ap cut off again. Only us has its backlog, and only as spans.
 func (s scene) leapInUsAlone() (b backlogs, heal func()) {
 	b = s.cutAndWrite()
