@@ -31,7 +31,8 @@ const (
 	readBufferBytes     = 64 << 10
 	acceptRetryInterval = 50 * time.Millisecond
 	// roundBytes is a peer's share of a round. Its heartbeats wait behind whatever that leaves unread.
-	roundBytes = 256 << 10
+	// It is also all that a link carries in a turn, which during a catch-up takes 20 ms or more.
+	roundBytes = 1 << 20
 )
 
 // accepted is an incoming connection, numbered in order of arrival.
