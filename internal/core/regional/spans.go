@@ -51,7 +51,8 @@ type spans struct {
 	streams *streams
 
 	spansHeader
-	// folding is those of held that lie over the table.
+	// folding is those of held that lie over the table. It decides what is discarded, so it must follow from the header
+	// alone, and be the same in a replica that has just been restored.
 	folding []*heldSpan
 }
 

@@ -150,9 +150,9 @@ func (s *spans) applyFold(mostBytes int) {
 		held.Rows.Release(held.Passed)
 		held.Passed++
 		mostBytes -= len(block)
-	}
-	if s.Folding() && s.hindmost() == nil {
-		s.layOver()
+		if !held.folds() {
+			s.layOver()
+		}
 	}
 }
 

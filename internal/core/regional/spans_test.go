@@ -117,13 +117,19 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 			applyAll(listeners, randomWrite(t, random), Cover(target, hlc.Vector{target, target}))
 			return target
 		}
-		target := leapFrom(1)
+		first := leapFrom(1)
+		ofFirstLeap := slices.Clone(spanning[0].spans.held)
+		target := first
 		leapsAgain := seed%3 == 0
 		if !spanning[0].Folding() {
 			t.Fatalf("seed %d: nothing was switched on", seed)
 		}
 		for spanning[0].Folding() {
-			if settled := spanning[0].Settled(); settled > middle {
+			folded := middle
+			if !slices.ContainsFunc(ofFirstLeap, (*heldSpan).folds) {
+				folded = first
+			}
+			if settled := spanning[0].Settled(); settled > folded {
 				t.Fatalf("seed %d: %d has settled, though the cursor has yet to end", seed, settled)
 			}
 			spanning[1].Record(fmt.Append(nil, "v", random.IntN(12)))
@@ -136,6 +142,14 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 			}
 			applyAll(listeners, randomWrite(t, random))
 			applyAll(spanning, Fold(random.IntN(600)))
+			var summaries [2]wire.Writer
+			for index, m := range spanning {
+				m.spans.trimSpans(hlc.Vector{target, target})
+				m.Summarize(&summaries[index])
+			}
+			if !bytes.Equal(summaries[0].Bytes, summaries[1].Bytes) {
+				t.Fatalf("seed %d: two replicas differ during the fold", seed)
+			}
 		}
 		applyAll(listeners, Collect(hlc.Max, target, 0))
 

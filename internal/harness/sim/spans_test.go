@@ -409,6 +409,21 @@ func TestAScanDuringAFoldMissesNoKey(t *testing.T) {
 	})
 }
 
+func TestABackupWaitsForAFold(t *testing.T) {
+	stageWith(t, 1, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		b.heal()
+		s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, spanSwitched.reached) })
+		var frozen frozenShard
+		frozen.machine, _, _ = s.cast(ap)
+		s.freeze(&frozen, 0)
+		s.atOnceWhen("the shard is frozen", func() bool { return frozen.image != nil })
+		s.expect(!s.leaderIs(ap, 0, spanSwitched.reached), "the rows were frozen without the spans")
+		frozen.release()
+		b.converge()
+	})
+}
+
 func TestScansThatGaveUpOnAFoldLeaveRoomForOthers(t *testing.T) {
 	stageWith(t, 1, withSpans, func(s scene) {
 		b := s.cutAndWrite()
