@@ -18,9 +18,9 @@ import (
 // giveEntry answers XFOLLOW with one entry, whose id counts the cursor's steps.
 func giveEntry(call server.Call) {
 	cursor, _ := command.ParseFollowCursor(call.Request.Arguments[0], call.Request.Key)
-	cursor[0]++
+	cursor.Positions[0]++
 	reply := resp.AppendBulk(resp.AppendArray(nil, 2), cursor.AppendText(nil, call.Request.Key))
-	reply = resp.AppendBulkString(resp.AppendArray(resp.AppendArray(reply, 1), 2), fmt.Sprint(cursor[0], "-0"))
+	reply = resp.AppendBulkString(resp.AppendArray(resp.AppendArray(reply, 1), 2), fmt.Sprint(cursor.Positions[0], "-0"))
 	call.Done(command.Response{Reply: resp.AppendCommand(reply, "text", "hello"), Past: call.Request.Past})
 }
 

@@ -31,6 +31,20 @@ replicas, so a log's effort counts only live entries.
 | `XFOLLOW` of one new entry | 3.1 to 3.8 | 3.0 to 4.9 |
 | `XADD` and `XTRIM`, with parsing | 8.2 to 10.9 | 5.7 to 9.1 |
 
+## After a loss
+
+A seed broke the first cursor. `eu` ran 2.2 s fast, a follower read its entry, and a strike lost that entry with every trace of the
+fast clock. `eu` then stamped a new entry behind the cursor, and the follower never got it.
+
+| option | result |
+| --- | --- |
+| Begin each epoch beyond the greatest possible skew | Not built. Every deadline would come that much sooner. |
+| Store the epoch in each entry, and order entries by that first | Not built. It would serve the strong log too. But it changes every entry and backup, and two rival epochs have no order. |
+| Name each position's epoch in the cursor, and go back to the start of the next | **Chosen** (`evaluate/follow_epochs.go`). It adds nine bytes to a cursor and none to a row. Only the core knows the epochs, so the clients' loops no longer answer `XFOLLOW`. |
+
+Two cases are left, each of which also takes a fast clock that no survivor has heard of. The strong log has no lineage, so a new strong
+entry can fall behind one that a majority of nine lost. And if a second loss takes the cursor's whole epoch, nothing says how far to go back.
+
 ## BLOCK
 
 The plan was to park the call at a replica. But a call in progress counts as load, keeps its node awake, and if forwarded is

@@ -76,15 +76,21 @@ func ReadAt(now hlc.Timestamp, record *table.Record, c *command.Command) []byte 
 }
 
 // Read answers a command that does not write or need the time, using buffer if it is large enough.
-// The reply may be a RESP error.
+// The reply may be a RESP error. XFOLLOW needs Follow instead.
 func Read(buffer []byte, record *table.Record, c *command.Command) []byte {
-	if record.Gone() {
-		record = new(table.Record)
-	}
+	record = shown(record)
 	if !c.Operation.Accepts(heldType(record)) {
 		return replyWrongType
 	}
 	return reads[c.Operation].answer(buffer, record, c)
+}
+
+// shown returns an empty record in place of one that has expired.
+func shown(record *table.Record) *table.Record {
+	if record.Gone() {
+		return new(table.Record)
+	}
+	return record
 }
 
 // TypeOf settles concurrent writes of different types, by the order of keytype.Collections.

@@ -24,8 +24,14 @@ import (
 //  3. Every origin's position moves up to where the scan stopped, so that no stretch is passed over twice for it. It
 //     never moves past that origin's latest entry here, since others may be on their way, and it never moves back.
 //  4. A key that has expired moves nothing, since an extension may yet bring its entries back.
+//  5. A region that has lost entries may stamp new ones behind them. So a position does move back, once for each
+//     such loss, as follow_epochs.go says.
 
-var replyBadCursor = errorReply(command.ErrFollowCursor.Class, command.ErrFollowCursor.Message)
+var (
+	replyBadCursor    = errorReply(command.ErrFollowCursor.Class, command.ErrFollowCursor.Message)
+	replyOtherHistory = errorReply(command.Behind,
+		"this node is out of touch, and may have missed a recovery that the cursor has seen; retry at another node")
+)
 
 // stretch is the positions from first to last.
 type stretch struct{ first, last uint64 }
@@ -33,27 +39,36 @@ type stretch struct{ first, last uint64 }
 // appendStretches lists where there may be new entries, in the order of the stretches' starts.
 func appendStretches(stretches []stretch, trails *table.Trails, cursor command.FollowCursor) []stretch {
 	for origin, trail := range trails {
-		if trail.Latest > cursor[origin] {
-			stretches = append(stretches, stretch{trail.NextAfter(cursor[origin]), trail.Latest})
+		if trail.Latest > cursor.Positions[origin] {
+			stretches = append(stretches, stretch{trail.NextAfter(cursor.Positions[origin]), trail.Latest})
 		}
 	}
 	slices.SortFunc(stretches, func(a, b stretch) int { return cmp.Compare(a.first, b.first) })
 	return stretches
 }
 
-func readNewEntries(buffer []byte, record *table.Record, c *command.Command) []byte {
+// Follow is Read for XFOLLOW. The epochs must be those of the copy that has the record, and no older than it.
+func Follow(buffer []byte, record *table.Record, c *command.Command, epochs *Epochs) []byte {
+	record = shown(record)
+	if !c.Operation.Accepts(heldType(record)) {
+		return replyWrongType
+	}
 	cursor, ok := command.ParseFollowCursor(c.Arguments[0], c.Key)
 	if !ok {
 		return replyBadCursor
 	}
 	trails := record.Trails()
+	placed := epochs.place(&cursor, trails)
+	if !placed {
+		return replyOtherHistory
+	}
 	entries := newEntries(record, trails, cursor, c.Number)
 	stoppedAt := uint64(math.MaxUint64)
 	if len(entries) > 0 && int64(len(entries)) == c.Number {
 		stoppedAt = table.PositionOf(entries[len(entries)-1].Name)
 	}
 	for origin, trail := range trails {
-		cursor[origin] = max(cursor[origin], min(stoppedAt, trail.Latest))
+		epochs.advance(&cursor, origin, min(stoppedAt, trail.Latest))
 	}
 	reply := resp.AppendBulk(resp.AppendArray(buffer, 2), cursor.AppendText(make([]byte, 0, 64), c.Key))
 	return appendEntries(reply, entries)
@@ -64,7 +79,7 @@ func newEntries(record *table.Record, trails *table.Trails, cursor command.Follo
 	var entries []cell.Part
 	keepIfNew := func(entry cell.Part) bool {
 		position := table.PositionOf(entry.Name)
-		if position > cursor[position%table.Origins] {
+		if position > cursor.Positions[position%table.Origins] {
 			entries = append(entries, entry)
 		}
 		return int64(len(entries)) != most

@@ -21,7 +21,7 @@ var threadReads = meanings[read]{
 	command.ThreadRange:    {answer: readOldestFirst, estimate: rangeCost, unseen: walkingCost},
 	command.ThreadRevRange: {answer: readNewestFirst, estimate: rangeCost, unseen: walkingCost},
 	command.ThreadLength:   {answer: readThreadLength},
-	command.ThreadFollow:   {answer: readNewEntries, estimate: followCost, unseen: walkingCost},
+	command.ThreadFollow:   {estimate: followCost, unseen: walkingCost}, // Follow answers it
 }
 
 var threadWrites = meanings[write]{

@@ -14,6 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/directory"
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/frontier"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
@@ -178,6 +179,8 @@ type Replica struct {
 	reclaimer   reclaimer
 	lapser      lapser
 	scans       scans
+
+	epochs evaluate.Epochs // reused from one XFOLLOW to the next
 }
 
 // progress changes whenever something that calls wait for may have happened.

@@ -26,6 +26,9 @@ var (
 
 // TryRead is Read for any goroutine, as of the latest Flush.
 func (r *Replica) TryRead(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+	if request.Operation == command.ThreadFollow {
+		return response, false // only the core knows the streams' epochs
+	}
 	needed := request.Past.Vector
 	if request.Level == command.Eventual {
 		needed = hlc.Vector{}
@@ -74,11 +77,22 @@ func (r *Replica) answerOn(share share, request *command.Request, record *table.
 }
 
 func (r *Replica) evaluateOn(share share, request *command.Request, record *table.Record) []byte {
-	reply := evaluate.ReadAt(r.expiryTime(), record, &request.Command)
+	reply := r.replyTo(&request.Command, record)
 	if share.ration != nil {
 		share.spend(evaluate.ReplyCost(record, &request.Command, reply))
 	}
 	return reply
+}
+
+func (r *Replica) replyTo(c *command.Command, record *table.Record) []byte {
+	if c.Operation != command.ThreadFollow {
+		return evaluate.ReadAt(r.expiryTime(), record, c)
+	}
+	for origin, starts := range r.epochs.Starts {
+		r.epochs.Starts[origin] = r.regional.AppendEpochs(starts[:0], hlc.Region(origin))
+	}
+	r.epochs.Stale = !r.KeepsUp()
+	return evaluate.Follow(nil, record, c, &r.epochs)
 }
 
 // answer returns the response to a request that was evaluated here, on a state with this vector.

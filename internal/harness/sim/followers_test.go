@@ -95,6 +95,31 @@ func TestAFollowerGetsTheEntriesThatArriveBehindItsCursor(t *testing.T) {
 	})
 }
 
+func TestAFollowerGetsTheEntriesThatAreStampedBehindALostOne(t *testing.T) {
+	stageWith(t, 1, sized(3, 1), func(s scene) {
+		f := s.subscribe()
+		s.visit(eu).ask(causal, "XADD chat * text kept")
+		s.Sleep(time.Second)
+		heal := s.isolate(s.in(eu)...)
+		s.restartWithSkew(s.in(eu), 30*time.Second)
+		s.Sleep(5 * time.Second)
+		lost := s.visit(eu).ask(causal, "XADD chat * text lost")
+		s.Sleep(100 * time.Millisecond)
+		f.gets(s.in(eu)[0], "kept lost")
+		for _, machine := range s.in(eu) {
+			machine.Skew = 0
+		}
+		s.destroy(eu, emptyDisks)
+		heal()
+		s.settlesOn("XLEN chat", "1")
+		next := s.visit(eu).ask(causal, "XADD chat * text new")
+		s.expect(next < lost, "%s is not behind %s", next, lost)
+		s.settlesOn("XLEN chat", "2")
+		f.gets(s.in(us)[0], "new")
+		f.gets(s.in(eu)[0], "")
+	})
+}
+
 // The span brings the question's tombstone without the question. A node that is behind must not give it later.
 func TestAFollowerGetsNoEntryThatItHasPassedAsATombstone(t *testing.T) {
 	stageAtFullSize(t, func(limits *node.Limits) { limits.SpanWrites = 1 }, func(s scene) {
