@@ -32,6 +32,7 @@ const (
 	countBook bookKind = iota
 	cartBook
 	threadBook
+	sortedBook
 )
 
 type bookWrite struct {
@@ -53,6 +54,9 @@ func (r *run) drawWrite(b *book) bookWrite {
 	case cartBook:
 		add := []string{"HINCRBY", b.key, field, number}
 		choices = append(choices, add, add, []string{"HSET", b.key, field, number}, []string{"HDEL", b.key, field})
+	case sortedBook:
+		add := []string{"ZINCRBY", b.key, number, field}
+		choices = append(choices, add, add, []string{"ZADD", b.key, number, field}, []string{"ZREM", b.key, field})
 	case threadBook:
 		add := []string{"XADD", b.key, "*", "text", number}
 		choices = append(choices, add, add)
@@ -61,7 +65,7 @@ func (r *run) drawWrite(b *book) bookWrite {
 }
 
 func (w bookWrite) onlyAdds() bool {
-	return slices.Contains([]string{"INCRBY", "HINCRBY", "XADD"}, w.words[0])
+	return slices.Contains([]string{"INCRBY", "HINCRBY", "ZINCRBY", "XADD"}, w.words[0])
 }
 
 // enter makes a write with the token given, and reports whether it was answered.
@@ -89,7 +93,7 @@ func (b *book) content(arrived int) string {
 		switch words[0] {
 		case "DEL":
 			clear(amounts)
-		case "HDEL":
+		case "HDEL", "ZREM":
 			delete(amounts, words[2])
 		case "SET":
 			amounts[""] = number
@@ -99,6 +103,11 @@ func (b *book) content(arrived int) string {
 			amounts[words[2]] = number
 		case "HINCRBY":
 			amounts[words[2]] += number
+		case "ZADD":
+			amounts[words[3]], _ = strconv.Atoi(words[2])
+		case "ZINCRBY":
+			change, _ := strconv.Atoi(words[2])
+			amounts[words[3]] += change
 		case "XADD":
 			amounts[write.id]++
 		}
@@ -107,7 +116,9 @@ func (b *book) content(arrived int) string {
 }
 
 func (b *book) readAll() []string {
-	return [][]string{{"GET", b.key}, {"HGETALL", b.key}, {"XRANGE", b.key, "-", "+"}}[b.kind]
+	return [][]string{
+		{"GET", b.key}, {"HGETALL", b.key}, {"XRANGE", b.key, "-", "+"}, {"ZRANGE", b.key, "0", "-1", "WITHSCORES"},
+	}[b.kind]
 }
 
 // shownBy returns what a reply to readAll shows, in the form of content.
@@ -120,7 +131,7 @@ func (b *book) shownBy(encoded []byte) string {
 	switch {
 	case b.kind == countBook && !reply.Nil:
 		amounts[""] = reply.Text
-	case b.kind == cartBook:
+	case b.kind == cartBook, b.kind == sortedBook:
 		for pair := range slices.Chunk(reply.Items, 2) {
 			amounts[pair[0].Text] = pair[1].Text
 		}

@@ -151,6 +151,8 @@ func (r *run) scribble() {
 		[]string{"HSET", key, field, number}, []string{"HINCRBY", key, field, number}, []string{"HDEL", key, field},
 		[]string{"PEXPIRE", key, lifetime}, []string{"PSETEX", key, lifetime, number}, []string{"PERSIST", key},
 		[]string{"SET", key, number, "KEEPTTL"},
+		[]string{"SADD", key, field}, []string{"SREM", key, field}, []string{"ZADD", key, number, field},
+		[]string{"ZINCRBY", key, "0." + number, field}, []string{"ZREMRANGEBYSCORE", key, "0", number},
 		[]string{"HLEN", key}, []string{"XADD", key, "*", field, number}, []string{"XLEN", key},
 		[]string{"XTRIM", key, "MAXLEN", "1"})
 	request := parse(pick(r.Random, command.Eventual, command.Causal, command.Causal, command.Strong), words...)

@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -86,7 +87,7 @@ func (r *run) converge(deadline time.Duration) bool {
 	reads, strongReads := r.finalReads()
 	// Only the sweep can publish a strong write that was left in doubt, and until then the copies may agree without it.
 	r.Until(min(sweepBound, deadline-r.Now()-time.Second), func() bool { return all(r.Machines, swept) })
-	copies, agreed := r.awaitAgreement(slices.Concat(reads, scribbleReads()), deadline)
+	copies, agreed := r.awaitAgreement(slices.Concat(reads, r.scribbleReads()), deadline)
 	if !agreed {
 		return false
 	}
@@ -128,9 +129,12 @@ func (r *run) finalReads() (reads, strongReads [][]string) {
 	return reads, strongReads
 }
 
-func scribbleReads() (reads [][]string) {
+func (r *run) scribbleReads() (reads [][]string) {
 	for _, key := range scribbledKeys {
 		reads = append(reads, []string{"GET", key}, []string{"HGETALL", key}, []string{"XRANGE", key, "-", "+"})
+		if r.Map.Gate.Active >= version.Third {
+			reads = append(reads, []string{"SMEMBERS", key}, []string{"ZRANGE", key, "0", "-1", "WITHSCORES"})
+		}
 	}
 	return reads
 }

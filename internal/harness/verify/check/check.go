@@ -106,7 +106,7 @@ type Coverage struct {
 
 // Check judges a history. It does not change it.
 func Check(record *history.History) Report {
-	c := &checker{record: record, report: Report{Broken: map[Promise]int{}}}
+	c := &checker{record: withSetsRestated(record), sent: record.Operations, report: Report{Broken: map[Promise]int{}}}
 	if err := c.index(); err != nil {
 		return Report{Verdict: Undecided, Undecided: []string{err.Error()}}
 	}
@@ -158,10 +158,11 @@ func (r Report) String() string {
 // checker holds what the checks share.
 type checker struct {
 	record   *history.History
-	attempts []*attempt // by ID
-	keys     []*key     // in order of first use
-	settled  bool       // the history ends with final reads
-	chains   []*attempt // the last token of each chain
+	sent     []history.Operation // as they were before any was restated
+	attempts []*attempt          // by ID
+	keys     []*key              // in order of first use
+	settled  bool                // the history ends with final reads
+	chains   []*attempt          // the last token of each chain
 	report   Report
 }
 
@@ -174,7 +175,7 @@ func (c *checker) violate(promise Promise, evidence func() []*attempt, format st
 	slices.SortFunc(attempts, func(a, b *attempt) int { return a.ID - b.ID })
 	violation := Violation{Promise: promise, Message: fmt.Sprintf(format, arguments...)}
 	for _, attempt := range slices.Compact(attempts) {
-		violation.Evidence = append(violation.Evidence, *attempt.Operation)
+		violation.Evidence = append(violation.Evidence, c.sent[attempt.ID])
 	}
 	c.report.Violations = append(c.report.Violations, violation)
 }

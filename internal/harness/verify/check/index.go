@@ -120,6 +120,7 @@ var syntaxes = map[string]syntax{
 	"XRANGE": {thread, []int{4}, false}, "XREVRANGE": {thread, []int{6}, false},
 	"XLEN": {thread, []int{2}, false}, "XADD": {thread, []int{5}, true},
 	"INCRBY": {count, []int{3}, true}, "INCREX": {count, []int{4, 6, 8}, true},
+	"SADD":    {count, []int{3}, true}, // see sets.go
 	"RESERVE": {reservable, []int{6}, true},
 	"CONFIRM": {reservable, []int{3}, true}, "RELEASE": {reservable, []int{3}, true},
 }
@@ -300,7 +301,7 @@ func (w *write) describe() {
 		w.effect = schedule
 	case "XADD":
 		w.effect, w.value = add, words[4]
-	case "INCRBY":
+	case "INCRBY", "SADD":
 		w.effect, w.value = add, words[2]
 		w.amount, _ = strconv.ParseInt(words[2], 10, 64)
 	case "INCREX":

@@ -19,7 +19,7 @@ var faultClasses = []string{
 var replyKinds = map[string]string{
 	"GET": "$", "HGET": "$", "XADD": "$",
 	"DEL": ":", "DELIFEQ": ":", "HSET": ":", "HDEL": ":", "HLEN": ":", "XLEN": ":", "INCRBY": ":",
-	"PEXPIRE": ":", "PERSIST": ":",
+	"PEXPIRE": ":", "PERSIST": ":", "SADD": ":",
 	"HGETALL": "*", "XRANGE": "*", "XREVRANGE": "*", "INCREX": "*",
 	"RESERVE": "*", "CONFIRM": ":", "RELEASE": ":",
 }

@@ -29,6 +29,9 @@ const (
 	reserved shape = "reserved" // a count that is sold by reservation
 	lock     shape = "lock"     // a value that expires
 	login    shape = "login"    // a cart that expires
+	unread   shape = "unread"   // a set of distinct powers of four, which is also emptied
+	viewed   shape = "viewed"   // a sorted set whose one member is raised by those, and removed
+	ranking  shape = "ranking"  // a sorted set whose scores are assigned
 )
 
 // writers says at which levels a key is written.
@@ -81,6 +84,9 @@ func newKeyspace(prefix string, clients int, active version.Number) keyspace {
 	if active >= version.Third {
 		sold := flavour{reserved, strongOnly, 30}
 		keys.live = append(keys.live, keys.create(sold), keys.create(sold))
+		for _, set := range setFlavours {
+			keys.live = append(keys.live, keys.create(set))
+		}
 		for _, expiring := range expiringFlavours {
 			keys.live = append(keys.live, keys.create(expiring))
 		}
@@ -146,6 +152,10 @@ func (k *key) readAll() []string {
 	switch k.shape {
 	case cart, login:
 		return []string{"HGETALL", k.name}
+	case unread:
+		return []string{"SMEMBERS", k.name}
+	case viewed, ranking:
+		return []string{"ZRANGE", k.name, "0", "-1", "WITHSCORES"}
 	case thread:
 		return []string{"XRANGE", k.name, "-", "+"}
 	}
@@ -197,6 +207,12 @@ func (k *key) write(random *rand.Rand, unique string) (command.Level, []string) 
 		return level, k.writeLock(random, roll, unique)
 	case login:
 		return level, k.writeLogin(random, roll, unique)
+	case unread:
+		return level, k.writeUnread(roll)
+	case viewed:
+		return level, k.writeViewed(roll)
+	case ranking:
+		return level, k.writeRanking(random, roll)
 	case views:
 		return level, []string{"INCRBY", k.name, "1"}
 	}

@@ -95,7 +95,10 @@ func (s *store) run(operation history.Operation, token *big.Int) result {
 	before := materialize(visible)
 	after := maps.Clone(before)
 	next := &write{number: len(s.writes), stamp: stamp, words: operation.Words, saw: seen, sentAt: operation.Call}
-	reply := evaluate(after, operation.Words, next.entryID())
+	if strings.Contains(next.words[0], "REM") { // each removal from a set names all that it may hold
+		next.words = []string{"DEL", operation.Key()}
+	}
+	reply := evaluate(after, next.words, next.entryID())
 	if !maps.Equal(before, after) {
 		next.closure = new(big.Int).SetBit(seen, next.number, 1)
 		if s.forgetsDependencies {
@@ -197,6 +200,20 @@ func evaluate(fields map[string]string, words []string, entryID string) history.
 		return increment(fields, words)
 	case "RESERVE", "CONFIRM", "RELEASE":
 		return reserve(fields, words)
+	case "SADD":
+		fields[last] = ""
+		return flag(true)
+	case "ZADD":
+		_, exists = fields[last]
+		fields[last] = words[2]
+		return flag(!exists)
+	case "ZINCRBY":
+		fields[last] = strconv.Itoa(number(fields[last]) + number(words[2]))
+		return history.Bulk(fields[last])
+	case "SMEMBERS":
+		return history.Array(slices.Sorted(maps.Keys(fields))...)
+	case "ZRANGE":
+		return rank(fields)
 	case "XADD":
 		fields[entryID] = last
 		return history.Bulk(entryID)
@@ -206,8 +223,21 @@ func evaluate(fields map[string]string, words []string, entryID string) history.
 	return list(fields, words[0])
 }
 
+func number(text string) int {
+	n, _ := strconv.Atoi(text)
+	return n
+}
+
+func rank(scores map[string]string) history.Reply {
+	byScore := func(a, b string) int { return number(scores[a]) - number(scores[b]) }
+	var texts []string
+	for _, member := range slices.SortedFunc(maps.Keys(scores), byScore) {
+		texts = append(texts, member, scores[member])
+	}
+	return history.Array(texts...)
+}
+
 func increment(fields map[string]string, words []string) history.Reply {
-	number := func(text string) int { n, _ := strconv.Atoi(text); return n }
 	total := number(fields[""])
 	if words[0] == "INCRBY" {
 		fields[""] = strconv.Itoa(total + number(words[2]))

@@ -132,6 +132,20 @@ func TestFlawsAreFound(t *testing.T) {
 	}
 }
 
+func TestFlawsInSetsAreFound(t *testing.T) {
+	for _, name := range []string{"SADD", "ZADD", "ZINCRBY"} {
+		forgets := func(_ *store, operation history.Operation) *history.Outcome {
+			if operation.Words[0] != name || operation.Level == command.Strong {
+				return nil
+			}
+			return &history.Outcome{Reply: evaluate(map[string]string{}, operation.Words, "").Encode()}
+		}
+		if report := check.Check(record(1, forgets)); report.Broken[check.Causal] == 0 {
+			t.Errorf("a %s was lost unnoticed:\n%s", name, report)
+		}
+	}
+}
+
 func TestASeedGivesOneHistoryWhichSurvivesSaving(t *testing.T) {
 	var file bytes.Buffer
 	if err := record(7, nil).Save(&file); err != nil {
