@@ -41,6 +41,8 @@ class Attempt:
 
 def wait_for_any(attempts: list[Attempt], seconds: float) -> Attempt | None:
     """Returns an attempt whose dial is over or whose reply has begun, or None once the time is up."""
+    if len(attempts) == 1 and attempts[0].connection:
+        return attempts[0] if attempts[0].connection.readable.poll(max(seconds, 0) * 1000) else None
     readable = select.poll()
     by_descriptor = {attempt.fileno(): attempt for attempt in attempts}
     for descriptor in by_descriptor:

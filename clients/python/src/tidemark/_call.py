@@ -147,8 +147,11 @@ class Call:
         """Picks the holder that this call has tried least, then one that is not being avoided, then the leader."""
         if len(self._in_flight) == _MAX_IN_FLIGHT:
             return None
+        candidates = self._region.candidates(self._request)
+        if not self._tried and now >= candidates[0].avoided_until:
+            return candidates[0]
         busy = [attempt.node for attempt in self._in_flight]
-        idle = [node for node in self._region.candidates(self._request) if node not in busy]
+        idle = [node for node in candidates if node not in busy]
         return min(idle, key=lambda node: (self._tried.count(node), now < node.avoided_until), default=None)
 
     def _launch(self, node: Node, now: float) -> None:
@@ -174,9 +177,9 @@ class Call:
         dial = attempt.dial
         attempt.dial = None
         try:
-            attempt.connection = dial.result() if dial else attempt.node.take()
+            attempt.connection = dial.result() if dial else attempt.node.take(self._request.once is not None)
             if attempt.connection:
-                attempt.connection.send(self._request.words_to_send(attempt.timeout, attempt.block), self._too_late)
+                attempt.connection.send(self._request.packed(attempt.timeout, attempt.block), self._too_late)
             else:
                 attempt.dial = Dial(attempt.node)
         except TidemarkError as error:

@@ -13,7 +13,8 @@ import redis
 from redis.connection import DefaultParser
 
 from ._errors import UnavailableError, closed_error, parse_error
-from ._request import Word
+from ._replies import encode
+from ._request import Word, pack
 
 # This bounds each step of a dial, and each wait in the middle of a request or a reply.
 _SOCKET_TIMEOUT = 1.0
@@ -31,7 +32,7 @@ class _Wire(redis.Connection):
 
     def __init__(self, host: str, port: int, opened: socket.socket) -> None:
         self._opened = opened
-        redis.Connection.__init__(self, host, port, parser_class=_Parser, encoding_errors="surrogateescape")
+        redis.Connection.__init__(self, host, port, parser_class=_Parser)
         redis.Connection.connect(self)
 
     def _connect(self) -> socket.socket:
@@ -48,9 +49,8 @@ class Connection:
         self.idle_since = 0.0
         self._wire: redis.Connection = _Wire(host, port, opened)
 
-    def send(self, words: list[Word], too_late: Callable[[], bool]) -> None:
+    def send(self, packed: bytes, too_late: Callable[[], bool]) -> None:
         """Looks at the time between pieces, since a node may be slow to read."""
-        packed = b"".join(self._wire.pack_command(*words))
         for start in range(0, len(packed), _PIECE_BYTES):
             if too_late():
                 raise UnavailableError("the deadline is long past, as if this process had been paused")
@@ -68,7 +68,7 @@ class Connection:
             raise UnavailableError(f"{self._wire.host}:{self._wire.port}: {error}") from error
 
     def ask(self, *words: Word) -> Any:
-        self.send(list(words), lambda: False)
+        self.send(pack(list(map(encode, words))), lambda: False)
         return self.receive()
 
     def close(self) -> None:

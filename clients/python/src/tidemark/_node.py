@@ -13,6 +13,8 @@ _LEAST_AVOIDANCE = 0.5
 _MOST_AVOIDANCE = 8.0
 _PROBATION = 5.0
 _LONGEST_IDLE = 60.0
+# A read takes a connection that was used this recently without a look at it. If that is wrong, it only costs a retry.
+_SURELY_OPEN = 0.05
 
 
 class Node:
@@ -33,14 +35,15 @@ class Node:
         self._avoidance = min(2 * self._avoidance, _MOST_AVOIDANCE) if relapsed else _LEAST_AVOIDANCE
         self.avoided_until = now + self._avoidance
 
-    def take(self) -> Connection | None:
+    def take(self, for_write: bool) -> Connection | None:
         """Passes over those that the node has closed, on which a write would needlessly be in doubt."""
         while True:
             try:
                 connection = self._idle.pop()
             except IndexError:
                 return None
-            if not connection.readable.poll(0):
+            trusted = not for_write and time.monotonic() - connection.idle_since < _SURELY_OPEN
+            if trusted or not connection.readable.poll(0):
                 return connection
             connection.close()
 

@@ -2,6 +2,7 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
+from ._replies import encode
 from ._tokens import EVERYWHERE, at_home_in
 
 Level = Literal["strong", "causal", "eventual"]
@@ -67,15 +68,20 @@ class Request:
             choice = (int(self.choice_time * 1000).bit_length(), (self.fresh_ms or 0).bit_length())
         return self.lane(), shard, EVERYWHERE if never_waits else at_home_in(self.token), choice
 
-    def words_to_send(self, timeout: float, block: float) -> list[Word]:
+    def packed(self, timeout: float, block: float) -> bytes:
         if self.level is None:
-            return list(self.words)
-        words: list[Word] = [self.level, self.token, "TIMEOUT", str(max(int(timeout * 1000), 1))]
+            return pack(self.words)
+        words = [self.level.encode(), encode(self.token), b"TIMEOUT", b"%d" % max(timeout * 1000, 1)]
         if self.once is not None:
-            words += ("ONCE", self.once)
+            words += (b"ONCE", encode(self.once))
         if self.fresh_ms is not None:
-            words += ("FRESH", str(self.fresh_ms))
+            words += (b"FRESH", b"%d" % self.fresh_ms)
         words += self.words
         if block:
-            words += ("BLOCK", milliseconds(block))
-        return words
+            words += (b"BLOCK", milliseconds(block).encode())
+        return pack(words)
+
+
+def pack(words: list[bytes]) -> bytes:
+    """The library's packer would check and encode each word again. See journal/clients-in-three-languages.md."""
+    return b"*%d\r\n" % len(words) + b"".join([b"$%d\r\n%b\r\n" % (len(word), word) for word in words])
