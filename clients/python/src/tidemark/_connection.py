@@ -15,9 +15,8 @@ from redis.connection import DefaultParser
 from ._errors import UnavailableError, closed_error, parse_error
 from ._replies import encode
 from ._request import Word, pack
+from ._stream import SOCKET_TIMEOUT, Stream
 
-# This bounds each step of a dial, and each wait in the middle of a request or a reply.
-_SOCKET_TIMEOUT = 1.0
 _PIECE_BYTES = 64 << 10
 
 
@@ -30,13 +29,13 @@ class _Parser(DefaultParser):  # type: ignore[misc, valid-type]  # which class t
 class _Wire(redis.Connection):
     """The library's connection on one given socket, so that it cannot connect again behind the client's back."""
 
-    def __init__(self, host: str, port: int, opened: socket.socket) -> None:
-        self._opened = opened
+    def __init__(self, host: str, port: int, stream: Stream) -> None:
+        self._stream = stream
         redis.Connection.__init__(self, host, port, parser_class=_Parser)
         redis.Connection.connect(self)
 
-    def _connect(self) -> socket.socket:
-        return self._opened
+    def _connect(self) -> Stream:
+        return self._stream
 
 
 class Connection:
@@ -47,7 +46,8 @@ class Connection:
         self.readable = select.poll()
         self.readable.register(opened, select.POLLIN)
         self.idle_since = 0.0
-        self._wire: redis.Connection = _Wire(host, port, opened)
+        self._stream = Stream(opened)
+        self._wire: redis.Connection = _Wire(host, port, self._stream)
 
     def send(self, packed: bytes, too_late: Callable[[], bool]) -> None:
         """Looks at the time between pieces, since a node may be slow to read."""
@@ -55,7 +55,7 @@ class Connection:
             if too_late():
                 raise UnavailableError("the deadline is long past, as if this process had been paused")
             try:
-                self.socket.sendall(packed[start : start + _PIECE_BYTES])
+                self._stream.sendall(packed[start : start + _PIECE_BYTES])
             except OSError as error:
                 raise UnavailableError(f"{self._wire.host}:{self._wire.port}: {error}") from error
 
@@ -103,7 +103,7 @@ class Dialer:
     def dial(self, host: str, port: int) -> Connection:
         with contextlib.ExitStack() as on_failure:
             try:
-                opened = on_failure.enter_context(socket.create_connection((host, port), _SOCKET_TIMEOUT))
+                opened = on_failure.enter_context(socket.create_connection((host, port), SOCKET_TIMEOUT))
                 opened.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 opened.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
                 # Closing must drop what is unsent. The system would otherwise go on trying to deliver attempts
