@@ -41,6 +41,14 @@ func (f *clusterFlags) addTo(command *cobra.Command) {
 	})
 }
 
+// addressArgument takes a command's only argument, if it has one, as --addr.
+func (f *clusterFlags) addressArgument(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 1 {
+		f.address = arguments[0] // in time for the login to depend on it
+	}
+	return cobra.MaximumNArgs(1)(command, arguments)
+}
+
 func (f *clusterFlags) members(ctx context.Context) ([]admin.Member, error) {
 	switch {
 	case f.address != "":

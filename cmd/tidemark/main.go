@@ -31,6 +31,7 @@ func main() {
 		newNodeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
+		newTopCommand(),
 		newStrikeCommand(),
 		newReleaseCommand(),
 		newTrustDisksCommand(),

@@ -18,12 +18,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show nodes, leaders, lag between regions, and anything blocked",
 		Long: `Show nodes, leaders, lag between regions, and anything blocked. The exit status
 is 0 only if the cluster is healthy. A warning does not count against that.`,
-		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == 1 {
-				cluster.address = arguments[0] // in time for the login to depend on it
-			}
-			return cobra.MaximumNArgs(1)(command, arguments)
-		},
+		Args: cluster.addressArgument,
 		RunE: func(command *cobra.Command, _ []string) error {
 			members, err := cluster.members(command.Context())
 			if err != nil {

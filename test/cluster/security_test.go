@@ -296,6 +296,12 @@ func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Log
 	printed := succeeds(t, "user", "add", "scraper", "--config", filepath.Join(cluster.Dir(), "tidemark.toml"))
 	succeeds(t, "reload", "--dir", cluster.Dir())
 	passwords := map[string]string{"stranger": "guess", "scraper": strings.TrimSpace(printed), "default": entry.Password}
+	scraper := login.With(t.Context(), login.Login{TLS: entry.TLS, User: "scraper", Password: passwords["scraper"]})
+	_, err := admin.Call(scraper, nodes[0].Addr, "TIDEMARK", "TOP")
+	if err == nil || !strings.HasPrefix(err.Error(), "NOPERM") {
+		t.Errorf("a user who is no admin asked for the hottest keys, and got %v", err)
+	}
+	succeeds(t, "top", "--dir", cluster.Dir())
 	browser, node := http.Client{Transport: &http.Transport{TLSClientConfig: entry.TLS}}, "https://"+nodes[0].Debug
 	defer browser.CloseIdleConnections()
 	for _, visit := range []struct{ user, url, want string }{
@@ -305,6 +311,7 @@ func expectPagesToNeedRights(t *testing.T, cluster *dev.Cluster, entry login.Log
 		{"stranger", node + "/debug/pprof/heap", "401"},
 		{"scraper", node + "/debug/pprof/heap", "403"},
 		{"scraper", node + "/api/cluster", "403"},
+		{"scraper", node + "/api/shards", "403"},
 		{"default", node + "/debug/pprof/", "goroutine"},
 		{"default", node + "/api/cluster", `"state":"ready"`},
 		{"stranger", cluster.ConsoleURL() + "/api/cluster", "401"},

@@ -90,6 +90,8 @@ test("a newcomer cuts a region off, and watches the copies diverge and converge"
   await shows("ap", "stock", "10");
   await sees(page, "#agreement", "Copies differ: views, cart, stock");
   await sees(page, "#problems", "behind");
+  await sees(page, "#tasks", "ap catches up with us");
+  await sees(page, "#shards tbody", "ap: no strong majority in reach");
   await picture(page, "cut");
   await picture(page, "console", { clip: { x: 0, y: 0, width: 1280, height: (await page.locator("#problems").boundingBox()).y - 4 } });
 
@@ -112,6 +114,17 @@ test("what is stored is shown as text, never run", async (t) => {
     await sees(page, "#log li:first-child", reply);
   }
   assert.equal(await page.locator("#log img").count(), 0);
+});
+
+test("the hottest key is shown as text, with each shard's leaders and where a slow request's time went", async (t) => {
+  const page = await open(t, url);
+  await page.getByLabel("Level", { exact: true }).selectOption("STRONG");
+  await page.getByLabel("Command").fill(`MGET ${"<img/src=x>\u202e ".repeat(500)}`);
+  await page.keyboard.press("Enter");
+  await sees(page, "#hot-keys tbody tr:first-child", '"<img/src=x>\\u202e"');
+  await sees(page, "#slow tbody", /MGET "<img.*strong log \d+ ms/);
+  assert.equal(await page.locator("#top img").count(), 0);
+  await sees(page, "#shards tbody tr:last-child", /^5us-\deu-\dap-\d\w\w-\d.*serving$/);
 });
 
 test("another site can neither cut a region, nor frame the page, nor pass for it", async (t) => {
@@ -143,17 +156,56 @@ test("a node's own console has no sandbox, shows a dead node first, and admits w
   await sees(page, "#verdict", "No answer");
 });
 
-test("180 nodes fit on two screens, and one can be found", async (t) => {
+test("180 nodes fit on two screens, their shards on a third, and one of either can be found", async (t) => {
   const view = await (await fetch(`${url}/api/cluster`)).json();
   const model = view.nodes.find(({ state }) => state === "ready");
   const nodes = view.regions.flatMap(({ name: region }) => Array.from({ length: 60 }, (_, index) => ({ ...model, region, name: `${region}-${index + 1}` })));
   Object.assign(nodes.find(({ name }) => name === "ap-47"), { state: "down" });
-  const page = await open(t, url, { colorScheme: "dark" }, (page) =>
-    page.route("**/api/cluster", (route) => route.fulfill({ json: { ...view, nodes, sandbox: false, at: Date.now() } })));
+  const { shards, top, tasks } = busyCluster();
+  const page = await open(t, url, { colorScheme: "dark" }, async (page) => {
+    await page.route("**/api/shards", (route) => route.fulfill({ json: shards }));
+    await page.route("**/api/cluster", (route) =>
+      route.fulfill({ json: { ...view, nodes, top, tasks, shards: shards.length, sandbox: false, at: Date.now() } }));
+  });
+  await sees(page, "#shards tbody tr:first-child", /^211.*none.*waits for ap-47/);
+  await sees(page, "#tasks tbody tr:first-child", /Shards move.*about 21 min/);
   await sees(page, ".region[data-region=ap] tbody tr:first-child", "ap-47");
   assert.equal(await page.locator(".squares i").count(), 180);
-  assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 2 * 900);
   await picture(page, "large");
+  const regions = await page.locator("#regions").boundingBox();
+  assert.ok(regions.y + regions.height < 2 * 900);
+  assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 3 * 900);
   await page.getByLabel("Find a node").fill("eu-5");
-  assert.deepEqual(await page.locator("tbody td:first-child").allTextContents(), ["eu-5"]);
+  assert.deepEqual(await page.locator("#regions tbody td:first-child").allTextContents(), ["eu-5"]);
+  await page.getByLabel("Find a shard").fill("359");
+  assert.deepEqual(await page.locator("#shards tbody td:first-child").allTextContents(), ["359"]);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await picture(page, "large-phone");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
 });
+
+function busyCluster() {
+  const times = (length, make) => Array.from({ length }, (_, index) => make(index));
+  const shards = times(360, (shard) => {
+    const [us, eu, ap] = ["us", "eu", "ap"].map((region) => `${region}-${1 + shard % 60}`);
+    const moves = shard % 90 === 7 ? [`moving from ${us} to us-60`] : undefined;
+    return { shard, rate: 9000 + shard, strong_leader: eu, regional_leaders: { us, eu, ap }, moves };
+  });
+  shards[211].regional_leaders.ap = "";
+  shards[211].blockers = ["ap: waits for ap-47, ap-48"];
+  const key = (index) => index === 2 ? `session:${"0f3a".repeat(250)}` : `listing:${48113 * (index + 1)}`;
+  const load = (index) => ({ shard: 41 * index + 17, rate: 2.6e6 / (1 + 40 * index), share: 0.89 / (1 + 40 * index) });
+  const slow = (index) => ({
+    node: `ap-${40 + index}`, level: ["strong", "causal", "eventual"][index % 3], command: "HINCRBY", key: key(index), seconds_ago: index,
+    error: index === 0 ? "NOQUORUM" : undefined, forwarded_by: index === 4 ? "ap-12" : undefined, forwarded_to: "ap-47", ms: 2000 / (index + 1),
+    stages: [[["forwarded", "token", "disk", "strong log", "regional log"][index % 5], 1500], ["retry", 380], ["queue", 120]]
+      .map(([stage, ms]) => ({ stage, ms: ms / (index + 1) })),
+  });
+  const top = { rate: 2.9e6, missing: [{ node: "ap-47", why: "no answer" }], keys: times(8, (index) => ({ ...load(index), key: key(index) })), shards: times(8, load), slow: times(8, slow) };
+  const tasks = [
+    { what: "Shards move", unit: "replicas", done: 31, left: 77, seconds_left: 1260 },
+    { what: "ap catches up with us", unit: "ms", done: 0, left: 48_000, seconds_left: 0, stuck: true },
+    ...times(30, (index) => ({ what: `us-${60 - index} copies shard ${7 + 11 * index} from us-8`, unit: "bytes", done: 3e9, left: 4e8 * index, seconds_left: 25 * index })),
+  ];
+  return { shards, top, tasks };
+}

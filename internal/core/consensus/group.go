@@ -462,6 +462,12 @@ func (g *Group) Dispatch() {
 func (g *Group) Status(cluster *topology.Map) status.Group {
 	report := status.Group{Role: "follower", Leader: cluster.Name(g.Leader()), Applied: g.applied.Index, Damaged: g.damaged()}
 	report.Version = g.version
+	report.Prefix = g.generation(g.log.Generation()).Prefix
+	if d := g.download; d != nil {
+		report.SnapshotFrom = cluster.Name(d.from)
+		report.SnapshotBytes = d.bytes
+		report.Prefix = g.generation(g.log.Generation() + 1).Prefix
+	}
 	switch {
 	case g.member.raft == nil || !g.Rejoined():
 		report.Role = "joining"

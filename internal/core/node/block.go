@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -190,6 +191,7 @@ func (b *blockedRead) answered(response command.Response) {
 	case !response.Drained:
 		b.finish(response)
 	default:
+		b.request.Timeline.Enter(timeline.Blocked, b.node.Clock.Elapsed())
 		b.drained = response
 		b.drained.Reply = bytes.Clone(response.Reply) // or it would keep a whole frame
 		b.request.Arguments[0], _ = command.NothingNew(b.drained.Reply)
@@ -217,6 +219,7 @@ func (b *blockedRead) review() {
 
 func (b *blockedRead) readAgain() {
 	n := b.node
+	b.request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 	n.Counters["blocked reads woken"]++
 	held := n.member(b.shard)
 	if held == nil || held.KeepsUp() {
@@ -239,5 +242,6 @@ func (b *blockedRead) finish(response command.Response) {
 	if b.stopListening != nil {
 		b.stopListening()
 	}
+	b.request.Timeline.Enter(timeline.Queue, b.node.Clock.Elapsed())
 	b.done(response)
 }

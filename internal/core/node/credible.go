@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 // A token's timestamps push clocks and logs forward, and nothing takes that back. Its signature is
@@ -48,6 +49,7 @@ func (n *Node) serveWhenCredible(request *command.Request, done func(command.Res
 		return
 	}
 	n.Counters["tokens from the future"]++
+	c.Timeline.Enter(timeline.Token, n.Clock.Elapsed())
 	n.arrivals.Park(&c.Call, func() *command.Error {
 		// A request that went on after its deadline, as when this process has stood still, would get a new one.
 		if !n.Credible(request.Past.Vector) || n.Clock.Elapsed() >= c.Deadline {

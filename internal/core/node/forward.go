@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -139,6 +140,10 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 	f.lastID++
 	f.pending[f.lastID] = forwarded{c, shard, to, n.Clock.Elapsed(), n.Peers.DurableTrip(to) - n.Peers.RoundTrip(to)}
 	n.Counters["requests forwarded"]++
+	if c.Timeline != nil {
+		c.Timeline.Enter(timeline.Forwarded, n.Clock.Elapsed())
+		c.Timeline.ForwardedTo = int32(to)
+	}
 	// The other node gives up first, so that a refusal has time to get back.
 	request := *c.Request
 	request.Timeout = max(0, c.Deadline-n.Clock.Elapsed()) * 15 / 16
@@ -227,6 +232,9 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 	n.forwarder.serving++
 	c := n.begin(request, func(response command.Response) {
 		n.forwarder.serving--
+		if n.shared.config.OnServed != nil {
+			n.shared.config.OnServed(from, request, response.Error)
+		}
 		reply(response)
 	})
 	c.Forwarded = true

@@ -40,6 +40,9 @@ type Config struct {
 	Wake func(lane int)
 	// OnMalformed is given the failures of Receive that come to light in another lane.
 	OnMalformed func(from topology.NodeID, err error)
+	// OnServed, if not nil, is shown each request from another node that had to wait, as it is answered. Any lane may
+	// call it. It must not block or call the node. With it, a request that waits is given a Timeline if it has none.
+	OnServed func(from topology.NodeID, request *command.Request, failure *command.Error)
 	// Map is the layout to start from, unless the stores have a later one.
 	Map *topology.Map
 	// OnMap, if not nil, is given each map before the node acts on it.

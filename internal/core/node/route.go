@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/invariant"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -50,6 +51,7 @@ func (n *Node) Ticket() uint64 { return n.Tickets.Next() }
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
+	request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 	if refusal := n.checkVersion(request); refusal != nil {
 		done(command.Response{Error: refusal})
 		return
@@ -91,6 +93,7 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 		return
 	}
 	n.Counters["tokens that waited for the frontier"]++
+	c.Timeline.Enter(timeline.Token, n.Clock.Elapsed())
 	n.arrivals.Await(&c.Call, func() *command.Error {
 		if !n.Frontier.Await(request.Past.Vector) {
 			return errNotArrived
@@ -179,6 +182,10 @@ func (n *Node) working() int {
 
 // begin counts a request as in progress until it is answered.
 func (n *Node) begin(request *command.Request, done func(command.Response)) *replica.Call {
+	if request.Timeline == nil && n.shared.config.OnServed != nil {
+		request.Timeline = new(timeline.Timeline)
+		request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
+	}
 	load := weight(request)
 	n.inProgress += load
 	began, local := n.Clock.Elapsed(), request.Level != command.Strong && request.Operation.Writes() && n.Frontier.Includes(request.Past.Vector)
@@ -188,6 +195,7 @@ func (n *Node) begin(request *command.Request, done func(command.Response)) *rep
 	c.Done = func(response command.Response) {
 		invariant.Check(11, !c.Answered, "a call was answered twice")
 		c.Answered = true
+		request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
 		if n.inProgress -= load; local && response.Error == nil && !c.PutOff {
 			n.strain.note(began, n.Clock.Elapsed())
 			n.Pace.Note(n.Clock.Since(began), n.working() > crowd, n.Clock.Elapsed())
@@ -240,6 +248,7 @@ func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.No
 	}
 	// A write that was forwarded at the last moment would end in doubt, only for want of time to hear it refused.
 	lastChance := c.Deadline - min(c.Timeout/8, 100*time.Millisecond)
+	c.Timeline.Enter(timeline.Retry, n.Clock.Elapsed())
 	n.parked.Park(&c.Call, func() *command.Error {
 		now := n.Clock.Elapsed()
 		if now >= c.Deadline && n.leaderless(shard) {

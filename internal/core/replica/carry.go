@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/quayside/tidemark/internal/model/command"
+import (
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
+)
 
 var errAwaitingBulk = command.Errorf(command.Overloaded, "this large key is still being sent to the other regions; retry shortly")
 
@@ -57,6 +60,7 @@ func (r *Replica) waitsForBulk(c *Call) bool {
 	}
 	waits := obstacle() != nil
 	if waits {
+		r.enter(c, timeline.Ration)
 		r.when(c, func() { r.offer(c) }, obstacle)
 	}
 	return waits

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/prefixes"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/changelog"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -128,6 +129,7 @@ func (f *feedRead) takeStep() {
 	case listing && !feed.Stored(f.position()):
 		f.awaitCheckpoint()
 	default:
+		f.enter(f.call, timeline.Disk)
 		f.ScanReaders.await(&f.call.Call, f.readLater)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 // A bare causal command includes every write to its key that the region had acknowledged or shown before it was sent.
@@ -78,6 +79,7 @@ func (r *Replica) whenConfirmed(c *Call, next func()) {
 	if c.Ticket == 0 { // it was forwarded
 		c.Ticket = r.Tickets.Next()
 	}
+	r.enter(c, timeline.RegionalLog)
 	r.when(c, next, func() *command.Error {
 		if obstacle := r.unregained(c.Request); obstacle != nil {
 			return obstacle

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 // A fresh read includes every write to its key that was acknowledged, in any region, more than its bound before it was
@@ -56,6 +57,7 @@ func (r *Replica) serveFresh(c *Call) bool {
 		c.Fail(obstacle)
 		return true
 	}
+	r.enter(c, timeline.OtherRegions)
 	r.countAwaitingProof(c)
 	r.when(c, func() { r.resumeFresh(c) }, func() *command.Error {
 		obstacle := r.staleness(c)

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -80,6 +81,7 @@ func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, 
 	if c.triedMark || !r.regional.Overdue(record) {
 		return false
 	}
+	r.enter(c, timeline.RegionalLog)
 	c.triedMark = true
 	r.Counters["reads that waited for an expiry"]++
 	now := r.Clock.Elapsed()

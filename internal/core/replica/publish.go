@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -40,6 +41,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		await = r.waitlist.Park // until the entry's other commands have been applied, so that one comparison serves them all
 		r.fetches++             // and no longer
 	}
+	r.enter(c, timeline.RegionalLog)
 	await(&c.Call, func() *command.Error {
 		if abandoned() {
 			return nil
@@ -66,6 +68,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			lacking.Receipts = r.agreed.Receipts(r.State, c.Key)
 		}
 		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
+		r.enter(c, timeline.OtherRegions)
 		r.waitlist.Await(&c.Call, func() *command.Error {
 			// The sweep is no client, and is not worth passing a stopped shard for.
 			included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
@@ -77,6 +80,7 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			if len(lacking.Delta.Parts) == 0 {
 				r.conclude(result, shown)
 			} else {
+				r.enter(c, timeline.RegionalLog)
 				r.share(lacking, result)
 			}
 		})

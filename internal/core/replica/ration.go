@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 var errRationed = command.Errorf(command.Overloaded, "this node has too many requests for large keys waiting; retry later, or send fewer at once")
@@ -151,6 +152,7 @@ func (r *Replica) putOff(c *Call, share share) bool {
 		return true
 	}
 	r.Counters["costly requests put off"]++
+	r.enter(c, timeline.Ration)
 	c.PutOff = true
 	own.noteWaiting(1, size)
 	all.noteWaiting(1, size)

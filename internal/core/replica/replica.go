@@ -23,6 +23,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/changelog"
@@ -102,6 +103,9 @@ type Call struct {
 	// awaitedProof means that it counts in AwaitingProofs.
 	awaitedProof bool
 }
+
+// enter notes what a call is about to wait for. All time counts as that, until the next such note.
+func (r *Replica) enter(c *Call, stage timeline.Stage) { c.Timeline.Enter(stage, r.Clock.Elapsed()) }
 
 // Replica is a member of a shard's regional log and of its strong log.
 type Replica struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/slot"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -177,6 +178,7 @@ func (r *Replica) scanAfterFold(c *Call) {
 
 // scanFrom takes a step when its turn at the disk comes, unless its caller or its table has gone by then.
 func (r *Replica) scanFrom(c *Call, bookmark scan.Bookmark) {
+	r.enter(c, timeline.Disk)
 	r.ScanReaders.await(&c.Call, func() {
 		switch {
 		case c.Abandoned():
@@ -217,6 +219,7 @@ func (r *Replica) readInTurn(view disk.View, work, done func()) {
 
 // awaitDisk runs next once finished has been called, unless the call runs out of time first.
 func (r *Replica) awaitDisk(c *Call, next func()) (finished func()) {
+	r.enter(c, timeline.Disk)
 	obstacle, user := errSlowDisk, c.User
 	r.scans.waiting = append(r.scans.waiting, user)
 	r.waitlist.Park(&c.Call, func() *command.Error { return obstacle }, next)

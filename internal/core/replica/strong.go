@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -135,6 +136,7 @@ func (r *Replica) compareAndOffer(c *Call) {
 		c.replyCost, c.replyBytes = readCost(&c.Command, ours, theirs), size
 		r.carry(c, size)
 	}
+	r.enter(c, timeline.StrongLog)
 	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: r.agreed.WithoutDropped(c.Key, r.toOffer(ours, theirs))}}
 	offer.Founding, _ = r.agreed.Accounts()
 	c.founding = offer.Founding

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -179,6 +180,7 @@ func (r *Replica) fetch(c *Call, start func(disk.Store, string, []byte, func()),
 		return
 	}
 	r.Counters["reads from disk"]++
+	r.enter(c, timeline.Disk)
 	obstacle := errSlowDisk
 	start(r.State, c.User, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
 	r.waitlist.Await(&c.Call, func() *command.Error { return obstacle }, next)
@@ -186,6 +188,7 @@ func (r *Replica) fetch(c *Call, start func(disk.Store, string, []byte, func()),
 
 // whenCovered runs next when this replica covers the call's token.
 func (r *Replica) whenCovered(c *Call, next func()) {
+	r.enter(c, timeline.Token)
 	r.Clock.Observe(c.Past.Vector[r.region])
 	r.toCover = r.toCover.Join(c.Past.Vector)
 	r.sweepKey(c)
@@ -268,6 +271,7 @@ func (r *Replica) serveWrite(c *Call) bool {
 		return false
 	}
 	r.sweepKey(c)
+	r.enter(c, timeline.Token)
 	r.when(c, func() { r.submitWrite(c) }, func() *command.Error { return r.lacks(c.Request) })
 	return true
 }
@@ -318,6 +322,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)
 	}
+	r.enter(c, timeline.RegionalLog)
 	r.regionalLog.Submit(write, deadline, func(result consensus.ProposalResult) {
 		switch outcome := r.regional.Outcome(); {
 		case result != consensus.Applied:

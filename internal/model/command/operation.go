@@ -76,6 +76,14 @@ func (o Operation) known() bool { return table[o].version != 0 }
 
 func (o Operation) has(flag flags) bool { return table[o].flags&flag != 0 }
 
+// Name returns that of the first command which has the operation, if any has.
+func (o Operation) Name() string {
+	if len(table[o].syntaxes) == 0 {
+		return ""
+	}
+	return table[o].syntaxes[0].Name
+}
+
 // Writes reports whether the operation can change its key.
 func (o Operation) Writes() bool { return o.has(writes) }
 

@@ -29,8 +29,10 @@ func Parse(words [][]byte) (Command, *Error) {
 }
 
 // Parse is the function of the same name, for a caller that reuses c.
-func (c *Command) Parse(words [][]byte) *Error {
-	syntax := SyntaxNamed(words[0])
+func (c *Command) Parse(words [][]byte) *Error { return c.ParseAs(SyntaxNamed(words[0]), words) }
+
+// ParseAs is Parse for a caller that has looked up the first word.
+func (c *Command) ParseAs(syntax *Syntax, words [][]byte) *Error {
 	if syntax == nil {
 		return Errorf(Invalid, "unknown command '%.64s'; COMMAND DOCS lists what Tidemark supports", words[0])
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -33,6 +34,8 @@ type Request struct {
 	CallerGone func() bool
 	// WhenCallerGone may be set beside it. It is like context.AfterFunc, so notify may run on any goroutine.
 	WhenCallerGone func(notify func()) (stop func() bool)
+	// Timeline, if not nil, is told what the request waits for until it is answered. It does not travel to other nodes.
+	Timeline *timeline.Timeline
 
 	// Bare means that the client named no level and no token.
 	Bare bool

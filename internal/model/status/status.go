@@ -115,6 +115,11 @@ type Group struct {
 	Applied uint64 `json:"applied"`
 	// Version is the log's own, as of that entry.
 	Version version.Number `json:"version"`
+	// SnapshotFrom names the machine whose snapshot this member is fetching, if any, and SnapshotBytes has come so far.
+	SnapshotFrom  string `json:"snapshot_from,omitempty"`
+	SnapshotBytes uint64 `json:"snapshot_bytes,omitempty"`
+	// Prefix begins the stored rows of that snapshot, or else those of the member's state.
+	Prefix []byte `json:"-"`
 	// Damaged means that part of this member's copy has been set aside, and that it has not yet got that back from others.
 	// Its group counts it as absent.
 	Damaged bool `json:"damaged,omitempty"`

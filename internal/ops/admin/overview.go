@@ -13,7 +13,7 @@ import (
 
 // Past these, lag and clock error are reported as problems.
 const (
-	worryingLagMilliseconds   = 2000
+	WorryingLagMilliseconds   = 2000
 	worryingClockMilliseconds = 250
 )
 
@@ -411,7 +411,7 @@ func (o *Overview) findNodeProblems() {
 func (o *Overview) findLag() {
 	for _, region := range o.Regions {
 		for _, origin := range o.Regions {
-			if behind := o.BehindMilliseconds[region][origin]; behind > worryingLagMilliseconds {
+			if behind := o.BehindMilliseconds[region][origin]; behind > WorryingLagMilliseconds {
 				o.addProblem(fmt.Sprintf("%s is %s behind %s, so tokens from there may get BEHIND.", region, duration(behind), origin),
 					"Look for a cut, or a shard with no leader in either region. With neither, this figure should fall; "+
 						"if it keeps growing, a stream is stuck or cannot keep up, so look for errors in both regions' logs.")

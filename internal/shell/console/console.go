@@ -35,6 +35,7 @@ func New(config Config) http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServerFS(page))
 	routes.HandleFunc("GET /api/cluster", c.cluster)
+	routes.HandleFunc("GET /api/shards", c.shards)
 	if c.Sandbox != nil {
 		routes.HandleFunc("POST /api/cut/{region}", c.cut)
 		routes.HandleFunc("POST /api/heal", func(http.ResponseWriter, *http.Request) { c.Sandbox.Heal() })
@@ -49,6 +50,10 @@ func (c *console) cluster(reply http.ResponseWriter, request *http.Request) {
 		seen.Sandbox, seen.Cuts = true, c.Sandbox.Cuts()
 	}
 	writeJSON(reply, seen)
+}
+
+func (c *console) shards(reply http.ResponseWriter, request *http.Request) {
+	writeJSON(reply, c.watcher.look(request.Context(), c.Members).shards)
 }
 
 func writeJSON(reply http.ResponseWriter, value any) {

@@ -83,7 +83,7 @@ func answerAfter(name string, reads int) admin.Answer {
 func TestRatesSpanTheWindowAndSkipARestart(t *testing.T) {
 	var w watcher
 	for second := range 21 {
-		w.add(survey{time.Unix(int64(second), 0), []admin.Answer{
+		w.add(survey{at: time.Unix(int64(second), 0), answers: []admin.Answer{
 			answerAfter("us-1", 10*second),
 			answerAfter("us-2", 30*max(0, second-10)),
 			answerAfter("eu-1", 50*(second%18)),

@@ -7,9 +7,13 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
 	"github.com/quayside/tidemark/internal/ops/admin"
+	"github.com/quayside/tidemark/internal/ops/top"
 )
 
-// view is all that the page shows. It leaves out shards, of which there may be thousands.
+// topRows is the length of the lists of hot keys, hot shards and slow requests.
+const topRows = 8
+
+// view is all that the page shows.
 type view struct {
 	At        int64           `json:"at"` // Unix milliseconds
 	Shards    int             `json:"shards"`
@@ -21,6 +25,11 @@ type view struct {
 	DeadLinks [][2]string     `json:"dead_links,omitempty"`
 	Sandbox   bool            `json:"sandbox"`
 	Cuts      [][2]string     `json:"cuts,omitempty"`
+	Top       top.View        `json:"top"`
+	Tasks     []task          `json:"tasks"`
+
+	// There may be thousands of these, so the page asks for them apart, once for each survey.
+	shards []shardView
 }
 
 type regionView struct {
@@ -57,9 +66,13 @@ type traffic struct {
 // describe shows the cluster as of one survey, with its traffic since an earlier one.
 func describe(earlier, now survey) view {
 	overview := admin.Summarize(now.answers)
+	load := top.Merge(now.samples)
 	seen := view{At: now.at.UnixMilli(), Shards: len(overview.Shards), Problems: overview.Problems}
 	seen.Warnings = overview.Warnings
 	seen.DeadLinks = overview.DeadLinks
+	seen.Top = load.Cut(topRows)
+	seen.shards = describeShards(overview, now.layout, load)
+	seen.Tasks = findTasks(overview, now.sizes)
 	seconds := max(now.at.Sub(earlier.at), time.Millisecond).Seconds()
 	everywhere, byRegion := newTotals(), map[string]totals{}
 	for _, region := range overview.Regions {

@@ -12,8 +12,6 @@ const (
 	// A survey is reused for a second, or longer in a large cluster: no more than this many nodes are asked each second.
 	shortestPause  = time.Second
 	nodesPerSecond = 60
-	// surveyTimeout keeps a node that hangs from freezing the page.
-	surveyTimeout = 1500 * time.Millisecond
 	// window is about how far back rates and latencies look.
 	window = 5 * time.Second
 	// After nobody has looked for this long, the next view starts afresh.
@@ -25,11 +23,7 @@ type watcher struct {
 	mutex   sync.Mutex
 	surveys []survey // oldest first
 	latest  view
-}
-
-type survey struct {
-	at      time.Time
-	answers []admin.Answer
+	trends  trends
 }
 
 func (w *watcher) look(ctx context.Context, members func() []admin.Member) view {
@@ -39,10 +33,14 @@ func (w *watcher) look(ctx context.Context, members func() []admin.Member) view 
 		return w.latest
 	}
 	// Other viewers get this survey too, so it goes on if this one leaves.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), surveyTimeout)
-	defer cancel()
-	began := time.Now()
-	w.add(survey{began, admin.Survey(ctx, members())})
+	ctx = context.WithoutCancel(ctx)
+	newest := takeSurvey(ctx, members())
+	if count := len(w.surveys); count > 0 {
+		newest.layout = w.surveys[count-1].layout
+		newest.moves = w.surveys[count-1].moves
+	}
+	newest.followUp(ctx)
+	w.add(newest)
 	return w.latest
 }
 
@@ -52,6 +50,7 @@ func (w *watcher) add(newest survey) {
 		w.surveys = w.surveys[1:]
 	}
 	w.latest = describe(w.surveys[0], newest)
+	w.latest.Tasks = w.trends.estimate(newest.moves, w.latest.Tasks, newest.at)
 }
 
 func pause(nodes int) time.Duration {

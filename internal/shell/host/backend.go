@@ -76,6 +76,10 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	switch {
 	case is("STATUS", 1):
 		return h.status()
+	case is("TOP", 1):
+		return h.top()
+	case is("SIZES", 1):
+		return h.sizes()
 	case is("RELOAD", 1):
 		return "OK", h.reload()
 	case is("CHECK-RESTART", 1):
@@ -113,8 +117,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 	case len(words) > 1 && strings.EqualFold(words[0], "BACKUP"):
 		return h.backups.Run(ctx, words[1:])
 	}
-	return "", fmt.Errorf("TIDEMARK supports STATUS, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, CHECK-RESTART, " +
-		"TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | REPLACED-BY <host>], " +
+	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, " +
+		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | REPLACED-BY <host>], " +
 		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
 }
 

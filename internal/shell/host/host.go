@@ -26,6 +26,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
+	"github.com/quayside/tidemark/internal/model/sampler"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
 	"github.com/quayside/tidemark/internal/security/access"
@@ -112,6 +113,7 @@ type host struct {
 	keyring   *certificate.Keyring // nil without TLS
 	reloading sync.Mutex
 	checking  sync.Mutex
+	sizing    sync.Mutex
 
 	computer      hostid.Host
 	cores         int
@@ -135,6 +137,7 @@ type host struct {
 	watchdog  diskWatchdog
 	started   atomic.Bool // all of the above are set
 	meter     meter.Meter
+	sampler   *sampler.Sampler
 	failed    chan error
 }
 
@@ -211,6 +214,7 @@ func (h *host) live(ctx context.Context) error {
 	}
 	defer h.endpoint.Close()
 	h.makeLanes(cluster.Map)
+	h.sampler = sampler.New(len(cluster.Map.Shards))
 	if err := h.apologizeDuring(slowOpen, "this node is still opening its data folder, whose disk may be full or hung", h.openStores); err != nil {
 		return err
 	}
@@ -228,6 +232,7 @@ func (h *host) live(ctx context.Context) error {
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
+		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept,
 		Reactors: server.ReactorsFor(h.cores),
 		Now:      func() time.Time { return h.loop.now().Wall },
 	})
@@ -281,7 +286,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	err = h.startLanes(node.Config{
 		Self: h.self, Map: cluster.Map, OnMap: h.followMap, Log: h.log, State: h.state, Send: h.send,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: h.Logger, Limits: limits, Memory: tuning.Reserve,
-		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved,
+		HostID: recovery.HostID(h.computer.ID), AskRemoved: h.askRemoved, OnServed: h.noteServed,
 		Mementos: mementos, SaveMemento: saveMemento, DigestKey: cluster.DigestKey, LogLost: logLost, CopyStores: h.copyStores,
 		CheckWrite: func(request *command.Request) *command.Error {
 			return h.guard.Policy().CheckLevel(request, request.Key)

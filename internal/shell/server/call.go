@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/security/token"
 )
@@ -33,9 +34,12 @@ const (
 // call is one place in a connection's queue of replies.
 type call struct {
 	request  command.Request
+	syntax   *command.Syntax
 	response command.Response
 	progress progress
 	prefixed bool
+	// borrowed means that the request was answered with its words still in the parser's buffer, so they are gone.
+	borrowed bool
 	// followsMoved is the connection's, when a prefixed call began.
 	followsMoved bool
 	// abandoned means that the client has its answer, and the backend still has the request.
@@ -64,6 +68,7 @@ type call struct {
 	reply     []byte
 	arguments [][]byte
 	done      func(command.Response)
+	timeline  *timeline.Timeline // which is the request's only once it goes to the backend
 }
 
 var spareCalls sync.Pool
@@ -71,7 +76,7 @@ var spareCalls sync.Pool
 func newCall(resp3 bool) *call {
 	c, _ := spareCalls.Get().(*call)
 	if c == nil {
-		c = new(call)
+		c = &call{timeline: new(timeline.Timeline)}
 		c.done = func(response command.Response) { c.pipeline.finish(c, response) }
 	}
 	c.resp3 = resp3
@@ -83,7 +88,10 @@ func (c *call) recycle() {
 		return
 	}
 	clear(c.arguments)
-	*c = call{token: c.token[:0], storage: c.storage[:0], reply: c.reply, arguments: c.arguments[:0], done: c.done}
+	*c = call{
+		token: c.token[:0], storage: c.storage[:0], reply: c.reply, arguments: c.arguments[:0],
+		done: c.done, timeline: c.timeline,
+	}
 	spareCalls.Put(c)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/sampler"
 	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/sys/stranger"
 )
@@ -43,6 +44,7 @@ type connection struct {
 	socket   net.Conn
 	pipeline *pipeline
 	id       int64
+	dice     sampler.Dice
 
 	policy           *access.Policy  // under which user was last checked
 	user             *access.User    // nil for a stranger
@@ -77,7 +79,7 @@ type connection struct {
 }
 
 func newConnection(s *Server, socket net.Conn, id int64) *connection {
-	c := &connection{server: s, socket: socket, pipeline: newPipeline(s, socket), id: id}
+	c := &connection{server: s, socket: socket, pipeline: newPipeline(s, socket), id: id, dice: sampler.NewDice()}
 	c.pipeline.beforeWaiting = c.leaveDesk
 	c.pipeline.beneath.BeforeRead = func() { c.rest() }
 	return c

@@ -72,6 +72,7 @@ func (p *pipeline) add(c *call) *command.Error {
 	if response, answered := p.tryRead(c); answered {
 		c.response = response
 		c.progress = finished
+		c.borrowed = true
 		// Once it is queued, a writer may send and recycle it.
 		past, inSession := c.response.Past, !c.prefixed && c.response.HasPast()
 		if !p.enqueue(c, replyBytes(c.response)) {
@@ -393,6 +394,7 @@ func (p *pipeline) sendPatiently(unsent *call, count, bytes int) {
 	if err == nil && unsent != nil {
 		err = p.output.send(unsent, patientWriter{p.output.socket, p.beneath})
 	}
+	p.noteDrained()
 	p.releaseSent(count, bytes, err)
 	p.write()
 }

@@ -27,6 +27,8 @@ type output struct {
 	started  time.Time // when the server's clock read zero
 	stall    time.Duration
 	deadline time.Time
+	// clearAt is when the calls sent so far had all stopped holding up later ones, on the clock of their timelines.
+	clearAt time.Duration
 }
 
 // allowStall gives the client its time to take a reply, from now on the server's clock.
@@ -51,6 +53,9 @@ func (o *output) send(calls *call, through io.Writer) error {
 		// The time that a client asked to wait is no latency.
 		if c.readAt != 0 && (c.request.Block == 0 || c.response.Error != nil) {
 			o.meter.Count(&c.request, now-c.readAt, c.response.Error)
+		}
+		if c.readAt != 0 {
+			o.account(c, now)
 		}
 		// The limit is for each reply. No time passes between two but in waiting for the socket
 		// to take the earlier, so a client that has stopped reading gains nothing by this.

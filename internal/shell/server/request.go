@@ -70,7 +70,7 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	if words, err = parseOptions(request, words[2:]); err != nil {
 		return err
 	}
-	if err = c.parse(request, words); err != nil {
+	if err = c.parse(call, words); err != nil {
 		if keyword(words[0]) == "TIME" {
 			return c.timeAfterLevel(call, words)
 		}
@@ -96,12 +96,15 @@ func (c *connection) startPrefixed(level command.Level, words [][]byte) (err *co
 	call.policy = c.policy
 	call.followsMoved = c.followsMoved
 	call.queued = c.pipeline.beneath.Queued()
+	c.server.config.Sampler.Count(&c.dice, &request.Command, c.readAt)
 	return c.pipeline.add(call)
 }
 
 // parse reads a data command.
-func (c *connection) parse(request *command.Request, words [][]byte) *command.Error {
-	if err := request.Parse(words); err != nil {
+func (c *connection) parse(call *call, words [][]byte) *command.Error {
+	request := &call.request
+	call.syntax = command.SyntaxNamed(words[0])
+	if err := request.ParseAs(call.syntax, words); err != nil {
 		return err
 	}
 	return request.ChooseShard(c.server.config.Map)
@@ -153,7 +156,7 @@ func parseOptions(request *command.Request, words [][]byte) ([][]byte, *command.
 func (c *connection) startBare(words [][]byte) *command.Error {
 	call := newCall(c.resp3)
 	request := &call.request
-	if err := c.parse(request, words); err != nil {
+	if err := c.parse(call, words); err != nil {
 		return err
 	}
 	request.Level, request.Timeout = c.bareLevel(), defaultTimeout
@@ -173,5 +176,6 @@ func (c *connection) startBare(words [][]byte) *command.Error {
 	request.Bare = true
 	request.Pipelined = !c.drained
 	request.Ticket = c.ticket
+	c.server.config.Sampler.Count(&c.dice, &request.Command, c.readAt)
 	return c.pipeline.addBare(call)
 }

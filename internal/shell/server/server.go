@@ -29,6 +29,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/sampler"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/access"
@@ -87,12 +88,17 @@ type Config struct {
 	Self    topology.NodeID
 	Guard   *access.Guard // nil lets everyone do everything
 	Logger  *slog.Logger
-	Meter   *meter.Meter // optional
+	Meter   *meter.Meter     // optional
+	Sampler *sampler.Sampler // optional
 	Limits  Limits
 	// Reactors is how many share the connections. The default is one; see ReactorsFor.
 	Reactors int
 	// Now is the wall clock that TIME shows. The default is time.Now.
 	Now func() time.Time
+	// Started is when the server's clock reads zero. The default is now.
+	Started time.Time
+	// Slept returns how far the clock of the backend's timelines is ahead of the server's. The default is zero.
+	Slept func() time.Duration
 }
 
 // Limits bounds what clients can make a server hold. A zero field takes its default.
@@ -169,7 +175,11 @@ func New(config Config) *Server {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	s := &Server{config: config, started: time.Now(), pipelines: map[*pipeline]struct{}{}}
+	config.Sampler = cmp.Or(config.Sampler, sampler.New(1))
+	if config.Slept == nil {
+		config.Slept = func() time.Duration { return 0 }
+	}
+	s := &Server{config: config, started: cmp.Or(config.Started, time.Now()), pipelines: map[*pipeline]struct{}{}}
 	s.strangers = stranger.NewLobby(config.Limits.Strangers)
 	s.reactors = startReactors(max(config.Reactors, 1))
 	s.memory.free.Store(int64(config.Limits.TotalBytes))

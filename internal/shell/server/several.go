@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/snapshot"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 // maxGatheredBytes bounds the values in one reply to MGET.
@@ -34,6 +35,10 @@ type gathering struct {
 
 // appendTo adds to a batch what the backend must do for this call.
 func (c *call) appendTo(batch []Call) []Call {
+	if c.request.Timeline == nil {
+		*c.timeline = timeline.Timeline{}
+		c.request.Timeline = c.timeline
+	}
 	if !c.request.Several {
 		return append(batch, Call{&c.request, c.done, c})
 	}
@@ -53,9 +58,11 @@ func (c *call) appendTo(batch []Call) []Call {
 // part returns this round's call for one key.
 func (g *gathering) part(index int, key []byte) Call {
 	part := g.rounds.Part(&g.call.request, index, key)
+	part.Timeline = nil // parts run in different lanes, so they cannot share one
 	return Call{Request: &part, owner: g, Done: func(response command.Response) {
 		last := g.keep(index, response)
 		if last {
+			g.call.timeline.Append(part.Timeline) // which is what the round waited for
 			g.finish()
 		}
 	}}

@@ -5,12 +5,15 @@ import { showLatency } from "./latency.js";
 import { showMap } from "./map.js";
 import { showNodes } from "./nodes.js";
 import { showSandbox } from "./sandbox.js";
+import { showShards } from "./shards.js";
+import { showTasks } from "./tasks.js";
+import { showTop } from "./top.js";
 
 let shownAt;
 
-async function fetchView() {
+async function fetchJSON(path) {
   try {
-    const response = await api("cluster", { signal: AbortSignal.timeout(5000) });
+    const response = await api(path, { signal: AbortSignal.timeout(5000) });
     return response.ok ? await response.json() : null;
   } catch {
     return null;
@@ -28,7 +31,7 @@ function showVerdict({ nodes, shards, traffic, problems, warnings = [] }) {
 }
 
 repeat(500, async () => {
-  const view = await fetchView();
+  const view = await fetchJSON("cluster");
   document.body.classList.toggle("stale", !view);
   if (!view) {
     shownAt = undefined;
@@ -42,4 +45,8 @@ repeat(500, async () => {
   showVerdict(view);
   showLatency(view);
   showNodes(view);
+  showTasks(view);
+  showTop(view);
+  const shards = await fetchJSON("shards");
+  if (shards) showShards(view, shards);
 });

@@ -21,13 +21,33 @@ export function setPill(pill, mood, text) {
   if (pill.textContent !== text) pill.textContent = text; // or a screen reader would repeat it
 }
 
+// setRows fills a table's body, and ends it with a remark if there is one. It spares a body in which text is selected, so that a key can be copied.
+export function setRows(body, rows, remark) {
+  const selection = getSelection();
+  if (!selection.isCollapsed && body.contains(selection.anchorNode)) return;
+  body.replaceChildren(...rows);
+  if (remark) body.append(html("tr", {}, html("td", { class: "quiet", colspan: body.parentNode.tHead.rows[0].cells.length }, remark)));
+}
+
+export const figure = (...content) => html("td", { class: "figure" }, ...content);
+
+// bar draws parts side by side. Each is a share of the whole, and a class.
+export function bar(...parts) {
+  return html("span", { class: "bar", "aria-hidden": true }, parts.map(([share, mood]) => {
+    const part = html("i", { class: mood });
+    part.style.width = `${100 * share}%`;
+    return part;
+  }));
+}
+
 export function duration(ms) {
+  if (ms >= 7_200_000) return `${(ms / 3_600_000).toFixed(1)} h`;
   if (ms >= 120_000) return `${Math.round(ms / 60_000)} min`;
   if (ms >= 1000) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
   return `${ms >= 10 || ms === 0 ? Math.round(ms) : ms.toFixed(ms < 1 ? 2 : 1)} ms`;
 }
 
-export const count = (many) => many >= 10_000 ? `${Math.round(many / 1000)}k` : String(Number(many.toFixed(many < 10 ? 1 : 0)));
+export const count = (many) => many >= 1e6 ? `${(many / 1e6).toFixed(1)}M` : many >= 10_000 ? `${Math.round(many / 1000)}k` : String(Number(many.toFixed(many < 10 ? 1 : 0)));
 
 export function bytes(size) {
   const power = Math.min(4, Math.floor(Math.log2(size || 1) / 10));

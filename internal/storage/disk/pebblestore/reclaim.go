@@ -21,6 +21,20 @@ const reclaimInterval = 2 * time.Second
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
 
+// SpanBytes returns about how much of the disk a span takes, or zero if that cannot be told. It may read the disk.
+func (s *Store) SpanBytes(span disk.Span) uint64 {
+	s.mutex.Lock()
+	if s.closing {
+		s.mutex.Unlock()
+		return 0
+	}
+	s.readers.Add(1)
+	s.mutex.Unlock()
+	defer s.readers.Done()
+	size, _ := s.db.EstimateDiskUsage(span.Start, span.End)
+	return size
+}
+
 // Reclaim starts to free the room that deleted spans still take. Pebble would wait for more
 // writes before it did, and a node whose disk is full takes none.
 func (s *Store) Reclaim() {
