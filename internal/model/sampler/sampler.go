@@ -24,15 +24,14 @@ const (
 	WindowSeconds = 10
 	// At this rate a key with 1% of the requests gets 50 samples in a window.
 	samplesPerSecond = 500
-	// A second keeps only its keptKeys hottest when it ends, and whenever it has mostKeys.
-	// With keys of the largest size, a sampler then holds under 2 MiB of them.
-	keptKeys, mostKeys = 128, 512
+	// A second that would pass either of these is thinned. So a sampler holds under 4 MiB, with keys of any size.
+	mostSamples, mostKeyBytes = 1024, 256 << 10
+	// A key with 1% of a cluster's requests has at least that at some node, and so is among these.
+	reportedKeys = 128
 )
 
 // Sampler is safe for concurrent use.
 type Sampler struct {
-	shards int
-
 	// A key is sampled if a roll is no more than threshold, which holds until endsAt.
 	threshold atomic.Uint32
 	endsAt    atomic.Int64
@@ -46,14 +45,20 @@ type Sampler struct {
 
 // second is what was seen in one.
 type second struct {
-	total  Tally
-	keys   map[Key]*Tally
-	shards map[int]float64
-	slow   [classes]slowEntry
+	threshold uint32 // all its samples' rolls are within it
+	samples   []sample
+	keys      []byte // theirs, end to end
+	slow      [classes]slowEntry
 }
 
-// New returns a sampler for a cluster with so many shards.
-func New(shards int) *Sampler { return &Sampler{shards: shards, present: -1} }
+type sample struct {
+	rolled    uint32
+	keyBytes  uint16
+	operation command.Operation
+}
+
+// New returns a sampler that has seen nothing.
+func New() *Sampler { return &Sampler{present: -1} }
 
 // Dice are one goroutine's source of random numbers, and cheaper than the library's.
 // Counting off every nth request would be as cheap, but could miss a key for ever in traffic that repeats.
@@ -72,64 +77,53 @@ func (d *Dice) roll() uint32 {
 func (s *Sampler) Count(dice *Dice, c *command.Command, now time.Duration) {
 	s.keepUp(now)
 	if !c.Several {
-		threshold := s.threshold.Load()
 		rolled := dice.roll()
-		if rolled <= threshold {
-			s.sample(c.Operation, c.Key, threshold)
+		if rolled <= s.threshold.Load() {
+			s.take(c.Operation, c.Key, rolled)
 		}
 		return
 	}
 	for _, key := range c.Arguments {
-		threshold := s.threshold.Load()
 		rolled := dice.roll()
-		if rolled <= threshold {
-			s.sample(c.Operation, key, threshold)
+		if rolled <= s.threshold.Load() {
+			s.take(c.Operation, key, rolled)
 		}
 	}
 }
 
-// sample weighs a key by the threshold that chose it, so the estimates stay true however that changes.
-func (s *Sampler) sample(operation command.Operation, key []byte, threshold uint32) {
-	one := Tally{Requests: (1 << 32) / (float64(threshold) + 1), Samples: 1}
-	shard := int(topology.ShardOf(key, s.shards))
+// take only appends. Samples are rare enough for any table of them to have left the processor's cache.
+func (s *Sampler) take(operation command.Operation, key []byte, rolled uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	present := s.second(s.present)
-	present.total.Add(one)
-	present.shards[shard] += one.Requests
-	if present.total.Samples%samplesPerSecond == 0 { // the load has risen
-		s.threshold.Store(s.threshold.Load() / 2)
+	for len(present.samples) == mostSamples || len(present.keys)+len(key) > mostKeyBytes {
+		present.thin()
+		s.threshold.Store(present.threshold)
 	}
-	if operation.SpansShard() {
-		return
-	}
-	if known := present.keys[Key(key)]; known != nil {
-		known.Add(one)
-		return
-	}
-	if len(present.keys) == mostKeys {
-		trim(present.keys)
-	}
-	present.keys[Key(key)] = new(one)
-}
-
-func trim(keys map[Key]*Tally) {
-	if len(keys) <= keptKeys {
-		return
-	}
-	for _, cold := range hottestFirst(keys)[keptKeys:] {
-		delete(keys, cold.Key)
+	if rolled <= present.threshold {
+		present.samples = append(present.samples, sample{rolled, uint16(len(key)), operation})
+		present.keys = append(present.keys, key...)
 	}
 }
 
-func hottestFirst(keys map[Key]*Tally) []KeyTally {
-	sorted := make([]KeyTally, 0, len(keys))
-	for key, tally := range keys {
-		sorted = append(sorted, KeyTally{key, *tally})
+// thin halves the threshold, and keeps the samples that would have been taken if it had always been so.
+func (s *second) thin() {
+	s.threshold /= 2
+	samples := s.samples
+	keys := s.keys
+	s.samples = samples[:0]
+	s.keys = keys[:0]
+	for _, taken := range samples {
+		if taken.rolled < s.threshold {
+			s.samples = append(s.samples, taken)
+			s.keys = append(s.keys, keys[:taken.keyBytes]...)
+		}
+		keys = keys[taken.keyBytes:]
 	}
-	slices.SortFunc(sorted, func(a, b KeyTally) int { return cmp.Compare(b.Requests, a.Requests) })
-	return sorted
 }
+
+// weight returns how many requests each sample stands for.
+func (s *second) weight() float64 { return (1 << 32) / (float64(s.threshold) + 1) }
 
 func (s *Sampler) second(number int64) *second { return &s.seconds[number%int64(len(s.seconds))] }
 
@@ -148,22 +142,20 @@ func (s *Sampler) advance(now time.Duration) {
 		return
 	}
 	var expected float64
-	if s.present >= 0 {
+	if s.present >= 0 && number == s.present+1 {
 		ended := s.second(s.present)
-		trim(ended.keys)
-		if number == s.present+1 {
-			expected = ended.total.Requests
-		}
+		expected = float64(len(ended.samples)) * ended.weight()
 	}
-	for reused := max(s.present+1, number-WindowSeconds); reused < number; reused++ {
-		*s.second(reused) = second{}
+	threshold := uint32(math.MaxUint32 / max(expected/samplesPerSecond, 1))
+	for begun := max(s.present+1, number-WindowSeconds); begun <= number; begun++ {
+		reused := s.second(begun)
+		*reused = second{threshold: threshold, samples: reused.samples[:0], keys: reused.keys[:0]}
 	}
-	*s.second(number) = second{keys: map[Key]*Tally{}, shards: map[int]float64{}}
 	s.present = number
 	for class := range s.slowest {
 		s.slowest[class].Store(0)
 	}
-	s.threshold.Store(uint32(math.MaxUint32 / max(expected/samplesPerSecond, 1)))
+	s.threshold.Store(threshold)
 	s.endsAt.Store((number + 1) * int64(time.Second))
 }
 
@@ -171,26 +163,40 @@ func (s *Sampler) advance(now time.Duration) {
 func (s *Sampler) Report(now time.Duration, layout *topology.Map) Report {
 	s.keepUp(now)
 	began := max(now.Truncate(time.Second)-WindowSeconds*time.Second, 0)
-	report := Report{Seconds: (now - began).Seconds(), ShardCount: s.shards, Shards: map[int]float64{}}
-	keys := map[Key]*Tally{}
+	report := Report{Seconds: (now - began).Seconds(), ShardCount: len(layout.Shards), Shards: map[int]float64{}}
+	tallies := map[Key]Tally{}
 	for index := range s.seconds {
-		s.mutex.Lock() // for one second at a time, since clients' threads wait for it
-		s.seconds[index].addTo(&report, keys, now, layout)
-		s.mutex.Unlock()
+		s.copyOf(index).addTo(&report, tallies, now, layout)
 	}
-	report.Keys = hottestFirst(keys)[:min(len(keys), keptKeys)]
+	for key, tally := range tallies {
+		report.Keys = append(report.Keys, KeyTally{key, tally})
+	}
+	slices.SortFunc(report.Keys, func(a, b KeyTally) int { return cmp.Compare(b.Requests, a.Requests) })
+	report.Keys = report.Keys[:min(len(report.Keys), reportedKeys)]
 	return report
 }
 
-func (s *second) addTo(report *Report, keys map[Key]*Tally, now time.Duration, layout *topology.Map) {
-	for shard, requests := range s.shards {
-		report.Shards[shard] += requests
-	}
-	for key, tally := range s.keys {
-		if keys[key] == nil {
-			keys[key] = new(Tally)
+// copyOf lets a second be added up without the mutex, for which clients' threads would wait.
+func (s *Sampler) copyOf(index int) *second {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	copied := s.seconds[index]
+	copied.samples = slices.Clone(copied.samples)
+	copied.keys = slices.Clone(copied.keys)
+	return &copied
+}
+
+func (s *second) addTo(report *Report, tallies map[Key]Tally, now time.Duration, layout *topology.Map) {
+	keys := s.keys
+	for _, taken := range s.samples {
+		key := keys[:taken.keyBytes]
+		keys = keys[taken.keyBytes:]
+		report.Shards[int(layout.ShardOf(key))] += s.weight()
+		if !taken.operation.SpansShard() {
+			tally := tallies[Key(key)]
+			tally.Add(Tally{Requests: s.weight(), Samples: 1})
+			tallies[Key(key)] = tally
 		}
-		keys[key].Add(*tally)
 	}
 	for index := range s.slow {
 		if entry := &s.slow[index]; entry.Took > 0 {

@@ -35,7 +35,7 @@ func offer(s *Sampler, from time.Duration, seconds, rate int) {
 
 func TestKeysWith89PercentAndWithOneAreFoundAtAnyRate(t *testing.T) {
 	for _, rate := range []int{30, 1000, 50_000, 400_000} {
-		s := New(8)
+		s := New()
 		offer(s, 0, 10, rate)
 		report := s.Report(10*time.Second, layout)
 		hot, warm := report.Keys[0], report.Keys[1]
@@ -56,7 +56,7 @@ func TestKeysWith89PercentAndWithOneAreFoundAtAnyRate(t *testing.T) {
 }
 
 func TestARushIsForgottenAndFewRequestsAreCountedExactly(t *testing.T) {
-	s := New(8)
+	s := New()
 	offer(s, 0, 1, 100_000)
 	several := command.Command{Operation: command.Get, Several: true, Arguments: [][]byte{{'a'}, {'b'}, {'a'}}}
 	s.Count(new(Dice), &several, 12*time.Second)
@@ -66,24 +66,25 @@ func TestARushIsForgottenAndFewRequestsAreCountedExactly(t *testing.T) {
 	}
 }
 
-func TestMemoryIsBounded(t *testing.T) {
-	s := New(8)
+func TestTheLargestKeysTakeBoundedMemoryAndAreStillCounted(t *testing.T) {
+	s := New()
 	dice := Dice(1)
-	for index := range 300_000 {
-		now := time.Duration(index/20_000) * 2 * time.Second // each burst takes it by surprise
-		s.Count(&dice, &command.Command{Operation: command.Get, Key: strconv.AppendInt(nil, int64(index), 10)}, now)
-		held := 0
-		for second := range s.seconds {
-			held += len(s.seconds[second].keys)
-		}
-		if held > WindowSeconds/2*keptKeys+mostKeys {
-			t.Fatalf("it holds %d keys", held)
-		}
+	read := command.Command{Operation: command.Get, Key: make([]byte, command.MaxKeyBytes)}
+	for index := range 1_100_000 {
+		s.Count(&dice, &read, time.Duration(index)*10*time.Microsecond)
+	}
+	held := 0
+	for index := range s.seconds {
+		held += cap(s.seconds[index].keys) + 8*cap(s.seconds[index].samples)
+	}
+	counted := s.Report(11*time.Second-1, layout).Keys[0].Requests
+	if held > 4<<20 || math.Abs(counted/1_100_000-1) > 0.1 {
+		t.Errorf("it holds %d bytes, and counted %v requests", held, counted)
 	}
 }
 
 func TestEachLevelKeepsItsSlowestByItsOwnTime(t *testing.T) {
-	s := New(8)
+	s := New()
 	note := func(level command.Level, key string, took, pipeline time.Duration) {
 		s.NoteSlow(&Finished{
 			Level: level, Operation: command.Get, Key: []byte(key), Keys: 1, From: topology.Nobody,
@@ -129,7 +130,7 @@ func BenchmarkCount(b *testing.B) {
 	}
 	for _, rate := range []time.Duration{500, 10_000, 1_000_000} {
 		b.Run(fmt.Sprint("rate=", int(rate)), func(b *testing.B) {
-			s := New(8)
+			s := New()
 			dice := NewDice()
 			read := command.Command{Operation: command.Get}
 			step := time.Second / rate

@@ -36,12 +36,12 @@ type Finished struct {
 	Timeline *timeline.Timeline
 }
 
-func (f *Finished) class() int {
-	class := 4 * int(f.Level)
-	if f.Operation.Writes() {
+func classOf(level command.Level, operation command.Operation, from topology.NodeID) int {
+	class := 4 * int(level)
+	if operation.Writes() {
 		class += 2
 	}
-	if f.From != topology.Nobody {
+	if from != topology.Nobody {
 		class++
 	}
 	return class
@@ -52,6 +52,12 @@ type slowEntry struct {
 	at time.Duration
 }
 
+// MayKeep is a quick test of whether NoteSlow is worth calling. On a node that is overloaded, all requests are slow.
+func (s *Sampler) MayKeep(request *command.Request, from topology.NodeID, took, now time.Duration) bool {
+	class := classOf(request.Level, request.Operation, from)
+	return int64(took) > s.slowest[class].Load() || int64(now) >= s.endsAt.Load()
+}
+
 // NoteSlow keeps a copy of a request if it is the slowest of its class in this second. Time in the pipeline does not
 // count for that, or one slow request would be hidden by those that waited for it.
 func (s *Sampler) NoteSlow(f *Finished, now time.Duration) {
@@ -60,7 +66,7 @@ func (s *Sampler) NoteSlow(f *Finished, now time.Duration) {
 		return
 	}
 	s.keepUp(now)
-	class := f.class()
+	class := classOf(f.Level, f.Operation, f.From)
 	if int64(own) <= s.slowest[class].Load() {
 		return
 	}

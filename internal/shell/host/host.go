@@ -214,7 +214,7 @@ func (h *host) live(ctx context.Context) error {
 	}
 	defer h.endpoint.Close()
 	h.makeLanes(cluster.Map)
-	h.sampler = sampler.New(len(cluster.Map.Shards))
+	h.sampler = sampler.New()
 	if err := h.apologizeDuring(slowOpen, "this node is still opening its data folder, whose disk may be full or hung", h.openStores); err != nil {
 		return err
 	}

@@ -22,13 +22,14 @@ func (h *host) slept() time.Duration { return h.loop.sleep.latest.Load().slept }
 // noteServed is given each request that a lane has served for another node.
 func (h *host) noteServed(from topology.NodeID, request *command.Request, failure *command.Error) {
 	took := request.Timeline.Last - request.Timeline.First
-	if took < sampler.SlowAfter {
+	now := request.Timeline.Last - h.slept()
+	if took < sampler.SlowAfter || !h.sampler.MayKeep(request, from, took, now) {
 		return
 	}
 	h.sampler.NoteSlow(&sampler.Finished{
 		Level: request.Level, Operation: request.Operation, Name: request.Operation.Name(), Key: request.Key, Keys: 1,
 		User: request.User, Error: failure, From: from, Took: took, Timeline: request.Timeline,
-	}, request.Timeline.Last-h.slept())
+	}, now)
 }
 
 // sizes answers TIDEMARK SIZES. It is no part of STATUS because it reads the disk, which may hang.

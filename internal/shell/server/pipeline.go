@@ -61,6 +61,7 @@ type pipeline struct {
 func newPipeline(s *Server, socket net.Conn) *pipeline {
 	p := &pipeline{server: s, reactor: s.reactors.join(), beneath: reactor.Beneath(socket), memory: account{pool: &s.memory}}
 	p.output = output{socket: socket, tokens: s.config.Tokens, meter: s.config.Meter, started: s.started, stall: s.config.Limits.Stall}
+	p.output.sampler = s.config.Sampler
 	p.changed.L = &p.mutex
 	p.input, p.endInput = context.WithCancel(context.Background())
 	p.beneath.OnHangUp = p.endInput // the reader sees no end while it waits for room, or for the session

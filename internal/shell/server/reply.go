@@ -12,6 +12,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/meter"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/sampler"
 	"github.com/quayside/tidemark/internal/security/token"
 	"github.com/quayside/tidemark/internal/sys/reactor"
 )
@@ -24,6 +25,7 @@ type output struct {
 	socket   net.Conn
 	tokens   *token.Signer
 	meter    *meter.Meter
+	sampler  *sampler.Sampler
 	started  time.Time // when the server's clock read zero
 	stall    time.Duration
 	deadline time.Time

@@ -175,7 +175,7 @@ func New(config Config) *Server {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	config.Sampler = cmp.Or(config.Sampler, sampler.New(1))
+	config.Sampler = cmp.Or(config.Sampler, sampler.New())
 	if config.Slept == nil {
 		config.Slept = func() time.Duration { return 0 }
 	}

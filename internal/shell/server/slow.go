@@ -14,7 +14,7 @@ func (o *output) account(c *call, now time.Duration) {
 	if !c.abandoned { // or the backend may yet write to it
 		inBackend = c.request.Timeline
 	}
-	if now-c.readAt >= sampler.SlowAfter {
+	if took := now - c.readAt; took >= sampler.SlowAfter && o.sampler.MayKeep(&c.request, topology.Nobody, took, now) {
 		o.noteSlow(c, inBackend, now)
 	}
 	if inBackend != nil {
@@ -44,7 +44,7 @@ func (o *output) noteSlow(c *call, inBackend *timeline.Timeline, now time.Durati
 		finished.Key = request.Key
 		finished.Keys = 1
 	}
-	config.Sampler.NoteSlow(&finished, now)
+	o.sampler.NoteSlow(&finished, now)
 }
 
 // noteDrained keeps a client that was slow to read from making the node look slow. Only the writer calls it.
