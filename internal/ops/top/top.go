@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -48,9 +50,12 @@ func Survey(ctx context.Context, members []admin.Member) []Answer {
 
 func ask(ctx context.Context, address string) (report sampler.Report, err error) {
 	reply, err := admin.CallWithin(ctx, patience, address, "TIDEMARK", "TOP")
-	if err == nil {
+	switch {
+	case err == nil:
 		err = json.Unmarshal(reply.Bytes, &report)
-	} else if strings.HasPrefix(err.Error(), "ERR TIDEMARK supports") {
+	case os.IsTimeout(err):
+		err = fmt.Errorf("no answer within %v", patience)
+	case strings.HasPrefix(err.Error(), "ERR TIDEMARK supports"):
 		err = errTooOld
 	}
 	return report, err
