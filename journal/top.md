@@ -52,5 +52,5 @@ disk. So the console compares Pebble's estimate of the same span at both ends. T
 its own (`TIDEMARK SIZES`), sent only during a copy. A region's repair from another's table has no estimate.
 
 Screenshots of 180 nodes showed the list of moves pushing the nodes off the second screen, and hiding how many there
-were, and two stages with one colour and no key to it. The list now lies beside the shards and has a count, and each
+were, and two stages with one colour and no key to it. The list now lies below the nodes and has a count, and each
 stage's name has its bar's colour.

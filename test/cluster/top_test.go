@@ -125,7 +125,8 @@ func (c sampled) checkHotKeys(t *testing.T) {
 	}
 	view := c.awaitKeys(t, func(count int) bool { return count > 2 })
 	first, second := view.Keys[0], view.Keys[1]
-	if first.Key != hot || math.Abs(first.Share-0.89) > 0.01 || second.Key != "warm" || math.Abs(second.Share-0.01) > 0.002 {
+	if first.Key != hot || math.Abs(first.Share-0.89) > 0.01 ||
+		second.Key != "warm" || math.Abs(second.Share-0.01) > 0.002 {
 		t.Errorf("the hottest keys are %+v and %+v", first, second)
 	}
 	if view.Shards[0].Shard != first.Shard {

@@ -1,7 +1,7 @@
 // Package sampler owns a node's record of its last few seconds: the hottest keys and shards, and the slowest requests.
 //
 // Keys are sampled at random, about samplesPerSecond of them whatever the load, and each sample counts for as many
-// requests as it stands for. A request that is not sampled takes no lock, writes to no shared memory and reads no clock.
+// requests as it stands for. One that is not sampled takes no lock, writes to no shared memory and reads no clock.
 //
 // All times are on one monotonic clock, which reads zero when the sampler starts.
 package sampler

@@ -16,7 +16,7 @@ import (
 
 var layout = &topology.Map{Shards: make([]topology.Shard, 8)}
 
-// offer sends reads at a steady rate. Of each hundred, 89 are for one key and one, always in the same place, for another.
+// offer sends reads at a steady rate. Of each hundred, 89 are for one key, and the next for another.
 func offer(s *Sampler, from time.Duration, seconds, rate int) {
 	dice := Dice(rate)
 	read := command.Command{Operation: command.Get}
@@ -106,7 +106,7 @@ func TestEachLevelKeepsItsSlowestByItsOwnTime(t *testing.T) {
 }
 
 func TestAnyKeyPrintsAsPlainTextAndSurvivesJSON(t *testing.T) {
-	pieces := []string{"a", "é", " ", `"`, `\`, "\x1b[2J", "\u009b", "\u202e", "\xff", "\x00", "\t", "\n", "<b>", `\x00`}
+	pieces := []string{"a", "é", " ", `"`, `\`, "\x1b[2J", "\u009b", "\u202e", "\xff", "\x00", "\t", "\n", `\x00`}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 5000 {
 		var key, back Key

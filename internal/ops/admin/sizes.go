@@ -10,7 +10,7 @@ import (
 // Sizes is the reply to TIDEMARK SIZES, by shard.
 type Sizes map[int]ShardSize
 
-// ShardSize is about how much of the disk each log's state takes. While a snapshot is coming, it is that one's size so far.
+// ShardSize is about how much of the disk each log's state takes, or the snapshot that is coming to replace it.
 type ShardSize struct {
 	RegionalBytes uint64 `json:"regional_bytes"`
 	StrongBytes   uint64 `json:"strong_bytes"`

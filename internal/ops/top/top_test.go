@@ -33,7 +33,8 @@ func node(t *testing.T, name string, reply []byte) admin.Member {
 
 func TestOldAndHungNodesAreNamedAndLeftOut(t *testing.T) {
 	report, _ := json.Marshal(sampler.Report{
-		Seconds: 10, ShardCount: 1, Shards: map[int]float64{0: 1000}, Keys: []sampler.KeyTally{tally("\x1b[2J\t\xff", 890, 890)},
+		Seconds: 10, ShardCount: 1, Shards: map[int]float64{0: 1000},
+		Keys: []sampler.KeyTally{tally("\x1b[2J\t\xff", 890, 890)},
 		Slow: []sampler.Slow{{Level: "causal", Command: "GET", Key: new(sampler.Key("\x1b]0;x\a")), Milliseconds: 9}},
 	})
 	text := Merge(Survey(t.Context(), []admin.Member{

@@ -24,16 +24,22 @@ func TestTheTimeLeftGoesByThePace(t *testing.T) {
 	var w watcher
 	// After so many steps, of which a copy takes 100, the logs 50 and the lag 30.
 	look := func(second, steps int) (lines []string) {
-		leader := holding("us-1", status.Replica{Regional: status.Group{Role: "leader", Applied: uint64(1000 + 10*second)}})
+		leader := holding("us-1", status.Replica{
+			Regional: status.Group{Role: "leader", Applied: uint64(1000 + 10*second)},
+		})
 		leader.Report.BehindMilliseconds = map[string]int64{"eu": int64(60_000 - 2000*steps)}
 		w.add(survey{
 			at: time.Unix(int64(second), 0), moves: moves{replicas: 3, rounds: 3},
 			answers: []admin.Answer{
 				leader, holding("eu-1"),
-				holding("us-2", status.Replica{Regional: status.Group{Role: "catching up", Applied: uint64(10*second + 20*steps)}}),
+				holding("us-2", status.Replica{
+					Regional: status.Group{Role: "catching up", Applied: uint64(10*second + 20*steps)},
+				}),
 				holding("us-4", status.Replica{Regional: status.Group{Role: "joining", SnapshotFrom: "us-1"}}),
 			},
-			sizes: map[string]admin.Sizes{"us-1": {0: {RegionalBytes: 100}}, "us-4": {0: {RegionalBytes: uint64(steps)}}},
+			sizes: map[string]admin.Sizes{
+				"us-1": {0: {RegionalBytes: 100}}, "us-4": {0: {RegionalBytes: uint64(steps)}},
+			},
 		})
 		for _, work := range w.latest.Tasks {
 			lines = append(lines, fmt.Sprint(work.What, ": ", math.Round(work.SecondsLeft), work.Stuck))
@@ -77,7 +83,8 @@ func TestShardsShowTheirLeadersBlockersAndMoves(t *testing.T) {
 	now := survey{layout: layout, answers: []admin.Answer{
 		holding("us-2", status.Replica{Shard: 7, Regional: status.Group{WaitingFor: []string{"us-3", "us-4"}}}),
 		holding("eu-2", status.Replica{
-			Shard: 7, Regional: status.Group{Role: "leader", MoveWaitsFor: []string{"eu-9"}}, Strong: status.Group{Role: "leader"},
+			Shard: 7, Regional: status.Group{Role: "leader", MoveWaitsFor: []string{"eu-9"}},
+			Strong: status.Group{Role: "leader"},
 		}),
 	}}
 	shards := describe(now, now).shards
