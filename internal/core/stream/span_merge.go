@@ -42,6 +42,8 @@ type merging struct {
 	target      hlc.Timestamp
 	targetSince time.Duration
 	obstacle    hlc.Timestamp // the latest, as in regional.Merge
+	// outgrown is the latest target that a merge has fallen short of, for lack of memory.
+	outgrown hlc.Timestamp
 	// earlyAt is the number of the write at which an early merge next has enough to do, or zero before the first tick.
 	earlyAt uint64
 }
@@ -162,7 +164,9 @@ func (e *Exchange) mergeFrom() hlc.Timestamp {
 	}
 	_, _, size := e.Machine.Retained(e.region)
 	// From further back, a span that might not take the whole stream could end before it was of any use.
-	if after == hlc.Never || (!chained && size <= uint64(e.SpanBytes)) {
+	// The stream's size is only a guess at that, since many small keys take more memory than their records.
+	mayFit := size <= uint64(e.SpanBytes) && e.merging.outgrown != e.merging.target
+	if after == hlc.Never || (!chained && mayFit) {
 		for _, region := range e.region.Others() {
 			after = min(after, e.remotes[region].streams[e.region].Revealed)
 		}
@@ -220,6 +224,9 @@ func (e *Exchange) stepMerge(own *ownSpan) {
 			e.dropOwnSpan()
 		case !own.early():
 			e.Counters["spans merged"]++
+			if !own.Span.AtTarget {
+				e.merging.outgrown = own.target
+			}
 		case e.Machine.Position(e.region).Number > own.NumberBefore()+uint64(e.LeapWrites):
 			// The first target would fall short of it, and the region may be gone for good.
 			e.merging.earlyAt = math.MaxUint64
