@@ -50,22 +50,26 @@ func (d *dueReader) fetchAhead(store disk.Store, index *schedule.Index, through 
 		*d = dueReader{index: index, fetching: d.fetching}
 	}
 	index.ReadAhead(store)
+	// A fetch may fold its key and so change the index. The rows are therefore listed first.
+	var rows []schedule.Row
 	visited := 0
 	index.Due(d.from, through, func(row schedule.Row) bool {
-		visited++
-		if visited > 2*roundKeys || d.fetching >= mostDueFetches {
-			return false
+		if !row.Before(d.fetched) {
+			rows = append(rows, row)
 		}
-		if row.Before(d.fetched) {
-			return true
+		visited++
+		return visited < 2*roundKeys
+	})
+	for _, row := range rows {
+		if d.fetching >= mostDueFetches {
+			return
 		}
 		d.fetched = row.Next()
 		key := []byte(row.Name)
 		for _, keys := range tables {
 			d.fetch(store, keys, key, fetchAttempts)
 		}
-		return true
-	})
+	}
 }
 
 func (d *dueReader) fetch(store disk.Store, keys *table.Table, key []byte, attempts int) {
