@@ -14,6 +14,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // randomWrite encodes a write of any kind to one of a few keys. Half have an id.
@@ -23,6 +24,9 @@ func randomWrite(t *testing.T, random *rand.Rand) []byte {
 		{"SET", "v" + number, field}, {"INCR", "v" + number}, {"DEL", "v" + number}, {"EXPIRE", "v" + number, "1000"},
 		{"HSET", "h" + number, field, "1"}, {"HINCRBY", "h" + number, field, "2"}, {"HDEL", "h" + number, field},
 		{"DEL", "h" + number}, {"XADD", "thread" + field, "*", "text", number},
+		{"XTRIM", "thread" + field, "MAXLEN", field}, {"EXPIRE", "h" + number, "1000"}, {"PERSIST", "h" + number},
+		{"SADD", "s" + field, number}, {"SREM", "s" + field, number}, {"DEL", "z" + number},
+		{"ZADD", "z" + field, number, number}, {"ZINCRBY", "z" + field, "1.5", number}, {"ZREM", "z" + field, number},
 	}
 	var words [][]byte
 	for _, word := range choices[random.IntN(len(choices))] {
@@ -100,12 +104,17 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 		speakers := []*Machine{servingMachine(t, us), servingMachine(t, eu)}
 		listeners := []*Machine{servingMachine(t, ap), servingMachine(t, ap), servingMachine(t, ap)}
 		replaying, spanning := listeners[:1], listeners[1:]
+		applyAll(append(speakers, listeners...), Cover(1.8e15, hlc.Vector{})) // no entry's id has millisecond zero
 
 		middle := converse(t, random, speakers, 100)
 		applyAll(listeners, Receive(speakers[0].batchFor(listeners[0])), Receive(speakers[1].batchFor(listeners[0])))
 		applyAll(listeners, Cover(middle, hlc.Vector{middle, middle}))
 		collected := seed%2 == 0
 		if collected {
+			for index, speaker := range speakers { // a horizon is a time that every region shows
+				speaker.Apply(Receive(speakers[1-index].batchFor(speaker)))
+				speaker.Apply(Cover(middle, hlc.Vector{middle, middle}))
+			}
 			applyAll(listeners, Collect(hlc.Max, middle, 0))
 		}
 		leapFrom := func(after hlc.Timestamp) hlc.Timestamp {
@@ -132,7 +141,9 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 			if settled := spanning[0].Settled(); settled > folded {
 				t.Fatalf("seed %d: %d has settled, though the cursor has yet to end", seed, settled)
 			}
-			spanning[1].Record(fmt.Append(nil, "v", random.IntN(12)))
+			for _, kind := range []string{"v", "h", "s", "z", "thread"} {
+				spanning[1].Record(fmt.Append(nil, kind, random.IntN(12)))
+			}
 			if random.IntN(20) == 0 {
 				spanning[1] = spanning[1].restarted(t)
 			}
@@ -162,9 +173,27 @@ func TestSpansLeaveTheRowsThatAReplayDoes(t *testing.T) {
 		if collected {
 			expectSame(t, which, contentBeyond(spanning[0], middle), contentBeyond(replaying[0], middle))
 		} else {
-			expectSameRows(t, which, spanning[0], replaying[0])
+			expectSame(t, which, rowsWithoutSilences(spanning[0]), rowsWithoutSilences(replaying[0]))
 		}
 	}
+}
+
+// rowsWithoutSilences returns a machine's rows, but spells out each thread's own. That row also notes its origins'
+// silences, which depend on the order in which the entries came.
+func rowsWithoutSilences(m *Machine) map[string]string {
+	rows := rowsIn(m.data.space.Sub(tableSpace))
+	m.Table().Stored().Keys("", func(key []byte, r *table.Record) bool {
+		if !bytes.HasPrefix(key, []byte("thread")) {
+			return true
+		}
+		head := []any{r.Vector(), r.Cell(""), r.Elements(), r.LiveElements(), r.LiveBytes(), r.DeadBytes(), r.Digest()}
+		for _, trail := range r.Trails() {
+			head = append(head, trail.Latest)
+		}
+		rows[string(m.StoredAt())+table.Place(key, "")] = fmt.Sprint(head)
+		return true
+	})
+	return rows
 }
 
 // contentBeyond returns a machine's ids, cells and vectors, but for what a collection up to a horizon may have dropped.
