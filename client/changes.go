@@ -68,7 +68,7 @@ func yieldPages(ctx context.Context, pages <-chan changesPage, cursors []string,
 	for going := true; going; {
 		select {
 		case <-ctx.Done():
-			yield(Changes{}, ctx.Err())
+			yield(Changes{Position: strings.Join(cursors, ",")}, ctx.Err())
 			return
 		case page := <-pages:
 			cursors[page.shard] = page.cursor
