@@ -36,6 +36,17 @@ listing outlasts a failover, which [SCAN's bookmarks](scan.md) do not.
   file, which would not do here: replicas must record the same keys from the same entry on.
 - **Rights are as for SCAN.** Filtering by rights was the other choice, but a user whose rights grew would silently lack the older keys.
 
+## A stop of `tidemark dev`
+
+Every cursor restarted after one, because the supervisor deleted its nodes' mementos, and so each start was a loss of power.
+
+| option | outcome |
+| --- | --- |
+| a chain of histories, each with the position at which the last one ended | Not safe, for the reason above: a folder that has been restored looks just like one that was only stopped. |
+| keep the mementos in the folder | The same: a restore would bring them back too. |
+| leave them in `/dev/shm` | Safe, but each throwaway cluster keeps a page for each node until the next boot. |
+| **set them aside there, tied to a file in the folder** | Chosen (`memento/shelf.go`). Any start removes those whose file has gone. A reboot or a restore still restarts the feed. |
+
 ## Cost
 
 These are single runs, with one node in each region, on four cores of a busy machine.

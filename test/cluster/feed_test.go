@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -155,6 +158,40 @@ func TestAConsumerOfTheFeedKeepsAnExactCopy(t *testing.T) {
 	if m.restarts != shards {
 		t.Errorf("%d shards restarted after the feed had been off", m.restarts)
 	}
+}
+
+// A copy of the folder looks just like the folder, but has lost whatever the consumer has read since.
+func TestAFeedOutlastsAStopOfItsClusterUnlessTheFolderHasGoneBack(t *testing.T) {
+	t.Parallel()
+	options := dev.Options{Dir: filepath.Join(t.TempDir(), "cluster"), NodesPerRegion: 1, Shards: 1}
+	snapshot := filepath.Join(t.TempDir(), "snapshot")
+	items := &catalogue{t: t, random: rand.New(rand.NewPCG(1, 2)), values: map[string]string{}}
+	m := &mirror{values: map[string]string{}}
+	run := func(restarts int) {
+		t.Helper()
+		cluster := devtest.Start(t, options)
+		defer cluster.Stop()
+		nodes, err := cluster.Nodes()
+		must(t, err)
+		if m.address == "" {
+			succeeds(t, "feed", "add", "item:", "--dir", options.Dir)
+			await(t, nodes[0].Addr, "CHANGES 0 0", "[")
+		}
+		m.address = nodes[0].Addr
+		items.change(nodes[0])
+		items.mirrorDuring(m, func() {})
+		if m.restarts != restarts {
+			t.Fatalf("the feed has restarted %d times; want %d", m.restarts, restarts)
+		}
+	}
+	run(0)
+	must(t, exec.Command("cp", "-a", options.Dir, snapshot).Run())
+	then := maps.Clone(items.values)
+	run(0)
+	must(t, os.RemoveAll(options.Dir))
+	must(t, os.Rename(snapshot, options.Dir))
+	items.values = then
+	run(1)
 }
 
 // checkFeedCommands leaves the feed on for the items.

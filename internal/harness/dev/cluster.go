@@ -10,6 +10,7 @@
 //	certs/         if it is secure: its certificates,
 //	users.toml     its users,
 //	password       and the password of the user "default"
+//	stopped-*      while it is stopped: its claim to its nodes' mementos
 //	us-1/          a node's data, and nothing else
 //	us-1.log       that node's log
 //
@@ -80,6 +81,7 @@ func (c *Cluster) boot(ctx context.Context) (err error) {
 	if c.gate, err = c.options.gate(); err != nil {
 		return err
 	}
+	memento.Unshelve(c.id, c.dir)
 	c.processes = make([]*process, len(c.layout.Nodes))
 	if c.boardFile, err = faults.NewBoardFile(c.dir); err != nil {
 		return err
@@ -116,6 +118,7 @@ func (c *Cluster) startAll() error {
 // nothing that was acknowledged, and have nobody to hand over to.
 func (c *Cluster) Stop() {
 	c.mutex.Lock()
+	wasRunning := !c.stopped && len(c.processes) > 0
 	c.stopped = true
 	running := append([]*process(nil), c.processes...)
 	c.mutex.Unlock()
@@ -130,8 +133,8 @@ func (c *Cluster) Stop() {
 		}
 	}
 	killing.Wait()
-	for id := range running {
-		_ = memento.Forget(c.id, c.layout.Name(topology.NodeID(id))) // or a page stays in use until the next boot
+	if wasRunning {
+		memento.Shelve(c.id, c.dir)
 	}
 	c.boardFile.Close()
 	c.lock.Close()
