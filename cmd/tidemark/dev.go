@@ -49,6 +49,8 @@ same data. DIR/cluster.json lists the nodes, and DIR/NAME.log is each one's log.
 	flags.IntVar(&options.BacklogKiB, "backlog-kib", 0, "writes that a shard keeps for an absent region (default 4 GiB)")
 	flags.IntVar(&options.Shards, "shards", 0, "shards of a new cluster (default two for each node of a region)")
 	flags.IntVar(&options.Lanes, "lanes", 0, "threads that share each node's shards (default by its share of the cores)")
+	flags.StringSliceVar((*[]string)(&options.StrongOnly), "strong-only", nil,
+		"`prefixes` of keys that refuse weaker writes, as in stock:,lock: (default as last time)")
 	roundTrips.addTo(command, "round trips us-eu, eu-ap and us-ap")
 	return command
 }

@@ -94,7 +94,7 @@ func (o *Options) prepareFolder() (*identity.Identity, error) {
 	if err := founded.Save(o.Dir, folderOwner); err != nil {
 		return nil, err
 	}
-	if settings.StrongOnly, err = o.earlierStrongOnly(); err != nil {
+	if settings.StrongOnly, err = o.strongOnly(); err != nil {
 		return nil, err
 	}
 	if o.Secure {
@@ -110,9 +110,12 @@ func (o *Options) prepareFolder() (*identity.Identity, error) {
 	return founded, durable.WriteFile(ConfigPath(o.Dir), content)
 }
 
-// earlierStrongOnly returns the one setting that is edited by hand, and so outlasts a restart.
+// strongOnly returns the one setting that may be edited by hand, and so outlasts a restart.
 // It is never nil, so that the file has a line to edit.
-func (o *Options) earlierStrongOnly() (access.Prefixes, error) {
+func (o *Options) strongOnly() (access.Prefixes, error) {
+	if o.StrongOnly != nil {
+		return o.StrongOnly, nil
+	}
 	earlier, err := config.Load(ConfigPath(o.Dir))
 	if errors.Is(err, os.ErrNotExist) {
 		return access.Prefixes{}, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/dev/faults"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/prefixes"
 	"github.com/quayside/tidemark/internal/model/slot"
 )
 
@@ -24,6 +25,7 @@ type Options struct {
 	BacklogKiB     int              // as in the configuration; default the store's own
 	Shards         int              // of a new cluster; default two for each node of a region
 	Lanes          int              // of each node; default as suits its share of the machine
+	StrongOnly     prefixes.Set     // as in the configuration; default those that it had last time
 	Log            io.Writer        // for progress; default none
 }
 
@@ -63,6 +65,9 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("the backlog's limit cannot be negative")
 	case min(o.RoundTrips[0], o.RoundTrips[1], o.RoundTrips[2]) < 0:
 		return fmt.Errorf("round trips cannot be negative")
+	}
+	if err := o.StrongOnly.Check(); err != nil {
+		return err
 	}
 	o.Dir, err = filepath.Abs(o.Dir)
 	return err
