@@ -147,48 +147,48 @@ func (s *Session) HLen(ctx context.Context, level Level, key string) (int64, err
 	return asInteger(s.read(ctx, level, "HLEN", key))
 }
 
-// Entry is one message of a thread.
+// Entry is one message of a stream.
 type Entry struct {
 	ID     string
 	Fields map[string]string
 }
 
-// Range picks entries of a thread. The zero Range picks them all.
+// Range picks entries of a stream. The zero Range picks them all.
 type Range struct {
-	// First and Last are the lowest and highest ids, whichever way the thread
+	// First and Last are the lowest and highest ids, whichever way the stream
 	// is read. A "(" before an id leaves that entry out. Empty means no bound.
 	First, Last string
 	Count       int // the most entries to return, or zero for no limit
 }
 
-// XAdd adds an entry to a thread and returns its id.
+// XAdd adds an entry to a stream and returns its id.
 func (s *Session) XAdd(ctx context.Context, level Level, key string, fields map[string]string) (string, error) {
 	return asString(s.write(ctx, level, appendFields([]string{"XADD", key, "*"}, fields)...))
 }
 
-// XRange reads entries of a thread, oldest first.
+// XRange reads entries of a stream, oldest first.
 func (s *Session) XRange(ctx context.Context, level Level, key string, within Range) ([]Entry, error) {
 	return asEntries(s.read(ctx, level, within.words("XRANGE", key)...))
 }
 
-// XRevRange reads entries of a thread, newest first.
+// XRevRange reads entries of a stream, newest first.
 func (s *Session) XRevRange(ctx context.Context, level Level, key string, within Range) ([]Entry, error) {
 	words := within.words("XREVRANGE", key)
 	words[2], words[3] = words[3], words[2]
 	return asEntries(s.read(ctx, level, words...))
 }
 
-// XLen counts the entries of a thread.
+// XLen counts the entries of a stream.
 func (s *Session) XLen(ctx context.Context, level Level, key string) (int64, error) {
 	return asInteger(s.read(ctx, level, "XLEN", key))
 }
 
-// XDel removes entries of a thread, and returns how many of them it found.
+// XDel removes entries of a stream, and returns how many of them it found.
 func (s *Session) XDel(ctx context.Context, level Level, key string, ids ...string) (int64, error) {
 	return asInteger(s.write(ctx, level, append([]string{"XDEL", key}, ids...)...))
 }
 
-// XTrimMaxLen removes all but the newest entries that it finds in a thread, and returns how many it removed.
+// XTrimMaxLen removes all but the newest entries that it finds in a stream, and returns how many it removed.
 func (s *Session) XTrimMaxLen(ctx context.Context, level Level, key string, length int64) (int64, error) {
 	return asInteger(s.write(ctx, level, "XTRIM", key, "MAXLEN", decimal(length)))
 }

@@ -16,10 +16,10 @@ const (
 	followCount = 1000
 )
 
-// Batch is some entries of a thread, and the cursor from which to go on.
+// Batch is some entries of a stream, and the cursor from which to go on.
 type Batch struct {
 	Entries []Entry
-	// Cursor is good for this thread in every region and session. Save it once the entries have been dealt with.
+	// Cursor is good for this stream in every region and session. Save it once the entries have been dealt with.
 	Cursor string
 }
 
@@ -31,7 +31,7 @@ type FollowOptions struct {
 	Block time.Duration
 }
 
-// XFollow reads the entries of a thread that a cursor has not had, late ones too. The empty cursor is the start.
+// XFollow reads the entries of a stream that a cursor has not had, late ones too. The empty cursor is the start.
 // After an error the batch has the cursor that was given. The level is Causal or Eventual.
 func (s *Session) XFollow(ctx context.Context, level Level, key, cursor string, options FollowOptions) (Batch, error) {
 	if options.Block < 0 || options.Block > maxBlock {
@@ -46,7 +46,7 @@ func (s *Session) XFollow(ctx context.Context, level Level, key, cursor string, 
 	return Batch{Entries: entries, Cursor: cmp.Or(string(element(reply, 0).Bytes), cursor)}, err
 }
 
-// Follow yields each entry of a thread once, from a cursor on, and waits for more. No batch is empty.
+// Follow yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty.
 //
 // It yields errors too. After one that may pass, such as ErrNoQuorum, it goes on from the same place unless the loop
 // breaks. Any other is the last, as is the context's.

@@ -42,6 +42,9 @@ func SessionFrom(ctx context.Context) *Session {
 // Middleware gives each request a session that has seen the tokens in its cookies and its TokenHeader. If the session
 // has moved on by the time that the response's headers are written, they carry its new token in both ways.
 // After ErrBadToken they clear the tokens, so that the user's next request works.
+//
+// A handler gets the session from SessionFrom. What it reads after the headers, as for server-sent events, reaches no
+// cookie: send Session.Token in the body, and have it sent back in TokenHeader.
 func (c *Client) Middleware(next http.Handler, options MiddlewareOptions) http.Handler {
 	options.CookiePrefix = cmp.Or(options.CookiePrefix, defaultCookiePrefix)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -18,7 +18,7 @@ func (s *Session) Reserve(ctx context.Context, key, id string, n int64, within t
 }
 
 // Confirm keeps what an id has reserved, and reports false if that is nothing, as after its time has run out.
-// It is safe to repeat for a day.
+// It cannot be undone. It is safe to repeat for a day, after which it reports false for a confirmed id too.
 func (s *Session) Confirm(ctx context.Context, key, id string) (bool, error) {
 	return asBool(s.write(ctx, Strong, "CONFIRM", key, id))
 }

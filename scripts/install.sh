@@ -38,7 +38,7 @@ install_for_tests() {
 	install redis-cli redis-tools redis
 	install redis-benchmark redis-tools redis
 	install redis-server redis-server redis # whose replies they compare
-	install_modules test/interop examples/node
+	install_modules test/interop
 	install_redis_py
 	install_modules clients/typescript
 	install_python_tools
@@ -49,6 +49,7 @@ install_for_tests() {
 install_for_monitoring() {
 	install promtool prometheus prometheus
 	[ -n "${CHROMIUM-}" ] || install chromium chromium chromium
+	install redis-cli redis-tools redis
 	install_modules test/console
 }
 

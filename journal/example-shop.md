@@ -1,0 +1,42 @@
+# The example shop's checkout
+
+No transaction spans two items' stock, and `CONFIRM` cannot be undone. The earlier example charged first and confirmed
+afterwards. Reading it showed three gaps. If one item was confirmed and another had lapsed and sold out, a paid order
+waited for ever. Only the buyer's own retry finished an order. And two order ids could buy one cart twice.
+[The shop](../examples/shop/README.md) replaces it. The options that lost were reasoned through, and not built.
+
+## One item is confirmed, and another has lapsed
+
+| option | why not, or why |
+| --- | --- |
+| Give the first back with `INCRBY` | A `ONCE` id lasts 15 minutes, and this case begins with an outage of ten. A later repeat would make stock out of nothing. |
+| Reserve the second again, with the same id | One worker can record it as missed while another reserves and confirms it. That leaks stock. |
+| Reserve it again, with a new id | Sound, but it takes another state, and still needs an answer if the item has sold out. |
+| Reservations that never lapse | Stock stays off sale while the shop is down, and for good if a paused worker reserves after its order was called off. |
+| **Authorize, confirm, and then charge for what was confirmed** | Chosen. Only the request that began an order reserves, so every worker gets the same answer from `CONFIRM`. |
+
+So an order that crashes before its decision is called off, as in two-phase commit with presumed abort.
+What stays: after a day `CONFIRM` answers 0 for a confirmed id too. The shop then asks for a recount, and does not guess.
+
+## Buying a cart once
+
+An order id from the page covers a retry, but not a second tab or a reload. So a buyer has one key, and a new order
+replaces a closed one by compare-and-set. The cart is changed before the order closes, and causality does the rest.
+Deleting the key at the end would let in a request that had read the cart before the last order began.
+
+## Finding unfinished orders
+
+`SCAN` reads the whole disk, and the change feed needs an operator's command. So orders are listed in a sorted set, after
+they exist and before they reserve. In the other order, a sweep could drop the entry of an order that is about to exist.
+
+## Testing
+
+Hooks in the code would miss a step that somebody adds, and a kill cannot be aimed at a step. So the test wraps every
+call to the store and the card processor, and blocks at one. Waking it afterwards also tests a long pause.
+The browser's test has one real kill.
+
+Five rules were taken out in turn, and the first form of the test missed one: ignoring a lost compare-and-set. It gave
+woken processes reservations of 1 ms, to save waiting, so they could buy nothing. They now get the full time.
+
+A wrong guess: adding to the cart took 2 s in the browser's test during a cut, which looked like a stall in the store.
+With `curl` it took 15 to 17 ms. The time was the browser's, on a crowded machine.
