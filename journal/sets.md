@@ -54,6 +54,9 @@ for a step, in three runs of 20,000. The machine had a load of 90 on 32 cores, s
 - **The queue was the worst gap.** Each read passed over all the rows that had been removed: 2,001 rows to return one, after 2,000 removals.
   At 60,000 members, one run had not ended after two minutes. A table now remembers where its scans found nothing
   (`table/vacancies.go`), and that read takes at most 5 rows. Small keys stayed as they were: 40 and 48–52 without it.
+- **That was not enough.** With one member stuck at the front, `ZRANGE 0 1` again read 3,001 rows after 2,999 removals. The store does
+  not say how many deleted rows it has passed, so a table keeps one removed name in 64, and skips any gap in which a scan has passed two
+  (`table/holes.go`). That read now takes at most 5 rows. A restart forgets the samples, and the store's compaction must then do the job.
 - **Adding 0.1** made 108 allocations, half of them to add zeros. Without those it makes 55.
 - **Prices.** From a key's size alone, a `ZREMRANGEBYSCORE` of one member in 60,000 would be charged 0.3 s of its user's ration.
   So pricing counts the range, up to 1,024 members.

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
@@ -123,6 +125,60 @@ func TestARangeFromAnEndPassesRemovedMembersOnlyOnce(t *testing.T) {
 		r.rows = 0
 		if reply := r.do(line); !bytes.HasPrefix(reply, []byte("*1\r")) || r.rows > 5 {
 			t.Errorf("%s read %d rows, and gave %q", line, r.rows, reply)
+		}
+	}
+}
+
+// A queue whose first member is stuck has its removed ones behind that.
+func TestARangePassesRemovedMembersBetweenOthersOnlyOnce(t *testing.T) {
+	for _, line := range []string{"ZRANGE k 0 1", "ZRANGE k 3000 0 BYSCORE REV", "ZRANGEBYSCORE k 0 2500"} {
+		r := newRanking(t, memory.New(), 5000)
+		r.do("ZREMRANGEBYSCORE k 1 2999")
+		want := r.do(line)
+		r.rows = 0
+		if reply := r.do(line); !bytes.Equal(reply, want) || r.rows > 5 {
+			t.Errorf("%s read %d rows, and gave %q after %q", line, r.rows, reply, want)
+		}
+		r.do("ZADD k 1500 newcomer")
+		if reply := r.do(line); !bytes.Contains(reply, []byte("newcomer")) {
+			t.Errorf("%s lacks a member that was added since: %q", line, reply)
+		}
+	}
+}
+
+func TestRangesMatchASortedListAsStretchesAreRemovedAndRefilled(t *testing.T) {
+	const members = 6000
+	r, random := newRanking(t, memory.New(), members), rand.New(rand.NewPCG(1, 0))
+	var removed [members]bool
+	for step := range 400 {
+		least := random.IntN(members)
+		most := min(least+random.IntN(400), members-1)
+		switch random.IntN(8) {
+		case 0:
+			r.do(fmt.Sprint("ZREMRANGEBYSCORE k ", least, " ", most))
+			copy(removed[least:], slices.Repeat([]bool{true}, most+1-least))
+		case 1, 2:
+			for score, gap := least, 1<<random.IntN(8); score <= most; score += gap {
+				r.do(fmt.Sprintf("ZADD k %d item:%d", score, score))
+				removed[score] = false
+			}
+		case 3:
+			r.checkpoint()
+		}
+		least = max(0, least-random.IntN(1000))
+		var want []string
+		for score := least; score <= most; score++ {
+			if !removed[score] {
+				want = append(want, fmt.Sprint("item:", score))
+			}
+		}
+		line := fmt.Sprint("ZRANGEBYSCORE k ", least, " ", most)
+		if step%2 == 0 {
+			line = fmt.Sprint("ZRANGE k ", most, " ", least, " BYSCORE REV")
+			slices.Reverse(want)
+		}
+		if got := r.do(line); !bytes.Equal(got, resp.AppendCommand(nil, want...)) {
+			t.Fatalf("step %d: %s gave %.40q, and not %d members", step, line, got, len(want))
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (r *Record) scanOccupied(start, end string, order disk.Order, visit func(ce
 	first := ""
 	start, end = r.table.vacancies.narrow(r.key, start, end)
 	if start < end {
-		r.scan(start, end, order, func(row cell.Part) bool {
+		r.scanAroundHoles(start, end, order, func(row cell.Part) bool {
 			first = cmp.Or(first, row.Name)
 			return visit(row)
 		})
@@ -117,6 +117,9 @@ func (r *Record) rescore(name string, old, updated cell.Cell) {
 	t := r.table
 	if from != "" {
 		r.handled += rowEffort + len(r.key) + len(from)
+		if !r.small() && isSample(from) {
+			t.vacancies.of(r.key).between.addSample(from)
+		}
 		mayBeStored := t.scores.note(t.keyOf(r.key, from), false)
 		if mayBeStored {
 			r.putElement(element{from, nil, t.begun + 1})

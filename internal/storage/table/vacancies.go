@@ -17,7 +17,10 @@ const mostVacancies = 256
 type vacancy struct{ start, end string }
 
 // vacantEnds has the lowest that a key's ascending scans have found, and the highest that its descending ones have.
-type vacantEnds struct{ low, high vacancy }
+type vacantEnds struct {
+	low, high vacancy
+	between   holes
+}
 
 type vacancies map[string]*vacantEnds
 
@@ -36,8 +39,8 @@ func (v vacancies) narrow(key []byte, start, end string) (string, string) {
 	return start, end
 }
 
-// note records what a scan passed before its first row.
-func (v vacancies) note(key []byte, order disk.Order, found vacancy) {
+// of returns what is known of a key, and makes room for that if it is new.
+func (v vacancies) of(key []byte) *vacantEnds {
 	ends := v[string(key)]
 	if ends == nil {
 		if len(v) == mostVacancies {
@@ -46,6 +49,12 @@ func (v vacancies) note(key []byte, order disk.Order, found vacancy) {
 		ends = new(vacantEnds)
 		v[string(key)] = ends
 	}
+	return ends
+}
+
+// note records what a scan passed before its first row.
+func (v vacancies) note(key []byte, order disk.Order, found vacancy) {
+	ends := v.of(key)
 	if order == disk.Ascending {
 		ends.low.take(found, found.start < ends.low.start)
 	} else {
@@ -70,6 +79,7 @@ func (v vacancies) fill(key []byte, name string) {
 	if ends == nil {
 		return
 	}
+	ends.between.fill(name)
 	if ends.low.start <= name && name < ends.low.end {
 		ends.low.end = name
 	}
