@@ -294,6 +294,44 @@ func TestATrimmedThreadPassesItsTombstonesOnce(t *testing.T) {
 	}
 }
 
+func TestATrimThatFindsNothingPassesTheTombstonesOnce(t *testing.T) {
+	k := newThread(t, version.Third)
+	k.receive(0, 3000)
+	trim := "XTRIM k MINID " + idsIn(k.read("XREVRANGE k + - COUNT 1"))[0]
+	for range 3 {
+		k.write(0, trim)
+	}
+	if k.scanned > 0 {
+		t.Errorf("XTRIM looked at %d entries", k.scanned)
+	}
+	if left := idsIn(k.read("XRANGE k - +")); len(left) != 1 {
+		t.Errorf("it left %v", left)
+	}
+}
+
+// One replica may still have an emptied key in memory, when another has read it again.
+func TestAnEmptiedThreadLeavesNothingInItsKeysRow(t *testing.T) {
+	var sizes []int
+	for _, restarts := range []bool{false, true} {
+		k := newThread(t, version.Third)
+		k.receive(0, 3000)
+		k.write(0, "XTRIM k MAXLEN 0")
+		k.record().Drop(k.record().CopyElements()...)
+		if restarts {
+			k.restart()
+		}
+		for _, line := range []string{"SADD k a", "SREM k a", "XADD k * text hello"} {
+			k.write(0, line)
+		}
+		k.save()
+		row, _ := k.store.Get([]byte("t" + table.Place([]byte("k"), "")))
+		sizes = append(sizes, len(row))
+	}
+	if sizes[0] != sizes[1] || sizes[0] == 0 {
+		t.Errorf("the rows have %v bytes", sizes)
+	}
+}
+
 func BenchmarkThreads(b *testing.B) {
 	for _, length := range []int{20, 60_000} {
 		k, cursor := newThread(b, version.Third), "0"

@@ -165,8 +165,9 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 	digestKey := &r.table.cache.secrets.Digest
 	r.count(digestKey, cell.Part{Name: name, Cell: old}, -1)
 	r.count(digestKey, cell.Part{Name: name, Cell: updated}, 1)
-	if r.elementCount == 0 {
-		r.thread = threadIndex{} // as it would be if the record were read again
+	if r.elementCount == 0 { // as these would be if the record were read again
+		r.thread = threadIndex{}
+		r.latestEntry = 0
 	}
 	row := encodeElement(&r.room, updated)
 	r.handled += rowEffort + len(r.key) + len(name) + len(row)

@@ -225,8 +225,11 @@ func (r *Record) ScanEntries(start, end string, order disk.Order, visit func(cel
 		finished = visit(entry)
 		return finished
 	})
-	sawFirstEntry := start <= floor && lowest != 0 && (order == disk.Ascending || finished)
-	if sawFirstEntry && !r.missed && (tombstones > 0 || r.thread.liveFrom == 0) && lowest > r.thread.liveFrom {
+	if lowest == 0 && tombstones > 0 {
+		lowest = PositionOf(end) // the live entries are all beyond what it has looked at
+	}
+	noneLower := start <= floor && (order == disk.Ascending || finished)
+	if noneLower && !r.missed && (tombstones > 0 || r.thread.liveFrom == 0) && lowest > r.thread.liveFrom {
 		r.thread.liveFrom = lowest
 		r.keepIndex()
 	}
