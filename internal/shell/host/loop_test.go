@@ -187,6 +187,29 @@ func TestAFloodOfCallsIsSpreadOverTurns(t *testing.T) {
 	})
 }
 
+// Time that the clock missed would make a proof of freshness seem that much younger.
+func TestAShortSuspensionCountsInTheCoreAndOutsideIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asleep atomic.Int64
+		total := func() time.Duration { return time.Duration(asleep.Load()) }
+		l, core := newLoop(reactor.NewPortable(), total), new(tally)
+		l.sleep.total = total
+		l.start(core)
+		defer l.stop()
+		for _, length := range []time.Duration{time.Millisecond, 900 * time.Millisecond} {
+			asleep.Add(int64(length))
+			if outside := l.sleep.atLatest(l.now()); outside < total() {
+				t.Errorf("after %v asleep, a reader's clock reads %v", total(), outside)
+			}
+			l.run(func() {})
+			synctest.Wait()
+			if outside := l.sleep.atLatest(l.now()); core.now.Monotonic != total() || outside != total() {
+				t.Errorf("after %v asleep, the core's clock reads %v and a reader's %v", total(), core.now.Monotonic, outside)
+			}
+		}
+	})
+}
+
 func TestTheCoreIsToldOfSleepButNotOfAWallClockThatJumps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var skew, asleep atomic.Int64

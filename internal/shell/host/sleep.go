@@ -8,6 +8,10 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 )
 
+// leastJump is shorter than any suspension, each of which a fresh read must count. It is seldom passed otherwise,
+// since the kernel adjusts the rates of the wall clock and the monotonic one together.
+const leastJump = 50 * time.Microsecond
+
 // sleepMeter counts the time for which the machine has been suspended, which Go's monotonic clock leaves out.
 type sleepMeter struct {
 	total func() time.Duration // since the machine started
@@ -24,7 +28,7 @@ type sleepReading struct {
 
 // holds reports whether the wall clock has not jumped since the reading.
 func (r *sleepReading) holds(now node.Time) bool {
-	return r != nil && now.Wall.Add(-now.Monotonic).Sub(r.wallOrigin).Abs() <= time.Second
+	return r != nil && now.Wall.Add(-now.Monotonic).Sub(r.wallOrigin).Abs() <= leastJump
 }
 
 // startWith has the meter count from the first measurement of another, so that the two agree.
@@ -33,7 +37,7 @@ func (m *sleepMeter) startWith(first *sleepMeter) {
 	m.latest.Store(first.latest.Load())
 }
 
-// measure spares most turns two system calls, by asking only when the wall clock has jumped, as it does on waking.
+// measure spares most turns some system calls, by asking only when the wall clock has jumped, as it does on waking.
 // The size of the jump counts for nothing, so a wall clock that is wrong does no harm.
 func (m *sleepMeter) measure(now node.Time) (slept time.Duration) {
 	last := m.latest.Load()

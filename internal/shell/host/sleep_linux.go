@@ -6,8 +6,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeAsleep reads the clocks in such an order that a delay between them can only make the answer less.
+// timeAsleep takes the best of a few readings. A delay between the two clocks can only make one less, and is
+// likely just after waking.
 func timeAsleep() time.Duration {
+	return max(readTimeAsleep(), readTimeAsleep(), readTimeAsleep())
+}
+
+func readTimeAsleep() time.Duration {
 	var sinceBoot, awake unix.Timespec
 	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {
 		return 0
