@@ -23,7 +23,8 @@ Reading the first design against the code changed four things.
 In the simulator, with round trips of up to 80 ms, one of 100 reads with a bound of 400 ms waited, the first.
 On four shared cores `FRESH 0` took a median of 108 ms in an idle cluster. With 36 writers those cores were overloaded, and it took 318.
 
-**Left.** The host notices a suspension by a jump of the wall clock of over a second, so a shorter one is not counted.
+**Suspensions.** The host asked `CLOCK_BOOTTIME` only after the wall clock had jumped by a second, so a shorter suspension made a read staler.
+Asking in every turn would cost all requests a system call. But the two clocks keep their distance unless one is set or the machine sleeps, so it now asks after 50 µs.
 
 ## MGET
 
@@ -39,6 +40,9 @@ On four shared cores `FRESH 0` took a median of 108 ms in an idle cluster. With 
 
 A wrong guess: a response that said nothing of what it covered was at first taken for one from version 2, which ended the rounds.
 But a forwarded attempt that answered late dropped that field. Such a response now covers only its token.
+
+Another: any replica that covered the past could take a pin. One that is unwell does not wait for the next past, so it lost a pin in round
+after round while the keys stayed busy. It now leaves pins to the leader (`mget-unfit-pin`).
 
 These are single runs, not alternated, of nine nodes on four cores of a crowded machine, so only large differences mean anything:
 `go test ./test/interop -run '^$' -bench CausalMGET -benchtime 1s`. Each cell is the median in ms for 2, 100 and 1,000 keys.

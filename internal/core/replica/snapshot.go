@@ -16,6 +16,12 @@ const (
 	pinSweepEvery = 100 * time.Millisecond
 )
 
+// mayPin leaves a pin to a replica that can wait for the past with which it will be read. Any other would lose it,
+// and with busy keys would do so in every round.
+func (r *Replica) mayPin(request *command.Request) bool {
+	return request.Step != command.PinKey || r.fit()
+}
+
 // answerStep is answerOn for a request that has a Step.
 func (r *Replica) answerStep(share share, request *command.Request, record *table.Record) command.Response {
 	if record.Missed() { // it will be read again, and must not make or end a pin twice

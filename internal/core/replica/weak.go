@@ -103,7 +103,7 @@ func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector
 
 func (r *Replica) mayRead(request *command.Request) bool {
 	return r.Serving() && r.confirmed(request) && (request.Level == command.Eventual || r.covers(request)) &&
-		r.freshEnough(request)
+		r.freshEnough(request) && r.mayPin(request)
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.

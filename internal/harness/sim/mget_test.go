@@ -120,6 +120,41 @@ func TestAnMGETOfKeysThatAreBusyInEveryRegionIsASnapshot(t *testing.T) {
 	})
 }
 
+// The reader is unwell, since it hears no other region, and so waits for nothing. But it still keeps up with its leaders.
+func TestAnMGETOfBusyKeysEndsAtAMachineThatIsUnwell(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Shards = 4
+	}, func(s scene) {
+		reader := s.in(us)[0]
+		defer s.Network.Separate([]*world.Machine{reader}, s.except(s.in(us)))()
+		s.Sleep(8 * time.Second)
+		counts := s.newRing(s.in(us)[1], 0, 1, 2, 3)
+		const reads = 5
+		pins, mostPins := 0, reads*len(counts.keys)
+		reading := true
+		s.Go(func() {
+			for reading && pins <= 10*mostPins { // or a failure would take long to show
+				counts.raiseNext()
+			}
+		})
+		for range reads {
+			counts.expectSnapshot(s.mget(reader, counts.keys, func(part *command.Request) {
+				if part.Step == command.PinKey {
+					pins++
+				}
+				if part.Step != command.ReadPinned {
+					s.Sleep(s.Between(0, 30*time.Millisecond))
+				}
+			}))
+		}
+		reading = false
+		s.Sleep(time.Second)
+		s.expect(pins > 0 && pins <= mostPins, "%d MGETs made %d pins", reads, pins)
+		s.expectNoPins()
+	})
+}
+
 // Both writes have reached us, where a third shard holds them back. The cause is read then, and the effect once it shows.
 func TestAnMGETDoesNotTakeAHiddenWriteForCovered(t *testing.T) {
 	stageWith(t, 2, withOutsiders, func(s scene) {
