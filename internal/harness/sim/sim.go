@@ -17,6 +17,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/harness/verify/check"
+	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/harness/verify/traffic"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -241,6 +242,9 @@ func (r *run) judge() {
 	// world holds requests to their timeouts, and recover holds the cluster to a bound.
 	record.FaultsUnknown = true
 	record.Losses = r.Destructions()
+	for _, skews := range r.SkewRanges() {
+		record.Clocks = append(record.Clocks, history.ClockSpread{From: skews.From, Spread: skews.Greatest - skews.Least})
+	}
 	report := check.Check(record)
 	for _, violation := range report.Violations {
 		r.Failf("broken promise: "+string(violation.Promise), "%v", violation)

@@ -285,6 +285,7 @@ func (b *boot) askRemoved(id topology.NodeID, log peers.Address, done func(*reco
 
 func (b *boot) time() node.Time {
 	now := b.machine.world.now
+	b.machine.world.noteSkew(b.machine.Skew)
 	return node.Time{Monotonic: now - b.origin, Wall: wallEpoch.Add(now + b.machine.Skew)}
 }
 

@@ -73,6 +73,8 @@ type World struct {
 	recorders map[logName]*replay.Recorder
 	processes []*process
 	running   *process
+
+	skews []SkewRange
 }
 
 // New returns a world whose machines have empty disks and are switched off.

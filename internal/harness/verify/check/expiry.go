@@ -8,9 +8,10 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// These checks are for keys that get deadlines. Clocks may be wrong by any amount, so they never ask when a key went.
-// They ask only that a lifetime of a year or more does not end. Nothing deletes such a key, and each HSET names a new
-// field, so whatever is missing from a cart has expired. A value that expires is a lock, and has only strong writes.
+// These checks are for keys that get deadlines. Clocks may be wrong by any amount, so they mostly ask only that a
+// lifetime of a year or more does not end. Nothing deletes such a key, and each HSET names a new field, so whatever is
+// missing from a cart has expired. A value that expires is a lock, and has only strong writes. If the history knows the
+// clocks' errors, a lock must not go earlier than those allow.
 const longLifetime = 365 * 24 * time.Hour
 
 // lifetime returns the one that a command gives its key. That of PERSIST is forever.
@@ -112,10 +113,12 @@ func (k *key) writesBy(read *attempt) []*attempt {
 	return slices.DeleteFunc(slices.Clone(k.attempts), func(a *attempt) bool { return a.write == nil || a.Call > read.Return })
 }
 
-// lock is the agreed state of a value that expires. If it is doomed, it may be gone at any later operation.
+// lock is the agreed state of a value that expires. If it is doomed, it may be gone once its deadline has come.
 type lock struct {
 	holder string
 	doomed bool
+	// deadline counts from when its write was first sent. passed is the latest by which the key has gone.
+	deadline, passed time.Duration
 }
 
 // checkLock checks that a lock's strong operations are linearizable.
@@ -142,23 +145,23 @@ func (c *checker) checkLock(key *key) {
 			add(w.attempt, w.earliest, forever)
 		}
 	}
-	model := porcupine.NondeterministicModel{Init: func() []any { return []any{lock{}} }, Step: stepLock}
+	model := porcupine.NondeterministicModel{Init: func() []any { return []any{lock{}} }, Step: c.stepLock}
 	if porcupine.CheckOperations(model.ToModel(), operations) {
 		c.report.Coverage.LinearizedKeys++
 	} else {
-		c.violate(Linearizable, just(evidence...), "the strong operations on the lock %s fit no single order", key.name)
+		c.violate(Linearizable, just(evidence...), "the strong operations on the lock %s fit no order and time", key.name)
 	}
 }
 
-func stepLock(before, input, _ any) (after []any) {
+func (c *checker) stepLock(before, input, _ any) (after []any) {
 	a := input.(*attempt)
 	starts := []lock{before.(lock)}
 	if starts[0].doomed {
-		starts = append(starts, lock{})
+		starts = append(starts, lock{passed: max(starts[0].passed, starts[0].deadline)})
 	}
 	for _, start := range starts {
 		next, reply := start.apply(a)
-		if !a.Answered() || reply == a.reply.Text {
+		if !a.Answered() || (reply == a.reply.Text && c.record.MayHaveCome(start.passed, a.Return)) {
 			after = append(after, next)
 		}
 	}
@@ -171,13 +174,18 @@ func (l lock) apply(a *attempt) (next lock, reply string) {
 	case name == "GET":
 		return l, l.holder
 	case name == "SET" && l.holder == "":
-		return lock{a.Words[2], a.dooms()}, "OK"
+		return l.heldBy(a.Words[2], a), "OK"
 	case name == "SET":
 		return l, ""
 	case l.holder == "":
 		return l, "0"
 	}
-	return lock{l.holder, a.dooms()}, "1"
+	return l.heldBy(l.holder, a), "1"
+}
+
+func (l lock) heldBy(holder string, a *attempt) lock {
+	lifetime, _ := a.lifetime()
+	return lock{holder: holder, doomed: a.dooms(), deadline: a.write.earliest + lifetime, passed: l.passed}
 }
 
 // expiredSince reports whether a read can differ from an earlier one only because its key has expired in between.

@@ -1,6 +1,36 @@
 package check
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/verify/history"
+)
+
+// The rival is answered 2.5 s after the lock was asked for. A write in doubt has no end, but excuses nothing.
+func TestALockGoesNoEarlierThanTheClocksErrorsAllow(t *testing.T) {
+	for _, c := range []struct {
+		clocks history.ClockSpread
+		early  bool
+	}{
+		{history.ClockSpread{}, true},
+		{history.ClockSpread{From: time.Second, Spread: 499 * time.Millisecond}, true},
+		{history.ClockSpread{From: time.Second, Spread: 500 * time.Millisecond}, false},
+		{history.ClockSpread{From: 3 * time.Second, Spread: time.Hour}, true},
+	} {
+		record := script(t, `
+			ann strong SET l a NX PX 3000 -> OK
+			cy strong PEXPIRE l 9000 -> 0
+			bob strong SET l b NX PX 5 -> OK`)
+		record.Operations[1].Outcome = history.Outcome{Error: history.Lost}
+		record.FaultsUnknown = true
+		record.Clocks = []history.ClockSpread{{}, c.clocks}
+		violations := Check(record).Violations
+		if (len(violations) > 0) != c.early {
+			t.Errorf("with %+v, the violations are %v", c.clocks, violations)
+		}
+	}
+}
 
 func TestExpiry(t *testing.T) {
 	const doomedCart = `

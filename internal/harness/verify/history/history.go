@@ -27,6 +27,25 @@ type History struct {
 	// Losses are the times at which a region's disks were destroyed or struck. The store's own writes, by which keys
 	// expire, may have been lost then, as any others. Only one who can see every disk may say so.
 	Losses []time.Duration `json:"losses,omitempty"`
+	// Clocks is empty, or else in order of time from zero on. Only one who knows the true time may give it.
+	Clocks []ClockSpread `json:"clocks,omitempty"`
+}
+
+// ClockSpread is the most that any wall clock has been ahead so far, plus the most that any has been behind.
+// It never shrinks, since timestamps keep an error after its clock has been set right.
+type ClockSpread struct {
+	From   time.Duration `json:"from"`
+	Spread time.Duration `json:"spread"`
+}
+
+// MayHaveCome reports whether, at a true time, the clocks' errors let the store take a deadline to have come.
+func (h *History) MayHaveCome(deadline, at time.Duration) bool {
+	for _, clocks := range slices.Backward(h.Clocks) {
+		if clocks.From <= at {
+			return deadline <= at+clocks.Spread
+		}
+	}
+	return true
 }
 
 // LostBetween reports whether there was such a loss in a span of time.
