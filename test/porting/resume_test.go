@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,6 +58,41 @@ func (c cluster) testAnImportSurvivesKills(t *testing.T) {
 		t.Error("the hash has lost its deadline")
 	}
 	must(t, os.Remove(folder)) // which fails if any state is left
+}
+
+// A slow key in the scan's second page holds the checkpoint there. Between the runs, Redis's table grows fourfold.
+func (c cluster) testAScanGoesOnFromItsCursor(t *testing.T) {
+	const prefix, pageKeys = "scanned:", 1000
+	const fill = "for i = 1, ARGV[2] do redis.call('SET', ARGV[1] .. i, i) end"
+	address, source := startRedis(t, "")
+	do(t, source, "EVAL", fill, 0, prefix, 3*pageKeys)
+	do(t, source, "EVAL", fill, 0, strongPrefix+prefix, 100)
+	do(t, source, "EVAL", fill, 0, prefix, 3*pageKeys) // which ends any rehashing, so that the pages stay as they are
+	first, cursor, err := source.Scan(t.Context(), 0, "", pageKeys).Result()
+	must(t, err)
+	second, next, err := source.Scan(t.Context(), cursor, strongPrefix+"*", pageKeys).Result()
+	must(t, err)
+	rest, _, err := source.Scan(t.Context(), next, prefix+"*", pageKeys/2).Result()
+	must(t, err)
+	do(t, source, "DEL", second[0])
+	do(t, source, "EVAL", "for i = 1, 60 do redis.call('XADD', KEYS[1], '*', 'n', i) end", 1, second[0])
+
+	folder := t.TempDir()
+	arguments := []string{
+		"import", "redis://" + address, "--state", "state", "--prefix", prefix, "--prefix", strongPrefix,
+	}
+	state := filepath.Join(folder, "state")
+	c.runIn(t, folder, "", arguments...).killWhen(t, func() bool { return mentions(state, fmt.Sprintf(` 0 %d"`, cursor)) })
+	// Later pages are written meanwhile. Without some of their keys, only a scan that goes on can make the copy whole.
+	must(t, c.direct.Del(t.Context(), rest...).Err())
+	passed := first[slices.IndexFunc(first, func(key string) bool { return strings.HasPrefix(key, prefix) })]
+	value := do(t, source, "SET", passed, "changed since", "GET") // it would be named, if it were looked at again
+	do(t, source, "EVAL", fill, 0, "filler:", 10*pageKeys)
+
+	c.runIn(t, folder, "", arguments...).succeeded(t, "going on")
+	do(t, source, "SET", passed, value)
+	do(t, source, "EVAL", "for i = 1, ARGV[1] do redis.call('DEL', 'filler:' .. i) end", 0, 10*pageKeys)
+	expectCopies(t, source, c.direct)
 }
 
 func savedNonce(t *testing.T, folder, key string) string {

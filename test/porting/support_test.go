@@ -56,6 +56,7 @@ func TestImportAndExport(t *testing.T) {
 		"BothGoOnFromTheirCheckpoints": c.testBothGoOnFromTheirCheckpoints,
 	}, map[string]func(*testing.T){
 		"LinesComeBackTheSame":     c.testLinesComeBackTheSame,
+		"AScanGoesOnFromItsCursor": c.testAScanGoesOnFromItsCursor,
 		"ExistingKeys":             c.testExistingKeys,
 		"OpenReservationsAreNamed": c.testOpenReservationsAreNamed,
 	}, map[string]func(*testing.T){
