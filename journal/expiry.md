@@ -37,6 +37,9 @@ That rule is kept, and costs a strong read for each strong key that expires.
   a lock early. Evaluating those against the old value is no better: their stamps outlive the deadline, and so cancel it.
   Now the log defers any such write. That costs another trip between regions for one that crosses its key's deadline.
   A mark also names the time that had come when it was asked for, since a new leader may apply it.
+  The rule first missed a deadline that the write itself gives, so `SET … NX PXAT` could end its own lock 24 ms early.
+  And the wait was counted across attempts, which a forwarded write forgets, so with clocks set back it was never let through.
+  The simulator's checker now holds every lock to its deadline, less the clocks' true errors.
 
 ## Wrong guesses
 

@@ -365,7 +365,7 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 	}
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
-		if !m.settleDeadline(record, c.Key) {
+		if !m.settleDeadline(record, c) {
 			return nil
 		}
 		var parts []cell.Part

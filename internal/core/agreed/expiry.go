@@ -3,16 +3,17 @@ package agreed
 import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // settleDeadline merges whatever must come before a write to a key (see evaluate/expiry.go). The clock must be at a
 // stamp that nothing has used, and is left at one, which the write must take.
-func (m *Machine) settleDeadline(record *table.Record, key []byte) (settled bool) {
-	if evaluate.Premature(record, m.clock, m.clock.Add(-regional.LeaseLength)) {
+func (m *Machine) settleDeadline(record *table.Record, c *command.Command) (settled bool) {
+	m.outcome.Awaited = evaluate.Premature(record, c.Lifetime, m.clock, m.clock.Add(-regional.LeaseLength))
+	if m.outcome.Awaited != 0 {
 		m.outcome.Deferred = true
-		m.outcome.Awaited = record.Deadline().At
 		return false
 	}
 	for {
@@ -21,7 +22,7 @@ func (m *Machine) settleDeadline(record *table.Record, key []byte) (settled bool
 			return true
 		}
 		record.Merge(parts, hlc.Vector{})
-		m.journal.Append(m.clock, key)
+		m.journal.Append(m.clock, c.Key)
 		m.clock++
 	}
 }

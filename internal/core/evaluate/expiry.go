@@ -85,10 +85,17 @@ func BeforeWrite(record *table.Record, stamp hlc.Timestamp) []cell.Part {
 	return retractAll(record, cell.Lapsed)
 }
 
-// Premature reports whether a stamp has reached a deadline that real time may not have, given a time that has surely come.
-func Premature(record *table.Record, stamp, passed hlc.Timestamp) bool {
+// Premature returns a deadline that a write's stamp has reached and real time may not have, or zero if there is none.
+// It is the key's, or the one that the write gives. Passed is a time that has surely come.
+func Premature(record *table.Record, given command.Lifetime, stamp, passed hlc.Timestamp) hlc.Timestamp {
 	deadline := record.Deadline()
-	return deadline.Pending() && reached(deadline, stamp) && !reached(deadline, passed)
+	if deadline.Pending() && reached(deadline, stamp) && !reached(deadline, passed) {
+		return deadline.At
+	}
+	if given.Kind == command.Absolute && passed < given.End(stamp) && given.End(stamp) <= stamp {
+		return given.End(stamp)
+	}
+	return 0
 }
 
 // Reclaim returns the write that ends a lapsed deadline, or nothing for any other.

@@ -100,14 +100,21 @@ func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, 
 	return true
 }
 
-// awaitDeadline has a strong write sent again shortly, by when its key is normally marked. But if clocks have been set
-// back, stamps stand still and no mark comes. So once the write has itself waited a lease, it asks for one.
+// awaitDeadline has a strong write sent again once a deadline has come, by when its key is normally marked. But if
+// clocks have been set back, stamps stand still and no mark comes. So after waiting a lease, the write asks for one.
+// It waits here, since a call that was forwarded would come back with no memory of having waited.
 func (r *Replica) awaitDeadline(c *Call, deadline hlc.Timestamp) {
-	if c.awaited != deadline {
-		c.awaited = deadline
-		c.awaitedSince = r.Clock.Elapsed()
-	}
-	if r.Clock.Since(c.awaitedSince) >= regional.LeaseLength && r.mayMark() {
+	surelyComeAt := r.Clock.Elapsed() + regional.LeaseLength
+	r.when(c, func() { r.sendAfterDeadline(c, deadline) }, func() *command.Error {
+		if r.expiryTime() < deadline && r.Clock.Elapsed() < surelyComeAt {
+			return errExpiring
+		}
+		return nil
+	})
+}
+
+func (r *Replica) sendAfterDeadline(c *Call, deadline hlc.Timestamp) {
+	if r.expiryTime() < deadline && r.mayMark() {
 		r.regionalLog.Submit(regional.Lapse(deadline, c.Key), c.Deadline, func(result consensus.ProposalResult) {
 			r.countKeys(result, "keys expired")
 		})

@@ -97,9 +97,6 @@ type Call struct {
 	founding uint64
 	// triedMark means that it has waited for its key to be marked as lapsed.
 	triedMark bool
-	// awaited is a deadline for which the strong log has deferred it, first at awaitedSince.
-	awaited      hlc.Timestamp
-	awaitedSince time.Duration
 	// awaitedProof means that it counts in AwaitingProofs.
 	awaitedProof bool
 }
