@@ -123,6 +123,9 @@ func (e *Exchange) nextBlock(r *remote, offered *regional.Span) (block int, due 
 	f.inFlight = slices.DeleteFunc(f.inFlight, func(s spanShipment) bool { return taken > 0 && s.endBlock <= taken })
 	lost := len(f.inFlight) > 0 &&
 		now-f.progressAt > resendAfter+consensus.TimeToCarry(f.inFlight[0].size)+e.Peers.RoundTrip(r.node)
+	if lost {
+		e.Counters["span windows resent"]++
+	}
 	if f.id != offered.ID || lost || len(f.inFlight) == 0 {
 		f.id = offered.ID
 		f.sent = taken
@@ -157,7 +160,12 @@ func (e *Exchange) shipOwnSpan(r *remote) {
 		r.flows[e.region].spans.hopefulAt = e.Clock.Elapsed()
 		return
 	}
-	if block, due := e.nextBlock(r, &e.own.Span); due {
+	const mostParts = 4 // since a busy core's ticks may be tens of milliseconds apart
+	for range mostParts {
+		block, due := e.nextBlock(r, &e.own.Span)
+		if !due {
+			return
+		}
 		e.sendSpanPart(r, e.own.Span, e.own.Content[block:])
 	}
 }

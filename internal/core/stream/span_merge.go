@@ -124,12 +124,9 @@ func (e *Exchange) SendsOwnSpan() bool {
 }
 
 // isWorthKeeping lets a span outlast a short silence or a change of leader in a region that lacks it.
+// It also outlasts its target, as the first link of a chain to the next.
 func (e *Exchange) isWorthKeeping(own *ownSpan) bool {
-	outdated := own.target != e.merging.target
-	if own.early() {
-		outdated = !e.isPlain()
-	}
-	outdated = outdated || own.epoch != e.Machine.Position(e.region).Epoch
+	outdated := own.epoch != e.Machine.Position(e.region).Epoch || (own.early() && !e.isPlain())
 	if outdated || e.Machine.Reconciling() || e.Clock.Since(own.wantedAt) > spanPatience {
 		return false
 	}
