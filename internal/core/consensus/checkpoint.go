@@ -40,6 +40,7 @@ type checkpoints struct {
 	begunAt, dueAt time.Duration
 	extraBytes     int // how much more than checkpointBytes must change before the next one, or less if negative
 	keepUntil      time.Duration
+	keptBytes      int // of the log, just after the latest one
 	unsavedBytes   int
 	saving         bool
 	writing, held  int  // the size of the checkpoint that is being saved; that, and what is due behind it
@@ -266,6 +267,7 @@ func (g *Group) truncateLog() {
 		saved = min(saved, g.member.raft.BasicStatus().Applied)
 	}
 	g.log.Truncate(unwanted, saved, limit)
+	c.keptBytes = g.log.Size()
 }
 
 // freeze leaves the checkpoint to Flush. Its caller may be a command's callback,

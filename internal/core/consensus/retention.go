@@ -9,10 +9,14 @@ import (
 
 // A member that lags gets entries or a snapshot, and should get whichever is less. A region that is cut off leaves three
 // members of each strong log behind. A flash sale passes LogBytes in two minutes, while the state may be many gigabytes.
-// So a strong log keeps entries for as long as they are smaller than its state, which it weighs only as far as it must.
+// So a strong log keeps entries for as long as they cost less than its state, which it weighs only as far as it must.
 
 // maxLogMultiple bounds that, in units of LogBytes. It covers a flash sale through a cut of a quarter of an hour.
 const maxLogMultiple = 8
+
+// entryWeight is how many bytes of a snapshot a byte of entries is worth. The core must evaluate those, and beside a
+// full load five logs took 16 to 28 s to replay what a snapshot of several times the size brought in 7.
+const entryWeight = 2
 
 // weighingLifetime is how long a finished weighing is believed. A log stays long for as long as a member is dead.
 const weighingLifetime = 5 * time.Minute
@@ -35,16 +39,17 @@ func (g *Group) bytesWorthKeeping() int {
 	if g.weighing.next == nil {
 		least = g.leastKept()
 	}
-	return min(max(least, g.weighing.bytes), maxLogMultiple*g.LogBytes)
+	return min(max(least, g.weighing.bytes/entryWeight), maxLogMultiple*g.LogBytes)
 }
 
 // leastKept spares a member that is only seconds behind a snapshot, however small the state.
-func (g *Group) leastKept() int { return min(g.LogBytes, 2*checkpointBytes) }
+func (g *Group) leastKept() int { return min(g.LogBytes, checkpointBytes/2) }
 
 // tickWeighing stays some way ahead of the log, which only a lagging member lets grow so far.
 func (g *Group) tickWeighing() {
-	lead := g.leastKept() * 3 / 4
-	if g.regional() || g.log.Size() < lead {
+	lead := min(g.LogBytes, 2*checkpointBytes) * 3 / 4
+	lagging := g.log.Size() >= lead || g.checkpoints.keptBytes >= g.leastKept()*3/4
+	if g.regional() || !lagging {
 		g.weighing = nil
 		return
 	}
@@ -54,7 +59,7 @@ func (g *Group) tickWeighing() {
 		w = &weighing{generation: generation, next: g.generation(generation).Prefix}
 		g.weighing = w
 	}
-	if w.reading || w.next == nil || w.bytes >= min(g.log.Size()+lead, maxLogMultiple*g.LogBytes) {
+	if w.reading || w.next == nil || w.bytes/entryWeight >= min(g.log.Size()+lead, maxLogMultiple*g.LogBytes) {
 		return
 	}
 	w.reading = true
