@@ -91,6 +91,8 @@ func (e *Exchange) tickMerge() {
 		if e.Clock.Since(m.targetSince) >= targetSettles && e.Lease.Close(m.target) >= m.target {
 			e.mergeTo(m.target)
 		}
+	case e.own == nil && e.Merges.count == maxMerges-1:
+		// An early merge may last as long as a cut, so one place is left for those that a region waits for.
 	case number >= m.earlyAt && e.isPlain():
 		m.earlyAt = number + 1 + uint64(e.SpanWrites/4)
 		e.mergeTo(hlc.Never)
