@@ -120,6 +120,7 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 			round.floorTooLow = deletion.QueuedAt <= horizon
 			return false
 		}
+		most := r.roundSize(horizon.Sub(deletion.QueuedAt), r.TombstoneGrace)
 		if keys := r.agreed.Table(); deletion.Place > reader.fetched && !keys.Cached(deletion.Delta.Key) {
 			keys.Fetch(r.State, deletion.Delta.Key, func() {})
 			fetching, reader.fetched = true, deletion.Place
@@ -131,7 +132,7 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 		}
 		round.through, round.lastQueuedAt, round.tombstones = deletion.Place, deletion.QueuedAt, size
 		if !r.agreed.HoldsDeleted(deletion.Delta) { // as for most, which spares a look at the region's copy
-			return size < roundKeys
+			return size < most
 		}
 		// An outdated tombstone must not reach the agreed state, which would go on from its old tallies.
 		record := r.regional.Record(deletion.Delta.Key)
@@ -143,7 +144,7 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 		if r.agreed.HoldsDeleted(deletion.Delta) {
 			round.stillHeld = append(round.stillHeld, agreed.Offer{Delta: deletion.Delta, Vector: deletion.Vector})
 		}
-		return size < roundKeys
+		return size < most
 	})
 	return round
 }

@@ -38,6 +38,8 @@ const (
 
 // Host is what all of a lane's replicas share.
 type Host struct {
+	// Busy means that the lane has so many commands that a burst of housekeeping would hold them up.
+	Busy bool
 	*consensus.Host
 	Cluster  *topology.Map
 	Frontier *frontier.Tracker

@@ -17,6 +17,8 @@ const (
 	sweepDelay = 500 * time.Millisecond
 	// A round of housekeeping handles this many keys, so as not to hold up requests.
 	roundKeys = 96
+	// In a busy lane it handles only this many, so long as that keeps up.
+	gentleRoundKeys = 12
 	// housekeepingPatience bounds one step of a round.
 	housekeepingPatience = 2 * time.Second
 )
@@ -24,6 +26,16 @@ const (
 // housekeepingDeadline is when to give up on a step that starts now.
 func (r *Replica) housekeepingDeadline() time.Duration {
 	return r.Clock.Elapsed() + housekeepingPatience + max(r.regionalLog.Slowness(), r.strongLog.Slowness())
+}
+
+// roundSize returns how many keys a round of housekeeping may handle. Its work falls due a period's worth at a time,
+// and in all shards together. Full rounds would then triple a busy lane's load until they were done.
+// Behind is the time between the key in hand and the last that is due.
+func (r *Replica) roundSize(behind, period time.Duration) int {
+	if r.Busy && behind < 2*period {
+		return gentleRoundKeys
+	}
+	return roundKeys
 }
 
 // delayed yields the values given to it, at least a delay late.
@@ -92,7 +104,8 @@ func (r *Replica) journalRound(after, limit hlc.Timestamp) (keys [][]byte, throu
 			effort += r.effortToCompare(key)
 		}
 		examined++
-		return len(keys) < roundKeys && examined < 64*roundKeys && effort < table.EntryEffort
+		most := r.roundSize(limit.Sub(written), sweepDelay)
+		return len(keys) < most && examined < 64*roundKeys && effort < table.EntryEffort
 	})
 	return keys, through
 }
