@@ -91,7 +91,8 @@ type Limits struct {
 	SpanBytes          int           // the memory of one merge; more writes make a chain of spans
 	ChunkBytes         int           // one piece of a stream, snapshot or copy
 	Requests           int           // requests in progress; more are OVERLOADED
-	CrowdPerSecond     int           // commands for a lane's regional logs, from which its rounds are longer
+	BusyPerSecond      int           // commands for a lane's regional logs, from which its rounds are longer
+	CrowdPerSecond     int           // and from which each round's writes also wait to share a sync
 	CheckpointInterval time.Duration // how often applied state is written out
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
 	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
@@ -109,7 +110,8 @@ func DefaultLimits() Limits {
 		SpanBytes:          128 << 20,
 		ChunkBytes:         256 << 10,
 		Requests:           32 << 10,
-		CrowdPerSecond:     25000,
+		BusyPerSecond:      8000,
+		CrowdPerSecond:     35000,
 		CheckpointInterval: 10 * time.Second,
 		OnceWindow:         20 * time.Minute, // the 15 that are promised, and LongestAttempt for a last repeat
 		DeadAfter:          10 * time.Minute,

@@ -22,7 +22,8 @@ type tempo struct {
 
 var (
 	lightTempo   = tempo{regional: time.Millisecond, strong: 2 * time.Millisecond}
-	crowdedTempo = tempo{regional: 2 * time.Millisecond, strong: 4 * time.Millisecond, gather: 600 * time.Microsecond}
+	busyTempo    = tempo{regional: 1500 * time.Microsecond, strong: 8 * time.Millisecond}
+	crowdedTempo = tempo{regional: 2 * time.Millisecond, strong: 8 * time.Millisecond, gather: 600 * time.Microsecond}
 )
 
 const (
@@ -44,29 +45,39 @@ type pacer struct {
 	awaited int
 }
 
-// load tells whether a lane is crowded: whether so many commands come that a longer round would find much more to carry.
+// load tells whether a lane is busy, so that the cost of its rounds delays requests more than longer rounds would.
+// It is crowded, too, if it can hardly keep up.
 type load struct {
-	crowded  bool
-	since    time.Duration
-	commands int // the count at that time
+	busy, crowded bool
+	since         time.Duration
+	commands      int // the count at that time
 }
 
-// note takes a count of commands that only grows, and the rate from which they are a crowd.
-func (l *load) note(now time.Duration, commands, crowdPerSecond int) {
+// note takes a count of commands that only grows.
+func (l *load) note(now time.Duration, commands int, limits *Limits) {
 	if now-l.since < loadWindow {
 		return
 	}
-	if l.crowded {
-		crowdPerSecond -= crowdPerSecond / 4 // so that a steady load keeps one tempo
-	}
-	l.crowded = float64(commands-l.commands) >= (now-l.since).Seconds()*float64(crowdPerSecond)
+	perSecond := float64(commands-l.commands) / (now - l.since).Seconds()
+	l.crowded = reaches(perSecond, limits.CrowdPerSecond, l.crowded)
+	l.busy = l.crowded || reaches(perSecond, limits.BusyPerSecond, l.busy)
 	l.since = now
 	l.commands = commands
 }
 
+func reaches(perSecond float64, threshold int, didBefore bool) bool {
+	if didBefore {
+		threshold -= threshold / 4 // so that a steady load keeps one tempo
+	}
+	return perSecond >= float64(threshold)
+}
+
 func (p *pacer) tempo() tempo {
-	if p.load.crowded {
+	switch {
+	case p.load.crowded:
 		return crowdedTempo
+	case p.load.busy:
+		return busyTempo
 	}
 	return lightTempo
 }
@@ -84,7 +95,7 @@ func (p *pacer) pause() (pause time.Duration, wanted bool) {
 func (p *pacer) regionalDue(now time.Duration, prompted bool) bool {
 	pause, wanted := p.pause()
 	switch {
-	case prompted && p.load.crowded: // even with nothing to propose, since a round is also what gathers writes
+	case prompted && p.load.busy: // even with nothing to propose, to stay in step and to gather writes
 		return now >= p.beganAt+p.tempo().regional/2
 	case prompted:
 		return wanted && now >= p.beganAt+pause/2
@@ -170,6 +181,7 @@ func (p *pacer) release(now time.Duration) {
 }
 
 func (n *Node) tickLoad() {
-	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, n.limits.CrowdPerSecond)
+	n.pacer.load.note(n.Clock.Elapsed(), n.RegionalCommands, &n.limits)
+	n.Busy = n.pacer.load.busy
 	n.Peers.SetRemoteSpacing(n.pacer.tempo().strong)
 }

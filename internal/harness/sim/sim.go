@@ -60,6 +60,7 @@ func Run(seed uint64, options Options) Result {
 	shape := drawShape(rand.New(rand.NewPCG(seed, 1)), options)
 	if seed%3 == 2 {
 		shape.Limits.CrowdPerSecond = 40 // about what a few clients send, so that lanes often change their tempo
+		shape.Limits.BusyPerSecond = 20
 	}
 	shape.drawSpans(rand.New(rand.NewPCG(seed, 38)), options.Spans)
 	if options.Lasting {
