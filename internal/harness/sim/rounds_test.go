@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -56,5 +57,29 @@ func TestRoundsAreSharedOnlyWhileThereIsACrowd(t *testing.T) {
 			median := light[len(light)/2]
 			s.expect(median < 800*time.Microsecond, "a write on its own usually took %v", median)
 		}
+	})
+}
+
+func TestABusyLaneCollectsFewTombstonesAtATime(t *testing.T) {
+	const keys = 200
+	stageWith(t, 1, func(shape *Shape) {
+		quickMachines(shape)
+		shape.Shards = 1
+		shape.Limits.BusyPerSecond = 0
+		shape.Limits.TombstoneGrace = 2 * time.Second
+	}, func(s scene) {
+		client := s.visit(us)
+		for key := range keys {
+			client.gets(causal, fmt.Sprintf("HSET cart%d hat 1", key), "1")
+			client.gets(causal, fmt.Sprintf("HDEL cart%d hat", key), "1")
+		}
+		var collected, mostAtOnce uint64
+		for end := s.Now() + 20*time.Second; collected < keys && s.Now() < end; s.Sleep(4 * time.Millisecond) {
+			total := s.counter(us, "tombstones collected")
+			mostAtOnce = max(mostAtOnce, total-collected)
+			collected = total
+		}
+		s.expect(collected == keys, "%d of %d tombstones were collected", collected, keys)
+		s.expect(mostAtOnce <= 24, "%d tombstones were collected within 4 ms", mostAtOnce)
 	})
 }
