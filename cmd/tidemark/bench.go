@@ -133,6 +133,9 @@ func (f *benchFlags) addShopFlags(flags *pflag.FlagSet) {
 	// between releases. Turn it on to see what they cost. See journal/reservations.md.
 	flags.DurationVar(&o.Reserve, "reserve", 0,
 		"check out by RESERVE and CONFIRM; the flash sale's buyers reserve for this long, and walk away")
+	// --features is off for the same reason, and gains nothing either. It has no journal entry of its own.
+	flags.Float64Var(&o.Features, "features", 0,
+		"give this `percent` of requests to expiry, reservations, XFOLLOW, FRESH, MGET and sets, and time each")
 	flags.Int64Var(&o.FlashStock, "flash-stock", o.FlashStock, "stock of that item")
 	flags.Float64Var(&o.HotCountRate, "hot-count", 0, "add this many eventual increments a second of one count")
 	flags.Float64Var(&o.Rush.Speed, "rush", 0, "for a while, write this many times as fast and leave out plain reads")

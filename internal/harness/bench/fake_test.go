@@ -30,6 +30,7 @@ type fake struct {
 	first     map[string]string // each key's loaded value
 	carts     map[string]map[string]string
 	threads   map[string][]entry
+	deadlines map[string]time.Time
 	lastID    int
 	claimedBy string
 	loaded    bool
@@ -54,7 +55,8 @@ type query struct {
 func (q query) is(verb, kind string) bool { return q.verb == verb && q.kind == kind }
 
 func (q query) writes() bool {
-	return !slices.Contains([]string{"GET", "HGETALL", "XREVRANGE"}, q.verb)
+	reads := []string{"GET", "HGETALL", "XREVRANGE", "MGET", "PTTL", "XFOLLOW", "SMEMBERS", "ZREVRANGE"}
+	return !slices.Contains(reads, q.verb)
 }
 
 var (
@@ -75,6 +77,7 @@ func startFake(t *testing.T, meddle func(*fake, query) []byte) *fake {
 	f := &fake{
 		meddle: meddle, values: map[string]string{}, first: map[string]string{}, carts: map[string]map[string]string{},
 		threads: map[string][]entry{}, seen: map[string]int{}, byNode: map[int]int{}, sockets: map[int][]net.Conn{},
+		deadlines: map[string]time.Time{},
 	}
 	var members []admin.Member
 	for node, region := range regionOf {
@@ -151,6 +154,9 @@ func (f *fake) answer(node int, words []string) []byte {
 	if command[0] == "ONCE" {
 		once, command = command[1], command[2:]
 	}
+	if command[0] == "FRESH" {
+		command = command[2:]
+	}
 	q := query{node: node, region: regionOf[node], level: words[0], verb: command[0], key: command[1], arguments: command[2:]}
 	q.kind, _, _ = strings.Cut(q.key, ":")
 
@@ -182,6 +188,10 @@ func (f *fake) answer(node int, words []string) []byte {
 }
 
 func (f *fake) apply(q query) []byte {
+	reply := f.applyFeature(q)
+	if reply != nil {
+		return reply
+	}
 	old, exists := f.values[q.key]
 	count, _ := strconv.ParseInt(old, 10, 64)
 	switch q.verb {

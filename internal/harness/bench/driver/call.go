@@ -2,6 +2,7 @@ package driver
 
 import (
 	"bytes"
+	"strconv"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
@@ -36,8 +37,9 @@ type Call struct {
 // Guarantee is the part of a request that comes before its command.
 type Guarantee struct {
 	Level command.Level
-	Token []byte // empty for none
-	Once  []byte // empty for none
+	Token []byte        // empty for none
+	Once  []byte        // empty for none
+	Fresh time.Duration // zero for none
 }
 
 var noToken = []byte("-")
@@ -48,6 +50,9 @@ func (c *Call) Encode(guarantee Guarantee, verb string, key []byte, arguments ..
 	if len(guarantee.Once) > 0 {
 		words += 2
 	}
+	if guarantee.Fresh > 0 {
+		words += 2
+	}
 	if len(guarantee.Token) == 0 {
 		guarantee.Token = noToken
 	}
@@ -56,6 +61,10 @@ func (c *Call) Encode(guarantee Guarantee, verb string, key []byte, arguments ..
 	wire = resp.AppendBulk(wire, guarantee.Token)
 	if len(guarantee.Once) > 0 {
 		wire = resp.AppendBulk(resp.AppendBulkString(wire, "ONCE"), guarantee.Once)
+	}
+	if guarantee.Fresh > 0 {
+		wire = resp.AppendBulkString(wire, "FRESH")
+		wire = resp.AppendBulkString(wire, strconv.FormatInt(guarantee.Fresh.Milliseconds(), 10))
 	}
 	wire = resp.AppendBulk(resp.AppendBulkString(wire, verb), key)
 	keyEnd := len(wire) - len("\r\n")

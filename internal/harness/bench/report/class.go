@@ -22,6 +22,20 @@ const (
 	FlashSale
 	Crossed    // any request on a token that has just come from another region
 	Visibility // not a request: from sending a write to reading it in another region
+
+	// These are used only by a run that times each feature.
+	ExpiringRead
+	ExpiringWrite
+	Reserve
+	Confirm
+	Release
+	Follow
+	FreshRead
+	Snapshot
+	SetRead
+	SetWrite
+	SortedSetRead
+	SortedSetWrite
 	classes
 )
 
@@ -55,6 +69,18 @@ var rows = []row{
 	{"flash sale", strongLimit, []Class{FlashSale}},
 	{"token from another region", strongLimit, []Class{Crossed}},
 	{"write shows elsewhere", visibilityLimit, []Class{Visibility}},
+	{"GET or PTTL, with a deadline", weakLimit, []Class{ExpiringRead}},
+	{"SET PX", weakLimit, []Class{ExpiringWrite}},
+	{"RESERVE", strongLimit, []Class{Reserve}},
+	{"CONFIRM", strongLimit, []Class{Confirm}},
+	{"RELEASE", strongLimit, []Class{Release}},
+	{"XFOLLOW", weakLimit, []Class{Follow}},
+	{"FRESH GET", strongLimit, []Class{FreshRead}},
+	{"MGET", weakLimit, []Class{Snapshot}},
+	{"SMEMBERS", weakLimit, []Class{SetRead}},
+	{"SADD or SREM", weakLimit, []Class{SetWrite}},
+	{"ZREVRANGE", weakLimit, []Class{SortedSetRead}},
+	{"ZINCRBY", weakLimit, []Class{SortedSetWrite}},
 }
 
 // String returns the name of the row that holds this class alone.

@@ -132,8 +132,10 @@ func (r *Report) Judge() {
 		}
 	}
 	for _, histograms := range r.Histograms {
-		for _, histogram := range histograms[:Visibility] {
-			r.Answered += histogram.Latency().Count
+		for class, histogram := range histograms {
+			if Class(class) != Visibility {
+				r.Answered += histogram.Latency().Count
+			}
 		}
 	}
 	r.Achieved = ratio(float64(r.Answered), r.Seconds)

@@ -80,7 +80,7 @@ func (p *page) boughtInFlashSale(value resp.Value) {
 // checkOut takes stock, places a hold and confirms it. An item that is sold out
 // gets its hold too, as a back order, so the mix does not drift during a run.
 func (p *page) checkOut() {
-	if p.shop.options.Reserve > 0 {
+	if p.shop.options.Reserve > 0 || p.shop.features != nil {
 		p.reserve(p.drawItem(), checkoutReservation, (*page).placeOrder)
 		return
 	}

@@ -52,12 +52,16 @@ func (p *page) comparePrice() {
 	p.send(request{level: command.Causal, then: (*page).sawPrice}, "GET")
 }
 
-func (p *page) sawPrice(value resp.Value) {
+func (p *page) checkPrice(value resp.Value) {
 	p.written = 0
 	if version, found := p.versionOf(nil, value); found {
 		p.written = version
 		p.advance(&p.sighting().price, version)
 	}
+}
+
+func (p *page) sawPrice(value resp.Value) {
+	p.checkPrice(value)
 	p.about("listing", p.item)
 	p.send(request{level: command.Causal, then: (*page).sawListing}, "GET")
 }
@@ -119,6 +123,9 @@ func (p *page) wroteListing(resp.Value) {
 
 func (p *page) wrotePrice(resp.Value) {
 	p.sighting().price = p.written
+	if p.shop.features != nil {
+		p.shop.features.notePrice(p.item, p.written, p.loop.Now())
+	}
 	p.rememberEdit()
 	p.shop.sellers[p.item].busy = false
 	p.nextErrand()

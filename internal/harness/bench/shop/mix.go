@@ -71,7 +71,8 @@ type plan struct {
 
 const requestsPerPage = 9
 
-func (m Mix) plan() (plan, error) {
+// plan makes featurePercent of all requests those of featureErrands.
+func (m Mix) plan(featurePercent float64) (plan, error) {
 	// Reads that follow a write come out of the share for reads of that kind.
 	const readsPerMessage, rounding = 1.5, 1e-9
 	cartReads := m["cart"] - m["cart-change"] - m["cart-clear"]
@@ -95,17 +96,32 @@ func (m Mix) plan() (plan, error) {
 		{m["stock"], 1, (*page).readStock, reads},
 		{m["checkout"] / 3, 3, (*page).checkOut, writes},
 	}}
-	var requests float64
-	for _, each := range p.errands {
-		p.weight += each.weight
-		requests += each.weight * each.requests
-	}
+	requests := requestsOf(p.errands)
 	if requests <= 0 {
 		return plan{}, errors.New("the mix is empty")
+	}
+	if featurePercent > 0 {
+		added := featureErrands()
+		scale := requests * featurePercent / (100 - featurePercent) / requestsOf(added)
+		for _, each := range added {
+			each.weight *= scale
+			p.errands = append(p.errands, each)
+		}
+		requests = requestsOf(p.errands)
+	}
+	for _, each := range p.errands {
+		p.weight += each.weight
 	}
 	p.errandsPerPage = requestsPerPage * p.weight / requests
 	p.strongShare = (m["stock"] + m["strong-cart"] + m["checkout"]) / requests
 	return p, nil
+}
+
+func requestsOf(errands []errand) (requests float64) {
+	for _, each := range errands {
+		requests += each.weight * each.requests
+	}
+	return requests
 }
 
 // pageLength draws a number of errands. Rounding at random keeps the mean exact.

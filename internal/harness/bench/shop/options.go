@@ -35,6 +35,9 @@ type Options struct {
 	StrongPercent float64 `json:"strong_percent"`
 	// CausalAsEventual sends causal requests as eventual ones, and checks no order.
 	CausalAsEventual bool `json:"causal_as_eventual"`
+	// Features is the percentage of requests that go to expiry, reservations, following, freshness, snapshots and sets.
+	// Unless it is zero, checkouts reserve too, and each of those has its own rows in the report.
+	Features float64 `json:"features_percent,omitempty"`
 	// SkipBooks reads no count before the run and audits none after it, so a count is checked only against what was loaded.
 	SkipBooks bool `json:"skip_books"`
 	// VisitPages is the mean number of pages after which a shopper leaves.
@@ -96,10 +99,14 @@ func (o *Options) Validate() error {
 		return errors.New("a reservation lasts for at least a millisecond")
 	case o.Rush != Rush{} && (o.Rush.Speed < 1 || o.Rush.Until <= o.Rush.From):
 		return errors.New("a rush needs a speed of at least 1, and must end after it begins")
+	case o.Features < 0 || o.Features >= 100:
+		return errors.New("the features' percentage must be from 0 to below 100")
+	case o.Features > 0 && (o.StrongPercent > 0 || o.CausalAsEventual):
+		return errors.New("--features cannot be used with --strong or --causal-as-eventual")
 	case o.WorkerRate < 1000:
 		return errors.New("a worker's rate must be at least 1000")
 	}
-	_, err := o.Mix.plan()
+	_, err := o.Mix.plan(o.Features)
 	return err
 }
 

@@ -28,6 +28,8 @@ type shopper struct {
 	readyAt time.Time
 	cart    cart
 	seen    [8]sighting
+	// belongings is nil until an errand needs it.
+	belongings *belongings
 }
 
 // page is a state machine that runs errands back to back, one request at a
@@ -52,6 +54,8 @@ type page struct {
 	written uint64 // the version being written, or that of the price just read
 	sold    int32  // how much of the item was known to be sold before the request
 	hold    []byte
+	score   int64     // the item's, after the shopper raised it
+	sent    time.Time // no later than the latest request about the login
 	// reservation is the id of the latest RESERVE, and reserved whether that took any.
 	reservation []byte
 	reserved    bool
@@ -62,6 +66,9 @@ type request struct {
 	level command.Level
 	write bool
 	once  bool
+	fresh time.Duration
+	// row, unless zero, is the request's class in a run that times each feature.
+	row report.Class
 	// alsoToken is merged with the actor's.
 	alsoToken []byte
 	then      func(*page, resp.Value)
@@ -95,7 +102,7 @@ func (p *page) about(kind string, number int) { p.key = p.shop.key(p.key, kind, 
 
 func (p *page) send(r request, verb string, arguments ...[]byte) {
 	r.level = p.adjust(r.level)
-	guarantee := driver.Guarantee{Level: r.level, Token: p.actor.token}
+	guarantee := driver.Guarantee{Level: r.level, Token: p.actor.token, Fresh: r.fresh}
 	if r.once {
 		p.once = p.uniqueName(p.once, "")
 		guarantee.Once = p.once
@@ -107,6 +114,9 @@ func (p *page) send(r request, verb string, arguments ...[]byte) {
 	p.request = r
 	p.call.Region = p.actor.region
 	p.class, p.call.Lane = p.classify(r)
+	if r.row != 0 && p.shop.features != nil && p.shopper != nil {
+		p.class = r.row
+	}
 	p.call.Encode(guarantee, verb, p.key, arguments...)
 	p.loop.Send(&p.call)
 }
@@ -126,6 +136,8 @@ func (p *page) classify(r request) (report.Class, driver.Lane) {
 	switch {
 	case p.actor.region != p.region:
 		return report.Crossed, driver.Slow
+	case r.fresh > 0:
+		return report.FreshRead, driver.Slow
 	case r.level == command.Eventual && r.write:
 		return report.EventualWrite, driver.Writes
 	case r.level == command.Eventual:

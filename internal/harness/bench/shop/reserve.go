@@ -1,9 +1,9 @@
 package shop
 
 import (
-	"strconv"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/bench/report"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
 )
@@ -24,8 +24,8 @@ func (p *page) reserve(item int, within time.Duration, then func(*page, resp.Val
 	p.aboutStock(item)
 	p.shop.stock[item].possible.Add(1)
 	p.reservation = p.uniqueName(p.reservation, "")
-	p.send(request{level: command.Strong, write: true, then: then, otherwise: (*page).takeFailed},
-		"RESERVE", p.reservation, reserveOne, milliseconds, strconv.AppendInt(nil, within.Milliseconds(), 10))
+	p.send(request{level: command.Strong, write: true, row: report.Reserve, then: then, otherwise: (*page).takeFailed},
+		"RESERVE", p.reservation, reserveOne, milliseconds, decimal(within.Milliseconds()))
 }
 
 // checkReserved judges the reply as the one that INCREX would have given.
@@ -53,7 +53,8 @@ func (p *page) confirmReservation(value resp.Value) {
 		p.wrong(checkHold, "SET NX was refused on a new key")
 	}
 	p.about("stock", p.item)
-	p.send(request{level: command.Strong, write: true, then: (*page).confirmedReservation}, "CONFIRM", p.reservation)
+	p.send(request{level: command.Strong, write: true, row: report.Confirm, then: (*page).confirmedReservation},
+		"CONFIRM", p.reservation)
 }
 
 func (p *page) confirmedReservation(value resp.Value) {
@@ -78,4 +79,38 @@ func (s *Shop) afterLapses(item int, balance Balance) Balance {
 		balance.Most = 0
 	}
 	return balance
+}
+
+// tryVoucher reserves the only unit of a new count, and releases it. An item's stock must only fall.
+func (p *page) tryVoucher() {
+	p.key = p.uniqueName(p.key, "voucher:")
+	p.send(request{level: command.Strong, write: true, then: (*page).reserveVoucher}, "SET", reserveOne)
+}
+
+func (p *page) reserveVoucher(resp.Value) {
+	p.reservation = p.uniqueName(p.reservation, "")
+	p.send(request{level: command.Strong, write: true, row: report.Reserve, then: (*page).releaseVoucher},
+		"RESERVE", p.reservation, reserveOne, milliseconds, decimal(checkoutReservation.Milliseconds()))
+}
+
+func (p *page) releaseVoucher(value resp.Value) {
+	if len(value.Elements) != 2 || value.Elements[0].Integer != 0 || value.Elements[1].Integer != 1 {
+		p.wrong(checkStock, "reserving the only one gave %.60v", value)
+	}
+	p.send(request{level: command.Strong, write: true, row: report.Release, then: (*page).releasedVoucher},
+		"RELEASE", p.reservation)
+}
+
+func (p *page) releasedVoucher(value resp.Value) {
+	if value.Integer != 1 {
+		p.wrong(checkStock, "RELEASE gave %.60v", value)
+	}
+	p.send(request{level: command.Causal, then: (*page).sawVoucher}, "GET")
+}
+
+func (p *page) sawVoucher(value resp.Value) {
+	if left, _ := parseCount(value); left != 1 {
+		p.wrong(checkStock, "got %.60v after the only one was released", value)
+	}
+	p.nextErrand()
 }

@@ -48,6 +48,7 @@ type Shop struct {
 	// These have an account for each item, then one for the hot key.
 	views, stock []account
 	runs         uint64
+	features     *features // nil unless the options ask for them
 
 	mutex sync.Mutex
 	wrong report.WrongAnswers
@@ -68,7 +69,10 @@ func New(options Options, cluster *driver.Cluster) (*Shop, error) {
 		views:     make([]account, options.Items+1),
 		stock:     make([]account, options.Items+1),
 	}
-	s.plan, _ = options.Mix.plan()
+	s.plan, _ = options.Mix.plan(options.Features)
+	if options.Features > 0 {
+		s.features = newFeatures(options.Items)
+	}
 	if missing := options.StrongPercent/100 - s.plan.strongShare; missing > 0 {
 		s.promotion = missing / (1 - s.plan.strongShare)
 	}
@@ -150,6 +154,11 @@ const (
 	checkStock    = "stock was oversold or misreported"
 	checkHold     = "a conditional write misjudged its condition"
 	checkViews    = "a count is more than was ever added"
+	checkExpiry   = "a key did not expire as it was told to"
+	checkFollow   = "a follower missed an entry, or got one twice"
+	checkFresh    = "a fresh read was too stale"
+	checkSet      = "a set is not as its owner left it"
+	checkRanking  = "a ranking has a wrong score or order"
 	checkBooks    = "the books do not balance"
 )
 

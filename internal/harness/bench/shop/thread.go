@@ -90,19 +90,15 @@ func (p *page) checkThread(value resp.Value) {
 	var idSpace, answeredSpace [window]command.EntryID
 	ids, answered := idSpace[:0], answeredSpace[:0]
 	for _, entry := range value.Elements {
-		if len(entry.Elements) != 2 || len(entry.Elements[1].Elements) != 4 {
-			p.wrong(checkValue, "got the entry %.60v", entry)
-			return
-		}
-		id, fields := parseID(entry.Elements[0].Bytes), entry.Elements[1].Elements
-		if _, intact := p.versionOf(fields[1].Bytes, fields[3]); !intact {
+		id, answers, intact := p.parseMessage(entry)
+		if !intact {
 			return
 		}
 		if len(ids) > 0 && compareIDs(id, ids[len(ids)-1]) >= 0 {
 			p.wrong(checkThread, "got %v after %v, reading backward", id, ids[len(ids)-1])
 			return
 		}
-		ids, answered = append(ids, id), append(answered, parseID(fields[1].Bytes))
+		ids, answered = append(ids, id), append(answered, answers)
 	}
 	if p.ordered() {
 		p.checkPresent(ids, answered)
@@ -110,6 +106,17 @@ func (p *page) checkThread(value resp.Value) {
 	if len(ids) > 0 && compareIDs(ids[0], p.actor.newestMessage) > 0 {
 		p.actor.newestMessage = ids[0]
 	}
+}
+
+// parseMessage checks an entry, and returns its id and that of the entry which it answers.
+func (p *page) parseMessage(entry resp.Value) (id, answers command.EntryID, intact bool) {
+	if len(entry.Elements) != 2 || len(entry.Elements[1].Elements) != 4 {
+		p.wrong(checkValue, "got the entry %.60v", entry)
+		return id, answers, false
+	}
+	fields := entry.Elements[1].Elements
+	_, intact = p.versionOf(fields[1].Bytes, fields[3])
+	return parseID(entry.Elements[0].Bytes), parseID(fields[1].Bytes), intact
 }
 
 // checkPresent looks for what the reader has seen, and for what each entry answers.
