@@ -19,6 +19,10 @@ const (
 	confirmedFor = 23 * time.Hour
 )
 
+// errLeftToSweep marks a failure after an order was decided. A sweep carries the order through, so the buyer must not
+// hear that it was refused.
+var errLeftToSweep = errors.New("the order is left to a sweep")
+
 // A checkout turns carts into orders. No transaction spans their keys. So each decision is one strong write to the
 // order, and all that follows from a decision is safe to repeat, at any time and in any region.
 type checkout struct {
@@ -53,11 +57,14 @@ func (c checkout) buy(ctx context.Context, buyer string) error {
 	if err := c.advance(ctx, o, next); err != nil {
 		return err
 	}
-	if err := c.finish(ctx, o); err != nil {
-		return err
+	err = c.finish(ctx, o)
+	if err == nil {
+		_, err = c.store.ZRem(ctx, client.Causal, "unfinished", entry.Member)
 	}
-	_, err = c.store.ZRem(ctx, client.Causal, "unfinished", entry.Member)
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", errLeftToSweep, err)
+	}
+	return nil
 }
 
 // begin replaces a buyer's last order, once that is closed, with a new one. A session that has seen it closed sees

@@ -63,6 +63,10 @@ func TestCheckout(t *testing.T) {
 		w.expect(3, 3)
 	})
 
+	t.Run("a cut after the decision", func(t *testing.T) {
+		aDecidedOrderIsNotReportedAsRefused(t, newWorld(t, regions, conditions{stock: plenty}))
+	})
+
 	const firstConfirm = 7 // of an order with one product
 	t.Run("what is added meanwhile stays in the cart", func(t *testing.T) {
 		w := newWorld(t, regions, conditions{stock: plenty})
