@@ -1,9 +1,9 @@
 package client
 
 import (
-	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/security/token"
 )
 
@@ -59,8 +59,13 @@ type queue struct {
 
 // atHomeIn returns the regions in which a request does not wait for its token.
 func (r *request) atHomeIn() uint8 {
-	if r.level == Eventual && (r.once == "" || slices.Contains([]string{"INCRBY", "HINCRBY", "XADD"}, r.words[0])) {
+	if r.level == Eventual && (r.once == "" || !r.replaces()) {
 		return token.Everywhere
 	}
 	return token.AtHomeIn(r.token)
+}
+
+func (r *request) replaces() bool {
+	syntax := command.SyntaxNamed([]byte(r.words[0]))
+	return syntax == nil || syntax.Operation.Replaces()
 }

@@ -28,6 +28,7 @@ var scriptedCases = cases{
 	"budget":          retriesWithinOneBudget,
 	"breakers":        failsFastWhileACutOrAnOverloadLasts,
 	"travellers":      keepsTravellersOffOtherSessionsConnections,
+	"additions":       keepsAdditionsOffConnectionsThatWaitForTokens,
 	"own connections": givesEachBlockingCallItsOwnConnection,
 	"ranked":          ranksItsChoices,
 	"middleware":      carriesTokensOverHTTP,

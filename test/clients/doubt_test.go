@@ -64,6 +64,10 @@ func letsNoRefusalLiftADoubt(t *testing.T, d *driver) {
 	s.with(order{Once: "order-2"}).call(causal, "incrBy", "key", 1).fails("NOPERM")
 	r.connect(t, d).session().with(order{Once: id}).call(causal, "incrBy", "key", 1).fails("UNKNOWN")
 
+	// With no earlier doubt, a node's ERR is final.
+	r.setData(always(refusal("ERR value is not an integer")))
+	s.call(causal, "incrBy", "key", 1).fails("ERR")
+
 	r.setData(always(array(integer(1), bulk("1"))))
 	s.with(order{Once: "order-1"}).call(causal, "incrBy", "key", 1).is("1")
 }

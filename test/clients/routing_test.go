@@ -159,3 +159,36 @@ func keepsTravellersOffOtherSessionsConnections(t *testing.T, d *driver) {
 		t.Errorf("a read at home was sent behind a traveller's: %+v", requests)
 	}
 }
+
+// An eventual SET waits for its token, and an eventual addition does not.
+func keepsAdditionsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
+	signer := token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
+	abroad := string(signer.Append(nil, command.Past{Vector: hlc.Vector{5, 7}, Complete: 0b010}))
+	healed := make(chan struct{})
+	r := startRegion(t, func(q request) string {
+		if q.words[0] == "SET" {
+			<-healed
+		}
+		return array(bulk("1"), bulk(abroad))
+	})
+	r.setHolders([]int{0})
+	c := r.connect(t, d)
+	calls := slices.Repeat([][]any{{"set", "key", "value"}}, 10)
+	calls = append(calls, []any{"sAdd", "key", "member"}, []any{"zIncrBy", "key", "member", 1})
+	var running sync.WaitGroup
+	for number, call := range calls {
+		s := c.session(abroad)
+		running.Go(func() { s.call(eventual, call[0].(string), call[1:]...) })
+		await(t, "the call has come", func() bool { return len(r.requests()) > number })
+		time.Sleep(20 * time.Millisecond) // so that its connection counts as stalled
+	}
+	requests := r.requests()
+	close(healed)
+	running.Wait()
+	for _, addition := range requests {
+		ahead := func(q request) bool { return q.words[0] == "SET" && q.connection == addition.connection }
+		if addition.words[0] != "SET" && slices.ContainsFunc(requests, ahead) {
+			t.Errorf("%s was sent behind a SET: %+v", addition.words[0], requests)
+		}
+	}
+}

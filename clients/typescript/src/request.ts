@@ -55,7 +55,7 @@ export function laneOf(request: Request): Lane {
   return request.freshMs === undefined ? READ_LANE : FRESH_LANE;
 }
 
-const ADDITIONS: ReadonlySet<unknown> = new Set(["INCRBY", "HINCRBY", "XADD"]);
+const ADDITIONS: ReadonlySet<unknown> = new Set(["INCRBY", "HINCRBY", "XADD", "SADD", "ZINCRBY"]);
 const WITH_SEVERAL_KEYS: ReadonlySet<unknown> = new Set(["MGET", "DEL", "EXISTS"]);
 
 /** Has a bit for each region in which the request does not wait for its token. */

@@ -30,7 +30,7 @@ STRONG_LANE = Lane(0.4, 2.0, 4)
 _FRESH_LANE = Lane(0.4, 1.0, 1)
 _BLOCK_LANE = Lane(0.25, 1.0, 1)
 
-_ADDITIONS = {b"INCRBY", b"HINCRBY", b"XADD"}
+_ADDITIONS = {b"INCRBY", b"HINCRBY", b"XADD", b"SADD", b"ZINCRBY"}
 _WITH_SEVERAL_KEYS = {b"MGET", b"DEL", b"EXISTS"}
 
 
