@@ -241,8 +241,21 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		_, _, _, _, _ = decodeBarrier(r), decodeReceipts(r), r.Stamp(), decodeAmendments(r), r.Vector()
 		cells := *r
 		m.table.Expect(store, cell.KeyOf(r))
-		m.eachReservation(&cells, func(key, id []byte) { m.book.Expect(store, key, id) })
+		m.expectWrite(store, &cells)
 	}
+}
+
+// expectWrite starts to fetch an operation's id and reservations, given its encoding from the offer's cells on.
+func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
+	m.expected.delta.Decode(r)
+	if !r.More() || m.inFirstVersion() {
+		return
+	}
+	c := &m.expected.command
+	_, id, _ := r.Vector(), r.Blob(), r.Uint()
+	c.Decode(r)
+	m.ledger.Expect(store, c.Key, once.AppendName(nil, id, c.Operation))
+	evaluate.ReservationIDs(c, func(reserved []byte) { m.book.Expect(store, c.Key, reserved) })
 }
 
 // ExpectEntry implements consensus.Machine. A strong log's preamble changes no key.

@@ -3,7 +3,6 @@ package agreed
 import (
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -53,25 +52,16 @@ func (m *Machine) doubtReservations(record *table.Record, cells cell.Delta) {
 	}
 }
 
-// eachReservation visits the rows that an operation will need, given its encoding from the offer's cells on.
-func (m *Machine) eachReservation(r *wire.Reader, visit func(key, id []byte)) {
-	m.expected.delta.Decode(r)
-	if !r.More() {
-		return
-	}
-	c := &m.expected.command
-	_, _, _ = r.Vector(), r.Blob(), r.Uint()
-	c.Decode(r)
-	evaluate.ReservationIDs(c, func(id []byte) { visit(c.Key, id) })
-}
-
 // Partial implements consensus.Machine.
-func (m *Machine) Partial() bool { return m.table.Partial() || m.book.Partial() }
+func (m *Machine) Partial() bool { return m.table.Partial() || m.book.Partial() || m.ledger.Fetching() }
 
 // Await implements consensus.Machine.
 func (m *Machine) Await(expect, done func()) (fetches int) {
-	rows := m.book.Await(func() { fetches = m.table.Await(expect, done) }, done)
-	return fetches + rows
+	var keys, rows int
+	ids := m.ledger.Await(func() {
+		rows = m.book.Await(func() { keys = m.table.Await(expect, done) }, done)
+	}, done)
+	return keys + rows + ids
 }
 
 func (m *Machine) encodeReservations(w *wire.Writer) {

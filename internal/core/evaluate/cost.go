@@ -58,6 +58,11 @@ func ReplyCost(record *table.Record, c *command.Command, reply []byte) time.Dura
 	return cost
 }
 
+// MissCost is what a read spent on a reply that is of no use, since its record missed some rows.
+func MissCost(record *table.Record, c *command.Command, reply []byte) time.Duration {
+	return times(cap(reply), readByte) + times(record.Scanned()+len(c.Arguments), cachedElement)
+}
+
 // answerCost is that of looking up an element for each argument, and building a reply.
 func answerCost(record *table.Record, c *command.Command, replyBytes int) time.Duration {
 	_, lookedUp := elementCosts(record)

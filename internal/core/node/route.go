@@ -47,6 +47,15 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 // Ticket returns the ticket of the bare requests that have arrived by now. Any goroutine may call it at any time.
 func (n *Node) Ticket() uint64 { return n.Tickets.Next() }
 
+// Prefetch starts to load the key of a command that will come soon, if this lane holds its shard. It keeps nothing.
+func (n *Node) Prefetch(user string, c *command.Command) {
+	shard := n.Cluster.ShardOf(c.Key)
+	n.checkOwns(shard)
+	if held := n.Replica(shard); held != nil {
+		held.Prefetch(user, c)
+	}
+}
+
 // Serve starts a request for one of the lane's shards, and calls done exactly once: perhaps before it
 // returns, otherwise from a later event. The node may keep the request's bytes
 // until then. done must not block or call the node.

@@ -177,15 +177,15 @@ func (m *Machine) Apply(encoded []byte) error {
 func (m *Machine) Expect(store disk.Store, encoded []byte) {
 	switch r := wire.NewReader(encoded); r.Byte() {
 	case writeCommand:
-		decodeWrite(r, &m.expected)
-		m.data.table.Expect(store, m.expected.Key)
+		m.expectWrite(store, r)
 	case chainCommand:
 		for r.More() {
 			m.Expect(store, r.Blob())
 		}
 	case publishCommand:
 		_, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
-		m.data.table.Expect(store, cell.KeyOf(r))
+		delta := *r
+		expectDelta(store, m.data.table.Expect(store, cell.KeyOf(r)), delta)
 	case lapseCommand, reclaimCommand:
 		r.Stamp()
 		m.expectKeys(store, r)
@@ -203,7 +203,10 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 
 // ExpectEntry implements consensus.Machine.
 func (m *Machine) ExpectEntry(store disk.Store, encoded []byte) {
-	m.streams.eachAdmitted(decodePreamble(encoded).frontier, func(key []byte) { m.data.table.ExpectForeseen(store, key) })
+	m.streams.eachAdmitted(decodePreamble(encoded).frontier, func(delta wire.Reader) {
+		start := delta
+		expectDelta(store, m.data.table.ExpectForeseen(store, cell.KeyOf(&start)), delta)
+	})
 }
 
 // Cover encodes a command that closes local time up to clock and applies a frontier.

@@ -92,7 +92,7 @@ func (d *data) expectCollection(store disk.Store, place hlc.Timestamp) {
 	}
 	d.Deletions(func(deletion Deletion) bool {
 		if deletion.Place <= place && len(deletion.Delta.Parts) > 0 {
-			d.table.Expect(store, deletion.Delta.Key)
+			expectParts(store, d.table.Expect(store, deletion.Delta.Key), deletion.Delta.Parts)
 		}
 		// A member that lags is shown each later collection too, with these same deletions still at the front.
 		return deletion.Place < min(place, d.deletions.Trimmed()+mostInDeletion)

@@ -45,6 +45,8 @@ type Machine struct {
 	expected command.Command // apart from that, as an entry may enter the log while another is applied
 	writer   evaluate.Writer
 	name     []byte // of the command's id
+
+	expectedID []byte // as the ledger names it
 }
 
 // Outcome is the result of a command.

@@ -158,7 +158,10 @@ func (m *Machine) ShownBeforeLoss() hlc.Vector {
 func (m *Machine) Regained() bool { return m.ShownBeforeLoss().Within(m.shownFrontier()) }
 
 // Partial implements consensus.Machine.
-func (m *Machine) Partial() bool { return m.data.table.MayReadDisk() }
+func (m *Machine) Partial() bool { return m.data.table.MayReadDisk() || m.data.ledger.Fetching() }
 
 // Await implements consensus.Machine. Keys are expected in the newest table, also while a stand-in answers for it.
-func (m *Machine) Await(expect, done func()) (fetches int) { return m.data.table.Await(expect, done) }
+func (m *Machine) Await(expect, done func()) (fetches int) {
+	ids := m.data.ledger.Await(func() { fetches = m.data.table.Await(expect, done) }, done)
+	return fetches + ids
+}

@@ -39,9 +39,9 @@ func (s *streams) admitting(frontier hlc.Vector) hlc.Vector {
 	return s.admitted.Join(frontier.Meet(s.Closed()).Without(s.region))
 }
 
-// eachAdmitted visits the keys of the first hidden writes that an entry with this frontier would admit.
+// eachAdmitted visits the deltas of the first hidden writes that an entry with this frontier would admit.
 // It visits none while earlier ones are being revealed, since it has visited those already.
-func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(key []byte)) {
+func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader)) {
 	const mostVisited = 2048 // of each stream; see Step
 	admitted := s.admitting(frontier)
 	if admitted == s.admitted || s.Revealing() {
@@ -54,7 +54,7 @@ func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(key []byte)) {
 			if !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
 				return false
 			}
-			visit(cell.KeyOf(r))
+			visit(*r)
 			visited++
 			return visited < mostVisited
 		})

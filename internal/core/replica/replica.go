@@ -97,6 +97,8 @@ type Call struct {
 	replyBytes int
 	// founding is as in the offer of a strong call.
 	founding uint64
+	// fetchRounds counts the times that it has waited for rows of a large collection.
+	fetchRounds int
 	// triedMark means that it has waited for its key to be marked as lapsed.
 	triedMark bool
 	// awaitedProof means that it counts in AwaitingProofs.

@@ -148,7 +148,7 @@ func (r *Replica) fetchAndRead(c *Call) {
 	}
 	if response, answered := r.Read(c.Request); answered {
 		c.Done(response)
-	} else if cost >= quickCost && keys.Cached(c.Key) {
+	} else if (cost >= quickCost || keys.HasTail(c.Key)) && keys.Cached(c.Key) {
 		r.readFetched(c)
 	} else {
 		r.fetch(c, keys.FetchFor, func() { r.readFetched(c) })
@@ -165,6 +165,13 @@ func (r *Replica) readFetched(c *Call) {
 		record := r.regional.Record(c.Key)
 		if r.awaitsMark(c, record, (*Replica).readFetched) {
 			return
+		}
+		if c.Step == 0 && c.fetchRounds < table.MostRounds && record.AvoidDisk() {
+			taken := r.readLarge(c, record)
+			if taken {
+				return
+			}
+			record = r.regional.Record(c.Key)
 		}
 		if share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command)); !r.putOff(c, share) {
 			c.Done(r.answerOn(share, c.Request, record))

@@ -232,7 +232,7 @@ func (h *host) live(ctx context.Context) error {
 	front := server.New(server.Config{
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
-		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept,
+		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept, Prefetch: h.prefetch,
 		Reactors: server.ReactorsFor(h.cores),
 		Now:      func() time.Time { return h.loop.now().Wall },
 	})

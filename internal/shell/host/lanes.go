@@ -194,6 +194,26 @@ func (h *host) Serve(calls []server.Call) {
 	}
 }
 
+// prefetch is for server.Config.
+func (h *host) prefetch(user string, commands []command.Command) {
+	batches := make([][]*command.Command, len(h.lanes))
+	for place := range commands {
+		index := h.core.LaneFor(commands[place].Key).Lane()
+		batches[index] = append(batches[index], &commands[place])
+	}
+	for index, l := range h.lanes {
+		if len(batches[index]) > 0 {
+			l.loop.offer(func() { l.prefetch(user, batches[index]) }, func() {})
+		}
+	}
+}
+
+func (l *lane) prefetch(user string, commands []*command.Command) {
+	for _, c := range commands {
+		l.core.Prefetch(user, c)
+	}
+}
+
 func (l *lane) startCall(call server.Call) {
 	if l.host.removal.removed.Load() {
 		call.Done(command.Response{Error: errRemoved})

@@ -46,6 +46,8 @@ type call struct {
 	abandoned bool
 	// repeated means that the call was dropped, and has had its turn.
 	repeated bool
+	// prefetched means that the call was held, and its key has been sent for.
+	prefetched bool
 	// orphaned means that the connection has closed, and the backend still has the request.
 	orphaned bool
 	sent     command.Past // what the client's token said

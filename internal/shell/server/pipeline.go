@@ -241,6 +241,7 @@ func (p *pipeline) finish(c *call, response command.Response) {
 		p.drop(c)
 		return
 	}
+	p.session.noteWaits(c)
 	if c.request.Block > 0 {
 		response = c.afterBlock(response)
 	}

@@ -91,6 +91,8 @@ type Config struct {
 	Meter   *meter.Meter     // optional
 	Sampler *sampler.Sampler // optional
 	Limits  Limits
+	// Prefetch, unless nil, is given the operations and keys of commands that will come soon. It must not wait.
+	Prefetch func(user string, commands []command.Command)
 	// Reactors is how many share the connections. The default is one; see ReactorsFor.
 	Reactors int
 	// Now is the wall clock that TIME shows. The default is time.Now.

@@ -22,6 +22,8 @@ type session struct {
 	busy bool
 	// advancing means that some goroutine is starting held calls, or that a job has been posted to.
 	advancing bool
+	// cold is how many more commands will start with a prefetch (prefetch.go).
+	cold int
 }
 
 func (s *session) idle() bool { return !s.busy && !s.advancing && len(s.held) == 0 }
@@ -154,9 +156,13 @@ func (p *pipeline) startHeld(c *call) {
 	}
 	c.request.Past = p.session.past
 	p.gatherLinks(c)
+	coming := p.session.toPrefetch()
 
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
+	if len(coming) > 0 && config.Prefetch != nil {
+		config.Prefetch(c.request.User, coming)
+	}
 	if response, answered := p.tryRead(c); answered {
 		p.finish(c, response)
 	} else {

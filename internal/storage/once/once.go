@@ -32,6 +32,7 @@ type Ledger struct {
 	expired         bool // a generation awaits deletion
 	reading         bool // part of a filter is on its way from the disk
 	waits           int
+	fetches         fetches
 }
 
 // New returns an empty ledger that will live in space.
@@ -71,21 +72,32 @@ func (l *Ledger) Recall(key, id []byte) (reply []byte, found bool) {
 }
 
 func (l *Ledger) read(from *generation, number, hashed uint64, key, id []byte) (reply []byte, found bool) {
-	if from.count == 0 {
+	if from.count == 0 || (from.unread == nil && !from.filter.MayHold(hashed)) {
 		return nil, false
 	}
-	// Even a filter that is still being read has all that came since the restore.
-	if from.filter.MayHold(hashed) {
-		for _, rows := range [...]recent{l.unsaved, l.saving} {
-			if reply, found = rows.find(hashed, l.keyOf(number, key, id)); found {
-				return reply, true
-			}
-		}
-	} else if from.unread == nil {
-		return nil, false
+	rowKey := l.keyOf(number, key, id)
+	reply, found = l.findRecent(from, hashed, rowKey)
+	if found {
+		return reply, true
+	}
+	row, fetched := l.fetches.rows[string(rowKey)]
+	if fetched && !row.tooLarge {
+		return bytes.Clone(row.reply), row.found
 	}
 	l.waits++
-	return l.space.Get(l.keyOf(number, key, id))
+	return l.space.Get(rowKey)
+}
+
+func (l *Ledger) findRecent(from *generation, hashed uint64, rowKey []byte) (reply []byte, found bool) {
+	// Even a filter that is still being read has all that came since the restore.
+	if !from.filter.MayHold(hashed) {
+		return nil, false
+	}
+	reply, found = l.unsaved.find(hashed, rowKey)
+	if found {
+		return reply, true
+	}
+	return l.saving.find(hashed, rowKey)
 }
 
 // Waits counts the ids that were looked for on disk.
@@ -124,7 +136,10 @@ func (l *Ledger) Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func(
 	}
 	l.unsaved, l.unsavedBytes, l.saving, l.expired = nil, 0, l.unsaved, false
 	l.Summarize(header)
-	return func() { l.saving = nil }
+	return func() {
+		l.saving = nil
+		l.fetches.noteDurable()
+	}
 }
 
 // Summarize writes the header alone.

@@ -40,6 +40,10 @@ type Cache struct {
 	fetchers      []*fetcher
 	fetchingBytes int // of them all
 
+	misses       misses // of the record that last avoided the disk
+	excerptBytes int
+	excerptRoom  int // given to the excerpts that are on their way
+
 	tables    map[arena.Owner]*Table
 	lastOwner arena.Owner
 	cold      []*Table // those not yet read whole
@@ -102,6 +106,7 @@ func (c *Cache) forget(table *Table) {
 	for _, record := range table.large {
 		c.release(record)
 	}
+	table.dropExcerpts()
 	c.cold = without(c.cold, table)
 	c.listing = without(c.listing, table)
 	delete(c.tables, table.owner)

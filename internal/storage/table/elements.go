@@ -123,6 +123,11 @@ func (r *Record) stored(name string) (row []byte) {
 			return row
 		}
 	}
+	row, known := r.excerpt().find(name)
+	if known {
+		return row
+	}
+	r.misses.noteName(name)
 	if r.mayWait() {
 		row, _ = r.table.space.Get(r.table.keyOf(r.key, name))
 	}
@@ -138,7 +143,7 @@ func (r *Record) mayStore(name string) bool {
 func (r *Record) mayWait() bool {
 	if r.missed = r.peeking; !r.peeking {
 		r.table.cache.waits++
-		r.table.dropped = r.table.dropped || r.small() // looking ahead does nothing for a larger one
+		r.table.dropped = r.table.dropped || r.small() // a larger one is no sign that the cache is full
 	}
 	return !r.peeking
 }
@@ -219,6 +224,9 @@ func (r *Record) shed() {
 func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
 	r.handled += r.effortToScan()
 	r.scan(start, end, order, visit)
+	if r.misses != nil && r.missed {
+		r.misses.scan.whole = true
+	}
 }
 
 // scan is Scan for a caller that counts its own effort.
@@ -237,11 +245,11 @@ func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part)
 
 // scanUnknown lays what is cached over what is stored, and reports whether visit wants more.
 func (r *Record) scanUnknown(start, end string, order disk.Order, visit func(cell.Part) bool) bool {
-	if start >= end || !r.mayWait() {
-		return start >= end
+	if start >= end {
+		return true
 	}
 	cached, more := r.cachedBetween(start, end, order), true
-	scanStored(r.table.space, r.key, start, end, order, func(stored element) bool {
+	complete := r.scanDisk(start, end, order, func(stored element) bool {
 		for more && cached.reaches(stored.name) {
 			next := cached.pop()
 			if more = next.offer(visit); next.name == stored.name {
@@ -251,7 +259,7 @@ func (r *Record) scanUnknown(start, end string, order disk.Order, visit func(cel
 		more = more && stored.offer(visit)
 		return more
 	})
-	return more && cached.finish(visit)
+	return complete && more && cached.finish(visit)
 }
 
 func (e *element) offer(visit func(cell.Part) bool) bool {

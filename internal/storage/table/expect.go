@@ -9,28 +9,35 @@ func (t *Table) Partial() bool { return t.coldFrom != nil || t.dropped }
 // MayReadDisk reports whether any use of the table could wait for its rows, or for a layer's.
 func (t *Table) MayReadDisk() bool { return t.Partial() || t.folding.mayReadDisk() }
 
-// Expect starts to fetch what a write to a key is about to need.
-func (t *Table) Expect(store disk.Store, key []byte) {
+// Expect starts to fetch what a write to a key is about to need. Of a large collection only the caller can tell
+// that. It then returns a record that avoids the disk, to be used as the write will and then told to ExpectMissed.
+func (t *Table) Expect(store disk.Store, key []byte) (large *Record) {
 	t.expectBlocks(store, key)
 	if !t.Partial() {
 		t.Touch(key)
-		return
+		return nil
 	}
-	if !t.lacksForWrite(key) {
-		return
+	lacks, large := t.lacksForWrite(key)
+	if !lacks {
+		return large
 	}
 	if t.awaiting == nil {
 		t.fetch(store, "", key, false, func() {})
 	} else if t.join(store, turn{light: t.LoadsLittle(key)}, key, false, t.awaiting.done) {
 		t.awaiting.fetches++
 	}
+	return nil
 }
 
 // Foresee is Expect for a write that will be applied later, and that no request waits for yet.
 // Few of these fetches go on at once, so that the others do not queue behind them.
 func (t *Table) Foresee(store disk.Store, key []byte) {
 	t.expectBlocks(store, key)
-	if t.Foresees() && t.lacksForWrite(key) {
+	if !t.Foresees() {
+		return
+	}
+	lacks, _ := t.lacksForWrite(key)
+	if lacks {
 		t.join(store, turn{foreseen: true}, key, false, nil)
 	}
 }
@@ -42,19 +49,25 @@ func (t *Table) Foresees() bool {
 
 // ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.
 // It is only for the inside of Await.
-func (t *Table) ExpectForeseen(store disk.Store, key []byte) {
+func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
 	t.expectBlocks(store, key)
-	if t.lacksForWrite(key) && t.join(store, turn{foreseen: true}, key, false, t.awaiting.done) {
+	lacks, large := t.lacksForWrite(key)
+	if lacks && t.join(store, turn{foreseen: true}, key, false, t.awaiting.done) {
 		t.awaiting.fetches++
 	}
+	return large
 }
 
-func (t *Table) lacksForWrite(key []byte) bool {
+func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 	record, cached := t.cached(key, t.cache.packed.Get)
 	if !cached {
-		return t.mayStore(key)
+		return t.mayStore(key), nil
 	}
-	return record.lacksElements() && !record.hasEntries() // a thread's new entry needs none of the old
+	if record.inPart() && !t.unfolded(record) {
+		record.AvoidDisk()
+		return false, record
+	}
+	return record.lacksElements() && !record.hasEntries(), nil // a thread's new entry needs none of the old
 }
 
 // awaiting gathers the fetches that one call of Await depends on.

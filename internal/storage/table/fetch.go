@@ -64,6 +64,16 @@ func (t *Table) FetchFor(store disk.Store, user string, key []byte, done func())
 // done. It only saves time: the key may be evicted again, or not be kept at all.
 func (t *Table) Fetch(store disk.Store, key []byte, done func()) { t.FetchFor(store, "", key, done) }
 
+// Prefetch starts to fetch a light key for a request that will come soon. It leaves room for those that have come.
+func (t *Table) Prefetch(store disk.Store, user string, key []byte, forRead bool) {
+	if len(t.fetches)-t.lookedAhead >= mostFetches/2 || !t.LoadsLittle(key) {
+		return
+	}
+	if (forRead && !t.Cached(key)) || !t.Knows(key) {
+		t.fetchFolded(store, user, key, forRead, func() {})
+	}
+}
+
 // Cached reports whether a Fetch would bring nothing that is needed to compare a key with another copy.
 func (t *Table) Cached(key []byte) bool {
 	if t.awaitsBlocks(key) {

@@ -41,9 +41,11 @@ func (r *Record) LookAhead(count int, nameOf func(index int) string) {
 		return
 	}
 	var wanted []element
+	fetched := r.excerpt()
 	for index := range count {
 		if name := nameOf(index); name != "" && r.mayStore(name) && r.inMemory(name) == nil {
-			if _, found := r.table.cache.ahead.find(r, name); !found {
+			_, known := fetched.find(name)
+			if _, found := r.table.cache.ahead.find(r, name); !found && !known {
 				wanted = append(slices.Grow(wanted, count-index), element{name: name})
 			}
 		}

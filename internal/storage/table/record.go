@@ -26,9 +26,10 @@ type Record struct {
 	shedAt          checkpoint // that was durable at the last shed
 	mark            uint64     // as in folding
 	peeking, missed bool
-	sizeOnly        bool // it is from Known
-	handled         int  // bytes, for Effort
-	scanned         int  // see Scanned
+	misses          *misses // nil unless it avoids the disk
+	sizeOnly        bool    // it is from Known
+	handled         int     // bytes, for Effort
+	scanned         int     // see Scanned
 
 	// packed is the storage of a record that came from the arena. Its cells alias it, and room.
 	packed []byte

@@ -49,6 +49,10 @@ type Table struct {
 	searches searchTally
 	awaiting *awaiting // inside Await
 
+	excerpts       map[string]*excerpt // by key
+	excerptBytes   int
+	excerptFetches map[excerptID]*excerptFetch
+
 	changes        disk.Batch
 	hot            *hotRows // nil while changes is small
 	overwritten    int      // the size of the rows that hot has replaced, which were work all the same
@@ -102,6 +106,7 @@ func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	return func() {
 		deadlinesSaved()
 		t.scores.saved()
+		t.dropExcerpts()
 		t.durable = t.begun
 	}
 }
@@ -165,6 +170,7 @@ func (t *Table) cached(key []byte, get getter) (record *Record, found bool) {
 	}
 	record.table, record.peeking, record.missed, record.handled = t, false, false, 0
 	record.scanned = 0
+	record.misses = nil
 	record.sizeOnly = false
 	if t.cache.ahead.record == record {
 		t.cache.ahead = lookahead{}

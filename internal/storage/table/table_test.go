@@ -100,7 +100,7 @@ func same(a, b cell.Part) bool {
 }
 
 func (t *trial) compare(key string) {
-	record, cells, name := new(table.Record), t.current[key], t.name()
+	record, name := new(table.Record), t.name()
 	way := "Glance"
 	switch t.random.IntN(3) {
 	case 0:
@@ -110,6 +110,11 @@ func (t *trial) compare(key string) {
 	default:
 		t.table.TryRead([]byte(key), record)
 	}
+	t.compareRecord(key, record, way, name)
+}
+
+func (t *trial) compareRecord(key string, record *table.Record, way, name string) {
+	cells := t.current[key]
 	if !same(cell.Part{Cell: record.Cell(name)}, cell.Part{Cell: cells[name]}) && !record.Missed() {
 		t.Fatalf("%q %q is %v, want %v", key, name, record.Cell(name), cells[name])
 	}

@@ -1,0 +1,45 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/once"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// expectWrite starts to fetch a local write's key, its id, and the rows that it needs of a large collection.
+func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
+	c := &m.expected
+	_, _, id := decodeWrite(r, c)
+	if len(id) > 0 {
+		m.expectedID = once.AppendName(append(m.expectedID[:0], byte(m.region)), id, c.Operation) // as in scoped
+		m.data.ledger.Expect(store, c.Key, m.expectedID)
+	}
+	large := m.data.table.Expect(store, c.Key)
+	if large != nil && r.Err() == nil && c.CheckVersion(m.version) == nil {
+		evaluate.Rehearse(large, c)
+		large.ExpectMissed(store)
+	}
+}
+
+// expectDelta is expectParts for an encoded delta.
+func expectDelta(store disk.Store, large *table.Record, encoded wire.Reader) {
+	if large != nil {
+		var delta cell.Delta
+		delta.Decode(&encoded)
+		expectParts(store, large, delta.Parts)
+	}
+}
+
+// expectParts starts to fetch the rows that some parts will meet. Large is what the table's Expect returned.
+func expectParts(store disk.Store, large *table.Record, parts []cell.Part) {
+	if large == nil {
+		return
+	}
+	for _, part := range parts {
+		large.Cell(part.Name)
+	}
+	large.ExpectMissed(store)
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// Prefetch starts to load the key of a command that will come soon. It only saves time.
+func (r *Replica) Prefetch(user string, c *command.Command) {
+	if r.Serving() {
+		r.regional.Table().Prefetch(r.State, user, c.Key, !c.Operation.Writes())
+	}
+}
+
+// readLarge takes on a read of a record that avoids the disk. It reports false if the core must do the reading.
+func (r *Replica) readLarge(c *Call, record *table.Record) bool {
+	share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command))
+	if r.putOff(c, share) {
+		return true
+	}
+	reply := r.replyTo(&c.Command, record)
+	if !record.Missed() {
+		share.spend(evaluate.ReplyCost(record, &c.Command, reply))
+		c.Done(r.answer(c.Request, reply, record.Vector()))
+		return true
+	}
+	share.spend(evaluate.MissCost(record, &c.Command, reply))
+	obstacle := errSlowDisk
+	started := record.FetchMissed(r.State, c.fetchRounds, func() {
+		obstacle = nil
+		r.fetches++
+	})
+	if started {
+		c.fetchRounds++
+		r.Counters["reads from disk"]++
+		r.enter(c, timeline.Disk)
+		r.waitlist.Park(&c.Call, func() *command.Error { return obstacle }, func() { r.readFetched(c) })
+	}
+	return started
+}
