@@ -2,7 +2,7 @@
 
 **Found by** the review of 0b1e928.
 
-**Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. The 30 s are still missed by a factor of three.
+**Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. That left the 30 s missed by a factor of three. This page ends there, and [merged spans](spans.md) go on from it.
 
 ## How it shows
 

@@ -106,5 +106,35 @@ The host was busy, so the last two rows are no fair pair. Both runs with failure
 In the bad run of spans the failures came while they were being received, before `ap` switched. That has no profile. The suspect is
 the pace of storing, which never falls below 4 MiB a second in each stream (`storedPerPause`).
 
-So spans are still off in production (`Limits.SpanWrites`). The simulator uses them. Leaps gain about four seconds of backlog a
-second under this load, so they will not heal ten minutes in 30 s: during a fold the core is 90% busy.
+So spans stayed off for a while. Such leaps gained about four seconds of backlog a second, and could not heal ten minutes in 30 s.
+
+## One leap, merged during the cut
+
+`scripts/benchmarks catch-up --peak 400000 --cut-seconds 60 --cut-speed N` makes a longer cut's writes in a minute. Each figure
+is one run on 32 cores, and no answer was wrong. Above a speed of about 3 the majority could not keep up with the cut itself.
+"Agree" includes the audit, which takes 4 to 6 s after the last write shows. "Failed" counts weaker requests that stayed in their region.
+
+| code | millions of writes: `ap`, the others | stopped: shown, agree | load on: every level | failed | the CPUs waited |
+| --- | --- | ---: | ---: | ---: | ---: |
+| one leap, all in memory | 5.5; 4.2 to 5.1 | 8.9 s, 14.7 s | 31.3 s | 10,157 | 101 s; 5 s |
+| "Merge during a cut…", with one pace for all | 3.6; 3.7 to 4.4 | 12.9 s, 17.2 s | 48.7 s | 159,145 | 461 s; **730 s** |
+| "Keep the majority in step…" and "Read up to 1 MiB…" | 2.5; 4.0 | 14.7 s, 20.3 s | 28.8 s | 0 | 28 s; 18 s |
+| that, with writes slow from 40 ms and not 80 (not kept) | 2.5; 4.0 | | 23.1 s | 0 | 11 s |
+| "Keep a span when its target rises…" and "…a strong log's state sooner" | 2.5; 4.0 | 13.2 s, 18.6 s | 14.7 s | 0 | 129 s; 42 s |
+
+The changes were not timed singly. What each did to its own step could be seen:
+
+- **Merging early.** A merge took 3 to 5 s for each of 18 streams. Spans now begin to arrive after 1 s. Followers do not merge, which
+  would triple that memory, so a change of leader still costs a whole merge.
+- **One leap, and then a short one.** Many small leaps merge less, and each waits for a fold. The short leap takes what was written
+  while the long one travelled, whose replay would have folded key after key.
+- **One pace.** Storing spans and replaying strong logs did not give way as far as batches did. Now they do. The price showed on the
+  busy host: when clients are slow for any reason, spans crawl, and that did not save the clients.
+- **In step.** In that run `eu` leapt 14 s before `us`, whose strong requests failed. Since then the two have leapt in the same second.
+- **State for the strong logs.** Five of them took 16 to 28 s to replay, and take 2 s as snapshots. The flash sale's takes 4 to 7.
+- **Revealing without folding** was not built. A write's effort and its tombstones depend on its key's whole state, so replicas would differ.
+
+A wrong guess was that a heal is quickest with the load stopped. Spans then took 12 s to arrive, against 9 under load.
+
+A random seed found that a restored replica took a folded span off its table sooner than the others did, and so could discard it
+sooner. Whatever decides a discard must follow from the header alone.

@@ -28,6 +28,9 @@ than their whole state, on a core that the clients and the streams wanted too.
 | A strong leader sends laggards 192 MiB/s, and not 32. | Three members share it, so the flash sale's entries would take about a minute. | no |
 | A strong snapshot's pages are 4 MiB, and not 2. | Each takes a round trip between regions. | no |
 
+Since then entries count double, and the least that is kept is 8 MiB. After three minutes' writes, the five logs then caught up
+in 2 s under the full load, and the flash sale's in 5. [The runs](spans.md#one-leap-merged-during-the-cut) are with those of spans.
+
 ## Not built
 
 With a large state the flash sale is still replayed, three million commands on one core. Sending only the rows that have

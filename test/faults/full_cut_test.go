@@ -1,6 +1,6 @@
 //go:build fullcut
 
-// The tag fullcut adds the only test of the 30-second promise at full load, which last took 98 s. It is off because it
+// The tag fullcut adds the only test of the 30-second promise at full load. It is off because it
 // takes 13 minutes and 32 cores. Turn it on after a change to draining. See journal/A14-slow-convergence.md.
 
 package faults_test
