@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/sys/wake"
 )
 
 // mostCommitBytes ends a commit, so that a long queue is acknowledged in steps. A single batch is never split.
@@ -22,7 +21,7 @@ type write struct {
 // queue has a mutex of its own, so that Write never waits for the index.
 type queue struct {
 	mutex   sync.Mutex
-	changed wake.Cond
+	changed sync.Cond
 	writes  []write
 	closed  bool
 	bytes   atomic.Int64 // of these writes, and of those being committed
