@@ -34,4 +34,4 @@ At 800,000, which saturates that machine, the p99 halves. The median rises by 2 
 At 400,000 only the p99.9 improves. No saving of CPU shows, and the single changes have too few runs to be ranked.
 
 **A wrong guess.** Checkpoints are not what keeps the p99 over 10 ms at 400,000: an ordinary second has 11 to 15 with any setting. One second, the eleventh
-from the start of the load, also has 19 to 33 in almost every run. Its cause is not known.
+from the start of the load, also has 19 to 33 in almost every run. That was [probably the collection of tombstones](slow-writes.md).

@@ -89,4 +89,4 @@ waiting for 42 to 122 CPU-seconds in each. These are weaker writes' p50 / p99 in
 | 400,000 | 15.9 / 48.4, 5.5 / 18.9, 6.6 / 17.9 | 8.8 / 39.2, 7.0 / 22.8, 6.2 / 14.0 |
 | 800,000 | 206 / 1,163 with 162,206 failed, 184 / 561, 26 / 77 | 115 / 224, 61 / 158, 24 / 57 |
 
-At 200,000 the median is a millisecond worse, and a strong request's about 7. The crowded tempo is the suspect: its threshold is probably far too low. That has not been tried.
+At 200,000 the median is a millisecond worse, and a strong request's about 7. The crowded tempo is the suspect: its threshold is probably far too low. [It was](slow-writes.md).
