@@ -43,8 +43,14 @@ func fill(t *testing.T, address string) (reads [][]string) {
 		patiently(t, address, "CAUSAL", words...)
 	}
 	patiently(t, address, "STRONG", "INCRBY", "stock", "3")
-	return [][]string{{"GET", ""}, {"GET", "\x00\xff\r\n"}, {"GET", "deleted"}, {"HGETALL", "wide"}, {"XRANGE", "thread", "-", "+"}, {"GET", "stock"},
-		{"XFOLLOW", "thread", "0"}}
+	return [][]string{{"GET", ""}, {"GET", "\x00\xff\r\n"}, {"GET", "deleted"}, {"HGETALL", "wide"}, {"XRANGE", "thread", "-", "+"}, {"GET", "stock"}}
+}
+
+// follow returns the next cursor, and the entries.
+func follow(t *testing.T, address, cursor string) (next, entries string) {
+	t.Helper()
+	reply := ask(t, address, "CAUSAL", "-", "TIMEOUT", "30000", "XFOLLOW", "thread", cursor).Elements[0]
+	return reply.Elements[0].String(), reply.Elements[1].String()
 }
 
 func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
@@ -57,6 +63,7 @@ func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
 	for _, read := range reads {
 		want = append(want, patiently(t, original, "CAUSAL", read...))
 	}
+	end, entries := follow(t, original, "0")
 	tidemark(t, true, "Backed up 5 keys", "backup", "--dir", source.Dir(), folder)
 	tidemark(t, false, "is not empty", "backup", "--dir", source.Dir(), folder)
 	tidemark(t, true, "The backup is whole: 5 keys", "restore", "--check", folder)
@@ -80,6 +87,15 @@ func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
 		for index, read := range reads {
 			if got := patiently(t, node.Address, "EVENTUAL", read...); got != want[index] {
 				t.Errorf("%q at %s gives %.60q, want %.60q", read, node.Name, got, want[index])
+			}
+		}
+		newEnd, restored := follow(t, node.Address, "0")
+		if restored != entries {
+			t.Errorf("a follower at %s gets %s, want %s", node.Name, restored, entries)
+		}
+		for _, cursor := range []string{end, newEnd} {
+			if _, again := follow(t, node.Address, cursor); again != "[]" {
+				t.Errorf("the cursor %s at %s gives %s again", cursor, node.Name, again)
 			}
 		}
 	}
