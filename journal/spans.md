@@ -135,6 +135,12 @@ The changes were not timed singly. What each did to its own step could be seen:
 - **Revealing without folding** was not built. A write's effort and its tombstones depend on its key's whole state, so replicas would differ.
 
 A wrong guess was that a heal is quickest with the load stopped. Spans then took 12 s to arrive, against 9 under load.
+Neither the pace nor the processors were the cause. Another such run (12.2 s and 16.9 s) was sampled each second. It used about
+11 cores, while the one disk of all nine nodes wrote 370 to 620 MiB a second, and a part's commit took up to 110 ms. The disk
+wrote 5.2 GiB for 1.4 of spans, strong snapshots included. Each block goes to the log and to a checkpoint, and compactions go on meanwhile.
+
+**So ten minutes, which were not run, will probably take 35 to 40 s on one shared disk.** The next step is to write each block once:
+in files beside the log, or by leaving it in the log until the switch.
 
 A random seed found that a restored replica took a folded span off its table sooner than the others did, and so could discard it
 sooner. Whatever decides a discard must follow from the header alone.
