@@ -43,6 +43,16 @@ func damagedFolder(t *testing.T, pattern string, harm func(path string) error) s
 	return folder
 }
 
+// openWithADamagedTable works on a copy in memory. A store that has failed cannot be closed,
+// and would go on writing to a real folder while that was being removed.
+func openWithADamagedTable(t *testing.T) fixture {
+	files := vfs.NewMem()
+	if _, err := vfs.Clone(vfs.Default, files, damagedFolder(t, "*.sst", scribble), "store"); err != nil {
+		t.Fatal(err)
+	}
+	return open(t, files, "store", State)
+}
+
 func scribble(path string) error {
 	content, err := os.ReadFile(path)
 	copy(content[len(content)/8:], "not what was written here")
@@ -66,7 +76,7 @@ func TestDamageInATableStopsWhatMeetsIt(t *testing.T) {
 			}
 		},
 	} {
-		store := open(t, nil, damagedFolder(t, "*.sst", scribble), State)
+		store := openWithADamagedTable(t)
 		go func() {
 			use(store)
 			t.Errorf("a %s of a damaged table returned", name)
@@ -78,7 +88,7 @@ func TestDamageInATableStopsWhatMeetsIt(t *testing.T) {
 }
 
 func TestDamageIsFoundByACompaction(t *testing.T) {
-	store := open(t, nil, damagedFolder(t, "*.sst", scribble), State)
+	store := openWithADamagedTable(t)
 	go store.compact(t.Context(), everything)
 	if err := store.awaitFailure(t); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the failure was %v", err)
