@@ -2,7 +2,7 @@ import { Reads } from "./reads.js";
 import { asBoolean, asCount, asList, asScore, asText, scoreText, type Scored } from "./replies.js";
 import type { Bytes, Reply } from "./request.js";
 
-/** The fields of a hash, or of an entry of a thread. */
+/** The fields of a hash, or of an entry of a stream. */
 export type Fields = Readonly<Record<string, Bytes>>;
 
 /** A count comes back as a bigint if the call was given one. Counts have 64 bits, and a number holds only 53. */
@@ -92,7 +92,7 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
     return asCount(await this.write("HINCRBY", key, field, String(change)), change) as Count<Given>;
   }
 
-  /** Adds an entry to a thread, and gives its id. */
+  /** Adds an entry to a stream, and gives its id. */
   async xAdd(key: Bytes, fields: Fields): Promise<string> {
     return asText(await this.sender.write(this.level, ["XADD", key, "*", ...Object.entries(fields).flat()]));
   }

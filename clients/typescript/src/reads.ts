@@ -5,9 +5,9 @@ import type { Entry, Scored } from "./replies.js";
 import type { Bytes, Level, Reply } from "./request.js";
 import type { Sender } from "./sender.js";
 
-/** Picks entries of a thread. */
+/** Picks entries of a stream. */
 export interface Range {
-  /** The lowest id, whichever way the thread is read. A "(" before an id leaves that entry out. */
+  /** The lowest id, whichever way the stream is read. A "(" before an id leaves that entry out. */
   first?: string;
   last?: string;
   count?: number;
@@ -31,7 +31,7 @@ export interface FollowOptions {
 
 export interface Batch<Value extends Bytes = string> {
   entries: Entry<Value>[];
-  /** Good for this thread in every region and session. Save it once the entries have been dealt with. */
+  /** Good for this stream in every region and session. Save it once the entries have been dealt with. */
   cursor: string;
 }
 
@@ -127,12 +127,12 @@ export class Reads<Value extends Bytes = string> {
     return Number(await this.read("HLEN", key));
   }
 
-  /** Reads entries of a thread, oldest first. */
+  /** Reads entries of a stream, oldest first. */
   async xRange(key: Bytes, { first = "-", last = "+", count }: Range = {}): Promise<Entry<Value>[]> {
     return asEntries(await this.read("XRANGE", key, first, last, ...countWords(count)));
   }
 
-  /** Reads entries of a thread, newest first. */
+  /** Reads entries of a stream, newest first. */
   async xRevRange(key: Bytes, { first = "-", last = "+", count }: Range = {}): Promise<Entry<Value>[]> {
     return asEntries(await this.read("XREVRANGE", key, last, first, ...countWords(count)));
   }
@@ -141,7 +141,7 @@ export class Reads<Value extends Bytes = string> {
     return Number(await this.read("XLEN", key));
   }
 
-  /** Reads the entries of a thread that a cursor has not had, late ones too. It cannot be strong. */
+  /** Reads the entries of a stream that a cursor has not had, late ones too. It cannot be strong. */
   async xFollow(key: Bytes, cursor = "0", { count, blockMs = 0 }: FollowOptions = {}): Promise<Batch<Value>> {
     if (!(blockMs >= 0 && blockMs <= 60_000)) throw new TidemarkError("ERR", "blockMs must be from 0 to 60,000");
     const words = ["XFOLLOW", key, cursor, ...countWords(count)];
@@ -150,7 +150,7 @@ export class Reads<Value extends Bytes = string> {
   }
 
   /**
-   * Yields each entry of a thread once, from a cursor on, and waits for more. No batch is empty. It outlasts errors
+   * Yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty. It outlasts errors
    * that may pass, and tells `onError` of them. To end it while it waits, abort the signal given to `session.with`.
    */
   async *follow(

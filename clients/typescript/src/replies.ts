@@ -1,7 +1,7 @@
 import { TidemarkError } from "./errors.js";
 import type { Bytes, Reply } from "./request.js";
 
-/** One message of a thread. */
+/** One message of a stream. */
 export interface Entry<Value extends Bytes = string> {
   id: string;
   fields: Record<string, Value>;

@@ -328,18 +328,18 @@ var table = [1 << 8]row{
 	// Threads.
 	ThreadRange: {version: 1, keyType: keytype.Thread, operands: entryRange, syntaxes: []Syntax{
 		{Name: "XRANGE", Arity: -4, parse: parseThreadRange, Usage: "key, first, last, [COUNT n]",
-			Summary: "Read a thread's entries, oldest first"},
+			Summary: "Read a stream's entries, oldest first"},
 	}},
 	ThreadRevRange: {version: 1, keyType: keytype.Thread, operands: entryRange, syntaxes: []Syntax{
 		{Name: "XREVRANGE", Arity: -4, parse: parseThreadRevRange, Usage: "key, last, first, [COUNT n]",
-			Summary: "Read a thread's entries, newest first"},
+			Summary: "Read a stream's entries, newest first"},
 	}},
 	ThreadLength: {version: 1, keyType: keytype.Thread, syntaxes: []Syntax{
-		{Name: "XLEN", Arity: 2, Usage: "key", Summary: "Count a thread's entries"},
+		{Name: "XLEN", Arity: 2, Usage: "key", Summary: "Count a stream's entries"},
 	}},
 	ThreadAdd: {version: 1, keyType: keytype.Thread, flags: writes | blind, arguments: pairs, syntaxes: []Syntax{
 		{Name: "XADD", Arity: -5, parse: parseThreadAdd, Usage: "key, *, field value...",
-			Summary: "Add an entry to a thread"},
+			Summary: "Add an entry to a stream"},
 	}},
 	ThreadFollow: {version: 3, keyType: keytype.Thread, flags: weakOnly, arguments: one, operands: wait,
 		syntaxes: []Syntax{
@@ -349,11 +349,11 @@ var table = [1 << 8]row{
 	ThreadDelete: {version: 3, keyType: keytype.Thread, flags: writes | replaces | blind, arguments: some,
 		syntaxes: []Syntax{
 			{Name: "XDEL", Arity: -3, parse: parseThreadDelete, Usage: "key, id...",
-				Summary: "Delete entries of a thread"},
+				Summary: "Delete entries of a stream"},
 		}},
 	ThreadTrim: {version: 3, keyType: keytype.Thread, flags: writes | replaces, operands: bounds | entryRange,
 		syntaxes: []Syntax{
 			{Name: "XTRIM", Arity: -4, parse: parseThreadTrim, Usage: "key, MAXLEN length|MINID id",
-				Summary: "Delete a thread's oldest entries"},
+				Summary: "Delete a stream's oldest entries"},
 		}},
 }

@@ -69,7 +69,7 @@ class Commands(Reads[Value]):
         return int(self.write("HINCRBY", key, field, str(change)))
 
     def xadd(self, key: Word, fields: Mapping[str, Word]) -> str:
-        """Adds an entry to a thread, and gives its id."""
+        """Adds an entry to a stream, and gives its id."""
         return decode(self.write("XADD", key, "*", *chain.from_iterable(fields.items())))
 
     def xdel(self, key: Word, *ids: str) -> int:

@@ -83,20 +83,20 @@ class Reads(Generic[Value]):
         return int(self._read("HLEN", key))
 
     def xrange(self, key: Word, *, first: str = "-", last: str = "+", count: int | None = None) -> list[Entry[Value]]:
-        """Reads entries of a thread, oldest first. A "(" before an id leaves that entry out."""
+        """Reads entries of a stream, oldest first. A "(" before an id leaves that entry out."""
         return self._entries(self._read("XRANGE", key, first, last, *_count_words(count)))
 
     def xrevrange(
         self, key: Word, *, first: str = "-", last: str = "+", count: int | None = None
     ) -> list[Entry[Value]]:
-        """Reads entries of a thread, newest first. The first id is still the lowest."""
+        """Reads entries of a stream, newest first. The first id is still the lowest."""
         return self._entries(self._read("XREVRANGE", key, last, first, *_count_words(count)))
 
     def xlen(self, key: Word) -> int:
         return int(self._read("XLEN", key))
 
     def xfollow(self, key: Word, cursor: str = "0", *, count: int | None = None, block: float = 0) -> Batch[Value]:
-        """Reads the entries of a thread that a cursor has not had, late ones too. It cannot be strong.
+        """Reads the entries of a stream that a cursor has not had, late ones too. It cannot be strong.
 
         It waits up to block seconds for an entry, and the timeout counts on top.
         """
@@ -106,7 +106,7 @@ class Reads(Generic[Value]):
         return Batch(self._entries(entries), decode(after))
 
     def follow(self, key: Word, cursor: str = "0", *, on_error: OnError = None) -> Iterator[Batch[Value]]:
-        """Yields each entry of a thread once, from a cursor on, and waits for more. No batch is empty.
+        """Yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty.
 
         It outlasts errors that may pass, and tells on_error of them, which can raise to end it.
         """

@@ -6,14 +6,14 @@ Value = TypeVar("Value", bound=str | bytes)
 
 
 class Entry(NamedTuple, Generic[Value]):
-    """One message of a thread."""
+    """One message of a stream."""
 
     id: str
     fields: dict[str, Value]
 
 
 class Batch(NamedTuple, Generic[Value]):
-    """The cursor is good for this thread in every region and session. Save it once the entries are dealt with."""
+    """The cursor is good for this stream in every region and session. Save it once the entries are dealt with."""
 
     entries: list[Entry[Value]]
     cursor: str
