@@ -53,8 +53,12 @@ func (g *Group) tickRoom() {
 	helps := func(voter uint64) bool {
 		return g.mayAcknowledge(voter) && g.Peers.Room(machineOf(voter)) < peers.Exhausted
 	}
+	exhausted := func(voter uint64) bool { return g.Peers.Room(machineOf(voter)) >= peers.Exhausted }
+	voters := votersOf(g.voters)
+	// Otherwise the two counts below are the same, and they are costly for every tick.
+	anyExhausted := slices.ContainsFunc(voters.Incoming, exhausted) || slices.ContainsFunc(voters.Outgoing, exhausted)
 	switch {
-	case !g.majorityOfVoters(helps) && g.majorityOfVoters(g.mayAcknowledge):
+	case anyExhausted && !g.majorityOfVoters(helps) && g.majorityOfVoters(g.mayAcknowledge):
 		g.room = peers.Exhausted
 	case !g.majorityOfVoters(hasRoom):
 		g.room = peers.Full
