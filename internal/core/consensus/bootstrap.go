@@ -48,14 +48,14 @@ const (
 func (g *Group) poll() recovery.Poll {
 	poll := recovery.Poll{Slots: g.config.Seats, Isolated: g.regional() && !g.Peers.HearsEveryRegion()}
 	poll.HasOutsiders = len(g.config.Outsiders) > 0
-	poll.Members = make([]recovery.Member, 0, len(g.config.Roster))
+	poll.Members = make([]*recovery.Member, 0, len(g.config.Roster))
 	for _, machine := range g.config.Roster {
 		answer, answered := g.member.rejoin.answers[machine]
 		if machine == g.self {
 			answer, answered = g.answer(), true
 		}
 		hosting := recovery.Hosting{Machine: machine, Host: answer.Host}
-		poll.Members = append(poll.Members, recovery.Member{
+		poll.Members = append(poll.Members, &recovery.Member{
 			Machine:  machine,
 			Present:  answered && g.Peers.Alive(machine) && answer.MapVersion == g.config.Version && !answer.Damaged,
 			Answer:   answer,
@@ -149,14 +149,14 @@ func (g *Group) mayHaveMoved() bool {
 // That one may be refusing it, as one that was given up. This member's log would then have it agreed, and every node would take it.
 // A member that has merely missed the map soon has it, and one whose disk has hung could not take it if it would.
 func (g *Group) awaitsMap(decision recovery.Decision) bool {
-	return g.config.AgreesOnMap && decision.MayLose() && slices.ContainsFunc(decision.Participants, func(m recovery.Member) bool {
+	return g.config.AgreesOnMap && decision.MayLose() && slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool {
 		return !m.Hung && g.Peers.MapVersion(m.Machine) < g.Peers.MapVersion(g.self)
 	})
 }
 
 func (g *Group) proposeBootstrap(decision recovery.Decision, generation uint64) {
 	term := max(decision.Term(g.Random.Uint64N), generation)
-	if slices.ContainsFunc(decision.Participants, func(m recovery.Member) bool { return m.Machine == g.self && m.Disk == recovery.Behind }) {
+	if slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.Machine == g.self && m.Disk == recovery.Behind }) {
 		g.forfeitProof()
 	}
 	g.takeNewID()
@@ -236,7 +236,7 @@ func (g *Group) onPrepare(from topology.NodeID, p prepare) {
 
 func (g *Group) onPromise(from topology.NodeID, p promise) {
 	b := &g.member.bootstrap
-	takesPart := func(participant recovery.Member) bool { return participant.Machine == from }
+	takesPart := func(participant *recovery.Member) bool { return participant.Machine == from }
 	if p.term != b.term || !slices.ContainsFunc(b.decision.Participants, takesPart) {
 		return
 	}

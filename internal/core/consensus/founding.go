@@ -118,7 +118,7 @@ func (g *Group) onRegistration(_ topology.NodeID, request registration) {
 // The wait is short, since a region whose processes restart in a cut must still serve.
 func (g *Group) awaitsRegister(poll recovery.Poll) bool {
 	const toHear, toCatchUp = 300 * time.Millisecond, 3 * time.Second
-	stayedUp := func(m recovery.Member) bool { return m.Present && !m.Lapsed }
+	stayedUp := func(m *recovery.Member) bool { return m.Present && !m.Lapsed }
 	if !poll.RegisterClosed || slices.ContainsFunc(poll.Members, stayedUp) {
 		return false
 	}

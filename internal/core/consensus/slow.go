@@ -110,7 +110,7 @@ func (g *Group) awaitCandidate() {
 
 // awaitsNewcomers reports whether the group has only just been bootstrapped, by this member or with its promise,
 // and its slowest participant may still be on its way in. Another bootstrap would only send it back to the start.
-func (g *Group) awaitsNewcomers(participants []recovery.Member, waited time.Duration) bool {
+func (g *Group) awaitsNewcomers(participants []*recovery.Member, waited time.Duration) bool {
 	m := g.member
 	proposed := m.raft != nil && g.log.Last() == m.rejoin.since
 	promised := m.raft == nil && m.bootstrap.term != 0
@@ -119,7 +119,7 @@ func (g *Group) awaitsNewcomers(participants []recovery.Member, waited time.Dura
 	}
 	// It hears of its ID, fetches the log and answers a probe, which leaves one round trip to spare.
 	const trips = 4
-	return slices.ContainsFunc(participants, func(other recovery.Member) bool {
+	return slices.ContainsFunc(participants, func(other *recovery.Member) bool {
 		return other.Machine != g.self && waited < trips*min(g.Peers.DurableTrip(other.Machine), maxQuorumTrip)
 	})
 }
@@ -149,9 +149,9 @@ func (g *Group) answerForeseenFetches() {
 // A member whose slot is vacant looks like a reason for one, but only a leader can let it back in.
 func gainsNothing(decision recovery.Decision) bool {
 	takesPart := func(id uint64) bool {
-		return slices.ContainsFunc(decision.Participants, func(m recovery.Member) bool { return m.ID == id })
+		return slices.ContainsFunc(decision.Participants, func(m *recovery.Member) bool { return m.ID == id })
 	}
-	lacksQuorum := func(m recovery.Member) bool { return !m.Votes() || !m.Running.Quorum(takesPart) }
+	lacksQuorum := func(m *recovery.Member) bool { return !m.Votes() || !m.Running.Quorum(takesPart) }
 	return len(decision.Kept.Incoming) > 0 && !slices.ContainsFunc(decision.Participants, lacksQuorum)
 }
 

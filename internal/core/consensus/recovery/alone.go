@@ -27,20 +27,20 @@ func (v Voters) settled() Voters {
 
 // copiesLoneVoter reports whether a member's log ends among entries that another machine committed without it.
 // Its disk may hold all that it ever acknowledged, and that still says nothing of where the log ends.
-func (m Member) copiesLoneVoter() bool {
+func (m *Member) copiesLoneVoter() bool {
 	lone := m.Logged.Lone()
 	return lone != topology.Nobody && lone != m.Machine
 }
 
 // missedLoneVoter reports whether a member has rebooted on a disk from before the latest founding, which had at most one founder.
 // A later word that the disk was not restored would be true, and would still not show that the log is whole.
-func (p Poll) missedLoneVoter(m Member) bool {
+func (p Poll) missedLoneVoter(m *Member) bool {
 	fewFounders := p.Slots > 1 && len(p.Register.Founders) <= 1
 	return fewFounders && m.Disk == Unproven && !m.Trusted && !p.Register.Knows(m.Answer)
 }
 
 // goAlone applies rule 4.
-func (p Poll) goAlone(present []Member) (decision Decision, possible bool) {
+func (p Poll) goAlone(present []*Member) (decision Decision, possible bool) {
 	// Of two voters that are cut off from each other, the one that the region's clients can reach goes on.
 	if p.RegisterClosed || !p.HearsMost {
 		return Decision{}, false
@@ -50,9 +50,9 @@ func (p Poll) goAlone(present []Member) (decision Decision, possible bool) {
 		if m.Hung || m.Full || !p.mayGoAlone(m, present) {
 			continue
 		}
-		others := p.those(func(other Member) bool { return other.Machine != m.Machine })
+		others := p.those(func(other *Member) bool { return other.Machine != m.Machine })
 		return Decision{
-			Action: Bootstrap, Proposer: m.Machine, Participants: []Member{m}, Absent: machinesOf(others),
+			Action: Bootstrap, Proposer: m.Machine, Participants: []*Member{m}, Absent: machinesOf(others),
 			Alone: true, Founds: true, Register: p.Register,
 		}, true
 	}
@@ -60,7 +60,7 @@ func (p Poll) goAlone(present []Member) (decision Decision, possible bool) {
 }
 
 // mayGoAlone reports whether a member is in every quorum, unless a founding has left it out.
-func (p Poll) mayGoAlone(m Member, present []Member) bool {
+func (p Poll) mayGoAlone(m *Member, present []*Member) bool {
 	// A bootstrap that it has promised, and whose entry it lacks, may have made the other two a quorum with no founding.
 	mayBeSpared := m.Lapsed && m.Promised > m.Last.Term
 	if m.Disk != Proven || mayBeSpared || !p.Register.Knows(m.Answer) {
@@ -75,8 +75,8 @@ func (p Poll) mayGoAlone(m Member, present []Member) bool {
 
 // mayHaveGoneAlone reports whether the sound participants' logs leave it open that another voter has applied rule 4.
 // It would have committed entries without any of them, so only the register can rule that out.
-func mayHaveGoneAlone(participants []Member) bool {
-	sound := slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return !isSound(m) })
+func mayHaveGoneAlone(participants []*Member) bool {
+	sound := slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool { return !isSound(m) })
 	if len(sound) == 0 {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 )
 
 // Member is one of a group's machines, as the member that decides sees it.
+// It is large, so polls and decisions share it by pointer, and whoever would change one copies it first.
 type Member struct {
 	Machine topology.NodeID
 	// Present means that the machine is running and has given Answer, for the same map.
@@ -26,7 +27,7 @@ type Member struct {
 // Poll is all that a decision is made from.
 type Poll struct {
 	// Members lists the machines that may have a vote. The first Slots of them should, and the rest are leaving.
-	Members []Member
+	Members []*Member
 	Slots   int
 	// Isolated means that the group is in one region, which does not hear both of the others.
 	Isolated bool
@@ -45,8 +46,8 @@ type Poll struct {
 
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
 // It moves without a quorum of them only if all of that quorum was struck, with the word that it was not running.
-func (p Poll) anchored(participants []Member) bool {
-	return p.HearsMost && slices.ContainsFunc(participants, func(m Member) bool { return m.Disk == Proven && !m.Lapsed })
+func (p Poll) anchored(participants []*Member) bool {
+	return p.HearsMost && slices.ContainsFunc(participants, func(m *Member) bool { return m.Disk == Proven && !m.Lapsed })
 }
 
 // Action is what a group without a leader should do.
@@ -83,7 +84,7 @@ type Decision struct {
 
 	// The rest is for Bootstrap.
 	Proposer     topology.NodeID
-	Participants []Member
+	Participants []*Member
 	// Kept, unless it is empty, is a configuration with a vacant slot, whose machines must stay the voters.
 	Kept Voters
 	// Alone means that the proposer becomes the only voter.
@@ -110,8 +111,9 @@ func Explain(poll Poll) Decision {
 // with returns the poll as it would be after a change to each member.
 func (p Poll) with(change func(*Member)) Poll {
 	p.Members = slices.Clone(p.Members)
-	for index := range p.Members {
-		change(&p.Members[index])
+	for index, m := range p.Members {
+		p.Members[index] = new(*m)
+		change(p.Members[index])
 	}
 	return p
 }
@@ -120,10 +122,10 @@ func (p Poll) with(change func(*Member)) Poll {
 // participant checks its own again when it promises.
 func Decide(poll Poll) Decision {
 	poll = poll.withoutStaleProofs()
-	present := poll.those(func(m Member) bool { return m.Present })
-	working := poll.those(func(m Member) bool { return m.Present && !m.Hung })
-	prompt := poll.those(func(m Member) bool { return m.Present && !m.Hung && !m.Degraded })
-	if slices.ContainsFunc(working, func(m Member) bool { return m.Led }) || electable(prompt) {
+	present := poll.those(func(m *Member) bool { return m.Present })
+	working := poll.those(func(m *Member) bool { return m.Present && !m.Hung })
+	prompt := poll.those(func(m *Member) bool { return m.Present && !m.Hung && !m.Degraded })
+	if slices.ContainsFunc(working, func(m *Member) bool { return m.Led }) || electable(prompt) {
 		return Decision{Action: Elect}
 	}
 	// An election that needs a slow voter is slow, and so is every step of swapping a newcomer in afterwards.
@@ -152,7 +154,7 @@ func Decide(poll Poll) Decision {
 
 // remembered reports whether a bootstrap that only these members write down would be known to every quorum of the voters.
 // Outside a move any majority will do. In one, newcomers can make up that majority, and the old voters' disks would not show that they had had votes.
-func (p Poll) remembered(writers []Member, voters Voters) bool {
+func (p Poll) remembered(writers []*Member, voters Voters) bool {
 	return len(p.Members) == p.Slots || voters.Quorum(func(id uint64) bool { return !IsVacant(id) && includes(writers, MachineOf(id)) })
 }
 
@@ -160,22 +162,27 @@ func (p Poll) remembered(writers []Member, voters Voters) bool {
 // only for what its own machine acknowledged. It takes every proof and word if the group has been founded again
 // without any sound member's knowing. That founding had a majority of the names, so these are not the machines or disks that it had.
 func (p Poll) withoutStaleProofs() Poll {
-	sound := p.those(func(m Member) bool { return isSound(m) && !m.copiesLoneVoter() })
-	leftBehind := !slices.ContainsFunc(sound, func(m Member) bool { return p.Register.Knows(m.Answer) })
-	return p.with(func(m *Member) {
+	sound := p.those(func(m *Member) bool { return isSound(m) && !m.copiesLoneVoter() })
+	leftBehind := !slices.ContainsFunc(sound, func(m *Member) bool { return p.Register.Knows(m.Answer) })
+	members := slices.Clone(p.Members)
+	for index, m := range p.Members {
 		// A disk that may have gone back is still a witness of what it has seen, unless it is of an unrelated history.
-		replaced := m.Disk == Proven && slices.ContainsFunc(p.Members, func(other Member) bool {
+		replaced := m.Disk == Proven && slices.ContainsFunc(p.Members, func(other *Member) bool {
 			related := other.Present && slices.Contains(other.History.Foundings, m.History.Founding())
 			return (isSound(other) || related) && other.Refutes(m.Life, m.Last)
 		})
-		if replaced || m.copiesLoneVoter() || p.missedLoneVoter(*m) || (leftBehind && isSound(*m)) {
+		if replaced || m.copiesLoneVoter() || p.missedLoneVoter(m) || (leftBehind && isSound(m)) {
+			m = new(*m)
 			m.Disk, m.Trusted = Behind, false
+			members[index] = m
 		}
-	})
+	}
+	p.Members = members
+	return p
 }
 
-func (p Poll) those(wanted func(Member) bool) []Member {
-	chosen := make([]Member, 0, count(p.Members, wanted))
+func (p Poll) those(wanted func(*Member) bool) []*Member {
+	chosen := make([]*Member, 0, count(p.Members, wanted))
 	for _, m := range p.Members {
 		if wanted(m) {
 			chosen = append(chosen, m)
@@ -184,7 +191,7 @@ func (p Poll) those(wanted func(Member) bool) []Member {
 	return chosen
 }
 
-func count(members []Member, counts func(Member) bool) (total int) {
+func count(members []*Member, counts func(*Member) bool) (total int) {
 	for _, m := range members {
 		if counts(m) {
 			total++
@@ -193,15 +200,15 @@ func count(members []Member, counts func(Member) bool) (total int) {
 	return total
 }
 
-func includes(members []Member, machine topology.NodeID) bool {
-	return slices.ContainsFunc(members, func(m Member) bool { return m.Machine == machine })
+func includes(members []*Member, machine topology.NodeID) bool {
+	return slices.ContainsFunc(members, func(m *Member) bool { return m.Machine == machine })
 }
 
 // electable reports whether one of the members could win the votes of the others.
-func electable(members []Member) bool {
-	return slices.ContainsFunc(members, func(candidate Member) bool {
+func electable(members []*Member) bool {
+	return slices.ContainsFunc(members, func(candidate *Member) bool {
 		wouldVote := func(id uint64) bool {
-			return slices.ContainsFunc(members, func(voter Member) bool {
+			return slices.ContainsFunc(members, func(voter *Member) bool {
 				return voter.ID == id && !candidate.Last.Before(voter.Last)
 			})
 		}
@@ -214,18 +221,18 @@ func electable(members []Member) bool {
 //
 // Nor does the newcomer of a move, unless an election would have to wait for such a copy. It has no vote to get back, and a
 // bootstrap that is begun for its sake takes the IDs of those who are electing a leader.
-func hasNewcomer(candidates, members []Member) bool {
-	someCopying := slices.ContainsFunc(members, func(m Member) bool { return m.Copying })
-	return slices.ContainsFunc(candidates, func(candidate Member) bool {
-		hasSlot := slices.ContainsFunc(members, func(m Member) bool { return m.Logged.Names(candidate.Machine) })
-		return (hasSlot || someCopying) && !slices.ContainsFunc(members, func(m Member) bool {
+func hasNewcomer(candidates, members []*Member) bool {
+	someCopying := slices.ContainsFunc(members, func(m *Member) bool { return m.Copying })
+	return slices.ContainsFunc(candidates, func(candidate *Member) bool {
+		hasSlot := slices.ContainsFunc(members, func(m *Member) bool { return m.Logged.Names(candidate.Machine) })
+		return (hasSlot || someCopying) && !slices.ContainsFunc(members, func(m *Member) bool {
 			return m.Logged.Lists(candidate.ID) && (!someCopying || m.Running.Lists(candidate.ID))
 		})
 	})
 }
 
 // bootstrapWith applies the rules in the package's comment to those who would take part.
-func (p Poll) bootstrapWith(participants []Member) Decision {
+func (p Poll) bootstrapWith(participants []*Member) Decision {
 	decision := p.applyRules(participants)
 	if decision.Action != Bootstrap {
 		return decision
@@ -238,9 +245,9 @@ func (p Poll) bootstrapWith(participants []Member) Decision {
 	return decision
 }
 
-func (p Poll) applyRules(participants []Member) Decision {
+func (p Poll) applyRules(participants []*Member) Decision {
 	kept, alone, vouched := p.provenVacancy(participants)
-	pair := slices.DeleteFunc(slices.Clone(participants), func(m Member) bool {
+	pair := slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool {
 		return m.Machine == kept.Vacancy() || !kept.Names(m.Machine) || m.Hung
 	})
 	if vouched && len(pair) == len(kept.Incoming)-1 {
@@ -275,27 +282,27 @@ func (p Poll) applyRules(participants []Member) Decision {
 }
 
 // keepVacancy applies rule 2 to the two voters of a configuration.
-func (p Poll) keepVacancy(kept Voters, pair []Member, alone bool) Decision {
+func (p Poll) keepVacancy(kept Voters, pair []*Member, alone bool) Decision {
 	if len(p.SilentOutsiders) > 0 && count(pair, isTrusted) == 0 && !p.anchored(pair) {
 		return Decision{Action: AwaitMachines, Absent: p.SilentOutsiders}
 	}
 	decision := Decision{Action: Bootstrap, Proposer: bestProven(pair).Machine, Participants: pair, Kept: kept, Founds: alone}
 	// It is given time to answer, since its log would show it if an operator had had the slot filled.
-	if slices.ContainsFunc(p.Members, func(m Member) bool { return m.Machine == kept.Vacancy() && !m.Present }) {
+	if slices.ContainsFunc(p.Members, func(m *Member) bool { return m.Machine == kept.Vacancy() && !m.Present }) {
 		decision.Absent = []topology.NodeID{kept.Vacancy()}
 	}
 	return decision
 }
 
-func isTrusted(m Member) bool { return m.Trusted }
+func isTrusted(m *Member) bool { return m.Trusted }
 
 // isSound reports whether a member's disk holds all that it has acknowledged, by proof or by an operator's word.
-func isSound(m Member) bool { return m.Present && (m.Disk == Proven || m.Trusted) }
+func isSound(m *Member) bool { return m.Present && (m.Disk == Proven || m.Trusted) }
 
-func canWrite(m Member) bool { return !m.Hung }
+func canWrite(m *Member) bool { return !m.Hung }
 
 // left returns what remains of a doubt after an operator's word for the participants.
-func left(doubt Doubt, participants []Member) Doubt {
+func left(doubt Doubt, participants []*Member) Doubt {
 	for _, m := range participants {
 		if m.Trusted {
 			doubt = doubt.Trusting(m.Machine)
@@ -305,7 +312,7 @@ func left(doubt Doubt, participants []Member) Doubt {
 }
 
 // check applies rules 1 and 3 to a majority of the members.
-func (p Poll) check(participants []Member, absent, struck []topology.NodeID) Decision {
+func (p Poll) check(participants []*Member, absent, struck []topology.NodeID) Decision {
 	proposer := best(participants)
 	doubt := p.doubt(participants, proposer, len(absent) > 0)
 	if doubt.None() {
@@ -316,13 +323,13 @@ func (p Poll) check(participants []Member, absent, struck []topology.NodeID) Dec
 	// A few machines that hear none of the rest are what a struck quorum looks like, so that takes most of the region too.
 	overruled := !mayLose && count(participants, isTrusted) > p.Slots/2 && p.HearsMost
 	// Machines that were struck, or a disk that has gone back, may not know that the group has moved.
-	mayHaveMoved := len(absent) > 0 || slices.ContainsFunc(participants, func(m Member) bool { return m.Disk != Proven })
+	mayHaveMoved := len(absent) > 0 || slices.ContainsFunc(participants, func(m *Member) bool { return m.Disk != Proven })
 
 	// An operator cannot tell a dead machine from one that is cut off, so a strike alone does not say that it has stopped.
-	running := p.those(func(m Member) bool { return !includes(participants, m.Machine) && !m.PoweredOff })
+	running := p.those(func(m *Member) bool { return !includes(participants, m.Machine) && !m.PoweredOff })
 	// Beside a vacant slot, a voter believes that it is in every quorum. Only the register can tell it otherwise.
 	vacant := vacancyOf(proposer.openVacancy(participants))
-	lacksNeededVoter := vacant != topology.Nobody && slices.ContainsFunc(running, func(m Member) bool {
+	lacksNeededVoter := vacant != topology.Nobody && slices.ContainsFunc(running, func(m *Member) bool {
 		return m.Machine != vacant && proposer.Logged.Names(m.Machine)
 	})
 
@@ -355,15 +362,15 @@ func (p Poll) check(participants []Member, absent, struck []topology.NodeID) Dec
 }
 
 // openVacancy returns the vacant ID that one of the voters may still have in its configuration, by this member's log, or zero.
-func (m Member) openVacancy(participants []Member) uint64 {
-	if m.Filled != 0 && !slices.ContainsFunc(participants, func(other Member) bool { return other.sawCommitted(m.Logged) }) {
+func (m *Member) openVacancy(participants []*Member) uint64 {
+	if m.Filled != 0 && !slices.ContainsFunc(participants, func(other *Member) bool { return other.sawCommitted(m.Logged) }) {
 		return m.Filled
 	}
 	return m.Logged.VacantID()
 }
 
 // replaced returns the participants whose names last voted on other hosts, which nobody has said to be powered off.
-func (p Poll) replaced(participants []Member) (machines []topology.NodeID) {
+func (p Poll) replaced(participants []*Member) (machines []topology.NodeID) {
 	// The best log may be a snapshot, and the register may have missed a swap that was made in a cut. So each has a say.
 	logged := best(participants).History
 	if latest := p.Register.Latest(); latest != 0 && !slices.Contains(logged.Foundings, latest) {
@@ -378,7 +385,7 @@ func (p Poll) replaced(participants []Member) (machines []topology.NodeID) {
 	return machines
 }
 
-func machinesOf(members []Member) (machines []topology.NodeID) {
+func machinesOf(members []*Member) (machines []topology.NodeID) {
 	for _, m := range members {
 		machines = append(machines, m.Machine)
 	}
@@ -388,18 +395,18 @@ func machinesOf(members []Member) (machines []topology.NodeID) {
 // vouches returns a configuration with a vacant slot that a proven member, which is one of its voters,
 // has at the end of its log. A leader ends a change only after it is committed, so one that has ended was.
 // While a later change is under way, every quorum is still also one of the configuration that it would replace.
-func (p Poll) vouches(m Member, members []Member) (kept Voters, found bool) {
+func (p Poll) vouches(m *Member, members []*Member) (kept Voters, found bool) {
 	committed := m.Logged.settled()
 	vacant := committed.Vacancy()
 	if m.Disk != Proven || vacant == topology.Nobody || !committed.inPair(m.Machine) {
 		return Voters{}, false
 	}
-	superseded := slices.ContainsFunc(members, func(other Member) bool {
+	superseded := slices.ContainsFunc(members, func(other *Member) bool {
 		dropped := func(id uint64) bool { return !IsVacant(id) && VoterOn(other.Logged.Incoming, MachineOf(id)) == 0 }
 		return m.Last.Before(other.Last) && (other.Logged.Vacancy() != vacant || slices.ContainsFunc(committed.Incoming, dropped))
 	})
 	// In a move, two machines outside the pair can be a quorum of a bootstrap whose entry neither of the pair ever gets.
-	promisedAway := slices.ContainsFunc(members, func(other Member) bool {
+	promisedAway := slices.ContainsFunc(members, func(other *Member) bool {
 		outsiders := slices.DeleteFunc(slices.Clone(other.PromisedWith), func(life uint64) bool { return IsVacant(life) || committed.inPair(MachineOf(life)) })
 		return committed.inPair(other.Machine) && len(outsiders) > p.Slots/2
 	})
@@ -418,13 +425,13 @@ func (v Voters) inPair(machine topology.NodeID) bool {
 //
 // The group may since have gone on without that member, while it was down or cut off. The other voter's log would show that,
 // but only if its disk is sound. Otherwise the member vouches alone, and it takes the register to rule that out.
-func (p Poll) provenVacancy(members []Member) (kept Voters, alone, found bool) {
+func (p Poll) provenVacancy(members []*Member) (kept Voters, alone, found bool) {
 	for _, m := range members {
 		committed, vouches := p.vouches(m, members)
 		if !vouches {
 			continue
 		}
-		seconded := slices.ContainsFunc(members, func(other Member) bool {
+		seconded := slices.ContainsFunc(members, func(other *Member) bool {
 			return other.Machine != m.Machine && committed.inPair(other.Machine) && isSound(other)
 		})
 		// The word that a machine is powered off needs no register, so the member must also have stayed up.
@@ -437,8 +444,8 @@ func (p Poll) provenVacancy(members []Member) (kept Voters, alone, found bool) {
 
 // best returns the member with the best log. Of equals it prefers one that can write, then one that is
 // prompt, and then the first.
-func best(members []Member) Member {
-	slowness := func(m Member) int {
+func best(members []*Member) *Member {
+	slowness := func(m *Member) int {
 		switch {
 		case m.Hung:
 			return 2
@@ -458,8 +465,8 @@ func best(members []Member) Member {
 
 // bestProven is best for participants among whom every quorum has a proven member. A log that goes beyond all of
 // theirs adds nothing that was committed, and may be a snapshot of an abandoned history with a higher term.
-func bestProven(participants []Member) Member {
-	var limit Member
+func bestProven(participants []*Member) *Member {
+	limit := new(Member)
 	for _, m := range participants {
 		if m.Disk == Proven && limit.Last.Before(m.Last) {
 			limit = m
@@ -471,7 +478,7 @@ func bestProven(participants []Member) Member {
 			limit = m
 		}
 	}
-	chosen := best(slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return limit.Last.Before(m.Last) }))
+	chosen := best(slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool { return limit.Last.Before(m.Last) }))
 	if chosen.Hung {
 		return best(participants)
 	}
@@ -479,7 +486,7 @@ func bestProven(participants []Member) Member {
 }
 
 // doubt says how far the proven participants are from being in every quorum.
-func (p Poll) doubt(participants []Member, proposer Member, someAbsent bool) Doubt {
+func (p Poll) doubt(participants []*Member, proposer *Member, someAbsent bool) Doubt {
 	// In a move, a newcomer that has never had a vote has lost nothing, however empty its disk. The best log
 	// can say so only if nobody is absent or a quorum of its voters is here with proof, and if no bootstrap
 	// that it lacks may have given the newcomer one.
@@ -487,22 +494,22 @@ func (p Poll) doubt(participants []Member, proposer Member, someAbsent bool) Dou
 	// An operator's word for a quorum of its voters stands in for those absent: any new vote needed one of that quorum.
 	hasLeft := func(id uint64) bool { return !includes(p.Members, MachineOf(id)) }
 	hasProof := func(id uint64) bool {
-		return !IsVacant(id) && slices.ContainsFunc(participants, func(m Member) bool { return m.Machine == MachineOf(id) && m.Disk == Proven })
+		return !IsVacant(id) && slices.ContainsFunc(participants, func(m *Member) bool { return m.Machine == MachineOf(id) && m.Disk == Proven })
 	}
 	// That quorum may itself have been struck while it was stopped, which only the register or its having stayed up rules out.
 	heardEnough := !someAbsent || proposer.Disk == Proven && proposer.Logged.Quorum(hasProof) && (!p.RegisterClosed || p.anchored(participants))
 	vouchedFor := proposer.Trusted && proposer.Logged.Quorum(func(id uint64) bool {
-		return slices.ContainsFunc(participants, func(m Member) bool { return m.Machine == MachineOf(id) && m.Trusted })
+		return slices.ContainsFunc(participants, func(m *Member) bool { return m.Machine == MachineOf(id) && m.Trusted })
 	})
 	logIsConclusive := (heardEnough || vouchedFor) && len(p.Members) > p.Slots && proposer.Last != raftlog.Genesis &&
 		!slices.ContainsFunc(slices.Concat(proposer.Logged.Incoming, proposer.Logged.Outgoing), hasLeft) &&
-		!slices.ContainsFunc(participants, func(m Member) bool { return m.mayHaveLetIn(proposer.Last, participants) })
+		!slices.ContainsFunc(participants, func(m *Member) bool { return m.mayHaveLetIn(proposer.Last, participants) })
 
 	var doubt Doubt
 	doubtful := len(p.unlistedVoters(participants))
 	for _, m := range p.Members {
 		participates := includes(participants, m.Machine)
-		neverVoted := logIsConclusive && (participates || heardEnough) && !slices.ContainsFunc(participants, func(other Member) bool {
+		neverVoted := logIsConclusive && (participates || heardEnough) && !slices.ContainsFunc(participants, func(other *Member) bool {
 			return other.Logged.Names(m.Machine)
 		})
 		if neverVoted || participates && m.Disk == Proven {
@@ -525,8 +532,8 @@ func (p Poll) doubt(participants []Member, proposer Member, someAbsent bool) Dou
 // A map drops a machine only once the log has committed its leaving, so if the sound disks meet every quorum, the best of them no
 // longer names it. If that one does, the map may be of a history that was given up, and so may the proof of the machine's successor.
 // A founding that a sound member has promised, and that the best log lacks, may likewise have given votes to all who took part.
-func (p Poll) unlistedVoters(participants []Member) []topology.NodeID {
-	sound := slices.DeleteFunc(slices.Clone(participants), func(m Member) bool { return !isSound(m) })
+func (p Poll) unlistedVoters(participants []*Member) []topology.NodeID {
+	sound := slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool { return !isSound(m) })
 	if len(sound) == 0 {
 		return nil
 	}
@@ -552,9 +559,9 @@ func (p Poll) unlistedVoters(participants []Member) []topology.NodeID {
 // Nobody gets a bootstrap's entry before its proposer has it on disk, and in its memento. So if that very machine takes part, with
 // proof, and has no better log, the entry never left it. Nor will it: by taking part, it drops any proposal that it still has under way.
 // Such a bootstrap did no more than to have some members take new IDs, as a restart does.
-func (m Member) mayHaveLetIn(best raftlog.Point, participants []Member) bool {
+func (m *Member) mayHaveLetIn(best raftlog.Point, participants []*Member) bool {
 	mayHaveWritten := func(life uint64) bool {
-		return !slices.ContainsFunc(participants, func(proposer Member) bool { return proposer.Life == life && proposer.Disk == Proven && !proposer.Hung })
+		return !slices.ContainsFunc(participants, func(proposer *Member) bool { return proposer.Life == life && proposer.Disk == Proven && !proposer.Hung })
 	}
 	return m.Promised > best.Term && (m.UnlistedThrough > best.Term || len(m.PromisedTo) == 0 || slices.ContainsFunc(m.PromisedTo, mayHaveWritten))
 }

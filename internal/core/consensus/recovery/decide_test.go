@@ -95,7 +95,7 @@ func pollOf(description string) Poll {
 		for word := range strings.FieldsSeq(words) {
 			traits[word](&m)
 		}
-		poll.Members = append(poll.Members, m)
+		poll.Members = append(poll.Members, &m)
 	}
 	return poll
 }
@@ -400,7 +400,7 @@ func drawPoll(random *rand.Rand, members, slots int, voters Voters) (poll Poll, 
 		if random.Float64() > health && random.IntN(2) == 0 {
 			m = Member{Machine: m.Machine, Struck: random.IntN(3) == 0}
 		}
-		poll.Members = append(poll.Members, m)
+		poll.Members = append(poll.Members, &m)
 	}
 	return poll, quorum
 }
@@ -415,8 +415,8 @@ func flaw(poll Poll, quorum []int, d Decision) string {
 	stopsQuorum := slices.ContainsFunc(quorum, func(index int) bool {
 		return includes(d.Participants, topology.NodeID(index))
 	})
-	survives := count(d.Participants, func(m Member) bool { return m.Last == holding }) > 0
-	leftOut := count(poll.Members, func(m Member) bool { return !m.Struck && !includes(d.Participants, m.Machine) })
+	survives := count(d.Participants, func(m *Member) bool { return m.Last == holding }) > 0
+	leftOut := count(poll.Members, func(m *Member) bool { return !m.Struck && !includes(d.Participants, m.Machine) })
 	// These logs have no foundings to tell an abandoned history by, so only a proof by members that can write rules one out.
 	mayBeMisled := !d.Doubt.None() || count(d.Participants, canWrite) < len(d.Participants)
 

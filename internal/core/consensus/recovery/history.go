@@ -225,8 +225,8 @@ func (d Decision) History(term uint64) History {
 	return next
 }
 
-func (d Decision) proposer() Member {
-	return d.Participants[slices.IndexFunc(d.Participants, func(m Member) bool { return m.Machine == d.Proposer })]
+func (d Decision) proposer() *Member {
+	return d.Participants[slices.IndexFunc(d.Participants, func(m *Member) bool { return m.Machine == d.Proposer })]
 }
 
 // unrelated returns the participants whose logs the proposer's outranks by its term alone: its history never heard of

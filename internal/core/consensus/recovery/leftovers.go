@@ -49,7 +49,7 @@ func (d Decision) MayLose() bool {
 // Only the map says that it was not, and a map that was given up comes back with one disk, which may have a log to match.
 // So if the map has moved the group, it takes two logs that give the outsider no vote to bear it out. The best must give it none in any case.
 func (d Decision) mayHaveVoted(outsider topology.NodeID, moved bool) bool {
-	bearsOut := func(m Member) bool { return raftlog.Genesis.Before(m.Last) && !m.Logged.Names(outsider) }
+	bearsOut := func(m *Member) bool { return raftlog.Genesis.Before(m.Last) && !m.Logged.Names(outsider) }
 	return d.proposer().Logged.Names(outsider) || moved && count(d.Participants, bearsOut) < 2
 }
 
@@ -85,7 +85,7 @@ func (d Decision) Among(outsiders []Outsider, place Place) Decision {
 		case o.InUse, o.Running && !o.Answered:
 			awaited = append(awaited, o.Machine)
 		case o.Answered && raftlog.Genesis.Before(o.Last):
-			all.Participants = append(all.Participants, Member{Machine: o.Machine, Answer: Answer{Last: o.Last, History: o.History}})
+			all.Participants = append(all.Participants, &Member{Machine: o.Machine, Answer: Answer{Last: o.Last, History: o.History}})
 			if !o.Running {
 				away = append(away, o.Machine)
 			}

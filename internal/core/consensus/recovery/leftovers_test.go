@@ -16,7 +16,7 @@ func TestALeftoverIsRankedWithTheMembers(t *testing.T) {
 	own := copyAt(20, 100, 10, 5)
 	decision := Decision{
 		Action: Bootstrap, Doubt: Doubt{Needed: 2},
-		Participants: []Member{{Present: true, Answer: Answer{Last: own.Last, History: own.History}}},
+		Participants: []*Member{{Present: true, Answer: Answer{Last: own.Last, History: own.History}}},
 	}
 	heard := func(c Copy) Outsider { return Outsider{Answered: true, Running: true, Copy: c} }
 	for name, example := range map[string]struct {
@@ -52,23 +52,23 @@ func TestALeftoverIsRankedWithTheMembers(t *testing.T) {
 
 func TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut(t *testing.T) {
 	const outsider = 3
-	logged := func(machine topology.NodeID, voters Voters) Member {
-		return Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: voters}}
+	logged := func(machine topology.NodeID, voters Voters) *Member {
+		return &Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: voters}}
 	}
-	empty := func(machine topology.NodeID) Member {
-		return Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Genesis}}
+	empty := func(machine topology.NodeID) *Member {
+		return &Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Genesis}}
 	}
 	for name, example := range map[string]struct {
-		participants  []Member
+		participants  []*Member
 		moved, struck bool
 		want          Action
 	}{
-		"two logs do without it":      {[]Member{logged(0, full), logged(1, full), empty(2)}, true, false, Bootstrap},
-		"the best gives it a vote":    {[]Member{logged(0, moving), logged(1, full), empty(2)}, false, false, AwaitMachines},
-		"only one does without it":    {[]Member{logged(0, full), empty(1), empty(2)}, true, false, AwaitMachines},
-		"a lesser gives it a vote":    {[]Member{logged(0, full), logged(1, moving), empty(2)}, true, false, AwaitMachines},
-		"the group has never moved":   {[]Member{empty(0), empty(1), empty(2)}, false, false, Bootstrap},
-		"an operator has given it up": {[]Member{logged(0, moving), empty(1), empty(2)}, true, true, Bootstrap},
+		"two logs do without it":      {[]*Member{logged(0, full), logged(1, full), empty(2)}, true, false, Bootstrap},
+		"the best gives it a vote":    {[]*Member{logged(0, moving), logged(1, full), empty(2)}, false, false, AwaitMachines},
+		"only one does without it":    {[]*Member{logged(0, full), empty(1), empty(2)}, true, false, AwaitMachines},
+		"a lesser gives it a vote":    {[]*Member{logged(0, full), logged(1, moving), empty(2)}, true, false, AwaitMachines},
+		"the group has never moved":   {[]*Member{empty(0), empty(1), empty(2)}, false, false, Bootstrap},
+		"an operator has given it up": {[]*Member{logged(0, moving), empty(1), empty(2)}, true, true, Bootstrap},
 	} {
 		decision := Decision{Action: Bootstrap, Doubt: Doubt{Needed: 2}, Participants: example.participants}
 		if got := decision.Among([]Outsider{{Machine: outsider, Dead: true, Struck: example.struck}}, Place{Slots: 3, Moved: example.moved}); got.Action != example.want {
@@ -79,9 +79,9 @@ func TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut(t *testing.T) {
 
 func TestASilentOutsiderIsAwaitedIfItMayHaveServedSinceTheMap(t *testing.T) {
 	const outsider = 3
-	var participants []Member
+	var participants []*Member
 	for machine := range topology.NodeID(3) {
-		participants = append(participants, Member{Machine: machine, Present: true, Answer: Answer{Disk: Unproven, Last: raftlog.Point{Term: 20, Index: 100}, Logged: full}})
+		participants = append(participants, &Member{Machine: machine, Present: true, Answer: Answer{Disk: Unproven, Last: raftlog.Point{Term: 20, Index: 100}, Logged: full}})
 	}
 	regional, strong := Place{Slots: 3, Moved: true}, Place{Slots: 3, Moved: true, Strong: true}
 	for name, example := range map[string]struct {
