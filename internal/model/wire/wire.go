@@ -31,7 +31,13 @@ func (w *Writer) Bool(value bool) {
 }
 
 // Uint writes a number that is usually small.
-func (w *Writer) Uint(value uint64) { w.Bytes = binary.AppendUvarint(w.Bytes, value) }
+func (w *Writer) Uint(value uint64) {
+	if value < 0x80 {
+		w.Byte(byte(value))
+		return
+	}
+	w.Bytes = binary.AppendUvarint(w.Bytes, value)
+}
 
 // Int writes a signed number that is usually small.
 func (w *Writer) Int(value int64) { w.Bytes = binary.AppendVarint(w.Bytes, value) }
@@ -40,15 +46,22 @@ func (w *Writer) Int(value int64) { w.Bytes = binary.AppendVarint(w.Bytes, value
 func (w *Writer) Count(count int) { w.Uint(uint64(count)) }
 
 // Fixed writes a number that is usually large. Encoded numbers sort as the numbers do.
-func (w *Writer) Fixed(value uint64) { w.Bytes = binary.BigEndian.AppendUint64(w.Bytes, value) }
+func (w *Writer) Fixed(value uint64) {
+	// An append in place stores only the length, and so has no write barrier. One through AppendUint64 has.
+	w.Bytes = append(w.Bytes, 0, 0, 0, 0, 0, 0, 0, 0)
+	binary.BigEndian.PutUint64(w.Bytes[len(w.Bytes)-8:], value)
+}
 
 // Stamp writes a timestamp.
 func (w *Writer) Stamp(stamp hlc.Timestamp) { w.Fixed(uint64(stamp)) }
 
 // Vector writes a vector.
 func (w *Writer) Vector(vector hlc.Vector) {
-	for _, stamp := range vector {
-		w.Stamp(stamp)
+	const size = 8 * hlc.Regions
+	w.Bytes = append(w.Bytes, make([]byte, size)...)
+	room := (*[size]byte)(w.Bytes[len(w.Bytes)-size:])
+	for region := range vector {
+		binary.BigEndian.PutUint64(room[8*region:], uint64(vector[region]))
 	}
 }
 

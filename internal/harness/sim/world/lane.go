@@ -19,6 +19,7 @@ type lane struct {
 	flushAt     time.Duration
 	pausedUntil time.Duration // it alone
 	posted      []func()
+	compared    [][2]comparison // the latest with its twins, by shard and log
 }
 
 // drawLanes returns how many lanes the machine's next process has.
@@ -40,7 +41,8 @@ func (m *Machine) drawLanes() int {
 func (b *boot) addLanes(config *node.Config) {
 	config.Lanes = b.machine.drawLanes()
 	for range config.Lanes {
-		b.lanes = append(b.lanes, &lane{boot: b, flushAt: never})
+		compared := make([][2]comparison, len(config.Map.Shards))
+		b.lanes = append(b.lanes, &lane{boot: b, flushAt: never, compared: compared})
 	}
 	if config.Lanes > 1 {
 		config.Post = b.post

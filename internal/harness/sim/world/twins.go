@@ -28,6 +28,11 @@ type sighting struct {
 	digest uint64
 }
 
+type comparison struct {
+	at raftlog.Point
+	sighting
+}
+
 func (l *lane) compareWithTwins() {
 	m, w := l.boot.machine, l.boot.machine.world
 	for shard := range topology.ShardID(len(w.Map.Shards)) {
@@ -40,6 +45,12 @@ func (l *lane) compareWithTwins() {
 			w.twins.summary.Bytes = w.twins.summary.Bytes[:0]
 			held.Summarize(point.Channel, &w.twins.summary)
 			ours := sighting{m, xxhash.Sum64(w.twins.summary.Bytes)}
+			// Most flushes change nothing, and what has been compared once need not be looked up again.
+			latest := &l.compared[shard][log]
+			if *latest == (comparison{point.Point, ours}) {
+				continue
+			}
+			*latest = comparison{point.Point, ours}
 			if first, seen := w.twins.seen[point]; !seen {
 				w.twins.seen[point] = ours
 			} else if first.digest != ours.digest {
