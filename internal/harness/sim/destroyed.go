@@ -155,8 +155,28 @@ func (r *run) onceWasDestroyed(operation history.Operation) bool {
 	if operation.Once == "" || !r.regions[r.Machines[r.Map.Find(operation.Node)].Region].destroyed {
 		return false
 	}
+	// Matching every write with its attempts is too costly to do for each retry.
+	if !r.anyDestroyedWith(operation.Once) {
+		return false
+	}
 	write := r.recordedWrites()[operation.ID]
 	return write != nil && write.DestroyedAt > 0
+}
+
+// anyDestroyedWith reports whether some destroyed write was sent with a ONCE id.
+func (r *run) anyDestroyedWith(once string) bool {
+	operations := r.traffic.History().Operations
+	for _, write := range r.Writes() {
+		if write.DestroyedAt == 0 {
+			continue
+		}
+		for _, id := range r.attempts[sentWrite{write.Region, write.Command}] {
+			if operations[id].Once == once {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // repeatSurvivors repeats, in each region that has lost its disks, some of its weaker writes that outlived them.
