@@ -24,10 +24,7 @@ func stageLasting(t *testing.T, seeds uint64, script func(s scene, judge func(ho
 
 func TestSeedsWithLastingFaults(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(40)
-	if testing.Short() {
-		seeds = 4
-	}
+	seeds := seedCount(40)
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -38,10 +35,7 @@ func TestSeedsWithLastingFaults(t *testing.T) {
 
 func TestSeedsWithPartialFaults(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(20)
-	if testing.Short() {
-		seeds = 2
-	}
+	seeds := seedCount(20)
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -462,7 +462,7 @@ func TestTrustDoesNothingForDisksThatAreKnownToBeBehind(t *testing.T) {
 
 func TestMaroonedRegionsUnderLoad(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
+	for seed := range seedCount(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			expectPass(t, Run(seed, Options{Faults: []string{"rollback"}}))

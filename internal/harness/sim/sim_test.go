@@ -15,12 +15,17 @@ func expectPass(t *testing.T, result Result) {
 	}
 }
 
+// seedCount returns how many of its random seeds a test plays: all, or with -short a tenth, and at least two.
+func seedCount(all uint64) uint64 {
+	if testing.Short() {
+		return max(all/10, 2)
+	}
+	return all
+}
+
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(200)
-	if testing.Short() {
-		seeds = 20
-	}
+	seeds := seedCount(200)
 	for seed := uint64(1); seed <= seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -41,7 +46,7 @@ func TestEachFaultAlone(t *testing.T) {
 
 func TestUnnoticedRollbacks(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range seedCount(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			expectPass(t, Run(seed, Options{Faults: []string{"lose-region", "lose-eight"}}))
@@ -52,10 +57,7 @@ func TestUnnoticedRollbacks(t *testing.T) {
 
 func TestSeedsWithMoves(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(60)
-	if testing.Short() {
-		seeds = 6
-	}
+	seeds := seedCount(60)
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +68,7 @@ func TestSeedsWithMoves(t *testing.T) {
 
 func TestNoErrorsWithoutFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range seedCount(10) {
 		expectPass(t, Run(seed, Options{NodesPerRegion: 1 + int(seed%5), Faults: []string{}}))
 	}
 }
@@ -74,7 +76,7 @@ func TestNoErrorsWithoutFaults(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	var seen sync.Map
-	for seed := range uint64(10) {
+	for seed := range seedCount(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			first, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard})
