@@ -41,3 +41,36 @@ With `-short` the package still took 3,350 CPU-seconds before that, so two cores
 
 **Four or five stages in real time at once** failed twice when the host gave the machine only five to ten cores: a dozen clusters started together,
 and a test of 2 s took 28. They now run two at a time, which adds about seven minutes.
+
+## A cheaper simulator
+
+The profile is flat: ticks, frames and allocation each spread over hundreds of functions. These shares are from 18 scripts drawn at random, but for the last, which is from six seeds.
+
+| change | share before | after |
+| --- | --- | --- |
+| A poll's members are shared by pointer in `recovery.Decide` | 8.5% | 1.3% |
+| `tickRoom` counts who can acknowledge only if some disk is exhausted | 4.2% | 0.8% |
+| Twins: numbers are appended in place, and an unchanged summary is not looked up | 17% | 14% |
+| A retry searches the history only if its id was destroyed | 3.9% | not profiled |
+
+Together, 11 seeds fell from 45 CPU-s to 40, side by side, and 140 scripts from 153 to 132, run at different times. Every digest was the same.
+
+**No gain, or not done.**
+- *Huge pages for the heap:* 10.6 CPU-s against 10.4. Collecting at 1600% as well gave 9.7, for three times the heap.
+- *Comparing twins only when a log has moved* would remove much of the 14%, but would miss state that changes between entries.
+- In a flood of cold large keys, most of the CPU goes to `Arena.Trim` copying entries that it keeps. That is the product's cost too, but a change to what is evicted changes every run.
+
+## Half an hour on two cores
+
+`-short` alone cannot fit. The simulator's short tests cost about 1,600 CPU-s, and the tests that start clusters wait for about 1,900 s when they go one at a time.
+
+| option, worked out from the times of 627 of the simulator's tests | result |
+| --- | --- |
+| Stop each run after 2 s | 780 CPU-s for 81% of the runs, but which ones depends on the machine, and it does nothing for clusters |
+| Stop after so many frames | Repeatable, but a frame costs from 7 to 3,000 µs |
+| Keep a table of costs, and run the cheapest | 380 CPU-s for 84% of the tests, but it is a list of 700 names that goes stale |
+| **One test in N, by the length of its name** | 427, 394 and 402 CPU-s for the three thirds. It serves clusters too, and needs nothing in the tests |
+
+N is 3 for the simulator and 6 for clusters, which gives each about five minutes. Raise it as they grow.
+The estimate is 150 s to build, 265 for lint, 260 for unit tests, 110 for sockets, 275 for the simulator and 350 for clusters: 24 minutes.
+The first is a guess, and the others are scaled from runs on a larger machine. The whole has not been timed on two cores.
