@@ -3,13 +3,13 @@ package client_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -48,14 +48,9 @@ type seen struct {
 // startRegion adjusts the map before any server can read it.
 func startRegion(t *testing.T, script func(node int, call server.Call), adjustments ...func(*topology.Map)) *region {
 	r := &region{script: script}
-	var listeners []net.Listener
+	listeners := devtest.Listeners(t, 3) // so that no other test takes the port of a server that this one closes
 	nodes := []topology.Node{3: {Name: "eu", Region: 1}, 4: {Name: "ap", Region: 2}}
-	for index := range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		listeners = append(listeners, listener)
+	for index, listener := range listeners {
 		nodes[index] = topology.Node{Name: fmt.Sprint(index), ClientAddress: listener.Addr().String()}
 	}
 	r.layout = topology.New([hlc.Regions]string{"us", "eu", "ap"}, 0, nodes, 6)

@@ -121,22 +121,30 @@ var build = sync.OnceValues(func() (string, error) {
 // test, in any process, will be given until this one ends.
 func Ports(t testing.TB, count int) int {
 	t.Helper()
+	listeners := Listeners(t, count)
+	closeAll(listeners)
+	return listeners[0].Addr().(*net.TCPAddr).Port
+}
+
+// Listeners is Ports for a test that listens itself. It must close them.
+func Listeners(t testing.TB, count int) []net.Listener {
+	t.Helper()
 	for range 10 * blockCount {
 		first := firstPort + blockSize*rand.IntN(blockCount-count/blockSize)
 		// Each block has a port of its own, below the range, that is held as a claim on it.
 		claims, claimed := listenOnAll(firstPort-blockCount+(first-firstPort)/blockSize, count/blockSize+1)
 		if claimed {
 			trials, free := listenOnAll(first, count)
-			closeAll(trials)
 			if free {
 				t.Cleanup(func() { closeAll(claims) })
-				return first
+				return trials
 			}
+			closeAll(trials)
 		}
 		closeAll(claims)
 	}
 	t.Fatalf("found no %d free ports in a row", count)
-	return 0
+	return nil
 }
 
 func listenOnAll(first, count int) (listeners []net.Listener, all bool) {
