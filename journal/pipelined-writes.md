@@ -64,3 +64,7 @@ Its first form let bare readers in every region go without a token. Those in oth
 the one before it, always where the shard changed. The same happened with chains turned off.
 Shards reveal remote writes one by one, and a bare read is promised only what its region has shown of its own key. So a pool that reads two keys on two connections can see that. The test
 now gives those readers their connection's token.
+
+The writer had the same fault, which showed in about one run of sixty: it sent each pipeline on a new connection.
+A reader in `eu` saw write 720, the first of a pipeline, and missed 716 to 719. Their stamps ended in 121, and 124 to 127.
+Nothing orders two connections' writes to different keys, so the writer now keeps one connection.

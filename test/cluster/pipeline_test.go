@@ -16,14 +16,19 @@ import (
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
-// pipelineOn sends a bare command for each of some numbered keys, on a new connection, and returns the replies that came.
-// Keys share a tag, and so a shard, in eights.
+// pipelineOn is sendPipeline on a new connection.
 func pipelineOn(address, verb string, numbers []int) (replies []string) {
 	socket, err := net.Dial("tcp", address)
 	if err != nil {
 		return nil
 	}
 	defer socket.Close()
+	return sendPipeline(socket, verb, numbers)
+}
+
+// sendPipeline sends a bare command for each of some numbered keys, and returns the replies that came.
+// Keys share a tag, and so a shard, in eights.
+func sendPipeline(socket net.Conn, verb string, numbers []int) (replies []string) {
 	socket.SetDeadline(time.Now().Add(time.Minute))
 	var commands []byte
 	for _, number := range numbers {
@@ -54,6 +59,10 @@ func TestPipelinedWritesKeepTheirOrderEverywhereWhileMachinesFail(t *testing.T) 
 	cluster := devtest.Start(t, dev.Options{})
 	nodes, err := cluster.Nodes()
 	must(t, err)
+	// Only one connection's writes have an order: a new one would start with no token.
+	writer, err := net.Dial("tcp", nodes[0].Addr)
+	must(t, err)
+	defer writer.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
@@ -63,7 +72,7 @@ func TestPipelinedWritesKeepTheirOrderEverywhereWhileMachinesFail(t *testing.T) 
 	var written, crossings atomic.Int64
 	clients.Go(func() {
 		for ctx.Err() == nil {
-			replies := pipelineOn(nodes[0].Addr, "INCR", countFrom(len(told), 1, depth))
+			replies := sendPipeline(writer, "INCR", countFrom(len(told), 1, depth))
 			if len(replies) < depth {
 				t.Errorf("a node that stayed up gave only %d replies", len(replies))
 				return
