@@ -53,12 +53,7 @@ func (r *replacement) tryAll(ctx context.Context) error {
 
 func (r *replacement) try(ctx context.Context, rate int) error {
 	const warmUp = 3 * time.Second
-	os.WriteFile("/tmp/variant", []byte("Cdrain"), 0o644)
 	err := r.empty(ctx)
-	variant := "ABC"[rate%10 : rate%10+1]
-	rate -= rate % 10
-	os.WriteFile("/tmp/variant", []byte(fmt.Sprintf("%s%d%v", variant, rate, r.move)), 0o644)
-	fmt.Print(variant, " ")
 	if err != nil {
 		return err
 	}

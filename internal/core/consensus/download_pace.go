@@ -22,13 +22,7 @@ type downloadPace struct {
 
 // after notes a page, and returns when to ask for the next. Trip is how long a write now takes at the slower end.
 func (p *downloadPace) after(pageBytes int, urgent bool, trip, now time.Duration) time.Duration {
-	faster, slower := 1.03, 0.8
-	switch trialVariant() {
-	case "B":
-		faster, slower = 1.1, 0.9
-	case "C":
-		faster, slower = 16, 16
-	}
+	const faster, slower = 1.03, 0.8
 	if p.bytesPerSecond == 0 {
 		*p = downloadPace{bytesPerSecond: slowestMove, bestTrip: trip, dueAt: now}
 		if urgent {

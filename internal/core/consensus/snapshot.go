@@ -29,7 +29,6 @@ type download struct {
 	// early means that it is for a move or to join a lone voter, and comes before this machine has a vote.
 	early     bool
 	pace      downloadPace
-	trial     trialSums
 	restUntil time.Duration
 	// ofLeftover means that it is early, and of a better log than any member's (census.go).
 	ofLeftover bool
@@ -153,7 +152,6 @@ func (g *Group) onPage(_ topology.NodeID, page transfer.Page) {
 	})
 	now := g.Clock.Elapsed()
 	nextAt := d.pace.after(len(page.Rows), !d.early, max(g.Peers.DurableTrip(g.self), g.Peers.DurableTrip(d.from)), now)
-	g.trialNote(d, len(page.Next) == 0)
 	switch {
 	case len(page.Next) == 0:
 		d.whole = &snapshot
