@@ -62,14 +62,66 @@ for each 24, 40, 31, 22, 10, 4. That is too short to have settled. At 1.5 TB we 
 Several tables are now written at once. A download slows down while the logs' writes at either end take 2 ms longer than
 at their best. With a floor of 16 MiB/s for each shard, six shards of 981 MiB came in 11.9 s, or 82 MiB/s, with no client to
 give way to. That is about the floor, and the receiver used under two cores, so the machine's noise probably held it there.
-The floors are now 64 MiB/s for a refill and 32, the old cap, for a move. **That has not been measured, nor has either under load.**
+The floors are now 64 MiB/s for a refill and 32, the old cap, for a move.
 
 Loading 14 million writes went at 95,000 a second, falling from 154,000 to 55,000, with two clusters loading at once.
 The loader has a fixed number of writes in flight for each kind of key, and the kinds end at different times, which may
 be part of the fall.
 
-**Left open.** Ten-minute runs on a quiet machine; the CPU of a fetch; and what all this costs when the data fits in memory.
-
 In the simulator, with a cache of 1 MiB, collecting from 1,000 carts of 1,500 bytes cost the core 512 reads without the look
 ahead, and at most 20 with it. With carts of 4,000 bytes it still made 59. Probably unsaved keys then fill the cache, and
 fetched ones are evicted before they are used. We did not confirm that.
+
+## Ids, large collections and pipelines
+
+| 20 requests in the simulator | reads by the cores, before | now |
+| --- | ---: | --- |
+| pairs of a causal and a strong repeat under `ONCE` | 240 | at most 2 |
+| `HGET` of a cart of 1,500 fields | 19 | at most 2, as for ranges, `HGETALL`, `HINCRBY`, `ZINCRBY` and `XTRIM` |
+
+Only a command knows which rows it needs. So it is tried on a record that notes its misses, those are fetched, and it is
+tried again (`table/excerpt.go`). We considered evaluating the read outside the core, on a frozen view. That copies a busy
+key's unsaved rows for each read, and does nothing for writes. Writes look ahead only once the table has outgrown the
+cache, so that data in memory pays nothing for it.
+
+Bare commands run in turn, so a pipeline waited for each cold key. Once one has waited, the next 64 keys are now sent
+for, if this node holds them. One Python client with pipelines of 100 `GET`s on the slow disk went from 385, 1,059 and
+1,059 a second to 2,336, 4,342 and 4,433, on the crowded machine.
+
+**The core still reads** large collections for strong requests, for `DEL`, for writes that are priced at over 1 ms, and
+when a lane's excerpts would pass a sixteenth of its cache (4 to 64 MiB). It also reads for a repair's copy of a table.
+
+## On a machine that ran nothing else
+
+These are at `fdd15752`, on 32 cores and one disk for all nodes. Each line of serving is one run of 25 s, in this order.
+
+| ops/s | read p50 / p99, ms | write | failed | cores | sublevels | reads by the core, a second |
+| --- | --- | --- | ---: | ---: | --- | ---: |
+| 11,000, straight after loading | 3.7 / 51 | 4.4 / 135 | 0 | 2.7 | 30 to 5 | 5 |
+| 22,000 | 168 / 426 | 251 / 926 | 29,749 | 2.9 | 7 to 5 | 215 |
+| 22,000 | 26 / 112 | 47 / 245 | 0 | 2.9 | 7 to 6 | 77 |
+| 11,000, slow disk | 2.7 / 7.9 | 2.6 / 8.8 | 0 | 2.4 | 4 to 3 | 26 |
+
+At 22,000 there is a fetch for each request. Those take 55% of the CPU, or about 70 µs each, of which the system's reads
+are under a third. Compactions take 10%. The store's files came to 6.8 to 8.7 GiB where we expected 3.4; we do not know why.
+
+Loading went at 194,000 writes a second with three nodes (240, 213, 195 and 130 thousand by quarter), and at 95,000 to
+125,000 in four runs with nine or twelve. It always fell at the end. A refill of 988 MiB went at 255, 282 and 272 MiB/s,
+the node's start included. Beside 100,000 requests a second it went at 60, with 76,329 failures, and then at 171, with
+none and a write p99 of 83 ms. We did not run that load without a refill, so the refill's share of the harm is unknown.
+
+**A move was the largest gap,** at 24 MiB/s. With no client, 30% of its pages still saw a late trip: the mean round trip
+was 3 ms, and the logs' delay 0.02. Probably the answer waits behind a page. The pace could bear only 12%, and so stayed at
+its floor. The commit "Try three paces of a download" gave these, for six shards of 620 MiB together:
+
+| pace after a page on time; a late one | MiB/s with no load | beside 30,000 requests a second | write p99 then, ms |
+| --- | --- | --- | --- |
+| ×1.03; ×0.8, as before | 25 | 24 | 13 |
+| ×1.1; ×0.9, chosen | 55, 48, 45 | 34 | 26 |
+| always 512 MiB/s | 54 | 55 | 13 |
+
+The chosen one gives way once half of the trips are late. We take its worse p99 for noise, since a faster copy did no
+harm, but each is a single run. Refills in that trial went at 82 to 237 MiB/s, on a host too busy to tell the paces apart.
+
+**Left open.** One download stops at about 100 MiB/s, or 10 ms a page. It has one page in flight and one reader at the
+source, and each move adds 0.7 s. Also ten-minute runs, the CPU of a fetch, and what all this costs data that fits in memory.

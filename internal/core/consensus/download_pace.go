@@ -13,7 +13,8 @@ const (
 )
 
 // downloadPace lets a download take what clients leave. Their writes are the first to suffer when a disk, a link or
-// a core is busy, at either end. So it slows down sharply while those are delayed, and speeds up gently otherwise.
+// a core is busy, at either end. So it slows down while most of those are delayed, and speeds up otherwise. It cannot
+// be stricter: about a third of the trips are late with no client at all, because of the download itself.
 type downloadPace struct {
 	bytesPerSecond float64
 	bestTrip       time.Duration
@@ -22,7 +23,7 @@ type downloadPace struct {
 
 // after notes a page, and returns when to ask for the next. Trip is how long a write now takes at the slower end.
 func (p *downloadPace) after(pageBytes int, urgent bool, trip, now time.Duration) time.Duration {
-	const faster, slower = 1.03, 0.8
+	const faster, slower = 1.1, 0.9
 	if p.bytesPerSecond == 0 {
 		*p = downloadPace{bytesPerSecond: slowestMove, bestTrip: trip, dueAt: now}
 		if urgent {

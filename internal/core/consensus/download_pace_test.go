@@ -19,6 +19,20 @@ func settledPace(urgent bool, tripAt func(bytesPerSecond float64) time.Duration)
 	return measured / (now - settledAt).Seconds()
 }
 
+func TestADownloadDoesNotGiveWayToItsOwnPages(t *testing.T) {
+	pages := 0
+	got := settledPace(false, func(float64) time.Duration {
+		pages++
+		if pages%3 == 0 {
+			return 8 * time.Millisecond
+		}
+		return time.Millisecond
+	})
+	if got < 400 {
+		t.Errorf("with a third of the trips late, it went at %.0f MiB/s", got)
+	}
+}
+
 func TestADownloadTakesWhatClientsLeave(t *testing.T) {
 	for urgent, slowest := range map[bool]float64{false: 32, true: 64} {
 		for _, usualTrip := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
