@@ -144,3 +144,13 @@ in files beside the log, or by leaving it in the log until the switch.
 
 A random seed found that a restored replica took a folded span off its table sooner than the others did, and so could discard it
 sooner. Whatever decides a discard must follow from the header alone.
+
+## A second fold added a vector
+
+A reader found that replicas could differ by what they had cached. A span may have nothing for a key but a vector, as when
+it repeats a removal whose tombstone is gone. An empty key took none, but did when it was folded again after a local write.
+Taking a vector only with a changed cell was the other option, but then a fold leaves other vectors than a replay does.
+Such a key now stays unmarked, and shows the vector each time (`TestFoldingAKeyAgainChangesNothing`).
+
+Beyond its 60 seeds, the comparison with a replay fails at 198 and 230 on a key's vector, with equal values and equal replicas.
+We think that a removal there repeats a tombstone which only one side still has. That is not confirmed.

@@ -377,6 +377,37 @@ func TestASpanBringsBackNoTallyThatWasCollected(t *testing.T) {
 	}
 }
 
+// The span repeats a removal whose tombstone is gone, so all that it has for the key is a vector.
+func TestFoldingAKeyAgainChangesNothing(t *testing.T) {
+	sender, silent := servingMachine(t, us), servingMachine(t, eu)
+	replicas := []*Machine{servingMachine(t, ap), servingMachine(t, ap)}
+	sender.do(t, "ZINCRBY", "z", "1", "m")
+	sender.do(t, "ZREM", "z", "m")
+	for _, m := range replicas {
+		m.hear(sender)
+		m.data.collect(hlc.Max, m.clock, 0)
+	}
+	sender.Apply(Cover(replicas[0].clock+10, hlc.Vector{}))
+	sender.do(t, "ZREM", "z", "m")
+	target := sender.clock + 1
+	applyAll([]*Machine{sender, silent}, Cover(target, hlc.Vector{}))
+	for _, m := range replicas {
+		m.hear(silent)
+		applyAll([]*Machine{m}, sender.spansOf(1, target, 1<<20)...)
+		m.Apply(Cover(target, m.both(target)))
+		m.Record([]byte("z"))
+		m.do(t, "ZADD", "z", "1", "x")
+	}
+	restarted := replicas[1].restarted(t)
+	if !restarted.Folding() {
+		t.Fatal("nothing was switched on")
+	}
+	once, twice := replicas[0].Record([]byte("z")).Vector(), restarted.Record([]byte("z")).Vector()
+	if once != twice {
+		t.Errorf("the key's vector is %v, but %v after a restart", once, twice)
+	}
+}
+
 // A mark bears the stamp of its deadline's write, which may be long before the horizon.
 func TestASpanBringsTheMarkOfAnOldDeadline(t *testing.T) {
 	sender, receiver := servingMachine(t, us), servingMachine(t, ap)

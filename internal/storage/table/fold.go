@@ -134,8 +134,15 @@ func (t *Table) fold(record *Record) {
 			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts, record)
 		}
 	}
-	// A key with no cells has no row for a vector. To save one would raise Collected, at a time that is in no log.
-	if len(f.parts) > 0 || (!record.empty() && !vector.Within(record.vector)) {
+	later := !vector.Within(record.vector)
+	if later && len(f.parts) == 0 && record.empty() {
+		// A key with no cells has no row for a vector, and to save one would raise Collected at a time that is in no log.
+		// So the key stays unmarked, and a write takes the vector from here. Otherwise only a second fold would add it.
+		record.vector = record.vector.Join(vector)
+		record.handled = 0
+		return
+	}
+	if later || len(f.parts) > 0 {
 		record.Merge(f.parts, vector)
 	}
 	if t.unfolded(record) { // a change is marked as it is saved
