@@ -49,7 +49,7 @@ func fill(t *testing.T, address string) (reads [][]string) {
 // follow returns the next cursor, and the entries.
 func follow(t *testing.T, address, cursor string) (next, entries string) {
 	t.Helper()
-	reply := ask(t, address, "CAUSAL", "-", "TIMEOUT", "30000", "XFOLLOW", "thread", cursor).Elements[0]
+	reply := ask(t, address, "XFOLLOW", "thread", cursor)
 	return reply.Elements[0].String(), reply.Elements[1].String()
 }
 
@@ -98,6 +98,10 @@ func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
 				t.Errorf("the cursor %s at %s gives %s again", cursor, node.Name, again)
 			}
 		}
+	}
+	added := patiently(t, nodes[0].Address, "CAUSAL", "XADD", "thread", "*", "says", "more")
+	if _, got := follow(t, nodes[0].Address, end); got != "[["+added+" [says more]]]" {
+		t.Errorf("the old cluster's cursor gives %s after the entry %s", got, added)
 	}
 	if got := patiently(t, nodes[11].Address, "STRONG", "INCREX", "stock", "BYINT", "-5", "LBOUND", "0"); got != "[0 -5]" {
 		t.Errorf("taking all the stock gave %s", got)

@@ -126,21 +126,37 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 	}
 }
 
+func (b backlogs) writeLate(value string) {
+	b.Together(hlc.Regions, func(region int) {
+		for round := range 300 {
+			for shard := range spanShards {
+				b.writers[region].gets(causal, "SET "+b.keyIn(shard, fmt.Sprint("late", round%10))+" "+value, "OK")
+			}
+			b.Sleep(30 * time.Millisecond)
+		}
+	})
+}
+
+func TestBatchesMayPassALeapsTarget(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		withSpans(shape)
+		shape.Limits.LeapWrites = 40
+	}, func(s scene) {
+		b := s.cutAndWrite()
+		b.writeLate("new")
+		b.heal()
+		b.converge()
+		b.expectNoCopy()
+	})
+}
+
 func TestALeapTakesOnlyPartOfALongBacklog(t *testing.T) {
 	stageWith(t, 2, func(shape *Shape) {
 		withSpans(shape)
 		shape.Limits.LeapWrites = 150
 	}, func(s scene) {
 		b := s.cutAndWrite()
-		value := " " + strings.Repeat("v", 200) // so that one window of batches does not pass the target
-		s.Together(hlc.Regions, func(region int) {
-			for round := range 300 {
-				for shard := range spanShards {
-					b.writers[region].gets(causal, "SET "+s.keyIn(shard, fmt.Sprint("late", round%10))+value, "OK")
-				}
-				s.Sleep(30 * time.Millisecond)
-			}
-		})
+		b.writeLate(strings.Repeat("v", 200)) // so that one window of batches does not pass the target
 		var lastWrite hlc.Timestamp
 		b.anyReplica(s.in(us), func(m *regional.Machine) bool {
 			lastWrite = max(lastWrite, m.LastWrite(us))
