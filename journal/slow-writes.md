@@ -68,3 +68,9 @@ Collecting garbage at the same moment in a region gained nothing. A heap of 700 
 Two lanes come nearest with six shards. They take a quarter more CPU, had a p99 of 24 at 550,000, and of over 100 at 400,000 while the host took nine cores away.
 Their slow writes coincide with Go's collector (35%), preemption (23%) and a slow sync (21%).
 At 20,000 ops/s a node still sends 4,300 frames a second, and no setting tried there saved over 2% of the CPU.
+
+## The defaults, against 8e9f96d
+
+Three alternating runs of 15 s at each rate are in [the manual](../docs/performance.md#nine-nodes), as of e5394485. The regression at 200,000 is gone:
+6.2 and 6.8 ms in the quiet pairs, against 9.6 and 9.5. At 400,000 nothing was gained: 16.4 and 17.7, against 16.3 and 16.5.
+The longer strong rounds cost more than we had thought. At 200,000 a strong write's p50 in `us` went from 51 ms to 61 and 63.
