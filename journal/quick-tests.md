@@ -71,6 +71,6 @@ Together, 11 seeds fell from 45 CPU-s to 40, side by side, and 140 scripts from 
 | Keep a table of costs, and run the cheapest | 380 CPU-s for 84% of the tests, but it is a list of 700 names that goes stale |
 | **One test in N, by the length of its name** | 427, 394 and 402 CPU-s for the three thirds. It serves clusters too, and needs nothing in the tests |
 
-N is 3 for the simulator and 6 for clusters, which gives each about five minutes. Raise it as they grow.
-The estimate is 150 s to build, 265 for lint, 260 for unit tests, 110 for sockets, 275 for the simulator and 350 for clusters: 24 minutes.
-The first is a guess, and the others are scaled from runs on a larger machine. The whole has not been timed on two cores.
+N is 3 for the simulator and 6 for clusters, to give each about five minutes at most. Raise it as they grow.
+Pinned to two cores, the default sample passed in 186 s (371 CPU-s) for the simulator, and in 205 s for clusters. So the totals above, from a busy machine, are about 1.5 times too high.
+Add 150 s to build, which is a guess, and 265 for lint, 260 for unit tests and 110 for sockets, which are scaled from CI: about 20 minutes. The whole has not been timed on two cores.
