@@ -21,13 +21,15 @@ const (
 	Purges
 	// Third has all that the changelog lists under version 3.
 	Third
+	// Fourth has all that the changelog lists under version 4.
+	Fourth
 )
 
 // A release runs the versions from Oldest to Newest, which must include the previous release's Newest.
 // It reads what any version since First has stored.
 const (
 	Oldest = Purges
-	Newest = Third
+	Newest = Fourth
 )
 
 // Range is the versions that a node can run, both ends included.
