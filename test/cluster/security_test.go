@@ -245,7 +245,7 @@ func TestUsersAndCertificatesChangeWithoutARestart(t *testing.T) {
 	m.expectNoSecretInLogs()
 }
 
-// One id is used for two commands, and the second is sent again once its user may not read.
+// A write that was made, and one that was refused for its used id, are sent again once their user may not read.
 func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) {
 	t.Parallel()
 	m := newSecureMachines(t)
@@ -258,9 +258,10 @@ func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) 
 	}
 	for _, level := range levels {
 		key := " cart:app:" + level
-		for _, command := range []string{"a INCR" + key, "a SET" + key + " 1", "b INCR" + key, "b DEL" + key, "c SET" + key + " the-later-write"} {
+		for _, command := range []string{"used INCR" + key, "a SET" + key + " 1", "b DEL" + key, "c SET" + key + " the-later-write"} {
 			m.await(app, level+" - ONCE "+command, "<nil>")
 		}
+		m.await(app, level+" - ONCE used SET"+key+" 1", "for a different command")
 		m.await(app, level+" - ONCE b DEL"+key+" cart:unreadable", "<nil>")
 		expectKept(level)
 	}
@@ -269,6 +270,7 @@ func TestAWriteThatWasTakenForARepeatStaysOneAfterAChangeOfRights(t *testing.T) 
 	m.await(app, "GET cart:app:CAUSAL", "NOPERM")
 	for _, level := range levels {
 		m.await(app, level+" - ONCE a SET cart:app:"+level+" 1", "OK")
+		m.await(app, level+" - ONCE used SET cart:app:"+level+" 1", "for a different command")
 		expectKept(level)
 	}
 }

@@ -99,7 +99,7 @@ type Machine struct {
 	effort  table.Effort // of the present entry
 	outcome Outcome
 	command command.Command
-	name    []byte // of its id
+	attempt once.Attempt
 	delta   cell.Delta
 	writer  evaluate.Writer
 }
@@ -254,7 +254,10 @@ func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 	c := &m.expected.command
 	_, id, _ := r.Vector(), r.Blob(), r.Uint()
 	c.Decode(r)
-	m.ledger.Expect(store, c.Key, once.AppendName(nil, id, c.Operation))
+	m.expected.attempt.Decode(r, id, c)
+	for _, name := range m.expected.attempt.Names() {
+		m.ledger.Expect(store, c.Key, name)
+	}
 	evaluate.ReservationIDs(c, func(reserved []byte) { m.book.Expect(store, c.Key, reserved) })
 }
 
@@ -307,7 +310,7 @@ func BarrierOf(encoded []byte) Barrier {
 // Execute encodes a strong operation, with what its region, having settled up
 // to settled, has that the agreed state lacks. A read is evaluated by whoever
 // submitted it, when the merge has been applied.
-func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barrier Barrier) []byte {
+func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barrier Barrier, active version.Number) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 96+2*request.Size())}
 	w.Byte(executeCommand)
 	w.Byte(byte(barrier.Region))
@@ -322,6 +325,7 @@ func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barri
 		w.Blob(request.Once)
 		w.Uint(offer.Founding)
 		request.Command.Encode(&w)
+		once.EncodeUser(&w, request, active)
 	}
 	return w.Bytes
 }
@@ -368,14 +372,11 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 		m.outcome.Refused = true
 		return err
 	}
-	m.name = once.AppendName(m.name[:0], id, c.Operation)
-	var reply []byte
-	var repeated bool
-	if m.inFirstVersion() {
-		reply, repeated = m.recallAsFirst(c.Key, m.name, partial)
-	} else {
-		reply, repeated = m.recall(c.Key, m.name)
+	m.attempt.Decode(r, id, c)
+	if m.outcome.Refused = !m.attempt.Suits(m.version); m.outcome.Refused {
+		return nil
 	}
+	reply, repeated := m.recall(c.Key, &m.attempt, partial)
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
 		if !m.settleDeadline(record, c) {
@@ -389,7 +390,8 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 		if m.outcome.Crowded = evaluate.Crowded(reply); m.outcome.Crowded {
 			return nil
 		}
-		m.ledger.Remember(c.Key, m.name, reply)
+		name, kept := m.attempt.Receipt(reply)
+		m.ledger.Remember(c.Key, name, kept)
 	}
 	m.outcome.Reply = reply
 	return nil

@@ -10,9 +10,11 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
+	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -34,7 +36,7 @@ func (m *Machine) beginEntry() {
 func (m *Machine) offerLarge(key, name string, stamp hlc.Timestamp) Outcome {
 	part := cell.Part{Name: name, Cell: cell.Cell{}.Set(cell.Author{Stamp: stamp}, make([]byte, command.MaxValueBytes))}
 	offer := Offer{Delta: cell.Delta{Key: []byte(key), Parts: []cell.Part{part}}}
-	m.Apply(Execute(&command.Request{Command: command.Command{Operation: command.Exists}}, offer, 0, Barrier{Epoch: 1}))
+	m.Apply(Execute(&command.Request{Command: command.Command{Operation: command.Exists}}, offer, 0, Barrier{Epoch: 1}, version.Newest))
 	return m.Outcome()
 }
 
@@ -98,7 +100,9 @@ func TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt(t *testing.T) {
 			m.beginEntry()
 			m.Apply(DropDeleted(floor, floor, nil))
 			m.markOrphans(m.Record(key), cell.Delta{Key: key, Parts: []cell.Part{{Cell: test.offered}}})
-			if _, marked := m.recall(key, []byte("id")); marked != test.marks {
+			var attempt once.Attempt
+			attempt.Decode(wire.NewReader(nil), []byte("id"), &command.Command{Operation: command.Set})
+			if _, marked := m.recall(key, &attempt, false); marked != test.marks {
 				t.Errorf("the key is marked: %v", marked)
 			}
 		})
@@ -117,7 +121,7 @@ func TestWhatWasSubmittedBeforeAFoundingCountsForNothing(t *testing.T) {
 	}
 	request := &command.Request{Once: []byte("id"), Command: command.Command{Operation: command.Delete, Key: []byte("k")}}
 	for founding := range uint64(3) {
-		m.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key}, Founding: founding}, 0, Barrier{Epoch: 1}))
+		m.Apply(Execute(request, Offer{Delta: cell.Delta{Key: request.Key}, Founding: founding}, 0, Barrier{Epoch: 1}, version.Newest))
 		if m.Outcome().Refused != (founding != 2) {
 			t.Errorf("a write that was checked under founding %d got %+v", founding, m.Outcome())
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -43,7 +44,7 @@ type founding struct {
 // has, is in its stream up to Through. That is a time of the stream's own, in Epoch. The zero Account is no word.
 type Account struct{ Epoch, Through hlc.Timestamp }
 
-// markID is the name of no client's id (see once.AppendName).
+// markID is the name of no client's id (see once.Attempt).
 var markID = []byte{0}
 
 var replyOrphaned = []byte("-UNKNOWN two regions lost their disks, and a strong write to this key came back without its ONCE id; this attempt did nothing, " +
@@ -195,10 +196,20 @@ func (m *Machine) lacksStrongWrite(held, offered cell.Cell) bool {
 	return offered.Unseen(held, m.floor).Has(cell.Strong) || offered.Undeleted().Unseen(held, 0).Has(cell.Strong)
 }
 
-// recall returns the reply that an id first got on a key, or may have.
-func (m *Machine) recall(key, id []byte) (reply []byte, found bool) {
-	if reply, found = m.ledger.Recall(key, id); !found && m.anyMarked && len(id) > 0 {
+// recall answers a write whose id has been used on its key, or may have been. Partial is for recallAsFirst.
+func (m *Machine) recall(key []byte, attempt *once.Attempt, partial bool) (reply []byte, found bool) {
+	for _, name := range attempt.Names() {
+		if m.inFirstVersion() {
+			return m.recallAsFirst(key, name, partial)
+		}
+		if kept, found := m.ledger.Recall(key, name); found {
+			if reply, settled := attempt.Meet(name, kept); settled {
+				return reply, true
+			}
+		}
+	}
+	if m.anyMarked && len(attempt.Names()) > 0 {
 		return m.ledger.Recall(key, markID)
 	}
-	return reply, found
+	return nil, false
 }

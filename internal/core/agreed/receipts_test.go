@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
@@ -41,7 +42,7 @@ func (o *offering) operation(ids int) (encoded []byte) {
 	}
 	o.stamp++
 	offer := Offer{Delta: cell.Delta{Key: o.key, Parts: []cell.Part{{Cell: cell.Cell{}.Set(cell.Author{Stamp: o.stamp}, []byte("v"))}}}}
-	bare := Execute(&command.Request{Command: command.Command{Operation: command.Exists}}, offer, 0, Barrier{Epoch: 1})
+	bare := Execute(&command.Request{Command: command.Command{Operation: command.Exists}}, offer, 0, Barrier{Epoch: 1}, version.Newest)
 	o.Lacking(o.store, o.key, list, func(lacking Receipts) { encoded = WithReceipts(bare, o.key, lacking) })
 	o.store.Sync(o.store.Unsynced())
 	return encoded

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/reservation"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -23,6 +24,7 @@ type reservations struct {
 	expected struct {
 		delta   cell.Delta
 		command command.Command
+		attempt once.Attempt
 	}
 }
 

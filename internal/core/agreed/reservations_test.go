@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
@@ -62,7 +63,7 @@ func (s *shop) encode(line string) []byte {
 	if err != nil {
 		s.t.Fatal(line, err)
 	}
-	return Execute(&command.Request{Command: parsed}, Offer{Delta: cell.Delta{Key: parsed.Key}}, 0, Barrier{Epoch: 1})
+	return Execute(&command.Request{Command: parsed}, Offer{Delta: cell.Delta{Key: parsed.Key}}, 0, Barrier{Epoch: 1}, version.Newest)
 }
 
 func (s *shop) ask(line string) string {

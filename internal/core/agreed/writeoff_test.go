@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 const struck = 2
@@ -23,7 +24,7 @@ func withRegionWrittenOff(t *testing.T) *Machine {
 // Its offer could bring a lost write that has been repeated.
 func TestARegionThatIsWrittenOffOffersNothingUntilItHasBeenVetted(t *testing.T) {
 	m := withRegionWrittenOff(t)
-	read := Execute(&command.Request{Command: command.Command{Operation: command.Exists}}, Offer{}, 0, Barrier{Region: struck, Epoch: 1})
+	read := Execute(&command.Request{Command: command.Command{Operation: command.Exists}}, Offer{}, 0, Barrier{Region: struck, Epoch: 1}, version.Newest)
 	m.Apply(Vetted(struck, 6))
 	if m.Apply(read); !m.Outcome().Refused {
 		t.Error("a vetting for an earlier write-off let it through")

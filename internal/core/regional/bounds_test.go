@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -23,7 +24,7 @@ func (m *Machine) do(t testing.TB, words ...string) Outcome {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.Apply(Write(&command.Request{Command: parsed, Level: command.Eventual}))
+	m.Apply(Write(&command.Request{Command: parsed, Level: command.Eventual}, version.Newest))
 	return m.Outcome()
 }
 

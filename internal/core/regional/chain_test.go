@@ -14,7 +14,7 @@ func causalWrite(t *testing.T, line string, past hlc.Vector) []byte {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Write(&command.Request{Command: parsed, Level: command.Causal, Past: command.Past{Vector: past}})
+	return Write(&command.Request{Command: parsed, Level: command.Causal, Past: command.Past{Vector: past}}, version.Newest)
 }
 
 // The first changes nothing, so the stream does not pass its vector on.

@@ -9,7 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/once"
 )
 
-// receipt is a write's ONCE id, as once.AppendName names it, and the reply that it got. A write with no id has the zero receipt.
+// receipt is a write's ONCE id and the reply that it got, as once.Attempt keeps them. A write with no id has the zero receipt.
 //
 // A region that loses its disks gets its writes back from the others, and must get their ids with them, or a repeat
 // would take effect again. It must get no other ids, or a repeat of a destroyed write would be answered and not applied.
@@ -30,6 +30,11 @@ type receipt struct {
 	returned once.List
 	// published marks a publication, for a purge.
 	published bool
+}
+
+func receiptOf(attempt *once.Attempt, reply []byte) receipt {
+	name, kept := attempt.Receipt(reply)
+	return receipt{id: name, reply: kept}
 }
 
 func (c receipt) encode(w *wire.Writer) {
@@ -91,21 +96,26 @@ func (d *data) scoped(origin hlc.Region, id []byte) []byte {
 	return d.scopedID
 }
 
-// recall returns the reply that an id first got on a key in this region.
-func (d *data) recall(key, id []byte, standsIn bool) (reply []byte, found bool) {
-	if len(id) == 0 {
-		return nil, false
+// recall answers a write whose id has been used on its key in this region, or may have been.
+func (d *data) recall(key []byte, attempt *once.Attempt, standsIn bool) (reply []byte, found bool) {
+	for _, name := range attempt.Names() {
+		row, found := d.ledger.Recall(key, d.scoped(d.region, name))
+		if !found {
+			continue
+		}
+		f, _ := decodeFiled(row) // file wrote it
+		// A stand-in may lack a write that another region has published, and could then give no token for it.
+		if f.doubtful() || (f.via != d.region && standsIn) {
+			return replyDoubtful, true
+		}
+		if reply, settled := attempt.Meet(name, f.reply); settled {
+			return reply, true
+		}
 	}
-	row, found := d.ledger.Recall(key, d.scoped(d.region, id))
-	f, _ := decodeFiled(row) // file wrote it, if it was found
-	// A stand-in may lack a write that another region has published, and could then give no token for it.
-	if found && (f.doubtful() || (f.via != d.region && standsIn)) {
-		return replyDoubtful, true
-	}
-	if !found && d.marked(key) {
+	if len(attempt.Names()) > 0 && d.marked(key) {
 		return replyOrphaned, true
 	}
-	return f.reply, found
+	return nil, false
 }
 
 // remember files the receipt of a write that has just entered the table.

@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
@@ -23,11 +24,19 @@ import (
 // incrementOnce returns the reply to an eventual INCR with an id.
 func (m *Machine) incrementOnce(key, id string) string {
 	parsed, _ := command.Parse([][]byte{[]byte("INCR"), []byte(key)})
-	m.Apply(Write(&command.Request{Command: parsed, Once: []byte(id)}))
+	m.Apply(Write(&command.Request{Command: parsed, Once: []byte(id)}, version.Newest))
 	return strings.Trim(string(m.Outcome().Reply), ":\r\n")
 }
 
-func incrementName(id string) []byte { return once.AppendName(nil, []byte(id), command.Increment) }
+func incrementName(id string) []byte {
+	request := command.Request{Command: command.Command{Operation: command.Increment}, Once: []byte(id)}
+	var user wire.Writer
+	once.EncodeUser(&user, &request, version.Newest)
+	var attempt once.Attempt
+	attempt.Decode(wire.NewReader(user.Bytes), request.Once, &request.Command)
+	name, _ := attempt.Receipt(nil)
+	return name
+}
 
 // holdsID reports whether the ledger that serves has one region's id, and not in doubt.
 func (m *Machine) holdsID(origin hlc.Region, key, id string) bool {
@@ -497,7 +506,7 @@ func TestATableCannotTellHowMuchOfACountATokenNames(t *testing.T) {
 		m := servingMachine(t, us)
 		add := func(amount string) hlc.Vector {
 			parsed, _ := command.Parse([][]byte{[]byte("INCRBY"), []byte("k"), []byte(amount)})
-			m.Apply(Write(&command.Request{Command: parsed}))
+			m.Apply(Write(&command.Request{Command: parsed}, version.Newest))
 			return m.Outcome().Vector
 		}
 		token, _ = add(named), add(later)
@@ -525,7 +534,7 @@ func TestWhatAReceiptCosts(t *testing.T) {
 	without, _ := measure("")
 	with, stored := measure(strings.Repeat("i", idBytes))
 	t.Logf("a record of the stream has %d bytes without an id and %d with; a row of the ledger has %d", without, with, stored)
-	if with-without > idBytes+replyBytes+3 || stored > keyBytes+idBytes+replyBytes+26 {
+	if with-without > idBytes+replyBytes+12 || stored > keyBytes+idBytes+replyBytes+35 {
 		t.Error("a receipt costs more than is documented")
 	}
 }

@@ -5,16 +5,15 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // expectWrite starts to fetch a local write's key, its id, and the rows that it needs of a large collection.
 func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 	c := &m.expected
-	_, _, id := decodeWrite(r, c)
-	if len(id) > 0 {
-		m.expectedID = once.AppendName(append(m.expectedID[:0], byte(m.region)), id, c.Operation) // as in scoped
+	decodeWrite(r, c, &m.expectedAttempt)
+	for _, name := range m.expectedAttempt.Names() {
+		m.expectedID = append(append(m.expectedID[:0], byte(m.region)), name...) // as in scoped
 		m.data.ledger.Expect(store, c.Key, m.expectedID)
 	}
 	large := m.data.table.Expect(store, c.Key)

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/once"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -44,9 +45,10 @@ type Machine struct {
 	command  command.Command
 	expected command.Command // apart from that, as an entry may enter the log while another is applied
 	writer   evaluate.Writer
-	name     []byte // of the command's id
+	attempt  once.Attempt
 
-	expectedID []byte // as the ledger names it
+	expectedAttempt once.Attempt
+	expectedID      []byte // as the ledger names it
 }
 
 // Outcome is the result of a command.

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -36,7 +37,7 @@ func (m *Machine) increment(t testing.TB, key string, past hlc.Vector) hlc.Vecto
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal, Past: command.Past{Vector: past}}))
+	m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal, Past: command.Past{Vector: past}}, version.Newest))
 	if m.Outcome().Refused {
 		t.Fatalf("a write that depends on %v was refused", past)
 	}

@@ -20,7 +20,7 @@ func TestTheFirstVersionsPublicationsAreToldFromItsWeakerWrites(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal}))
+		m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal}, version.Newest))
 		want = append(want, false)
 	}
 	publish := func(key, name string, change func(cell.Cell, cell.Author) cell.Cell) {
@@ -66,4 +66,17 @@ func TestACommandThatTheLogsVersionLacksIsRefused(t *testing.T) {
 		}
 	}
 	m.increment(t, "n", hlc.Vector{})
+}
+
+// The attempt that was sent first is the one that arrives after the upgrade.
+func TestAnAttemptFromBeforeVersion4DoesNotFollowItsRepeat(t *testing.T) {
+	m := servingMachine(t, us)
+	increment := command.Command{Operation: command.Increment, Key: []byte("n"), Number: 1}
+	request := &command.Request{Command: increment, Once: []byte("id"), User: "shop"}
+	m.Apply(Write(request, version.Fourth))
+	first := string(m.Outcome().Reply)
+	m.Apply(Write(request, version.Third))
+	if late := m.Outcome(); first != ":1\r\n" || !late.Refused {
+		t.Errorf("the attempts got %q and %+v", first, late)
+	}
 }

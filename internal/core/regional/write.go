@@ -14,8 +14,8 @@ import (
 
 // Write encodes a causal or eventual write. Both are stamped above their token.
 // Only one that needs its past depends on that, which must then be within the frontier.
-func Write(request *command.Request) []byte {
-	w := wire.Writer{Bytes: make([]byte, 0, 40+len(request.Once)+request.Size())}
+func Write(request *command.Request, active version.Number) []byte {
+	w := wire.Writer{Bytes: make([]byte, 0, 40+len(request.Once)+len(request.User)+request.Size())}
 	w.Byte(writeCommand)
 	w.Stamp(request.Past.Vector.Latest())
 	if w.Bool(request.NeedsPast()); request.NeedsPast() {
@@ -23,21 +23,23 @@ func Write(request *command.Request) []byte {
 	}
 	w.Blob(request.Once)
 	request.Command.Encode(&w)
+	once.EncodeUser(&w, request, active)
 	return w.Bytes
 }
 
-func decodeWrite(r *wire.Reader, c *command.Command) (above hlc.Timestamp, dependencies hlc.Vector, id []byte) {
+func decodeWrite(r *wire.Reader, c *command.Command, attempt *once.Attempt) (above hlc.Timestamp, dependencies hlc.Vector, id []byte) {
 	if above = r.Stamp(); r.Bool() {
 		dependencies = r.Vector()
 	}
 	id = r.Blob()
 	c.Decode(r)
+	attempt.Decode(r, id, c)
 	return above, dependencies, id
 }
 
 func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) error {
 	c := &m.command
-	above, dependencies, id := decodeWrite(r, c)
+	above, dependencies, id := decodeWrite(r, c, &m.attempt)
 	above = max(above, m.chain.past.Latest())
 	dependencies = dependencies.Join(m.chain.past)
 	if err := c.CheckVersion(m.version); err != nil {
@@ -48,7 +50,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 		return nil
 	}
 	spansGap := m.streams.SpansGap(dependencies) || (len(id) > 0 && m.streams.HasGap(m.region))
-	if spansGap && !acrossGaps {
+	if spansGap && !acrossGaps || !m.attempt.Suits(m.version) {
 		m.outcome = refused
 		return nil
 	}
@@ -58,8 +60,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 	}
 	record := m.Record(c.Key)
 	defer m.data.effort.Add(record)
-	m.name = once.AppendName(m.name[:0], id, c.Operation)
-	reply, repeated := m.data.recall(c.Key, m.name, m.repair.standIn.active)
+	reply, repeated := m.data.recall(c.Key, &m.attempt, m.repair.standIn.active)
 	if !repeated {
 		author := m.settleDeadline(record, c.Key)
 		var parts []cell.Part
@@ -67,7 +68,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 			m.outcome = Outcome{Refused: true, Crowded: true}
 			return nil
 		}
-		answered := receipt{id: m.name, reply: reply}
+		answered := receiptOf(&m.attempt, reply)
 		m.commit(record, cell.Delta{Key: c.Key, Parts: parts}, answered, author.Stamp, dependencies)
 		if m.OnWrite != nil && len(parts) > 0 {
 			m.OnWrite(encoded, author)

@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -35,7 +36,7 @@ func TestARememberedComparisonHidesNoStrongWrite(t *testing.T) {
 		return &command.Request{Command: parsed, Level: level}
 	}
 	agree := func(field any) {
-		r.agreed.Apply(agreed.Execute(set(command.Strong, field), agreed.Offer{Delta: cell.Delta{Key: key}}, 0, agreed.Barrier{Epoch: 1}))
+		r.agreed.Apply(agreed.Execute(set(command.Strong, field), agreed.Offer{Delta: cell.Delta{Key: key}}, 0, agreed.Barrier{Epoch: 1}, version.Newest))
 	}
 	publish := func() {
 		lacking := r.agreed.Record(key).Beyond(r.regional.Record(key))
@@ -54,13 +55,13 @@ func TestARememberedComparisonHidesNoStrongWrite(t *testing.T) {
 	for field := range 2 * fewElements {
 		agree(field)
 	}
-	r.regional.Apply(regional.Write(set(command.Causal, "mine"))) // so that the two copies always differ
+	r.regional.Apply(regional.Write(set(command.Causal, "mine"), version.Newest)) // so that the two copies always differ
 	expect("before any publication", true)
 	publish()
 	expect("once the region has it all", false)
 	agree("late")
 	expect("once the strong log has brought another write", true)
-	r.regional.Apply(regional.Write(set(command.Causal, "more")))
+	r.regional.Apply(regional.Write(set(command.Causal, "more"), version.Newest))
 	expect("once the region has changed something else", true)
 	publish()
 	expect("once the region has that too", false)

@@ -157,7 +157,7 @@ func (r *Replica) compareAndOffer(c *Call) {
 	if barrier.Through > r.Frontier.Abroad()[r.region] {
 		r.Frontier.Need(r.region, barrier.Through)
 	}
-	operation := agreed.Execute(c.Request, offer, settled, barrier)
+	operation := agreed.Execute(c.Request, offer, settled, barrier, r.Peers.Version())
 	if len(operation) > consensus.MaxCommandBytes {
 		c.FailAt(errTooLarge, call.PastAfter(c.Request, command.Past{Vector: ours.Vector()}, r.region))
 		return

@@ -325,7 +325,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		}
 	}
 	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
-	write, chained := r.withLinks(c, regional.Write(c.Request))
+	write, chained := r.withLinks(c, regional.Write(c.Request, r.Peers.Version()))
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // The simulator's events take no time, so deletions that are answered at one instant were
@@ -63,7 +64,7 @@ func TestMachinesThatHoldAnEntryOfManyWideDeletionsStartAndAgree(t *testing.T) {
 			held := n.Replica(0)
 			for index := range carts {
 				request := parse(command.Eventual, "DEL", fmt.Sprint(index))
-				held.Logs()[0].Submit(regional.Write(&request), n.Clock.Elapsed()+time.Second, func(consensus.ProposalResult) {
+				held.Logs()[0].Submit(regional.Write(&request, version.Newest), n.Clock.Elapsed()+time.Second, func(consensus.ProposalResult) {
 					if answered, deleted[index] = answered+1, !held.Regional().Outcome().Deferred; deleted[index] {
 						count++
 					}

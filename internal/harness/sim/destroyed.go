@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // The world knows which writes have no copy left. This file finds them in the clients' record.
@@ -22,8 +23,11 @@ type sentWrite struct {
 
 func (r *run) noteAttempt(id int, region hlc.Region, request *command.Request) {
 	if request.Level != command.Strong && request.Operation.Writes() {
-		sent := sentWrite{region, string(regional.Write(request))}
-		r.attempts[sent] = append(r.attempts[sent], id)
+		forms := []string{string(regional.Write(request, version.Third)), string(regional.Write(request, version.Fourth))}
+		for _, form := range slices.Compact(forms) {
+			sent := sentWrite{region, form}
+			r.attempts[sent] = append(r.attempts[sent], id)
+		}
 	}
 }
 

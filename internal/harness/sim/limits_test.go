@@ -70,7 +70,7 @@ func TestScopeOfOnce(t *testing.T) {
 		first := s.visit(us)
 		first.gets(strong, "ONCE a INCR agreed", "1")
 		s.visit(ap).gets(strong, "ONCE a INCR agreed", "1")
-		s.visit(ap).gets(strong, "ONCE a INCRBY agreed 100", "1") // the command is not compared
+		s.visit(ap).gets(strong, "ONCE a INCRBY agreed 100", "ERR")
 		first.gets(strong, "ONCE b SET agreed 9 IFEQ 2", "nil")
 		first.gets(strong, "INCR agreed", "2")
 		first.gets(strong, "ONCE b SET agreed 9 IFEQ 2", "nil")
@@ -97,16 +97,18 @@ func TestARepeatTellsNoValueToOneWhoMayNotRead(t *testing.T) {
 			first.gets(level, "ONCE a INCRBY "+count+" 42", "42")
 			first.gets(level, "ONCE b SET "+note+" first", "OK")
 			first.gets(level, "ONCE c SET "+note+" later", "OK")
-			first.gets(level, "ONCE a SET "+count+" 7", "OK")
-			first.gets(level, "ONCE d INCRBY "+count+" 1", "8")
+			first.gets(level, "ONCE a SET "+count+" 7", "ERR")
+			first.gets(level, "ONCE d INCRBY "+count+" 1", "43")
 			for _, machine := range s.in(us) {
 				again := s.visitAt(machine)
-				again.gets(level, "ONCE a SET "+count+" 7", "OK")
-				again.gets(level, "ONCE a DEL "+count, "OK") // a repeat of the SET
+				again.gets(level, "ONCE a SET "+count+" 7", "ERR")
+				again.gets(level, "ONCE a DEL "+count, "ERR")
 				again.gets(level, "ONCE b SET "+note+" first", "OK")
 				again.gets(level, "ONCE a INCRBY "+count+" 42", "42")
 			}
-			first.gets(level, "ONCE e INCRBY "+count+" 0", "8")
+			first.gets(level, "ONCE e INCRBY "+count+" 0", "43")
+			first.user = "writer"
+			first.gets(level, "ONCE a DEL "+count, "1")
 			first.gets(level, "GET "+note, "later")
 		}
 	})

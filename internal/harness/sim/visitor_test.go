@@ -24,6 +24,7 @@ type visitor struct {
 	scene
 	machine *world.Machine
 	past    command.Past
+	user    string
 }
 
 // visit returns a client of a region, with no token.
@@ -49,6 +50,7 @@ func (v *visitor) ask(level command.Level, line string) string {
 	}
 	request := parse(level, words...)
 	request.Past, request.Once, request.Timeout = v.past, []byte(once), 2*time.Second
+	request.User = v.user
 	response := v.machine.Call(&request)
 	v.Tracef("visitor", "at %v: %v %.60s -> %.60q %v", v.machine, level, line, response.Reply, response.Error)
 	if response.HasPast() {

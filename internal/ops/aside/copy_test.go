@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -44,7 +45,7 @@ func receiveSpan(t *testing.T, into *regional.Machine, origin hlc.Region, key st
 	if err != nil {
 		t.Fatal(err)
 	}
-	sender.Apply(regional.Write(&command.Request{Command: set, Level: command.Eventual}))
+	sender.Apply(regional.Write(&command.Request{Command: set, Level: command.Eventual}, version.Newest))
 	view := store.Freeze()
 	defer view.Close()
 	merge := sender.BeginMerge(view, epoch, target, 1<<20, 100)
