@@ -31,6 +31,8 @@ type request struct {
 	block time.Duration // unless zero, each attempt ends with BLOCK and what is left of this
 	// inShard is a key of the shard that the command is for, if the word after its name is not.
 	inShard string
+	// spent is how much of the client's timeout went on merging its tokens.
+	spent time.Duration
 }
 
 // key returns a key that leads to the request's shard.
@@ -60,7 +62,7 @@ func (r *request) namesSeveralKeys() bool {
 }
 
 // attempt is one sending of a request. Its connection fills in the outcome and
-// delivers it to done, exactly once.
+// delivers it to done, exactly once unless it is withdrawn.
 type attempt struct {
 	node    *node
 	sent    time.Time
@@ -69,9 +71,10 @@ type attempt struct {
 	// deadline is the call's.
 	deadline time.Time
 	done     chan<- *attempt
-	// These are set if it has BLOCK.
-	block time.Duration
-	own   *connection
+	block    time.Duration // unless zero, it has its connection to itself
+
+	connection       *connection
+	taken, withdrawn bool // the connection's mutex guards these
 
 	reply resp.Value
 	err   *Error

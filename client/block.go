@@ -58,16 +58,16 @@ func (s *spares) closeUnused() {
 // sendBlocking gives an attempt what is left of the call's BLOCK.
 func (k *call) sendBlocking(a *attempt) {
 	a.block = max(k.block-a.sent.Sub(k.began), time.Millisecond)
-	a.own = a.node.spares.take()
-	if a.own == nil {
-		a.own = connect(k.client.ctx, k.client.dial, a.node.address)
+	own := a.node.spares.take()
+	if own == nil {
+		own = connect(k.client.ctx, k.client.dial, a.node.address)
 	}
-	a.own.send(a, &k.request)
+	own.send(a, &k.request)
 }
 
 // hangUp tells nodes that nobody waits for the call's remaining attempts.
 func (k *call) hangUp() {
 	for _, a := range k.inFlight {
-		a.own.end(errNotNeeded)
+		a.connection.end(errNotNeeded)
 	}
 }

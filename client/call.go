@@ -59,18 +59,23 @@ func (c *Client) execute(ctx context.Context, r request) (resp.Value, error) {
 		return resp.Value{}, ErrClosed
 	}
 	began, own := time.Now(), c.flowOf(&r)
+	deadline := began.Add(r.block + c.timeout - r.spent)
+	if !deadline.After(began) {
+		return resp.Value{}, ErrUnavailable.saying("the call had no time left")
+	}
 	probe, refusal := own.admit(began)
 	if refusal != nil {
 		return resp.Value{}, refusal
 	}
 	defer own.leave()
-	k := call{request: r, client: c, flow: own, began: began, deadline: began.Add(r.block + c.timeout), free: true, probe: probe}
+	k := call{request: r, client: c, flow: own, began: began, deadline: deadline, free: true, probe: probe}
 	if sooner, has := ctx.Deadline(); has && sooner.Before(k.deadline) {
 		k.deadline = sooner
 	}
 	k.margin = min(k.deadline.Sub(began)/8, 250*time.Millisecond)
 	k.takeWorkspace()
 	defer k.releaseWorkspace()
+	defer k.withdraw()
 	if r.block > 0 {
 		defer k.hangUp()
 	}
@@ -108,8 +113,8 @@ func (k *call) step(ctx context.Context) (ended bool, err error) {
 
 func (k *call) onFinished(finished *attempt) (ended bool, err error) {
 	k.inFlight = slices.DeleteFunc(k.inFlight, func(a *attempt) bool { return a == finished })
-	if finished.own != nil {
-		finished.node.spares.put(finished.own)
+	if finished.block > 0 {
+		finished.node.spares.put(finished.connection)
 	}
 	if finished.err == nil {
 		k.noteSuccess(finished)
@@ -311,6 +316,15 @@ func (k *call) noteRefusal(failed *attempt, now time.Time) {
 	}
 }
 
+// withdraw keeps the attempts that still wait in this process from being sent, and reports whether that was all of them.
+func (k *call) withdraw() (all bool) {
+	all = true
+	for _, a := range k.inFlight {
+		all = a.connection.withdraw(a) && all
+	}
+	return all
+}
+
 // verdict is the error of a call that did not succeed. interruption is what cut it short, if anything did.
 func (k *call) verdict(interruption error) error {
 	failure := k.failure
@@ -318,7 +332,7 @@ func (k *call) verdict(interruption error) error {
 		failure = ErrUnavailable.saying("no node answered in time")
 	}
 	// A refusal speaks only for its own attempt, so it cannot lift the doubt about another.
-	if k.once != "" && (k.doubt || len(k.inFlight) > 0) {
+	if k.once != "" && (k.doubt || !k.withdraw()) {
 		failure = &Error{Class: ErrUnknown.Class, Once: k.once, token: failure.token,
 			Message: fmt.Sprintf("the write may have taken effect; the last failure was %s %s", failure.Class, failure.Message)}
 	}

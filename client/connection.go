@@ -36,6 +36,7 @@ type connection struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	wake    chan struct{}
+	socket  net.Conn // nil until dialled
 
 	// Every call looks at these to choose a connection, so they are read without the mutex. They follow waiting.
 	waitingCount atomic.Int32
@@ -46,17 +47,18 @@ type connection struct {
 	readAt, repliedAt time.Time
 
 	// Requests and replies wake nobody while they hold mutex. That can take a system call, and others would queue up.
-	mutex  sync.Mutex
-	socket net.Conn // nil until dialled
-	unsent []byte
-	// unsentBy is the earliest deadline of the calls that have something in unsent.
-	unsentBy time.Time
-	waiting  []waiter
+	mutex   sync.Mutex
+	waiting []waiter
+	taken   int    // this many of waiting, from the first, have gone to the writing goroutine
+	unsent  []byte // the requests of the rest
+	// outgrown is set while unsent is the tail of a buffer that is too large to keep.
+	outgrown bool
 }
 
 type waiter struct {
 	*attempt
 	prefixed bool
+	size     int // of its request
 }
 
 // dialer returns a socket that is ready for commands.
@@ -66,6 +68,10 @@ type dialer func(ctx context.Context, address string) (net.Conn, error)
 // to one, where a weaker write's id is unknown, so that its repeat would count again.
 func (c *Client) dial(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := c.login.Dial(ctx, address)
+	refusal, _ := errors.AsType[login.Refusal](err)
+	if parseError([]byte(refusal)).Is(ErrWrongPassword) && c.region.Load() != nil {
+		return nil, login.Refusal("NOAUTH the cluster no longer accepts this user and password")
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +133,7 @@ func (c *connection) setWaiting(waiting []waiter) {
 }
 
 func (c *connection) send(a *attempt, r *request) {
+	a.connection = c
 	if refusal := c.enqueue(a, r); refusal != nil {
 		a.err = refusal
 		a.done <- a
@@ -147,29 +154,42 @@ func (c *connection) enqueue(a *attempt, r *request) *Error {
 	if len(c.waiting) >= maxWaiting || len(c.unsent) >= maxUnsentBytes {
 		return ErrOverloaded.saying("too many requests are waiting for " + c.address)
 	}
-	if len(c.unsent) == 0 || a.deadline.Before(c.unsentBy) {
-		c.unsentBy = a.deadline
-	}
+	before := len(c.unsent)
 	c.unsent = r.appendTo(c.unsent, a.timeout, a.block)
-	c.setWaiting(append(c.waiting, waiter{a, r.level != ""}))
+	c.setWaiting(append(c.waiting, waiter{a, r.level != "", len(c.unsent) - before}))
 	return nil
+}
+
+// withdraw keeps an attempt from being sent, and reports false if it is too late for that.
+func (c *connection) withdraw(a *attempt) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	a.withdrawn = !a.taken
+	return a.withdrawn
 }
 
 // Read reads the socket, and fails once the node has been silent for too long. To move the socket's deadline for
 // each reply would cost more than the reply, so it is set early, and put off whenever it comes.
+//
+// A read whose deadline has passed does not look at the socket. So the last replyGrace is always a read of its own:
+// after a pause of this process, that finds the replies that came meanwhile.
 func (c *connection) Read(buffer []byte) (int, error) {
-	for {
+	for lastLook := false; ; {
 		count, err := c.socket.Read(buffer)
 		c.readAt = time.Now()
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
 		left := c.patienceLeft(c.readAt)
-		if left <= 0 {
+		if left <= 0 && lastLook {
 			return 0, err
 		}
 		// No attempt that comes to be first meanwhile is overdue sooner than silenceLimit.
-		c.socket.SetReadDeadline(c.readAt.Add(min(left, silenceLimit)))
+		wait := min(left, silenceLimit) - replyGrace
+		if lastLook = wait <= 0; lastLook {
+			wait = replyGrace
+		}
+		c.socket.SetReadDeadline(c.readAt.Add(wait))
 	}
 }
 
@@ -200,11 +220,9 @@ func (c *connection) run(dial dialer) {
 		return
 	}
 	context.AfterFunc(c.ctx, func() { discard(socket) })
-	c.mutex.Lock()
 	c.socket = socket
-	c.mutex.Unlock()
 	c.repliedAt = time.Now()
-	socket.SetReadDeadline(c.repliedAt.Add(silenceLimit))
+	socket.SetReadDeadline(c.repliedAt.Add(silenceLimit - replyGrace))
 	go func() { c.end(c.writeRequests()) }()
 	c.end(c.readReplies())
 }
@@ -232,17 +250,49 @@ func (c *connection) writeRequests() error {
 		}
 		// A write costs as much as several calls. So callers that are ready to run go first, and their requests share it.
 		runtime.Gosched()
-		c.mutex.Lock()
-		batch, c.unsent = c.unsent, batch[:0]
-		deadline := c.unsentBy
-		c.mutex.Unlock()
-		if err := c.write(batch, deadline); err != nil {
-			return err
+		for more := true; more; {
+			var deadline time.Time
+			batch, deadline, more = c.take(batch[:0])
+			if err := c.write(batch, deadline); err != nil {
+				return err
+			}
 		}
-		if cap(batch) > keptBytes {
+		if cap(batch) > 2*keptBytes {
 			batch = nil
 		}
 	}
+}
+
+// take fills a batch with the next requests, drops those that were withdrawn, and returns their earliest deadline.
+// It takes little at a time, so that the rest can still be withdrawn while a node is slow to read.
+func (c *connection) take(batch []byte) (_ []byte, deadline time.Time, more bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next, rest := c.taken, c.unsent
+	for ; next < len(c.waiting) && len(batch) < keptBytes; next++ {
+		w := c.waiting[next]
+		if !w.withdrawn {
+			if len(batch) == 0 || w.deadline.Before(deadline) {
+				deadline = w.deadline
+			}
+			batch = append(batch, rest[:w.size]...)
+			w.taken = true
+			c.waiting[c.taken] = w
+			c.taken++
+		}
+		rest = rest[w.size:]
+	}
+	c.setWaiting(slices.Delete(c.waiting, c.taken, next))
+	switch {
+	case len(rest) > 0:
+		c.unsent = rest
+		c.outgrown = true
+	case c.outgrown || cap(c.unsent) > keptBytes:
+		c.unsent, c.outgrown = nil, false
+	default:
+		c.unsent = c.unsent[:0]
+	}
+	return batch, deadline, len(rest) > 0
 }
 
 var errTooLate = errors.New("a request waited here until long after its deadline, as if this process had been paused")
@@ -276,23 +326,31 @@ func (c *connection) readReplies() error {
 	}
 }
 
+// errLoggedOut ends a connection whose user was removed. The node refuses all that follows on it, even if the user is
+// put back. A new connection finds out whether that has happened.
+var errLoggedOut = errors.New("the node has logged this connection out")
+
 // match gives a reply to the oldest attempt, which then waits no more.
 func (c *connection) match(reply resp.Value) (*attempt, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.waiting) == 0 {
+	if c.taken == 0 {
 		return nil, fmt.Errorf("the node said, unasked: %.200s", reply)
 	}
 	first := c.waiting[0]
 	switch {
 	case reply.Kind == resp.Error:
 		first.err = parseError(reply.Bytes)
+		if first.err.Is(ErrNoAuth) {
+			return nil, errLoggedOut
+		}
 	case first.prefixed && (len(reply.Elements) != 2 || len(reply.Elements[1].Bytes) == 0):
 		return nil, errors.New("a reply came without a token")
 	default:
 		first.reply = reply
 	}
 	c.waiting[0] = waiter{}
+	c.taken--
 	c.setWaiting(c.waiting[1:])
 	return first.attempt, nil
 }
@@ -300,10 +358,11 @@ func (c *connection) match(reply resp.Value) (*attempt, error) {
 func (c *connection) failWaiting() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	refused := errors.Is(context.Cause(c.ctx), errLoggedOut)
 	for _, w := range c.waiting {
-		w.err, w.lost = c.failure(), c.socket != nil
+		w.err, w.lost = c.failure(), w.taken && !refused
 		w.done <- w.attempt
 	}
 	c.setWaiting(nil)
-	c.unsent = nil
+	c.taken, c.unsent = 0, nil
 }

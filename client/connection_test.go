@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -96,6 +97,31 @@ func TestAConnectionIsKeptWhileItsNodeGoesOnAnswering(t *testing.T) {
 			if answered.err != nil {
 				t.Fatalf("attempt %d ended with %v", number, answered.err)
 			}
+		}
+	})
+}
+
+// pausedSocket is that of a process which stands still in its first read, until the read's deadline has passed.
+type pausedSocket struct {
+	net.Conn
+	pause sync.Once
+}
+
+func (s *pausedSocket) Read(buffer []byte) (int, error) {
+	s.pause.Do(func() { time.Sleep(2 * silenceLimit) })
+	return s.Conn.Read(buffer)
+}
+
+func TestAPausedClientTakesTheReplyThatCameMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		c := connect(t.Context(), func(context.Context, string) (net.Conn, error) { return &pausedSocket{Conn: near}, nil }, "node")
+		sent, done := time.Now(), make(chan *attempt, 1)
+		c.send(&attempt{sent: sent, deadline: sent.Add(time.Hour), done: done}, &request{words: []string{"PING"}})
+		far.Read(make([]byte, 100))
+		io.WriteString(far, "+PONG\r\n")
+		if answered := <-done; answered.err != nil {
+			t.Errorf("the attempt ended with %v", answered.err)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"time"
 
-	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/security/token"
 )
 
@@ -59,13 +58,8 @@ type queue struct {
 
 // atHomeIn returns the regions in which a request does not wait for its token.
 func (r *request) atHomeIn() uint8 {
-	if r.level == Eventual && (r.once == "" || !r.replaces()) {
+	if r.level == Eventual && r.once == "" {
 		return token.Everywhere
 	}
 	return token.AtHomeIn(r.token)
-}
-
-func (r *request) replaces() bool {
-	syntax := command.SyntaxNamed([]byte(r.words[0]))
-	return syntax == nil || syntax.Operation.Replaces()
 }

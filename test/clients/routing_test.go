@@ -113,10 +113,14 @@ func failsFastWhileACutOrAnOverloadLasts(t *testing.T, d *driver) {
 		code, _, _ := strings.Cut(trouble, " ")
 		level := map[string]string{"NOQUORUM": strong, "OVERLOADED": causal}[code]
 		began := time.Now()
+		var first sync.Once
 		together(30, func(int) {
 			got := s.call(level, "set", "key", "value")
 			// An overload ends with its first victim. The last few calls could pay for their retries, and would go on.
-			r.setData(succeed)
+			first.Do(func() {
+				got.fails(code)
+				r.setData(succeed)
+			})
 			if got.Code != "" {
 				got.fails(code)
 			}
@@ -160,24 +164,28 @@ func keepsTravellersOffOtherSessionsConnections(t *testing.T, d *driver) {
 	}
 }
 
-// An eventual SET waits for its token, and an eventual addition does not.
-func keepsAdditionsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
+// Every eventual write waits for its token. An eventual read does not, nor does a write that has none.
+func keepsOtherCallsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
 	signer := token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
 	abroad := string(signer.Append(nil, command.Past{Vector: hlc.Vector{5, 7}, Complete: 0b010}))
 	healed := make(chan struct{})
+	waits := func(q request) bool { return q.token == abroad && q.words[0] != "GET" }
 	r := startRegion(t, func(q request) string {
-		if q.words[0] == "SET" {
+		if waits(q) {
 			<-healed
 		}
 		return array(bulk("1"), bulk(abroad))
 	})
 	r.setHolders([]int{0})
 	c := r.connect(t, d)
-	calls := slices.Repeat([][]any{{"set", "key", "value"}}, 10)
-	calls = append(calls, []any{"sAdd", "key", "member"}, []any{"zIncrBy", "key", "member", 1})
+	calls := slices.Repeat([][]any{{"set", "key", "value"}, {"incrBy", "key", 1}}, 10)
+	calls = append(calls, []any{"get", "key"}, []any{"incrBy", "views", 1})
 	var running sync.WaitGroup
 	for number, call := range calls {
 		s := c.session(abroad)
+		if call[1] == "views" {
+			s = c.session()
+		}
 		running.Go(func() { s.call(eventual, call[0].(string), call[1:]...) })
 		await(t, "the call has come", func() bool { return len(r.requests()) > number })
 		time.Sleep(20 * time.Millisecond) // so that its connection counts as stalled
@@ -185,10 +193,10 @@ func keepsAdditionsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
 	requests := r.requests()
 	close(healed)
 	running.Wait()
-	for _, addition := range requests {
-		ahead := func(q request) bool { return q.words[0] == "SET" && q.connection == addition.connection }
-		if addition.words[0] != "SET" && slices.ContainsFunc(requests, ahead) {
-			t.Errorf("%s was sent behind a SET: %+v", addition.words[0], requests)
+	for _, free := range requests {
+		ahead := func(q request) bool { return waits(q) && q.connection == free.connection }
+		if !waits(free) && slices.ContainsFunc(requests, ahead) {
+			t.Errorf("%s was sent behind a write that waits: %+v", free.words[0], requests)
 		}
 	}
 }

@@ -9,15 +9,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/model/slot"
 )
 
-// A script returns a node's reply to a request as it goes on the wire, or hangUp. It may take its time.
+// A script returns a node's reply to a request as it goes on the wire, or hangUp, or endless. It may take its time.
 type script func(request) string
 
 const hangUp = ""
+
+// endless begins a reply whose bytes keep coming, too slowly for it to end.
+const endless = "*2\r\n$1000000\r\n"
 
 // region is three nodes that follow a script. Their tokens are sets of bits, in hexadecimal.
 type region struct {
@@ -125,7 +129,11 @@ func (r *region) serve(origin request, socket net.Conn) {
 			if reply == hangUp {
 				socket.Close()
 			}
-			socket.Write([]byte(reply))
+			_, err := socket.Write([]byte(reply))
+			for reply == endless && err == nil {
+				time.Sleep(20 * time.Millisecond)
+				_, err = socket.Write([]byte("x"))
+			}
 		}()
 	}
 }

@@ -247,6 +247,12 @@ export class Call {
     }
   }
 
+  /** Drops the attempts that still wait in this process, so that none is sent once the call has ended. */
+  private withdraw(): void {
+    if (this.inFlight.length === 0) return;
+    for (const attempt of this.inFlight.filter((each) => each.connection.withdraw(each))) this.retire(attempt);
+  }
+
   private inDoubt(): boolean {
     return this.request.once !== undefined && (this.doubt || this.inFlight.length > 0);
   }
@@ -258,6 +264,7 @@ export class Call {
     if (!cause || (cause.code === "UNKNOWN" && once === undefined)) {
       cause = new TidemarkError("UNAVAILABLE", "no node answered in time");
     }
+    this.withdraw();
     if (!this.inDoubt()) return cause;
     // A refusal speaks only for its own attempt, so it cannot lift the doubt about another.
     const detail = `the write may have taken effect; the last failure was ${cause.message}`;
@@ -278,6 +285,7 @@ export class Call {
     this.request.signal?.removeEventListener("abort", this);
     this.region.calls.delete(this);
     this.flow.leave();
+    this.withdraw();
     for (const attempt of this.inFlight) {
       if (attempt.blockMs > 0) attempt.connection.end("nobody waits for this reply");
     }

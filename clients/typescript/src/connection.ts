@@ -17,7 +17,7 @@ const SPARE_MS = 30_000;
 const MAX_WAITING = 4096;
 const MAX_UNSENT_SIZE = 16 << 20;
 
-/** One sending of a request. Its connection tells its call of the outcome, exactly once, and never during `send`. */
+/** One sending of a request. Unless it is withdrawn, its call is told of the outcome once, and never during `send`. */
 export interface Attempt {
   readonly call: {
     tooLate(): boolean;
@@ -120,11 +120,23 @@ export class Connection {
     if (this.unsent.length === 1) process.nextTick(this.flush);
   }
 
-  /** Gives the connection up, and fails all that wait on it. */
-  end(cause: unknown): void {
+  /** Keeps an attempt from being sent, and gives false if it is too late for that. */
+  withdraw(attempt: Attempt): boolean {
+    const index = this.unsent.indexOf(attempt);
+    if (index < 0) return false;
+    this.unsent.splice(index, 1);
+    this.unsentSize -= sizeOf(attempt);
+    return true;
+  }
+
+  /** Gives the connection up, and fails all that wait on it. `refused` means that the node runs none of them. */
+  end(cause: unknown, refused = false): void {
     if (this.failure) return;
     const detail = `${this.node.address}: ${cause instanceof Error ? cause.message : String(cause)}`;
-    const failure = isReplyError(cause) ? parseError(cause.message) : new TidemarkError("UNAVAILABLE", detail);
+    let failure = isReplyError(cause) ? parseError(cause.message) : new TidemarkError("UNAVAILABLE", detail);
+    if (failure.code === "WRONGPASS" && this.dialer.region !== undefined) {
+      failure = new TidemarkError("NOAUTH", "the cluster no longer accepts this user and password");
+    }
     this.failure = failure;
     clearInterval(this.watchdog);
     this.dialer.open.delete(this);
@@ -132,7 +144,7 @@ export class Connection {
     const { unanswered, unsent } = this;
     this.unanswered = [];
     this.unsent = [];
-    for (const attempt of unanswered) attempt.call.onFailure(attempt, failure, true);
+    for (const attempt of unanswered) attempt.call.onFailure(attempt, failure, !refused);
     for (const attempt of unsent) attempt.call.onFailure(attempt, failure, false);
   }
 
@@ -186,8 +198,11 @@ export class Connection {
       },
       (error: unknown) => {
         if (!isReplyError(error)) return this.end(error);
+        const failure = parseError(error.message);
+        // That lasts even if the user is put back. A new connection finds out whether it has been.
+        if (failure.code === "NOAUTH") return this.end("the node has logged this connection out", true);
         const awaited = this.settle(attempt);
-        if (awaited) call.onFailure(attempt, parseError(error.message), false);
+        if (awaited) call.onFailure(attempt, failure, false);
       },
     );
   }

@@ -39,7 +39,7 @@ export async function ranked<Value extends Bytes, Result>(
   read: (at: Reads<Value>) => Promise<Result>,
 ): Promise<Ranked<Result>> {
   const began = performance.now();
-  const times = timesOf(choices, Math.min(sender.region.timeoutMs, sender.deadline() - began));
+  const times = timesOf(choices, sender.deadline() - began);
   let failure = new TidemarkError("ERR", "a ranked read needs at least one choice");
   for (const [rank, { level, freshMs }] of choices.entries()) {
     const timeMs = times[rank]!;

@@ -2,7 +2,7 @@ import { TidemarkError } from "./errors.js";
 import { changes, FOLLOW_BLOCK_MS, outlast, type Changes, type ChangesOptions } from "./feed.js";
 import { asBoolean, asEntries, asList, asPairs, asScore, asScored, asText, scoreText } from "./replies.js";
 import type { Entry, Scored } from "./replies.js";
-import type { Bytes, Level, Reply } from "./request.js";
+import { owned, type Bytes, type Level, type Reply } from "./request.js";
 import type { Sender } from "./sender.js";
 
 /** Picks entries of a stream. */
@@ -87,10 +87,14 @@ export class Reads<Value extends Bytes = string> {
   }
 
   /** Lists the region's keys, some perhaps twice. It reads the disk, so it is for tools. It cannot be strong. */
-  async *scan({ match, type }: ScanOptions = {}): AsyncGenerator<Value, void> {
+  scan({ match, type }: ScanOptions = {}): AsyncGenerator<Value, void> {
     const options: Bytes[] = ["COUNT", "1000"];
-    if (match !== undefined) options.push("MATCH", match);
+    if (match !== undefined) options.push("MATCH", owned(match));
     if (type !== undefined) options.push("TYPE", type);
+    return this.scanWith(options);
+  }
+
+  private async *scanWith(options: Bytes[]): AsyncGenerator<Value, void> {
     let cursor = "0";
     do {
       const [next, keys] = asList(await this.sender.read(this.level, ["SCAN", cursor, ...options], 0, null));
@@ -153,10 +157,18 @@ export class Reads<Value extends Bytes = string> {
    * Yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty. It outlasts errors
    * that may pass, and tells `onError` of them. To end it while it waits, abort the signal given to `session.with`.
    */
-  async *follow(
+  follow(
     key: Bytes,
     cursor = "0",
     { onError }: Pick<ChangesOptions, "onError"> = {},
+  ): AsyncGenerator<Batch<Value>, void> {
+    return this.followFrom(owned(key), cursor, onError);
+  }
+
+  private async *followFrom(
+    key: Bytes,
+    cursor: string,
+    onError: ChangesOptions["onError"],
   ): AsyncGenerator<Batch<Value>, void> {
     for (;;) {
       const batch = await outlast(() => this.xFollow(key, cursor, { count: 1000, blockMs: FOLLOW_BLOCK_MS }), onError);
@@ -170,7 +182,7 @@ export class Reads<Value extends Bytes = string> {
    * this session finds each change or a later one. Errors and ending are as for `follow`. It cannot be strong.
    */
   changes(options: ChangesOptions = {}): AsyncGenerator<Changes<Value>, void> {
-    return changes(this.sender, this.level, options);
+    return changes(this.sender, this.level, { ...options, match: owned(options.match) });
   }
 
   async sIsMember(key: Bytes, member: Bytes): Promise<boolean> {

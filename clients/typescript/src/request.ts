@@ -8,6 +8,11 @@ export type Bytes = string | Buffer;
 /** An integer comes as its decimal digits, since a number cannot hold them all. */
 export type Reply = Bytes | null | Reply[];
 
+/** A caller may reuse its buffer as soon as a method has returned, but attempts are written later. */
+export function owned<Word extends Bytes | undefined>(word: Word): Word {
+  return Buffer.isBuffer(word) ? (Buffer.from(word) as Word) : word;
+}
+
 /** What a call sends, the same at every attempt but for its TIMEOUT and BLOCK. */
 export interface Request {
   words: Bytes[];
@@ -55,13 +60,11 @@ export function laneOf(request: Request): Lane {
   return request.freshMs === undefined ? READ_LANE : FRESH_LANE;
 }
 
-const ADDITIONS: ReadonlySet<unknown> = new Set(["INCRBY", "HINCRBY", "XADD", "SADD", "ZINCRBY"]);
 const WITH_SEVERAL_KEYS: ReadonlySet<unknown> = new Set(["MGET", "DEL", "EXISTS"]);
 
 /** Has a bit for each region in which the request does not wait for its token. */
 export function homesOf(request: Request): number {
-  const onlyReadsOrAdds = request.once === undefined || ADDITIONS.has(request.words[0]);
-  if (request.token === undefined || (request.level === "eventual" && onlyReadsOrAdds)) return EVERYWHERE;
+  if (request.token === undefined || (request.level === "eventual" && request.once === undefined)) return EVERYWHERE;
   return atHomeIn(request.token);
 }
 

@@ -2,7 +2,7 @@ import { newOnceId } from "./doubts.js";
 import { TidemarkError } from "./errors.js";
 import type { Region } from "./region.js";
 import { asList, asText } from "./replies.js";
-import type { Bytes, Level, Reply, Request } from "./request.js";
+import { owned, type Bytes, type Level, type Reply, type Request } from "./request.js";
 import { joinTokens, MAX_HELD, MAX_MERGED, type Past } from "./tokens.js";
 
 /** The most that a call which has succeeded spends on merging its session's tokens. */
@@ -26,10 +26,10 @@ export class Sender {
     return new Sender(this.region, this.past, { ...this.settings, ...changes });
   }
 
-  /** When a call that begins now must end, apart from the client's own timeout. */
+  /** When a call that begins now must end. */
   deadline(): number {
-    const { deadline = Infinity, timeoutMs } = this.settings;
-    return timeoutMs === undefined ? deadline : Math.min(deadline, performance.now() + timeoutMs);
+    const { deadline = Infinity, timeoutMs = Infinity } = this.settings;
+    return Math.min(deadline, performance.now() + Math.min(timeoutMs, this.region.timeoutMs));
   }
 
   /** `shard` is for a command whose second word is no key. It is null if any node will do. */
@@ -63,6 +63,7 @@ export class Sender {
     const { past, region } = this;
     const { binary, choiceMs, signal } = this.settings;
     const key = checkWords(words);
+    words = words.map(owned);
     const shard = given === undefined ? region.routes.shardOf(key) : (given ?? undefined);
     const freshMs = once === undefined ? this.settings.freshMs : undefined;
     const deadline = Math.min(this.deadline() + blockMs, this.settings.deadline ?? Infinity);
@@ -121,7 +122,7 @@ export class Sender {
     try {
       while (this.past.tokens.length > MAX_MERGED && performance.now() < deadline) {
         this.past.shortening ??= this.shortenOnce(deadline);
-        await this.past.shortening;
+        await waitUntil(deadline, this.past.shortening);
       }
     } catch (error) {
       if (!(error instanceof TidemarkError)) throw error;
@@ -135,6 +136,13 @@ export class Sender {
       this.past.shortening = undefined;
     }
   }
+}
+
+/** Waits for work that another call may have begun, with more time than this one has. */
+function waitUntil(deadline: number, work: Promise<void>): Promise<void> {
+  let timer: NodeJS.Timeout;
+  const expiry = new Promise<void>((resolve) => (timer = setTimeout(resolve, deadline - performance.now())));
+  return Promise.race([work, expiry]).finally(() => clearTimeout(timer));
 }
 
 /** Returns the key. The library would send a missing value as an empty one, and spread an array over several words. */

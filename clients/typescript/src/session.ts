@@ -22,7 +22,7 @@ export class Session<Value extends Bytes = string> {
     return new Commands(this.sender, "causal");
   }
 
-  /** Calls that use whatever the nearest copy holds. Writes that replace or remove still wait as causal ones do. */
+  /** Reads that use whatever the nearest copy holds. Writes wait for the session's token, as causal ones do. */
   get eventual(): Commands<Value> {
     return new Commands(this.sender, "eventual");
   }

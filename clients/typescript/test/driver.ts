@@ -47,7 +47,9 @@ function resultOf(value: unknown): unknown {
 
 function invoke(commands: object, order: Order): unknown {
   const method = Reflect.get(commands, order.method) as (...args: unknown[]) => unknown;
-  const result = method.apply(commands, (order.args ?? []).map(argumentOf));
+  const args = (order.args ?? []).map(argumentOf);
+  const result = method.apply(commands, args);
+  for (const reused of args) if (Buffer.isBuffer(reused)) reused.fill("x");
   return result instanceof Promise ? result : keep(order, result);
 }
 

@@ -21,9 +21,10 @@ class Attempt:
     # While its call waits, it has one of these. Only with a connection can it have reached the node.
     dial: Dial | None = None
     connection: Connection | None = None
+    moved: float = 0.0  # when a part of its request or reply last got through
 
     def due(self) -> float:
-        return self.sent + max(_SILENCE_LIMIT, self.block + self.timeout + _REPLY_GRACE)
+        return max(self.sent + _SILENCE_LIMIT, max(self.sent + self.block + self.timeout, self.moved) + _REPLY_GRACE)
 
     def fileno(self) -> int:
         if self.connection:
@@ -39,13 +40,14 @@ class Attempt:
             self.dial.abandon()
 
 
-def wait_for_any(attempts: list[Attempt], seconds: float) -> Attempt | None:
-    """Returns an attempt whose dial is over or whose reply has begun, or None once the time is up."""
-    if len(attempts) == 1 and attempts[0].connection:
-        return attempts[0] if attempts[0].connection.readable.poll(max(seconds, 0) * 1000) else None
-    readable = select.poll()
+def wait_for_any(attempts: list[Attempt], seconds: float) -> list[Attempt]:
+    """Returns the attempts that can go on, or none once the time is up."""
+    milliseconds = max(seconds, 0) * 1000
+    if len(attempts) == 1 and (only := attempts[0].connection) and not only.unsent:
+        return attempts[:] if only.readable.poll(milliseconds) else []
+    waiting = select.poll()
     by_descriptor = {attempt.fileno(): attempt for attempt in attempts}
-    for descriptor in by_descriptor:
-        readable.register(descriptor, select.POLLIN)
-    events = readable.poll(max(seconds, 0) * 1000)
-    return by_descriptor[events[0][0]] if events else None
+    for descriptor, attempt in by_descriptor.items():
+        sending = attempt.connection and attempt.connection.unsent
+        waiting.register(descriptor, select.POLLOUT if sending else select.POLLIN)
+    return [by_descriptor[descriptor] for descriptor, _ in waiting.poll(milliseconds)]

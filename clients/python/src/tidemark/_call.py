@@ -1,11 +1,13 @@
 from __future__ import annotations
 
+import math
 import time
 from typing import TYPE_CHECKING, Any
 
 from ._attempt import Attempt, wait_for_any
 from ._connection import Connection
 from ._errors import (
+    NoAuthError,
     NoQuorumError,
     OverloadedError,
     TidemarkError,
@@ -81,17 +83,23 @@ class Call:
                 attempt.abandon()
 
     def _step(self) -> None:
-        """Waits for one thing to happen, and acts on it."""
+        """Waits for something to happen, and acts on it."""
         until = min(self._wake_at, self._deadline, *map(Attempt.due, self._in_flight))
         ready = wait_for_any(self._in_flight, until - time.monotonic())
         if self._region.dialer.closed:
             raise self._verdict(closed_error())
-        if ready is None:
-            self._on_timer(time.monotonic())
-        elif ready.connection:
-            self._receive(ready, ready.connection)
-        else:
-            self._send(ready)
+        for attempt in ready:
+            if attempt.connection and not attempt.connection.unsent:
+                self._receive(attempt, attempt.connection)
+            else:
+                self._send(attempt)
+            if self._reply is not None:
+                return
+            attempt.moved = time.monotonic()
+        # An attempt that keeps moving must put off neither the next one nor the deadline.
+        now = time.monotonic()
+        if not ready or now >= min(self._wake_at, self._deadline):
+            self._on_timer(now)
 
     def _on_timer(self, now: float) -> None:
         for attempt in self._in_flight:
@@ -173,13 +181,16 @@ class Call:
         self._send(attempt)
 
     def _send(self, attempt: Attempt) -> None:
-        """Sends an attempt if it can have a connection. Otherwise it dials, and is called again once that is over."""
+        """Sends what it can of an attempt, or dials. It is called again once the attempt can go on."""
         dial = attempt.dial
         attempt.dial = None
         try:
-            attempt.connection = dial.result() if dial else attempt.node.take(self._request.once is not None)
-            if attempt.connection:
-                attempt.connection.send(self._request.packed(attempt.timeout, attempt.block), self._too_late)
+            if not attempt.connection:
+                attempt.connection = dial.result() if dial else attempt.node.take(self._request.once is not None)
+            if connection := attempt.connection:
+                if not connection.unsent:
+                    connection.unsent = memoryview(self._request.packed(attempt.timeout, attempt.block))
+                connection.flush(self._too_late)
             else:
                 attempt.dial = Dial(attempt.node)
         except TidemarkError as error:
@@ -190,13 +201,21 @@ class Call:
     def _receive(self, attempt: Attempt, connection: Connection) -> None:
         failure = None
         try:
+            if not connection.gather():
+                return
             reply = connection.receive()
             if not reply or (self._request.level and not (type(reply) is list and len(reply) == 2 and reply[1])):
                 raise UnavailableError("a reply came without a token")
         except TidemarkError as error:
             failure = error
         now = time.monotonic()
-        if not isinstance(failure, UnavailableError):
+        if isinstance(failure, NoAuthError):
+            # That lasts even if the user is put back. A new connection finds out whether it has been.
+            attempt.connection = None
+            connection.close()
+            attempt.node.close_unused(math.inf)
+            failure = UnavailableError("the node has logged this connection out")
+        elif not isinstance(failure, UnavailableError):
             attempt.connection = None
             attempt.node.give_back(connection, now)
         if failure:

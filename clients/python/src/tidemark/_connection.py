@@ -12,12 +12,10 @@ from typing import Any
 import redis
 from redis.connection import DefaultParser
 
-from ._errors import UnavailableError, closed_error, parse_error
+from ._errors import NoAuthError, UnavailableError, WrongPasswordError, closed_error, parse_error
 from ._replies import encode
 from ._request import Word, pack
 from ._stream import SOCKET_TIMEOUT, Stream
-
-_PIECE_BYTES = 64 << 10
 
 
 class _Parser(DefaultParser):  # type: ignore[misc, valid-type]  # which class that is depends on hiredis
@@ -46,18 +44,29 @@ class Connection:
         self.readable = select.poll()
         self.readable.register(opened, select.POLLIN)
         self.idle_since = 0.0
+        self.unsent = memoryview(b"")  # of the attempt's request
         self._stream = Stream(opened)
         self._wire: redis.Connection = _Wire(host, port, self._stream)
 
-    def send(self, packed: bytes, too_late: Callable[[], bool]) -> None:
-        """Looks at the time between pieces, since a node may be slow to read."""
-        for start in range(0, len(packed), _PIECE_BYTES):
+    def flush(self, too_late: Callable[[], bool]) -> None:
+        """Sends as much of the request as the socket takes without waiting."""
+        while self.unsent:
             if too_late():
                 raise UnavailableError("the deadline is long past, as if this process had been paused")
             try:
-                self._stream.sendall(packed[start : start + _PIECE_BYTES])
+                sent = self._stream.send_some(self.unsent)
             except OSError as error:
-                raise UnavailableError(f"{self._wire.host}:{self._wire.port}: {error}") from error
+                raise self._broken(error) from error
+            if not sent:
+                return
+            self.unsent = self.unsent[sent:] or memoryview(b"")  # an empty view would keep the request alive
+
+    def gather(self) -> bool:
+        """Tells whether the whole reply has come, so that receive will not wait."""
+        try:
+            return self._stream.gather()
+        except (OSError, ValueError) as error:
+            raise self._broken(error) from error
 
     def receive(self) -> Any:
         try:
@@ -65,11 +74,18 @@ class Connection:
         except redis.ResponseError as error:
             raise parse_error(str(error)) from None
         except (redis.RedisError, ValueError) as error:
-            raise UnavailableError(f"{self._wire.host}:{self._wire.port}: {error}") from error
+            raise self._broken(error) from error
 
     def ask(self, *words: Word) -> Any:
-        self.send(pack(list(map(encode, words))), lambda: False)
+        """Waits for the reply, and so is only for a dial."""
+        try:
+            self._stream.sendall(pack(list(map(encode, words))))
+        except OSError as error:
+            raise self._broken(error) from error
         return self.receive()
+
+    def _broken(self, cause: Exception) -> UnavailableError:
+        return UnavailableError(f"{self._wire.host}:{self._wire.port}: {cause}")
 
     def close(self) -> None:
         self._wire.disconnect()
@@ -115,10 +131,18 @@ class Dialer:
             except (OSError, UnicodeError, redis.RedisError) as error:
                 raise UnavailableError(f"{host}:{port}: {error}") from error
             if self._password:
-                connection.ask("AUTH", self._user, self._password)
+                self._log_in(connection, self._password)
             self._admit(connection, connection.ask("INFO", "server"))
             on_failure.pop_all()
             return connection
+
+    def _log_in(self, connection: Connection, password: str) -> None:
+        try:
+            connection.ask("AUTH", self._user, password)
+        except WrongPasswordError:
+            if self._region is None:
+                raise
+            raise NoAuthError("the cluster no longer accepts this user and password") from None
 
     def _admit(self, connection: Connection, info: bytes) -> None:
         """An address may come to lead abroad, where a weaker write's id is unknown, so its repeat would count again."""

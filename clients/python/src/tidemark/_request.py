@@ -30,7 +30,6 @@ STRONG_LANE = Lane(0.4, 2.0, 4)
 _FRESH_LANE = Lane(0.4, 1.0, 1)
 _BLOCK_LANE = Lane(0.25, 1.0, 1)
 
-_ADDITIONS = {b"INCRBY", b"HINCRBY", b"XADD", b"SADD", b"ZINCRBY"}
 _WITH_SEVERAL_KEYS = {b"MGET", b"DEL", b"EXISTS"}
 
 
@@ -62,7 +61,7 @@ class Request:
         """Lengths of time count only by their magnitude, so that the number of flows is bounded."""
         name = self.words[0]
         shard = -1 if name in _WITH_SEVERAL_KEYS and len(self.words) > 2 else self.shard
-        never_waits = self.level == "eventual" and (self.once is None or name in _ADDITIONS)
+        never_waits = self.level == "eventual" and self.once is None
         choice = None
         if self.choice_time is not None:
             choice = (int(self.choice_time * 1000).bit_length(), (self.fresh_ms or 0).bit_length())

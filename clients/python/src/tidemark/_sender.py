@@ -64,7 +64,7 @@ class Sender:
             raise InvalidError("the command needs at least one key")
         if shard == _BY_KEY:
             shard = self.region.routes.shard_of(encoded[1])
-        deadline = min(time.monotonic() + self.timeout + block, self.deadline)
+        deadline = min(time.monotonic() + min(self.timeout, self.region.timeout) + block, self.deadline)
         fresh_ms = self.fresh_ms if once is None else None
         sent = self.past.tokens
         try:

@@ -27,7 +27,7 @@ class Session(Generic[Value]):
         self.causal = Commands(sender, "causal", convert)
         """Calls that act on everything that the session has written or seen."""
         self.eventual = Commands(sender, "eventual", convert)
-        """Calls that use whatever the nearest copy holds. Writes that replace or remove wait as causal ones do."""
+        """Reads that use whatever the nearest copy holds. Writes wait for the session's token, as causal ones do."""
 
     @property
     def token(self) -> str:

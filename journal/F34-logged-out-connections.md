@@ -1,0 +1,14 @@
+# F34: clients kept connections that a node had logged out
+
+**Found by** an independent test of the clients, on real processes.
+
+**How it showed.** A user was removed and put back. For 4 s afterwards, 16 of 20 calls got `NOAUTH`.
+
+**Cause.** The node makes such a connection a stranger's for good, and all three clients went on using it.
+
+**Fix.** `NOAUTH` ends the connection, and its calls try new ones. None is in doubt, since the node refuses all that follows on it.
+If the user is still gone, the new login fails. A client that has logged in before reports that as `NOAUTH`, as it did on the old connection.
+
+**Test.** The shared case `logged out` in `test/clients`.
+
+**Cost.** Each call of a removed user dials once.

@@ -1,0 +1,103 @@
+package clients
+
+import (
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+)
+
+// A driver whose language has buffers overwrites each one as soon as its method has returned.
+func ownsItsArguments(t *testing.T, d *driver) {
+	r := startRegion(t, firstThen(noQuorum, array(bulk("OK"), bulk("1"))))
+	inBuffer := func(text string) object { return object{"hex": hex.EncodeToString([]byte(text))} }
+	r.connect(t, d).session().call(causal, "set", inBuffer("key"), inBuffer("value")).is("null")
+	for _, q := range r.requests() {
+		if !slices.Equal(q.words, []string{"SET", "key", "value"}) {
+			t.Errorf("an attempt was %+v", q)
+		}
+	}
+}
+
+// The leader's new connections are ready only once another node has done the write.
+func dropsAnAttemptThatWaitsWhenItsCallEnds(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	s := r.connect(t, d).session()
+	ended := make(chan struct{})
+	var heldUp sync.Map
+	r.setRest(func(q request) string {
+		if q.node == 0 && q.words[0] == "INFO" {
+			heldUp.Store(q.connection, true)
+			<-ended
+		}
+		return r.asUsual(q)
+	})
+	s.call(causal, "set", "key", "value").is("null")
+	close(ended)
+	refreshes := r.refreshes.Load()
+	await(t, "the routes have been refreshed", func() bool { return r.refreshes.Load() >= refreshes+3 })
+	for _, q := range r.requests() {
+		if _, late := heldUp.Load(q.connection); late {
+			t.Errorf("this came afterwards: %+v", q)
+		}
+	}
+}
+
+func waitsForNoEndlessReply(t *testing.T, d *driver) {
+	r := startRegion(t, firstThen(endless, array(bulk("whole"), bulk("1"))))
+	s := r.connect(t, d).session()
+	s.call(causal, "get", "key").is(`"whole"`)
+	r.setData(always(endless))
+	s.with(briefly).call(causal, "get", "key").fails("UNAVAILABLE")
+}
+
+// A strong attempt would get two seconds, if the call had that long.
+func countsTheMergingOfTokensInItsTimeout(t *testing.T, d *driver) {
+	const timeoutMs, leftMs = 10_000, 1900
+	r := startRegion(t, succeed)
+	c := d.connect(t, options{Addresses: []string{r.listeners[0].Addr().String()}, TimeoutMs: timeoutMs})
+	delay := sync.OnceFunc(func() { time.Sleep(milliseconds(timeoutMs - leftMs)) })
+	r.setRest(func(q request) string {
+		if q.words[0] == "MERGETOKENS" {
+			delay()
+		}
+		return r.asUsual(q)
+	})
+	var tokens []string
+	for bit := range 17 {
+		tokens = append(tokens, tokenOf(1<<bit))
+	}
+	got := c.session(tokens...).call(strong, "get", "key")
+	if len(r.requests()) == 0 {
+		got.fails("UNAVAILABLE") // a busy machine has used up the rest
+	}
+	for _, q := range r.requests() {
+		if allowedMs, _ := strconv.Atoi(q.options["TIMEOUT"]); allowedMs > leftMs {
+			t.Errorf("with at most %d ms left, an attempt was %+v", leftMs, q)
+		}
+	}
+}
+
+// A node refuses everything on a connection whose user was removed, even once the user is back.
+func leavesConnectionsThatWereLoggedOut(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	r.setHolders([]int{0})
+	s := r.connect(t, d).session()
+	logOut := func() {
+		opened := int(r.connections.Load())
+		r.setData(func(q request) string {
+			if q.connection <= opened {
+				return refusal("NOAUTH Authentication required")
+			}
+			return succeed(q)
+		})
+	}
+	s.call(causal, "set", "key", "value").is("null")
+	logOut()
+	s.call(causal, "set", "key", "value").is("null")
+	r.setRest(always(refusal("WRONGPASS there is no such user")))
+	logOut()
+	s.call(causal, "set", "key", "value").fails("NOAUTH")
+}
