@@ -330,6 +330,8 @@ func (k *call) verdict(interruption error) error {
 	failure := k.failure
 	if failure == nil || failure.Is(ErrUnknown) && k.once == "" {
 		failure = ErrUnavailable.saying("no node answered in time")
+	} else if failure.loggedOut {
+		failure = ErrNoAuth.saying(failure.Message)
 	}
 	// A refusal speaks only for its own attempt, so it cannot lift the doubt about another.
 	if k.once != "" && (k.doubt || !k.withdraw()) {

@@ -207,7 +207,9 @@ func (c *connection) failure() *Error {
 	if refusal, refused := errors.AsType[login.Refusal](context.Cause(c.ctx)); refused {
 		return parseError([]byte(refusal))
 	}
-	return ErrUnavailable.saying(fmt.Sprintf("%s: %v", c.address, context.Cause(c.ctx)))
+	failure := ErrUnavailable.saying(fmt.Sprintf("%s: %v", c.address, context.Cause(c.ctx)))
+	failure.loggedOut = errors.Is(context.Cause(c.ctx), errLoggedOut)
+	return failure
 }
 
 func (c *connection) run(dial dialer) {
@@ -358,9 +360,9 @@ func (c *connection) match(reply resp.Value) (*attempt, error) {
 func (c *connection) failWaiting() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	refused := errors.Is(context.Cause(c.ctx), errLoggedOut)
 	for _, w := range c.waiting {
-		w.err, w.lost = c.failure(), w.taken && !refused
+		w.err = c.failure()
+		w.lost = w.taken && !w.err.loggedOut
 		w.done <- w.attempt
 	}
 	c.setWaiting(nil)

@@ -16,6 +16,8 @@ type Error struct {
 
 	// token is set if the error tells of a key's state. The session takes it as it would a reply's.
 	token string
+	// loggedOut marks the ErrUnavailable of a connection that got NOAUTH, which stands if no other can be opened.
+	loggedOut bool
 }
 
 // Only ErrUnknown leaves open whether a write took effect. After any error that

@@ -8,6 +8,7 @@
 
 **Fix.** `NOAUTH` ends the connection, and its calls try new ones. None is in doubt, since the node refuses all that follows on it.
 If the user is still gone, the new login fails. A client that has logged in before reports that as `NOAUTH`, as it did on the old connection.
+So does a call that can open no new connection. The first form of the fix said `UNAVAILABLE` there, which a test of reloading caught.
 
 **Test.** The shared case `logged out` in `test/clients`.
 

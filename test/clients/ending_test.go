@@ -84,7 +84,7 @@ func countsTheMergingOfTokensInItsTimeout(t *testing.T, d *driver) {
 func leavesConnectionsThatWereLoggedOut(t *testing.T, d *driver) {
 	r := startRegion(t, succeed)
 	r.setHolders([]int{0})
-	s := r.connect(t, d).session()
+	s := d.connect(t, options{Addresses: []string{r.listeners[0].Addr().String()}, Password: "secret"}).session()
 	logOut := func() {
 		opened := int(r.connections.Load())
 		r.setData(func(q request) string {
@@ -97,7 +97,12 @@ func leavesConnectionsThatWereLoggedOut(t *testing.T, d *driver) {
 	s.call(causal, "set", "key", "value").is("null")
 	logOut()
 	s.call(causal, "set", "key", "value").is("null")
-	r.setRest(always(refusal("WRONGPASS there is no such user")))
+	r.setRest(func(q request) string {
+		if q.words[0] == "AUTH" {
+			return refusal("WRONGPASS there is no such user")
+		}
+		return r.asUsual(q)
+	})
 	logOut()
 	s.call(causal, "set", "key", "value").fails("NOAUTH")
 }

@@ -1,5 +1,6 @@
 import type { Attempt } from "./connection.js";
-import { abortedError, closedError, cutOffError, saysCutOff, TidemarkError } from "./errors.js";
+import { abortedError, closedError, cutOffError, removedUserError, saysCutOff } from "./errors.js";
+import { LoggedOutError, TidemarkError } from "./errors.js";
 import type { Flow } from "./flow.js";
 import { jittered } from "./measures.js";
 import type { Node } from "./node.js";
@@ -264,6 +265,7 @@ export class Call {
     if (!cause || (cause.code === "UNKNOWN" && once === undefined)) {
       cause = new TidemarkError("UNAVAILABLE", "no node answered in time");
     }
+    if (cause instanceof LoggedOutError) cause = removedUserError();
     this.withdraw();
     if (!this.inDoubt()) return cause;
     // A refusal speaks only for its own attempt, so it cannot lift the doubt about another.

@@ -1,7 +1,7 @@
 import { connect, type Socket } from "node:net";
 import type { ConnectionOptions } from "node:tls";
 import { Command, Redis } from "ioredis";
-import { parseError, TidemarkError } from "./errors.js";
+import { LoggedOutError, parseError, removedUserError, TidemarkError } from "./errors.js";
 import type { Node } from "./node.js";
 import type { Bytes, Reply } from "./request.js";
 
@@ -129,14 +129,14 @@ export class Connection {
     return true;
   }
 
-  /** Gives the connection up, and fails all that wait on it. `refused` means that the node runs none of them. */
-  end(cause: unknown, refused = false): void {
+  /** Gives the connection up, and fails all that wait on it. */
+  end(cause: unknown): void {
     if (this.failure) return;
     const detail = `${this.node.address}: ${cause instanceof Error ? cause.message : String(cause)}`;
     let failure = isReplyError(cause) ? parseError(cause.message) : new TidemarkError("UNAVAILABLE", detail);
-    if (failure.code === "WRONGPASS" && this.dialer.region !== undefined) {
-      failure = new TidemarkError("NOAUTH", "the cluster no longer accepts this user and password");
-    }
+    if (failure.code === "WRONGPASS" && this.dialer.region !== undefined) failure = removedUserError();
+    const refused = cause instanceof LoggedOutError; // the node runs none of those that wait
+    if (refused) failure = cause;
     this.failure = failure;
     clearInterval(this.watchdog);
     this.dialer.open.delete(this);
@@ -200,7 +200,7 @@ export class Connection {
         if (!isReplyError(error)) return this.end(error);
         const failure = parseError(error.message);
         // That lasts even if the user is put back. A new connection finds out whether it has been.
-        if (failure.code === "NOAUTH") return this.end("the node has logged this connection out", true);
+        if (failure.code === "NOAUTH") return this.end(new LoggedOutError());
         const awaited = this.settle(attempt);
         if (awaited) call.onFailure(attempt, failure, false);
       },

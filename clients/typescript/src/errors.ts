@@ -60,6 +60,17 @@ export function cutOffError(): TidemarkError {
   );
 }
 
+/** Of a connection that got NOAUTH, which stands if no other can be opened. */
+export class LoggedOutError extends TidemarkError {
+  constructor() {
+    super("UNAVAILABLE", "the node has logged this connection out");
+  }
+}
+
+export function removedUserError(): TidemarkError {
+  return new TidemarkError("NOAUTH", "the cluster no longer accepts this user and password");
+}
+
 export function closedError(): TidemarkError {
   return new TidemarkError("CLOSED", "the client is closed");
 }

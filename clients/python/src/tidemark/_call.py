@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 from ._attempt import Attempt, wait_for_any
 from ._connection import Connection
 from ._errors import (
+    LoggedOutError,
     NoAuthError,
     NoQuorumError,
     OverloadedError,
@@ -15,6 +16,7 @@ from ._errors import (
     UnknownError,
     closed_error,
     cut_off_error,
+    removed_user_error,
     says_cut_off,
 )
 from ._flow import Flow
@@ -214,7 +216,7 @@ class Call:
             attempt.connection = None
             connection.close()
             attempt.node.close_unused(math.inf)
-            failure = UnavailableError("the node has logged this connection out")
+            failure = LoggedOutError("the node has logged this connection out")
         elif not isinstance(failure, UnavailableError):
             attempt.connection = None
             attempt.node.give_back(connection, now)
@@ -297,6 +299,8 @@ class Call:
         cause = interruption or self._failure
         if cause is None or (isinstance(cause, UnknownError) and once is None):
             cause = UnavailableError("no node answered in time")
+        elif isinstance(cause, LoggedOutError):
+            cause = removed_user_error()
         if once is None or not self._in_doubt():
             return cause
         # A refusal speaks only for its own attempt, so it cannot lift the doubt about another.

@@ -12,7 +12,7 @@ from typing import Any
 import redis
 from redis.connection import DefaultParser
 
-from ._errors import NoAuthError, UnavailableError, WrongPasswordError, closed_error, parse_error
+from ._errors import UnavailableError, WrongPasswordError, closed_error, parse_error, removed_user_error
 from ._replies import encode
 from ._request import Word, pack
 from ._stream import SOCKET_TIMEOUT, Stream
@@ -142,7 +142,7 @@ class Dialer:
         except WrongPasswordError:
             if self._region is None:
                 raise
-            raise NoAuthError("the cluster no longer accepts this user and password") from None
+            raise removed_user_error() from None
 
     def _admit(self, connection: Connection, info: bytes) -> None:
         """An address may come to lead abroad, where a weaker write's id is unknown, so its repeat would count again."""

@@ -54,6 +54,10 @@ class UnavailableError(TidemarkError):
     passing = True
 
 
+class LoggedOutError(UnavailableError):
+    """Of a connection that got NOAUTH, which stands if no other can be opened."""
+
+
 class BadTokenError(TidemarkError):
     """The session holds a token that this cluster did not issue, so all its calls will fail."""
 
@@ -125,6 +129,10 @@ def cut_off_error() -> TidemarkError:
     return NoQuorumError(
         "this region is cut off from the majority, and the call did nothing; retry later, or use a weaker level"
     )
+
+
+def removed_user_error() -> TidemarkError:
+    return NoAuthError("the cluster no longer accepts this user and password")
 
 
 def closed_error() -> TidemarkError:
