@@ -16,6 +16,7 @@ import (
 	"github.com/quayside/tidemark/client"
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
 // mirror keeps a copy of the items through the Go client. Between calls of follow it is stopped, and has only these.
@@ -175,7 +176,10 @@ func TestAFeedOutlastsAStopOfItsClusterUnlessTheFolderHasGoneBack(t *testing.T) 
 		must(t, err)
 		if m.address == "" {
 			succeeds(t, "feed", "add", "item:", "--dir", options.Dir)
-			await(t, nodes[0].Addr, "CHANGES 0 0", "[")
+			eventually(t, func() error {
+				_, err := admin.Call(t.Context(), nodes[0].Addr, "CHANGES", "0", "0")
+				return err
+			})
 		}
 		m.address = nodes[0].Addr
 		items.change(nodes[0])

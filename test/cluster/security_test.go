@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -65,7 +66,7 @@ func (m *secureMachines) askAt(name string, entry login.Login, command string) s
 	return fmt.Sprint(admin.Call(login.With(m.t.Context(), entry), m.clients[name], strings.Fields(command)...))
 }
 
-// await sends a command to us-1 until its reply or error contains want.
+// await sends a command to us-1 until its reply or error contains want as whole words, so that BADTOKEN is not OK.
 func (m *secureMachines) await(entry login.Login, command, want string) {
 	m.t.Helper()
 	m.awaitAt("us-1", entry, command, want)
@@ -73,8 +74,9 @@ func (m *secureMachines) await(entry login.Login, command, want string) {
 
 func (m *secureMachines) awaitAt(name string, entry login.Login, command, want string) {
 	m.t.Helper()
+	words := regexp.MustCompile(`(^|\W)` + regexp.QuoteMeta(want) + `(\W|$)`)
 	eventually(m.t, func() error {
-		if got := m.askAt(name, entry, command); !strings.Contains(got, want) {
+		if got := m.askAt(name, entry, command); !words.MatchString(got) {
 			return fmt.Errorf("%s at %s gives %q, want %q", command, name, got, want)
 		}
 		return nil

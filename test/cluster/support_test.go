@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,29 +109,56 @@ func eventually(t *testing.T, check func() error) {
 	}
 }
 
-// ask sends a command, and returns its reply without any token, or its error's text.
-func ask(t *testing.T, address, command string) string {
-	reply, err := admin.Call(t.Context(), address, strings.Fields(command)...)
-	if err != nil {
-		return err.Error()
-	} else if len(reply.Elements) == 2 {
-		return reply.Elements[0].String()
-	}
-	return reply.String()
+// answer is a reply without any token, or an error's text.
+type answer struct {
+	text    string
+	isError bool
 }
 
+func send(t *testing.T, address, command string) answer {
+	reply, err := admin.Call(t.Context(), address, strings.Fields(command)...)
+	if err != nil {
+		return answer{err.Error(), true}
+	} else if len(reply.Elements) == 2 {
+		reply = reply.Elements[0]
+	}
+	return answer{text: reply.String()}
+}
+
+// is reports whether want is the whole reply, or the start of the error.
+func (a answer) is(want string) bool {
+	return a.text == want || a.isError && strings.HasPrefix(a.text, want)
+}
+
+// isPassing reports whether an error is one that an election can cause.
+func isPassing(text string) bool {
+	class, _, _ := strings.Cut(text, " ")
+	return slices.Contains([]string{"NOQUORUM", "BEHIND", "OVERLOADED", "UNKNOWN"}, class)
+}
+
+func ask(t *testing.T, address, command string) string { return send(t, address, command).text }
+
+// expect demands that a command's first answer be the right one. It repeats the command, which must be safe to repeat,
+// only on a passing error, and only for as long as elections take. Where such an error is wanted, there is one attempt.
 func expect(t *testing.T, address, command, want string) {
 	t.Helper()
-	if got := ask(t, address, command); !strings.HasPrefix(got, want) {
-		t.Fatalf("%s at %s gave %q, want %q", command, address, got, want)
+	const elections = 5 * time.Second
+	got := send(t, address, command)
+	for began := time.Now(); got.isError && isPassing(got.text) && !isPassing(want) && time.Since(began) < elections; {
+		fmt.Fprintf(t.Output(), "%s at %s gave %q, and is sent again\n", command, address, got.text)
+		time.Sleep(50 * time.Millisecond)
+		got = send(t, address, command)
+	}
+	if !got.is(want) {
+		t.Fatalf("%s at %s gave %q, want %q", command, address, got.text, want)
 	}
 }
 
 func await(t *testing.T, address, command, want string) {
 	t.Helper()
 	eventually(t, func() error {
-		if got := ask(t, address, command); !strings.HasPrefix(got, want) {
-			return fmt.Errorf("%s at %s gives %q, want %q", command, address, got, want)
+		if got := send(t, address, command); !got.is(want) {
+			return fmt.Errorf("%s at %s gives %q, want %q", command, address, got.text, want)
 		}
 		return nil
 	})

@@ -23,7 +23,7 @@ func TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad(t *testing.T) {
 	const promised = 30 * time.Second
 
 	output, err := exec.CommandContext(t.Context(), "../../scripts/benchmarks", "--peak", "400000", "--stop-writes", "catch-up").CombinedOutput()
-	t.Logf("%s", output)
+	t.Output().Write(output)
 	if err != nil {
 		t.Fatalf("the run failed, or an answer was wrong: %v", err)
 	}

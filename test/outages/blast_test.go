@@ -54,7 +54,7 @@ func TestBlastRadius(t *testing.T) { stopShards(t, false) }
 
 // This demands the same of the requests that need us's new writes to show in another region.
 func TestBlastRadiusOfWhatIsHeldBack(t *testing.T) {
-	known.Bug(t, "A1a", "failed, for example with: BEHIND")
+	known.Bug(t, "A1a", heldBack, "shop: healthy shards, all requests")
 	stopShards(t, true)
 }
 

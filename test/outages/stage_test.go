@@ -196,7 +196,7 @@ func (s *stage) expectNoPanic() {
 
 func (s *stage) note(what, measured, target string) {
 	s.Helper()
-	s.Logf("%s: %s (target: %s)", what, measured, target)
+	fmt.Fprintf(s.Output(), "%s: %s (target: %s)\n", what, measured, target)
 	findings.Lock()
 	defer findings.Unlock()
 	name := strings.TrimPrefix(s.Name(), "Test")

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +53,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 func TestTrafficFollowsTheMix(t *testing.T) {
 	f, options := startFake(t, nil), small()
 	// With a user for every page, a slow machine sheds none.
-	options.Shop.Items, options.Shop.Users, options.Rate, options.Duration = 2000, 15_000, 30_000, 4*time.Second
+	options.Shop.Items, options.Shop.Users, options.Rate, options.Duration = 2000, 15_000, 10_000, 12*time.Second
 	var viewsBeforeAudit int
 	f.meddle = func(f *fake, q query) []byte {
 		if q.is("GET", "price") {
@@ -66,14 +67,23 @@ func TestTrafficFollowsTheMix(t *testing.T) {
 	defer f.mutex.Unlock()
 	f.seen["EVENTUAL GET views"] = viewsBeforeAudit
 	f.seen["cart change"] = f.seen["CAUSAL HSET cart"] + f.seen["CAUSAL HDEL cart"]
-	total := float64(outcome.Answered)
-	near(t, "the rate", outcome.Achieved, options.Rate, 0.05*options.Rate)
-	for kind, percent := range map[string]float64{
+	percents := map[string]float64{
 		"EVENTUAL GET listing": 41, "EVENTUAL GET views": 12, "EVENTUAL INCR views": 5,
 		"CAUSAL GET price": 9, "CAUSAL GET listing": 9, "CAUSAL HGETALL cart": 12, "CAUSAL XREVRANGE thread": 5.8,
 		"cart change": 2, "CAUSAL DEL cart": 0.3, "CAUSAL SET listing": 0.5, "CAUSAL SET price": 0.5, "CAUSAL XADD thread": 0.8,
 		"STRONG GET stock": 0.9, "STRONG HGETALL cart": 0.3, "STRONG INCREX stock": 0.3, "STRONG SET hold": 0.6,
-	} {
+	}
+	// A page that was due sends all its requests, however late. The report leaves out those that follow the run's end.
+	var total float64
+	for kind := range percents {
+		total += float64(f.seen[kind])
+	}
+	near(t, "the rate that was due", (total+float64(outcome.Failed))/options.Duration.Seconds(), options.Rate, 0.05*options.Rate)
+	near(t, "the rate that was achieved", outcome.Achieved, float64(outcome.Answered)/options.Duration.Seconds(), 1)
+	if float64(outcome.Answered) > total {
+		t.Errorf("%d requests were answered, and the mix had %v", outcome.Answered, total)
+	}
+	for kind, percent := range percents {
 		want := total * percent / 100
 		near(t, kind, float64(f.seen[kind]), want, 7*math.Sqrt(want))
 	}
@@ -116,6 +126,19 @@ func TestFaultsOfACorrectStoreAreNotWrongAnswers(t *testing.T) {
 	if outcome.Held {
 		t.Error("the rate held in spite of the failures")
 	}
+}
+
+// runCountingLies counts the writes that meddle takes over, and the reads to which it gives an untrue reply.
+func runCountingLies(t *testing.T, meddle func(*fake, query) []byte, options Options) (*report.Report, int64) {
+	var lies atomic.Int64
+	outcome := mustRun(t, startFake(t, func(f *fake, q query) []byte {
+		reply := meddle(f, q)
+		if reply != nil && (q.writes() || !slices.Equal(reply, f.apply(q))) {
+			lies.Add(1)
+		}
+		return reply
+	}), options)
+	return outcome, lies.Load()
 }
 
 func TestEachCheckCanFail(t *testing.T) {
@@ -188,7 +211,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		}},
 		{"a refused hold", "condition", on("SET", "hold", say(null))},
 		{"an ignored condition", "condition", on("SET", "hold", say(ok))},
-		{"a view counted twice", "more than was ever added", on("INCR", "views", func(f *fake, q query) []byte { f.apply(q); return nil })},
+		{"a view counted twice", "more than was ever added", on("INCR", "views", func(f *fake, q query) []byte { f.apply(q); return f.apply(q) })},
 		{"a lost view", "books", on("INCR", "views", say(one))},
 		{"a region that never converges", "books", on("GET", "stock", func(f *fake, q query) []byte {
 			if q.level == "EVENTUAL" && q.region == "ap" {
@@ -204,13 +227,14 @@ func TestEachCheckCanFail(t *testing.T) {
 			if err := options.Shop.Mix.Set("listing=5,views=2,edit=6,checkout=9,stock=3,message=3,cart-clear=2"); err != nil {
 				t.Fatal(err)
 			}
-			outcome := mustRun(t, startFake(t, each.meddle), options)
+			outcome, lies := runCountingLies(t, each.meddle, options)
 			// Some lies need a user to come back. A busy machine sheds most pages, so it gets the same ones more slowly.
-			for outcome.Answered < 3000 && options.Duration < 30*time.Second {
+			for (outcome.Answered < 3000 || lies < 20) && options.Duration < 30*time.Second {
 				options.Rate /= 2
 				options.Duration *= 2
-				outcome = mustRun(t, startFake(t, each.meddle), options)
+				outcome, lies = runCountingLies(t, each.meddle, options)
 			}
+			t.Logf("%d lies among %d answers", lies, outcome.Answered)
 			caught := slices.ContainsFunc(outcome.Wrong, func(w report.Wrong) bool { return strings.Contains(w.Check, each.check) })
 			if !caught || outcome.Held {
 				t.Errorf("want %q among the wrong answers, got %+v", each.check, outcome.Wrong)

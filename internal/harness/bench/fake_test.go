@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/dev/testport"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/ops/admin"
 )
@@ -80,13 +81,10 @@ func startFake(t *testing.T, meddle func(*fake, query) []byte) *fake {
 		deadlines: map[string]time.Time{},
 	}
 	var members []admin.Member
+	f.listeners = testport.Listeners(t, len(regionOf)) // the client goes on dialling a node that has been killed
 	for node, region := range regionOf {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := f.listeners[node]
 		t.Cleanup(func() { listener.Close() })
-		f.listeners = append(f.listeners, listener)
 		members = append(members, admin.Member{Name: fmt.Sprint(region, node), Region: region, Address: listener.Addr().String()})
 	}
 	f.target, _ = NewTarget(members)

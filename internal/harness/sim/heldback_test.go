@@ -86,7 +86,7 @@ func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
 
 func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A1a", "unavailable: ")
+	known.Bug(t, "A1a", "NOQUORUM no other region has yet received the writes", "BEHIND this region does not yet have")
 	stageWith(t, 1, sized(6, 12), func(s scene) {
 		s.Sleep(4 * time.Second)
 		oracle := s.newOracle()

@@ -133,10 +133,11 @@ func TestAnEventualSetWithATokenFromAcrossACutIsServed(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A17", `gave "BEHIND"`)
 	stage(t, func(s scene) {
-		s.cutOff(ap)
+		heal := s.cutOff(ap)
 		writer := s.visit(us)
 		writer.gets(causal, "SET other a", "OK")
 		writer.handTo(ap).gets(eventual, "SET mine a", "OK")
+		heal()
 	})
 }
 

@@ -71,7 +71,7 @@ func stageAlone(t *testing.T, seeds uint64, adjust func(*Shape), script func(sce
 			shape.fixLanes(lanes)
 			adjust(&shape)
 			result := newRun(seed, options, shape).play(func(r *run) { script(scene{r}) })
-			t.Logf("%v simulated, digest %016x", result.Simulated.Round(time.Second), result.Digest)
+			fmt.Fprintf(t.Output(), "%v simulated, digest %016x\n", result.Simulated.Round(time.Second), result.Digest)
 			for _, failure := range result.Failures {
 				t.Errorf("at %v: %s\n%s", failure.At, failure.Kind, failure.Detail)
 			}

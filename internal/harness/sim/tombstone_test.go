@@ -237,10 +237,11 @@ func TestAKeyWithManyDeletionsTakesNewFieldsWhileARegionIsAway(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A42", `HSET online new 1 gave "OVERLOADED"`)
 	stageWith(t, 1, fullSize, func(s scene) {
-		s.cutOff(ap)
+		heal := s.cutOff(ap)
 		client := s.visit(eu)
 		s.fillWithTombstones(client.machine, "online")
 		client.gets(causal, "HSET online new 1", "1")
+		heal()
 	})
 }
 

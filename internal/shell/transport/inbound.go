@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,7 +108,7 @@ func (e *Endpoint) readFrames(from topology.NodeID, connection *accepted, reader
 // handshake returns the peer whose frames will follow, or Nobody.
 func (e *Endpoint) handshake(caller *accepted, reader *bufio.Reader) topology.NodeID {
 	connection := caller.Conn
-	connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	connection.SetDeadline(time.Now().Add(cmp.Or(e.config.CallerTimeout, handshakeTimeout)))
 	defer connection.SetDeadline(time.Time{})
 	var greeting hello
 	reply := welcome{Process: e.process, Host: e.config.Host}

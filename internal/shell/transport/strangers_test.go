@@ -3,25 +3,39 @@ package transport
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
+
+	"github.com/quayside/tidemark/internal/harness/dev/testport"
 )
 
+// startPatient returns the address of an endpoint at which only an eviction ends a handshake.
+func startPatient(t *testing.T) string {
+	_, address := startOn(t, testport.Listeners(t, 1)[0], Config{Name: "b", CallerTimeout: time.Hour})
+	return address
+}
+
+func isEvicted(socket net.Conn) bool {
+	socket.SetReadDeadline(time.Now().Add(patience))
+	_, err := io.Copy(io.Discard, socket)
+	return !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
 func TestAFloodFromElsewhereDoesNotEndASlowHandshake(t *testing.T) {
-	p := newPair(t)
-	peer := p.layout.Nodes[1]
-	slow, err := net.Dial("tcp", peer.PeerAddress)
+	address := startPatient(t)
+	slow, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer slow.Close()
-	began := time.Now()
 	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	var first net.Conn
 	for index := range MostStrangers + 1 {
-		socket, err := elsewhere.Dial("tcp", peer.PeerAddress)
+		socket, err := elsewhere.Dial("tcp", address)
 		if err != nil {
 			t.Skip("this machine cannot call from a second loopback address:", err)
 		}
@@ -30,39 +44,34 @@ func TestAFloodFromElsewhereDoesNotEndASlowHandshake(t *testing.T) {
 			first = socket
 		}
 	}
-	io.Copy(io.Discard, first) // until it is evicted
+	if !isEvicted(first) {
+		t.Fatal("the flood's first caller was kept")
+	}
 	writeGreeting(slow, hello{To: "nobody"})
 	var reply welcome
 	err = readGreeting(bufio.NewReader(slow), &reply)
-	if time.Since(began) >= handshakeTimeout {
-		t.Skip("the flood took longer than a handshake may")
-	}
 	if err != nil {
 		t.Errorf("the slow caller got %v", err)
 	}
 }
 
 func TestFewCallersMaySendLargeGreetingsAtOnce(t *testing.T) {
-	p := newPair(t)
+	address := startPatient(t)
 	const callers = 4 * maxLargeGreetings
 	opening := binary.BigEndian.AppendUint32(append([]byte(magic), Format), maxGreetingBytes)
 	evicted := make(chan bool, callers)
 	for range callers {
-		socket, err := net.Dial("tcp", p.layout.Nodes[1].PeerAddress)
+		socket, err := net.Dial("tcp", address)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer socket.Close()
-		began := time.Now()
 		socket.Write(opening)
-		go func() {
-			io.Copy(io.Discard, socket)
-			evicted <- time.Since(began) < handshakeTimeout*9/10
-		}()
+		go func() { evicted <- isEvicted(socket) }()
 	}
 	for range callers / 2 {
 		if !<-evicted {
-			t.Fatal("the callers were kept until their handshakes timed out")
+			t.Fatal("the callers were kept")
 		}
 	}
 }

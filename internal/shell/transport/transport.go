@@ -45,6 +45,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Strangers bounds the handshakes under way. The default is MostStrangers.
 	Strangers int
+	// CallerTimeout bounds each caller's handshake. The default is handshakeTimeout.
+	CallerTimeout time.Duration
 }
 
 // ReceiveFunc is given the frames that one read brought, and owns them, but

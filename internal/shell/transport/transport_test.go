@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/harness/dev/testport"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
@@ -38,8 +39,9 @@ type pair struct {
 func newPair(t *testing.T) *pair {
 	p := &pair{layout: &topology.Map{Nodes: []topology.Node{{Name: "a"}, {Name: "b"}}}, heard: make(chan []byte)}
 	p.hungUp = make(chan struct{}, 1)
-	p.a, p.layout.Nodes[0].PeerAddress = start(t, "a", "127.0.0.1:0")
-	p.b, p.layout.Nodes[1].PeerAddress = start(t, "b", "127.0.0.1:0")
+	listeners := testport.Listeners(t, 2) // each is still dialled once it has closed, and may come back
+	p.a, p.layout.Nodes[0].PeerAddress = startOn(t, listeners[0], Config{Name: "a"})
+	p.b, p.layout.Nodes[1].PeerAddress = startOn(t, listeners[1], Config{Name: "b"})
 	p.a.Join("ours", p.layout, nil)
 	p.joinB(t)
 	return p
@@ -68,8 +70,13 @@ func start(t *testing.T, name, address string) (*Endpoint, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return startOn(t, listener, Config{Name: name})
+}
+
+func startOn(t *testing.T, listener net.Listener, config Config) (*Endpoint, string) {
 	echo := func(_ certificate.Holder, question json.RawMessage) (json.RawMessage, error) { return question, nil }
-	endpoint := New(listener, Config{Name: name, Dial: DialTCP, Answer: echo, Logger: slog.New(slog.DiscardHandler)})
+	config.Dial, config.Answer, config.Logger = DialTCP, echo, slog.New(slog.DiscardHandler)
+	endpoint := New(listener, config)
 	t.Cleanup(endpoint.Close)
 	return endpoint, listener.Addr().String()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -18,27 +17,15 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/testport"
 )
 
 const (
 	readyTimeout = 2 * time.Minute
-	// Ports are handed out in blocks, below those that the kernel picks for outgoing connections.
-	blockSize, blockCount = 50, 190
-	logTailLines          = 25
+	logTailLines = 25
 	// A cluster that is starved misses its deadlines, so each gets two cores, and a package leaves room for others.
 	coresPerCluster, mostClusters = 2, 4
 )
-
-// firstPort is lower on a machine whose outgoing ports start low, or one of
-// those could take a node's port before the node listens on it.
-var firstPort = func() int {
-	outgoing := 32768
-	if setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
-		fmt.Sscan(string(setting), &outgoing)
-	}
-	const usual, lowest = 23200, 2000
-	return max(lowest, min(usual, outgoing-blockSize*blockCount))
-}()
 
 // Main is TestMain for a package whose parallel tests each start a cluster.
 // It lowers the default of -parallel to as many clusters as the machine can carry.
@@ -88,7 +75,7 @@ func ShowLogsOnFailure(t testing.TB, dir string) {
 		for _, path := range paths {
 			content, _ := os.ReadFile(path)
 			lines := strings.SplitAfter(string(content), "\n")
-			t.Logf("%s ends:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-logTailLines):], ""))
+			fmt.Fprintf(t.Output(), "%s ends:\n%s\n", filepath.Base(path), strings.Join(lines[max(0, len(lines)-logTailLines):], ""))
 		}
 	})
 }
@@ -122,44 +109,14 @@ var build = sync.OnceValues(func() (string, error) {
 func Ports(t testing.TB, count int) int {
 	t.Helper()
 	listeners := Listeners(t, count)
-	closeAll(listeners)
+	for _, listener := range listeners {
+		listener.Close()
+	}
 	return listeners[0].Addr().(*net.TCPAddr).Port
 }
 
 // Listeners is Ports for a test that listens itself. It must close them.
 func Listeners(t testing.TB, count int) []net.Listener {
 	t.Helper()
-	for range 10 * blockCount {
-		first := firstPort + blockSize*rand.IntN(blockCount-count/blockSize)
-		// Each block has a port of its own, below the range, that is held as a claim on it.
-		claims, claimed := listenOnAll(firstPort-blockCount+(first-firstPort)/blockSize, count/blockSize+1)
-		if claimed {
-			trials, free := listenOnAll(first, count)
-			if free {
-				t.Cleanup(func() { closeAll(claims) })
-				return trials
-			}
-			closeAll(trials)
-		}
-		closeAll(claims)
-	}
-	t.Fatalf("found no %d free ports in a row", count)
-	return nil
-}
-
-func listenOnAll(first, count int) (listeners []net.Listener, all bool) {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			return listeners, false
-		}
-		listeners = append(listeners, listener)
-	}
-	return listeners, true
-}
-
-func closeAll(listeners []net.Listener) {
-	for _, listener := range listeners {
-		listener.Close()
-	}
+	return testport.Listeners(t, count)
 }
