@@ -131,6 +131,9 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 // writeAsRESP3 converts a backend's reply. The two protocols differ only in
 // how they spell a missing value, and in that RESP3 has maps, sets and doubles.
 func writeAsRESP3(writer *bufio.Writer, shape command.Shape, reply []byte) {
+	if !hasShape(reply, shape) {
+		shape = command.Plain
+	}
 	switch shape {
 	case command.Map:
 		count, elements := cutHeader(reply)
@@ -168,6 +171,17 @@ func writeAsRESP3(writer *bufio.Writer, shape command.Shape, reply []byte) {
 			writer.Write(reply)
 		}
 	}
+}
+
+// hasShape reports whether a reply is of the kind that its command gives. Under a ONCE id from before version.Fourth,
+// it may be another command's.
+func hasShape(reply []byte, shape command.Shape) bool {
+	if shape != command.Score {
+		return bytes.HasPrefix(reply, []byte("*"))
+	}
+	_, content := cutHeader(reply)
+	_, err := strconv.ParseFloat(string(bytes.TrimSuffix(content, []byte("\r\n"))), 64)
+	return err == nil
 }
 
 // writeDouble converts the bulk string or nil that comes first in some elements, and returns the rest.

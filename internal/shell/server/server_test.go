@@ -208,6 +208,21 @@ func TestRESP3(t *testing.T) {
 	}
 }
 
+// A ONCE id from before version 4 gives a write the reply of whichever command first used it.
+func TestAReplyOfAnotherShapeIsNotConverted(t *testing.T) {
+	replies := map[string]string{
+		"count": ":0\r\n", "large": ":900\r\n", "status": "+OK\r\n", "pair": "*2\r\n:1\r\n:1\r\n", "text": "$6\r\na\r\n+OK\r\n",
+	}
+	h := start(t, Limits{}, func(call Call) { call.Done(command.Response{Reply: []byte(replies[string(call.Request.Key)])}) })
+	for key, reply := range replies {
+		client := h.dial()
+		client.send("HELLO 3", "CAUSAL - ONCE used ZINCRBY "+key+" 1 member", "QUIT")
+		if wire, _ := io.ReadAll(client); !bytes.Contains(wire, []byte("*2\r\n"+reply+"$52\r\n")) {
+			t.Errorf("%q was sent as %q", reply, wire)
+		}
+	}
+}
+
 func TestLocalCommands(t *testing.T) {
 	h := start(t, Limits{}, describe)
 	merged, _ := signer.Parse([]byte(tokenAt(3) + "," + tokenAt(9)))
