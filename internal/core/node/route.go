@@ -10,7 +10,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -61,16 +60,13 @@ func (n *Node) Prefetch(user string, c *command.Command) {
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
+	done = n.lookPlainly(request, done)
 	if refusal := n.checkVersion(request); refusal != nil {
 		done(command.Response{Error: refusal})
 		return
 	}
 	if request.Block > 0 {
 		n.serveBlocking(request, done)
-		return
-	}
-	if request.Step != 0 && n.Peers.Version() < version.Third {
-		n.serveWithoutSnapshot(request, done)
 		return
 	}
 	n.serveSince(n.Clock.Elapsed(), request, done)

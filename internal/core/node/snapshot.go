@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -21,14 +20,4 @@ func (n *Node) routeToPin(c *replica.Call, shard topology.ShardID, declined topo
 			c.Fail(command.ErrPinLost)
 		}
 	}
-}
-
-// serveWithoutSnapshot is for a cluster in which some node may not know of snapshots. An MGET there reads each key
-// by itself, as that version promises, so the response asks for no further round.
-func (n *Node) serveWithoutSnapshot(request *command.Request, done func(command.Response)) {
-	request.Step = 0
-	n.serveSince(n.Clock.Elapsed(), request, func(response command.Response) {
-		response.Coverage = &command.Coverage{Covered: hlc.Vector{hlc.Never, hlc.Never, hlc.Never}}
-		done(response)
-	})
 }

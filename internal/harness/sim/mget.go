@@ -63,9 +63,7 @@ func (r *run) gather(machine *world.Machine, whole history.Operation, beforePart
 
 func (r *run) recordGathered(machine *world.Machine, whole history.Operation, responses []command.Response) (reads []history.Operation) {
 	whole.Return = r.Now()
-	if r.shape.Version >= version.Third {
-		whole.Snapshot = 1 + len(r.traffic.History().Operations)
-	}
+	whole.Snapshot = 1 + len(r.traffic.History().Operations)
 	failed := slices.IndexFunc(responses, func(response command.Response) bool { return response.Error != nil })
 	region := &r.regions[machine.Region]
 	for place, response := range responses {

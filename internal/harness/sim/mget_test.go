@@ -244,16 +244,21 @@ func TestAnOldTableThatStandsInKeepsPins(t *testing.T) {
 	})
 }
 
-func TestAnMGETReadsEachKeyOnceBeforeTheThirdVersion(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) {
+func TestAnMGETIsASnapshotAtTheSecondVersion(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
 		withOutsiders(shape)
 		shape.Version = 2
 	}, func(s scene) {
-		counts, parts := s.newRing(s.in(us)[0], 0, 1, 2, 3), 0
-		reads := s.mget(s.in(us)[1], counts.keys, func(part *command.Request) {
-			parts++
-			counts.outdate(part)
-		})
-		s.expect(reads[0].Answered() && parts == len(reads), "%d requests gave %v", parts, reads)
+		counts, busy := s.newRing(s.in(us)[0], 0, 1, 2), s.newRing(s.in(us)[1], 3)
+		for _, reader := range s.in(us) {
+			parts := 0
+			counts.expectSnapshot(s.mget(reader, counts.keys, func(part *command.Request) {
+				if parts++; parts <= 5*len(counts.keys) {
+					counts.outdate(part)
+				}
+			}))
+			// One key that never rests does not keep the rounds from ending.
+			counts.expectSnapshot(s.mget(reader, slices.Concat(busy.keys, counts.keys), busy.outdate)[1:])
+		}
 	})
 }

@@ -59,7 +59,7 @@ type Request struct {
 
 // LeastVersion is as in Command, but allows for the request's options too.
 func (q *Request) LeastVersion() version.Number {
-	if q.Fresh != 0 {
+	if q.Fresh != 0 || q.Step != 0 {
 		return max(q.Command.LeastVersion(), version.Third)
 	}
 	return q.Command.LeastVersion()
