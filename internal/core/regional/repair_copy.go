@@ -23,7 +23,7 @@ import (
 //
 // A copy that is interrupted continues from a later checkpoint, of either other region. Its rows are
 // then of different ages, and the streams are replayed over them from the oldest. Merging a write
-// twice does no harm, and the table does not serve until the replay has reached the newest.
+// twice does no harm while no tombstone has gone, and the table does not serve until the replay has reached the newest.
 type copying struct {
 	id      uint64 // of the transfer that may add rows; zero when there is no copy
 	afresh  bool
@@ -128,9 +128,25 @@ func (r *repair) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcom
 // CopyFrom returns the row at which a transfer from a region with these positions, and
 // this horizon, could continue the copy under way. It is empty if that must begin again.
 func (r *repair) CopyFrom(streams [hlc.Regions]Position, horizon hlc.Timestamp) []byte {
+	return r.continuesFrom(streams, horizon, version.Newest)
+}
+
+// MayContinueCopy is CopyFrom for the checkpoint with this header, which may be later than its region's report.
+// A leader must ask, since a log from before version.Fourth accepts some that are not safe.
+func (r *repair) MayContinueCopy(saved []byte) bool {
+	later, err := decodeSource(saved)
+	return err == nil && len(r.CopyFrom(later.streams, later.horizon)) > 0
+}
+
+func (r *repair) continuesFrom(streams [hlc.Regions]Position, horizon hlc.Timestamp, rules version.Number) []byte {
 	first := &r.copy.source
-	// Tombstones that have been collected since the first checkpoint would be missing from the replay's account.
-	if !r.Copying() || horizon > max(first.horizon, revealed(first.streams).Earliest()) {
+	// Tombstones that have been collected since the first checkpoint would be missing from the replay's account. That goes
+	// even for deletions which it had revealed: a publication or a mark has cells that are older than its place in the stream.
+	allowed := first.horizon
+	if rules < version.Fourth {
+		allowed = max(allowed, revealed(first.streams).Earliest())
+	}
+	if !r.Copying() || horizon > allowed {
 		return nil
 	}
 	// Rows that are merged must also bring the tombstones of values that the table already has.
@@ -169,7 +185,7 @@ func ContinueCopy(id uint64, saved, from []byte) []byte {
 
 func (r *repair) applyContinueCopy(id uint64, saved, from []byte) Outcome {
 	later, err := decodeSource(saved)
-	if err != nil || len(from) == 0 || !bytes.Equal(from, r.CopyFrom(later.streams, later.horizon)) {
+	if err != nil || len(from) == 0 || !bytes.Equal(from, r.continuesFrom(later.streams, later.horizon, *r.data.logVersion)) {
 		return refused
 	}
 	r.copy.id, r.copy.source.aged = id, later.aged

@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
@@ -29,35 +30,41 @@ func (h header) encoded() []byte {
 	return w.Bytes
 }
 
-// The table is as of time 100, and the first checkpoint as of 200.
+// The table is as of time 100. The first checkpoint is as of 200, and has collected up to 50.
 func TestACopyContinuesOnlyFromACheckpointWithEveryTombstoneThatItNeeds(t *testing.T) {
 	for name, test := range map[string]struct {
-		afresh    bool
-		later     header
-		continues bool
+		afresh             bool
+		later              header
+		continues, inThird bool
 	}{
-		"afresh, collected up to the first checkpoint": {true, checkpointAt(300, 200), true},
-		"afresh, collected beyond it":                  {true, checkpointAt(300, 201), false},
-		"afresh, from an earlier checkpoint":           {true, checkpointAt(199, 50), false},
-		"merging, collected up to what the table has":  {false, checkpointAt(300, 100), true},
-		"merging, collected beyond it":                 {false, checkpointAt(300, 101), false},
+		"afresh, collected no further":                 {true, checkpointAt(300, 50), true, true},
+		"afresh, collected further":                    {true, checkpointAt(300, 51), false, true},
+		"afresh, collected up to the first checkpoint": {true, checkpointAt(300, 200), false, true},
+		"afresh, collected beyond it":                  {true, checkpointAt(300, 201), false, false},
+		"afresh, from an earlier checkpoint":           {true, checkpointAt(199, 50), false, false},
+		"merging, collected no further":                {false, checkpointAt(300, 50), true, true},
+		"merging, collected up to what the table has":  {false, checkpointAt(300, 100), false, true},
+		"merging, collected beyond it":                 {false, checkpointAt(300, 101), false, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			m := servingMachine(t, ap)
-			m.positions, m.clock = checkpointAt(100, 0).positions, 100
-			if !test.afresh {
-				m.claimStrays()
-			}
-			m.Apply(BeginCopy(1, checkpointAt(200, 50).encoded(), Rewinds{}))
-			m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
-			if !m.Copying() || m.CopiesAfresh() != test.afresh {
-				t.Fatalf("Copying is %v, and CopiesAfresh %v", m.Copying(), m.CopiesAfresh())
-			}
-			m.Apply(ContinueCopy(2, test.later.encoded(), []byte("next")))
-			if continues := !m.Outcome().Refused; continues != test.continues {
-				t.Errorf("the copy continues: %v", continues)
-			}
-		})
+		for number, want := range map[version.Number]bool{version.Third: test.inThird, version.Newest: test.continues} {
+			t.Run(name, func(t *testing.T) {
+				m := servingMachine(t, ap)
+				m.UseVersion(number)
+				m.positions, m.clock = checkpointAt(100, 0).positions, 100
+				if !test.afresh {
+					m.claimStrays()
+				}
+				m.Apply(BeginCopy(1, checkpointAt(200, 50).encoded(), Rewinds{}))
+				m.Apply(CopyRows(1, transfer.Page{Next: []byte("next")}))
+				if !m.Copying() || m.CopiesAfresh() != test.afresh {
+					t.Fatalf("Copying is %v, and CopiesAfresh %v", m.Copying(), m.CopiesAfresh())
+				}
+				m.Apply(ContinueCopy(2, test.later.encoded(), []byte("next")))
+				if continues := !m.Outcome().Refused; continues != want {
+					t.Errorf("in version %d the copy continues: %v", number, continues)
+				}
+			})
+		}
 	}
 }
 

@@ -97,6 +97,10 @@ func ReceiveSpan(part *SpanPart) []byte {
 	return w.Bytes
 }
 
+// FoldsSafely reports whether a leader may bring spans into the log, or leap by those that are there.
+// See mayRepeatCollected.
+func (m *Machine) FoldsSafely() bool { return m.version >= version.Fourth }
+
 // TakesSpans reports whether the machine and an origin's stream are in the plain state that a span needs.
 func (m *Machine) TakesSpans(origin hlc.Region) bool {
 	r := &m.repair

@@ -146,10 +146,13 @@ func (c *copier) onCommitted() {
 
 func (c *copier) open(first transfer.Page) {
 	c.page = first
-	if len(first.From) == 0 {
+	switch {
+	case len(first.From) == 0:
 		c.commit(regional.BeginCopy(c.id, first.Header, c.rewinds))
-	} else {
+	case c.exchange.Machine.MayContinueCopy(first.Header):
 		c.commit(regional.ContinueCopy(c.id, first.Header, first.From))
+	default:
+		c.stop()
 	}
 }
 

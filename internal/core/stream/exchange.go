@@ -250,16 +250,18 @@ func (e *Exchange) ships(region hlc.Region) bool {
 }
 
 func (e *Exchange) tickSpans() {
-	if e.Peers.Version() < version.Third {
-		return
+	if e.usesSpans() {
+		e.aim()
+		e.tickMerge()
+		for _, origin := range e.region.Others() {
+			e.tickRelay(origin)
+		}
 	}
-	e.aim()
-	e.tickMerge()
-	for _, origin := range e.region.Others() {
-		e.tickRelay(origin)
-	}
-	e.tickFold()
+	e.tickFold() // which an earlier release may have begun
 }
+
+// usesSpans is false in version.Third, whose logs do not fold safely, though a leader of that release asks for spans.
+func (e *Exchange) usesSpans() bool { return e.Peers.Version() >= version.Fourth }
 
 func (e *Exchange) report() {
 	if own, beat := e.ownReport(), e.Peers.Beat(reportEvery); own != e.reported || beat != e.reportedAt {

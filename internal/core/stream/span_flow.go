@@ -7,7 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/span"
 )
 
@@ -43,6 +42,9 @@ type spanShipment struct{ endBlock, size int }
 
 // shipSpans sends a region the next part of a stream's spans, and reports whether its batches should rest.
 func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
+	if !e.usesSpans() {
+		return false
+	}
 	r, now := &e.remotes[region], e.Clock.Elapsed()
 	theirs, f := &r.spans.streams[origin], &r.flows[origin].spans
 	if theirs.goal == 0 || theirs.goal == f.forgone || !e.maySpan(region, origin) {
@@ -78,7 +80,7 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 
 // expectsTarget reports whether a region has just come back, so far behind that it is about to ask for spans.
 func (e *Exchange) expectsTarget(r *remote) bool {
-	if e.Clock.Since(r.returnedAt) > silentAfter || e.Peers.Version() < version.Third || r.reconciling() {
+	if e.Clock.Since(r.returnedAt) > silentAfter || r.reconciling() {
 		return false
 	}
 	return e.isFarBehind(r.streams[e.region].Position, e.Machine.Position(e.region), e.Machine.LastWrite(e.region))

@@ -95,7 +95,7 @@ func (e *Exchange) spanGoal(origin hlc.Region) hlc.Timestamp {
 }
 
 func (e *Exchange) takesSpans(origin hlc.Region) bool {
-	return e.Machine.TakesSpans(origin) && e.Room() == peers.Ample
+	return e.Machine.FoldsSafely() && e.Machine.TakesSpans(origin) && e.Room() == peers.Ample
 }
 
 // relayGoal returns the end of the third region's spans of an origin's stream, if they must stand in for batches.
@@ -217,7 +217,7 @@ func (e *Exchange) awaitsNextLeap(origin hlc.Region) bool {
 
 // Ends returns the times to which spans let this shard leap, if this replica leads.
 func (e *Exchange) Ends() (ends frontier.Ends) {
-	if !e.active() || e.repair.wanted {
+	if !e.active() || e.repair.wanted || !e.Machine.FoldsSafely() {
 		return ends
 	}
 	limit := hlc.Never
