@@ -261,6 +261,9 @@ func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 	evaluate.ReservationIDs(c, func(reserved []byte) { m.book.Expect(store, c.Key, reserved) })
 }
 
+// Allow implements consensus.Machine.
+func (m *Machine) Allow(effort int, expect func()) (spent int) { return m.table.Allow(effort, expect) }
+
 // ExpectEntry implements consensus.Machine. A strong log's preamble changes no key.
 func (m *Machine) ExpectEntry(disk.Store, []byte) {}
 

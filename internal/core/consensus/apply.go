@@ -17,8 +17,8 @@ import (
 // stops after about a chunk, or as many changes or reads from the disk as take that long, until time has moved on.
 // A group that is catching up then does not keep the node from its requests and its other groups' heartbeats.
 func (g *Group) applyCommitted() {
-	const leastBudget, waitsInBudget, changedInBudget = 4 << 10, 128, 16
-	m, budget, whole := g.member, &g.budget, max(g.ChunkBytes, leastBudget)
+	const waitsInBudget = 128
+	m, budget, whole := g.member, &g.budget, g.wholeBudget()
 	defer g.noteReplaying()
 	if budget.at != g.Clock.Elapsed() {
 		if budget.at, budget.bytes = g.Clock.Elapsed(), whole; g.replaying {
@@ -35,7 +35,7 @@ func (g *Group) applyCommitted() {
 			}
 			waits, unsaved := g.config.Machine.Waits(), g.config.Machine.Unsaved()
 			g.apply(message.Entries[0])
-			changed := (g.config.Machine.Unsaved() - unsaved) / changedInBudget
+			changed := (g.config.Machine.Unsaved() - unsaved) / effortInBudget
 			budget.bytes -= max(len(message.Entries[0].Data), changed) + (g.config.Machine.Waits()-waits)*whole/waitsInBudget
 		}
 		if len(message.Entries) == 0 {
@@ -67,6 +67,14 @@ func (h *Host) Replaying() bool { return h.replayingGroups > 0 }
 type budget struct {
 	at    time.Duration
 	bytes int
+}
+
+// effortInBudget is how many bytes of rows that are changed or looked at count as one of an entry.
+const effortInBudget = 16
+
+func (g *Group) wholeBudget() int {
+	const leastBudget = 4 << 10
+	return max(g.ChunkBytes, leastBudget)
 }
 
 // Applying reports whether committed entries wait for a later Flush.

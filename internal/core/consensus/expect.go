@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Applying an entry reads whatever keys the cache lacks, and the whole node waits meanwhile. So their fetches start
@@ -35,7 +36,24 @@ func commandsOf(entry *raftpb.Entry) (preamble, commands []byte, found bool) {
 	return r.Blob(), r.Rest(), true
 }
 
-func (g *Group) expect(entries []*raftpb.Entry) {
+// expect looks at entries before their turn, within a budget as large as that for applying. It reports whether any is left.
+func (g *Group) expect(entries []*raftpb.Entry) (more bool) {
+	if !g.config.Machine.Partial() { // when a command costs no more than its size
+		g.expectEntries(entries)
+		return true
+	}
+	left := &g.foresight
+	if now := g.Clock.Elapsed(); left.at != now {
+		*left = budget{now, g.wholeBudget()}
+	}
+	if left.bytes > 0 {
+		spent := g.config.Machine.Allow(left.bytes*effortInBudget, func() { g.expectEntries(entries) })
+		left.bytes -= spent / effortInBudget
+	}
+	return left.bytes > 0
+}
+
+func (g *Group) expectEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		_, commands, _ := commandsOf(entry)
 		g.expectCommands(commands)
@@ -74,8 +92,11 @@ func (g *Group) sendForKeys(entry *raftpb.Entry) bool {
 		return false
 	}
 	*fetches = g.config.Machine.Await(func() {
-		g.config.Machine.ExpectEntry(g.State, preamble)
-		g.expectCommands(commands)
+		spent := g.config.Machine.Allow(table.EntryEffort, func() {
+			g.config.Machine.ExpectEntry(g.State, preamble)
+			g.expectCommands(commands)
+		})
+		g.budget.bytes -= spent / effortInBudget
 	}, func() {
 		*fetches--
 		wait.heardAt = g.Clock.Elapsed()
@@ -100,10 +121,10 @@ func (g *Group) expectFollowing() {
 	size := 0
 	for _, message := range g.member.unapplied {
 		for index, entry := range message.Entries {
-			g.expect(message.Entries[index : index+1])
+			more := g.expect(message.Entries[index : index+1])
 			wait.expected = entry.GetIndex()
 			size += len(entry.Data)
-			if size > g.ChunkBytes/4 {
+			if !more || size > g.ChunkBytes/4 {
 				return
 			}
 		}

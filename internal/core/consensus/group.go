@@ -53,8 +53,9 @@ type Machine interface {
 	Expect(store disk.Store, command []byte)
 	// ExpectEntry does the same for the preamble of the entry that is next to be applied, inside Await.
 	ExpectEntry(store disk.Store, preamble []byte)
-	// Partial and Await are as in table.Table, for all that those two fetch.
+	// Partial, Allow and Await are as in table.Table, for all that those two fetch.
 	Partial() bool
+	Allow(effort int, expect func()) (spent int)
 	Await(expect, done func()) (fetches int)
 	// Begin starts an entry, with the preamble that its leader gave it.
 	Begin(term uint64, preamble []byte)
@@ -201,7 +202,8 @@ type Group struct {
 	sitsOutUntil time.Duration
 	stranded     bool // its disk is spent and it lags, so that it could not catch up however much it is needed
 	budget       budget
-	replaying    bool // it counts among replayingGroups
+	foresight    budget // likewise for expecting entries before their turn
+	replaying    bool   // it counts among replayingGroups
 
 	entry         []byte // reused from one proposal to the next
 	openedAt      time.Duration

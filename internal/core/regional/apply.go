@@ -203,9 +203,11 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 
 // ExpectEntry implements consensus.Machine.
 func (m *Machine) ExpectEntry(store disk.Store, encoded []byte) {
-	m.streams.eachAdmitted(decodePreamble(encoded).frontier, func(delta wire.Reader) {
+	m.streams.eachAdmitted(decodePreamble(encoded).frontier, func(delta wire.Reader) bool {
 		start := delta
 		expectDelta(store, m.data.table.ExpectForeseen(store, cell.KeyOf(&start)), delta)
+		m.data.table.Charge(0, delta.Remaining())
+		return m.data.table.MayExpect()
 	})
 }
 

@@ -45,6 +45,9 @@ type data struct {
 	confirmed   uint64 // the number of the latest confirmation since the last of those
 	pins        pins
 
+	// expectedDeletion is the last whose key has been sent for. It is no part of the replicated state.
+	expectedDeletion hlc.Timestamp
+
 	// effort is what the present entry's commands have cost.
 	effort table.Effort
 
@@ -76,6 +79,7 @@ func (d *data) open(space disk.Space, h dataHeader) {
 	d.dataHeader = h
 	d.space = space
 	d.retired = nil
+	d.expectedDeletion = 0
 	d.deletions = backlog.New(space.Sub(deletionsSpace))
 	d.ledger = d.openLedger(d.tableNumber)
 	d.table = d.openTable(d.tableNumber)

@@ -85,17 +85,24 @@ func Collect(place, horizon, gcClock hlc.Timestamp) []byte {
 // Horizon returns the time up to which tombstones may be gone.
 func (d *data) Horizon() hlc.Timestamp { return d.horizon }
 
-// expectCollection starts to fetch the keys of the deletions up to place.
+// expectCollection starts to fetch the keys of the deletions up to place. A member that lags is shown many collections
+// before it applies the first, so each goes on from the last. Only the one whose turn has come starts at the front.
 func (d *data) expectCollection(store disk.Store, place hlc.Timestamp) {
-	if !d.table.Partial() {
+	after := d.deletions.Trimmed()
+	if !d.table.Awaiting() {
+		after = max(after, d.expectedDeletion)
+	}
+	if !d.table.Partial() || !d.table.MayExpect() || after >= place {
 		return
 	}
-	d.Deletions(func(deletion Deletion) bool {
-		if deletion.Place <= place && len(deletion.Delta.Parts) > 0 {
-			expectParts(store, d.table.Expect(store, deletion.Delta.Key), deletion.Delta.Parts)
+	d.DeletionsAfter(after, func(deletion Deletion) bool {
+		parts := deletion.Delta.Parts
+		d.table.Charge(1+len(parts), table.SizeOf(parts...))
+		if len(parts) > 0 {
+			expectParts(store, d.table.Expect(store, deletion.Delta.Key), parts)
 		}
-		// A member that lags is shown each later collection too, with these same deletions still at the front.
-		return deletion.Place < min(place, d.deletions.Trimmed()+mostInDeletion)
+		d.expectedDeletion = max(d.expectedDeletion, deletion.Place)
+		return deletion.Place < place && d.table.MayExpect()
 	})
 }
 

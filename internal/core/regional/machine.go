@@ -158,7 +158,7 @@ func (m *Machine) ReadAhead(store disk.Store) {
 		m.repair.stagedLedger.ReadAhead(store)
 	}
 	m.data.deletions.ReadAhead(store)
-	m.spans.readAhead(store)
+	m.data.table.Allow(table.EntryEffort, func() { m.spans.readAhead(store) })
 	for _, queue := range m.streams.queues {
 		queue.ReadAhead(store)
 	}

@@ -160,6 +160,11 @@ func (m *Machine) Regained() bool { return m.ShownBeforeLoss().Within(m.shownFro
 // Partial implements consensus.Machine.
 func (m *Machine) Partial() bool { return m.data.table.MayReadDisk() || m.data.ledger.Fetching() }
 
+// Allow implements consensus.Machine.
+func (m *Machine) Allow(effort int, expect func()) (spent int) {
+	return m.data.table.Allow(effort, expect)
+}
+
 // Await implements consensus.Machine. Keys are expected in the newest table, also while a stand-in answers for it.
 func (m *Machine) Await(expect, done func()) (fetches int) {
 	ids := m.data.ledger.Await(func() { fetches = m.data.table.Await(expect, done) }, done)

@@ -41,7 +41,7 @@ func (s *streams) admitting(frontier hlc.Vector) hlc.Vector {
 
 // eachAdmitted visits the deltas of the first hidden writes that an entry with this frontier would admit.
 // It visits none while earlier ones are being revealed, since it has visited those already.
-func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader)) {
+func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader) (more bool)) {
 	const mostVisited = 2048 // of each stream; see Step
 	admitted := s.admitting(frontier)
 	if admitted == s.admitted || s.Revealing() {
@@ -54,9 +54,8 @@ func (s *streams) eachAdmitted(frontier hlc.Vector, visit func(delta wire.Reader
 			if !decodeStreamed(r).vector.Without(s.region).Within(admitted) {
 				return false
 			}
-			visit(*r)
 			visited++
-			return visited < mostVisited
+			return visit(*r) && visited < mostVisited
 		})
 	}
 }

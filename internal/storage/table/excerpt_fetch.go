@@ -87,6 +87,7 @@ func (r *Record) AvoidDisk() bool {
 
 // ExpectMissed is FetchMissed for a record from Expect or ExpectForeseen.
 func (r *Record) ExpectMissed(store disk.Store) {
+	r.table.Charge(len(r.misses.names), r.handled)
 	gathered := r.table.awaiting
 	if gathered == nil {
 		r.FetchMissed(store, 0, func() {})

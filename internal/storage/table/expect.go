@@ -44,7 +44,7 @@ func (t *Table) Foresee(store disk.Store, key []byte) {
 
 // Foresees reports whether Foresee could do anything now.
 func (t *Table) Foresees() bool {
-	return t.MayReadDisk() && t.awaiting == nil
+	return t.MayReadDisk() && !t.Awaiting() && t.MayExpect()
 }
 
 // ExpectForeseen is Expect for one of many writes that have come due. Their fetches still go a few at a time.
@@ -59,7 +59,11 @@ func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
 }
 
 func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
+	if !t.MayExpect() {
+		return false, nil
+	}
 	record, cached := t.cached(key, t.cache.packed.Get)
+	t.Charge(1, len(key)+len(t.working.packed))
 	if !cached {
 		return t.mayStore(key), nil
 	}
@@ -85,3 +89,28 @@ func (t *Table) Await(expect, done func()) (fetches int) {
 	t.awaiting = nil
 	return gathered.fetches
 }
+
+// Awaiting reports whether the caller is inside Await.
+func (t *Table) Awaiting() bool { return t.awaiting != nil }
+
+// allowance is what expecting and foreseeing may cost, counted as Effort is. The zero allowance has no bound.
+type allowance struct {
+	bounded bool
+	left    int
+}
+
+// Allow calls expect, in which the table passes over all keys once it has spent so much effort. It returns what was
+// spent. A key of a few bytes can name a whole collection, so the size of the commands is no bound.
+func (t *Table) Allow(effort int, expect func()) (spent int) {
+	t.allowance = allowance{true, effort}
+	expect()
+	spent = effort - t.allowance.left
+	t.allowance = allowance{}
+	return spent
+}
+
+// MayExpect reports whether any of the allowance is left.
+func (t *Table) MayExpect() bool { return !t.allowance.bounded || t.allowance.left > 0 }
+
+// Charge counts against the allowance some rows that have been decoded.
+func (t *Table) Charge(rows, bytes int) { t.allowance.left -= rows*rowEffort + bytes }

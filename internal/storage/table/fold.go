@@ -199,8 +199,13 @@ func (t *Table) awaitsBlocks(key []byte) bool {
 
 // expectBlocks starts to fetch any blocks that a key needs.
 func (t *Table) expectBlocks(store disk.Store, key []byte) {
+	if !t.folding.mayReadDisk() || !t.MayExpect() {
+		return
+	}
+	awaits := t.awaitsBlocks(key)
+	t.Charge(1, len(t.working.packed))
 	switch {
-	case !t.awaitsBlocks(key) || len(t.folding.fetches) >= mostFetches:
+	case !awaits || len(t.folding.fetches) >= mostFetches:
 	case t.awaiting == nil:
 		t.fetchBlocks(store, key, func() {})
 	default:

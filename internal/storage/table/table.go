@@ -41,13 +41,14 @@ type Table struct {
 	lookedAhead int
 	// The rows before coldFrom, or all if it is nil, have been read once. A key
 	// among them that is neither cached nor evicted does not exist.
-	coldFrom []byte
-	evicted  bloom.Filter
-	heavy    bloom.Filter // those of the evicted or listed keys whose values had more than lightBytes
-	list     *heavyList   // if it is nil, any key that has not been read may be heavy
-	dropped  bool         // the cache has left a key, or its elements, to the disk
-	searches searchTally
-	awaiting *awaiting // inside Await
+	coldFrom  []byte
+	evicted   bloom.Filter
+	heavy     bloom.Filter // those of the evicted or listed keys whose values had more than lightBytes
+	list      *heavyList   // if it is nil, any key that has not been read may be heavy
+	dropped   bool         // the cache has left a key, or its elements, to the disk
+	searches  searchTally
+	awaiting  *awaiting // inside Await
+	allowance allowance // inside Allow
 
 	excerpts       map[string]*excerpt // by key
 	excerptBytes   int
