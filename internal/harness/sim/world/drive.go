@@ -164,8 +164,11 @@ func (m *Machine) DamageState() {
 }
 
 // Durability returns a test of whether all that the running node has written
-// up to now is durable. It never passes if the machine crashes first.
+// up to now is durable. It never passes if the machine crashes first, or already has.
 func (m *Machine) Durability() func() bool {
+	if !m.Up() {
+		return func() bool { return false }
+	}
 	b := m.boot
 	log, state := b.log.written, b.state.written
 	return func() bool { return b.log.synced >= log && b.state.synced >= state }
