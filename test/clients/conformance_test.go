@@ -36,7 +36,8 @@ var scriptedCases = cases{
 	"eventual":        keepsOtherCallsOffConnectionsThatWaitForTokens,
 	"own connections": givesEachBlockingCallItsOwnConnection,
 	"ranked":          ranksItsChoices,
-	"middleware":      carriesTokensOverHTTP,
+	"middleware":      inEachInterface(carriesTokensOverHTTP),
+	"cookies":         inEachInterface(keepsCookiesFew),
 }
 
 func TestEveryClientConforms(t *testing.T) {

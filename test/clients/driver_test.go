@@ -47,6 +47,7 @@ type options struct {
 	CookiePrefix string `json:"cookiePrefix,omitempty"`
 	Domain       string `json:"domain,omitempty"`
 	Secure       bool   `json:"secure,omitempty"`
+	Interface    string `json:"interface,omitempty"` // between Python's site and its server
 }
 
 type choice struct {

@@ -116,15 +116,28 @@ func dial(given options) (*client.Client, error) {
 
 func respond(w http.ResponseWriter, r *http.Request) {
 	session := client.SessionFrom(r.Context())
-	var err error
-	if r.Method == http.MethodPut {
-		err = session.Set(r.Context(), client.Causal, "key", "value")
-	} else {
-		_, _, err = session.Get(r.Context(), client.Causal, "key")
-	}
 	w.Header().Set("Set-Cookie", "own=1")
-	if err != nil {
-		w.WriteHeader(http.StatusInternalServerError)
+	for step := range strings.SplitSeq(r.URL.Path[1:], "/") {
+		var failures [3]error
+		switch step {
+		case "get":
+			_, _, failures[0] = session.Get(r.Context(), client.Causal, "key")
+		case "set":
+			failures[0] = session.Set(r.Context(), client.Causal, "key", "10")
+		case "three":
+			together(3, func(index int) {
+				failures[index] = session.Set(r.Context(), client.Causal, "together", tokenOf(0x100<<index))
+			}).Wait()
+		case "start":
+			w.Header().Set("Started", "true")
+			w.WriteHeader(http.StatusCreated)
+		default:
+			w.Header().Set(client.TokenHeader, step)
+		}
+		if errors.Join(failures[:]...) != nil {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		}
 	}
 }
 

@@ -10,8 +10,8 @@ import traceback
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import Any
-from wsgiref.simple_server import WSGIRequestHandler, make_server
-from wsgiref.types import StartResponse, WSGIEnvironment
+
+from sites import serve
 
 import tidemark
 
@@ -87,33 +87,6 @@ def call(session: tidemark.Session[Any], order: Order) -> Any:
     if "choices" in order:
         return session.ranked([choice_of(given) for given in order["choices"]], lambda at: invoke(at, order))
     return invoke(getattr(session, order["level"]), order)
-
-
-def respond(environ: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
-    causal = tidemark.session_of(environ).causal
-    status = "200 OK"
-    try:
-        if environ["REQUEST_METHOD"] == "PUT":
-            causal.set("key", "value")
-        else:
-            causal.get("key")
-    except tidemark.TidemarkError:
-        status = "500 Failed"
-    start_response(status, [("Set-Cookie", "own=1")])
-    return []
-
-
-class QuietHandler(WSGIRequestHandler):
-    def log_message(self, format: str, *args: Any) -> None:
-        pass
-
-
-def serve(client: tidemark.Client, options: dict[str, Any]) -> int:
-    names = {"headerOnly": "header_only", "cookiePrefix": "cookie_prefix"}
-    app = tidemark.WSGIMiddleware(respond, client, **{names.get(name, name): value for name, value in options.items()})
-    server = make_server("127.0.0.1", 0, app, handler_class=QuietHandler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return server.server_port
 
 
 def connect(options: dict[str, Any]) -> tidemark.Client:

@@ -1,72 +1,8 @@
 import type { IncomingMessage, OutgoingHttpHeader, OutgoingHttpHeaders, ServerResponse } from "node:http";
 import { TLSSocket } from "node:tls";
 import type { Client } from "./client.js";
+import { Exchange, TOKEN_HEADER, type MiddlewareOptions } from "./exchange.js";
 import type { Session } from "./session.js";
-import { joinTokens, wellFormed } from "./tokens.js";
-
-/** Carries a session in requests and responses, as `session.token` gives it. */
-export const TOKEN_HEADER = "tidemark-token";
-
-/** Lets a token outlast a browser's restart during a long cut. */
-const COOKIE_SECONDS = 7 * 24 * 60 * 60;
-
-export interface MiddlewareOptions {
-  /** Neither reads nor sets cookies. */
-  headerOnly?: boolean;
-  /** Starts each cookie's name. The default is "tidemark-token-". Give each cluster its own. */
-  cookiePrefix?: string;
-  /** Shares the cookies with subdomains, as is needed if each region has a host name of its own. */
-  domain?: string;
-  /** Keeps the cookies to HTTPS behind a proxy that ends TLS. With `middleware`, a request by TLS needs no setting. */
-  secure?: boolean;
-}
-
-/** The session of one HTTP request, for a framework that does not take Connect's middleware. */
-export class Exchange {
-  readonly session: Session;
-  private readonly prefix: string;
-  private readonly inCookies: string[] = [];
-  private readonly brought: string;
-
-  constructor(
-    client: Client,
-    headers: { cookie?: string | null; token?: string | null },
-    private readonly options: MiddlewareOptions = {},
-  ) {
-    this.prefix = options.cookiePrefix ?? "tidemark-token-";
-    const cookies = options.headerOnly ? [] : (headers.cookie ?? "").split(";");
-    for (const cookie of cookies) {
-      const [name = ""] = cookie.trim().split("=", 1);
-      const token = name.slice(this.prefix.length);
-      if (name.startsWith(this.prefix) && wellFormed(token)) this.inCookies.push(token);
-    }
-    this.session = client.session(this.inCookies.join(","), headers.token?.replaceAll(" ", ""));
-    this.brought = this.session.token;
-  }
-
-  /** The headers to append to the response. There are none unless the session has moved on. */
-  responseHeaders(): [name: string, value: string][] {
-    const { token, rejected } = this.session;
-    if (token === this.brought && !rejected) return [];
-    const held = rejected ? [] : token.split(",").filter(wellFormed);
-    const headers: [string, string][] = [[TOKEN_HEADER, joinTokens(held)]];
-    if (this.options.headerOnly) return headers;
-    // Each token is a cookie of its own, and a response removes only those that its request brought. With one cookie,
-    // the slower of two requests would undo what the quicker had seen. A token that was brought is set again, since
-    // another response may have removed it meanwhile.
-    for (const kept of held) headers.push(["set-cookie", this.cookie(kept, COOKIE_SECONDS)]);
-    for (const old of this.inCookies) {
-      if (!held.includes(old)) headers.push(["set-cookie", this.cookie(old, 0)]);
-    }
-    return headers;
-  }
-
-  private cookie(token: string, seconds: number): string {
-    const domain = this.options.domain ? `; Domain=${this.options.domain}` : "";
-    const secure = this.options.secure ? "; Secure" : "";
-    return `${this.prefix}${token}=1; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax${domain}${secure}`;
-  }
-}
 
 const sessions = new WeakMap<IncomingMessage, Session>();
 
@@ -79,8 +15,9 @@ export function sessionOf(request: IncomingMessage): Session {
 
 /**
  * Middleware for Express, Connect or node:http. It gives each request a session that has seen the tokens in its cookies
- * and its header. If the session has moved on by the time that the response's headers are written, they carry its new
- * token in both ways. After BADTOKEN they clear the tokens, so that the user's next request works.
+ * and its header. If the session has moved on by the time that the response's body begins, the headers carry its new
+ * token in both ways, and any that the handler has put in the header. After BADTOKEN they clear the bad tokens, so that
+ * the user's next request works.
  */
 export function middleware(client: Client, options: MiddlewareOptions = {}) {
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
@@ -89,24 +26,64 @@ export function middleware(client: Client, options: MiddlewareOptions = {}) {
     const exchange = new Exchange(client, headers, { ...options, secure });
     sessions.set(request, exchange.session);
     addHeadersLast(response, exchange);
-    next();
+    if (exchange.ready) void exchange.ready.then(() => next());
+    else next();
   };
 }
 
 type GivenHeaders = OutgoingHttpHeaders | OutgoingHttpHeader[];
 
-/** Node.js has no event for this. Every way to begin a response goes through writeHead. */
+/**
+ * Node.js has no event for this. Every way to begin a response goes through writeHead, which fixes the headers but
+ * does not send them. So a handler's own call of it is put off until the body begins.
+ */
 function addHeadersLast(response: ServerResponse, exchange: Exchange): void {
   const writeHead = response.writeHead.bind(response);
+  let bodyBegun = false;
+  let putOff: (() => void) | undefined;
   response.writeHead = (status: number, second?: string | GivenHeaders, third?: GivenHeaders) => {
+    // Other middleware, such as express-session, asks again when it sees that Node.js has no headers yet.
+    if (putOff) return response;
     // Headers that are passed on would replace those already set, our cookies among them. So they are set here.
-    const given = pairsOf((typeof second === "object" ? second : third) ?? {});
+    const given = pairsOf((typeof second === "string" ? third : (third ?? second)) ?? {});
     for (const [name] of given) response.removeHeader(name);
-    for (const [name, value] of [...given, ...exchange.responseHeaders()]) {
-      if (value !== undefined) response.appendHeader(name, typeof value === "number" ? String(value) : value.slice());
-    }
-    return typeof second === "string" ? writeHead(status, second) : writeHead(status);
+    for (const [name, value] of given) if (value !== undefined) appendHeader(response, name, value);
+    response.statusCode = status;
+    if (typeof second === "string") response.statusMessage = second;
+    const finish = () => {
+      for (const [name, value] of exchange.responseHeaders(response.getHeader(TOKEN_HEADER)?.toString())) {
+        if (name === TOKEN_HEADER) response.setHeader(name, value);
+        else appendHeader(response, name, value);
+      }
+      return writeHead(status);
+    };
+    if (bodyBegun) return finish();
+    putOff = finish;
+    return Object.defineProperty(response, "headersSent", { value: true, configurable: true });
   };
+
+  function beginBody(): void {
+    bodyBegun = true;
+    const finish = putOff;
+    if (!finish) return;
+    putOff = undefined;
+    Reflect.deleteProperty(response, "headersSent");
+    finish();
+  }
+
+  for (const name of ["write", "end", "flushHeaders"] as const) {
+    const send = response[name].bind(response) as (...args: unknown[]) => never;
+    response[name] = (...args: unknown[]) => {
+      beginBody();
+      return send(...args);
+    };
+  }
+}
+
+/** The response's own method would push onto the handler's array, which other responses may share. */
+function appendHeader(response: ServerResponse, name: string, value: OutgoingHttpHeader): void {
+  const earlier = response.getHeader(name);
+  response.setHeader(name, earlier === undefined ? value : [earlier, value].flat().map(String));
 }
 
 function pairsOf(headers: GivenHeaders): [string, OutgoingHttpHeader | undefined][] {

@@ -1,12 +1,14 @@
 import { newOnceId } from "./doubts.js";
-import { TidemarkError } from "./errors.js";
+import { TidemarkError, type ErrorCode } from "./errors.js";
 import type { Region } from "./region.js";
 import { asList, asText } from "./replies.js";
 import { owned, type Bytes, type Level, type Reply, type Request } from "./request.js";
-import { joinTokens, MAX_HELD, MAX_MERGED, type Past } from "./tokens.js";
+import { joinTokens, MAX_HELD, MAX_MERGED, type Past, type Tidier } from "./tokens.js";
 
 /** The most that a call which has succeeded spends on merging its session's tokens. */
 const SHORTEN_MS = 1000;
+/** Bounds the work that a request full of junk can cause. */
+const MAX_BAD_TOKENS = 16;
 
 /** What the views of a session may differ in. */
 export interface Settings extends Pick<Request, "once" | "freshMs" | "binary" | "deadline" | "choiceMs" | "signal"> {
@@ -69,6 +71,7 @@ export class Sender {
     const deadline = Math.min(this.deadline() + blockMs, this.settings.deadline ?? Infinity);
     let sent = past.tokens;
     let received: string | undefined;
+    if (past.tidier) past.tidier.underWay++;
     try {
       if (past.overflowed) {
         const detail = "the session was given over 1,024 tokens between calls, or one of over 64 characters";
@@ -91,22 +94,56 @@ export class Sender {
         past.replace(sent, [received]);
         if (past.tokens.length > MAX_MERGED) await this.shorten(deadline);
       }
+      if (past.tidier) await this.tidy(past.tidier, received !== undefined, deadline);
     }
+  }
+
+  /** Ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs. */
+  private async tidy(tidier: Tidier, answered: boolean, deadline: number): Promise<void> {
+    tidier.underWay--;
+    tidier.forked ||= answered && this.past.tokens.length > 1;
+    if (this.past.rejected) {
+      tidier.bad ??= await this.badTokens(deadline);
+    } else if (tidier.forked && tidier.underWay === 0) {
+      tidier.forked = false;
+      await this.mergeAll(deadline);
+    }
+  }
+
+  /** Leaves the session one token, or as it was if that fails. */
+  async mergeAll(deadline: number): Promise<void> {
+    await codeOf(this.condense(deadline, 1));
+  }
+
+  /** Halves the lists that a node refuses to merge, since its error names no token. */
+  private async badTokens(deadline: number): Promise<string[]> {
+    const bad: string[] = [];
+    const suspects = [this.past.tokens];
+    for (let some = suspects.pop(); some && bad.length < MAX_BAD_TOKENS; some = suspects.pop()) {
+      if ((await codeOf(this.merge(some, deadline))) !== "BADTOKEN") continue;
+      if (some.length > 1) suspects.push(some.slice(0, some.length >> 1), some.slice(some.length >> 1));
+      else bad.push(...some);
+    }
+    return bad;
+  }
+
+  private async merge(tokens: readonly string[], deadline: number): Promise<string> {
+    const words = ["MERGETOKENS"];
+    for (let index = 0; index < tokens.length; index += MAX_MERGED) {
+      words.push(joinTokens(tokens.slice(index, index + MAX_MERGED)));
+    }
+    return asText(await this.region.execute({ words, deadline, signal: this.settings.signal }));
   }
 
   /**
    * Has a node merge the session's tokens until they fit in a request. The session keeps the result even if
    * the call then fails, or tokens would pile up through a cut.
    */
-  private async condense(deadline: number): Promise<readonly string[]> {
+  private async condense(deadline: number, most = MAX_MERGED): Promise<readonly string[]> {
     const held = this.past.tokens;
     let tokens = held;
-    while (tokens.length > MAX_MERGED) {
-      const words = ["MERGETOKENS"];
-      for (let index = 0; index < Math.min(tokens.length, MAX_HELD); index += MAX_MERGED) {
-        words.push(joinTokens(tokens.slice(index, index + MAX_MERGED)));
-      }
-      const merged = asText(await this.region.execute({ words, deadline, signal: this.settings.signal }));
+    while (tokens.length > most) {
+      const merged = await this.merge(tokens.slice(0, MAX_HELD), deadline);
       tokens = [...new Set(tokens.slice(MAX_HELD)).add(merged)];
     }
     this.past.replace(held, tokens);
@@ -135,6 +172,17 @@ export class Sender {
     } finally {
       this.past.shortening = undefined;
     }
+  }
+}
+
+/** Gives the code with which some work fails, if it does. */
+async function codeOf(work: Promise<unknown>): Promise<ErrorCode | undefined> {
+  try {
+    await work;
+    return undefined;
+  } catch (error) {
+    if (!(error instanceof TidemarkError)) throw error;
+    return error.code;
   }
 }
 

@@ -10,7 +10,7 @@ import { joinTokens } from "./tokens.js";
  * and may have many calls under way. `Value` is the type in which it gives values, members and keys.
  */
 export class Session<Value extends Bytes = string> {
-  constructor(private readonly sender: Sender) {}
+  constructor(/** @internal */ readonly sender: Sender) {}
 
   /** Calls that are linearizable for each key, and cost a round trip between regions. */
   get strong(): StrongCommands<Value> {

@@ -43,6 +43,15 @@ export function atHomeIn(joined: string): number {
   return regions;
 }
 
+/** Keeps an HTTP request's session ready for its response, which cannot wait for a node. */
+export class Tidier {
+  underWay = 0;
+  /** Whether concurrent calls have left several tokens. */
+  forked = false;
+  /** Set once a call has failed with BADTOKEN. */
+  bad: string[] | undefined;
+}
+
 /** All that a session has written and seen. It holds tokens side by side, because only a node can merge them. */
 export class Past {
   /** Distinct. The array is replaced and never changed, so a call can keep the one that it sent. */
@@ -51,6 +60,8 @@ export class Past {
   rejected = false;
   /** Set while a node is merging the tokens that concurrent calls have left. */
   shortening: Promise<void> | undefined;
+  /** Set if the session is an HTTP request's. */
+  tidier: Tidier | undefined;
   /** At most this many of the tokens came from outside. The calls under way bound the rest. */
   private given = 0;
 

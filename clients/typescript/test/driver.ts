@@ -62,15 +62,25 @@ function call(session: Session<Bytes>, order: Order): unknown {
   return invoke(session[order.level], order);
 }
 
+const OWN_COOKIES = ["own=1"];
+
 async function respond(request: IncomingMessage, response: ServerResponse): Promise<void> {
   const { causal } = sessionOf(request);
-  let status = 200;
+  response.setHeader("Set-Cookie", OWN_COOKIES);
   try {
-    await (request.method === "PUT" ? causal.set("key", "value") : causal.get("key"));
+    for (const step of request.url!.slice(1).split("/")) {
+      if (step === "get") await causal.get("key");
+      else if (step === "set") await causal.set("key", "10");
+      else if (step === "three") await Promise.all(["100", "200", "400"].map((bits) => causal.set("together", bits)));
+      // Node.js takes these, though its declarations do not.
+      else if (step === "start") response.writeHead(201, null as never, { Started: true as never });
+      else response.setHeader("Tidemark-Token", step);
+    }
   } catch {
-    status = 500;
+    response.writeHead(500, { "Set-Cookie": OWN_COOKIES });
   }
-  response.writeHead(status, { "Set-Cookie": "own=1" }).end();
+  if (!Reflect.get(response, "_header")) response.writeHead(response.statusCode); // as some middleware does
+  response.end();
 }
 
 async function serve(client: Client, options: MiddlewareOptions): Promise<number> {

@@ -18,8 +18,9 @@ from ._errors import (
     WrongPasswordError,
     WrongTypeError,
 )
+from ._exchange import TOKEN_HEADER
 from ._feed import Changes
-from ._middleware import TOKEN_HEADER, ASGIMiddleware, WSGIMiddleware, session_of
+from ._middleware import ASGIMiddleware, WSGIMiddleware, session_of
 from ._ranked import Choice, Ranked
 from ._reads import Reads
 from ._replies import Batch, Bounded, Entry, Reservation, Scored

@@ -1,17 +1,16 @@
-from collections.abc import Awaitable, Callable, Iterable, Mapping, MutableMapping
-from dataclasses import KW_ONLY, dataclass
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, MutableMapping
+from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
 from ._client import Client
+from ._exchange import Exchange, Headers, Options
 from ._session import Session
-from ._tokens import well_formed
-
-TOKEN_HEADER = "Tidemark-Token"
-"""Carries a session in requests and responses, as Session.token gives it."""
 
 _SESSION_KEY = "tidemark.session"
-_COOKIE_SECONDS = 7 * 24 * 60 * 60  # so that a token outlasts a browser's restart during a long cut
+_FAILURE = b"Internal Server Error"
+_FAILURE_HEADERS = [("Content-Type", "text/plain"), ("Content-Length", str(len(_FAILURE)))]
 
 _Message = MutableMapping[str, Any]
 _Receive = Callable[[], Awaitable[_Message]]
@@ -28,91 +27,155 @@ def session_of(request: Mapping[str, Any]) -> Session[str]:
 
 
 @dataclass(eq=False)
-class _Middleware(Generic[_Application]):
+class _Middleware(Options, Generic[_Application]):
     app: _Application
     client: Client
-    _: KW_ONLY
-    header_only: bool = False
-    """Neither reads nor sets cookies."""
-    cookie_prefix: str = "tidemark-token-"
-    """Starts each cookie's name. Give each cluster its own."""
-    domain: str | None = None
-    """Shares the cookies with subdomains, as is needed if each region has a host name of its own."""
-    secure: bool = False
-    """Keeps the cookies to HTTPS behind a proxy that ends TLS. A request that came by TLS needs no setting."""
 
 
 class WSGIMiddleware(_Middleware[WSGIApplication]):
     """Gives each request a session that has seen the tokens in its cookies and its header.
 
-    If the session has moved on by the time that the response is started, its headers carry the new token in both
-    ways. After BadTokenError they clear the tokens, so that the user's next request works.
+    If the session has moved on by the time that the response's body begins, the headers carry its new token in both
+    ways, and any that the application has put in the header. After BadTokenError they clear the bad tokens, so that
+    the user's next request works. If an exception leaves no response to carry those, the middleware sends a plain 500,
+    and then lets the exception go on.
     """
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
-        by_tls = environ.get("wsgi.url_scheme") == "https"
-        exchange = _Exchange(self, environ.get("HTTP_COOKIE", ""), environ.get("HTTP_TIDEMARK_TOKEN", ""), by_tls)
+        cookies, tokens = environ.get("HTTP_COOKIE", ""), environ.get("HTTP_TIDEMARK_TOKEN", "")
+        exchange = Exchange(self.client, self, cookies, tokens, environ.get("wsgi.url_scheme") == "https")
+        if exchange.crowded:
+            exchange.merge_cookies()
         environ[_SESSION_KEY] = exchange.session
+        response = _WSGIResponse(exchange, start_response)
+        try:
+            response.body = self.app(environ, response.start)
+        except Exception as error:
+            return response.fail(error)
+        # These make no more calls, and a server treats them specially.
+        if type(response.body) in (list, tuple, environ.get("wsgi.file_wrapper")):
+            response.begin()
+            return response.body
+        return response
 
-        def start(status: str, headers: list[tuple[str, str]], exc_info: Any = None) -> Callable[[bytes], object]:
-            return start_response(status, headers + exchange.response_headers(), exc_info)
 
-        return self.app(environ, start)
+class _WSGIResponse:
+    """Puts off the server's start_response until the body begins."""
+
+    def __init__(self, exchange: Exchange, start_response: StartResponse) -> None:
+        self.body: Iterable[bytes] = ()
+        self._exchange = exchange
+        self._start_response = start_response
+        self._started: tuple[str, Headers] | None = None
+        self._write: Callable[[bytes], object] | None = None  # the server's, once the body has begun
+
+    def start(self, status: str, headers: Headers, exc_info: Any = None) -> Callable[[bytes], object]:
+        if self._write:
+            return self._start_response(status, self._exchange.with_tokens(headers), exc_info)
+        self._started = status, headers
+        return self.write
+
+    def begin(self) -> None:
+        if self._started and not self._write:
+            status, headers = self._started
+            self._started = None
+            self._write = self._start_response(status, self._exchange.with_tokens(headers))
+
+    def write(self, piece: bytes) -> None:
+        self.begin()
+        assert self._write
+        self._write(piece)
+
+    def fail(self, error: Exception) -> Iterator[bytes]:
+        """The server's own 500 would carry no token."""
+        if self._write or not self._exchange.with_tokens([]):
+            raise error
+        self._start_response("500 Internal Server Error", self._exchange.with_tokens(_FAILURE_HEADERS))
+
+        def body() -> Iterator[bytes]:
+            yield _FAILURE
+            raise error
+
+        return body()
+
+    def __iter__(self) -> Iterator[bytes]:
+        try:
+            for piece in self.body:
+                self.begin()
+                yield piece
+            self.begin()
+        except Exception as error:
+            yield from self.fail(error)
+
+    def close(self) -> None:
+        if hasattr(self.body, "close"):
+            self.body.close()
 
 
 class ASGIMiddleware(_Middleware[Callable[[_Message, _Receive, _Send], Awaitable[None]]]):
-    """As WSGIMiddleware. It does no I/O itself, but a session's calls block, so make them on a worker thread."""
+    """As WSGIMiddleware. A session's calls block, so make them on a worker thread."""
 
     async def __call__(self, scope: _Message, receive: _Receive, send: _Send) -> None:
         if scope["type"] not in ("http", "websocket"):
             await self.app(scope, receive, send)
             return
-        cookies = b";".join(value for name, value in scope["headers"] if name.lower() == b"cookie")
-        tokens = b",".join(value for name, value in scope["headers"] if name.lower() == b"tidemark-token")
-        by_tls = scope.get("scheme") in ("https", "wss")
-        exchange = _Exchange(self, cookies.decode("latin-1"), tokens.decode("latin-1"), by_tls)
+        headers = _decoded(scope)
+        cookies = ";".join(value for name, value in headers if name == "cookie")
+        tokens = ",".join(value for name, value in headers if name == "tidemark-token")
+        exchange = Exchange(self.client, self, cookies, tokens, scope.get("scheme") in ("https", "wss"))
+        if exchange.crowded:
+            await _off_the_loop(exchange.merge_cookies)
+        response = _ASGIResponse(exchange, send)
+        try:
+            await self.app({**scope, _SESSION_KEY: exchange.session}, receive, response.send)
+        except Exception:
+            # The server's own 500 would carry no token.
+            if scope["type"] == "http" and not response.begun and exchange.with_tokens([]):
+                response.started = {"type": "http.response.start", "status": 500, "headers": _encoded(_FAILURE_HEADERS)}
+                await response.send({"type": "http.response.body", "body": _FAILURE})
+            raise
+        await response.begin()
 
-        async def send_with_tokens(message: _Message) -> None:
-            if message["type"] in ("http.response.start", "websocket.accept"):
-                added = [(name.lower().encode(), value.encode()) for name, value in exchange.response_headers()]
-                message = {**message, "headers": [*message.get("headers", ()), *added]}
-            await send(message)
 
-        await self.app({**scope, _SESSION_KEY: exchange.session}, receive, send_with_tokens)
+class _ASGIResponse:
+    """Holds back the start of a response until its body begins."""
+
+    def __init__(self, exchange: Exchange, send: _Send) -> None:
+        self.started: _Message | None = None
+        self.begun = False
+        self._exchange = exchange
+        self._send = send
+
+    async def send(self, message: _Message) -> None:
+        starts = message["type"] in ("http.response.start", "websocket.accept", "websocket.http.response.start")
+        if self.started or not starts:
+            await self.begin()
+            await self._send(message)
+            return
+        message = self.started = {**message, "headers": list(message.get("headers", ()))}
+        # A browser waits for the start of these, and their first message may be long in coming.
+        events = dict(_decoded(message)).get("content-type", "").startswith("text/event-stream")
+        if events or message["type"] == "websocket.accept":
+            await self.begin()
+
+    async def begin(self) -> None:
+        if self.started and not self.begun:
+            self.begun = True
+            await self._send({**self.started, "headers": _encoded(self._exchange.with_tokens(_decoded(self.started)))})
 
 
-class _Exchange:
-    """The session of one request."""
+async def _off_the_loop(work: Callable[[], None]) -> None:
+    try:
+        loop = asyncio.get_running_loop()
+    except RuntimeError:  # the server runs on another library, such as Trio
+        work()
+    else:
+        await loop.run_in_executor(None, work)
 
-    def __init__(self, options: _Middleware[Any], cookies: str, header: str, by_tls: bool) -> None:
-        self._options = options
-        self._by_tls = by_tls
-        prefix = options.cookie_prefix
-        names = [] if options.header_only else [cookie.strip().partition("=")[0] for cookie in cookies.split(";")]
-        tokens = [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
-        self._in_cookies = list(filter(well_formed, tokens))
-        self.session = options.client.session(*self._in_cookies, header.replace(" ", ""))
-        self._brought = self.session.token
 
-    def response_headers(self) -> list[tuple[str, str]]:
-        joined = self.session.token
-        if joined == self._brought and not self.session.rejected:
-            return []
-        held = [] if self.session.rejected else list(filter(well_formed, joined.split(",")))
-        headers = [(TOKEN_HEADER, ",".join(held) or "-")]
-        if self._options.header_only:
-            return headers
-        # Each token is a cookie of its own, and a response removes only those that its request brought. With one
-        # cookie, the slower of two requests would undo what the quicker had seen. A token that was brought is set
-        # again, since another response may have removed it meanwhile.
-        headers += [self._cookie(token, _COOKIE_SECONDS) for token in held]
-        headers += [self._cookie(token, 0) for token in self._in_cookies if token not in held]
-        return headers
+def _decoded(message: _Message) -> Headers:
+    return [(name.decode("latin-1").lower(), value.decode("latin-1")) for name, value in message.get("headers", ())]
 
-    def _cookie(self, token: str, seconds: int) -> tuple[str, str]:
-        cookie = f"{self._options.cookie_prefix}{token}=1; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax"
-        if self._options.domain:
-            cookie += f"; Domain={self._options.domain}"
-        if self._options.secure or self._by_tls:
-            cookie += "; Secure"
-        return "Set-Cookie", cookie
+
+def _encoded(headers: Headers) -> list[tuple[bytes, bytes]]:
+    return [(name.lower().encode("latin-1"), value.encode("latin-1")) for name, value in headers]

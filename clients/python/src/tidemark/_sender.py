@@ -9,12 +9,13 @@ from typing import Any
 from ._doubts import new_once_id
 from ._errors import BadTokenError, InvalidError, TidemarkError, UnknownError, WrongTypeError
 from ._region import Region
-from ._replies import encode
+from ._replies import decode, encode
 from ._request import Level, Request, Word
-from ._tokens import MAX_HELD, MAX_MERGED, OVERFLOW, Past
+from ._tokens import MAX_HELD, MAX_MERGED, OVERFLOW, Past, Tidier
 
 # The most that a call which has succeeded spends on merging its session's tokens.
 _SHORTEN_TIMEOUT = 1.0
+_MAX_BAD_TOKENS = 16  # which bounds the work that a request full of junk can cause
 _BY_KEY = -1
 
 
@@ -66,6 +67,8 @@ class Sender:
             shard = self.region.routes.shard_of(encoded[1])
         deadline = min(time.monotonic() + min(self.timeout, self.region.timeout) + block, self.deadline)
         fresh_ms = self.fresh_ms if once is None else None
+        if tidier := self.past.tidier:
+            tidier.count_calls(1)
         sent = self.past.tokens
         try:
             if OVERFLOW in sent:
@@ -83,25 +86,65 @@ class Sender:
             if error.token:
                 self._advance(sent, error.token, deadline)
             raise
-        self._advance(sent, received.decode(), deadline)
-        return reply
+        else:
+            self._advance(sent, received.decode(), deadline)
+            return reply
+        finally:
+            if tidier:
+                self._tidy(tidier, deadline)
+
+    def merge_all(self, deadline: float) -> None:
+        """Leaves the session one token, or as it was if that fails."""
+        with contextlib.suppress(TidemarkError):
+            self._condense(deadline, 1)
+
+    def _tidy(self, tidier: Tidier, deadline: float) -> None:
+        """Ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs."""
+        last = tidier.count_calls(-1) == 0
+        if self.past.rejected:
+            if tidier.bad is None:
+                tidier.bad = self._bad_tokens(deadline)
+        elif last and tidier.forked:
+            tidier.forked = False
+            self.merge_all(deadline)
+
+    def _bad_tokens(self, deadline: float) -> set[str]:
+        """Halves the lists that a node refuses to merge, since its error names no token."""
+        bad: set[str] = set()
+        suspects = [list(self.past.tokens)]
+        with contextlib.suppress(TidemarkError):
+            while suspects and len(bad) < _MAX_BAD_TOKENS:
+                some = suspects.pop()
+                try:
+                    self._merge(some, deadline)
+                except BadTokenError:
+                    if half := len(some) // 2:
+                        suspects += some[:half], some[half:]
+                    else:
+                        bad.update(some)
+        return bad
+
+    def _merge(self, tokens: list[str], deadline: float) -> str:
+        lists = [encode(",".join(tokens[start : start + MAX_MERGED])) for start in range(0, len(tokens), MAX_MERGED)]
+        return decode(self.region.execute(Request([b"MERGETOKENS", *lists], deadline)))
 
     def _advance(self, sent: frozenset[str], received: str, deadline: float) -> None:
         """Takes the token that came back in place of those that were sent."""
         self.past.replace(sent, received)
+        if self.past.tidier and len(self.past.tokens) > 1:
+            self.past.tidier.forked = True
         if len(self.past.tokens) > MAX_MERGED:
             self._shorten(min(deadline, time.monotonic() + _SHORTEN_TIMEOUT))
 
-    def _condense(self, deadline: float) -> frozenset[str]:
+    def _condense(self, deadline: float, most: int = MAX_MERGED) -> frozenset[str]:
         """Has a node merge the session's tokens until they fit in a request.
 
         The session keeps the result even if the call then fails, or tokens would pile up through a cut.
         """
         tokens = self.past.tokens
-        while len(tokens) > MAX_MERGED:
+        while len(tokens) > most:
             some = list(itertools.islice(tokens, MAX_HELD))
-            lists = [encode(",".join(some[start : start + MAX_MERGED])) for start in range(0, len(some), MAX_MERGED)]
-            merged = self.region.execute(Request([b"MERGETOKENS", *lists], deadline)).decode()
+            merged = self._merge(some, deadline)
             self.past.replace(frozenset(some), merged)
             tokens = tokens.difference(some) | {merged}
         return tokens

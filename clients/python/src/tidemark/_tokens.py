@@ -41,12 +41,28 @@ def at_home_in(joined: str) -> int:
     return regions
 
 
+class Tidier:
+    """Keeps an HTTP request's session ready for its response, which must not wait for a node."""
+
+    def __init__(self) -> None:
+        self.bad: set[str] | None = None  # set once a call has failed with BADTOKEN
+        self.forked = False  # concurrent calls have left several tokens
+        self._under_way = 0
+        self._lock = threading.Lock()
+
+    def count_calls(self, change: int) -> int:
+        with self._lock:
+            self._under_way += change
+            return self._under_way
+
+
 class Past:
     """All that a session has written and seen. It holds tokens side by side, because only a node can merge them."""
 
     def __init__(self) -> None:
         self.tokens: frozenset[str] = frozenset()
         self.rejected = False  # a call has failed with BADTOKEN
+        self.tidier: Tidier | None = None  # set if the session is an HTTP request's
         self.shortening = threading.Lock()
         self._lock = threading.Lock()
         self._given = 0  # at most this many of the tokens came from outside; the calls under way bound the rest

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/quayside/tidemark/internal/security/token"
+)
+
+const (
+	// cookieSeconds lets a token outlast a browser's restart during a long cut.
+	cookieSeconds = 7 * 24 * 60 * 60
+	// maxRemovals keeps a response's headers well within the 4 KiB that nginx allows by default.
+	maxRemovals = 8
+	// malformedToken stands in a session for text that cannot be a token. No node accepts it.
+	malformedToken = "malformed"
+)
+
+// An exchange takes the tokens of one HTTP request, and gives those of its response.
+type exchange struct {
+	options MiddlewareOptions
+	session *Session
+	// These are sorted.
+	inCookies []string
+	brought   []string // in cookies or the header
+}
+
+func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exchange {
+	options.Secure = options.Secure || r.TLS != nil
+	e := &exchange{options: options}
+	for _, cookie := range r.Cookies() {
+		single, ours := strings.CutPrefix(cookie.Name, options.CookiePrefix)
+		if ours && !options.HeaderOnly && wellFormed(single) {
+			e.inCookies = append(e.inCookies, single)
+		}
+	}
+	e.inCookies = union(e.inCookies)
+	e.session = c.Session(slices.Concat(e.inCookies, tokensIn(r.Header))...)
+	e.session.tidier = new(tidier)
+	e.brought = e.session.past.snapshot()
+	if len(e.inCookies) > maxRemovals { // they would pile up if the handler made no call
+		e.session.mergeDownTo(r.Context(), 1)
+	}
+	return e
+}
+
+func tokensIn(header http.Header) (tokens []string) {
+	for single := range strings.SplitSeq(strings.Join(header.Values(TokenHeader), ","), ",") {
+		switch single = strings.TrimSpace(single); {
+		case single == "" || single == token.None:
+		case wellFormed(single):
+			tokens = append(tokens, single)
+		default:
+			tokens = append(tokens, malformedToken)
+		}
+	}
+	return union(tokens)
+}
+
+// wellFormed reports whether some text could be a token, and so is safe in a header.
+func wellFormed(single string) bool {
+	return single != "" && len(single) <= maxTokenLength && strings.Trim(single, tokenAlphabet) == ""
+}
+
+// addTokens gives a response the session's tokens, and those that a service behind the handler has put in its header.
+func (e *exchange) addTokens(header http.Header) {
+	held, named, rejected := e.session.past.snapshot(), tokensIn(header), e.session.tidier.bad.Load()
+	if slices.Equal(held, e.brought) && len(named) == 0 && rejected == nil {
+		return
+	}
+	bad := []string{malformedToken}
+	if rejected != nil {
+		bad = union(bad, *rejected)
+	}
+	replaced := len(without(e.brought, held)) > 0
+	if includes(held, overflow) {
+		held, replaced = e.inCookies, false
+	}
+	good := without(union(held, named), bad)
+	if len(good) > token.MaxMerged {
+		header.Set(TokenHeader, joinTokens(without(good, e.inCookies)))
+	} else {
+		header.Set(TokenHeader, joinTokens(good))
+	}
+	if e.options.HeaderOnly {
+		return
+	}
+	if own, has := header["Set-Cookie"]; has {
+		header["Set-Cookie"] = slices.Clip(own) // the handler may give every response the same slice
+	}
+	// Each token is a cookie of its own, and a response removes only those that its request brought. With one cookie,
+	// the slower of two requests would undo what the quicker had seen. A token that was brought is set again if it
+	// has replaced others, since another response may have removed it meanwhile.
+	known := union(e.brought, e.inCookies)
+	for _, single := range good {
+		if replaced || !includes(known, single) || includes(named, single) {
+			header.Add("Set-Cookie", e.cookie(single, e.options.Domain, cookieSeconds))
+		}
+	}
+	for _, removal := range e.removals(good, bad) {
+		header.Add("Set-Cookie", removal)
+	}
+}
+
+// removals has bad cookies first. The rest are picked at random, so that overlapping responses remove different ones.
+func (e *exchange) removals(good, bad []string) []string {
+	var first, rest []string
+	for _, single := range without(e.inCookies, good) {
+		if !includes(bad, single) {
+			rest = append(rest, e.cookie(single, e.options.Domain, -1))
+			continue
+		}
+		first = append(first, e.cookie(single, e.options.Domain, -1))
+		if e.options.Domain != "" { // it may be from before that was set
+			first = append(first, e.cookie(single, "", -1))
+		}
+	}
+	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	all := append(first, rest...)
+	return all[:min(len(all), maxRemovals)]
+}
+
+func (e *exchange) cookie(single, domain string, seconds int) string {
+	cookie := http.Cookie{
+		Name: e.options.CookiePrefix + single, Value: "1", Path: "/", Domain: domain, MaxAge: seconds,
+		Secure: e.options.Secure, HttpOnly: true, SameSite: http.SameSiteLaxMode,
+	}
+	return cookie.String()
+}
+
+func union(lists ...[]string) []string {
+	all := slices.Concat(lists...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func without(tokens, sorted []string) []string {
+	return slices.DeleteFunc(slices.Clone(tokens), func(single string) bool { return includes(sorted, single) })
+}

@@ -1,0 +1,94 @@
+import math
+from dataclasses import dataclass
+
+from ._client import Client
+from ._measures import RANDOM
+from ._tokens import MAX_MERGED, OVERFLOW, Tidier, well_formed
+
+TOKEN_HEADER = "Tidemark-Token"
+"""Carries a session in requests and responses, as Session.token gives it."""
+
+_COOKIE_SECONDS = 7 * 24 * 60 * 60  # so that a token outlasts a browser's restart during a long cut
+_MAX_REMOVALS = 8  # which keeps a response's headers well within the 4 KiB that nginx allows by default
+_MALFORMED = "malformed"  # stands in a session for text that cannot be a token; no node accepts it
+
+Headers = list[tuple[str, str]]
+
+
+@dataclass(eq=False, kw_only=True)
+class Options:
+    header_only: bool = False
+    """Neither reads nor sets cookies."""
+    cookie_prefix: str = "tidemark-token-"
+    """Starts each cookie's name. Give each cluster its own."""
+    domain: str | None = None
+    """Shares the cookies with subdomains, as is needed if each region has a host name of its own."""
+    secure: bool = False
+    """Keeps the cookies to HTTPS behind a proxy that ends TLS. A request that came by TLS needs no setting."""
+
+
+class Exchange:
+    """Takes the tokens of one HTTP request, and gives those of its response."""
+
+    def __init__(self, client: Client, options: Options, cookies: str, header: str, by_tls: bool) -> None:
+        self._options = options
+        self._by_tls = by_tls
+        prefix = options.cookie_prefix
+        names = [] if options.header_only else [cookie.strip().partition("=")[0] for cookie in cookies.split(";")]
+        tokens = [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
+        self._in_cookies = frozenset(filter(well_formed, tokens))
+        self.session = client.session(*self._in_cookies, *_tokens_in(header))
+        self._sender = self.session._sender
+        self._tidier = self._sender.past.tidier = Tidier()
+        self._brought = self._sender.past.tokens
+        self.crowded = len(self._in_cookies) > _MAX_REMOVALS
+
+    def merge_cookies(self) -> None:
+        """Is for a crowded request, whose cookies would pile up if its handler made no call."""
+        self._sender.merge_all(math.inf)
+
+    def with_tokens(self, headers: Headers) -> Headers:
+        """Adds the session's tokens, and those that a service behind the handler has put in the header."""
+        held = self._sender.past.tokens
+        named = _tokens_in(",".join(value for name, value in headers if name.lower() == TOKEN_HEADER.lower()))
+        if held == self._brought and not named and not self.session.rejected:
+            return headers
+        replaced = not self._brought <= held
+        if OVERFLOW in held:
+            held, replaced = self._in_cookies, False
+        bad = {_MALFORMED, *(self._tidier.bad or ())}
+        good = (held | named) - bad
+        in_header = good if len(good) <= MAX_MERGED else good - self._in_cookies
+        headers = [header for header in headers if header[0].lower() != TOKEN_HEADER.lower()]
+        headers.append((TOKEN_HEADER, ",".join(sorted(in_header)) or "-"))
+        if self._options.header_only:
+            return headers
+        # Each token is a cookie of its own, and a response removes only those that its request brought. With one
+        # cookie, the slower of two requests would undo what the quicker had seen. A token that was brought is set
+        # again if it has replaced others, since another response may have removed it meanwhile.
+        to_set = good if replaced else good - ((self._brought | self._in_cookies) - named)
+        headers += [self._cookie(token, self._options.domain, _COOKIE_SECONDS) for token in to_set]
+        return headers + self._removals(good, bad)
+
+    def _removals(self, good: frozenset[str], bad: set[str]) -> Headers:
+        """Has bad cookies first. The rest are picked at random, so that overlapping responses remove different ones."""
+        domain = self._options.domain or None
+        # A bad cookie may be from before the domain was set.
+        removals = [(token, scope) for token in self._in_cookies & bad for scope in {domain, None}]
+        rest = list(self._in_cookies - good - bad)
+        RANDOM.shuffle(rest)
+        removals += [(token, domain) for token in rest]
+        return [self._cookie(token, scope, 0) for token, scope in removals[:_MAX_REMOVALS]]
+
+    def _cookie(self, token: str, domain: str | None, seconds: int) -> tuple[str, str]:
+        cookie = f"{self._options.cookie_prefix}{token}=1; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax"
+        if domain:
+            cookie += f"; Domain={domain}"
+        if self._options.secure or self._by_tls:
+            cookie += "; Secure"
+        return "Set-Cookie", cookie
+
+
+def _tokens_in(header: str) -> set[str]:
+    tokens = {token.strip() for token in header.split(",")} - {"", "-"}
+    return {token if well_formed(token) else _MALFORMED for token in tokens}

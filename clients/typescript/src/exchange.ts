@@ -1,0 +1,109 @@
+import type { Client } from "./client.js";
+import type { Session } from "./session.js";
+import { joinTokens, MAX_MERGED, Tidier, wellFormed } from "./tokens.js";
+
+/** Carries a session in requests and responses, as `session.token` gives it. */
+export const TOKEN_HEADER = "tidemark-token";
+
+/** Lets a token outlast a browser's restart during a long cut. */
+const COOKIE_SECONDS = 7 * 24 * 60 * 60;
+/** Keeps a response's headers well within the 4 KiB that nginx allows by default. */
+const MAX_REMOVALS = 8;
+/** Stands in a session for text that cannot be a token. No node accepts it. */
+const MALFORMED = "malformed";
+
+export interface MiddlewareOptions {
+  /** Neither reads nor sets cookies. */
+  headerOnly?: boolean;
+  /** Starts each cookie's name. The default is "tidemark-token-". Give each cluster its own. */
+  cookiePrefix?: string;
+  /** Shares the cookies with subdomains, as is needed if each region has a host name of its own. */
+  domain?: string;
+  /** Keeps the cookies to HTTPS behind a proxy that ends TLS. With `middleware`, a request by TLS needs no setting. */
+  secure?: boolean;
+}
+
+/** The session of one HTTP request, for a framework that does not take Connect's middleware. */
+export class Exchange {
+  readonly session: Session;
+  /** Set if the request brought many cookies, which a node then merges. Await it before the handler runs. */
+  readonly ready: Promise<void> | undefined;
+  private readonly prefix: string;
+  private readonly tidier = new Tidier();
+  private readonly inCookies = new Set<string>();
+  /** In cookies or the header. */
+  private readonly brought: ReadonlySet<string>;
+
+  constructor(
+    client: Client,
+    headers: { cookie?: string | null; token?: string | null },
+    private readonly options: MiddlewareOptions = {},
+  ) {
+    this.prefix = options.cookiePrefix ?? "tidemark-token-";
+    const cookies = options.headerOnly ? [] : (headers.cookie ?? "").split(";");
+    for (const cookie of cookies) {
+      const [name = ""] = cookie.trim().split("=", 1);
+      const token = name.slice(this.prefix.length);
+      if (name.startsWith(this.prefix) && wellFormed(token)) this.inCookies.add(token);
+    }
+    this.session = client.session(...this.inCookies, tokensIn(headers.token).join(","));
+    const { sender } = this.session;
+    sender.past.tidier = this.tidier;
+    this.brought = new Set(sender.past.tokens);
+    // They would pile up if the handler made no call.
+    if (this.inCookies.size > MAX_REMOVALS) this.ready = sender.mergeAll(sender.deadline());
+  }
+
+  /**
+   * The response's headers, of which there are none unless it has something new. `alreadyNamed` is what its own token
+   * header has, as from a service behind the handler. Replace that header, and append the cookies.
+   */
+  responseHeaders(alreadyNamed?: string | null): [name: string, value: string][] {
+    const { tokens, overflowed, rejected } = this.session.sender.past;
+    const named = tokensIn(alreadyNamed);
+    const kept = tokens.filter((token) => this.brought.has(token)).length;
+    const replaced = kept < this.brought.size && !overflowed;
+    if (!replaced && kept === tokens.length && named.length === 0 && !rejected) return [];
+    const bad = [MALFORMED, ...(this.tidier.bad ?? [])];
+    const good = new Set([...(overflowed ? this.inCookies : tokens), ...named].sort());
+    for (const token of bad) good.delete(token);
+    const inHeader = [...good].filter((token) => good.size <= MAX_MERGED || !this.inCookies.has(token));
+    const header: [string, string] = [TOKEN_HEADER, joinTokens(inHeader)];
+    if (this.options.headerOnly) return [header];
+    // Each token is a cookie of its own, and a response removes only those that its request brought. With one cookie,
+    // the slower of two requests would undo what the quicker had seen. A token that was brought is set again if it
+    // has replaced others, since another response may have removed it meanwhile.
+    const cookies = [...good]
+      .filter((token) => replaced || !(this.brought.has(token) || this.inCookies.has(token)) || named.includes(token))
+      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS))
+      .concat(this.removals(good, bad));
+    return [header, ...cookies.map((cookie): [string, string] => ["set-cookie", cookie])];
+  }
+
+  /** Has bad cookies first. The rest are picked at random, so that overlapping responses remove different ones. */
+  private removals(good: ReadonlySet<string>, bad: string[]): string[] {
+    const { domain } = this.options;
+    const removals: string[] = [];
+    for (const token of bad.filter((each) => this.inCookies.has(each))) {
+      removals.push(this.cookie(token, domain, 0));
+      if (domain) removals.push(this.cookie(token, undefined, 0)); // it may be from before that was set
+    }
+    const rest = [...this.inCookies].filter((token) => !good.has(token) && !bad.includes(token));
+    while (rest.length > 0 && removals.length < MAX_REMOVALS) {
+      const [token] = rest.splice(Math.floor(Math.random() * rest.length), 1);
+      removals.push(this.cookie(token!, domain, 0));
+    }
+    return removals.slice(0, MAX_REMOVALS);
+  }
+
+  private cookie(token: string, domain: string | undefined, seconds: number): string {
+    const scope = domain ? `; Domain=${domain}` : "";
+    const secure = this.options.secure ? "; Secure" : "";
+    return `${this.prefix}${token}=1; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax${scope}${secure}`;
+  }
+}
+
+function tokensIn(header: string | null | undefined): string[] {
+  const tokens = (header ?? "").split(",").map((token) => token.trim());
+  return tokens.filter((token) => token !== "" && token !== "-").map((token) => (wellFormed(token) ? token : MALFORMED));
+}
