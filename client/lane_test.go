@@ -16,8 +16,8 @@ func TestEventualRequestsGoByTheirTokenOnlyIfTheyWaitForIt(t *testing.T) {
 	signer := token.NewSigner("test", topology.FirstTokenKeys(topology.TokenSecret{1}))
 	abroad := string(signer.Append(nil, command.Past{Vector: hlc.Vector{5, 7}, Complete: secondRegion}))
 	for want, names := range map[uint8]string{
-		secondRegion:     "SET DEL HSET HDEL XDEL XTRIM PEXPIRE PERSIST GETEX SREM ZADD ZREM ZREMRANGEBYSCORE unlink",
-		token.Everywhere: "GET XFOLLOW SCAN INCRBY HINCRBY XADD SADD ZINCRBY incr",
+		secondRegion:     "SET DEL HSET HDEL XDEL XTRIM PEXPIRE PERSIST GETEX SREM ZADD ZREM ZREMRANGEBYSCORE unlink INCRBY HINCRBY XADD SADD ZINCRBY incr",
+		token.Everywhere: "GET XFOLLOW SCAN",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			r := request{level: Eventual, token: abroad, words: []string{name, "key"}, once: "id"}
