@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/client"
@@ -29,32 +28,25 @@ type checkout struct {
 	store    store
 	payments payments
 	patience time.Duration // how long an order is left to the request that began it; any length is safe
+	slowest  time.Duration // how long that request may go on reserving
 }
 
 func newCheckout(session *client.Session) checkout {
-	return checkout{store: session, payments: playMoney{session}, patience: 5 * time.Second}
+	return checkout{store: session, payments: playMoney{session}, patience: 5 * time.Second, slowest: time.Minute}
 }
 
 // buy orders what is in a buyer's cart. The result appears in the hash orders:BUYER.
 func (c checkout) buy(ctx context.Context, buyer string) error {
-	o, err := c.begin(ctx, buyer)
+	o, err := c.draft(ctx, buyer)
 	if err != nil {
 		return err
 	}
-	// It is listed for the sweep before it takes anything.
-	entry := client.Scored{Member: o.ID + ":" + buyer, Score: float64(o.Begun.UnixMilli())}
+	// It is listed for the sweep before it exists.
+	entry := client.Scored{Member: o.entry(), Score: float64(o.Begun.UnixMilli())}
 	if _, err := c.store.ZAdd(ctx, client.Causal, "unfinished", entry); err != nil {
 		return err
 	}
-	o.Failure, err = c.reserve(ctx, o)
-	if err != nil {
-		return err
-	}
-	next := confirming
-	if o.Failure != "" {
-		next = closing
-	}
-	if err := c.advance(ctx, o, next); err != nil {
+	if err := c.decide(ctx, o); err != nil {
 		return err
 	}
 	err = c.finish(ctx, o)
@@ -67,9 +59,9 @@ func (c checkout) buy(ctx context.Context, buyer string) error {
 	return nil
 }
 
-// begin replaces a buyer's last order, once that is closed, with a new one. A session that has seen it closed sees
+// draft makes the order that is to replace a buyer's last, once that is closed. A session that has seen it closed sees
 // the cart without what it bought. So no line is bought twice, whether by a double click, a retry or a second tab.
-func (c checkout) begin(ctx context.Context, buyer string) (*order, error) {
+func (c checkout) draft(ctx context.Context, buyer string) (*order, error) {
 	last, err := c.latest(ctx, buyer)
 	if err != nil {
 		return nil, err
@@ -87,8 +79,30 @@ func (c checkout) begin(ctx context.Context, buyer string) (*order, error) {
 	if len(cart) == 0 {
 		return nil, refusal("Your cart is empty.")
 	}
-	o := &order{ID: rand.Text(), Buyer: buyer, Begun: time.Now().UTC(), Items: itemsOf(cart), stored: last.stored}
-	return o, c.advance(ctx, o, reserving)
+	return &order{
+		ID: rand.Text(), Buyer: buyer, Follows: last.ID, Begun: time.Now().UTC(), Items: itemsOf(cart), stored: last.stored,
+	}, nil
+}
+
+// decide saves a new order, and takes it to confirming or closing.
+func (c checkout) decide(ctx context.Context, o *order) (err error) {
+	ctx, cancel := context.WithDeadline(ctx, o.Begun.Add(c.slowest))
+	defer cancel()
+	if err := c.advance(ctx, o, reserving); err != nil {
+		return err
+	}
+	if o.Failure, err = c.reserve(ctx, o); err != nil {
+		return err
+	}
+	next := confirming
+	if o.Failure != "" {
+		next = closing
+	}
+	err = c.advance(ctx, o, next)
+	if errors.Is(err, errUnderWay) { // it was called off, perhaps before it had reserved
+		return errors.Join(err, c.release(ctx, o))
+	}
+	return err
 }
 
 // reserve sets aside all the stock and the money, or says why not. Only the request that began the order does this,
@@ -150,13 +164,8 @@ func (c checkout) close(ctx context.Context, o *order) error {
 	if err := c.payments.capture(ctx, o.ID, cents); err != nil {
 		return err
 	}
-	for _, item := range o.Items {
-		if item.Bought {
-			continue
-		}
-		if _, err := c.store.Release(ctx, "stock:"+item.Product, o.ID); err != nil {
-			return err
-		}
+	if err := c.release(ctx, o); err != nil {
+		return err
 	}
 	if len(lines) > 0 {
 		if _, err := c.store.HDel(ctx, client.Causal, "cart:"+o.Buyer, lines...); err != nil {
@@ -169,27 +178,15 @@ func (c checkout) close(ctx context.Context, o *order) error {
 	return c.advance(ctx, o, closed)
 }
 
-// sweep finishes the oldest orders whose requests have not. It needs no lock, so every copy of the shop does it.
-func (c checkout) sweep(ctx context.Context) error {
-	overdue := client.ScoreRange{Max: fmt.Sprint(time.Now().Add(-c.patience).UnixMilli()), Count: 100}
-	entries, err := c.store.ZRangeByScore(ctx, client.Causal, "unfinished", overdue)
-	for _, entry := range entries {
-		err = errors.Join(err, c.resume(ctx, entry.Member))
+// release gives back what an order has reserved and not bought.
+func (c checkout) release(ctx context.Context, o *order) error {
+	for _, item := range o.Items {
+		if item.Bought {
+			continue
+		}
+		if _, err := c.store.Release(ctx, "stock:"+item.Product, o.ID); err != nil {
+			return err
+		}
 	}
-	return err
-}
-
-func (c checkout) resume(ctx context.Context, entry string) error {
-	id, buyer, _ := strings.Cut(entry, ":")
-	o, err := c.latest(ctx, buyer)
-	if err == nil && o.ID == id { // an order that has been replaced was closed
-		err = c.finish(ctx, o)
-	}
-	if err == nil {
-		_, err = c.store.ZRem(ctx, client.Causal, "unfinished", entry)
-	}
-	if errors.Is(err, errUnderWay) {
-		return nil
-	}
-	return err
+	return nil
 }

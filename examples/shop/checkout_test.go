@@ -77,6 +77,28 @@ func TestCheckout(t *testing.T) {
 		w.expect(1, 0)
 	})
 
+	t.Run("a slow request reserves for an order that was called off, and crashes", func(t *testing.T) {
+		const firstReserve = 4
+		w := newWorld(t, regions, conditions{stock: plenty})
+		w.add("ann", "cup")
+		w.run(0, firstReserve, "ann")
+		w.run(1, never, "")
+		calledOff, err := w.direct().latest(t.Context(), "ann")
+		check(t, err)
+		w.run(1, never, "ann")
+		_, _, err = w.direct().store.Reserve(t.Context(), "stock:cup", calledOff.ID, 1, reserveFor)
+		check(t, err)
+		w.run(2, never, "")
+		w.expect(1, 0)
+
+		muchLater := w.direct()
+		muchLater.slowest = -lateBy
+		check(t, muchLater.sweep(t.Context()))
+		if w.listed("watched") > 0 {
+			t.Error("the order is watched for ever")
+		}
+	})
+
 	t.Run("after a day it asks for a recount", func(t *testing.T) {
 		w := newWorld(t, regions, conditions{stock: plenty, lapsing: "stock:cup"})
 		w.add("ann", "cup")
@@ -141,8 +163,10 @@ func (s scenario) crash(w *world, steps []string, stopAt int) {
 	if w.release("ann") {
 		w.t.Error("the order has left stock reserved")
 	}
-	if calls := w.run(0, never, ""); len(calls) != 1 {
-		w.t.Errorf("a further sweep still had work to do: %v", calls)
+	last, err := w.direct().latest(w.t.Context(), "ann")
+	check(w.t, err)
+	if last.State != closed || w.listed("unfinished") > 0 {
+		w.t.Errorf("the order is %s, and %d are listed as unfinished", last.State, w.listed("unfinished"))
 	}
 
 	// She never had an answer, so she tries again elsewhere.

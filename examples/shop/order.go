@@ -22,6 +22,7 @@ const errUnderWay = refusal("Your order is under way, and will show here.")
 type order struct {
 	ID      string
 	Buyer   string
+	Follows string `json:",omitempty"` // the id of the buyer's order before it
 	Begun   time.Time
 	State   string
 	Items   []item
@@ -40,6 +41,15 @@ func (o *order) bought() (lines []string, cents int64) {
 		}
 	}
 	return lines, cents
+}
+
+// entry is what a sweep needs of an order. It leaves out the lines, which could be too many for a set's member.
+func (o *order) entry() string {
+	listed := order{ID: o.ID, Buyer: o.Buyer, Follows: o.Follows, Begun: o.Begun}
+	for _, each := range o.Items {
+		listed.Items = append(listed.Items, item{Product: each.Product})
+	}
+	return encode(listed)
 }
 
 // latest reads a buyer's latest order. Having none is like having a closed one.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/quayside/tidemark/client"
@@ -12,12 +13,15 @@ import (
 type process struct {
 	*world
 	session *client.Session
-	stopAt  int // the index of that call
+	stopAt  int        // the index of that call
+	mutex   sync.Mutex // is held while it is stopped
 	calls   []string
 	stopped chan struct{}
 }
 
 func (p *process) step(name string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if len(p.calls) == p.stopAt {
 		close(p.stopped)
 		select {
@@ -51,9 +55,6 @@ func (p *process) capture(_ context.Context, id string, cents int64) error {
 
 func (p *process) Reserve(ctx context.Context, key, id string, n int64, within time.Duration) (int64, int64, error) {
 	p.step("Reserve")
-	if p.stopAt != never && len(p.calls) > p.stopAt {
-		p.reservedLate.Store([2]string{key, id}, true)
-	}
 	if key == p.lapsing {
 		within = time.Millisecond
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quayside/tidemark/client"
 )
@@ -21,7 +22,7 @@ func aDecidedOrderIsNotReportedAsRefused(t *testing.T, w *world) {
 	w.add("ann", "cup")
 	p := &process{world: w, session: w.buyers, stopAt: never}
 	buy := api(func(*client.Session, *http.Request) (any, error) {
-		return nil, checkout{store: cutOffAtConfirm{p}, payments: p}.buy(t.Context(), "ann")
+		return nil, checkout{store: cutOffAtConfirm{p}, payments: p, slowest: time.Hour}.buy(t.Context(), "ann")
 	})
 	response := httptest.NewRecorder()
 	buy.ServeHTTP(response, httptest.NewRequest("POST", "/buyer/checkout", nil))

@@ -27,16 +27,15 @@ type conditions struct {
 // A world is one shop's keys, under a prefix of their own, and its card processor's books.
 type world struct {
 	conditions
-	t            *testing.T
-	regions      []*client.Client
-	prefix       string
-	buyers       *client.Session
-	added        map[string][]string // each buyer's lines
-	authorized   sync.Map            // cents, by order
-	captured     sync.Map
-	reservedLate sync.Map // the keys and ids that processes reserved after waking
-	wake         chan struct{}
-	running      sync.WaitGroup
+	t          *testing.T
+	regions    []*client.Client
+	prefix     string
+	buyers     *client.Session
+	added      map[string][]string // each buyer's lines
+	authorized sync.Map            // cents, by order
+	captured   sync.Map
+	wake       chan struct{}
+	running    sync.WaitGroup
 }
 
 func newWorld(t *testing.T, regions []*client.Client, given conditions) *world {
@@ -64,7 +63,7 @@ func (w *world) add(buyer string, products ...string) {
 // It never gets an earlier process's token, which a crash would have lost.
 func (w *world) run(region, stopAt int, buyer string) []string {
 	p := &process{world: w, session: w.regions[region%3].Session(), stopAt: stopAt, stopped: make(chan struct{})}
-	c := checkout{store: p, payments: p, patience: w.patience}
+	c := checkout{store: p, payments: p, patience: w.patience, slowest: time.Hour}
 	ended := make(chan struct{})
 	w.running.Go(func() {
 		defer close(ended)
@@ -88,16 +87,16 @@ func (w *world) run(region, stopAt int, buyer string) []string {
 	}
 }
 
-// wakeAll lets the stopped processes end. What they reserve for an order that was called off is left to its deadline,
-// for which a release stands in.
+// wakeAll lets the stopped processes end.
 func (w *world) wakeAll() {
 	close(w.wake)
 	w.running.Wait()
-	for entry := range w.reservedLate.Range {
-		late := entry.([2]string)
-		_, err := w.direct().store.Release(w.t.Context(), late[0], late[1])
-		check(w.t, err)
-	}
+}
+
+func (w *world) listed(list string) int64 {
+	count, err := w.regions[1].Session().Fresh(0).ZCard(w.t.Context(), client.Causal, w.prefix+list)
+	check(w.t, err)
+	return count
 }
 
 func (w *world) count(key string) int64 {
