@@ -144,6 +144,10 @@ func TestANewEntryFollowsThoseFromAClusterWithFastClocks(t *testing.T) {
 	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	for _, node := range members(t, source) {
 		must(t, source.Fault(t.Context(), "skew", node.Name, "1h"))
+		must(t, source.Fault(t.Context(), "kill", node.Name)) // since a running node ignores its wall clock
+	}
+	for _, node := range members(t, source) {
+		must(t, source.Fault(t.Context(), "start", node.Name))
 	}
 	restoredID := awaitEntryFromTheFuture(t, members(t, source)[0].Address)
 	if id := patiently(t, move(t, source), "CAUSAL", "XADD", "thread", "*", "a", "reply"); milliseconds(id) < milliseconds(restoredID) {

@@ -97,6 +97,7 @@ type Machine struct {
 
 	dropped dropped
 	effort  table.Effort // of the present entry
+	reading hlc.Reading  // of its leader
 	outcome Outcome
 	command command.Command
 	attempt once.Attempt
@@ -154,10 +155,11 @@ func (m *Machine) Remembers() bool {
 	return kept > 0 || !m.ledger.Empty() || (m.watchFor > 0 && m.doubtedAt > 0)
 }
 
-// Preamble writes the head of an entry: the leader's clock, and the time since its last entry.
-func Preamble(w *wire.Writer, clock hlc.Timestamp, elapsed time.Duration) {
+// Preamble writes the head of an entry: the leader's clock, the time since its last entry, and from version.Fourth on its reading.
+func Preamble(w *wire.Writer, clock hlc.Timestamp, elapsed time.Duration, reading hlc.Reading) {
 	w.Stamp(clock)
 	w.Int(int64(elapsed))
+	w.LastReading(reading)
 }
 
 // Begin implements consensus.Machine.
@@ -166,6 +168,9 @@ func (m *Machine) Begin(term uint64, preamble []byte) {
 	r := wire.NewReader(preamble)
 	leaderClock := r.Stamp()
 	elapsed := time.Duration(r.Int())
+	if m.reading = r.LastReading(); m.version < version.Fourth {
+		m.reading = hlc.Reading{}
+	}
 	m.ageReservations(term, leaderClock, elapsed)
 	m.clock = max(m.clock, leaderClock)
 	if m.epoch == 0 {
@@ -382,9 +387,11 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 	reply, repeated := m.recall(c.Key, &m.attempt, partial)
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
+		c.Lifetime = c.Lifetime.By(m.reading, m.clock)
 		if !m.settleDeadline(record, c) {
 			return nil
 		}
+		m.noteReserving(c)
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, cell.Author{Origin: cell.Strong, Stamp: m.clock, Epoch: m.epoch}); len(parts) > 0 {
 			record.Merge(parts, token)

@@ -28,7 +28,7 @@ func emptyMachine(t *testing.T) *Machine {
 
 func (m *Machine) beginEntry() {
 	var w wire.Writer
-	Preamble(&w, 0, 0)
+	Preamble(&w, 0, 0, hlc.Reading{})
 	m.Begin(0, w.Bytes)
 }
 

@@ -5,13 +5,18 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // settleDeadline merges whatever must come before a write to a key (see evaluate/expiry.go). The clock must be at a
 // stamp that nothing has used, and is left at one, which the write must take.
 func (m *Machine) settleDeadline(record *table.Record, c *command.Command) (settled bool) {
-	m.outcome.Awaited = evaluate.Premature(record, c.Lifetime, m.clock, m.clock.Add(-regional.LeaseLength))
+	passed := m.reading.Earliest
+	if m.version < version.Fourth {
+		passed = m.clock.Add(-regional.LeaseLength)
+	}
+	m.outcome.Awaited = evaluate.Premature(record, c.Lifetime, m.clock, passed)
 	if m.outcome.Awaited != 0 {
 		m.outcome.Deferred = true
 		return false

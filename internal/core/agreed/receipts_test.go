@@ -50,7 +50,7 @@ func (o *offering) operation(ids int) (encoded []byte) {
 
 func (o *offering) passWindow() {
 	var w wire.Writer
-	Preamble(&w, 0, time.Minute)
+	Preamble(&w, 0, time.Minute, hlc.Reading{})
 	o.Begin(0, w.Bytes)
 }
 

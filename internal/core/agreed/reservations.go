@@ -16,7 +16,8 @@ import (
 // reservations is the machine's part in the rules of package reservation.
 type reservations struct {
 	book *reservation.Book
-	term uint64 // of the latest entry
+	// term is the latest up to whose start the book has aged.
+	term uint64
 
 	// These are no part of the state.
 	taps     []*ReservationTap
@@ -39,11 +40,28 @@ func (m *Machine) ageReservations(term uint64, leaderClock hlc.Timestamp, elapse
 		return
 	}
 	var betweenLeaders time.Duration
-	if term != m.term && m.term != 0 {
-		betweenLeaders = max(0, leaderClock.Sub(m.clock))
+	switch {
+	case m.version < version.Fourth:
+		if term != m.term && m.term != 0 {
+			betweenLeaders = leaderClock.Sub(m.clock)
+		}
+		m.term = term
+	case m.reading.Sure:
+		if term != m.term && m.book.AgedTo != 0 {
+			betweenLeaders = m.reading.Earliest.Sub(m.book.AgedTo.Add(elapsed))
+		}
+		m.term, m.book.AgedTo = term, m.reading.Earliest
+	case m.book.AgedTo != 0: // the time before this term counts once a leader is sure of it
+		m.book.AgedTo = m.book.AgedTo.Add(elapsed.Round(time.Microsecond))
 	}
-	m.term = term
-	m.book.Age(elapsed, betweenLeaders)
+	m.book.Age(elapsed, max(0, betweenLeaders))
+}
+
+// noteReserving gives up any time that is still to be counted, if a command may make a row for which it has not passed.
+func (m *Machine) noteReserving(c *command.Command) {
+	if !m.reading.Sure && (c.Operation == command.Reserve || c.Operation == command.ImportReservations) {
+		m.book.AgedTo = 0
+	}
 }
 
 // doubtReservations must come before the cells are merged.
@@ -71,12 +89,18 @@ func (m *Machine) encodeReservations(w *wire.Writer) {
 		w.Uint(m.term)
 		m.book.Summarize(w)
 	}
+	if m.version >= version.Fourth {
+		w.Stamp(m.book.AgedTo)
+	}
 }
 
 func (m *Machine) decodeReservations(r *wire.Reader) {
 	if m.hasReservations() {
 		m.term = r.Uint()
 		m.book.Restore(r)
+	}
+	if m.version >= version.Fourth {
+		m.book.AgedTo = r.Stamp()
 	}
 }
 

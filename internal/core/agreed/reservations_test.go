@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -54,7 +55,7 @@ func (s *shop) beginCheckpoint() {
 
 func (s *shop) pass(elapsed time.Duration) {
 	var w wire.Writer
-	Preamble(&w, 0, elapsed)
+	Preamble(&w, 0, elapsed, hlc.Reading{})
 	s.Begin(1, w.Bytes)
 }
 
@@ -150,6 +151,35 @@ func TestReservationsFollowAPlainModelThroughCheckpointsAndRestarts(t *testing.T
 			return false
 		})
 	}
+}
+
+// Each new leader's stamps are a lease ahead, and it is sure of the time only from its second entry on.
+func TestChangesOfLeaderTakeNothingOffAReservation(t *testing.T) {
+	s := openShop(t)
+	now := hlc.At(time.Unix(2e9, 0))
+	lead := func(term uint64) {
+		for _, sure := range []bool{false, true} {
+			var w wire.Writer
+			Preamble(&w, now.Add(200*time.Millisecond), 0, hlc.Reading{Earliest: now, Latest: now, Sure: sure})
+			s.Begin(term, w.Bytes)
+		}
+	}
+	lead(1)
+	s.gets("SET k 5", "+OK")
+	s.gets("RESERVE k kept 1 PX 20001", "*2 :4 :1")
+	s.gets("RESERVE k due 1 PX 20000", "*2 :3 :1")
+	for term := uint64(1); term <= 10; term++ {
+		var w wire.Writer
+		now = now.Add(time.Second)
+		Preamble(&w, now, time.Second, hlc.Reading{Earliest: now, Latest: now, Sure: true})
+		s.Begin(term, w.Bytes)
+		s.beginCheckpoint()
+		s.restart()
+		now = now.Add(time.Second)
+		lead(term + 1)
+	}
+	s.gets("CONFIRM k kept", ":1")
+	s.gets("CONFIRM k due", ":0")
 }
 
 func TestReservationsOfWhatIsNoCount(t *testing.T) {

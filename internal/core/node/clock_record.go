@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -24,6 +25,9 @@ var errAgeUnknown = command.Errorf(command.Overloaded, "this node has met a new 
 // reckoningsRow is in the log's store, beyond every shard's prefix.
 var reckoningsRow = []byte("\xffreckonings")
 
+// timeRow is saved with it, and has a time that had come. The logs of an idle cluster have only much earlier ones.
+var timeRow = []byte("\xfftime")
+
 const saveReckoningsEvery = 10 * time.Second
 
 // clockRecord says when the reckonings were last saved.
@@ -41,7 +45,21 @@ func (n *Node) saveReckonings(batch *disk.Batch) {
 	if n.reckoningsDue() {
 		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
+		if n.Peers.Version() >= version.Fourth {
+			batch.Put(timeRow, n.Peers.KeptTime())
+		}
 	}
+}
+
+// recallClocks takes up what an earlier process has saved.
+func (n *Node) recallClocks(log disk.Store) error {
+	if saved, found := log.Get(timeRow); found {
+		if err := n.Peers.RecallTime(saved); err != nil {
+			return err
+		}
+	}
+	reckonings, _ := log.Get(reckoningsRow)
+	return n.Peers.Recall(reckonings)
 }
 
 // tickReckonings makes a write for them if the log is quiet. The first lane saves them for all.

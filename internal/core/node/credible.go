@@ -27,8 +27,9 @@ func (n *Node) Credible(past hlc.Vector) bool {
 	if past.Latest() <= n.Clock.Latest() {
 		return true
 	}
-	// A node that has heard no other since it started has only its own wall clock to go by.
-	realTime := max(n.Clock.Physical(), n.Peers.Wall())
+	// The cluster's time follows timestamps that are far ahead, so by that each token would make room for the next.
+	now := n.Clock.Reading()
+	realTime := max(now.Latest.Add(-now.Lead), n.Peers.Wall())
 	return past.Latest() <= hlc.LatestCredible(realTime, n.latestKnown())
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -125,6 +126,19 @@ func (n *Node) StrikePredecessor(successor recovery.Hosting) {
 		o.predecessorOffUntil[successor] = n.Clock.Elapsed() + 2*time.Minute
 	})
 	n.Peers.Work()
+}
+
+// VetOperatorClock returns the time to give TrustDisks. It is never later than the nodes' own clocks allow, since
+// a leap would end lifetimes early. A node that is unsure of the time cannot tell whose clock is wrong, and so refuses.
+// Any node refuses one that is a day ahead.
+func (n *Node) VetOperatorClock(operatorClock hlc.Timestamp) (hlc.Timestamp, error) {
+	const tolerance = 2 * time.Second
+	now := n.Clock.Reading()
+	ahead := operatorClock.Sub(now.Latest)
+	if !now.Sure && ahead > tolerance || operatorClock > hlc.LatestCredible(n.Peers.Wall(), now.Latest) {
+		return 0, fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again", ahead.Round(time.Second))
+	}
+	return min(operatorClock, now.Latest), nil
 }
 
 // TrustDisks takes an operator's word that this machine's disk was not restored from an earlier time.

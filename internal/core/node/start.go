@@ -39,8 +39,7 @@ func New(config Config, now Time) (*Node, error) {
 	}
 	all := newShared(config, layout, now)
 	first := all.lanes[0]
-	reckonings, _ := config.Log.Get(reckoningsRow)
-	if err := first.Peers.Recall(reckonings); err != nil {
+	if err := first.recallClocks(config.Log); err != nil {
 		return nil, fmt.Errorf("the stored reckonings of the peers' clocks are unreadable (%w): %w", err, disk.ErrFormat)
 	}
 	first.disks[0].onStart = first.saveReckonings

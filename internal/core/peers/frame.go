@@ -31,7 +31,7 @@ type Address struct {
 	Shard   topology.ShardID
 }
 
-// header starts every frame, but for its links, which end it. A frame with no messages between is a ping.
+// header starts every frame, but for its time and its links, which end it. A frame with no messages between is a ping.
 type header struct {
 	version              version.Number
 	from, to             topology.NodeID
@@ -51,6 +51,7 @@ type header struct {
 	sentAt               time.Duration // on the sender's monotonic clock
 	echo                 time.Duration // the receiver's latest sentAt, plus the time since it arrived
 	wall, clock          hlc.Timestamp
+	time                 hlc.Timestamp // the cluster's, from the fourth version on; zero unless the sender is sure of it
 	diskDelay            time.Duration // of the sender's log, in whole milliseconds
 	hearsay              hearsay
 	links                nodeSet // those with which the sender is linked
@@ -61,7 +62,9 @@ const activityBits = 2
 
 const headerSize = 1 + 4*2 + 5*8 + 9 + 4*8 + 2 + 2*8
 
-// seal writes the header over the start of frame, and returns that with the links added.
+const timeSize = 8
+
+// seal writes the header over the start of frame, and returns that with the time and the links added.
 func (h *header) seal(frame []byte) []byte {
 	w := wire.Writer{Bytes: frame[:0]}
 	w.Byte(byte(Format.In(h.version)))
@@ -90,6 +93,11 @@ func (h *header) seal(frame []byte) []byte {
 	w.Fixed(h.hearsay.boot)
 	w.Fixed(uint64(h.hearsay.reads))
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(h.hearsay.of))
+	if h.version >= version.Fourth {
+		w.Bytes = frame
+		w.Stamp(h.time)
+		frame = w.Bytes
+	}
 	return append(frame, h.links...)
 }
 
@@ -121,6 +129,13 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 		return header{}, nil, wire.ErrMalformed
 	}
 	h.links = frame[end:]
+	if number >= version.Fourth {
+		end -= timeSize
+		r = wire.NewReader(frame[end:])
+		if h.time = r.Stamp(); r.Err() != nil || end < headerSize {
+			return header{}, nil, wire.ErrMalformed
+		}
+	}
 	h.lane = int(h.activity >> activityBits)
 	h.activity &= 1<<activityBits - 1
 	return h, frame[headerSize:end], nil

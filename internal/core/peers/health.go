@@ -25,8 +25,6 @@ const (
 	// A node is slow if for slowAfter no peer in its region has answered within promptRoundTrip.
 	promptRoundTrip = 60 * time.Millisecond
 	slowAfter       = 400 * time.Millisecond
-	// A wall clock further than this from the median is ignored.
-	clockTolerance = 200 * time.Millisecond
 )
 
 type vitals struct {
@@ -41,7 +39,7 @@ type vitals struct {
 	catchingUp bool
 	room       Room
 	diskDelay  time.Duration
-	wallOrigin hlc.Timestamp // this machine's wall clock when its monotonic clock was zero, as of the latest tick
+	wall       bounds // of this machine's wall clock, as of the latest tick
 }
 
 // SetWall gives a reading of this machine's wall clock, to pass on to peers.
@@ -60,6 +58,7 @@ func (p *Peers) Tick(complaint string) {
 	if period := node.clock.Elapsed()/tickEvery + 1; period != s.tickedIn {
 		s.tickedIn = period
 		node.tick(s.worstCondition().complaint)
+		node.calibrate(s.version)
 		for _, id := range p.neighbours {
 			if node.pingDue(id) {
 				quiet = append(quiet, id)
@@ -110,7 +109,6 @@ func (p *knowledge) tick(complaint string) {
 	default:
 		p.health = Well
 	}
-	p.calibrate()
 }
 
 // neighboursLag reports whether another region answers this node clearly sooner than its own does. If this node
@@ -167,29 +165,6 @@ func (p *knowledge) longStranded() bool {
 		v.inTouchAt = p.clock.Elapsed()
 	}
 	return p.clock.Since(v.inTouchAt) > patience
-}
-
-// calibrate believes this machine's wall clock only when it is near the
-// median of all those heard. Of two clocks it takes the slower: a slow clock is
-// pulled forward by the others, but nothing takes back a fast one's timestamps.
-func (p *knowledge) calibrate() {
-	own := p.wall.Add(-p.clock.Elapsed())
-	p.vitals.wallOrigin = own
-	origins := append(make([]hlc.Timestamp, 0, 128), own)
-	for _, id := range p.neighbours {
-		if origin := p.all[id].wallOrigin; origin != 0 {
-			origins = append(origins, origin)
-		}
-	}
-	if len(origins) == 1 {
-		return
-	}
-	slices.Sort(origins)
-	median := origins[(len(origins)-1)/2]
-	if own.Sub(median).Abs() > clockTolerance {
-		own = median
-	}
-	p.clock.Calibrate(own)
 }
 
 // Complaint says why this node is Unwell, or is empty.

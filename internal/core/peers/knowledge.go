@@ -27,6 +27,7 @@ type knowledge struct {
 	links      nodeSet           // the neighbours that were linked at the latest tick
 
 	wall   hlc.Timestamp
+	time   timekeeping
 	health Health
 	vitals vitals
 	rest   rest
@@ -61,8 +62,7 @@ type peer struct {
 	abroad     bool
 	hung       bool
 	hungAt     time.Duration // when it first said so
-	wallOrigin hlc.Timestamp // its wall clock when our monotonic clock was zero
-	wallTimed  bool          // the frame that gave wallOrigin gave roundTrip too
+	wall, time bounds        // of its wall clock, and of the cluster's time if it is sure of that
 	roundTrip  time.Duration
 	diskDelay  time.Duration
 
@@ -101,6 +101,7 @@ func (p *knowledge) followMap() {
 			p.neighbours = append(p.neighbours, topology.NodeID(id))
 		}
 	}
+	p.chooseElectors()
 	p.Work()
 }
 
@@ -212,8 +213,7 @@ func (p *knowledge) hear(h *header) {
 		other.hungAt = now
 	}
 	other.hung, other.disconnected, other.unheard = h.hung, false, false
-	other.wallOrigin, other.abroad, other.catchingUp = h.wall.Add(-now), h.abroad, h.catchingUp
-	other.wallTimed = h.toBoot == p.boot
+	other.abroad, other.catchingUp = h.abroad, h.catchingUp
 	other.activity, other.spokeAt, other.spokeDirectly = h.activity, now, !h.detoured && h.hearsYou
 	other.mapVersion = h.mapVersion
 	p.noteIfAhead(h.from)
@@ -232,6 +232,7 @@ func (p *knowledge) hear(h *header) {
 	if h.toBoot == p.boot {
 		p.noteKnown(h)
 		other.roundTrip = now - h.echo
+		other.hearClocks(h, now)
 		// The echo stays right after a peer has stopped hearing this node, so it alone does not show an answer.
 		if other.pingEvery == regionalPing && other.roundTrip < promptRoundTrip && h.hearsYou {
 			p.vitals.promptAt = now

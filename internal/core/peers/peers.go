@@ -176,7 +176,7 @@ func (p *Peers) flush(abroadToo bool) {
 
 func (p *Peers) transmit(to topology.NodeID) {
 	other := &p.conversations[to]
-	frame := slices.Grow(other.outbox.Bytes, (len(p.all)+7)/8) // for the links
+	frame := slices.Grow(other.outbox.Bytes, timeSize+(len(p.all)+7)/8) // for the time and the links
 	if other.outbox.Bytes = nil; cap(frame) <= reusedFrameBytes {
 		other.spare = frame
 	}
@@ -237,6 +237,9 @@ func (p *knowledge) describe(h *header, madeAt time.Duration) {
 	h.sentAt = now
 	h.wall = p.wall
 	h.clock = p.clock.Now()
+	if reading := p.clock.Reading(); reading.Sure {
+		h.time = reading.Earliest
+	}
 	h.hearsay = p.hearsayIn(other.sequence)
 	if known := other.window(h.toBoot); known != nil {
 		h.heard = known.latest

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -53,6 +54,7 @@ type preamble struct {
 	frontier     hlc.Vector
 	trim         hlc.Vector // of each stream, what no region needs any more
 	elapsed      time.Duration
+	reading      hlc.Reading // from version.Fourth on
 }
 
 func (p preamble) encode(w *wire.Writer) {
@@ -61,11 +63,12 @@ func (p preamble) encode(w *wire.Writer) {
 	w.Vector(p.frontier)
 	w.Vector(p.trim)
 	w.Int(int64(p.elapsed))
+	w.LastReading(p.reading)
 }
 
 func decodePreamble(encoded []byte) preamble {
 	r := wire.NewReader(encoded)
-	p := preamble{r.Stamp(), r.Stamp(), r.Vector(), r.Vector(), time.Duration(r.Int())}
+	p := preamble{r.Stamp(), r.Stamp(), r.Vector(), r.Vector(), time.Duration(r.Int()), r.LastReading()}
 	r.Must()
 	return p
 }
@@ -74,6 +77,9 @@ func decodePreamble(encoded []byte) preamble {
 func (m *Machine) Begin(term uint64, encoded []byte) {
 	p := decodePreamble(encoded)
 	m.data.effort = table.Effort{}
+	if m.reading = p.reading; m.version < version.Fourth {
+		m.reading = hlc.Reading{}
+	}
 	m.streams.beginEntry(term, p.clock, p.lease)
 	m.data.feed.age(p.elapsed)
 	m.advance(p.clock, p.frontier)

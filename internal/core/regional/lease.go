@@ -40,7 +40,7 @@ func NewLease(clock *hlc.Clock, machine *Machine) *Lease {
 }
 
 // Preamble writes the head of an entry that this node is about to propose.
-func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector) {
+func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector, reading hlc.Reading) {
 	if term != l.term {
 		l.term, l.inFlight, l.proposedAt = term, nil, l.clock.Elapsed()
 	}
@@ -49,7 +49,7 @@ func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector)
 	now := l.clock.Now()
 	preamble{
 		clock: now, lease: max(l.clock.Physical().Add(LeaseLength), now.Add(leaseMargin)),
-		frontier: frontier, trim: trim, elapsed: l.clock.Since(l.proposedAt),
+		frontier: frontier, trim: trim, elapsed: l.clock.Since(l.proposedAt), reading: reading,
 	}.encode(w)
 	l.inFlight, l.proposedAt = append(l.inFlight, now), l.clock.Elapsed()
 }

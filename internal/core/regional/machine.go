@@ -39,6 +39,7 @@ type Machine struct {
 	repair
 	spans
 
+	reading hlc.Reading // of the present entry's leader; zero before version.Fourth
 	outcome Outcome
 	chain   chain
 	// Reused from one command to the next.

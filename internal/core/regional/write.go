@@ -62,6 +62,10 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 	defer m.data.effort.Add(record)
 	reply, repeated := m.data.recall(c.Key, &m.attempt, m.repair.standIn.active)
 	if !repeated {
+		if !m.timeLifetime(record, c) {
+			m.outcome = deferred
+			return nil
+		}
 		author := m.settleDeadline(record, c.Key)
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, author); evaluate.Crowded(reply) {

@@ -32,10 +32,9 @@ type marker struct {
 	pace        roundPace
 }
 
-// expiryTime returns the time by which deadlines come due. A new leader's clock starts a lease ahead of real time,
-// which must not take keys early.
+// expiryTime returns the time by which deadlines come due. Timestamps may be ahead of it.
 func (r *Replica) expiryTime() hlc.Timestamp {
-	return max(r.Clock.Physical(), r.Clock.Latest().Add(-regional.LeaseLength))
+	return r.Clock.Physical()
 }
 
 // mayMark leaves a lone voter to the other regions' marks, since nobody may be shown a write that only one disk has.
@@ -100,26 +99,14 @@ func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, 
 	return true
 }
 
-// awaitDeadline has a strong write sent again once a deadline has come, by when its key is normally marked. But if
-// clocks have been set back, stamps stand still and no mark comes. So after waiting a lease, the write asks for one.
-// It waits here, since a call that was forwarded would come back with no memory of having waited.
+// awaitDeadline has a strong write sent again once a deadline has come.
 func (r *Replica) awaitDeadline(c *Call, deadline hlc.Timestamp) {
-	surelyComeAt := r.Clock.Elapsed() + regional.LeaseLength
-	r.when(c, func() { r.sendAfterDeadline(c, deadline) }, func() *command.Error {
-		if r.expiryTime() < deadline && r.Clock.Elapsed() < surelyComeAt {
+	r.when(c, func() { c.Reroute(c, errExpiring) }, func() *command.Error {
+		if r.expiryTime() < deadline {
 			return errExpiring
 		}
 		return nil
 	})
-}
-
-func (r *Replica) sendAfterDeadline(c *Call, deadline hlc.Timestamp) {
-	if r.expiryTime() < deadline && r.mayMark() {
-		r.regionalLog.Submit(regional.Lapse(deadline, c.Key), c.Deadline, func(result consensus.ProposalResult) {
-			r.countKeys(result, "keys expired")
-		})
-	}
-	c.Reroute(c, errExpiring)
 }
 
 // offerWhenCovered takes up a strong read after such a wait, in which a repair may have begun.

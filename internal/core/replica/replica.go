@@ -25,6 +25,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/changelog"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -234,7 +235,15 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 func (r *Replica) regionalPreamble(w *wire.Writer) {
 	r.stepped = r.regional.Step(r.stepped, r.Frontier.Frontier())
 	r.stepping = r.stepped != r.Frontier.Frontier()
-	r.lease.Preamble(w, r.regionalLog.Term(), r.stepped, r.exchange.Trim())
+	r.lease.Preamble(w, r.regionalLog.Term(), r.stepped, r.exchange.Trim(), r.readingForLogs())
+}
+
+// readingForLogs is zero, and so left out of an entry, in the versions that have no place for it.
+func (r *Replica) readingForLogs() hlc.Reading {
+	if r.Peers.Version() < version.Fourth {
+		return hlc.Reading{}
+	}
+	return r.Clock.Reading()
 }
 
 func (r *Replica) strongPreamble(w *wire.Writer) {
@@ -242,7 +251,7 @@ func (r *Replica) strongPreamble(w *wire.Writer) {
 	if last.term != r.strongLog.Term() {
 		last.term, last.at = r.strongLog.Term(), r.Clock.Elapsed()
 	}
-	agreed.Preamble(w, r.Clock.Now(), r.Clock.Since(last.at))
+	agreed.Preamble(w, r.Clock.Now(), r.Clock.Since(last.at), r.readingForLogs())
 	last.at = r.Clock.Elapsed()
 }
 

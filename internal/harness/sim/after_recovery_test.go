@@ -344,7 +344,7 @@ func TestTheFencesOnAnUnprovenDiskCoverNoToken(t *testing.T) {
 			s.cutPower(s.Machines...)
 			s.Sleep(time.Second)
 			for _, machine := range s.Machines {
-				machine.Skew = skew
+				machine.Mislead(skew)
 				machine.ReplaceDisk(world.EmptyImage())
 				s.switchOn(machine)
 			}

@@ -44,7 +44,7 @@ func TestALaterBootstrapOutranksOneThatWasNeverHeardOf(t *testing.T) {
 		first, others := roster[0], roster[1:]
 		setSkew := func(skew time.Duration) {
 			for _, machine := range roster {
-				machine.Skew = skew
+				machine.Mislead(skew)
 			}
 		}
 		healRegion := s.isolate(roster...)
@@ -183,7 +183,7 @@ func stageAbandonedSnapshot(t *testing.T, emptied ...hlc.Region) {
 				roster := s.roster(0, us)
 				setSkew := func(skew time.Duration) {
 					for _, machine := range roster {
-						machine.Skew = skew
+						machine.Mislead(skew)
 					}
 				}
 				heal := s.isolate(roster...)

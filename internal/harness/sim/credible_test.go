@@ -16,7 +16,7 @@ const fiftyYears = 50 * 365 * 24 * time.Hour
 func (s scene) restartWithSkew(machines []*world.Machine, skew time.Duration) {
 	for _, machine := range machines {
 		machine.Kill()
-		machine.Skew = skew
+		machine.Mislead(skew)
 	}
 	for _, machine := range machines {
 		machine.Start()

@@ -20,7 +20,7 @@ import (
 // runAhead gives a region's running machines fast clocks, and has them bootstrap several times.
 func (s scene) runAhead(machines ...*world.Machine) (mend func()) {
 	for _, machine := range machines {
-		machine.Skew = time.Hour
+		machine.Mislead(time.Hour)
 	}
 	for range 4 {
 		restart(machines...)

@@ -54,7 +54,7 @@ func (s scene) restoreAll(disks diskSupply, skew time.Duration, absent ...*world
 	s.cutPower(s.Machines...)
 	s.Sleep(time.Second)
 	for _, machine := range s.Machines {
-		machine.Skew = skew
+		machine.Mislead(skew)
 		machine.ReplaceDisk(disks(machine))
 	}
 	s.RecallMap()

@@ -359,7 +359,7 @@ func TestWallClocksThatJumpRestartNoNode(t *testing.T) {
 	stageWith(t, 1, func(*Shape) {}, func(s scene) {
 		for _, skew := range []time.Duration{time.Hour, -time.Hour, 0} {
 			for _, machine := range append(s.in(us), s.in(eu)[:2]...) {
-				machine.Skew = skew
+				machine.Mislead(skew)
 			}
 			s.Sleep(2 * time.Second)
 			s.visit(us).gets(strong, "SET k v", "OK")

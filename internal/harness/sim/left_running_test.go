@@ -570,7 +570,8 @@ func TestAMachineThatWasPoweredOffAMomentAgoMayHaveGivenStanding(t *testing.T) {
 		s.Sleep(time.Second)
 		away := append([]*world.Machine{struck, off}, s.roster(0, ap)[:1]...)
 		heal := s.isolate(away...)
-		struck.Skew, off.Skew = time.Hour, time.Hour
+		struck.Mislead(time.Hour)
+		off.Mislead(time.Hour)
 		mend := s.runAhead(away[2:]...)
 		s.visitAt(struck).gets(causal, "SET other ahead", "OK")
 		s.strike(struck)

@@ -67,10 +67,10 @@ func TestAChangeOfLeaderHandsNoLockOverEarly(t *testing.T) {
 	})
 }
 
-func TestALockThatExpiresWhileStampsStandStillCanBeWritten(t *testing.T) {
+func TestALockThatExpiresAfterClocksAreSetBackCanBeWritten(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		client := s.visit(us)
-		s.stopStamps()
+		s.setClocksBack()
 		client.gets(strong, "SET lock ann PX 1", "OK")
 		for range 3 { // each write takes a stamp, which is a microsecond
 			s.Together(400, func(int) { s.visit(us).gets(strong, "SET other v", "OK") })
@@ -79,8 +79,8 @@ func TestALockThatExpiresWhileStampsStandStillCanBeWritten(t *testing.T) {
 	})
 }
 
-// stopStamps sets every clock back, so that only writes move stamps on, each by a microsecond.
-func (s scene) stopStamps() {
+// setClocksBack leaves every wall clock behind the stamps.
+func (s scene) setClocksBack() {
 	s.visit(us).gets(strong, "SET other v", "OK")
 	for _, machine := range s.Machines {
 		machine.Skew = -time.Hour
@@ -89,12 +89,12 @@ func (s scene) stopStamps() {
 }
 
 // Each attempt that an outsider forwards is a new call at the replica, which cannot tell how long the others waited.
-func TestALockThatExpiresWhileStampsStandStillCanBeWrittenThroughAnOutsider(t *testing.T) {
+func TestALockThatExpiresAfterClocksAreSetBackCanBeWrittenThroughAnOutsider(t *testing.T) {
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
 		shape.NodesPerRegion = 4
 	}, func(s scene) {
-		s.stopStamps()
+		s.setClocksBack()
 		s.visit(us).gets(strong, "SET lock ann PX 1", "OK")
 		for range 3 {
 			s.Together(400, func(int) { s.visit(us).gets(strong, "SET other v", "OK") })

@@ -63,7 +63,7 @@ func (r *run) maroon(region hlc.Region) {
 		heals = append(heals, r.Network.Separate(machines, r.in(other)))
 	}
 	for _, machine := range machines {
-		machine.Skew = skew
+		machine.Mislead(skew)
 	}
 	r.switchOnLater(machines...)
 	r.Go(func() {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
@@ -414,7 +415,8 @@ func TestARepeatDoesNotOvertakeAStrongWriteThatWasStampedByFastClocks(t *testing
 		s.Sleep(4 * time.Second)
 		before := s.positions(ap)[ap].Closed
 		for _, machine := range s.Machines {
-			machine.Skew = time.Hour
+			machine.Mislead(time.Hour)
+			machine.Visit(func(n *node.Node) { n.Clock.Observe(hlc.At(s.Wall().Add(time.Hour))) })
 		}
 		s.Sleep(2 * time.Second)
 		leader, coordinator, third := s.cast(ap)

@@ -132,7 +132,7 @@ func TestARegionThatRolledBackBringsNoDeletedValueBack(t *testing.T) {
 				s.Sleep(20 * time.Second) // the tombstones are collected
 				heal := s.isolate(victims...)
 				for _, machine := range victims {
-					machine.Skew = skew
+					machine.Mislead(skew)
 				}
 				s.restartOn(rolledBack, backups)
 				s.Sleep(5 * time.Second)

@@ -137,7 +137,7 @@ func TestTimeWithoutALeaderCountsTowardsAReservationsDeadline(t *testing.T) {
 	})
 }
 
-// The log's clock leaps an hour, and then stands still.
+// The log's clock leaps an hour.
 func TestAReservationKeepsItsTimeThoughARegionsClocksRunAhead(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -152,7 +152,7 @@ func TestAReservationKeepsItsTimeThoughARegionsClocksRunAhead(t *testing.T) {
 		restart(s.in(ap)...)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.in(eu)[0].Visit(func(n *node.Node) {
-			ahead := n.Replica(0).Agreed().Clock().Sub(n.Clock.Physical())
+			ahead := n.Replica(0).Agreed().Clock().Sub(hlc.At(s.Wall()))
 			s.expect(ahead > 50*time.Minute, "the log's clock is only %v ahead", ahead)
 		})
 		s.visit(us).gets(strong, "RESERVE stock b 2 PX 1000", "[2 2]")

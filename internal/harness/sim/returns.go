@@ -71,7 +71,7 @@ func (r *run) hastenClocks(fast []*world.Machine) (setRight func()) {
 	skew := pick(r.Random, time.Hour, spread(r.Random, time.Second, time.Hour).Round(time.Millisecond))
 	r.note("clocks of %v are fast by %v", fast, skew)
 	for _, machine := range fast {
-		machine.Skew = skew
+		machine.Mislead(skew)
 	}
 	return func() {
 		r.note("clocks of %v are right", fast)

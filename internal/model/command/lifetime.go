@@ -2,6 +2,7 @@ package command
 
 import (
 	"math"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -38,6 +39,25 @@ func (l Lifetime) End(stamp hlc.Timestamp) hlc.Timestamp {
 		return stamp + microseconds
 	}
 	return microseconds
+}
+
+// By returns the lifetime to give a write with this timestamp, whose leader had that reading. A duration counts from the
+// latest that the time may have been, and a date is moved from the wall clocks' scale to the cluster's.
+func (l Lifetime) By(now hlc.Reading, stamp hlc.Timestamp) Lifetime {
+	var shift time.Duration
+	switch {
+	case l.Milliseconds == 0: // it is over by any clock
+	case l.Kind == Relative:
+		shift = max(0, now.Latest.Sub(stamp))
+	case l.Kind == Absolute:
+		shift = now.Lead
+	}
+	l.Milliseconds += shift.Milliseconds()
+	if shift%time.Millisecond > 0 {
+		l.Milliseconds++
+	}
+	l.Milliseconds = min(max(l.Milliseconds, 0), MaxMilliseconds)
+	return l
 }
 
 func (l Lifetime) encode(w *wire.Writer) {

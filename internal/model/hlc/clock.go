@@ -6,9 +6,10 @@ import "time"
 // neither from the machine: it is told.
 type Clock struct {
 	elapsed time.Duration
-	// origin is the real time at which elapsed was zero, or zero while unknown.
-	origin Timestamp
-	latest Timestamp
+	// calibration was the reading when elapsed was calibratedAt.
+	calibration  Reading
+	calibratedAt time.Duration
+	latest       Timestamp
 }
 
 // Advance sets the monotonic time.
@@ -20,12 +21,18 @@ func (c *Clock) Elapsed() time.Duration { return c.elapsed }
 // Since returns the time that has passed since an earlier reading of Elapsed.
 func (c *Clock) Since(earlier time.Duration) time.Duration { return c.elapsed - earlier }
 
-// Calibrate says at what real time Elapsed was zero. The wall clock reaches
-// timestamps only this way, so one that jumps does no harm unless it is believed.
-func (c *Clock) Calibrate(origin Timestamp) { c.origin = origin }
+// Calibrate says what time it is. The wall clock reaches timestamps only
+// this way, so one that jumps does no harm unless it is believed.
+func (c *Clock) Calibrate(now Reading) {
+	// Whole microseconds, or each calibration would lose a part of one.
+	c.calibration, c.calibratedAt = now, c.elapsed.Truncate(time.Microsecond)
+}
 
-// Physical returns the best estimate of real time. It may go back.
-func (c *Clock) Physical() Timestamp { return c.origin.Add(c.elapsed) }
+// Reading returns what is known of the time.
+func (c *Clock) Reading() Reading { return c.calibration.Add(c.Since(c.calibratedAt)) }
+
+// Physical returns a time that has come. It may go back a little.
+func (c *Clock) Physical() Timestamp { return c.calibration.Earliest.Add(c.Since(c.calibratedAt)) }
 
 // Observe makes Now at least stamp from here on.
 func (c *Clock) Observe(stamp Timestamp) { c.latest = max(c.latest, stamp) }

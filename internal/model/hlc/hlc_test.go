@@ -29,9 +29,9 @@ func TestTheClockNeverGoesBack(t *testing.T) {
 		do   func()
 		want hlc.Timestamp
 	}{
-		{"calibrating", func() { clock.Calibrate(5000) }, 5000},
+		{"calibrating", func() { clock.Calibrate(hlc.Reading{Earliest: 5000}) }, 5000},
 		{"time passing", func() { clock.Advance(time.Millisecond) }, 6000},
-		{"the wall clock jumping back", func() { clock.Calibrate(1000) }, 6000},
+		{"the wall clock jumping back", func() { clock.Calibrate(hlc.Reading{Earliest: 2000}) }, 6000},
 		{"a later timestamp", func() { clock.Observe(9000) }, 9000},
 		{"an earlier one", func() { clock.Observe(10) }, 9000},
 		{"real time catching up", func() { clock.Advance(10 * time.Millisecond) }, 11000},

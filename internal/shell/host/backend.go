@@ -181,14 +181,18 @@ func (h *host) trustDisks(clock string, inStrongLogs bool) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("the time must be in microseconds since 1970, not %.64q", clock)
 	}
-	// Timestamps never go back, so one that is far ahead would stay with the cluster for good.
 	operatorClock, ownClock := hlc.Timestamp(microseconds), hlc.At(h.loop.now().Wall)
-	if operatorClock > hlc.LatestCredible(ownClock, 0) {
-		return "", fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again",
-			operatorClock.Sub(ownClock).Round(time.Second))
-	}
-	if !h.loop.try(func() { h.core.TrustDisks(operatorClock, inStrongLogs) }) {
+	ran := h.loop.try(func() {
+		var vetted hlc.Timestamp
+		if vetted, err = h.core.VetOperatorClock(operatorClock); err == nil {
+			h.core.TrustDisks(vetted, inStrongLogs)
+		}
+	})
+	if !ran {
 		return "", errStalled
+	}
+	if err != nil {
+		return "", err
 	}
 	h.Logger.Warn("an operator vouched that this node's disk was not restored", "in_strong_logs", inStrongLogs,
 		"operator_clock_ahead", operatorClock.Sub(ownClock).Round(time.Millisecond))

@@ -21,6 +21,9 @@ const (
 
 // Book is one shard's reservations. It is part of a replicated state machine.
 type Book struct {
+	// AgedTo is the cluster's time up to which the book has aged, or zero if that is unknown. Its owner sets and saves it.
+	AgedTo hlc.Timestamp
+
 	rows rowCache
 	// Every row is on one timeline: held, or else kept until it is forgotten.
 	held, kept timeline

@@ -15,9 +15,8 @@
 //     It may come from several regions, late or twice.
 //
 //  4. Deadlines go by the time that leaders measure between their entries, on monotonic clocks. Nobody measures
-//     the time between two leaders, so there the growth of the log's clock counts. Skew can thus move a deadline only
-//     at a change of leader, and by no more than the skew. The day for which a confirmed id is kept leaves those times
-//     out, so no clock can shorten it.
+//     the time between two leaders, so there the cluster's time counts, once a leader is sure of it (peers/time.go).
+//     The day for which a confirmed id is kept leaves those times out, so no clock can shorten it.
 //
 //  5. A log that has lost entries gets a count's writes back from the regions, but not the changes to its rows. A row
 //     that it takes to be held may have been confirmed or released. So every change to a row also writes the count, a

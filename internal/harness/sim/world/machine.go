@@ -46,6 +46,7 @@ type Machine struct {
 	mementos []byte // lost with the power
 	// host tells the hardware from the others that have had this name, of which there have been hosts.
 	host, hosts    uint64
+	misledBy       time.Duration
 	diskFull       bool
 	room           peers.Room
 	diskStuckUntil time.Duration
@@ -136,6 +137,9 @@ func (m *Machine) Start() {
 		l.node.SetTime(b.time())
 		l.node.Cache.OnChange = m.noteChange
 		l.recordLogs()
+	}
+	if m.misled() {
+		b.node.Clock.Observe(hlc.At(b.time().Wall))
 	}
 	m.boot = b
 	m.history.Starts++
@@ -285,7 +289,7 @@ func (b *boot) askRemoved(id topology.NodeID, log peers.Address, done func(*reco
 
 func (b *boot) time() node.Time {
 	now := b.machine.world.now
-	b.machine.world.noteSkew(b.machine.Skew)
+	b.machine.world.noteSkew(b.harmfulSkew())
 	return node.Time{Monotonic: now - b.origin, Wall: wallEpoch.Add(now + b.machine.Skew)}
 }
 

@@ -40,7 +40,7 @@ func (c *checker) checkLinearizable(key *key) {
 		}
 		return
 	}
-	model, fits := newModel(key)
+	model, fits := newModel(key, c.record)
 	if !fits {
 		c.undecided("%s has too many fields or writes, or weaker increments that cannot be told apart, to be linearized", key.name)
 		return

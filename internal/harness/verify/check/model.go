@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+
+	"github.com/quayside/tidemark/internal/harness/verify/history"
 )
 
 const (
@@ -34,12 +36,13 @@ type arrival struct {
 // model is the sequential specification of one key.
 type model struct {
 	key      *key
+	record   *history.History
 	fields   []string
 	arrivals []arrival
 }
 
-func newModel(key *key) (m *model, fits bool) {
-	m = &model{key: key}
+func newModel(key *key, record *history.History) (m *model, fits bool) {
+	m = &model{key: key, record: record}
 	for _, w := range key.writes {
 		if w.effect != sweep && !slices.Contains(m.fields, w.field) {
 			m.fields = append(m.fields, w.field)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A reservation is brief or lasting. No clock is trusted, so a brief one may lapse at any moment, but it must have
+// A reservation is brief or lasting. A brief one may lapse as early as the clocks' errors allow, and must have
 // done so, once, by the final reads. A lasting one is for longer than any clock is wrong, and never lapses.
 const (
 	BriefReservation   = 500 * time.Millisecond
@@ -22,6 +22,7 @@ const (
 type reservation struct {
 	amount           int8
 	brief, confirmed bool
+	deadline         time.Duration // of a brief one, from when it was first sent
 }
 
 // describeReservation gives a RESERVE, CONFIRM or RELEASE its id as its field.
@@ -45,6 +46,9 @@ func (m *model) applyToStock(w *write, s state) (after state, reply string, appl
 		if own.amount == 0 && s.total+w.amount >= 0 {
 			milliseconds, _ := strconv.ParseInt(w.Words[5], 10, 64)
 			*own = reservation{amount: int8(-w.amount), brief: milliseconds <= BriefReservation.Milliseconds()}
+			if own.brief {
+				own.deadline = w.earliest + time.Duration(milliseconds)*time.Millisecond
+			}
 			s.total += w.amount
 		}
 		return s, fmt.Sprintf("[%d %d]", s.total, own.amount), true
@@ -72,7 +76,7 @@ func (m *model) afterLapses(a *attempt, then step) step {
 	return func(s state) (after []state) {
 		states := []state{s}
 		for index, own := range s.reservations {
-			if !own.brief {
+			if !own.brief || a.Answered() && !m.record.MayHaveCome(own.deadline, a.Return) {
 				continue
 			}
 			lapsed := slices.Clone(states)

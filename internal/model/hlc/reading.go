@@ -1,0 +1,20 @@
+package hlc
+
+import "time"
+
+// Reading is what a node knows of the cluster's time at one moment. The zero Reading says nothing.
+//
+// Deadlines come due by Earliest, and lifetimes count from Latest. So doubt about the time only makes things end late.
+type Reading struct {
+	Earliest, Latest Timestamp
+	// Sure means that the node keeps the cluster's time. The two bounds are then the same.
+	Sure bool
+	// Lead is how far that time is ahead of the wall clocks.
+	Lead time.Duration
+}
+
+// Add returns the reading as of d later.
+func (r Reading) Add(d time.Duration) Reading {
+	r.Earliest, r.Latest = r.Earliest.Add(d), r.Latest.Add(d)
+	return r
+}

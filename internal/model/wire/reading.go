@@ -1,0 +1,27 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
+
+// LastReading writes a reading of the time, or nothing for the zero one. So no other field may follow it.
+func (w *Writer) LastReading(reading hlc.Reading) {
+	if reading == (hlc.Reading{}) {
+		return
+	}
+	w.Stamp(reading.Earliest)
+	w.Uint(uint64(reading.Latest - reading.Earliest))
+	w.Bool(reading.Sure)
+	w.Int(int64(reading.Lead))
+}
+
+// LastReading reads what Writer.LastReading wrote.
+func (r *Reader) LastReading() hlc.Reading {
+	if !r.More() {
+		return hlc.Reading{}
+	}
+	earliest := r.Stamp()
+	return hlc.Reading{Earliest: earliest, Latest: earliest + r.ShortStamp(), Sure: r.Bool(), Lead: time.Duration(r.Int())}
+}
