@@ -111,8 +111,10 @@ type Outcome struct {
 	Refused bool
 	// Deferred means that it did nothing, since its entry had done enough. It may be sent again.
 	Deferred bool
-	// Awaited, unless zero, is the other reason for that: a deadline that may not have come. Only the merge was done.
+	// Awaited, unless zero, is another reason for that: a deadline that may not have come. Only the merge was done.
 	Awaited hlc.Timestamp
+	// Unheard, unless zero, is a third: the write would destroy a key with this deadline, which may have been extended.
+	Unheard hlc.Timestamp
 	// TooLarge means that it did nothing, since the key would have become too large to publish.
 	TooLarge bool
 	// Crowded means that only the merge was done, since the key's tombstones left the write no room. It may be sent again.
@@ -278,6 +280,8 @@ type Offer struct {
 	Vector hlc.Vector
 	// Founding is only for a write. It is what Accounts gave when the region made sure that it lacked no lost write to the key.
 	Founding uint64
+	// Heard is only for a write, and is as in regional.WithHeard.
+	Heard hlc.Timestamp
 	// Amendments is only for Execute. It has the histories that the operation depends on, and that the state lacks.
 	Amendments []Amendment
 }
@@ -334,6 +338,7 @@ func Execute(request *command.Request, offer Offer, settled hlc.Timestamp, barri
 		w.Uint(offer.Founding)
 		request.Command.Encode(&w)
 		once.EncodeUser(&w, request, active)
+		w.Bytes = regional.WithHeard(w.Bytes, offer.Heard)
 	}
 	return w.Bytes
 }
@@ -381,6 +386,10 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 		return err
 	}
 	m.attempt.Decode(r, id, c)
+	var heard hlc.Timestamp
+	if r.More() {
+		heard = r.Stamp()
+	}
 	if m.outcome.Refused = !m.attempt.Suits(m.version); m.outcome.Refused {
 		return nil
 	}
@@ -388,7 +397,7 @@ func (m *Machine) applyExecute(r *wire.Reader) error {
 	if !repeated {
 		m.clock = max(m.clock, token.Latest()) + 1
 		c.Lifetime = c.Lifetime.By(m.reading, m.clock)
-		if !m.settleDeadline(record, c) {
+		if !m.settleDeadline(record, c, heard) {
 			return nil
 		}
 		m.noteReserving(c)
@@ -551,6 +560,7 @@ func (m *Machine) Restore(space disk.Space, saved []byte) error {
 		ledger:  once.New(space.Sub(onceSpace), m.onceWindow, m.cache.MemoryKey()),
 		journal: backlog.New(space.Sub(journalSpace)),
 	}
+	m.table.FollowRulesOf(&m.version)
 	m.book = reservation.Open(space.Sub(reservedSpace))
 	m.writer.Reservations = m.book
 	if len(saved) == 0 {

@@ -11,7 +11,7 @@ import (
 
 // settleDeadline merges whatever must come before a write to a key (see evaluate/expiry.go). The clock must be at a
 // stamp that nothing has used, and is left at one, which the write must take.
-func (m *Machine) settleDeadline(record *table.Record, c *command.Command) (settled bool) {
+func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard hlc.Timestamp) (settled bool) {
 	passed := m.reading.Earliest
 	if m.version < version.Fourth {
 		passed = m.clock.Add(-regional.LeaseLength)
@@ -21,10 +21,13 @@ func (m *Machine) settleDeadline(record *table.Record, c *command.Command) (sett
 		m.outcome.Deferred = true
 		return false
 	}
+	m.writer.Version = m.version
 	for {
-		parts := evaluate.BeforeWrite(record, m.clock)
+		now := evaluate.Moment{Stamp: m.clock, Passed: passed, Heard: heard}
+		parts, unheard := m.writer.BeforeWrite(record, c, now)
 		if len(parts) == 0 {
-			return true
+			m.outcome.Unheard, m.outcome.Deferred = unheard, unheard != 0
+			return unheard == 0
 		}
 		record.Merge(parts, hlc.Vector{})
 		m.journal.Append(m.clock, c.Key)

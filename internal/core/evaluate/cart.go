@@ -104,9 +104,10 @@ func (w *Writer) setNewField(c *command.Command) []byte {
 	return w.setFields(c)
 }
 
-// deleteFields leaves tombstones for missing fields too, as delete does, while there is room.
+// deleteFields leaves tombstones for missing fields too, while there is room. They repeat the removals that it finds,
+// in case those are lost with their disks.
 func (w *Writer) deleteFields(c *command.Command) []byte {
-	w.keepOnly(keytype.Cart)
+	w.discardHidden(keytype.Cart)
 	removed, roomy := 0, w.hasRoomForTombstones(c)
 	for _, field := range w.elementsNamed(table.Fields, c.Arguments, 1) {
 		old := w.record.Cell(field.name)
@@ -114,7 +115,7 @@ func (w *Writer) deleteFields(c *command.Command) []byte {
 			removed++
 		}
 		if old.Live() || roomy {
-			w.put(field.name, old.Delete(w.by))
+			w.put(field.name, w.removal(old))
 		}
 	}
 	return integerReply(removed)
@@ -124,7 +125,7 @@ func (w *Writer) deleteFields(c *command.Command) []byte {
 func (w *Writer) hasRoomForTombstones(c *command.Command) bool {
 	held, named := extentOf(w.record), len(c.Arguments)
 	return held.kept+named <= maxKeptElements &&
-		held.keptBytes+c.Size()+named*table.ElementFraming <= command.MaxKeptBytes
+		held.keptBytes+c.Size()+named*table.SizeOf(cell.Part{Cell: w.removal(cell.Cell{})}) <= command.MaxKeptBytes
 }
 
 func (w *Writer) incrementField(c *command.Command) []byte {

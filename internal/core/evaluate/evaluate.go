@@ -5,7 +5,7 @@
 // disagree about a command. It changes no key itself.
 //
 // Each type has one file, which begins with its reads and writes and what they cost: value.go, cart.go, thread.go,
-// set.go and sorted_set.go, and key.go and expiry.go for what acts on any type. Every replica evaluates a log's writes
+// set.go and sorted_set.go, and key.go and lifetime.go for what acts on any type. Every replica evaluates a log's writes
 // for itself, so a change to what a write does is a change of format.
 package evaluate
 
@@ -94,7 +94,7 @@ func shown(record *table.Record) *table.Record {
 }
 
 // TypeOf settles concurrent writes of different types, by the order of keytype.Collections.
-// The next write clears what is hidden.
+// What is hidden stays, until a SET, a DEL or a deadline takes the whole key.
 func TypeOf(record *table.Record) keytype.Type {
 	if record.Gone() {
 		return keytype.None

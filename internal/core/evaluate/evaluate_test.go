@@ -118,14 +118,15 @@ var scripts = map[string]string{
 		heal
 		ZINCRBY k inf a -> (error) ERR resulting score is not a number
 		ZRANGE k -inf -inf BYSCORE -> [a]`,
-	"a sorted set hides a set, which the next write discards": `
+	"a sorted set hides a set, until it is empty": `
 		ZADD k 1 a -> 1
 		eu: SADD k b -> 1
 		heal
 		eu: SCARD k -> (error) WRONGTYPE
-		eu: ZREM k a -> 1
+		eu: ZADD k 2 c -> 1
+		eu: ZREM k a c -> 2
 		heal
-		TYPE k -> none`,
+		SMEMBERS k -> [b]`,
 	"a sorted set expires": `
 		ZINCRBY k 5 a -> 5
 		PEXPIRE k 2 -> 1
@@ -213,14 +214,14 @@ var scripts = map[string]string{
 		HLEN k -> (error) WRONGTYPE
 		DEL k -> 1
 		HGETALL k -> []`,
-	"a cart hides a value, which does not return": `
+	"a cart hides a value, until it is empty": `
 		HSET k f v -> 1
 		eu: SET k v -> OK
 		heal
 		eu: TYPE k -> hash
 		HDEL k f -> 1
 		heal
-		eu: TYPE k -> none`,
+		eu: GET k -> v`,
 	"a thread hides a cart": `
 		XADD k * f v -> 1-0
 		eu: HSET k f v -> 1
@@ -236,11 +237,18 @@ var scripts = map[string]string{
 		DEL k -> 1
 		heal
 		HGETALL k -> [b 2 c 2]`,
-	"DEL of a missing key beats an earlier SET": `
+	"DEL of a missing key spares an earlier SET": `
 		eu: SET k v -> OK
 		DEL k -> 0
 		heal
-		eu: GET k -> (nil)`,
+		eu: GET k -> v`,
+	"HDEL takes only the value that it saw": `
+		HSET k a 1 b 1 -> 2
+		heal
+		eu: HSET k a 2 c 2 -> 1
+		HDEL k a b c -> 2
+		heal
+		HGETALL k -> [a 2 c 2]`,
 }
 
 func newRecord() *table.Record {
@@ -255,10 +263,14 @@ func run(t *testing.T, record *table.Record, by cell.Author, text string) string
 	var parts []cell.Part
 	var reply []byte
 	if parsed.Operation.Writes() {
-		for record.Merge(evaluate.BeforeWrite(record, by.Stamp), hlc.Vector{}) {
-			by.Stamp++
+		var writer evaluate.Writer
+		for ; ; by.Stamp++ {
+			before, _ := writer.BeforeWrite(record, &parsed, evaluate.Moment{Stamp: by.Stamp, Passed: by.Stamp, Heard: hlc.Max})
+			if !record.Merge(before, hlc.Vector{}) {
+				break
+			}
 		}
-		parts, reply = new(evaluate.Writer).Write(record, &parsed, by)
+		parts, reply = writer.Write(record, &parsed, by)
 	} else {
 		record.Merge(evaluate.Mark(record, by.Stamp), hlc.Vector{})
 		reply = evaluate.ReadAt(by.Stamp, record, &parsed)

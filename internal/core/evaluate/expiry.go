@@ -1,7 +1,7 @@
 package evaluate
 
 import (
-	"time"
+	"slices"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -13,76 +13,65 @@ import (
 // Expiry is a write that hides a key. Destroying the key comes later. So no read decides by a clock whether a key
 // is there, and tokens order expiry as they do any write. These are all of the rules.
 //
-//  1. A deadline is part of the key's plain cell, and is running, lapsed or cleared (cell.Deadline). The later write
-//     wins, and then the later phase. Lapsing and clearing keep the write's stamp, so both lose to any extension.
-//  2. A key is outlived if it has a live cell that was written after its deadline. It is gone if the deadline has
-//     lapsed and it is not outlived (table.Record.Gone). A key that is gone reads as empty, with its own vector.
-//     So a deadline never hides a later write, even one that was made across a cut without knowing of it.
-//  3. Each region marks as lapsed the deadlines that its log's clock has passed (Mark, replica/lapse.go). A mark deletes
-//     nothing: a region that is cut off would destroy a lock that strong writes had extended. That also makes it
-//     harmless on a strong-only key. The strong log has no timer, since the next strong request offers the mark.
-//  4. Before any write, in either log, a deadline that the write's stamp has reached is settled (BeforeWrite). If the
-//     key is outlived, the deadline is cleared. Otherwise it lapses and every live cell is retracted, or the write
-//     would bring those back by outliving it. A deadline that is still ahead is cleared if the key is empty.
-//     This is a write of its own, and stands even if the command then fails. But stamps can be a lease ahead of
-//     real time, which must not end a lock early. So the strong log defers a write whose stamp has reached a deadline
-//     until that is marked, or a lease has passed (Premature).
-//  5. One region, the deadline's keeper, reclaims a lapsed key: it clears the deadline, and retracts every live cell
-//     unless the key is outlived (Reclaim, replica/reclaim.go). That must change nothing that any reader could see.
+//  1. A deadline is part of the key's plain cell (cell.Deadline). The later write wins, and then the later phase.
+//     A change of phase keeps the write's stamp, and so loses to any extension. A DEL withdraws the deadline that it
+//     saw. That loses to a lapse too, so it brings back nothing that has expired elsewhere.
+//  2. A write that was made after a deadline, without knowing of it, cancels it for good (table.Record.Outlived).
+//     Otherwise a key is gone once its deadline has lapsed, and reads as empty, with its own vector.
+//  3. Each region marks as lapsed the deadlines that have come (Mark, replica/lapse.go). A mark deletes nothing: a
+//     region that is cut off would destroy a lock that strong writes had extended. That also makes it harmless on a
+//     strong-only key. The strong log has no timer, since the next strong request offers the mark.
+//  4. Only a write that starts a gone key again destroys it (BeforeWrite). That first retracts every live cell, or it
+//     would bring them back. Any other write to a gone key changes nothing. A write that fills a key also clears a
+//     deadline that was withdrawn, or whose key was emptied. Stamps can be ahead of real time, which must not end a
+//     key early. So a write whose stamp has reached a deadline waits until that has surely come (Premature).
+//  5. Each write binds its origin's cells to the deadline that it leaves (cell.Binding). Those whose deadline had come
+//     when the key was started again are leftovers. They can arrive after that, and are then retracted (Sweep).
+//  6. No write finds a key gone, and nothing is swept, until the region has all that the regions in reach wrote before the
+//     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
+//  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
+//     first, or is refused.
+//  8. One region, the deadline's keeper, reclaims a key whose deadline is over: it clears that, and retracts every live
+//     cell if the key is gone (Reclaim, replica/reclaim.go). That must change nothing that any reader could see.
 //     So the horizon and the strong log's floor must first pass all of the key's vector, and not only its mark.
 //     Every later write, in either log, has then seen what is reclaimed, and would do the same by rule 4. If the
 //     agreed state has the key, it must have the mark and nothing that the region lacks.
-//  6. A cell with a running or lapsed deadline is no tombstone. One with only a cleared deadline is, and is collected
-//     as any other: by then no earlier phase can still arrive.
-//  7. To a repair, a pending deadline is a value and a cleared one a deletion. So a strong log that has gone back
+//  9. A cell with a pending deadline or with leftovers is no tombstone. One with only a cleared or withdrawn deadline is,
+//     and is collected as any other: by then no other phase can still arrive.
+//  10. To a repair, a pending deadline is a value and any other a deletion. So a strong log that has gone back
 //     cannot bring back a deadline whose end was collected (cell.Forgotten). A purge takes out the marks of the
 //     deadlines that it gives up (cell.WithoutLapseUnknownTo), but keeps what rule 4 retracted, since a client was
 //     told that its write started from nothing.
 //
 // A deadline's time is never put in a token or given to a clock. A repeat under a ONCE id is not evaluated, and so
-// neither sets a deadline again nor settles one.
-
-var expiryReads = meanings[read]{
-	command.TimeToLive: {timed: readTimeToLive},
-}
-
-var expiryWrites = meanings[write]{
-	command.Expire:       {apply: (*Writer).expireKey, held: endingCost},
-	command.Persist:      {apply: (*Writer).persistKey},
-	command.GetAndExpire: {apply: (*Writer).getAndExpire, held: returningCost},
-}
+// neither sets a deadline again nor settles one. Logs from before version.Fourth follow third_version.go.
 
 // reached reports whether a write with this stamp comes too late for a pending deadline.
 func reached(deadline cell.Deadline, stamp hlc.Timestamp) bool {
-	return deadline.Phase == cell.Lapsed || deadline.At <= stamp
+	return deadline.Over() || deadline.At <= stamp
 }
 
 // Mark returns the write that lapses a key's deadline, or nothing unless that is running and stamp has reached it.
 func Mark(record *table.Record, stamp hlc.Timestamp) []cell.Part {
-	deadline := record.Deadline()
-	if deadline.Phase != cell.Running || !reached(deadline, stamp) {
+	if !Overdue(record, stamp) {
 		return nil
 	}
-	return []cell.Part{{Cell: deadline.Advanced(cell.Lapsed)}}
+	return advance(record, cell.Lapsed)
 }
 
-// BeforeWrite returns what must be merged before a write with this stamp is evaluated. The caller takes a later
-// stamp and asks again, until there is nothing.
-func BeforeWrite(record *table.Record, stamp hlc.Timestamp) []cell.Part {
+func advance(record *table.Record, to cell.Phase) []cell.Part {
+	return []cell.Part{{Cell: record.Deadline().Advanced(to)}}
+}
+
+// Overdue reports whether a key has a deadline from up to a time that is still running.
+func Overdue(record *table.Record, through hlc.Timestamp) bool {
 	deadline := record.Deadline()
-	if !deadline.Pending() {
-		return nil
-	}
-	empty := heldType(record) == keytype.None
-	switch {
-	case !reached(deadline, stamp) && !empty:
-		return nil
-	case !reached(deadline, stamp) || record.Outlived():
-		return []cell.Part{{Cell: deadline.Advanced(cell.Cleared)}}
-	case empty:
-		return Mark(record, stamp)
-	}
-	return retractAll(record, cell.Lapsed)
+	return deadline.Phase == cell.Running && deadline.At <= through
+}
+
+// Unsettled reports whether a key must be marked or swept before it is shown, if deadlines are overdue up to a time.
+func Unsettled(record *table.Record, overdue hlc.Timestamp) bool {
+	return Overdue(record, overdue) || record.LeftoversThrough() != 0
 }
 
 // Premature returns a deadline that a write's stamp has reached and real time may not have, or zero if there is none.
@@ -98,23 +87,114 @@ func Premature(record *table.Record, given command.Lifetime, stamp, passed hlc.T
 	return 0
 }
 
-// Reclaim returns the write that ends a lapsed deadline, or nothing for any other.
+// Moment is what a log knows of the time as it comes to a write.
+type Moment struct {
+	// Stamp is the write's, and Passed a time that has surely come.
+	Stamp, Passed hlc.Timestamp
+	// Heard is the time up to which the key has every write of the regions in reach.
+	Heard hlc.Timestamp
+}
+
+// BeforeWrite returns what must be merged before a command is evaluated. That is a write of its own. The caller takes a
+// later stamp and asks again, until there is nothing. If unheard is not zero, the command must wait until Heard is that.
+func (w *Writer) BeforeWrite(record *table.Record, c *command.Command, now Moment) (parts []cell.Part, unheard hlc.Timestamp) {
+	if w.beforeFourth() {
+		return beforeWriteInThird(record, now.Stamp), 0
+	}
+	deadline := record.Deadline()
+	overdue, leftovers := Overdue(record, now.Stamp), record.LeftoversThrough()
+	emptied := deadline.Pending() && heldType(record) == keytype.None
+	var fills, replaces bool
+	if overdue || emptied || record.Gone() || deadline.Phase == cell.Withdrawn {
+		fills, replaces = w.tryOnNothing(c, now.Stamp)
+	}
+	switch {
+	case (overdue || record.Gone()) && !emptied && !replaces && now.Heard < deadline.At:
+		return nil, deadline.At
+	case overdue:
+		return Mark(record, now.Stamp), 0
+	case leftovers > now.Heard:
+		return nil, leftovers
+	case leftovers != 0:
+		return Sweep(record, now.Heard), 0
+	case record.Gone() && fills:
+		return startAgain(record, now), 0
+	case record.Gone():
+		return nil, 0
+	case deadline.Over() || fills:
+		return advance(record, cell.Cleared), 0
+	}
+	return nil, 0
+}
+
+// startAgain returns the write that ends the life of a key that is gone.
+func startAgain(record *table.Record, now Moment) []cell.Part {
+	deadline := record.Deadline()
+	ending := cell.Beginning(max(deadline.At, min(now.Passed, now.Stamp)))
+	ending = ending.Merge(record.Cell("").Merge(ending).Released()).Merge(deadline.Advanced(cell.Cleared))
+	return retractEach(record, cell.Cell.Retract, ending, cell.Cell{})
+}
+
+// tryOnNothing reports whether a command would fill a missing key, and if so whether with a value that replaces anything.
+func (w *Writer) tryOnNothing(c *command.Command, stamp hlc.Timestamp) (fills, replaces bool) {
+	trial := Writer{Version: w.Version}
+	parts, _ := trial.Write(new(table.Record), c, cell.Author{Stamp: stamp})
+	index := slices.IndexFunc(parts, func(part cell.Part) bool { return part.Cell.Live() })
+	return index >= 0, index >= 0 && parts[index].Name == "" && parts[index].Cell.Stamp() == stamp
+}
+
+// bind ends a write that has put some cells.
+func (w *Writer) bind() {
+	held := w.record.Cell("")
+	deadline := held.Deadline()
+	index := slices.IndexFunc(w.parts, func(part cell.Part) bool { return part.Name == "" })
+	if index >= 0 {
+		deadline = held.DeadlineAfter(w.parts[index].Cell)
+	}
+	if deadline.Phase != cell.Running && deadline.Phase != cell.Withdrawn {
+		deadline.At = 0
+	}
+	switch binding := held.Binding(w.by, deadline.At); {
+	case binding.IsZero():
+	case index >= 0:
+		w.parts[index].Cell = w.parts[index].Cell.Merge(binding)
+	default:
+		w.put("", binding)
+	}
+}
+
+// Sweep returns the write that retracts a key's leftovers, or nothing unless heard has reached their deadlines.
+func Sweep(record *table.Record, heard hlc.Timestamp) []cell.Part {
+	if through := record.LeftoversThrough(); through == 0 || through > heard {
+		return nil
+	}
+	plain := record.Cell("")
+	return retractEach(record, func(held cell.Cell) cell.Cell { return held.Leftover(plain) }, plain.Released(), cell.Cell{})
+}
+
+// Reclaim returns the write that ends a deadline which is over, or else the key's leftovers, or nothing.
 func Reclaim(record *table.Record) []cell.Part {
 	switch {
 	case record.Gone():
 		return retractAll(record, cell.Cleared)
-	case record.Deadline().Phase == cell.Lapsed:
-		return []cell.Part{{Cell: record.Deadline().Advanced(cell.Cleared)}}
+	case record.Deadline().Over():
+		return advance(record, cell.Cleared)
 	}
-	return nil
+	return Sweep(record, hlc.Never)
 }
 
 // retractAll returns the write that retracts every live cell, and brings the deadline to a phase. Of a key that is
 // too large for one write it retracts a part, and leaves the deadline lapsed, which hides the rest.
 func retractAll(record *table.Record, to cell.Phase) []cell.Part {
+	return retractEach(record, cell.Cell.Retract, record.Deadline().Advanced(to), record.Deadline().Advanced(cell.Lapsed))
+}
+
+// retractEach returns the write that has the retraction of each live cell, unless that is zero. Its plain cell includes
+// whole if all of them fit in one write, and otherwise partial.
+func retractEach(record *table.Record, retraction func(cell.Cell) cell.Cell, whole, partial cell.Cell) []cell.Part {
 	parts := make([]cell.Part, 1, 1+record.LiveElements())
 	if plain := record.Cell(""); plain.Live() {
-		parts[0].Cell = plain.Retract()
+		parts[0].Cell = retraction(plain)
 	}
 	size := table.SizeOf(parts...)
 	for _, collection := range keytype.Collections {
@@ -122,7 +202,9 @@ func retractAll(record *table.Record, to cell.Phase) []cell.Part {
 			continue
 		}
 		scanLive(record, collection, func(part cell.Part) {
-			part.Cell = part.Cell.Retract()
+			if part.Cell = retraction(part.Cell); part.Cell.IsZero() {
+				return
+			}
 			size += table.SizeOf(part)
 			if size <= command.MaxMergedBytes {
 				parts = append(parts, part)
@@ -130,73 +212,8 @@ func retractAll(record *table.Record, to cell.Phase) []cell.Part {
 		})
 	}
 	if size > command.MaxMergedBytes {
-		to = cell.Lapsed
+		whole = partial
 	}
-	parts[0].Cell = parts[0].Cell.Merge(record.Deadline().Advanced(to))
+	parts[0].Cell = parts[0].Cell.Merge(whole)
 	return parts
-}
-
-// expires reports whether a key that exists is still to expire.
-func expires(record *table.Record) bool { return record.Deadline().Pending() && !record.Outlived() }
-
-// readTimeToLive gives zero for a key that is past its deadline and not yet marked, since that can still be read.
-func readTimeToLive(record *table.Record, c *command.Command, now hlc.Timestamp) []byte {
-	const missing, endless = -2, -1
-	if !exists(record) {
-		return integerReply(missing)
-	}
-	if !expires(record) {
-		return integerReply(endless)
-	}
-	// The writer's clock may be ahead of this one, and the answer must not be more than it asked for.
-	now = max(now, record.Vector().Latest())
-	milliseconds := int64(max(record.Deadline().At, now)-now) / 1000
-	unit := max(c.Number, 1)
-	return integerReply((milliseconds + unit/2) / unit)
-}
-
-func (w *Writer) expireKey(c *command.Command) []byte {
-	if exists(w.record) {
-		w.changeLifetime(c.Lifetime)
-	}
-	return booleanReply(exists(w.record))
-}
-
-func (w *Writer) persistKey(*command.Command) []byte {
-	if exists(w.record) {
-		w.changeLifetime(command.Lifetime{Kind: command.Endless})
-	}
-	return booleanReply(len(w.parts) > 0)
-}
-
-func (w *Writer) getAndExpire(c *command.Command) []byte {
-	if exists(w.record) {
-		w.changeLifetime(c.Lifetime)
-	}
-	return w.oldValue()
-}
-
-// changeLifetime is for a key that exists.
-func (w *Writer) changeLifetime(lifetime command.Lifetime) {
-	switch {
-	case w.over(lifetime):
-		w.delete()
-	case lifetime.Ends():
-		w.put("", cell.Cell{}.Expiring(w.by, lifetime.End(w.by.Stamp)))
-	case lifetime.Kind == command.Endless && expires(w.record):
-		w.put("", cell.Persisting(w.by))
-	}
-}
-
-// over reports whether a lifetime has ended by the time of the write, which then counts as a DEL.
-func (w *Writer) over(lifetime command.Lifetime) bool {
-	return lifetime.Ends() && lifetime.End(w.by.Stamp) <= w.by.Stamp
-}
-
-// endingCost is that of a DEL, unless the deadline is sure to be ahead.
-func endingCost(record *table.Record, c *command.Command) time.Duration {
-	if c.Lifetime.Kind == command.Relative && c.Lifetime.Milliseconds > 0 {
-		return 0
-	}
-	return clearingCost(record, c)
 }

@@ -3,6 +3,7 @@ package evaluate
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -33,10 +34,15 @@ func (w *Writer) deleteKey(*command.Command) []byte {
 	return booleanReply(exists(w.record))
 }
 
-// delete leaves a tombstone even on a missing key, to beat an earlier SET that is still on its way.
+// delete takes only what the key holds now.
 func (w *Writer) delete() {
 	w.keepOnly(keytype.Value)
-	w.put("", w.record.Cell("").Delete(w.by))
+	removal := w.removal(w.record.Cell(""))
+	// It repeats the end of a deadline that it finds, in case that one is lost with its disks.
+	if deadline := w.record.Deadline(); !w.beforeFourth() && deadline.Phase != 0 {
+		removal = removal.Merge(deadline.Advanced(deadline.Phase)).Merge(deadline.Advanced(cell.Withdrawn))
+	}
+	w.put("", removal)
 }
 
 // clearingCost is that of retracting all a key's elements.

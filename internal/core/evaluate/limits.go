@@ -76,6 +76,6 @@ func (w *Writer) admit(written keytype.Type, reply []byte) []byte {
 			return refusal
 		}
 	}
-	w.keepOnly(written)
+	w.discardHidden(written)
 	return reply
 }

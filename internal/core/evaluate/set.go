@@ -68,6 +68,6 @@ func (w *Writer) removeMembers(c *command.Command) []byte {
 			w.put(member.name, old.Retract())
 		}
 	}
-	w.keepOnly(collection)
+	w.discardHidden(collection)
 	return integerReply(removed)
 }

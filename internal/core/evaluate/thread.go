@@ -146,7 +146,7 @@ func mostTrimmed(record *table.Record, c *command.Command) int {
 
 func (w *Writer) countRemovedEntries() []byte {
 	reply := integerReply(len(w.parts))
-	w.keepOnly(keytype.Thread)
+	w.discardHidden(keytype.Thread)
 	return reply
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/reservation"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -20,13 +21,15 @@ var replyTooWide = errorReply(command.Invalid,
 type Writer struct {
 	// Reservations is nil outside the strong log.
 	Reservations *reservation.Book
+	// Version is the log's. Zero stands for the newest.
+	Version version.Number
 
 	record *table.Record
 	by     cell.Author
 	parts  []cell.Part
 }
 
-// Write evaluates a command that writes. It returns the cells to merge into the record,
+// Write evaluates a command that writes, after BeforeWrite. It returns the cells to merge into the record,
 // none if a condition failed or the reply is a RESP error. The next Write reuses their list.
 func (w *Writer) Write(record *table.Record, c *command.Command, by cell.Author) (parts []cell.Part, reply []byte) {
 	if !c.Operation.Accepts(TypeOf(record)) {
@@ -37,8 +40,15 @@ func (w *Writer) Write(record *table.Record, c *command.Command, by cell.Author)
 	if cap(w.parts) > mostReused {
 		w.parts = nil
 	}
-	*w = Writer{Reservations: w.Reservations, record: record, by: by, parts: w.parts[:0]}
+	*w = Writer{Reservations: w.Reservations, Version: w.Version, record: record, by: by, parts: w.parts[:0]}
+	if !w.beforeFourth() && record.Gone() { // and BeforeWrite has found that the command leaves it so
+		w.record = new(table.Record)
+		return nil, writes[c.Operation].apply(w, c)
+	}
 	reply = writes[c.Operation].apply(w, c)
+	if !w.beforeFourth() && len(w.parts) > 0 {
+		w.bind()
+	}
 	if table.SizeOf(w.parts...) > command.MaxDeltaBytes {
 		return nil, replyTooWide
 	}

@@ -243,8 +243,15 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		kind = declineMessage
 		c.Fail(reason)
 	}
-	if reason := n.serveHere(c, shard); reason != nil {
-		c.Reroute(c, reason)
+	serve := func() {
+		if reason := n.serveHere(c, shard); reason != nil {
+			c.Reroute(c, reason)
+		}
+	}
+	if n.hasArrived(request) {
+		serve()
+	} else { // an earlier release forwards an eventual addition without waiting
+		n.awaitArrival(c, serve)
 	}
 }
 

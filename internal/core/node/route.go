@@ -88,10 +88,19 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 	if request.Pipelined && request.SeesRegion() && !request.Operation.Writes() {
 		n.confirmAll(c)
 	}
-	if !request.NeedsPast() || n.Frontier.Includes(request.Past.Vector) || request.Past.CompleteIn(n.region) {
+	if n.hasArrived(request) {
 		n.route(c, shard, topology.Nobody)
-		return
+	} else {
+		n.awaitArrival(c, func() { n.route(c, shard, topology.Nobody) })
 	}
+}
+
+// hasArrived reports whether the region has as much of a request's past as that needs.
+func (n *Node) hasArrived(request *command.Request) bool {
+	return !request.NeedsPast() || request.Past.CompleteIn(n.region) || n.Frontier.Includes(request.Past.Vector)
+}
+
+func (n *Node) awaitArrival(c *replica.Call, next func()) {
 	// In a cut, tokens from the far side must leave room for the clients who stayed.
 	if n.load() > n.limits.Requests/2 {
 		c.Fail(errNotArrived)
@@ -100,11 +109,11 @@ func (n *Node) serveSince(beganAt time.Duration, request *command.Request, done 
 	n.Counters["tokens that waited for the frontier"]++
 	c.Timeline.Enter(timeline.Token, n.Clock.Elapsed())
 	n.arrivals.Await(&c.Call, func() *command.Error {
-		if !n.Frontier.Await(request.Past.Vector) {
+		if !n.Frontier.Await(c.Past.Vector) {
 			return errNotArrived
 		}
 		return nil
-	}, func() { n.route(c, shard, topology.Nobody) })
+	}, next)
 }
 
 // confirmAll readies every shard for the reads that came along with a call. They run

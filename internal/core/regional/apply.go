@@ -45,6 +45,7 @@ const (
 	receiveSpanCommand
 	foldCommand
 	feedCommand
+	sweepCommand
 	endOfCommands
 )
 
@@ -128,7 +129,9 @@ func (m *Machine) Apply(encoded []byte) error {
 	case collectCommand:
 		m.applyCollect(r.Stamp(), r.Stamp(), r.Stamp())
 	case lapseCommand:
-		m.applyLapse(r)
+		m.applyToKeys(r, m.markIfDue)
+	case sweepCommand:
+		m.applyToKeys(r, m.sweepIfHeard)
 	case reclaimCommand:
 		m.applyReclaim(r)
 	case resumeCommand:
@@ -192,7 +195,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 		_, _, _, _ = r.Vector(), r.Stamp(), r.Stamp(), r.Uint()
 		delta := *r
 		expectDelta(store, m.data.table.Expect(store, cell.KeyOf(r)), delta)
-	case lapseCommand, reclaimCommand:
+	case lapseCommand, sweepCommand, reclaimCommand:
 		r.Stamp()
 		m.expectKeys(store, r)
 	case receiveCommand:

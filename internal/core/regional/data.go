@@ -40,7 +40,6 @@ type data struct {
 	retired   []disk.Span // rows to delete at the next checkpoint
 
 	view        atomic.Pointer[view]
-	overdue     atomic.Uint64 // see NoteOverdue
 	withdrawals uint64
 	confirmed   uint64 // the number of the latest confirmation since the last of those
 	pins        pins
@@ -128,6 +127,7 @@ func (d *data) openTable(number uint64) *table.Table {
 	opened := table.OpenListed(d.space.Sub(tableName(number)...), d.space.Sub(heavyName(number)...), d.cache)
 	opened.IndexDeadlines(d.space.Sub(deadlinesName(number)...), d.region)
 	opened.IndexThreads(d.logVersion)
+	opened.FollowRulesOf(d.logVersion)
 	return opened
 }
 

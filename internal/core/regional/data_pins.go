@@ -62,6 +62,13 @@ type change struct {
 
 // Covered returns a past of which the table shows every write, given that it holds every local one up to closed.
 func (m *Machine) Covered(closed hlc.Timestamp) hlc.Vector {
+	covered := m.ShownThrough()
+	covered[m.region] = closed
+	return m.streams.beforeGaps(covered)
+}
+
+// ShownThrough returns, for each other region, the time up to which the table shows all that its stream has.
+func (m *Machine) ShownThrough() hlc.Vector {
 	covered := m.repair.shownFrontier()
 	if !m.repair.standIn.active {
 		// A quiet shard's frontier stands still, but its streams go on closing.
@@ -72,8 +79,7 @@ func (m *Machine) Covered(closed hlc.Timestamp) hlc.Vector {
 			}
 		}
 	}
-	covered[m.region] = closed
-	return m.streams.beforeGaps(covered)
+	return covered
 }
 
 // Pin pins a key as it is now, until a monotonic time. It does nothing if there is no room, as if the pin were lost.
@@ -97,7 +103,8 @@ func (m *Machine) Pin(key []byte, number uint64, until time.Duration, held *Pinn
 }
 
 // Unpin ends a pin, and returns its key as it was then, with the later writes that are within past. Current is the key
-// as it is now. It returns nil if the pin was lost, or if such a write may have made the key a collection.
+// as it is now. It returns nil if the pin was lost, or if such a write may have made the key a collection or left it
+// leftovers.
 func (d *data) Unpin(number uint64, past hlc.Vector, current *table.Record) *table.Record {
 	ending, found := d.pins.byNumber[number]
 	if !found {
@@ -121,6 +128,9 @@ func (d *data) Unpin(number uint64, past hlc.Vector, current *table.Record) *tab
 			return nil
 		}
 		value = value.Merge(next.plain)
+	}
+	if value.LeftoversThrough() != 0 {
+		return nil
 	}
 	return table.RecordOf(value)
 }

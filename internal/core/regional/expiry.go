@@ -1,8 +1,11 @@
 package regional
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -15,6 +18,19 @@ import (
 // The log's clock must have reached them too, but is not enough, since it may be ahead.
 func Lapse(passed hlc.Timestamp, keys ...[]byte) []byte {
 	return encodeKeys(lapseCommand, passed, keys)
+}
+
+// Sweep encodes the command that retracts the leftovers of some keys, given a time as for WithHeard.
+func Sweep(heard hlc.Timestamp, keys ...[]byte) []byte { return encodeKeys(sweepCommand, heard, keys) }
+
+// WithHeard adds to a command from Write the time up to which the region shows every write of the others that are in
+// reach. The cluster must be at version.Fourth, unless that is zero.
+func WithHeard(write []byte, heard hlc.Timestamp) []byte {
+	w := wire.Writer{Bytes: write}
+	if heard != 0 {
+		w.Stamp(heard)
+	}
+	return w.Bytes
 }
 
 // Reclaim encodes the command that reclaims those of some keys that have lapsed, and have had no write after a time.
@@ -38,16 +54,16 @@ func (m *Machine) expectKeys(store disk.Store, r *wire.Reader) {
 	}
 }
 
-// applyLapse may leave keys to a later command, as applyReclaim may. They stay in the index.
-func (m *Machine) applyLapse(r *wire.Reader) {
-	passed := r.Stamp()
+// applyToKeys may leave keys to a later command, as applyReclaim may. They stay in the index.
+func (m *Machine) applyToKeys(r *wire.Reader, change func(*table.Record, []byte, hlc.Timestamp) bool) {
+	through := r.Stamp()
 	if !m.admit(0, hlc.Vector{}) {
 		return
 	}
 	for r.More() && !m.data.effort.Spent() {
 		key := r.Blob()
 		record := m.Record(key)
-		if m.markIfDue(record, key, passed) {
+		if change(record, key, through) {
 			m.outcome.Keys++
 		}
 		m.data.effort.Add(record)
@@ -59,6 +75,18 @@ func (m *Machine) markIfDue(record *table.Record, key []byte, passed hlc.Timesta
 	mark := cell.Delta{Key: key, Parts: evaluate.Mark(record, min(stamp, passed))}
 	m.commit(record, mark, receipt{}, stamp, hlc.Vector{})
 	return len(mark.Parts) > 0
+}
+
+func (m *Machine) sweepIfHeard(record *table.Record, key []byte, heard hlc.Timestamp) (swept bool) {
+	return m.commitOwn(record, key, evaluate.Sweep(record, heard))
+}
+
+// commitOwn commits a write that no client has asked for, unless it is empty.
+func (m *Machine) commitOwn(record *table.Record, key []byte, parts []cell.Part) (changed bool) {
+	if len(parts) > 0 {
+		m.commit(record, cell.Delta{Key: key, Parts: parts}, receipt{}, m.streams.author(record.Vector()).Stamp, hlc.Vector{})
+	}
+	return len(parts) > 0
 }
 
 func (m *Machine) applyReclaim(r *wire.Reader) {
@@ -75,32 +103,34 @@ func (m *Machine) applyReclaim(r *wire.Reader) {
 	for r.More() && !m.data.effort.Spent() {
 		key := r.Blob()
 		record := m.Record(key)
-		if record.Deadline().Phase == cell.Lapsed && record.Vector().Latest() <= through {
-			ending := cell.Delta{Key: key, Parts: evaluate.Reclaim(record)}
-			m.commit(record, ending, receipt{}, m.streams.author(record.Vector()).Stamp, hlc.Vector{})
+		if record.Vector().Latest() <= through && m.commitOwn(record, key, evaluate.Reclaim(record)) {
 			m.outcome.Keys++
 		}
 		m.data.effort.Add(record)
 	}
 }
 
+// publishedWithin is how long a strong write usually takes, at most, to enter some region's stream.
+const publishedWithin = 200 * time.Millisecond
+
 // settleDeadline commits whatever must come before a client's write to a key, and returns the author of that write.
-func (m *Machine) settleDeadline(record *table.Record, key []byte) cell.Author {
-	for {
-		author := m.streams.author(record.Vector())
-		parts := evaluate.BeforeWrite(record, author.Stamp)
-		if len(parts) == 0 {
-			return author
-		}
-		m.commit(record, cell.Delta{Key: key, Parts: parts}, receipt{}, author.Stamp, hlc.Vector{})
+// It reports false if it has refused the write instead.
+func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard hlc.Timestamp) (author cell.Author, settled bool) {
+	m.writer.Version = m.version
+	var lag time.Duration // of an extension, behind its stamp
+	if origin, _ := record.Deadline().Author(); origin == cell.Strong {
+		lag = publishedWithin
 	}
-}
-
-// NoteOverdue says up to what time readers should have running deadlines marked. That is no part of the state.
-func (d *data) NoteOverdue(through hlc.Timestamp) { d.overdue.Store(uint64(through)) }
-
-// Overdue reports whether a read should have its key marked first. Any goroutine may call it.
-func (d *data) Overdue(record *table.Record) bool {
-	deadline := record.Deadline()
-	return deadline.Phase == cell.Running && uint64(deadline.At) <= d.overdue.Load()
+	for {
+		author = m.streams.author(record.Vector())
+		now := evaluate.Moment{Stamp: author.Stamp, Passed: m.reading.Earliest, Heard: heard.Add(-lag)}
+		parts, unheard := m.writer.BeforeWrite(record, c, now)
+		if unheard != 0 {
+			m.outcome = Outcome{Refused: true, Unheard: unheard.Add(lag)}
+		}
+		if len(parts) == 0 {
+			return author, unheard == 0
+		}
+		m.commit(record, cell.Delta{Key: c.Key, Parts: parts}, receipt{}, author.Stamp, hlc.Vector{})
+	}
 }

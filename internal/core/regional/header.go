@@ -78,7 +78,7 @@ func (h *header) encode(w *wire.Writer) {
 		h.reach[origin].encode(w)
 	}
 	if h.version >= version.Third {
-		h.spansHeader.encode(w)
+		h.spansHeader.encode(w, h.version)
 		h.feed.encode(w)
 	}
 }
@@ -107,7 +107,7 @@ func (h *header) decode(r *wire.Reader) {
 		h.positions[origin], h.lineages[origin], h.reach[origin] = DecodePosition(r), DecodeLineage(r), decodeReach(r)
 	}
 	if h.version >= version.Third {
-		h.spansHeader = decodeSpansHeader(r)
+		h.spansHeader = decodeSpansHeader(r, h.version)
 		h.feed = decodeFeedHeader(r)
 	}
 }

@@ -60,9 +60,11 @@ type Outcome struct {
 	Deferred bool
 	// Crowded means that it was Refused only because its key's tombstones left it no room.
 	Crowded bool
+	// Unheard, unless zero, is the deadline for which it was Refused: the write would destroy a key that may have been extended.
+	Unheard hlc.Timestamp
 	Reply   []byte
 	Vector  hlc.Vector // the key's, afterwards
-	Keys    int        // how many a Lapse or a Reclaim changed
+	Keys    int        // how many a Lapse, a Sweep or a Reclaim changed
 }
 
 var (

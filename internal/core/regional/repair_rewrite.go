@@ -1,11 +1,13 @@
 package regional
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -22,6 +24,7 @@ import (
 //   - A mark carries the deadline that has lapsed. It loses a strong write's that the staged table lacks.
 //   - A write finds nothing of what a lost one had removed. It gains tombstones for as much of that as would outlive or
 //     hide it: the elements that a SET or DEL clears, whatever is of another type, and a value that is no number.
+//     It also clears a deadline that it found ended.
 //
 // The second queue begins where the source's stream is revealed. Whoever lacks an earlier record must get it from
 // another region, since these disks may be from before an earlier purge, and have it as it was before that.
@@ -81,6 +84,9 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 	if len(obstacles) > 0 {
 		delta.Parts = mergeParts(delta.Parts, r.hiddenFrom(write, obstacles))
 	}
+	if *r.data.logVersion >= version.Fourth {
+		delta.Parts = mergeParts(delta.Parts, r.endedDeadline(write, delta.Parts, record.Deadline()))
+	}
 	r.data.effort.Add(record)
 
 	var w wire.Writer
@@ -95,7 +101,7 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 func typeWritten(parts []cell.Part, stamp hlc.Timestamp) keytype.Type {
 	for _, part := range parts {
 		switch {
-		case part.Name == "" && (part.Cell.Live() || part.Cell.Stamp() == stamp):
+		case part.Name == "" && (part.Cell.Live() || part.Cell.Changed() == stamp):
 			return keytype.Value
 		case part.Name != "" && part.Cell.Live():
 			return table.CollectionOf(part.Name)
@@ -138,18 +144,12 @@ func obstaclesTo(parts []cell.Part, stamp hlc.Timestamp, staged *table.Record) (
 }
 
 // hiddenFrom returns tombstones for those of some live cells that came before a write, and that the old table no longer
-// shows. A vector names no strong write, but the publication of one is stamped above it.
+// shows.
 func (r *repair) hiddenFrom(write *queuedWrite, live []cell.Part) (tombstones []cell.Part) {
-	cameBefore := func(origin cell.Origin, stamp hlc.Timestamp) bool {
-		if origin == cell.Strong {
-			return stamp < write.stamp()
-		}
-		return stamp <= write.vector[origin]
-	}
 	old := r.data.table.Record(write.delta.Key)
 	old.LookAheadTo(live)
 	for _, part := range live {
-		tombstone := part.Cell.RemovedIn(old.Cell(part.Name), cameBefore)
+		tombstone := part.Cell.RemovedIn(old.Cell(part.Name), write.follows)
 		if !tombstone.IsZero() {
 			tombstones = append(tombstones, cell.Part{Name: part.Name, Cell: tombstone})
 		}
@@ -158,8 +158,35 @@ func (r *repair) hiddenFrom(write *queuedWrite, live []cell.Part) (tombstones []
 	return tombstones
 }
 
+// endedDeadline returns the write that clears a staged deadline, if that came before some live cells and would take them,
+// though the old table has none.
+func (r *repair) endedDeadline(write *queuedWrite, parts []cell.Part, staged cell.Deadline) []cell.Part {
+	live := func(part cell.Part) bool { return part.Cell.Live() }
+	if !staged.Pending() || !write.follows(staged.Author()) || !slices.ContainsFunc(parts, live) {
+		return nil
+	}
+	old := r.data.table.Record(write.delta.Key)
+	defer r.data.effort.Add(old)
+	if old.Cell("").DeadlineAfter(staged.Advanced(cell.Running)).Pending() {
+		return nil
+	}
+	return []cell.Part{{Cell: staged.Advanced(cell.Cleared)}}
+}
+
+// follows reports whether another write came before this one. A vector names no strong write, but the publication
+// of one is stamped above it.
+func (w *queuedWrite) follows(origin cell.Origin, stamp hlc.Timestamp) bool {
+	if origin == cell.Strong {
+		return stamp < w.stamp()
+	}
+	return stamp <= w.vector[origin]
+}
+
 // mergeParts returns one part for each name in either list.
 func mergeParts(parts, more []cell.Part) []cell.Part {
+	if len(more) == 0 {
+		return parts
+	}
 	places := make(map[string]int, len(parts))
 	for index, part := range parts {
 		places[part.Name] = index

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/span"
@@ -133,7 +134,7 @@ func (h *heldSpan) waits() bool { return h.whole() && !h.shown }
 
 func (h *heldSpan) folds() bool { return h.shown && h.Passed < h.Blocks }
 
-func (h *spansHeader) encode(w *wire.Writer) {
+func (h *spansHeader) encode(w *wire.Writer, in version.Number) {
 	w.Uint(h.lastSlot)
 	w.Uint(uint64(h.leapt))
 	w.Count(len(h.held))
@@ -148,16 +149,19 @@ func (h *spansHeader) encode(w *wire.Writer) {
 		w.Stamp(held.from)
 		w.Stamp(held.Horizon)
 		w.Count(held.Passed)
+		if in >= version.Fourth {
+			w.Bool(held.Cancels)
+		}
 	}
 }
 
-func decodeSpansHeader(r *wire.Reader) spansHeader {
+func decodeSpansHeader(r *wire.Reader, in version.Number) spansHeader {
 	h := spansHeader{lastSlot: r.Uint(), leapt: r.ShortStamp()}
 	for range r.Count() {
 		h.held = append(h.held, &heldSpan{
 			Span: decodeSpan(r), slot: r.Uint(), fenced: r.Stamp(), writtenOff: r.Uint(), received: decodeSize(r),
 			checksum: uint32(r.Uint()), shown: r.Bool(), from: r.Stamp(),
-			Layer: table.Layer{Horizon: r.Stamp(), Passed: decodeSize(r)},
+			Layer: table.Layer{Horizon: r.Stamp(), Passed: decodeSize(r), Cancels: in >= version.Fourth && r.Bool()},
 		})
 	}
 	return h

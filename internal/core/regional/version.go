@@ -25,8 +25,11 @@ func (m *Machine) UseVersion(number version.Number) {
 
 // hasCommand reports whether the log's version has a kind of command. A later release must give the same answer.
 func (m *Machine) hasCommand(kind byte) bool {
+	if kind > feedCommand {
+		return kind < endOfCommands && m.version >= version.Fourth
+	}
 	if kind > voidCommand {
-		return kind < endOfCommands && m.version >= version.Third
+		return m.version >= version.Third
 	}
 	if kind > vetCommand {
 		return m.version >= version.Purges

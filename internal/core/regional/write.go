@@ -40,6 +40,10 @@ func decodeWrite(r *wire.Reader, c *command.Command, attempt *once.Attempt) (abo
 func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) error {
 	c := &m.command
 	above, dependencies, id := decodeWrite(r, c, &m.attempt)
+	var heard hlc.Timestamp
+	if encoded = encoded[:len(encoded)-r.Remaining()]; r.More() {
+		heard = r.Stamp()
+	}
 	above = max(above, m.chain.past.Latest())
 	dependencies = dependencies.Join(m.chain.past)
 	if err := c.CheckVersion(m.version); err != nil {
@@ -66,7 +70,10 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 			m.outcome = deferred
 			return nil
 		}
-		author := m.settleDeadline(record, c.Key)
+		author, settled := m.settleDeadline(record, c, heard)
+		if !settled {
+			return nil
+		}
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, author); evaluate.Crowded(reply) {
 			m.outcome = Outcome{Refused: true, Crowded: true}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/call"
@@ -101,12 +102,8 @@ func (r *Replica) staleness(c *Call) *command.Error {
 
 // missesRegion reports whether all of the shard's replicas in some region have been silent for too long to wait for.
 func (r *Replica) missesRegion() bool {
-	for _, other := range r.region.Others() {
-		if r.Peers.Silence(r.Cluster.HoldersIn(r.shard, other)...) >= refuseAfter {
-			return true
-		}
-	}
-	return false
+	others := r.region.Others()
+	return slices.ContainsFunc(others[:], r.silent)
 }
 
 func (r *Replica) countAwaitingProof(c *Call) {

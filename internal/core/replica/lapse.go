@@ -3,23 +3,14 @@ package replica
 import (
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/timeline"
-	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-const (
-	// fetchLead is how long before its deadline a key is sent for.
-	fetchLead = 200 * time.Millisecond
-	// overdueAfter is how long after its deadline a key is left to the leader's rounds. Then a reader has it marked.
-	overdueAfter = 50 * time.Millisecond
-	// markPatience is how long that reader waits. Without a mark, the key can still be read.
-	markPatience = 100 * time.Millisecond
-)
+// fetchLead is how long before its deadline a key is sent for.
+const fetchLead = 200 * time.Millisecond
 
 var errExpiring = command.Errorf(command.Behind, "this key is just expiring; retry")
 
@@ -47,12 +38,9 @@ func (r *Replica) mayMark() bool {
 func (r *Replica) tickDeadlines() {
 	m := &r.marker
 	if !r.mayMark() {
-		r.regional.NoteOverdue(0)
 		return
 	}
 	now := r.expiryTime()
-	r.regional.NoteOverdue(now.Add(-overdueAfter))
-
 	keys := r.regional.Table()
 	deadlines := keys.Deadlines()
 	earliest := min(deadlines.Own.Earliest(), deadlines.Others.Earliest())
@@ -67,36 +55,13 @@ func (r *Replica) tickDeadlines() {
 	}
 	// Each region begins with its own third, so three that are behind do not all mark the same keys.
 	var round dueRound
+	now = r.markTime()
 	m.own.gather(&round, now, keys)
 	m.others.gather(&round, now, keys)
 	if len(round.keys) > 0 {
 		r.submitRound(&m.pace, regional.Lapse(now, round.keys...), "keys expired")
 		r.restAfter(&m.pace, round, now.Sub(earliest))
 	}
-}
-
-// awaitsMark reports whether a read must wait for its key to be marked. If so, next runs once that has been tried.
-func (r *Replica) awaitsMark(c *Call, record *table.Record, next func(*Replica, *Call)) bool {
-	if c.triedMark || !r.regional.Overdue(record) {
-		return false
-	}
-	r.enter(c, timeline.RegionalLog)
-	c.triedMark = true
-	r.Counters["reads that waited for an expiry"]++
-	now := r.Clock.Elapsed()
-	giveUpAt := now + min(markPatience, (c.Deadline-now)/2)
-	r.regionalLog.Submit(regional.Lapse(r.expiryTime(), c.Key), giveUpAt, func(result consensus.ProposalResult) {
-		r.countKeys(result, "keys expired")
-		giveUpAt = 0
-		r.fetches++ // so that the call is looked at again
-	})
-	r.waitlist.Park(&c.Call, func() *command.Error {
-		if r.Clock.Elapsed() < giveUpAt {
-			return errNoRegionalQuorum
-		}
-		return nil
-	}, func() { next(r, c) })
-	return true
 }
 
 // awaitDeadline has a strong write sent again once a deadline has come.
@@ -108,6 +73,3 @@ func (r *Replica) awaitDeadline(c *Call, deadline hlc.Timestamp) {
 		return nil
 	})
 }
-
-// offerWhenCovered takes up a strong read after such a wait, in which a repair may have begun.
-func (r *Replica) offerWhenCovered(c *Call) { r.whenCovered(c, func() { r.offer(c) }) }

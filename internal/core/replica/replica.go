@@ -100,8 +100,10 @@ type Call struct {
 	founding uint64
 	// fetchRounds counts the times that it has waited for rows of a large collection.
 	fetchRounds int
-	// triedMark means that it has waited for its key to be marked as lapsed.
-	triedMark bool
+	// needsFitReplica means that its key was unsettled, at a replica that could not mend that.
+	needsFitReplica bool
+	// awaitedHearing means that it has waited for the other regions' word on a deadline.
+	awaitedHearing bool
 	// awaitedProof means that it counts in AwaitingProofs.
 	awaitedProof bool
 }
@@ -172,6 +174,7 @@ type Replica struct {
 		at   time.Duration
 	}
 	streams     [hlc.Regions]streamWatch
+	hearing     [hlc.Regions]hearing
 	spans       spanWatch
 	tidiedAt    time.Duration
 	sweeper     sweeper
@@ -186,6 +189,12 @@ type Replica struct {
 	lapser      lapser
 	scans       scans
 
+	// These are for markTime.
+	openedAt        time.Duration
+	heardSinceStart bool
+
+	overdueAtZero atomic.Uint64 // see shareOverdue
+
 	epochs evaluate.Epochs // reused from one XFOLLOW to the next
 }
 
@@ -199,6 +208,7 @@ type progress struct {
 // Open starts this node's replica of a shard on whatever its stores hold.
 func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 	r := &Replica{Host: host, shard: shard, region: host.Cluster.Nodes[host.Peers.Self()].Region, bulkCarriers: map[string]*Call{}}
+	r.openedAt = host.Clock.Elapsed()
 	r.comparisons = map[string][]cell.Part{}
 	r.regional, r.agreed = regional.New(r.region, host.Cache, host.OnceWindow), agreed.New(host.Cache, host.OnceWindow)
 	r.lease = regional.NewLease(host.Clock, r.regional)
@@ -423,6 +433,7 @@ func (r *Replica) Flush() {
 	}
 	r.wakeFeedReaders()
 	if r.Serving() {
+		r.shareOverdue()
 		r.regional.PublishView(r.lease.Close(r.Clock.Now()), r.regionalLog.StandingUntil())
 	} else {
 		r.regional.RevokeView()
@@ -440,6 +451,7 @@ func (r *Replica) Tick() {
 	r.Frontier.NoteFlowing(r.shard, r.exchange.Flowing())
 	r.Frontier.NoteEnds(r.shard, r.exchange.Ends())
 	r.watchStreams()
+	r.watchHearing()
 	r.watchSpans()
 	r.pruneProofs()
 	r.sweepPins()

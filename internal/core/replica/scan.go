@@ -152,6 +152,10 @@ func (r *Replica) startScan(c *Call) {
 			r.scanAfterFold(c)
 			return
 		}
+		if !r.scans.hasRoomFor(c.User) { // any number may have been settling together
+			c.Fail(errTooManyScans)
+			return
+		}
 		var start scan.Bookmark
 		saved := r.awaitDisk(c, func() { r.scanFrom(c, start) })
 		r.Freeze(func(image *regional.Image) {
@@ -193,17 +197,48 @@ func (r *Replica) scanFrom(c *Call, bookmark scan.Bookmark) {
 
 func (r *Replica) takeStep(c *Call, bookmark scan.Bookmark) {
 	view, step := r.State.Freeze(), scan.NewStep(&c.Command)
-	read := r.awaitDisk(c, func() {
-		_, last := r.Cluster.Slots(r.shard)
-		next := command.NewCursor((last+1)%slot.Count, 0)
-		if bookmark.Place, bookmark.User = step.Next, c.User; bookmark.Place != "" {
-			next = command.NewCursor(c.Cursor.Slot(), r.scans.bookmarks.Advance(bookmark, r.region, r.Random))
-		}
-		c.Done(r.answer(c.Request, step.Reply(next), r.regional.Visible()))
-	})
+	step.Overdue = r.overdueAt(c.BeganAt)
+	read := r.awaitDisk(c, func() { r.settleStep(c, step, func() { r.endStep(c, step, bookmark) }) })
 	stored, from := table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}}, bookmark.Place
 	r.Counters["scan steps"]++
 	r.readInTurn(view, func() { step.Take(stored, from) }, read)
+}
+
+// settleStep decides on the keys that a step has left, which may have been extended or marked since they were stored.
+func (r *Replica) settleStep(c *Call, step *scan.Step, next func()) {
+	if len(step.Unsettled) == 0 {
+		next()
+		return
+	}
+	if !r.Serving() {
+		c.Reroute(c, errRepairing)
+		return
+	}
+	fetched := r.awaitDisk(c, func() {
+		r.whenSettled(c, step.Unsettled, func() {
+			for _, key := range step.Unsettled {
+				step.Add(key, r.regional.Record(key))
+			}
+			next()
+		})
+	})
+	awaited := len(step.Unsettled)
+	for _, key := range step.Unsettled {
+		r.regional.Table().FetchForWrite(r.State, c.User, key, func() {
+			if awaited--; awaited == 0 {
+				fetched()
+			}
+		})
+	}
+}
+
+func (r *Replica) endStep(c *Call, step *scan.Step, bookmark scan.Bookmark) {
+	_, last := r.Cluster.Slots(r.shard)
+	next := command.NewCursor((last+1)%slot.Count, 0)
+	if bookmark.Place, bookmark.User = step.Next, c.User; bookmark.Place != "" {
+		next = command.NewCursor(c.Cursor.Slot(), r.scans.bookmarks.Advance(bookmark, r.region, r.Random))
+	}
+	c.Done(r.answer(c.Request, step.Reply(next), r.regional.Visible()))
 }
 
 // readInTurn runs work on one of the ScanReaders, which must be free. It then closes the view, and calls done.

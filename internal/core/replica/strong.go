@@ -119,10 +119,6 @@ func (r *Replica) compareAndOffer(c *Call) {
 		c.Reroute(c, errOrphansAwaited)
 		return
 	}
-	mayOnlyRead := !c.Operation.Writes() || c.Operation.Conditional()
-	if mayOnlyRead && r.awaitsMark(c, ours, (*Replica).offerWhenCovered) {
-		return
-	}
 	cost := strongCost(&c.Command, ours, theirs)
 	share := r.Rations.of(c.Request, cost)
 	if r.putOff(c, share) {
@@ -138,6 +134,7 @@ func (r *Replica) compareAndOffer(c *Call) {
 	}
 	r.enter(c, timeline.StrongLog)
 	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: r.agreed.WithoutDropped(c.Key, r.toOffer(ours, theirs))}}
+	offer.Delta.Parts, offer.Heard = append(offer.Delta.Parts, r.toSettle(c, ours, theirs)...), r.heardForLog()
 	offer.Founding, _ = r.agreed.Accounts()
 	c.founding = offer.Founding
 	if share.spend(cost); len(offer.Delta.Parts) > 0 {
@@ -224,6 +221,8 @@ func (r *Replica) agree(c *Call, operation []byte, settled hlc.Timestamp) {
 			retry(c, result, errNoStrongQuorum)
 		case outcome.Awaited != 0:
 			r.awaitDeadline(c, outcome.Awaited)
+		case outcome.Unheard != 0:
+			r.serveWhenHeard(c, outcome.Unheard)
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.TooLarge:
@@ -264,6 +263,10 @@ func (r *Replica) concludeRead(c *Call, settled hlc.Timestamp) {
 		return
 	}
 	record := r.agreed.Record(c.Key)
+	if evaluate.Unsettled(record, r.overdueAt(c.BeganAt)) { // which the next offer mends
+		c.Reroute(c, errUnsettled)
+		return
+	}
 	unpaid := evaluate.ReadCost(record, &c.Command) - c.replyCost
 	share := r.Rations.of(c.Request, unpaid)
 	if r.putOff(c, share) {

@@ -49,7 +49,7 @@ func (r *Replica) TryRead(now time.Duration, request *command.Request, record *t
 	if !ok || evaluate.ReadCost(record, &request.Command) >= quickCost {
 		return response, false
 	}
-	if evaluate.NeedsTime(&request.Command) || r.regional.Overdue(record) {
+	if evaluate.NeedsTime(&request.Command) || evaluate.Unsettled(record, r.tryOverdueAt(now)) {
 		return response, false
 	}
 	return call.Answer(request, evaluate.Read(buffer, record, &request.Command), seen, r.region), !record.Missed()
@@ -63,7 +63,7 @@ func (r *Replica) Read(request *command.Request) (response command.Response, ans
 	record := r.regional.Table().Peek(request.Key)
 	cost := evaluate.ReadCost(record, &request.Command)
 	share := r.Rations.of(request, cost)
-	if cost >= quickCost || !share.affords() || r.regional.Overdue(record) {
+	if cost >= quickCost || !share.affords() || evaluate.Unsettled(record, r.overdueAt(r.Clock.Elapsed())) {
 		return response, false
 	}
 	return r.answerOn(share, request, record), !record.Missed()
@@ -124,6 +124,8 @@ func (r *Replica) hasLocalWrites(past hlc.Vector) bool {
 // serveRead waits only on the leader, which no other replica is ahead of, or on the holder of a pin.
 func (r *Replica) serveRead(c *Call) bool {
 	switch {
+	case c.needsFitReplica && !r.fit():
+		return false
 	case r.mayRead(c.Request):
 		r.fetchAndRead(c)
 	case !r.confirmed(c.Request):
@@ -163,7 +165,8 @@ func (r *Replica) readFetched(c *Call) {
 	}
 	r.mayLoad(c, r.regional.Table().LoadsLittle(c.Key), func() {
 		record := r.regional.Record(c.Key)
-		if r.awaitsMark(c, record, (*Replica).readFetched) {
+		if evaluate.Unsettled(record, r.overdueAt(c.BeganAt)) {
+			r.whenSettled(c, [][]byte{c.Key}, func() { r.readFetched(c) })
 			return
 		}
 		if c.Step == 0 && c.fetchRounds < table.MostRounds && record.AvoidDisk() {
@@ -325,7 +328,11 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		}
 	}
 	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
-	write, chained := r.withLinks(c, regional.Write(c.Request, r.Peers.Version()))
+	write := regional.Write(c.Request, r.Peers.Version())
+	if c.awaitedHearing || held.Deadline().Pending() {
+		write = regional.WithHeard(write, r.heardForLog())
+	}
+	write, chained := r.withLinks(c, write)
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)
 	}
@@ -336,6 +343,8 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 			retry(c, result, errNoRegionalQuorum)
 		case r.regionalLog.Alone(): // it was submitted before the other voter was lost, and may be on this disk only
 			retry(c, consensus.InDoubt, errAlone)
+		case outcome.Unheard != 0:
+			r.serveWhenHeard(c, outcome.Unheard)
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.Crowded:

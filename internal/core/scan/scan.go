@@ -11,6 +11,8 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/prefixes"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -20,6 +22,7 @@ import (
 const (
 	mostExamined  = 10_000
 	mostKeysBytes = 256 << 10
+	mostUnsettled = 64
 	maxStepCost   = 10 * time.Millisecond
 )
 
@@ -35,6 +38,10 @@ const (
 type Step struct {
 	// Next is where the following step starts, or empty after the last key.
 	Next string
+	// Overdue is the time up to which deadlines are. Unsettled is the keys that match, but may not be shown as they are
+	// stored. They are left to the caller, who must Add each.
+	Overdue   hlc.Timestamp
+	Unsettled [][]byte
 
 	pattern   []byte
 	starts    [][]byte // every key that is wanted begins with one of these
@@ -55,7 +62,8 @@ func NewStep(c *command.Command) *Step {
 }
 
 func (s *Step) full() bool {
-	return s.budget == 0 || s.found == s.mostFound || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost
+	return s.budget == 0 || s.found == s.mostFound || len(s.keys) >= mostKeysBytes || s.cost >= maxStepCost ||
+		len(s.Unsettled) == mostUnsettled
 }
 
 // Take examines keys from a place on. It may run outside the core.
@@ -117,17 +125,36 @@ func (s *Step) examine(key []byte, record *table.Record) {
 	if record.Elements() > 0 {
 		s.cost += seekCost
 	}
-	typeName := evaluate.TypeOf(record).String()
-	if typeName == "none" || (s.typeName != "" && s.typeName != typeName) {
-		return
+	switch {
+	case evaluate.Unsettled(record, s.Overdue):
+		if s.matches(key) {
+			s.Unsettled = append(s.Unsettled, bytes.Clone(key))
+		}
+	case s.wantsType(record):
+		s.match(key)
 	}
-	s.match(key)
+}
+
+// Add decides on one of Unsettled, given its present state.
+func (s *Step) Add(key []byte, record *table.Record) {
+	if s.wantsType(record) {
+		s.match(key)
+	}
+}
+
+func (s *Step) wantsType(record *table.Record) bool {
+	held := evaluate.TypeOf(record)
+	return held != keytype.None && (s.typeName == "" || s.typeName == held.String())
+}
+
+func (s *Step) matches(key []byte) bool {
+	matched, work := Matches(s.pattern, key)
+	s.cost += time.Duration(work) * patternByteCost
+	return matched
 }
 
 func (s *Step) match(key []byte) {
-	matched, work := Matches(s.pattern, key)
-	s.cost += time.Duration(work) * patternByteCost
-	if matched {
+	if s.matches(key) {
 		s.keys = resp.AppendBulk(s.keys, key)
 		s.found++
 	}

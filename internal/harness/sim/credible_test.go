@@ -79,8 +79,9 @@ func TestHonestTokensOutlastClocksThatWereDecadesFast(t *testing.T) {
 		shopper.gets(causal, "SET k w", "OK")
 		heal := s.cutOff(us)
 		shopper.handTo(us).gets(causal, "SET k x", "OK")
-		shopper.handTo(eu).gets(eventual, "INCR other", "1")
 		heal()
+		s.Sleep(time.Second)
+		shopper.handTo(eu).gets(eventual, "INCR other", "1")
 	})
 }
 
@@ -88,14 +89,11 @@ func TestATokenFromARegionWithFastClocksWaitsForNewsOfThem(t *testing.T) {
 	stageAtFullSize(t, nil, func(s scene) {
 		heal := s.cutOff(ap)
 		shopper := s.visit(ap)
-		for _, step := range []struct {
-			skew time.Duration
-			want string
-		}{{20 * time.Hour, "1"}, {fiftyYears, "BEHIND"}} {
-			s.restartWithSkew(s.in(ap), step.skew)
+		for _, skew := range []time.Duration{20 * time.Hour, fiftyYears} {
+			s.restartWithSkew(s.in(ap), skew)
 			s.Sleep(3 * time.Second)
 			shopper.gets(causal, "SET k v", "OK")
-			shopper.handTo(us).gets(eventual, "INCR other", step.want)
+			shopper.handTo(us).gets(eventual, "INCR other", "BEHIND")
 		}
 		heal()
 		shopper.tour()

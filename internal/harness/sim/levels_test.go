@@ -102,7 +102,7 @@ func TestWriteActsOnItsToken(t *testing.T) {
 	})
 }
 
-func TestEventualWriteWaitsForItsTokenOnlyIfItReplaces(t *testing.T) {
+func TestAnEventualWriteWaitsOnlyForATokenFromAcrossACut(t *testing.T) {
 	t.Parallel()
 	eachPair(t, everyLevel, []command.Level{eventual}, func(s scene, first, second command.Level) {
 		heal := s.cutOff(ap)
@@ -110,14 +110,14 @@ func TestEventualWriteWaitsForItsTokenOnlyIfItReplaces(t *testing.T) {
 		writer.gets(first, "INCRBY n 5", "5")
 		writer.gets(first, "HSET cart hat 1", "1")
 		traveller := writer.handTo(ap)
-		traveller.gets(second, "INCRBY n 1", "1")
-		traveller.gets(second, "HINCRBY cart scarf 1", "1")
-		traveller.ask(second, "XADD thread * text hello")
-		// These would spare what their token names. A client that has stayed is served.
-		stayer := s.visit(ap)
-		for _, line := range []string{"SET n 0", "DEL cart", "HSET cart hat 2", "HDEL cart hat"} {
+		for _, line := range []string{"SET n 0", "DEL cart", "HSET cart hat 2", "HDEL cart hat", "INCR n", "XADD thread * f v"} {
 			traveller.gets(second, line, "BEHIND")
 		}
+		traveller.gets(second, "GET n", "nil")
+		stayer := s.visit(ap)
+		stayer.gets(second, "INCRBY n 1", "1")
+		stayer.gets(second, "HINCRBY cart scarf 1", "1")
+		stayer.ask(second, "XADD thread * text hello")
 		stayer.gets(second, "SET mine a", "OK")
 		stayer.gets(second, "DEL mine", "1")
 		s.visit(ap).gets(eventual, "GET n", "1", "nil")

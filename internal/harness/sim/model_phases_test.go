@@ -113,7 +113,7 @@ func (p *party) step(key string, words []string) {
 	if len(write.effects) == 0 {
 		return
 	}
-	if index := slices.IndexFunc(write.effects, func(e *modelEffect) bool { return e.sets || e.deletes }); index >= 0 && write.stamp == 0 {
+	if index := slices.IndexFunc(write.effects, func(e *modelEffect) bool { return e.sets }); index >= 0 && write.stamp == 0 {
 		for _, earlier := range p.known[key] {
 			write.stamp = max(write.stamp, earlier.stamp+1)
 		}

@@ -26,12 +26,12 @@ type modelWrite struct {
 type modelEffect struct {
 	write *modelWrite
 	name  string
-	// One of: a value, a deletion, a retraction or an increment.
-	sets, deletes, adds bool
-	value               string
-	amount              int64
-	retracts            *modelEffect
-	resets              []*modelEffect
+	// One of: a value, a retraction or an increment.
+	sets, adds bool
+	value      string
+	amount     int64
+	retracts   *modelEffect
+	resets     []*modelEffect
 }
 
 type modelCell struct {
@@ -90,7 +90,7 @@ func stateOf(writes []*modelWrite) modelState {
 			switch {
 			case effect.adds && !gone[effect]:
 				c.increments = append(c.increments, effect)
-			case effect.sets || effect.deletes:
+			case effect.sets:
 				if c.winner == nil || cmp.Or(cmp.Compare(write.stamp, c.winner.write.stamp), cmp.Compare(write.origin, c.winner.write.origin)) > 0 {
 					c.winner, c.retracted = effect, gone[effect]
 				}
@@ -153,24 +153,23 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 		}
 		write.effects = append(write.effects, &effect)
 	}
-	keepOnly := func(prefix string) {
-		for name, old := range s {
-			if name[:min(1, len(name))] != prefix && old.live() {
-				add(modelEffect{name: name, retracts: old.winner})
-			}
+	retract := func(name string) {
+		if s[name].live() {
+			add(modelEffect{name: name, retracts: s[name].winner})
+		}
+	}
+	del := func() {
+		for name := range s {
+			retract(name)
 		}
 	}
 	set := func(condition bool) string {
 		if !condition {
 			return nothing
 		}
-		keepOnly("")
+		del()
 		add(modelEffect{sets: true, value: argument(0)})
 		return ok
-	}
-	del := func() {
-		keepOnly("")
-		add(modelEffect{deletes: true})
 	}
 	truth := func(b bool) string { return respInt(map[bool]int{true: 1}[b]) }
 	sumOf := func(name string) (count int64, sum *big.Int, isInteger bool) {
@@ -252,9 +251,6 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 			return "ERR"
 		}
 		add(modelEffect{name: name, adds: true, amount: c.Number})
-		if name != "" {
-			keepOnly("f")
-		}
 		return respInt(sum.Int64())
 	case command.IncrementBounded:
 		count, sum, isInteger := sumOf("")
@@ -267,7 +263,6 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 		add(modelEffect{adds: true, amount: c.Number})
 		return respArray([]string{respInt(sum.Int64()), respInt(c.Number)})
 	case command.HashSet:
-		keepOnly("f")
 		values, added := map[string]string{}, 0
 		for index := 0; index < len(c.Arguments); index += 2 {
 			values["f"+argument(index)] = argument(index + 1)
@@ -280,14 +275,13 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 		}
 		return respInt(added)
 	case command.HashDelete:
-		keepOnly("f")
 		named, removed := map[string]bool{}, 0
 		for _, field := range c.Arguments {
 			if name := "f" + string(field); !named[name] {
 				if named[name] = true; s[name].live() {
 					removed++
 				}
-				add(modelEffect{name: name, deletes: true})
+				retract(name)
 			}
 		}
 		return respInt(removed)
@@ -298,7 +292,6 @@ func (s modelState) run(c *command.Command, write *modelWrite) string {
 				return "an id later than " + modelEntryID(other)
 			}
 		}
-		keepOnly("e")
 		for _, word := range c.Arguments {
 			items = append(items, respBulk(string(word)))
 		}

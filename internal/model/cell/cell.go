@@ -43,12 +43,15 @@ type Author struct {
 // Cell is a last-writer-wins value plus the increments that no write has reset.
 // The zero Cell has never been written.
 type Cell struct {
-	stamp    hlc.Timestamp
-	origin   Origin
-	present  bool
-	value    []byte
-	tallies  []tally // in order of identity
-	deadline Deadline
+	stamp     hlc.Timestamp
+	origin    Origin
+	present   bool
+	removedBy Origin // see removal.go
+	removedAt hlc.Timestamp
+	value     []byte
+	tallies   []tally // in order of identity
+	deadline  Deadline
+	lives     *lives
 }
 
 // tally is the running total of one origin's increments, since it was born.
@@ -81,13 +84,17 @@ func compareIdentity(a, b tally) int {
 }
 
 // IsZero reports whether the cell records nothing, not even a deletion.
-func (c Cell) IsZero() bool { return c.stamp == 0 && len(c.tallies) == 0 && c.deadline.Phase == 0 }
+func (c Cell) IsZero() bool {
+	return c.stamp == 0 && len(c.tallies) == 0 && c.deadline.Phase == 0 && c.removedAt == 0 && c.lives == nil
+}
 
 // Live reports whether a reader would find a value.
 func (c Cell) Live() bool { return c.present || c.counted() }
 
 // Tombstone reports whether the cell records only a deletion.
-func (c Cell) Tombstone() bool { return !c.IsZero() && !c.Live() && !c.deadline.Pending() }
+func (c Cell) Tombstone() bool {
+	return !c.IsZero() && !c.Live() && !c.deadline.Pending() && c.LeftoversThrough() == 0
+}
 
 // Stamp returns when the value was written or deleted. A retraction keeps that of what it retracts.
 func (c Cell) Stamp() hlc.Timestamp { return c.stamp }
@@ -150,6 +157,12 @@ func (c Cell) Size() int {
 	if c.deadline.Phase != 0 {
 		size += deadlineBytes
 	}
+	if c.removedAt != 0 {
+		size += RemovalBytes
+	}
+	if c.lives != nil {
+		size += livesBytes
+	}
 	for index := range c.tallies {
 		if t := &c.tallies[index]; t.kind == adding {
 			size += t.addedBytes()
@@ -158,7 +171,10 @@ func (c Cell) Size() int {
 	return size
 }
 
-func (c Cell) withoutValue() Cell { return Cell{tallies: c.tallies, deadline: c.deadline} }
+func (c Cell) withoutValue() Cell {
+	c.stamp, c.origin, c.present, c.value = 0, 0, false, nil
+	return c
+}
 
 // Clone returns the cell in memory of its own.
 func (c Cell) Clone() Cell {
@@ -171,7 +187,7 @@ func (c Cell) Set(by Author, value []byte) Cell {
 	return Cell{stamp: by.Stamp, origin: by.Origin, present: true, value: value, tallies: c.resetTallies()}
 }
 
-// Delete returns the write that removes the value, and any earlier one not yet seen.
+// Delete returns the write that removes the value, and any earlier one not yet seen. From version.Fourth, Remove takes its place.
 func (c Cell) Delete(by Author) Cell {
 	return Cell{stamp: by.Stamp, origin: by.Origin, tallies: c.resetTallies()}
 }
@@ -288,6 +304,9 @@ func (c Cell) WithoutCollected(held Cell, through hlc.Timestamp) Cell {
 	if c.present && c.stamp <= through {
 		c = c.withoutValue()
 	}
+	if c.lives != nil {
+		c.lives = c.lives.after(through, held.lives)
+	}
 	holdsDeadline := c.deadline.compareWrite(held.deadline.stamp, held.deadline.origin) == 0
 	if c.deadline.Pending() && c.deadline.stamp <= through && !holdsDeadline {
 		c.deadline = Deadline{}
@@ -307,6 +326,12 @@ func (c Cell) NarrowedTo(part Cell) Cell {
 	}
 	if part.deadline.Phase == 0 {
 		c.deadline = Deadline{}
+	}
+	if part.removedAt == 0 {
+		c.removedAt, c.removedBy = 0, 0
+	}
+	if part.lives == nil {
+		c.lives = nil
 	}
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool {
 		_, found := slices.BinarySearchFunc(part.tallies, t, compareIdentity)
@@ -329,6 +354,9 @@ func (c Cell) Unseen(held Cell, after hlc.Timestamp) (origins Origins) {
 	if c.deadline.stamp > after && held.neverHad(c.deadline) {
 		origins |= 1 << c.deadline.origin
 	}
+	if c.removedAt > after && held.lacksRemoval(&c) {
+		origins |= 1 << c.removedBy
+	}
 	return origins
 }
 
@@ -340,6 +368,10 @@ func (c Cell) Undeleted() Cell {
 	if !c.deadline.Pending() {
 		c.deadline = Deadline{}
 	}
+	if c.LeftoversThrough() == 0 {
+		c.lives = nil
+	}
+	c.removedAt, c.removedBy = 0, 0
 	c.tallies = slices.DeleteFunc(slices.Clone(c.tallies), func(t tally) bool { return t.total.stamp <= t.reset.stamp })
 	return c
 }
@@ -387,7 +419,7 @@ func (c Cell) supersedes(other Cell) bool {
 
 // Includes reports whether merging other would change nothing.
 func (c Cell) Includes(other Cell) bool {
-	if other.supersedes(c) {
+	if other.supersedes(c) || c.lacksRemoval(&other) || other.lives != nil && c.lives.join(other.lives) != c.lives {
 		return false
 	}
 	if other.deadline.Phase != 0 && c.deadlineWith(other.deadline) != c.deadline {
@@ -416,6 +448,12 @@ func (c Cell) MergeIn(room *Room, other Cell) Cell {
 	}
 	if c.deadline.Phase != 0 || other.deadline.Phase != 0 {
 		c.deadline = c.deadlineWith(other.deadline)
+	}
+	if c.removedAt != 0 || other.removedAt != 0 {
+		c.mergeRemoval(&other)
+	}
+	if other.lives != nil {
+		c.lives = c.lives.join(other.lives)
 	}
 	if len(other.tallies) > 0 {
 		c.tallies = append(room.takeTallies(len(c.tallies)+len(other.tallies)), c.tallies...)

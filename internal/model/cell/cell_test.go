@@ -38,9 +38,11 @@ func history(random *rand.Rand) []cell.Cell {
 			own.Add(*by, random.Int64N(20)-10), cells[random.IntN(len(cells))],
 			own.Set(*by, fmt.Append(nil, step)).Expiring(*by, by.Stamp+3), cell.Cell{}.Expiring(*by, by.Stamp+3),
 			cell.Persisting(*by), cells[random.IntN(len(cells))], own.Add(*by, 1),
+			own.Remove(*by), own.Binding(*by, by.Stamp+2), own.Binding(*by, 0), cell.Beginning(by.Stamp), own.Released(),
 		}
 		if deadline := own.Deadline(); deadline.Pending() {
-			choices = append(choices, deadline.Advanced(cell.Lapsed), deadline.Advanced(cell.Cleared))
+			choices = append(choices, deadline.Advanced(cell.Lapsed), deadline.Advanced(cell.Cleared),
+				deadline.Advanced(cell.Withdrawn), deadline.Advanced(cell.Cancelled))
 		}
 		write := choices[random.IntN(len(choices))]
 		copies[origin] = own.Merge(write)

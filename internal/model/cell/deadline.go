@@ -29,12 +29,25 @@ const (
 	Lapsed
 	// Cleared means that the deadline has no more effect. It is kept like a tombstone.
 	Cleared
+	// Withdrawn is like Cleared, but gives way to a lapse. It and Cancelled begin with version.Fourth.
+	Withdrawn
+	// Cancelled means that a write has outlived the deadline. No write says so: each copy finds that as it merges.
+	Cancelled
 )
+
+// rank orders the phases of one deadline.
+var rank = [1 << 8]uint8{Running: 1, Withdrawn: 2, Lapsed: 3, Cancelled: 4, Cleared: 5}
 
 const deadlineBytes = 20
 
-// Pending reports whether the deadline hides its key, or may come to.
-func (d Deadline) Pending() bool { return d.Phase == Running || d.Phase == Lapsed }
+// Pending reports whether the deadline has yet to be cleared or withdrawn.
+func (d Deadline) Pending() bool { return d.Phase == Running || d.Over() }
+
+// Over reports whether the deadline awaits only its keeper.
+func (d Deadline) Over() bool { return d.Phase == Lapsed || d.Phase == Cancelled }
+
+// Author names the write that set the deadline.
+func (d Deadline) Author() (Origin, hlc.Timestamp) { return d.origin, d.stamp }
 
 // Keeper returns the region that reclaims the key. Each region has a third of all deadlines.
 func (d Deadline) Keeper() hlc.Region { return hlc.Region(d.stamp % hlc.Regions) }
@@ -46,7 +59,7 @@ func (d Deadline) compareWrite(stamp hlc.Timestamp, origin Origin) int {
 
 // Later returns whichever of two deadlines wins.
 func (d Deadline) Later(other Deadline) Deadline {
-	if cmp.Or(d.compareWrite(other.stamp, other.origin), cmp.Compare(d.Phase, other.Phase)) < 0 {
+	if cmp.Or(d.compareWrite(other.stamp, other.origin), cmp.Compare(rank[d.Phase], rank[other.Phase])) < 0 {
 		return other
 	}
 	return d
@@ -83,7 +96,7 @@ func (c Cell) LiveAfter(at hlc.Timestamp) bool {
 }
 
 // WrittenAfter reports whether the cell's value or deadline was written or removed after a time.
-func (c Cell) WrittenAfter(at hlc.Timestamp) bool { return max(c.stamp, c.deadline.stamp) > at }
+func (c Cell) WrittenAfter(at hlc.Timestamp) bool { return max(c.Changed(), c.deadline.stamp) > at }
 
 // WithoutLapseUnknownTo returns the cell without its deadline, if that is a strong write's, has lapsed, and has never
 // reached held. A lapse carries the whole deadline, and so would stand in for a write that has been given up.
@@ -97,6 +110,14 @@ func (c Cell) WithoutLapseUnknownTo(held Cell) Cell {
 // neverHad reports whether the cell has neither a deadline's write, in any phase, nor a later one.
 func (c Cell) neverHad(d Deadline) bool {
 	return d.compareWrite(c.stamp, c.origin) > 0 && d.compareWrite(c.deadline.stamp, c.deadline.origin) > 0
+}
+
+// DeadlineAfter returns the deadline that the cell has once a write is merged.
+func (c Cell) DeadlineAfter(write Cell) Deadline {
+	if write.supersedes(c) {
+		c.stamp, c.origin = write.stamp, write.origin
+	}
+	return c.deadlineWith(write.deadline)
 }
 
 // deadlineWith returns the deadline that the cell has once another is merged.

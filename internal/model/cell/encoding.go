@@ -9,10 +9,12 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// The bits of an encoded cell's flags. No cell has a deadline before version.Third.
+// The bits of an encoded cell's flags. No cell has a deadline before version.Third, or the rest before version.Fourth.
 const (
 	hasValue byte = 1 << iota
 	hasDeadline
+	hasRemoval
+	hasLives
 )
 
 // A tally's kind is in the top bits of its origin's byte.
@@ -29,6 +31,13 @@ func (c Cell) Encode(w *wire.Writer) {
 		w.Uint(uint64(c.deadline.stamp))
 		w.Byte(byte(c.deadline.origin))
 		w.Byte(byte(c.deadline.Phase))
+	}
+	if flags&hasRemoval != 0 {
+		w.Uint(uint64(c.removedAt))
+		w.Byte(byte(c.removedBy))
+	}
+	if flags&hasLives != 0 {
+		c.lives.encode(w)
 	}
 	w.Count(len(c.tallies))
 	for _, t := range c.tallies {
@@ -52,6 +61,12 @@ func (c *Cell) flags() (flags byte) {
 	if c.deadline.Phase != 0 {
 		flags |= hasDeadline
 	}
+	if c.removedAt != 0 {
+		flags |= hasRemoval
+	}
+	if c.lives != nil {
+		flags |= hasLives
+	}
 	return flags
 }
 
@@ -65,6 +80,12 @@ func DecodeIn(room *Room, r *wire.Reader) Cell {
 	c.present = flags&hasValue != 0
 	if flags&hasDeadline != 0 {
 		c.deadline = Deadline{hlc.Timestamp(r.Uint()), r.ShortStamp(), Origin(r.Byte()), Phase(r.Byte())}
+	}
+	if flags&hasRemoval != 0 {
+		c.removedAt, c.removedBy = r.ShortStamp(), Origin(r.Byte())
+	}
+	if flags&hasLives != 0 {
+		c.lives = decodeLives(r)
 	}
 	count := r.Count()
 	if count > 0 {
@@ -97,6 +118,14 @@ func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {
 	input = append(input, c.flags())
 	if c.deadline.Phase != 0 {
 		input = append(appendVersion(input, c.deadline.stamp, c.deadline.origin), byte(c.deadline.Phase))
+	}
+	if c.removedAt != 0 {
+		input = appendVersion(input, c.removedAt, c.removedBy)
+	}
+	if c.lives != nil {
+		var encoded wire.Writer
+		c.lives.encode(&encoded)
+		input = append(input, encoded.Bytes...)
 	}
 	// The count says where the name begins, so that no name can pass for a tally.
 	input = binary.AppendUvarint(input, uint64(len(c.tallies)))

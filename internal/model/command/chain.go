@@ -31,9 +31,8 @@ func (q *Request) Chainable() bool {
 }
 
 // Leads reports whether next, which is of the same shard and user, may be a link of q's chain.
-// Only q waits for its token, so no link may need more of that than q does.
 func (q *Request) Leads(next *Request) bool {
-	return q.Chainable() && next.Chainable() && next.Level == q.Level && (q.NeedsPast() || !next.NeedsPast())
+	return q.Chainable() && next.Chainable() && next.Level == q.Level
 }
 
 // Link returns the request that one of the chain's commands would be by itself.

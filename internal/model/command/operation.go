@@ -23,7 +23,6 @@ type flags uint16
 const (
 	writes      flags = 1 << iota // see Writes
 	conditional                   // see Conditional
-	replaces                      // see Replaces
 	blind                         // the opposite of Reveals
 	anyType                       // see Accepts
 	spansShard                    // see SpansShard
@@ -86,9 +85,6 @@ func (o Operation) Name() string {
 
 // Writes reports whether the operation can change its key.
 func (o Operation) Writes() bool { return o.has(writes) }
-
-// Replaces reports whether an unconditional write is meant to do away with what was there, and not to add to it.
-func (o Operation) Replaces() bool { return o.has(replaces) }
 
 // Reveals reports whether the operation's reply can tell more than whether something existed.
 func (o Operation) Reveals() bool { return !o.has(blind) }

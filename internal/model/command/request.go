@@ -71,9 +71,12 @@ func (q *Request) SeesRegion() bool { return q.Bare && q.Level == Causal }
 
 // NeedsPast reports whether the request must act on a state that includes all of its past.
 //
-// An eventual one need not, unless it replaces or removes. Such a write resets only the increments and elements that its
-// region has. It could not reset the others when they came, since a count keeps running totals and not each increment.
-func (q *Request) NeedsPast() bool { return q.Level != Eventual || q.Operation.Replaces() }
+// An eventual read need not. A write must, even one that only adds: it meets its key's type and deadline, and could not
+// make up for what it had missed when that came, since a count keeps running totals and not each increment.
+// The past of a restore's step is another cluster's, and only says how to stamp it.
+func (q *Request) NeedsPast() bool {
+	return q.Level != Eventual || q.Operation.Writes() && !q.Operation.ImportsCells() && q.Operation != ImportDeadline
+}
 
 // Abandoned reports whether the request is known to be no longer wanted.
 func (q *Request) Abandoned() bool { return q.CallerGone != nil && q.CallerGone() }

@@ -105,7 +105,7 @@ var table = [1 << 8]row{
 	Type: {version: 1, syntaxes: []Syntax{
 		{Name: "TYPE", Arity: 2, Usage: "key", Summary: "Name a key's type"},
 	}},
-	Delete: {version: 1, flags: writes | replaces | blind, syntaxes: []Syntax{
+	Delete: {version: 1, flags: writes | blind, syntaxes: []Syntax{
 		{Name: "DEL", Arity: -2, Keys: EveryWord, Usage: "key...",
 			Summary: "Delete keys, each by itself, and count those that existed"},
 		{Name: "UNLINK", Arity: -2, Keys: EveryWord, Usage: "key...", Summary: "The same as DEL"},
@@ -123,7 +123,7 @@ var table = [1 << 8]row{
 	Import: {version: 1, flags: writes, arguments: pairs}, // only a restore sends it
 
 	// Deadlines.
-	Expire: {version: 3, flags: writes | replaces | blind, operands: lifetime, syntaxes: []Syntax{
+	Expire: {version: 3, flags: writes | blind, operands: lifetime, syntaxes: []Syntax{
 		{Name: "EXPIRE", Arity: -3, parse: parseExpire("expire", Relative, second), Usage: "key, seconds",
 			Summary: "Have a key expire after some seconds"},
 		{Name: "PEXPIRE", Arity: -3, parse: parseExpire("pexpire", Relative, millisecond), Usage: "key, milliseconds",
@@ -133,7 +133,7 @@ var table = [1 << 8]row{
 		{Name: "PEXPIREAT", Arity: -3, parse: parseExpire("pexpireat", Absolute, millisecond),
 			Usage: "key, unix-milliseconds", Summary: "Have a key expire at a time, in milliseconds"},
 	}},
-	Persist: {version: 3, flags: writes | replaces | blind, syntaxes: []Syntax{
+	Persist: {version: 3, flags: writes | blind, syntaxes: []Syntax{
 		{Name: "PERSIST", Arity: 2, Usage: "key", Summary: "Remove a key's deadline"},
 	}},
 	TimeToLive: {version: 3, syntaxes: []Syntax{
@@ -153,7 +153,7 @@ var table = [1 << 8]row{
 	ValueLength: {version: 2, keyType: keytype.Value, syntaxes: []Syntax{
 		{Name: "STRLEN", Arity: 2, Usage: "key", Summary: "Count the bytes of a value"},
 	}},
-	Set: {version: 1, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one,
+	Set: {version: 1, keyType: keytype.Value, flags: writes | blind | anyType, arguments: one,
 		syntaxes: []Syntax{
 			{Name: "SET", Arity: -3, parse: parseSet,
 				Usage: "key, value, [NX|XX|IFEQ old], [GET], " +
@@ -169,7 +169,7 @@ var table = [1 << 8]row{
 	SetExpiringIfEqual: {version: 3, keyType: keytype.Value, flags: writes | conditional, arguments: two,
 		operands: lifetime},
 	GetAndSet: {version: 3, keyType: keytype.Value, flags: writes | conditional, arguments: some, operands: lifetime},
-	SetExpiring: {version: 3, keyType: keytype.Value, flags: writes | replaces | blind | anyType, arguments: one,
+	SetExpiring: {version: 3, keyType: keytype.Value, flags: writes | blind | anyType, arguments: one,
 		operands: lifetime, syntaxes: []Syntax{
 			{Name: "SETEX", Arity: 4, parse: parseSetExpiring("setex", second), Usage: "key, seconds, value",
 				Summary: "The same as SET with EX"},
@@ -181,7 +181,7 @@ var table = [1 << 8]row{
 			{Name: "SETNX", Arity: 3, parse: parseValue, Usage: "key, value",
 				Summary: "The same as SET with NX, but answers 1 or 0"},
 		}},
-	GetAndExpire: {version: 3, keyType: keytype.Value, flags: writes | replaces, operands: lifetime, syntaxes: []Syntax{
+	GetAndExpire: {version: 3, keyType: keytype.Value, flags: writes, operands: lifetime, syntaxes: []Syntax{
 		{Name: "GETEX", Arity: -2, parse: parseGetAndExpire,
 			Usage:   "key, [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|PERSIST]",
 			Summary: "Read a value, and change its deadline"},
@@ -247,7 +247,7 @@ var table = [1 << 8]row{
 	HashLength: {version: 1, keyType: keytype.Cart, syntaxes: []Syntax{
 		{Name: "HLEN", Arity: 2, Usage: "key", Summary: "Count the fields of a hash"},
 	}},
-	HashSet: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: pairs, syntaxes: []Syntax{
+	HashSet: {version: 1, keyType: keytype.Cart, flags: writes | blind, arguments: pairs, syntaxes: []Syntax{
 		{Name: "HSET", Arity: -4, parse: parseHashSet, Usage: "key, field value...", Summary: "Write fields of a hash"},
 		{Name: "HMSET", Arity: -4, Shape: OK, parse: parseHashSet, Usage: "key, field value...",
 			Summary: "The same as HSET, but answers OK"},
@@ -257,7 +257,7 @@ var table = [1 << 8]row{
 			{Name: "HSETNX", Arity: 4, parse: parseHashSet, Usage: "key, field, value",
 				Summary: "Write a field that a hash lacks"},
 		}},
-	HashDelete: {version: 1, keyType: keytype.Cart, flags: writes | replaces | blind, arguments: some,
+	HashDelete: {version: 1, keyType: keytype.Cart, flags: writes | blind, arguments: some,
 		syntaxes: []Syntax{
 			{Name: "HDEL", Arity: -3, parse: parseFields, Usage: "key, field...", Summary: "Delete fields of a hash"},
 		}},
@@ -270,7 +270,7 @@ var table = [1 << 8]row{
 	MemberAdd: {version: 3, keyType: keytype.Set, flags: writes | blind, arguments: some, syntaxes: []Syntax{
 		{Name: "SADD", Arity: -3, parse: parseMembers, Usage: "key, member...", Summary: "Add members to a set"},
 	}},
-	MemberRemove: {version: 3, keyType: keytype.Set, flags: writes | replaces | blind, arguments: some,
+	MemberRemove: {version: 3, keyType: keytype.Set, flags: writes | blind, arguments: some,
 		syntaxes: []Syntax{
 			{Name: "SREM", Arity: -3, parse: parseMembers, Usage: "key, member...", Summary: "Remove members of a set"},
 		}},
@@ -287,7 +287,7 @@ var table = [1 << 8]row{
 	ImportMembers: {version: 3, flags: writes, arguments: pairs}, // only a restore sends it
 
 	// Sorted sets.
-	SortedAdd: {version: 3, keyType: keytype.SortedSet, flags: writes | replaces | blind, arguments: pairs,
+	SortedAdd: {version: 3, keyType: keytype.SortedSet, flags: writes | blind, arguments: pairs,
 		syntaxes: []Syntax{
 			{Name: "ZADD", Arity: -4, parse: parseSortedAdd, Usage: "key, score member...",
 				Summary: "Give scores to members of a sorted set"},
@@ -296,12 +296,12 @@ var table = [1 << 8]row{
 		{Name: "ZINCRBY", Arity: 4, Shape: Score, parse: parseSortedIncrement, Usage: "key, increment, member",
 			Summary: "Add to a member's score"},
 	}},
-	SortedRemove: {version: 3, keyType: keytype.SortedSet, flags: writes | replaces | blind, arguments: some,
+	SortedRemove: {version: 3, keyType: keytype.SortedSet, flags: writes | blind, arguments: some,
 		syntaxes: []Syntax{
 			{Name: "ZREM", Arity: -3, parse: parseMembers, Usage: "key, member...",
 				Summary: "Remove members of a sorted set"},
 		}},
-	RemoveByScore: {version: 3, keyType: keytype.SortedSet, flags: writes | replaces, operands: bounds,
+	RemoveByScore: {version: 3, keyType: keytype.SortedSet, flags: writes, operands: bounds,
 		syntaxes: []Syntax{
 			{Name: "ZREMRANGEBYSCORE", Arity: 4, parse: parseRemoveByScore, Usage: "key, min, max",
 				Summary: "Remove the members in a range of scores"},
@@ -346,12 +346,12 @@ var table = [1 << 8]row{
 			{Name: "XFOLLOW", Arity: -3, parse: parseThreadFollow, Usage: "key, cursor, [COUNT n], [BLOCK milliseconds]",
 				Summary: "Read the entries that a cursor has not had, late ones too"},
 		}},
-	ThreadDelete: {version: 3, keyType: keytype.Thread, flags: writes | replaces | blind, arguments: some,
+	ThreadDelete: {version: 3, keyType: keytype.Thread, flags: writes | blind, arguments: some,
 		syntaxes: []Syntax{
 			{Name: "XDEL", Arity: -3, parse: parseThreadDelete, Usage: "key, id...",
 				Summary: "Delete entries of a stream"},
 		}},
-	ThreadTrim: {version: 3, keyType: keytype.Thread, flags: writes | replaces, operands: bounds | entryRange,
+	ThreadTrim: {version: 3, keyType: keytype.Thread, flags: writes, operands: bounds | entryRange,
 		syntaxes: []Syntax{
 			{Name: "XTRIM", Arity: -4, parse: parseThreadTrim, Usage: "key, MAXLEN length|MINID id",
 				Summary: "Delete a stream's oldest entries"},

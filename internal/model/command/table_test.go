@@ -12,11 +12,11 @@ import (
 // Logs hold these bytes, and the names of remembered replies depend on Reveals.
 func TestTheStoredWritesKeepTheirEncodingsAndProperties(t *testing.T) {
 	for _, c := range []struct{ line, encoded, properties string }{
-		{"SET k v", "0b016b01017600", "replaces"},
-		{"DEL k", "0c016b0000", "replaces"},
+		{"SET k v", "0b016b01017600", ""},
+		{"DEL k", "0c016b0000", ""},
 		{"INCR k", "0d016b0002", "reveals"},
-		{"HSET k f v", "0e016b020166017600", "replaces"},
-		{"HDEL k f", "0f016b01016600", "replaces"},
+		{"HSET k f v", "0e016b020166017600", ""},
+		{"HDEL k f", "0f016b01016600", ""},
 		{"HINCRBY k f 2", "10016b01016604", "reveals"},
 		{"XADD k * f v", "11016b020166017600", ""},
 		{"SET k v NX", "12016b01017600", "conditional"},
@@ -35,11 +35,11 @@ func TestTheStoredWritesKeepTheirEncodingsAndProperties(t *testing.T) {
 			t.Errorf("%s is encoded as %s from version %d, want %s", c.line, got, parsed.LeastVersion(), c.encoded)
 		}
 		o := parsed.Operation
-		got := [...]bool{o.Writes(), o.Conditional(), o.Replaces(), o.Reveals()}
+		got := [...]bool{o.Writes(), o.Conditional(), o.Reveals()}
 		want := [...]bool{true, strings.Contains(c.properties, "conditional"),
-			strings.Contains(c.properties, "replaces"), strings.Contains(c.properties, "reveals")}
+			strings.Contains(c.properties, "reveals")}
 		if got != want {
-			t.Errorf("%s writes, is conditional, replaces, reveals: %v, want %v", c.line, got, want)
+			t.Errorf("%s writes, is conditional, reveals: %v, want %v", c.line, got, want)
 		}
 	}
 }
@@ -50,7 +50,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 		if !o.known() && !reflect.ValueOf(row).IsZero() {
 			t.Errorf("operation %d has no version", o)
 		}
-		if !o.Writes() && (o.Conditional() || o.Replaces() || !o.Reveals()) {
+		if !o.Writes() && (o.Conditional() || !o.Reveals()) {
 			t.Errorf("operation %d is a read with a write's flags", o)
 		}
 	}

@@ -13,6 +13,14 @@ type Reading struct {
 	Lead time.Duration
 }
 
+// Apparent returns the time that it is, unless every wall clock that an unsure node hears is fast.
+func (r Reading) Apparent() Timestamp {
+	if r.Sure {
+		return r.Earliest
+	}
+	return max(r.Earliest, r.Latest.Add(-r.Lead))
+}
+
 // Add returns the reading as of d later.
 func (r Reading) Add(d time.Duration) Reading {
 	r.Earliest, r.Latest = r.Earliest.Add(d), r.Latest.Add(d)

@@ -1,8 +1,11 @@
 package table
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/schedule"
 )
@@ -11,7 +14,7 @@ import (
 type Deadlines struct {
 	// Own has the running deadlines of which the region is the keeper, and Others the rest of the running ones.
 	Own, Others *schedule.Index
-	// Lapsed has the lapsed ones of which it is the keeper.
+	// Lapsed has those that are over, of which it is the keeper, and the keys that have leftovers and no pending deadline.
 	Lapsed *schedule.Index
 
 	region hlc.Region
@@ -30,30 +33,32 @@ func (t *Table) IndexDeadlines(space disk.Space, region hlc.Region) {
 // Deadlines returns the table's index, to be read.
 func (t *Table) Deadlines() *Deadlines { return t.deadlines }
 
-// indexOf returns the index that has a deadline's row, or nil.
-func (d *Deadlines) indexOf(deadline cell.Deadline) *schedule.Index {
-	own := deadline.Keeper() == d.region
-	switch {
+// rowOf returns the index that has a key's row, or nil, and the row's time, given the key's plain cell.
+func (d *Deadlines) rowOf(plain *cell.Cell) (*schedule.Index, hlc.Timestamp) {
+	deadline := plain.Deadline()
+	switch own := deadline.Keeper() == d.region; {
 	case deadline.Phase == cell.Running && own:
-		return d.Own
+		return d.Own, deadline.At
 	case deadline.Phase == cell.Running:
-		return d.Others
-	case deadline.Phase == cell.Lapsed && own:
-		return d.Lapsed
+		return d.Others, deadline.At
+	case deadline.Over() && own:
+		return d.Lapsed, deadline.At
+	case !deadline.Pending() && plain.LeftoversThrough() != 0:
+		return d.Lapsed, plain.LeftoversThrough()
 	}
-	return nil
+	return nil, 0
 }
 
-func (d *Deadlines) refile(key []byte, old, updated cell.Deadline) {
-	if d == nil || old == updated {
+func (d *Deadlines) refile(key []byte, old, updated *cell.Cell) {
+	if d == nil || old.Deadline() == updated.Deadline() && old.LeftoversThrough() == updated.LeftoversThrough() {
 		return
 	}
 	name := string(key)
-	if index := d.indexOf(old); index != nil {
-		index.Remove(schedule.Row{At: old.At, Name: name})
+	if index, at := d.rowOf(old); index != nil {
+		index.Remove(schedule.Row{At: at, Name: name})
 	}
-	if index := d.indexOf(updated); index != nil {
-		index.Add(schedule.Row{At: updated.At, Name: name})
+	if index, at := d.rowOf(updated); index != nil {
+		index.Add(schedule.Row{At: at, Name: name})
 	}
 }
 
@@ -79,8 +84,26 @@ func (d *Deadlines) checkpoint(batch *disk.Batch) (saved func()) {
 // Deadline returns the key's.
 func (r *Record) Deadline() cell.Deadline { return r.value.Deadline() }
 
-// Outlived reports whether a key with a pending deadline has a live cell that was written after that.
-func (r *Record) Outlived() bool { return r.outliving.count > 0 || r.value.LiveAfter(r.Deadline().At) }
+// Outlived reports whether a write has cancelled a key's pending deadline.
+// Before version.Fourth that was not recorded, and held only while the write was live.
+func (r *Record) Outlived() bool {
+	deadline := r.Deadline()
+	return deadline.Phase == cell.Cancelled || r.outliving.count > 0 || r.value.LiveAfter(deadline.At)
+}
+
+// LeftoversThrough is as in cell.Cell, but zero for a key that is gone, which hides them with the rest.
+func (r *Record) LeftoversThrough() hlc.Timestamp {
+	if through := r.value.LeftoversThrough(); through != 0 && !r.Gone() {
+		return through
+	}
+	return 0
+}
+
+// FollowRulesOf has merges follow the rules of a log's version.
+func (t *Table) FollowRulesOf(logVersion *version.Number) { t.rules = logVersion }
+
+// Cancels reports whether a merge records it when a write outlives a deadline.
+func (t *Table) Cancels() bool { return t.rules == nil || *t.rules >= version.Fourth }
 
 // Gone reports whether the key has expired. Whatever cells it still has must then be shown to nobody.
 func (r *Record) Gone() bool { return r.Deadline().Phase == cell.Lapsed && !r.Outlived() }
@@ -93,8 +116,8 @@ type outliving struct {
 }
 
 // recount readies the count for any deadline that is about to be merged. It comes before the first change,
-// since a scan may show the record to readers.
-func (r *Record) recount(parts []cell.Part) {
+// since a scan may show the record to readers. If the merge cancels, it returns any deadline that a write then outlives.
+func (r *Record) recount(parts []cell.Part, cancels bool) (outlived cell.Deadline) {
 	held := r.Deadline()
 	next := held
 	for index := range parts {
@@ -102,24 +125,42 @@ func (r *Record) recount(parts []cell.Part) {
 			next = next.Later(offered)
 		}
 	}
-	if next.Pending() && (!held.Pending() || next.At != held.At) {
-		r.outliving = outliving{next.At, r.ElementsLiveAfter(next.At)}
+	if !next.Pending() {
+		return cell.Deadline{}
 	}
+	// What the key holds was compared with the same time as it came.
+	compared := held.Pending() && next.At == held.At && (held.Phase != cell.Cancelled || next == held)
+	written := r.value.LastWrite() > next.At
+	if !compared {
+		live, found := r.elementsAfter(next.At, cancels)
+		r.outliving, written = outliving{next.At, live}, written || found
+	}
+	if cancels && (written || slices.ContainsFunc(parts, func(part cell.Part) bool { return part.Cell.LastWrite() > next.At })) {
+		return next
+	}
+	return cell.Deadline{}
 }
 
 // ElementsLiveAfter counts the live elements that were written after a time.
-func (r *Record) ElementsLiveAfter(at hlc.Timestamp) (count int) {
+func (r *Record) ElementsLiveAfter(at hlc.Timestamp) int {
+	live, _ := r.elementsAfter(at, false)
+	return live
+}
+
+// elementsAfter is ElementsLiveAfter. If tombstones matter, it also reports whether any element was, live or not.
+func (r *Record) elementsAfter(at hlc.Timestamp, tombstonesMatter bool) (live int, written bool) {
 	// A region's write is stamped above every cell in it, also if it is a publication. So a deadline that is still
 	// ahead takes no scan there. The agreed state's vectors do not name its strong writes.
 	regional := r.table.deadlines != nil
-	if r.LiveElements() == 0 || (regional && r.vector.Latest() <= at) {
-		return 0
+	if r.Elements() == 0 || r.LiveElements() == 0 && !tombstonesMatter || regional && r.vector.Latest() <= at {
+		return 0, false
 	}
 	r.Scan(firstName, scoreRows, disk.Ascending, func(part cell.Part) bool {
 		if part.Cell.LiveAfter(at) {
-			count++
+			live++
 		}
+		written = written || part.Cell.LastWrite() > at
 		return true
 	})
-	return count
+	return live, written
 }

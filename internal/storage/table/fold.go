@@ -23,6 +23,8 @@ type Layer struct {
 	Horizon hlc.Timestamp
 	// Passed counts the blocks, from the first, all of whose keys the table's owner has asked for.
 	Passed int
+	// Cancels is the table's, as of when the layer was added. Replicas fold a key at different times, and must get the same rows.
+	Cancels bool
 
 	// mark is the least that a key bears once it has been folded from this layer.
 	mark uint64
@@ -118,6 +120,7 @@ func (t *Table) fold(record *Record) {
 	f := &t.folding
 	f.parts = f.parts[:0]
 	var vector hlc.Vector
+	uncancelling := 0 // of the parts, which are the first
 	for _, layer := range f.layers {
 		block, pending := layer.find(record.key, record.mark)
 		if !pending {
@@ -133,6 +136,9 @@ func (t *Table) fold(record *Record) {
 			vector = vector.Join(written)
 			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts, record)
 		}
+		if !layer.Cancels {
+			uncancelling = len(f.parts)
+		}
 	}
 	later := !vector.Within(record.vector)
 	if later && len(f.parts) == 0 && record.empty() {
@@ -143,7 +149,10 @@ func (t *Table) fold(record *Record) {
 		return
 	}
 	if later || len(f.parts) > 0 {
-		record.Merge(f.parts, vector)
+		if uncancelling > 0 {
+			record.merge(f.parts[:uncancelling], vector, false)
+		}
+		record.merge(f.parts[uncancelling:], vector, uncancelling < len(f.parts))
 	}
 	if t.unfolded(record) { // a change is marked as it is saved
 		record.mark = f.lastMark

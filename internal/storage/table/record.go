@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -100,7 +101,13 @@ func (r *Record) Cell(name string) cell.Cell {
 
 // Merge merges parts that depend on vector, and reports whether any cell changed. It keeps none of their memory.
 func (r *Record) Merge(parts []cell.Part, vector hlc.Vector) (changed bool) {
-	r.recount(parts)
+	return r.merge(parts, vector, r.table.Cancels())
+}
+
+func (r *Record) merge(parts []cell.Part, vector hlc.Vector, cancels bool) (changed bool) {
+	if outlived := r.recount(parts, cancels); outlived.Pending() {
+		parts = append(slices.Clip(parts), cell.Part{Cell: outlived.Advanced(cell.Cancelled)})
+	}
 	grew := r.makeRoom(parts)
 	for _, part := range parts {
 		if old := r.Cell(part.Name); !old.Includes(part.Cell) {
@@ -156,7 +163,7 @@ func (r *Record) replace(name string, old, updated cell.Cell) {
 	if name == "" {
 		r.handled += max(0, old.Size()-updated.Size()) // Effort sees only the value that is left
 		r.table.relist(r.key, old.Size(), updated.Size())
-		r.table.deadlines.refile(r.key, old.Deadline(), updated.Deadline())
+		r.table.deadlines.refile(r.key, &old, &updated)
 		r.value = updated
 		return
 	}

@@ -29,6 +29,8 @@ type Table struct {
 	// These are nil unless the table is a region's.
 	deadlines  *Deadlines
 	logVersion *version.Number
+	// rules is the version whose rules a merge follows. If it is nil, that is the newest.
+	rules *version.Number
 
 	folding   folding
 	vacancies vacancies

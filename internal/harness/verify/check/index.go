@@ -377,6 +377,5 @@ func (a *attempt) strong() bool { return a.Level == command.Strong }
 // covers reports whether the operation must act on a state that includes its token.
 // An eventual write that replaces or removes does too.
 func (a *attempt) covers() bool {
-	replacing := []string{"SET", "DEL", "HSET", "HDEL", "PEXPIRE", "PERSIST"}
-	return a.Level != command.Eventual || slices.Contains(replacing, a.Words[0])
+	return a.Level != command.Eventual || a.write != nil
 }

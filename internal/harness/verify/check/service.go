@@ -46,7 +46,7 @@ func (c *checker) checkReplies() {
 			c.violate(Protocol, just(a), "#%d was well formed, but was blamed for its failure", a.ID)
 		case a.Class() == string(command.Behind) && a.Fresh != 0: // it waits for every region, whatever its token
 		case a.Class() == string(command.Behind) && !a.covers():
-			c.violate(Protocol, just(a), "#%d is an eventual read, increment or append, and must not wait for its token", a.ID)
+			c.violate(Protocol, just(a), "#%d is an eventual read, and must not wait for its token", a.ID)
 		case a.Class() == string(command.Behind) && a.Level == command.Eventual && stayed(a):
 			c.violate(Protocol, just(a), "#%d is eventual, and has no token from another region to wait for", a.ID)
 		case a.Answered() && !a.wellFormed():

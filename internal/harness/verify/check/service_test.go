@@ -74,12 +74,14 @@ func TestProtocol(t *testing.T) {
 	expect(t, record, Protocol)
 }
 
-func TestAnEventualWriteIsBehindOnlyIfItReplacesWithATokenFromElsewhere(t *testing.T) {
+func TestAnEventualWriteIsBehindOnlyWithATokenFromElsewhere(t *testing.T) {
 	const written = "ann causal SET x a -> OK\n"
 	run(t, []example{
 		{"a token from elsewhere", nothing, written + "ann eventual @eu SET x b -> BEHIND"},
 		{"one that an eventual read has passed on", nothing, written + "ann eventual @eu GET x -> nil\nann eventual @eu DEL x -> BEHIND"},
-		{"an increment", Protocol, written + "ann eventual @eu INCRBY n 1 -> BEHIND"},
+		{"an increment", nothing, written + "ann eventual @eu INCRBY n 1 -> BEHIND"},
+		{"an increment of a client that has stayed", Protocol, written + "ann eventual INCRBY n 1 -> BEHIND"},
+		{"a read", Protocol, written + "ann eventual @eu GET x -> BEHIND"},
 		{"no token", Protocol, "ann eventual SET x a -> BEHIND"},
 		{"a client that has stayed", Protocol, written + "ann eventual SET x b -> BEHIND"},
 		{"one whose token has been covered here", Protocol, written + "ann causal @eu GET x -> a\nann eventual @eu SET x b -> BEHIND"},

@@ -46,6 +46,7 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 	size := 0
 	gone := false
 	keyPlace := "" // of the last key that expires
+	plain := s.plainAt(from)
 	s.cells(from, func(found placed) bool {
 		gone = gone && strings.HasPrefix(found.place, keyPlace)
 		if size >= mostBytes && !gone { // the next page would not know that the key is gone
@@ -53,8 +54,14 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 			return false
 		}
 		size += len(found.place) + found.Cell.Size()
+		if found.Name == "" {
+			plain = found
+		}
+		if plain.Cell.LeftoversThrough() != 0 && strings.HasPrefix(found.place, plain.place) {
+			found.Cell = found.Cell.Merge(found.Cell.Leftover(plain.Cell))
+		}
 		deadline := found.Cell.Deadline()
-		if deadline.Pending() && s.expires(found, deadline.At) {
+		if deadline.Pending() && deadline.Phase != cell.Cancelled && s.expires(found, deadline.At) {
 			keyPlace = found.place
 			gone = deadline.Phase == cell.Lapsed
 			if !gone {
@@ -69,6 +76,21 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 	return page, next
 }
 
+// plainAt returns the plain cell of the key within which a page begins, if it has one.
+func (s *snapshot) plainAt(from string) (plain placed) {
+	s.cells(from, func(first placed) bool {
+		from = table.Place(first.key, "")
+		return false
+	})
+	s.cells(from, func(found placed) bool {
+		if found.Name == "" {
+			plain = found
+		}
+		return false
+	})
+	return plain
+}
+
 // expires reports whether a key, given its plain cell, has live cells and none that outlives its deadline.
 func (s *snapshot) expires(plain placed, at hlc.Timestamp) bool {
 	live := false
@@ -78,7 +100,7 @@ func (s *snapshot) expires(plain placed, at hlc.Timestamp) bool {
 			return false
 		}
 		live = live || found.Cell.Live()
-		outlived = found.Cell.LiveAfter(at)
+		outlived = found.Cell.LastWrite() > at
 		return !outlived
 	})
 	return live && !outlived

@@ -1,0 +1,87 @@
+package evaluate
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// This file has the operations on a key's deadline. What that does to the key is in expiry.go.
+
+var expiryReads = meanings[read]{
+	command.TimeToLive: {timed: readTimeToLive},
+}
+
+var expiryWrites = meanings[write]{
+	command.Expire:       {apply: (*Writer).expireKey, held: endingCost},
+	command.Persist:      {apply: (*Writer).persistKey},
+	command.GetAndExpire: {apply: (*Writer).getAndExpire, held: returningCost},
+}
+
+// expires reports whether a key that exists is still to expire.
+func expires(record *table.Record) bool { return record.Deadline().Pending() && !record.Outlived() }
+
+// readTimeToLive gives zero for a key that is past its deadline and not yet marked, since that can still be read.
+func readTimeToLive(record *table.Record, c *command.Command, now hlc.Timestamp) []byte {
+	const missing, endless = -2, -1
+	if !exists(record) {
+		return integerReply(missing)
+	}
+	if !expires(record) {
+		return integerReply(endless)
+	}
+	// The writer's clock may be ahead of this one, and the answer must not be more than it asked for.
+	now = max(now, record.Vector().Latest())
+	milliseconds := int64(max(record.Deadline().At, now)-now) / 1000
+	unit := max(c.Number, 1)
+	return integerReply((milliseconds + unit/2) / unit)
+}
+
+func (w *Writer) expireKey(c *command.Command) []byte {
+	if exists(w.record) {
+		w.changeLifetime(c.Lifetime)
+	}
+	return booleanReply(exists(w.record))
+}
+
+func (w *Writer) persistKey(*command.Command) []byte {
+	if exists(w.record) {
+		w.changeLifetime(command.Lifetime{Kind: command.Endless})
+	}
+	return booleanReply(len(w.parts) > 0)
+}
+
+func (w *Writer) getAndExpire(c *command.Command) []byte {
+	if exists(w.record) {
+		w.changeLifetime(c.Lifetime)
+	}
+	return w.oldValue()
+}
+
+// changeLifetime is for a key that exists.
+func (w *Writer) changeLifetime(lifetime command.Lifetime) {
+	switch {
+	case w.over(lifetime):
+		w.delete()
+	case lifetime.Ends():
+		w.put("", cell.Cell{}.Expiring(w.by, lifetime.End(w.by.Stamp)))
+	case lifetime.Kind == command.Endless && expires(w.record):
+		w.put("", cell.Persisting(w.by))
+	}
+}
+
+// over reports whether a lifetime has ended by the time of the write, which then counts as a DEL.
+func (w *Writer) over(lifetime command.Lifetime) bool {
+	return lifetime.Ends() && lifetime.End(w.by.Stamp) <= w.by.Stamp
+}
+
+// endingCost is that of a DEL, unless the deadline is sure to be ahead.
+func endingCost(record *table.Record, c *command.Command) time.Duration {
+	if c.Lifetime.Kind == command.Relative && c.Lifetime.Milliseconds > 0 {
+		return 0
+	}
+	return clearingCost(record, c)
+}

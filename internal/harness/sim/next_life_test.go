@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+)
+
+// These scripts take the rules of deletion and expiry through both logs, the streams and collection.
+
+// staysAs expects some replies now, and again once tombstones have been collected. The lines and replies alternate.
+func (s scene) staysAs(linesAndReplies ...string) {
+	for range 2 {
+		for index := 0; index < len(linesAndReplies); index += 2 {
+			s.settlesOn(linesAndReplies[index], linesAndReplies[index+1])
+		}
+		s.Sleep(2 * collection)
+	}
+}
+
+func TestADeletionSparesTheWritesThatItNeverSaw(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		heal := s.cutOff(ap)
+		near.gets(strong, "SET pay paid", "OK")
+		near.gets(strong, "HSET cart hat 1", "1")
+		s.Sleep(time.Second)
+		far.gets(causal, "DEL pay", "0")
+		far.gets(causal, "HDEL cart hat", "0")
+		heal()
+		s.staysAs("GET pay", "paid", "HGET cart hat", "1")
+	})
+}
+
+func TestADeletionBringsBackNothingThatHasExpired(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(strong, "HSET known user ann", "1")
+		near.gets(strong, "EXPIRE known 6", "1")
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		far.gets(causal, "DEL known", "1")
+		near.gets(strong, "HSET known role admin", "1")
+		near.gets(strong, "HSET unknown role admin", "1")
+		near.gets(strong, "EXPIRE unknown 1", "1")
+		s.Sleep(6 * time.Second)
+		far.gets(causal, "DEL unknown", "0")
+		heal()
+		s.staysAs("EXISTS known", "0", "EXISTS unknown", "0")
+		s.awaitCollection()
+	})
+}
+
+func TestAWriteThatChangesNothingSparesAKeyThatWasExtendedAcrossACut(t *testing.T) {
+	harmless := [][2]string{
+		{"EXPIRE %s 1000", "0"}, {"PERSIST %s", "0"}, {"DEL %s", "0"}, {"GETEX %s EX 1000", "nil"}, {"HDEL %s f", "0"},
+		{"SREM %s m", "0"}, {"ZREM %s m", "0"}, {"ZREMRANGEBYSCORE %s 0 9", "0"}, {"XDEL %s 1-0", "0"}, {"XTRIM %s MAXLEN 0", "0"},
+	}
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near := s.visit(us)
+		near.eachGets(strong, "SET k%d v EX 6", "OK")
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		near.eachGets(strong, "EXPIRE k%d 1000", "1")
+		s.Sleep(6 * time.Second)
+		for index, step := range harmless {
+			s.visit(ap).gets(causal, fmt.Sprintf(step[0], fmt.Sprint("k", index)), step[1])
+		}
+		heal()
+		s.eachSettlesOn("GET k%d", "v")
+	})
+}
+
+func TestARegionThatRestartsDestroysNoKeyThatWasExtendedMeanwhile(t *testing.T) {
+	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+		near := s.visit(us)
+		near.eachGets(causal, "SET n%d 1000 EX 5", "OK")
+		s.Sleep(500 * time.Millisecond)
+		for _, machine := range s.in(ap) {
+			machine.Kill()
+		}
+		near.eachGets(causal, "EXPIRE n%d 1000", "1")
+		s.Sleep(6 * time.Second)
+		for _, machine := range s.in(ap) {
+			machine.Start()
+		}
+		s.Together(severalKeys, func(index int) {
+			s.Together(2, func(verb int) {
+				ask := func() command.Response {
+					return s.raw(s.in(ap)[index%3], causal, []string{"INCR", "EXISTS"}[verb], fmt.Sprint("n", index))
+				}
+				response := ask()
+				for ; response.Error != nil; response = ask() {
+					s.Sleep(time.Millisecond)
+				}
+				s.expect(string(response.Reply) == []string{":1001\r\n", ":1\r\n"}[verb], "n%d gave %q", index, response.Reply)
+			})
+		})
+		s.eachSettlesOn("GET n%d", "1001")
+	})
+}
+
+// The extensions are still on their way to the writer's region as the old deadlines pass.
+func TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		s.Sleep(4 * time.Second) // for leaders to stop moving
+		for index, levels := range [][2]command.Level{{causal, causal}, {causal, strong}} {
+			key, deadline := fmt.Sprint("n", index), s.Wall().Add(time.Second)
+			s.visit(ap).gets(causal, fmt.Sprintf("SET %s 1000 PXAT %d", key, deadline.UnixMilli()), "OK")
+			s.Sleep(deadline.Sub(s.Wall()) - 15*time.Millisecond)
+			s.Go(func() { s.visit(ap).gets(levels[0], "PERSIST "+key, "1") })
+			s.Sleep(20 * time.Millisecond)
+			s.visit(us).gets(levels[1], "INCR "+key, "1001")
+		}
+	})
+}
+
+func TestNothingThatHasExpiredShowsInAKeysNextLife(t *testing.T) {
+	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		for _, line := range []string{"INCR tries", "HSET login user ann", "HSET unread user ann"} {
+			near.gets(causal, line, "1")
+		}
+		for _, key := range []string{"tries", "login", "unread"} {
+			near.gets(causal, "EXPIRE "+key+" 6", "1")
+		}
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		near.gets(causal, "INCRBY tries 9", "10")
+		near.gets(strong, "HSET login role admin", "1")
+		near.gets(strong, "HSET unread role admin", "1")
+		s.Sleep(6 * time.Second)
+		far.gets(causal, "INCR tries", "1")
+		far.gets(causal, "PEXPIRE tries 100", "1")
+		s.Sleep(time.Second)
+		for _, line := range []string{"INCR tries", "EXPIRE tries 1000", "HSET login user bob", "HSET unread user bob"} {
+			far.gets(causal, line, "1")
+		}
+		s.neverShows(heal, map[string]string{"GET tries": "10", "HGET login role": "admin"})
+		s.Sleep(2 * collection)
+		s.expect(s.reclaimed() > 0, "the key that nobody has read still has its leftovers")
+		s.staysAs("GET tries", "1", "HGETALL login", "[user bob]", "HGETALL unread", "[user bob]")
+	})
+}
+
+func TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		keys := []string{"extended", "persisted", "remade"}
+		for _, key := range keys {
+			near.gets(causal, "HSET "+key+" seen 1", "1")
+			near.gets(causal, "EXPIRE "+key+" 6", "1")
+		}
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		near.gets(causal, "DEL remade", "1")
+		for _, key := range keys {
+			near.gets(causal, "HSET "+key+" unseen 1", "1")
+		}
+		near.gets(strong, "EXPIRE extended 1000", "1")
+		near.gets(causal, "PERSIST persisted", "1")
+		s.Sleep(6 * time.Second)
+		for _, key := range keys {
+			far.gets(causal, "HSET "+key+" new 1", "1")
+		}
+		heal()
+		s.staysAs("HKEYS extended", "[new unseen]", "HKEYS persisted", "[new unseen]", "HKEYS remade", "[new unseen]")
+	})
+}
+
+func TestACancelledDeadlineStaysSoWhenTheWriteThatCancelledItIsRemoved(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.eachGets(strong, "HSET cart%d hat 1", "1")
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		near.eachGets(strong, "EXPIRE cart%d 1", "1")
+		s.Sleep(2 * time.Second)
+		far.eachGets(causal, "HSET cart%d scarf 1", "1")
+		far.eachGets(causal, "HDEL cart%d scarf", "1")
+		heal()
+		s.Sleep(2 * collection)
+		s.eachSettlesOn("HKEYS cart%d", "[hat]")
+	})
+}
+
+func TestAnEventualAdditionActsOnItsToken(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near := s.visit(us)
+		near.gets(causal, "SET n 100", "OK")
+		near.gets(causal, "SADD tags a", "1")
+		near.gets(causal, "EXPIRE tags 3", "1")
+		s.Sleep(time.Second)
+		near.gets(causal, "PEXPIRE n 1", "1")
+		s.Until(time.Second, func() bool { return near.ask(causal, "GET n") == "nil" })
+		near.handTo(ap).gets(eventual, "INCR n", "1")
+		near.gets(causal, "SREM tags a", "1")
+		near.handTo(ap).gets(eventual, "SADD tags b", "1")
+		near.ask(causal, "XADD chat * text question")
+		near.handTo(ap).ask(eventual, "XADD chat * text answer")
+		s.visit(ap).gets(causal, "XTRIM chat MAXLEN 0", "2")
+		s.Sleep(3 * time.Second)
+		s.staysAs("GET n", "1", "SMEMBERS tags", "[b]")
+	})
+}
+
+func TestAPurgeGivesNoDeadKeysDeadlineToTheWriteThatReplacedIt(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET cart placeholder EX 60", "OK")
+		s.visit(us).gets(strong, "SET n 5 EX 60", "OK")
+		dueAt := s.Now() + time.Minute
+		heal := s.loseWithAP(true, func() {
+			far := s.visit(ap)
+			far.gets(strong, "DEL cart", "1")
+			s.visit(ap).gets(strong, "SET n 5", "OK")
+			s.Sleep(10 * time.Millisecond)
+			far.gets(causal, "HSET cart scarf 1", "1")
+			far.gets(causal, "INCR n", "6")
+		})
+		heal()
+		s.Sleep(dueAt + time.Second - s.Now())
+		s.settlesOn("HGETALL cart", "[scarf 1]")
+		s.settlesOn("GET n", "6")
+	})
+}
+
+func TestAnIsolatedNodeShowsNoKeyThatIsOverdue(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		_, follower, _ := s.cast(us)
+		s.visitAt(follower).gets(causal, "SET k v EX 2", "OK")
+		s.visitAt(follower).gets(causal, "SET other v", "OK")
+		heal := s.isolate(follower)
+		s.Sleep(3 * time.Second)
+		s.visitAt(follower).gets(eventual, "GET k", "NOQUORUM")
+		s.visitAt(follower).gets(eventual, "GET other", "v")
+		heal()
+	})
+}
+
+func TestNoReadShowsAKeyThatExpiredWhileEveryNodeWasDown(t *testing.T) {
+	reads := [][]string{{"EXISTS", "k"}, {"SCAN", "0", "MATCH", "k"}}
+	stageWith(t, 3, fullSize, func(s scene) {
+		for range 4 { // these are marked first
+			s.Together(500, func(int) { s.raw(s.in(us)[0], causal, "SET", fmt.Sprint(s.Random.Uint64()), "v", "EX", "5") })
+		}
+		s.visit(us).gets(strong, "SET k v EX 5", "OK")
+		s.Sleep(time.Second)
+		for _, machine := range s.Machines {
+			machine.Kill()
+		}
+		s.Sleep(10 * time.Second)
+		for _, machine := range s.Machines {
+			machine.Start()
+		}
+		s.Together(len(reads)*3*len(s.Machines), func(index int) {
+			read, level, machine := reads[index%2], command.Level(index/2%3), s.Machines[index/6]
+			if read[0] == "SCAN" && level == strong {
+				return
+			}
+			var response command.Response
+			s.Until(20*time.Second, func() bool {
+				response = s.raw(machine, level, read...)
+				return response.Error == nil
+			})
+			reply := string(response.Reply)
+			s.expect(reply == ":0\r\n" || strings.HasSuffix(reply, "*0\r\n"), "%v %s gave %q, %v", level, read, reply, response.Error)
+		})
+	})
+}

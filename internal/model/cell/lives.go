@@ -1,0 +1,145 @@
+package cell
+
+import (
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// lives keeps the writes of a key's earlier life out of its next one, if they arrive after that has begun. It is part of
+// the key's plain cell, from version.Fourth on, and is never changed in place. The rules are in core/evaluate/expiry.go.
+type lives struct {
+	// began is the latest time at which a write has found the key gone, and started it again.
+	began    hlc.Timestamp
+	bindings [Strong + 1]binding
+}
+
+// binding says when one origin's writes to the key expire, as far as the write with this stamp knew.
+type binding struct {
+	stamp hlc.Timestamp
+	until hlc.Timestamp // zero if they do not, or have been retracted
+}
+
+const livesBytes = 9 * (1 + 2*len(lives{}.bindings))
+
+// follows orders bindings. Releasing one keeps its stamp, so that a later write binds its origin again.
+func (b binding) follows(other binding) bool {
+	return b.stamp > other.stamp || b.stamp == other.stamp && b.until < other.until
+}
+
+func (l *lives) orZero() lives {
+	if l == nil {
+		return lives{}
+	}
+	return *l
+}
+
+// join returns l itself if that includes other.
+func (l *lives) join(other *lives) *lives {
+	if other == nil {
+		return l
+	}
+	joined := l.orZero()
+	joined.began = max(joined.began, other.began)
+	for origin, theirs := range other.bindings {
+		if theirs.follows(joined.bindings[origin]) {
+			joined.bindings[origin] = theirs
+		}
+	}
+	if joined == l.orZero() {
+		return l
+	}
+	return new(joined)
+}
+
+// write returns the cell that has only this, which is zero if this is.
+func (l lives) write() Cell { return Cell{lives: (*lives)(nil).join(&l)} }
+
+// ended returns the time up to which an origin's writes belong to an earlier life, or zero.
+func (l *lives) ended(origin Origin) hlc.Timestamp {
+	if l == nil || origin > Strong || l.bindings[origin].until > l.began {
+		return 0
+	}
+	return l.bindings[origin].until
+}
+
+// after leaves out the bindings from up to a time, unless held still has them.
+func (l *lives) after(through hlc.Timestamp, held *lives) *lives {
+	kept, has := l.orZero(), held.orZero()
+	for origin, b := range kept.bindings {
+		if b.stamp <= through && b.stamp != has.bindings[origin].stamp {
+			kept.bindings[origin] = binding{}
+		}
+	}
+	return kept.write().lives
+}
+
+// Beginning returns the write which says that a key was found gone, and started again, at a time.
+func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
+
+// Binding returns what a write must add to this plain cell, given when it leaves the key to expire, or zero for never.
+// One that changes the deadline speaks for the other origins that were bound by it too.
+func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
+	var bound lives
+	moves := c.deadline.Pending() && c.deadline.At != until
+	for origin, held := range c.lives.orZero().bindings {
+		own := Origin(origin) == by.Origin && (until != 0 || held.until != 0)
+		if own || moves && held.until == c.deadline.At {
+			bound.bindings[origin] = binding{by.Stamp, until}
+		}
+	}
+	return bound.write()
+}
+
+// LeftoversThrough returns zero, unless the key whose plain cell this is may hold live writes of an earlier life.
+// It then returns the latest of their deadlines.
+func (c Cell) LeftoversThrough() (through hlc.Timestamp) {
+	if c.lives == nil {
+		return 0
+	}
+	for origin := range Strong + 1 {
+		through = max(through, c.lives.ended(origin))
+	}
+	return through
+}
+
+// Leftover returns the write that retracts what the cell holds of an earlier life, given its key's plain cell.
+// It is zero if there is nothing such.
+func (c Cell) Leftover(plain Cell) (tombstone Cell) {
+	if c.present && c.stamp <= plain.lives.ended(c.origin) {
+		tombstone = Cell{stamp: c.stamp, origin: c.origin}
+	}
+	for _, t := range c.tallies {
+		if t.live() && t.total.stamp <= plain.lives.ended(t.origin) {
+			t.reset = t.total
+			tombstone.tallies = append(tombstone.tallies, t)
+		}
+	}
+	return tombstone
+}
+
+// Released returns the write which says that a key's leftovers have been retracted, given its plain cell.
+func (c Cell) Released() Cell {
+	var released lives
+	for origin := range Strong + 1 {
+		if c.lives.ended(origin) != 0 {
+			released.bindings[origin].stamp = c.lives.bindings[origin].stamp
+		}
+	}
+	return released.write()
+}
+
+func (l *lives) encode(w *wire.Writer) {
+	w.Uint(uint64(l.began))
+	for _, b := range l.bindings {
+		w.Uint(uint64(b.stamp))
+		w.Uint(uint64(b.until))
+	}
+}
+
+func decodeLives(r *wire.Reader) *lives {
+	l := &lives{began: r.ShortStamp()}
+	for origin := range l.bindings {
+		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint())}
+	}
+	return l
+}

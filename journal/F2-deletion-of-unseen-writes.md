@@ -1,0 +1,23 @@
+# F2: `DEL` and `HDEL` removed writes that they never saw
+
+**Found by** an independent check of recorded histories.
+
+**How it showed.** In a cut, a `DEL` that answered 0 destroyed a strong `SET` from the other side. It also stripped the deadline of
+a hash that it never saw, so an expired session came back for good.
+
+**Cause.** The tombstone bore the deletion's own stamp, and so beat every earlier value and deadline. That was meant, and tests
+demanded it, but P24 says otherwise.
+
+**Fix** (version 4). A removal retracts the value that it saw, under that value's stamp.
+
+- The removal's own stamp is kept beside that, and beats nothing (`cell/removal.go`). Repairs find lost writes by their stamps, and
+  a purge finds a `DEL` by it. A plain retraction would have let a `DEL` be repeated under its id after a loss of disks.
+- For the deadline that it saw there were three options. To clear it brings back fields that have expired elsewhere. To leave it
+  running keeps a deleted key's row for its whole lifetime, and takes a concurrent new key. So there is a new phase, *withdrawn*,
+  which beats a running deadline and loses to a lapse.
+
+**Cost.** 9 bytes a tombstone. Of concurrent values the later still wins, so removing that one leaves none.
+
+**Tests.** `TestADeletionSparesTheWritesThatItNeverSaw`, `TestADeletionBringsBackNothingThatHasExpired`, and
+`TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery`, whose twin sees four of its rules fail at version 3.
+A script of `TestReplies` and the simulator's reference model demanded the old rule, and now demand the new one as exactly.
