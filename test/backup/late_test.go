@@ -160,3 +160,36 @@ func TestARestoreDoesNotCountTheKeyThatItLeavesOut(t *testing.T) {
 	target := devtest.Start(t, dev.Options{NodesPerRegion: 1})
 	tidemark(t, true, `"`+service.ClaimKey+`" was left out, since that name is reserved.`+"\nRestored 2 keys", "restore", "--dir", target.Dir(), folder)
 }
+
+// An id is forgotten in the end, so each step that has one must also have a limit, which the node keeps to.
+func TestAStepWithAnIDIsRefusedOnceItIsOverdue(t *testing.T) {
+	t.Parallel()
+	local := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	address := members(t, local)[0].Address
+	patiently(t, address, "STRONG", "SET", "stock", "10")
+	patiently(t, address, "STRONG", "RESERVE", "stock", "order", "4", "PX", "3600000")
+	folder := backUp(t, local, "")
+	patiently(t, address, "STRONG", "RELEASE", "stock", "order")
+	patiently(t, address, "STRONG", "DEL", "stock")
+
+	cluster, err := backup.Open(t.Context(), members(t, local))
+	must(t, err)
+	var steps sync.Map
+	call := cluster.Call
+	cluster.Call = func(ctx context.Context, address string, words ...string) (resp.Value, error) {
+		steps.Store(service.Verb(words[2]), words[3])
+		return call(ctx, address, words...)
+	}
+	_, err = cluster.Restore(t.Context(), folder)
+	must(t, err)
+	for _, verb := range []service.Verb{service.Claim, service.ImportReservations} {
+		sent, _ := steps.Load(verb)
+		step, err := service.Decode([]byte(sent.(string)))
+		must(t, err)
+		step.Until = step.Until.Add(-15 * time.Minute) // as if it had been sent that long ago
+		_, err = call(t.Context(), address, "TIDEMARK", "BACKUP", string(verb), step.Encode())
+		if err == nil || !strings.Contains(err.Error(), "held up for too long") {
+			t.Errorf("an overdue %s got %v", verb, err)
+		}
+	}
+}

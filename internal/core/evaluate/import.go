@@ -20,6 +20,17 @@ var replyBadName = errorReply(command.Invalid, "this is not the name of a value,
 // ReplyLateImport is for an import that could bring back a key whose tombstone is gone.
 var ReplyLateImport = errorReply(command.Invalid, "keys have been deleted since the restore began; keep clients away until it ends")
 
+// ReplyRepeatedImport is for an import whose work has been done.
+var ReplyRepeatedImport = replyOK
+
+var replyOverdueImport = errorReply(command.Invalid, "this step of a restore was held up for too long")
+
+// isOverdue reports whether an import of reservations is past the time in its Number, if it has one.
+// Until then its ONCE id stops a repeat, which could bring back a row that has been released.
+func (w *Writer) isOverdue(c *command.Command) bool {
+	return c.Number != 0 && w.by.Stamp > hlc.Timestamp(c.Number)
+}
+
 // importCells writes cells under the names that they had in a backup, which keeps
 // a thread's ids. It leaves alone what has been written or deleted since the
 // restore began, so a late repeat does no harm. It has no limit on size:
@@ -63,7 +74,7 @@ func (w *Writer) importMember(name string, value []byte, began hlc.Timestamp) bo
 }
 
 // importDeadline gives a restored key its deadline, unless the key has been written since its cells were imported.
-// So a late repeat does no harm here either.
+// That misses increments, and whatever has been collected. From version 4, the log keeps a late repeat from coming here.
 func (w *Writer) importDeadline(c *command.Command) []byte {
 	imported := hlc.Timestamp(c.Number)
 	if exists(w.record) && !w.record.Cell("").WrittenAfter(imported) && w.record.ElementsLiveAfter(imported) == 0 {

@@ -152,6 +152,9 @@ func (s *stock) lapse(c *command.Command) []byte {
 
 // importRows leaves the count alone, since the backup's already lacks what they took.
 func (s *stock) importRows(c *command.Command) []byte {
+	if s.isOverdue(c) {
+		return replyOverdueImport
+	}
 	var rows []reservation.Row
 	for index := 0; index < len(c.Arguments); index += 2 {
 		size := len(c.Arguments[index])

@@ -58,8 +58,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 		m.outcome = refused
 		return nil
 	}
-	if c.Operation.ImportsCells() && m.data.horizon > hlc.Timestamp(c.Number) {
-		m.outcome.Reply = evaluate.ReplyLateImport
+	if m.fenceImport(c) {
 		return nil
 	}
 	record := m.Record(c.Key)

@@ -58,7 +58,10 @@ func (c *Cluster) restoreReservations(ctx context.Context, folder string, parts 
 			nodes = slices.Concat(nodes[1:], nodes[:1])
 			order := nodes
 			importers.Go(func() error {
-				_, _, err := c.ask(ctx, order, service.ImportReservations, request)
+				request, err := c.limited(ctx, order, request)
+				if err == nil {
+					_, _, err = c.ask(ctx, order, service.ImportReservations, request)
+				}
 				return err
 			})
 		}

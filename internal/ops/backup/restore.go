@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
@@ -69,45 +67,6 @@ func (c *Cluster) LeftOut() []string {
 		return []string{service.ClaimKey}
 	}
 	return nil
-}
-
-var errClaimed = fmt.Errorf("the cluster has the key %q, so another restore is writing to it, or was interrupted; "+
-	"wait for that one, or found the cluster anew", service.ClaimKey)
-
-// claim makes this restore the only one that writes to an empty cluster, and returns what requireEmpty does.
-//
-// The first look spares a cluster that has keys even the claim. The second finds what another restore wrote before its claim ended.
-func (c *Cluster) claim(ctx context.Context, session uint64) (earlier hlc.Vector, before []lineages, err error) {
-	if _, _, err = c.requireEmpty(ctx, false); err != nil {
-		return earlier, before, err
-	}
-	reply, _, err := c.ask(ctx, c.layout.NodesIn(c.layout.Home), service.Claim, service.Message{Session: session})
-	if err == nil && reply.Session != session {
-		return earlier, before, errClaimed
-	} else if err == nil {
-		earlier, before, err = c.requireEmpty(ctx, true)
-	}
-	if err != nil {
-		// If this fails too, the next restore says what to do.
-		tidying, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
-		defer cancel()
-		_, _ = c.unclaimEverywhere(tidying, session, hlc.Vector{})
-	}
-	return earlier, before, err
-}
-
-// unclaimEverywhere waits for as long as it takes until no region shows the claim, and adds its end to what was written.
-func (c *Cluster) unclaimEverywhere(ctx context.Context, session uint64, written hlc.Vector) (hlc.Vector, error) {
-	for {
-		ended, _, err := c.ask(ctx, c.layout.NodesIn(c.layout.Home), service.Unclaim, service.Message{Session: session})
-		if err == nil {
-			written = written.Join(ended.Vector)
-			return written, c.spread(ctx, service.Settle, written)
-		} else if ctx.Err() != nil || otherCluster(err) {
-			return written, err
-		}
-		c.Progress("still waiting to delete the key %q: %v", service.ClaimKey, err)
-	}
 }
 
 // pass is one import of a backup's cells, or of its deadlines.
@@ -172,38 +131,6 @@ func (c *Cluster) homeLineages(ctx context.Context) ([]lineages, error) {
 		}
 		c.Progress("still waiting: %v", err)
 	}
-}
-
-// requireEmpty fails if any region has a key, but for this restore's own claim.
-// It returns a vector that includes any deletions, and each shard's lineages.
-func (c *Cluster) requireEmpty(ctx context.Context, claimed bool) (hlc.Vector, []lineages, error) {
-	earlier, byShard, err := c.mark(ctx, allRegions())
-	if err == nil {
-		err = c.spread(ctx, service.Settle, earlier)
-	}
-	for cursor := "0"; err == nil; {
-		var reply resp.Value
-		_, err = c.persist(ctx, c.layout.NodesIn(c.layout.Home), func(address string) (err error) {
-			if reply, err = c.Call(ctx, address, "SCAN", cursor, "COUNT", "1000"); err == nil && len(reply.Elements) != 2 {
-				err = errors.New("the reply to SCAN is malformed")
-			}
-			return err
-		})
-		if err != nil {
-			break
-		}
-		for _, key := range reply.Elements[1].Elements {
-			if string(key.Bytes) != service.ClaimKey {
-				return earlier, nil, fmt.Errorf("the cluster is not empty: it has the key %.64q; restore into a new one", key.Bytes)
-			} else if !claimed {
-				return earlier, nil, errClaimed
-			}
-		}
-		if cursor = reply.Elements[0].String(); cursor == "0" {
-			break
-		}
-	}
-	return earlier, byShard, err
 }
 
 // importAll writes the parts in the home region, which is nearest to both others.

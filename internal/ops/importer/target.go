@@ -54,7 +54,7 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	}
 	options := redis.Options{TLSConfig: entry.TLS, Password: entry.Password, ReadTimeout: lookupTimeout}
 	if entry.Password != "" {
-		options.Username = cmp.Or(entry.User, "default") + "+causal"
+		options.Username = entry.Causal().User
 	}
 	nodes := newClusterClient(addresses, options)
 	t := &Target{

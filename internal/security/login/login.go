@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -21,6 +22,13 @@ type Login struct {
 	TLS *tls.Config
 	// User is "default" if empty. Neither is sent without a password.
 	User, Password string
+}
+
+// Causal returns the login with which bare commands are causal, whatever level the user has or this login names.
+func (l Login) Causal() Login {
+	name, _, _ := strings.Cut(l.User, "+")
+	l.User = cmp.Or(name, "default") + "+causal"
+	return l
 }
 
 // Refusal is a node's error reply to AUTH.

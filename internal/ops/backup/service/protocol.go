@@ -12,23 +12,25 @@ type Verb string
 
 // The verbs, with the fields of a Message that each uses and those that its reply fills.
 const (
-	Layout  Verb = "LAYOUT"  // → Data: the shard map, as JSON; Cluster
-	Mark    Verb = "MARK"    // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
-	Settle  Verb = "SETTLE"  // Shard, Vector → Vector, as in replica.Settle
-	Freeze  Verb = "FREEZE"  // Shard, Session, Vector to include → Vector: what the image shows
-	Cut     Verb = "CUT"     // Shard, Session, Vector: the cut
-	Read    Verb = "READ"    // Shard, Session, Place → Data: a page; Place: of the next, or empty
-	LookUp  Verb = "LOOKUP"  // Shard, Session, Data: a page of names → Data: a regional.Extent, and the first of those cells
-	Release Verb = "RELEASE" // Shard, Session
-	Import  Verb = "IMPORT"  // Data: a page; Vector to stamp above → Vector: of the writes
-	Trimmed Verb = "TRIMMED" // Shard, Vector → Vector, as in replica.Trimmed
-	Claim   Verb = "CLAIM"   // Session → Session: the same if it has the claim, and otherwise zero
-	Unclaim Verb = "UNCLAIM" // Session → Vector: of the claim's end
+	Layout   Verb = "LAYOUT"   // → Data: the shard map, as JSON; Cluster
+	Limit    Verb = "LIMIT"    // Vector: of the restore so far → Until: for a step that is about to be sent
+	Leftover Verb = "LEFTOVER" // Shard → Data: its Leftovers, as JSON
+	Mark     Verb = "MARK"     // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
+	Settle   Verb = "SETTLE"   // Shard, Vector → Vector, as in replica.Settle
+	Freeze   Verb = "FREEZE"   // Shard, Session, Vector to include → Vector: what the image shows
+	Cut      Verb = "CUT"      // Shard, Session, Vector: the cut
+	Read     Verb = "READ"     // Shard, Session, Place → Data: a page; Place: of the next, or empty
+	LookUp   Verb = "LOOKUP"   // Shard, Session, Data: a page of names → Data: a regional.Extent, and the first of those cells
+	Release  Verb = "RELEASE"  // Shard, Session
+	Import   Verb = "IMPORT"   // Data: a page; Vector to stamp above → Vector: of the writes
+	Trimmed  Verb = "TRIMMED"  // Shard, Vector → Vector, as in replica.Trimmed
+	Claim    Verb = "CLAIM"    // Session, Until → Session: the same if it has the claim, and otherwise zero
+	Unclaim  Verb = "UNCLAIM"  // Session → Vector: of the claim's end
 
 	// Watch comes before Freeze, at the same node.
 	Watch              Verb = "WATCH"              // Shard, Session, Vector to settle
 	ReadReservations   Verb = "READRESERVATIONS"   // as Read; each item has a key, an id and its row
-	ImportReservations Verb = "IMPORTRESERVATIONS" // Session; Data: such a page; Vector: of the restored keys
+	ImportReservations Verb = "IMPORTRESERVATIONS" // Session, Until; Data: such a page; Vector: of the restored keys
 )
 
 // Message is a request or its reply.
@@ -41,6 +43,8 @@ type Message struct {
 	// Cluster is the id of the only cluster that may carry out the request, or empty for any.
 	// A program may stand still while another cluster is founded at the same addresses.
 	Cluster string
+	// Until is the last time at which a step with a ONCE id may take effect. Earlier releases send none, and ignore it.
+	Until hlc.Timestamp
 }
 
 // Encode returns the message as one word of a command, or as a reply.
@@ -52,12 +56,16 @@ func (m Message) Encode() string {
 	w.String(m.Place)
 	w.Blob(m.Data)
 	w.String(m.Cluster)
+	w.Stamp(m.Until)
 	return string(w.Bytes)
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob())}
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0}
+	if r.More() {
+		m.Until = r.Stamp()
+	}
 	return m, r.Err()
 }

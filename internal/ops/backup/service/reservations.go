@@ -142,6 +142,6 @@ func (s *Service) importReservations(ctx context.Context, request Message) (hlc.
 	model := command.Request{Level: command.Strong, Past: command.Past{Vector: request.Vector}, Once: id[:]}
 	return s.importItems(ctx, request.Data, model, func(item archive.Item) (command.Command, error) {
 		arguments := [][]byte{item.Name, item.Value}
-		return command.Command{Operation: command.ImportReservations, Key: item.Key, Arguments: arguments}, nil
+		return command.Command{Operation: command.ImportReservations, Key: item.Key, Arguments: arguments, Number: s.loggedLimit(request)}, nil
 	})
 }

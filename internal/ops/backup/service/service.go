@@ -59,11 +59,18 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 	if request.Cluster != "" && request.Cluster != s.cluster {
 		return "", ErrOtherCluster
 	}
+	if err := s.checkLimit(request); err != nil {
+		return "", err
+	}
 	var reply Message
 	switch verb := Verb(words[0]); verb {
 	case Layout:
 		reply.Cluster = s.cluster
 		reply.Data, err = json.Marshal(s.layout())
+	case Limit:
+		reply.Until, err = s.newLimit(request.Vector)
+	case Leftover:
+		reply.Data, err = s.leftovers(ctx, request.Shard)
 	case Mark:
 		reply, err = s.mark(ctx, request.Shard)
 	case Settle:

@@ -1,0 +1,72 @@
+package regional
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// restoreStep applies a step of a pass that begins now, and returns it.
+func (m *Machine) restoreStep(c command.Command) []byte {
+	c.Key, c.Number = []byte("k"), int64(m.LastWrite(m.region))
+	step := Write(&command.Request{Command: c, Level: command.Eventual})
+	m.Apply(step)
+	return step
+}
+
+// shownOf describes what a client could see of the restored cell and deadline.
+func (m *Machine) shownOf(name string) string {
+	record := m.Record([]byte("k"))
+	if record.LiveElements() == 0 && !record.Cell("").Live() {
+		return "no key"
+	}
+	return fmt.Sprint(record.Cell(name).Live(), record.Cell(name).Value(), record.Deadline())
+}
+
+func TestNoStepOfARestoreTakesEffectTwice(t *testing.T) {
+	kinds := []struct {
+		cell   string
+		writes []string
+	}{
+		{"", []string{"INCRBY k 7", "SET k 2", "SET k 3 KEEPTTL"}},
+		{table.Fields + "f", []string{"HINCRBY k f 7", "HSET k g 2", "HDEL k f"}},
+		{table.Members + "m", []string{"SADD k m", "SADD k n", "SREM k m"}},
+		{table.SortedMembers + "m", []string{"ZINCRBY k 7 m", "ZADD k 2 n", "ZREM k m"}},
+	}
+	for seed := range uint64(400) {
+		random, m := rand.New(rand.NewPCG(seed, 0)), servingMachine(t, us)
+		kind := kinds[random.IntN(len(kinds))]
+		lifetime := command.Lifetime{Kind: command.Absolute, Milliseconds: 1 << 40}
+		steps := [][]byte{
+			m.restoreStep(command.Command{Operation: command.ImportMembers, Arguments: [][]byte{[]byte(kind.cell), []byte("1")}}),
+			m.restoreStep(command.Command{Operation: command.ImportDeadline, Lifetime: lifetime}),
+		}
+		if !m.Record([]byte("k")).Deadline().Pending() {
+			t.Fatalf("seed %d: the restore set no deadline", seed)
+		}
+		lines := append([]string{"DEL k", "PERSIST k", fmt.Sprint("PEXPIREAT k ", 1<<41)}, kind.writes...)
+		var history []string
+		for range 1 + random.IntN(4) {
+			history = append(history, lines[random.IntN(len(lines))])
+			parsed, err := command.Parse(bytes.Fields([]byte(history[len(history)-1])))
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal}))
+			if random.IntN(2) == 0 {
+				history = append(history, "(collection)")
+				m.data.collect(m.data.deletions.Last(), m.LastWrite(us), 0)
+			}
+		}
+		before := m.shownOf(kind.cell)
+		for index, step := range steps {
+			if m.Apply(step); m.shownOf(kind.cell) != before {
+				t.Fatalf("seed %d: after %q, step %d changed %s to %s", seed, history, index, before, m.shownOf(kind.cell))
+			}
+		}
+	}
+}

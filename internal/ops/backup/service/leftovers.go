@@ -1,0 +1,46 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/schedule"
+)
+
+// Leftovers is what a shard has that no SCAN shows, and that would act on restored keys.
+type Leftovers struct {
+	// Reservations counts confirmed ones too, whose ids would answer for those of a backup.
+	Reservations uint64 `json:"reservations"`
+	// Deadlines means that this region may have yet to mark or reclaim some key.
+	Deadlines bool `json:"deadlines"`
+}
+
+// leftovers looks after a mark, so that both logs are up to date here.
+func (s *Service) leftovers(ctx context.Context, shard topology.ShardID) ([]byte, error) {
+	found := make(chan Leftovers, 1)
+	_, err := s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
+		for _, index := range deadlinesOf(held) {
+			index.ReadAhead(held.State) // as otherwise only a leader does
+		}
+		held.Mark(StepTimeout, func(response command.Response) {
+			open, kept := held.Agreed().Reservations().Counts()
+			mayHaveRows := func(index *schedule.Index) bool { return index.Earliest() != hlc.Never }
+			found <- Leftovers{Reservations: open + kept, Deadlines: slices.ContainsFunc(deadlinesOf(held), mayHaveRows)}
+			done(response)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(<-found)
+}
+
+func deadlinesOf(held *replica.Replica) []*schedule.Index {
+	deadlines := held.Regional().Table().Deadlines()
+	return []*schedule.Index{deadlines.Own, deadlines.Others, deadlines.Lapsed}
+}
