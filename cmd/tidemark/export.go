@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"sync"
@@ -17,6 +18,11 @@ import (
 const standardStream = "-"
 
 const progressInterval = 2 * time.Second
+
+// incompleteLine is no JSON, so that whatever reads a failed export from a pipe fails too.
+const incompleteLine = "the export failed here, and is incomplete"
+
+var errNotCarried = errors.New(`"not carried"`)
 
 func newExportCommand() *cobra.Command {
 	var flags clusterFlags
@@ -36,9 +42,16 @@ before the export began. But keys are read at different moments: for a consisten
 copy, use backup. Reservations are left out; a key that has open ones is named,
 and the command then fails. It needs the admin right.
 
-FILE appears once it is whole. After an interruption, the same command goes on.`,
+FILE appears once it is whole. After an interruption, the same command goes on,
+or starts again if the cluster has taken writes since.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			toOutput := len(arguments) == 0 || arguments[0] == standardStream
+			defer func() {
+				if toOutput && err != nil && !errors.Is(err, errNotCarried) {
+					fmt.Fprintln(command.OutOrStdout(), incompleteLine)
+				}
+			}()
 			export.Cluster, err = openForBackup(command, &flags)
 			if err != nil {
 				return err
@@ -46,7 +59,7 @@ FILE appears once it is whole. After an interruption, the same command goes on.`
 			export.Report = newReport(command)
 			describe := func() string { return fmt.Sprintf("exported %d keys", export.Report.Carried.Load()) }
 			return withProgress(export.Report, describe, func() error {
-				if len(arguments) == 0 || arguments[0] == standardStream {
+				if toOutput {
 					return export.ToWriter(command.Context(), command.OutOrStdout())
 				}
 				return export.ToFile(command.Context(), arguments[0])
@@ -93,7 +106,7 @@ func withProgress(report *record.Report, describe func() string, work func() err
 	}
 	report.Log("in %.1f s, %s", time.Since(began).Seconds(), describe())
 	if report.Named.Load() > 0 {
-		return fmt.Errorf(`all is done but for what the %d lines with "not carried" have named`, report.Named.Load())
+		return fmt.Errorf(`all is done but for what the %d lines with %w have named`, report.Named.Load(), errNotCarried)
 	}
 	return nil
 }

@@ -138,6 +138,9 @@ func (f *importFlags) openSource(command *cobra.Command, from string) (io.Closer
 		return nil, err
 	}
 	file, err := os.Open(path)
+	if err != nil && strings.Contains(from, "@") { // it may be a mistyped address, with a password
+		err = errors.Unwrap(err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; give a file, - for standard input, or redis://HOST:PORT", err)
 	}
@@ -146,11 +149,7 @@ func (f *importFlags) openSource(command *cobra.Command, from string) (io.Closer
 }
 
 func (f *importFlags) openRedis(ctx context.Context, address string) (*importer.Redis, error) {
-	parsed, err := url.Parse(address)
-	if err != nil { // its text would show a password
-		return nil, errors.New("the source's address is malformed; write redis://[USER@]HOST[:PORT][/DATABASE]")
-	}
-	options, err := redis.ParseURL(address)
+	parsed, options, err := parseSource(address)
 	if err != nil {
 		return nil, err
 	}
@@ -166,6 +165,25 @@ func (f *importFlags) openRedis(ctx context.Context, address string) (*importer.
 	}
 	databaseChosen := parsed.Query().Has("db") || (options.Network == "tcp" && strings.Trim(parsed.Path, "/") != "")
 	return importer.OpenRedis(ctx, *options, databaseChosen, f.Report)
+}
+
+// errSourceAddress quotes nothing, since any part of a malformed address may be a part of its password.
+var errSourceAddress = errors.New("the source's address is malformed; write redis://[USER@]HOST[:PORT][/DATABASE], " +
+	"and give any password with --source-password-file")
+
+func parseSource(address string) (*url.URL, *redis.Options, error) {
+	parsed, err := url.Parse(address)
+	if err != nil {
+		return nil, nil, errSourceAddress
+	}
+	options, err := redis.ParseURL(address)
+	// A password with one of / ? # ends the host early, and its start would be dialled and shown as that.
+	_, rest, _ := strings.Cut(address, "://")
+	hostEnd := strings.IndexAny(rest, "/?#")
+	if err != nil || (options.Network == "tcp" && hostEnd >= 0 && strings.Contains(rest[hostEnd:], "@")) {
+		return nil, nil, errSourceAddress
+	}
+	return parsed, options, nil
 }
 
 func (f *importFlags) amendTLS(settings *tls.Config) (err error) {

@@ -151,3 +151,15 @@ func (c cluster) testOpenReservationsAreNamed(t *testing.T) {
 	lines := c.run(t, "", "export", "--prefix", "stock:").failed(t, `"stock:open": its open reservations`, "the 1 lines")
 	expectLines(t, lines, stringLine("stock:open", "6")+stringLine("stock:sold", "7"))
 }
+
+func (c cluster) testAnExpiredKeyReplacesToo(t *testing.T) {
+	lines := ""
+	for _, key := range []string{"outdated", strongPrefix + "outdated"} {
+		do(t, c.direct, "STRONG", "-", "TIMEOUT", 60000, "HSET", key, "f", "old")
+		lines += `{"key":"` + key + `","type":"hash","deadline":1000000000000,"value":[["f","v"]]}` + "\n"
+	}
+	c.run(t, lines, "import", "-").failed(t, "and 2 could not")
+	expect(t, c.direct, "2", "EXISTS", "outdated", strongPrefix+"outdated")
+	c.run(t, lines, "import", "-", "--replace").succeeded(t, "2 had expired")
+	expect(t, c.direct, "0", "EXISTS", "outdated", strongPrefix+"outdated")
+}

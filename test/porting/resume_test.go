@@ -1,7 +1,6 @@
 package porting
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,12 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/model/resp"
-	"github.com/quayside/tidemark/internal/ops/backup"
-	"github.com/quayside/tidemark/internal/ops/backup/service"
-	"github.com/quayside/tidemark/internal/ops/exporter"
+	"github.com/redis/go-redis/v9"
+
 	"github.com/quayside/tidemark/internal/ops/record"
-	"github.com/quayside/tidemark/internal/security/login"
 )
 
 // Strong writes from the farthest region are slow enough for several kills to fall within one stream.
@@ -60,9 +56,29 @@ func (c cluster) testAnImportSurvivesKills(t *testing.T) {
 	must(t, os.Remove(folder)) // which fails if any state is left
 }
 
-// A slow key in the scan's second page holds the checkpoint there. Between the runs, Redis's table grows fourfold.
 func (c cluster) testAScanGoesOnFromItsCursor(t *testing.T) {
-	const prefix, pageKeys = "scanned:", 1000
+	source, passed, rerun := c.interruptAScan(t, "scanned:")
+	value := do(t, c.direct, "GET", passed)
+	do(t, c.direct, "SET", passed, "changed since") // it would be named, if it were looked at again
+	rerun().succeeded(t, "going on")
+	do(t, c.direct, "SET", passed, value)
+	expectCopies(t, source, c.direct)
+}
+
+// Between the runs, Redis's table also grows fourfold.
+func (c cluster) testAScanStartsAgainAfterAWrite(t *testing.T) {
+	const fillers = 10_000
+	source, passed, rerun := c.interruptAScan(t, "rescanned:", "--replace")
+	do(t, source, "SET", passed, "changed since")
+	do(t, source, "EVAL", "for i = 1, ARGV[1] do redis.call('SET', 'filler:' .. i, i) end", 0, fillers)
+	rerun().succeeded(t, "every key is looked at again")
+	do(t, source, "EVAL", "for i = 1, ARGV[1] do redis.call('DEL', 'filler:' .. i) end", 0, fillers)
+	expectCopies(t, source, c.direct)
+}
+
+// interruptAScan returns a key that the scan had passed. A slow key in its second page holds the checkpoint there.
+func (c cluster) interruptAScan(t *testing.T, prefix string, flags ...string) (source *redis.Client, passed string, rerun func() *process) {
+	const pageKeys = 1000
 	const fill = "for i = 1, ARGV[2] do redis.call('SET', ARGV[1] .. i, i) end"
 	address, source := startRedis(t, "")
 	do(t, source, "EVAL", fill, 0, prefix, 3*pageKeys)
@@ -81,18 +97,13 @@ func (c cluster) testAScanGoesOnFromItsCursor(t *testing.T) {
 	arguments := []string{
 		"import", "redis://" + address, "--state", "state", "--prefix", prefix, "--prefix", strongPrefix,
 	}
+	arguments = append(arguments, flags...)
 	state := filepath.Join(folder, "state")
 	c.runIn(t, folder, "", arguments...).killWhen(t, func() bool { return mentions(state, fmt.Sprintf(` 0 %d"`, cursor)) })
 	// Later pages are written meanwhile. Without some of their keys, only a scan that goes on can make the copy whole.
 	must(t, c.direct.Del(t.Context(), rest...).Err())
-	passed := first[slices.IndexFunc(first, func(key string) bool { return strings.HasPrefix(key, prefix) })]
-	value := do(t, source, "SET", passed, "changed since", "GET") // it would be named, if it were looked at again
-	do(t, source, "EVAL", fill, 0, "filler:", 10*pageKeys)
-
-	c.runIn(t, folder, "", arguments...).succeeded(t, "going on")
-	do(t, source, "SET", passed, value)
-	do(t, source, "EVAL", "for i = 1, ARGV[1] do redis.call('DEL', 'filler:' .. i) end", 0, 10*pageKeys)
-	expectCopies(t, source, c.direct)
+	passed = first[slices.IndexFunc(first, func(key string) bool { return strings.HasPrefix(key, prefix) })]
+	return source, passed, func() *process { return c.runIn(t, folder, "", arguments...) }
 }
 
 func savedNonce(t *testing.T, folder, key string) string {
@@ -123,70 +134,32 @@ func (c cluster) testAHalfWrittenKeyThatHasGoneIsNamed(t *testing.T) {
 	c.runIn(t, folder, "", "import", "redis://"+address).failed(t, key+`": an interrupted run may have written only part`)
 }
 
-func (c cluster) testBothGoOnFromTheirCheckpoints(t *testing.T) {
+func resumedLines() string {
 	const keys = 20_000
 	var lines strings.Builder
 	for number := range keys {
 		lines.WriteString(stringLine(fmt.Sprint("resumed:", number), strings.Repeat("v", 300)))
 	}
+	return lines.String()
+}
+
+func (c cluster) testLinesGoOnFromTheirCheckpoint(t *testing.T) {
 	const slowKey = strongPrefix + "slow"
 	slow := `{"key":"` + slowKey + `","type":"stream","value":[` + strings.Repeat(`{"fields":["f","v"]},`, 39) +
 		`{"fields":["f","v"]}]}`
-	input := "a bad line\n" + lines.String() + slow
+	input := "a bad line\n" + resumedLines() + slow
 	folder := t.TempDir()
 	c.runIn(t, folder, input, "import", "-", "--state", "state").
 		killWhen(t, func() bool { return mentions(filepath.Join(folder, "state"), `"named":1`) })
 	must(t, os.CopyFS(filepath.Join(folder, "copy"), os.DirFS(filepath.Join(folder, "state"))))
-	c.runIn(t, folder, lines.String(), "import", "-", "--state", "copy").failed(t, "not those of the interrupted run")
+	c.runIn(t, folder, resumedLines(), "import", "-", "--state", "copy").failed(t, "not those of the interrupted run")
 	do(t, c.direct, "SET", "resumed:0", "changed since") // it would be named, if it were looked at again
 	c.runIn(t, folder, input, "import", "-", "--state", "state").failed(t, "had named 1", "and 1 could not")
 	expect(t, c.direct, "40", "XLEN", slowKey)
 	do(t, c.direct, "SET", "resumed:0", strings.Repeat("v", 300))
-	expectLines(t, c.exportWithAnInterruption(t, "resumed:"), lines.String())
 }
 
 func mentions(stateFolder, text string) bool {
 	checkpoint, _ := os.ReadFile(filepath.Join(stateFolder, record.CheckpointFile))
 	return strings.Contains(string(checkpoint), text)
-}
-
-// exportWithAnInterruption runs in this process, since the program would end too soon to be killed at a chosen point.
-// An export that fails tidies nothing, so it leaves what a kill would.
-func (c cluster) exportWithAnInterruption(t *testing.T, prefix string) string {
-	entry, err := c.Login()
-	must(t, err)
-	members, err := c.Members()
-	must(t, err)
-	ctx, interrupt := context.WithCancel(login.With(t.Context(), entry))
-	defer interrupt()
-	source, err := backup.Open(ctx, members)
-	must(t, err)
-	call := source.Call
-	reads := 0
-	source.Call = func(ctx context.Context, address string, words ...string) (resp.Value, error) {
-		if words[2] != string(service.Read) {
-			return call(ctx, address, words...)
-		}
-		reads++
-		switch reads {
-		case 2:
-			time.Sleep(record.CheckpointInterval) // so that one is due at the next key
-			return resp.Value{}, service.ErrSessionLost
-		case 4:
-			interrupt()
-			return resp.Value{}, context.Canceled
-		}
-		return call(ctx, address, words...)
-	}
-	file := filepath.Join(t.TempDir(), "keys.jsonl")
-	export := exporter.Export{Cluster: source, Selection: []string{prefix}, Report: &record.Report{Log: t.Logf}}
-	err = export.ToFile(ctx, file)
-	if err == nil || exists(file) || mentions(file+".partial", `"bytes":0`) {
-		t.Fatalf("the export was not interrupted after a checkpoint: %v", err)
-	}
-	c.run(t, "", "export", file).failed(t, "other flags")
-	c.run(t, "", "export", file, "--prefix", prefix, "--region", "eu").succeeded(t, "going on", "exported 20000 keys")
-	saved, err := os.ReadFile(file)
-	must(t, err)
-	return string(saved)
 }

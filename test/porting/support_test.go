@@ -53,18 +53,28 @@ func TestImportAndExport(t *testing.T) {
 	runLists(t, map[string]func(*testing.T){
 		"FromRedis":                    c.testFromRedis,
 		"WhatCannotBeCarriedIsNamed":   c.testWhatCannotBeCarriedIsNamed,
-		"BothGoOnFromTheirCheckpoints": c.testBothGoOnFromTheirCheckpoints,
+		"LinesGoOnFromTheirCheckpoint": c.testLinesGoOnFromTheirCheckpoint,
+		"ASourceNearItsLimit":          c.testASourceNearItsLimit,
+		"ASourceThatLimitsReplies":     c.testASourceThatLimitsReplies,
+		"ASourceThatEvicts":            c.testASourceThatEvicts,
 	}, map[string]func(*testing.T){
-		"LinesComeBackTheSame":     c.testLinesComeBackTheSame,
-		"AScanGoesOnFromItsCursor": c.testAScanGoesOnFromItsCursor,
-		"ExistingKeys":             c.testExistingKeys,
-		"OpenReservationsAreNamed": c.testOpenReservationsAreNamed,
+		"LinesComeBackTheSame":        c.testLinesComeBackTheSame,
+		"AScanGoesOnFromItsCursor":    c.testAScanGoesOnFromItsCursor,
+		"AScanStartsAgainAfterAWrite": c.testAScanStartsAgainAfterAWrite,
+		"AnExpiredKeyReplacesToo":     c.testAnExpiredKeyReplacesToo,
+		"FromAReplica":                c.testFromAReplica,
+		"ThroughABalancer":            c.testThroughABalancer,
+		"FromAClusterWithAGap":        c.testFromAClusterWithAGap,
+		"ExistingKeys":                c.testExistingKeys,
+		"OpenReservationsAreNamed":    c.testOpenReservationsAreNamed,
 	}, map[string]func(*testing.T){
 		"FromASecureRedisCluster":           c.testFromASecureRedisCluster,
 		"Rights":                            c.testRights,
 		"AnImportSurvivesKills":             c.testAnImportSurvivesKills,
 		"AHalfWrittenKeyThatHasGoneIsNamed": c.testAHalfWrittenKeyThatHasGoneIsNamed,
 	})
+	t.Run("AnExportGoesOnOnlyIfNothingWasWritten", c.testAnExportGoesOnOnlyIfNothingWasWritten)
+	t.Run("AnExportThatAlwaysFailsInOneKeyEnds", c.testAnExportThatAlwaysFailsInOneKeyEnds)
 	t.Run("TheLargestKeys", c.testTheLargestKeys)
 	t.Run("TheLargestSortedSet", c.testTheLargestSortedSet)
 }

@@ -38,6 +38,9 @@ func (c *Cluster) BeginLookup(ctx context.Context, options Options) (*Lookup, er
 	return l, err
 }
 
+// Acknowledged includes every write from before the lookup began. It is the same for two only if none came between.
+func (l *Lookup) Acknowledged() hlc.Vector { return l.acknowledged }
+
 // Freeze fixes what Cells finds in a shard. Release must follow, whether or not it fails.
 func (l *Lookup) Freeze(ctx context.Context, shard topology.ShardID) error {
 	return l.freezeAt(ctx, l.holders(shard, l.source), shard, l.acknowledged)

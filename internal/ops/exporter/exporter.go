@@ -42,6 +42,11 @@ type position struct {
 	ReservationsNamed bool `json:"reservations_named"`
 }
 
+func (p position) equals(other position) bool {
+	sameKey := p.Key == other.Key || (p.Key != nil && other.Key != nil && *p.Key == *other.Key)
+	return sameKey && p.Shard == other.Shard && p.ReservationsNamed == other.ReservationsNamed
+}
+
 type run struct {
 	Export
 	position
@@ -56,20 +61,20 @@ type run struct {
 
 // ToWriter writes every key. It cannot be resumed, since nobody knows how much of its output was taken.
 func (e Export) ToWriter(ctx context.Context, out io.Writer) error {
-	r := &run{Export: e, out: bufio.NewWriterSize(out, bufferBytes), advanced: func() error { return nil }}
-	return r.writeAll(ctx)
-}
-
-func (r *run) writeAll(ctx context.Context) (err error) {
-	r.lookup, err = r.Cluster.BeginLookup(ctx, r.Options)
+	lookup, err := e.Cluster.BeginLookup(ctx, e.Options)
 	if err != nil {
 		return err
 	}
+	r := &run{Export: e, lookup: lookup, out: bufio.NewWriterSize(out, bufferBytes), advanced: func() error { return nil }}
+	return r.writeAll(ctx)
+}
+
+func (r *run) writeAll(ctx context.Context) error {
 	failures := 0
 	for int(r.Shard) < len(r.Cluster.Layout().Shards) {
 		before := r.position
-		err = r.writeShard(ctx)
-		if r.position != before {
+		err := r.writeShard(ctx)
+		if !r.position.equals(before) {
 			failures = 0
 		}
 		if err == nil {

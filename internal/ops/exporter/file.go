@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/ops/record"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
@@ -19,11 +20,13 @@ const linesFile = "lines"
 // checkpoint is what a later run needs to go on. The lines are on disk up to Bytes, and any beyond that are dropped.
 type checkpoint struct {
 	// Of names the cluster and what was asked of it.
-	Of       string   `json:"of"`
-	Position position `json:"position"`
-	Bytes    int64    `json:"bytes"`
-	Keys     int64    `json:"keys"`
-	Named    int64    `json:"named"`
+	Of string `json:"of"`
+	// Acknowledged is what the lines are sure to include.
+	Acknowledged hlc.Vector `json:"acknowledged"`
+	Position     position   `json:"position"`
+	Bytes        int64      `json:"bytes"`
+	Keys         int64      `json:"keys"`
+	Named        int64      `json:"named"`
 }
 
 // fileRun keeps its lines in a state folder until they are whole.
@@ -35,7 +38,8 @@ type fileRun struct {
 	savedAt time.Time
 }
 
-// ToFile writes every key to a new file, which appears only when it is whole. It goes on from an interrupted call.
+// ToFile writes every key to a new file, which appears only when it is whole. It goes on from an interrupted call,
+// unless the cluster has taken a write since that began.
 func (e Export) ToFile(ctx context.Context, path string) error {
 	_, err := os.Lstat(path)
 	if err == nil {
@@ -54,7 +58,10 @@ func (e Export) ToFile(ctx context.Context, path string) error {
 	}
 	defer f.lines.Close()
 	f.out = bufio.NewWriterSize(f.lines, bufferBytes)
-	err = f.resume()
+	f.lookup, err = e.Cluster.BeginLookup(ctx, e.Options)
+	if err == nil {
+		err = f.resume()
+	}
 	if err != nil {
 		return err
 	}
@@ -82,7 +89,13 @@ func (f *fileRun) resume() error {
 		return fmt.Errorf("%s is damaged, or is from an export of another cluster or with other flags; remove it",
 			f.folder.Path)
 	}
-	if found {
+	if found && saved.Acknowledged != f.lookup.Acknowledged() {
+		f.Report.Log("the cluster has taken writes since the interrupted run began, so this one starts again")
+		saved = checkpoint{}
+		if err := f.folder.Forget(record.CheckpointFile); err != nil {
+			return err
+		}
+	} else if found {
 		f.position = saved.Position
 		f.Report.Carried.Store(saved.Keys)
 		f.Report.Resume(saved.Named)
@@ -104,7 +117,8 @@ func (f *fileRun) saveIfDue() error {
 		return err
 	}
 	err = f.folder.Save(record.CheckpointFile, checkpoint{
-		Of: f.of, Position: f.position, Bytes: size, Keys: f.Report.Carried.Load(), Named: f.Report.Named.Load(),
+		Of: f.of, Acknowledged: f.lookup.Acknowledged(), Position: f.position, Bytes: size,
+		Keys: f.Report.Carried.Load(), Named: f.Report.Named.Load(),
 	})
 	f.savedAt = time.Now()
 	return err

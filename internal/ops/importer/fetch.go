@@ -1,13 +1,10 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -21,6 +18,10 @@ const (
 	readBytes = 2 * command.MaxCollectionBytes
 	// mostMemoryBytes is more than Redis needs for any key that fits in Tidemark. A larger one is not even read.
 	mostMemoryBytes = 4 * command.MaxCollectionBytes
+	// framingBytes is the most that a reply adds to a key or an element, whose numbers Redis may keep in a byte or two.
+	framingBytes = 64
+	// streamGrowth allows for the names of a stream's fields, which Redis keeps once and sends with every entry.
+	streamGrowth = 8
 )
 
 // fetcher reads whole keys from a Redis, a Valkey or Tidemark. It asks for their sizes first, to bound its memory.
@@ -28,8 +29,11 @@ type fetcher struct {
 	server redis.UniversalClient
 	// These say whether the server answers PEXPIRETIME and MEMORY USAGE.
 	tellsDeadlines, tellsMemory bool
-	// clockLead is how far the server's clock is ahead of this machine's.
-	clockLead time.Duration
+	// clock is the cluster's, and turns the time that a key has left into a deadline, unless it is doubted.
+	clock       clock
+	doubtsClock bool
+	// limits is nil for Tidemark.
+	limits limits
 }
 
 // fetched is what a server has of a key. It has no type if the key is missing.
@@ -39,63 +43,25 @@ type fetched struct {
 	refusal error
 	// mostBytes is about the most that reading it can bring.
 	mostBytes int64
-	// first and second are its commands in the current pipeline.
-	first, second *redis.Cmd
+	// length counts a collection's elements.
+	length int64
+	// asked is its command in the current pipeline.
+	asked *redis.Cmd
 }
 
 func (f *fetched) exists() bool { return f.Type != "" }
 
 func (f *fetched) readable() bool { return f.exists() && f.refusal == nil }
 
-func (f *fetcher) readClock(ctx context.Context) error {
-	clock := redis.NewTimeCmd(ctx, "TIME")
-	err := f.send(ctx, clock)
-	if err == nil && clock.Err() == nil {
-		f.clockLead = time.Until(clock.Val())
-	}
-	return err
-}
-
-func (f *fetcher) now() time.Time { return time.Now().Add(f.clockLead) }
-
-// send repeats a pipeline of reads until each has a reply, or an error that is its key's fault.
-func (f *fetcher) send(ctx context.Context, commands ...redis.Cmder) error {
-	return persist(ctx, func() (bool, error) {
-		pipeline := f.server.Pipeline()
-		for _, each := range commands {
-			each.SetErr(nil)
-			_ = pipeline.Process(ctx, each) // it only queues
-		}
-		_, err := pipeline.Exec(ctx)
-		for index := 0; index < len(commands) && isAnswer(err); index++ {
-			err = commands[index].Err()
-		}
-		if isAnswer(err) {
-			return false, nil
-		}
-		return mayPass(classOf(err)), err
-	})
-}
-
-func isAnswer(err error) bool { return err == nil || err == redis.Nil || faultsKey(classOf(err)) }
-
-func classOf(err error) string {
-	class, _, _ := strings.Cut(err.Error(), " ")
-	return class
-}
-
-// exchange has ask give each key its commands, sends them all, and has take look at those that it gave some.
+// exchange has ask give each key its command, sends them all, and has take look at those that it gave one.
 func (f *fetcher) exchange(ctx context.Context, keys []fetched, ask func(context.Context, *fetched),
 	take func(*fetched)) error {
-	commands := make([]redis.Cmder, 0, 2*len(keys))
+	commands := make([]redis.Cmder, 0, len(keys))
 	for index := range keys {
 		key := &keys[index]
 		ask(ctx, key)
-		if key.first != nil {
-			commands = append(commands, key.first)
-		}
-		if key.second != nil {
-			commands = append(commands, key.second)
+		if key.asked != nil {
+			commands = append(commands, key.asked)
 		}
 	}
 	err := f.send(ctx, commands...)
@@ -104,11 +70,10 @@ func (f *fetcher) exchange(ctx context.Context, keys []fetched, ask func(context
 	}
 	for index := range keys {
 		key := &keys[index]
-		if key.first != nil {
+		if key.asked != nil {
 			take(key)
 		}
-		key.first = nil
-		key.second = nil
+		key.asked = nil
 	}
 	return nil
 }
@@ -127,11 +92,11 @@ func (f *fetcher) fetch(ctx context.Context, names []string, visit func([]fetche
 		err = f.exchange(ctx, keys, askMemory, takeMemory)
 	}
 	for err == nil && len(keys) > 0 {
-		count := 1
-		for size := keys[0].mostBytes; count < len(keys) && size+keys[count].mostBytes <= readBytes; count++ {
-			size += keys[count].mostBytes
+		var count int
+		count, err = f.countThatFit(ctx, keys)
+		if err == nil {
+			err = f.readContent(ctx, keys[:count])
 		}
-		err = f.exchange(ctx, keys[:count], f.askContent, f.takeContent)
 		if err == nil {
 			err = visit(keys[:count])
 		}
@@ -141,10 +106,28 @@ func (f *fetcher) fetch(ctx context.Context, names []string, visit func([]fetche
 	return err
 }
 
-func askType(ctx context.Context, key *fetched) { key.first = redis.NewCmd(ctx, "type", key.Key) }
+// countThatFit returns how many of the keys to read together. It refuses the first, if that does not fit by itself.
+func (f *fetcher) countThatFit(ctx context.Context, keys []fetched) (count int, err error) {
+	left := ampleRoom
+	if f.limits != nil {
+		if left, err = f.limits.room(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if keys[0].readable() && keys[0].mostBytes > left.forOne {
+		keys[0].refusal = errNoRoom
+	}
+	count = 1
+	for size := keys[0].mostBytes; count < len(keys) && size+keys[count].mostBytes <= left.forSeveral; count++ {
+		size += keys[count].mostBytes
+	}
+	return count, nil
+}
+
+func askType(ctx context.Context, key *fetched) { key.asked = redis.NewCmd(ctx, "type", key.Key) }
 
 func takeType(key *fetched) {
-	name, err := key.first.Text()
+	name, err := key.asked.Text()
 	if err != nil || name == "none" {
 		key.refuseIf(err)
 		return
@@ -164,22 +147,23 @@ func (f *fetched) refuseIf(err error) {
 
 func askSize(ctx context.Context, key *fetched) {
 	if key.readable() {
-		key.first = redis.NewCmd(ctx, dialects[key.Type].length, key.Key)
+		key.asked = redis.NewCmd(ctx, dialects[key.Type].length, key.Key)
 	}
 }
 
 func takeSize(key *fetched) {
-	length, err := key.first.Int64()
+	length, err := key.asked.Int64()
 	switch {
 	case err != nil:
 		key.refuseIf(err)
 	case key.Type == record.String && length > command.MaxValueBytes:
 		key.refusal = fmt.Errorf("it is too large: %d bytes, and the limit is %d", length, command.MaxValueBytes)
 	case key.Type == record.String:
-		key.mostBytes = length
+		key.mostBytes = length + framingBytes
 	case length > evaluate.MaxCollectionElements:
 		key.refusal = errTooLarge
 	default:
+		key.length = length
 		key.mostBytes = min(length*command.MaxValueBytes, command.MaxCollectionBytes)
 	}
 }
@@ -187,30 +171,36 @@ func takeSize(key *fetched) {
 // askMemory comes after the length is known, since Redis visits every element for it and serves nobody meanwhile.
 func askMemory(ctx context.Context, key *fetched) {
 	if key.readable() && key.Type != record.String {
-		key.first = redis.NewCmd(ctx, "memory", "usage", key.Key, "samples", "0")
-		key.first.SetFirstKeyPos(2)
+		key.asked = redis.NewCmd(ctx, "memory", "usage", key.Key, "samples", "0")
+		key.asked.SetFirstKeyPos(2)
 	}
 }
 
 func takeMemory(key *fetched) {
-	size, err := key.first.Int64()
+	size, err := key.asked.Int64()
 	if size > mostMemoryBytes {
 		key.refusal = errTooLarge
 	} else if err == nil {
-		key.mostBytes = size
+		key.mostBytes = size + key.length*framingBytes
+		if key.Type == record.Stream {
+			key.mostBytes *= streamGrowth
+		}
 	}
 }
 
-func (f *fetcher) askContent(ctx context.Context, key *fetched) {
-	if !key.readable() {
-		return
+// readContent reads the deadlines after the content, so a key that expires meanwhile is found to have gone.
+func (f *fetcher) readContent(ctx context.Context, keys []fetched) error {
+	err := f.exchange(ctx, keys, askContent, takeContent)
+	if err != nil {
+		return err
 	}
-	spoken := dialects[key.Type]
-	key.first = redis.NewCmd(ctx, append([]any{spoken.read, key.Key}, spoken.everything...)...)
-	if f.tellsDeadlines {
-		key.second = redis.NewCmd(ctx, "pexpiretime", key.Key)
-	} else {
-		key.second = redis.NewCmd(ctx, "pttl", key.Key)
+	return f.readDeadlines(ctx, keys)
+}
+
+func askContent(ctx context.Context, key *fetched) {
+	if key.readable() {
+		spoken := dialects[key.Type]
+		key.asked = redis.NewCmd(ctx, append([]any{spoken.read, key.Key}, spoken.everything...)...)
 	}
 }
 
@@ -219,23 +209,14 @@ var (
 	errMalformed   = errors.New("the server's reply is malformed")
 )
 
-func (f *fetcher) takeContent(key *fetched) {
-	const missing, endless = -2, -1
-	deadline, deadlineErr := key.second.Int64()
-	content, err := key.first.Result()
-	if deadline == missing || err == redis.Nil { // it has gone since its type was read
+func takeContent(key *fetched) {
+	content, err := key.asked.Result()
+	if err == redis.Nil { // it has gone since its type was read
 		key.Type = ""
 		return
 	}
-	key.refuseIf(cmp.Or(err, deadlineErr))
-	if key.refusal != nil {
+	if key.refuseIf(err); err != nil {
 		return
-	}
-	if deadline != endless {
-		key.Deadline = deadline
-		if !f.tellsDeadlines {
-			key.Deadline += f.now().UnixMilli()
-		}
 	}
 	key.Elements, key.refusal = elementsOf(key.Type, content)
 	switch {

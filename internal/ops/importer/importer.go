@@ -31,6 +31,8 @@ const (
 type Source interface {
 	// Name tells the source from others. It holds no password.
 	Name() string
+	// prepare comes before read. It reports false if what an earlier run read, up to a position, may have changed since.
+	prepare(ctx context.Context, target *Target, position string) (goesOn bool, _ error)
 	// read gives every selected key after a position, which is empty at first. It may give a key twice.
 	read(ctx context.Context, position string, selection record.Selection, take func(batch) error) error
 }
@@ -196,24 +198,23 @@ func (r *run) copyGroup(ctx context.Context, g *group) error {
 func (r *run) judgeAll(ctx context.Context, g *group) (needed []*job, _ error) {
 	var asked []*job
 	var keys []string
-	now := r.Target.now().UnixMilli()
 	for _, j := range g.jobs {
 		j.nonce, j.resumed = r.state.inheritedNonce(j.Key)
 		refusal := checkLimits(&j.Record)
-		switch {
-		case refusal != nil:
+		if refusal != nil {
 			r.end(j, refusal)
-		case j.Deadline != 0 && j.Deadline <= now && !j.resumed: // a half-written key still needs its deadline
-			r.end(j, errExpired)
-		default:
-			asked = append(asked, j)
-			keys = append(keys, j.Key)
+			continue
 		}
+		asked = append(asked, j)
+		keys = append(keys, j.Key)
 	}
 	g.jobs = nil // so that one slow key does not keep the others in memory
 	err := r.Target.lookUp(ctx, keys, func(index int, present *fetched) {
 		j := asked[index]
 		outcome := j.judge(present, r.Replace)
+		if outcome == nil && !present.exists() && r.Target.knowsPassed(j.Deadline) {
+			outcome = errExpired
+		}
 		if outcome == nil {
 			needed = append(needed, j)
 		} else {

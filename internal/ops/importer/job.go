@@ -36,13 +36,15 @@ type job struct {
 
 	// overwrite means that the key has other content, which must go.
 	overwrite bool
+	// completes means that it has a part of this content, which stays.
+	completes bool
 	// present is how many of the elements, from the first, need no write.
 	present int
 }
 
 // judge compares the key with what the cluster has. It returns nil if writes are needed, and otherwise the outcome.
 func (j *job) judge(theirs *fetched, replace bool) error {
-	j.overwrite = false
+	j.overwrite, j.completes = false, false
 	j.present = 0
 	if !theirs.exists() {
 		return theirs.refusal
@@ -54,6 +56,7 @@ func (j *job) judge(theirs *fetched, replace bool) error {
 		return errSame
 	case isPart && theirs.Deadline == 0 && j.Type != record.String && (j.resumed || replace):
 		// Such a key is never deleted, so a DEL that an interrupted run has sent cannot undo this run's writes.
+		j.completes = true
 		if isWhole || j.Type == record.Stream {
 			j.present = len(theirs.Elements)
 		}
@@ -138,6 +141,13 @@ func (j *job) writeStrongly(ctx context.Context, w *writer, replace bool) (outco
 
 // write sends each command only once the last has been answered, which is what keeps a stream's order.
 func (j *job) write(ctx context.Context, w *writer) (outcome, err error) {
+	// A key that is only to be completed must not be replaced, but its deadline will end it just as well.
+	if !j.completes && w.target.mayHavePassed(j.Deadline) {
+		expired, err := j.hasExpired(ctx, w, "before")
+		if expired || err != nil {
+			return errExpired, err
+		}
+	}
 	if j.overwrite && j.Type != record.String {
 		_, err = w.send(ctx, j.nonce+"d", []string{"DEL", j.Key})
 		if err != nil {
@@ -168,21 +178,23 @@ func (j *job) write(ctx context.Context, w *writer) (outcome, err error) {
 // verify finds a stream to which another client has added meanwhile. It also finds a resumed key that changed between
 // the runs, at either end, so that an old id stood for another write.
 func (j *job) verify(ctx context.Context, w *writer) (outcome, err error) {
-	whole := true
+	whole, gone := true, false
 	if j.resumed {
 		err = w.target.lookUp(ctx, []string{j.Key}, func(_ int, theirs *fetched) {
-			whole = j.judge(theirs, false) == errSame
+			whole, gone = j.judge(theirs, false) == errSame, !theirs.exists()
 		})
 	} else if j.Type == record.Stream {
 		var length any
 		length, err = w.send(ctx, "", []string{"XLEN", j.Key})
-		whole = length == int64(len(j.Elements))
+		whole, gone = length == int64(len(j.Elements)), length == int64(0)
 	}
-	switch {
-	case whole || err != nil:
+	if whole || err != nil {
 		return nil, err
-	case j.Deadline != 0 && j.Deadline <= w.target.now().Add(deadlineSlack).UnixMilli():
-		return errExpired, nil
+	}
+	if gone && j.Deadline != 0 {
+		if expired, err := j.hasExpired(ctx, w, "after"); expired || err != nil {
+			return errExpired, err
+		}
 	}
 	return errMeddled, nil
 }

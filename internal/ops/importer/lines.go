@@ -45,6 +45,9 @@ func NewLines(name string, input io.Reader) *Lines {
 // Name implements Source.
 func (l *Lines) Name() string { return l.name }
 
+// prepare leaves it to read to compare the lines, which it can go through only once.
+func (l *Lines) prepare(context.Context, *Target, string) (goesOn bool, _ error) { return true, nil }
+
 func (l *Lines) position() string { return fmt.Sprintf("%d %x", l.number, l.digest.Sum64()) }
 
 // next reads a line, or returns io.EOF.

@@ -88,8 +88,15 @@ func (s *state) load(ctx context.Context, i Import) error {
 	case s.saved.Region != s.target.region:
 		return fmt.Errorf("%s is from an interrupted import into the region %q; go on there", s.folder.Path, s.saved.Region)
 	}
+	goesOn, err := i.Source.prepare(ctx, s.target, s.saved.Position)
+	if err != nil {
+		return err
+	}
+	if !goesOn && s.saved.Position != "" {
+		i.Report.Log("the source may have changed since the interrupted run, so every key is looked at again")
+	}
 	of := fmt.Sprintf("%q %q %t", i.Source.Name(), i.Selection, i.Replace)
-	if s.saved.Of != of || s.saved.Token == "" {
+	if s.saved.Of != of || s.saved.Token == "" || !goesOn {
 		s.rewind()
 	}
 	s.saved.Of = of

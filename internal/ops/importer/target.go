@@ -23,6 +23,8 @@ const (
 	mostLookups = 4
 	// lookupTimeout is short enough to leave a paused node, and ask another within patience.
 	lookupTimeout = 10 * time.Second
+	// routesInterval is how often the routes are read again. A node that has died redirects nobody.
+	routesInterval = 2 * time.Second
 	// sendingBytes bounds the writes under way. Nodes would only refuse more, and every repeat sends its bytes again.
 	sendingBytes = 4 << 20
 	// wordBytes is what a word counts for in that, besides its length.
@@ -41,6 +43,10 @@ type Target struct {
 	nodes   *redis.ClusterClient
 	lookups *semaphore.Weighted
 	token   atomic.Pointer[string]
+	// clockIsBacked means that the clock of reads is not just one machine's.
+	clockIsBacked bool
+	// passed is the latest deadline that the cluster has shown to be over.
+	passed atomic.Int64
 }
 
 // Dial connects to some nodes of one region, with the context's login.
@@ -68,7 +74,7 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	info := redis.NewInfoCmd(ctx, "INFO", "server")
 	err = t.reads.send(ctx, info)
 	if err == nil {
-		err = cmp.Or(info.Err(), t.reads.readClock(ctx))
+		err = cmp.Or(info.Err(), t.readClocks(ctx))
 	}
 	if err != nil {
 		t.Close()
@@ -78,14 +84,19 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	return t, nil
 }
 
+func newClusterClient(addresses []string, like redis.Options) *redis.ClusterClient {
+	return redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: addresses, Username: like.Username, Password: like.Password, TLSConfig: like.TLSConfig,
+		Protocol: 2, ReadTimeout: like.ReadTimeout, MaxRedirects: 1, // fetcher.send repeats what fails
+		ClusterStateReloadInterval: routesInterval,
+	})
+}
+
 // Close ends the connections.
 func (t *Target) Close() {
 	t.writes.Close()
 	t.nodes.Close()
 }
-
-// now is by the cluster's clock, so that a wrong one on this machine drops no key as expired.
-func (t *Target) now() time.Time { return t.reads.now() }
 
 // anyToken returns a token that the cluster has issued, or nothing before the first write.
 func (t *Target) anyToken() string { return *cmp.Or(t.token.Load(), new(string)) }

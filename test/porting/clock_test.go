@@ -1,0 +1,23 @@
+package porting
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+)
+
+func TestANodesFastClockDropsNoKey(t *testing.T) {
+	c := cluster{Cluster: devtest.Start(t, dev.Options{NodesPerRegion: 1})}
+	members, err := c.Members()
+	must(t, err)
+	node := c.connect(t, members[0].Address)
+	must(t, c.Fault(t.Context(), "skew", members[0].Name, "2h"))
+	deadline := time.Now().Add(time.Hour).UnixMilli()
+	c.run(t, fmt.Sprintf(`{"key":"login","type":"string","deadline":%d,"value":"ann"}
+{"key":"cart","type":"hash","deadline":%[1]d,"value":[["hat","1"]]}`, deadline), "import", "-").succeeded(t, "imported 2 keys")
+	expect(t, node, "ann", "GET", "login")
+	expect(t, node, "[hat 1]", "HGETALL", "cart")
+}
