@@ -49,7 +49,14 @@ func (f *clusterFlags) addressArgument(command *cobra.Command, arguments []strin
 	return cobra.MaximumNArgs(1)(command, arguments)
 }
 
+// members returns those that the cluster has, which an old file does not tell.
 func (f *clusterFlags) members(ctx context.Context) ([]admin.Member, error) {
+	listed, err := f.listed(ctx)
+	return admin.Discover(ctx, listed, admin.Briefly), err
+}
+
+// listed returns the nodes that the flags name. They are only a way in to the cluster.
+func (f *clusterFlags) listed(ctx context.Context) ([]admin.Member, error) {
 	switch {
 	case f.address != "":
 		members, err := admin.Members(ctx, f.address)

@@ -108,7 +108,7 @@ func (f *importFlags) addresses(ctx context.Context) (addresses []string, _ erro
 	if f.cluster.address != "" {
 		return []string{f.cluster.address}, nil
 	}
-	members, err := f.cluster.members(ctx)
+	members, err := f.cluster.listed(ctx)
 	if err != nil {
 		return nil, err
 	}

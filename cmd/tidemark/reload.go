@@ -20,10 +20,11 @@ its own copies of the files. A node that finds a mistake changes nothing. SIGHUP
 does the same for one node.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			members, err := cluster.members(command.Context())
+			listed, err := cluster.listed(command.Context())
 			if err != nil {
 				return err
 			}
+			members := admin.Discover(command.Context(), listed, admin.Fully) // a slow node may be alone in knowing of one
 			if err := admin.Reload(command.Context(), members); err != nil {
 				return fmt.Errorf("these nodes did not reload, though any others did:\n%w", err)
 			}
