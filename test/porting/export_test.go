@@ -44,8 +44,12 @@ func (c cluster) failingExport(t *testing.T, prefix string, fail func(read servi
 
 // An export that fails tidies nothing, so it leaves what a kill would. No other test may write meanwhile.
 func (c cluster) testAnExportGoesOnOnlyIfNothingWasWritten(t *testing.T) {
-	const prefix = "resumed:"
-	c.run(t, resumedLines(), "import", "-").succeeded(t)
+	const prefix = "nightly:"
+	var lines strings.Builder
+	for number := range 2000 {
+		lines.WriteString(stringLine(fmt.Sprint(prefix, number), strings.Repeat("v", 3000)))
+	}
+	c.run(t, lines.String(), "import", "-").succeeded(t)
 	var interrupt context.CancelFunc
 	reads := 0
 	ctx, export := c.failingExport(t, prefix, func(service.Message) error {
@@ -68,16 +72,16 @@ func (c cluster) testAnExportGoesOnOnlyIfNothingWasWritten(t *testing.T) {
 	}
 	must(t, os.CopyFS(later+".partial", os.DirFS(file+".partial")))
 	c.run(t, "", "export", file).failed(t, "other flags")
-	c.run(t, "", "export", file, "--prefix", prefix, "--region", "eu").succeeded(t, "going on", "exported 20000 keys")
+	c.run(t, "", "export", file, "--prefix", prefix, "--region", "eu").succeeded(t, "going on", "exported 2000 keys")
 	saved, err := os.ReadFile(file)
 	must(t, err)
-	expectLines(t, string(saved), resumedLines())
+	expectLines(t, string(saved), lines.String())
 
 	first, rest, _ := strings.Cut(string(saved), "\n")
 	passed, err := record.ParseLine([]byte(first))
 	must(t, err)
 	do(t, c.direct, "SET", passed.Key, "changed since")
-	c.run(t, "", "export", later, "--prefix", prefix).succeeded(t, "exported 20000 keys")
+	c.run(t, "", "export", later, "--prefix", prefix).succeeded(t, "exported 2000 keys")
 	saved, err = os.ReadFile(later)
 	must(t, err)
 	expectLines(t, string(saved), stringLine(passed.Key, "changed since")+rest)

@@ -80,13 +80,17 @@ func (c cluster) testExistingKeys(t *testing.T) {
 	expect(t, c.direct, "b", "GET", "twice")
 }
 
-func (c cluster) testRights(t *testing.T) {
-	folder := t.TempDir()
-	password := start(t, folder, "", "user", "add", "ann", "--config", c.path("tidemark.toml"),
-		"--read", "ann:", "--write", "ann:", "--read", "shown:", "--level", "eventual").succeeded(t)
+// addUser returns a folder, and the arguments with which a tool that runs there reads standard input as that user.
+func (c cluster) addUser(t *testing.T, name string, rights ...string) (folder string, arguments []string) {
+	folder = t.TempDir()
+	password := start(t, folder, "", append([]string{"user", "add", name, "--config", c.path("tidemark.toml")}, rights...)...).succeeded(t)
 	must(t, os.WriteFile(filepath.Join(folder, "password"), []byte(password), 0o600))
 	c.run(t, "", "reload").succeeded(t)
-	asAnn := []string{"-", "--addr", c.address, "--ca", c.path("certs/ca.pem"), "--user=ann", "--password-file=password"}
+	return folder, []string{"-", "--addr", c.address, "--ca", c.path("certs/ca.pem"), "--user", name, "--password-file=password"}
+}
+
+func (c cluster) testRights(t *testing.T) {
+	folder, asAnn := c.addUser(t, "ann", "--read", "ann:", "--write", "ann:", "--read", "shown:", "--level", "eventual")
 	lines := stringLine("ann:1", "v") + stringLine("shown:1", "v") + stringLine("hidden:1", "v")
 	start(t, folder, lines, append([]string{"import"}, asAnn...)...).
 		failed(t, `"shown:1": the cluster refused a write: NOPERM`, `"hidden:1": a read was refused: "NOPERM`)
@@ -150,6 +154,14 @@ func (c cluster) testOpenReservationsAreNamed(t *testing.T) {
 	do(t, c.direct, "CONFIRM", "stock:sold", "first")
 	lines := c.run(t, "", "export", "--prefix", "stock:").failed(t, `"stock:open": its open reservations`, "the 1 lines")
 	expectLines(t, lines, stringLine("stock:open", "6")+stringLine("stock:sold", "7"))
+
+	counts := stringLine("stock:open", "10") + stringLine("stock:sold", "10") + stringLine("{stock:open}beside", "10")
+	c.run(t, counts, "import", "-", "--replace").failed(t, `"stock:open": the cluster has open reservations`, "imported 2 keys")
+	folder, asBo := c.addUser(t, "bo", "--read", "*", "--write", "*")
+	start(t, folder, counts, append([]string{"import", "--replace"}, asBo...)...).failed(t, `"stock:open": its shard has open`)
+	expect(t, c.direct, "6", "GET", "stock:open")
+	do(t, c.direct, "STRONG", "-", "TIMEOUT", 60000, "DEL", "stock:open")
+	c.run(t, counts, "import", "-").failed(t, `"stock:open": the cluster has open reservations`)
 }
 
 func (c cluster) testAnExpiredKeyReplacesToo(t *testing.T) {

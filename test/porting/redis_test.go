@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -94,6 +95,7 @@ func (c cluster) testWhatCannotBeCarriedIsNamed(t *testing.T) {
 	do(t, source, "SET", "odd:large", strings.Repeat("v", 1<<20+1))
 	do(t, source, "HSET", "odd:field", "first", 1, strings.Repeat("f", 1025), 1)
 	do(t, source, "EVAL", "for i = 0, 65536 do redis.call('HSET', KEYS[1], i, i) end", 1, "odd:wide")
+	do(t, source, append([]any{"XADD", "odd:wordy", "*"}, slices.Repeat([]any{"f", "v"}, 35_000)...)...)
 	do(t, source, "RPUSH", "odd:list\x1b", 1)
 	do(t, source, "XGROUP", "CREATE", "odd:empty", "readers", "$", "MKSTREAM")
 	do(t, source, "XGROUP", "CREATE", "odd:grouped", "readers", "$", "MKSTREAM")
@@ -104,6 +106,7 @@ func (c cluster) testWhatCannotBeCarriedIsNamed(t *testing.T) {
 	do(t, source, "ACL", "SETUSER", "ann", "on", ">word", "~odd:*", "+@all")
 	named := []string{longKey + `": key is too large`, `"odd:large": it is too large`, `"odd:field": field`,
 		`"odd:wide": it is too large`, `"odd:list\x1b": there is no type "list"`, `"odd:empty": it is a stream with no`,
+		`"odd:wordy": one of its entries has too many fields`,
 		`"odd:grouped": its consumer groups`, `"secret": a read was refused: "NOPERM`, "the 1 keys of database 3"}
 	if source.Do(t.Context(), "HSETEX", "odd:fading", "EX", 9999, "FIELDS", 1, "f", "v").Err() == nil { // a newer server
 		named = append(named, `"odd:fading": some of its fields have deadlines`)

@@ -134,29 +134,26 @@ func (c cluster) testAHalfWrittenKeyThatHasGoneIsNamed(t *testing.T) {
 	c.runIn(t, folder, "", "import", "redis://"+address).failed(t, key+`": an interrupted run may have written only part`)
 }
 
-func resumedLines() string {
+func (c cluster) testLinesGoOnFromTheirCheckpoint(t *testing.T) {
 	const keys = 20_000
 	var lines strings.Builder
 	for number := range keys {
 		lines.WriteString(stringLine(fmt.Sprint("resumed:", number), strings.Repeat("v", 300)))
 	}
-	return lines.String()
-}
-
-func (c cluster) testLinesGoOnFromTheirCheckpoint(t *testing.T) {
 	const slowKey = strongPrefix + "slow"
 	slow := `{"key":"` + slowKey + `","type":"stream","value":[` + strings.Repeat(`{"fields":["f","v"]},`, 39) +
 		`{"fields":["f","v"]}]}`
-	input := "a bad line\n" + resumedLines() + slow
+	input := "a bad line\n" + lines.String() + slow
 	folder := t.TempDir()
 	c.runIn(t, folder, input, "import", "-", "--state", "state").
 		killWhen(t, func() bool { return mentions(filepath.Join(folder, "state"), `"named":1`) })
 	must(t, os.CopyFS(filepath.Join(folder, "copy"), os.DirFS(filepath.Join(folder, "state"))))
-	c.runIn(t, folder, resumedLines(), "import", "-", "--state", "copy").failed(t, "not those of the interrupted run")
+	c.runIn(t, folder, lines.String(), "import", "-", "--state", "copy").failed(t, "not those of the interrupted run")
 	do(t, c.direct, "SET", "resumed:0", "changed since") // it would be named, if it were looked at again
 	c.runIn(t, folder, input, "import", "-", "--state", "state").failed(t, "had named 1", "and 1 could not")
 	expect(t, c.direct, "40", "XLEN", slowKey)
 	do(t, c.direct, "SET", "resumed:0", strings.Repeat("v", 300))
+	expectLines(t, c.run(t, "", "export", "--prefix", "resumed:").succeeded(t), lines.String())
 }
 
 func mentions(stateFolder, text string) bool {

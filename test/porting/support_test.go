@@ -49,6 +49,8 @@ func TestImportAndExport(t *testing.T) {
 	c.address = members[0].Address
 	c.direct = c.connect(t, c.address)
 
+	// This comes before any key that expires, since reclaiming one is a write.
+	t.Run("AnExportGoesOnOnlyIfNothingWasWritten", c.testAnExportGoesOnOnlyIfNothingWasWritten)
 	// Each list runs beside the others. Only two of them export, since a shard allows two frozen copies.
 	runLists(t, map[string]func(*testing.T){
 		"FromRedis":                    c.testFromRedis,
@@ -66,15 +68,14 @@ func TestImportAndExport(t *testing.T) {
 		"ThroughABalancer":            c.testThroughABalancer,
 		"FromAClusterWithAGap":        c.testFromAClusterWithAGap,
 		"ExistingKeys":                c.testExistingKeys,
-		"OpenReservationsAreNamed":    c.testOpenReservationsAreNamed,
 	}, map[string]func(*testing.T){
 		"FromASecureRedisCluster":           c.testFromASecureRedisCluster,
 		"Rights":                            c.testRights,
 		"AnImportSurvivesKills":             c.testAnImportSurvivesKills,
 		"AHalfWrittenKeyThatHasGoneIsNamed": c.testAHalfWrittenKeyThatHasGoneIsNamed,
 	})
-	t.Run("AnExportGoesOnOnlyIfNothingWasWritten", c.testAnExportGoesOnOnlyIfNothingWasWritten)
 	t.Run("AnExportThatAlwaysFailsInOneKeyEnds", c.testAnExportThatAlwaysFailsInOneKeyEnds)
+	t.Run("OpenReservationsAreNamed", c.testOpenReservationsAreNamed) // from here on, an import of a count freezes a copy too
 	t.Run("TheLargestKeys", c.testTheLargestKeys)
 	t.Run("TheLargestSortedSet", c.testTheLargestSortedSet)
 }

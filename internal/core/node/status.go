@@ -108,6 +108,8 @@ func (n *Node) Locate(shard topology.ShardID) status.Location {
 	if held := n.Replica(shard); held != nil {
 		_, strong := held.Leaders()
 		location.StrongLeader = n.Cluster.Name(strong)
+		open, _ := held.Agreed().Reservations().Counts()
+		location.HasReservations = open > 0
 	}
 	return location
 }

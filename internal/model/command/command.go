@@ -19,6 +19,7 @@ const (
 	MaxValueBytes = 1 << 20
 	MaxOnceBytes  = 64
 	MaxKeys       = 1000
+	MaxWords      = 1 << 16 // with those of its level and options
 	// MaxCommandBytes bounds a command's arguments taken together, and so the
 	// log entry that it becomes.
 	MaxCommandBytes = 4 << 20

@@ -186,6 +186,8 @@ type Location struct {
 	Replicas       []string `json:"replicas"`
 	StrongLeader   string   `json:"strong_leader"`
 	RegionalLeader string   `json:"regional_leader"`
+	// HasReservations means that some key of the shard has open ones. Only a node that holds the shard says so.
+	HasReservations bool `json:"shard_has_reservations,omitempty"`
 }
 
 // Counters counts events by name, for operators and for tests that must prove

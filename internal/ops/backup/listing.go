@@ -7,9 +7,10 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
+	"github.com/quayside/tidemark/internal/storage/reservation"
 )
 
-// FreezeWhole is Freeze for a caller of EachItem and EachReservation. It takes a backup's steps, for one shard.
+// FreezeWhole is Freeze for a caller of EachItem and EachReservedKey. It takes a backup's steps, for one shard.
 func (l *Lookup) FreezeWhole(ctx context.Context, shard topology.ShardID) error {
 	if !l.mayHaveReservations() {
 		return l.Freeze(ctx, shard)
@@ -31,12 +32,20 @@ func (l *Lookup) EachItem(ctx context.Context, shard topology.ShardID, from stri
 	return eachItem(l.pages(ctx, service.Read, shard, from), visit)
 }
 
-// EachReservation visits a frozen shard's reservations. Each item has a key, an id and its row.
-func (l *Lookup) EachReservation(ctx context.Context, shard topology.ShardID, visit func(archive.Item) error) error {
+// EachReservedKey visits, once each, the keys of a frozen shard that have open reservations.
+func (l *Lookup) EachReservedKey(ctx context.Context, shard topology.ShardID, visit func(key string)) error {
 	if !l.mayHaveReservations() {
 		return nil
 	}
-	return eachItem(l.pages(ctx, service.ReadReservations, shard, ""), visit)
+	var last *string
+	return eachItem(l.pages(ctx, service.ReadReservations, shard, ""), func(item archive.Item) error {
+		row, err := reservation.DecodeRow(item.Value)
+		if key := string(item.Key); row.State == reservation.Held && (last == nil || *last != key) {
+			last = &key
+			visit(key)
+		}
+		return err
+	})
 }
 
 func eachItem(pages iter.Seq2[archive.Page, error], visit func(archive.Item) error) error {

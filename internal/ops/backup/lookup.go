@@ -47,11 +47,9 @@ func (l *Lookup) Freeze(ctx context.Context, shard topology.ShardID) error {
 }
 
 func (l *Lookup) freezeAt(ctx context.Context, nodes []topology.NodeID, shard topology.ShardID, past hlc.Vector) error {
-	request := service.Message{Shard: shard, Session: l.session, Vector: past}
-	reply, by, err := l.ask(ctx, nodes, service.Freeze, request)
-	l.frozen[shard] = by
+	reply, err := l.askToInclude(ctx, nodes, service.Freeze, shard, past)
 	if err == nil {
-		_, err = l.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: reply.Vector})
+		err = l.cut(ctx, shard, reply.Vector)
 	}
 	return err
 }

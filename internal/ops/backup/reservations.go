@@ -31,9 +31,7 @@ func (a *attempt) watchReservations(ctx context.Context, acknowledged hlc.Vector
 }
 
 func (a *attempt) watchShard(ctx context.Context, shard topology.ShardID, acknowledged hlc.Vector) error {
-	request := service.Message{Shard: shard, Session: a.session, Vector: acknowledged}
-	_, by, err := a.ask(ctx, a.holders(shard, a.source), service.Watch, request)
-	a.frozen[shard] = by
+	_, err := a.askToInclude(ctx, a.holders(shard, a.source), service.Watch, shard, acknowledged)
 	return err
 }
 

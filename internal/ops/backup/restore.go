@@ -37,6 +37,9 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 	if err != nil {
 		return manifest, err
 	}
+	if err := c.requireVersion(folder, manifest); err != nil {
+		return manifest, fmt.Errorf("%w\nNothing was restored", err)
+	}
 	session := rand.Uint64() | 1
 	earlier, before, err := c.claim(ctx, session)
 	if err != nil {

@@ -36,14 +36,15 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 		return archive.Manifest{}, err
 	}
 	defer release()
-	manifest := archive.Manifest{Began: time.Now().UTC(), Region: c.layout.Regions[source], Absent: options.Without}
+	manifest := archive.Manifest{Format: c.format(), Began: time.Now().UTC(), Region: c.layout.Regions[source], Absent: options.Without}
 	acknowledged, err := c.markFor(ctx, source, asked)
 	if err != nil {
 		return manifest, err
 	}
 	for count := 1; ; count++ {
 		current := &attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64()}
-		if err := current.run(ctx, folder, acknowledged, &manifest); err == nil {
+		err := current.run(ctx, folder, acknowledged, &manifest)
+		if err == nil {
 			return manifest, archive.Complete(folder, manifest)
 		} else if count == mostAttempts || ctx.Err() != nil {
 			return manifest, fmt.Errorf("%w\nThe backup is incomplete; remove %s", err, folder)
@@ -133,9 +134,7 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 		if a.mayHaveReservations() {
 			nodes = []topology.NodeID{a.frozen[shard]}
 		}
-		request := service.Message{Shard: shard, Session: a.session, Vector: acknowledged}
-		reply, by, err := a.ask(ctx, nodes, service.Freeze, request)
-		a.frozen[shard] = by
+		reply, err := a.askToInclude(ctx, nodes, service.Freeze, shard, acknowledged)
 		return reply.Vector, err
 	})
 	if err != nil {
@@ -145,7 +144,7 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 	into.Parts = make([]archive.Part, len(a.frozen))
 	reservations := make([][]archive.Part, len(a.frozen))
 	_, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (_ hlc.Vector, err error) {
-		_, err = a.askFrozen(ctx, service.Cut, service.Message{Shard: shard, Vector: into.Cut})
+		err = a.cut(ctx, shard, into.Cut)
 		if err == nil {
 			into.Parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, service.Read, shard, ""))
 		}

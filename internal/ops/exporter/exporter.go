@@ -15,7 +15,6 @@ import (
 	"github.com/quayside/tidemark/internal/ops/backup"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/ops/record"
-	"github.com/quayside/tidemark/internal/storage/reservation"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -145,14 +144,9 @@ var errReserved = errors.New("its open reservations; its line has only what is s
 
 // nameReservations names each key whose count lacks stock that may yet come back.
 func (r *run) nameReservations(ctx context.Context) error {
-	var lastNamed *string
-	return r.lookup.EachReservation(ctx, r.Shard, func(item archive.Item) error {
-		row, err := reservation.DecodeRow(item.Value)
-		key := string(item.Key)
-		if row.State == reservation.Held && r.Selection.Includes(key) && (lastNamed == nil || *lastNamed != key) {
-			lastNamed = &key
+	return r.lookup.EachReservedKey(ctx, r.Shard, func(key string) {
+		if r.Selection.Includes(key) {
 			r.Report.Name(record.KeyFailure(key, errReserved))
 		}
-		return err
 	})
 }

@@ -89,6 +89,9 @@ func bytesOf(words []string) (size int) {
 	return size
 }
 
+// mostWords leaves room for the level, the token, and the options ONCE and TIMEOUT.
+const mostWords = command.MaxWords - 6
+
 var errTooLarge = fmt.Errorf("it is too large: a key may hold %d MiB and %d elements",
 	command.MaxCollectionBytes>>20, evaluate.MaxCollectionElements)
 
@@ -102,6 +105,9 @@ func checkLimits(r *record.Record) error {
 		return errTooLarge
 	}
 	for _, words := range commands(r, 0) {
+		if len(words) > mostWords {
+			return fmt.Errorf("one of its entries has too many fields: a command may have %d words", mostWords)
+		}
 		raw := make([][]byte, len(words))
 		for index, word := range words {
 			raw[index] = []byte(word)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -221,7 +222,14 @@ func (r *run) judgeAll(ctx context.Context, g *group) (needed []*job, _ error) {
 			r.end(j, outcome)
 		}
 	})
-	return needed, err
+	if err != nil {
+		return nil, err
+	}
+	refusals, err := r.Target.refuseReserved(ctx, needed)
+	for j, refusal := range refusals {
+		r.end(j, refusal)
+	}
+	return slices.DeleteFunc(needed, func(j *job) bool { return refusals[j] != nil }), err
 }
 
 func (r *run) writeJobs(ctx context.Context, fail func(error)) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/ops/record"
 	"github.com/quayside/tidemark/internal/security/login"
 )
@@ -47,6 +48,9 @@ type Target struct {
 	clockIsBacked bool
 	// passed is the latest deadline that the cluster has shown to be over.
 	passed atomic.Int64
+	// hasThirdVersion is false until the cluster has shown that.
+	hasThirdVersion atomic.Bool
+	reserved        reservations
 }
 
 // Dial connects to some nodes of one region, with the context's login.
@@ -64,12 +68,13 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	}
 	nodes := newClusterClient(addresses, options)
 	t := &Target{
-		report:  report,
-		writes:  writes,
-		sending: semaphore.NewWeighted(sendingBytes),
-		reads:   fetcher{server: nodes},
-		nodes:   nodes,
-		lookups: semaphore.NewWeighted(mostLookups),
+		report:   report,
+		writes:   writes,
+		sending:  semaphore.NewWeighted(sendingBytes),
+		reads:    fetcher{server: nodes},
+		nodes:    nodes,
+		lookups:  semaphore.NewWeighted(mostLookups),
+		reserved: reservations{locations: map[int]status.Location{}, keys: map[int]map[string]bool{}},
 	}
 	info := redis.NewInfoCmd(ctx, "INFO", "server")
 	err = t.reads.send(ctx, info)

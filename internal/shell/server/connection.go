@@ -18,7 +18,7 @@ const (
 	// maxWireBytes leaves room for a level prefix around the largest command, or
 	// for the framing of the largest thread entry, which a restore sends as one word.
 	maxWireBytes = command.MaxCommandBytes + 4*maxWireWords
-	maxWireWords = 1 << 16
+	maxWireWords = command.MaxWords
 	// roundBytes is how much of one client's input is read before others get their turn.
 	roundBytes = 16 << 10
 	// Small requests can be slow to answer, so a turn also ends after roundTime. The clock is read once in commandsPerLook.

@@ -91,9 +91,9 @@ func Create(folder string) (release func(), _ error) {
 	return release, nil
 }
 
-// Complete writes the manifest, which makes the folder a backup.
+// Complete writes the manifest, which makes the folder a backup. Its format is the newest, unless it names one.
 func Complete(folder string, manifest Manifest) error {
-	manifest.Format = formatVersion
+	manifest.Format = cmp.Or(manifest.Format, formatVersion)
 	encoded, err := manifest.encode()
 	if err != nil {
 		return err

@@ -1,4 +1,8 @@
 package archive
 
-// Format numbers the format of backups.
-const Format = formatVersion
+const (
+	// Format numbers the newest format of backups.
+	Format = formatVersion
+	// FirstFormat has no deadlines, members or reservations.
+	FirstFormat = 1
+)

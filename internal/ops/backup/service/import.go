@@ -24,6 +24,10 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 	if request.Vector.Latest() > hlc.Horizon {
 		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
 	}
+	items, _, _ := request.Data.Cut(MostImported) // importItems refuses a page that is malformed or longer
+	if err := checkOnePass(items); err != nil {
+		return hlc.Vector{}, err
+	}
 	var above command.Past
 	above.Vector[s.region] = request.Vector.Latest()
 	return s.importItems(ctx, request.Data, command.Request{Level: command.Eventual, Past: above},

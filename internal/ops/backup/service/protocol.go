@@ -18,7 +18,7 @@ const (
 	Mark     Verb = "MARK"     // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
 	Settle   Verb = "SETTLE"   // Shard, Vector → Vector, as in replica.Settle
 	Freeze   Verb = "FREEZE"   // Shard, Session, Vector to include → Vector: what the image shows
-	Cut      Verb = "CUT"      // Shard, Session, Vector: the cut
+	Cut      Verb = "CUT"      // Shard, Session, Vector: the cut → Vector: as much of it as the shard has
 	Read     Verb = "READ"     // Shard, Session, Place → Data: a page; Place: of the next, or empty
 	LookUp   Verb = "LOOKUP"   // Shard, Session, Data: a page of names → Data: a regional.Extent, and the first of those cells
 	Release  Verb = "RELEASE"  // Shard, Session
@@ -43,8 +43,11 @@ type Message struct {
 	// Cluster is the id of the only cluster that may carry out the request, or empty for any.
 	// A program may stand still while another cluster is founded at the same addresses.
 	Cluster string
-	// Until is the last time at which a step with a ONCE id may take effect. Earlier releases send none, and ignore it.
+	// Until is the last time at which a step with a ONCE id may take effect.
 	Until hlc.Timestamp
+	// Enough has a time only for a region that is left out. If the shard has been released there, a step waits for that
+	// much of the region's stream, or for what has arrived, and not for all that Vector names.
+	Enough hlc.Vector
 }
 
 // Encode returns the message as one word of a command, or as a reply.
@@ -57,15 +60,16 @@ func (m Message) Encode() string {
 	w.Blob(m.Data)
 	w.String(m.Cluster)
 	w.Stamp(m.Until)
+	w.Vector(m.Enough)
 	return string(w.Bytes)
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0}
-	if r.More() {
-		m.Until = r.Stamp()
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}}
+	if r.More() { // earlier releases send no more, and ignore the rest
+		m.Until, m.Enough = r.Stamp(), r.Vector()
 	}
 	return m, r.Err()
 }

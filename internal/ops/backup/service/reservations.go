@@ -39,7 +39,7 @@ func (w *watch) close(held *replica.Replica) {
 // watchReservations starts a session, which freeze will take over.
 func (s *Service) watchReservations(ctx context.Context, request Message) error {
 	// The backup must go on at this node, so one that could not freeze should refuse now.
-	if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
+	if _, err := s.settle(ctx, request); err != nil {
 		return err
 	}
 	s.release(idOf(request)) // in case this is a repeat

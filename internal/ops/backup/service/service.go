@@ -74,11 +74,13 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 	case Mark:
 		reply, err = s.mark(ctx, request.Shard)
 	case Settle:
-		reply.Vector, err = s.settle(ctx, request.Shard, request.Vector)
+		reply.Vector, err = s.settle(ctx, request)
 	case Freeze:
 		reply.Vector, err = s.freeze(ctx, request)
 	case Cut:
-		err = s.cut(ctx, request)
+		if err = s.cut(ctx, request); err == nil {
+			reply.Vector, err = s.attainable(request)
+		}
 	case Read:
 		reply, err = s.read(request)
 	case LookUp:
@@ -163,8 +165,26 @@ func (s *Service) mark(ctx context.Context, shard topology.ShardID) (reply Messa
 	return reply, err
 }
 
-func (s *Service) settle(ctx context.Context, shard topology.ShardID, past hlc.Vector) (hlc.Vector, error) {
-	return s.awaitPast(ctx, shard, past, (*replica.Replica).Settle)
+func (s *Service) settle(ctx context.Context, request Message) (hlc.Vector, error) {
+	past, err := s.attainable(request)
+	if err != nil {
+		return past, err
+	}
+	return s.awaitPast(ctx, request.Shard, past, (*replica.Replica).Settle)
+}
+
+// attainable returns a request's vector, less what it does not ask of a stream that has been released.
+func (s *Service) attainable(request Message) (hlc.Vector, error) {
+	past := request.Vector
+	err := s.withReplica(request.Shard, func(held *replica.Replica) {
+		for _, origin := range s.region.Others() {
+			arrived := held.Regional().Showable()[origin]
+			if request.Enough[origin] != 0 && arrived < s.layout().ReleasedAt(request.Shard, origin) {
+				past[origin] = min(past[origin], max(arrived, request.Enough[origin]))
+			}
+		}
+	})
+	return past, err
 }
 
 func (s *Service) awaitPast(ctx context.Context, shard topology.ShardID, past hlc.Vector,

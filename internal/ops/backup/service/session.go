@@ -50,7 +50,7 @@ type session struct {
 
 // freeze takes an image that includes request.Vector, and starts to collect the writes that follow.
 func (s *Service) freeze(ctx context.Context, request Message) (visible hlc.Vector, err error) {
-	if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
+	if _, err := s.settle(ctx, request); err != nil {
 		return visible, err
 	}
 	opened, err := s.openOrTakeOver(idOf(request))
@@ -123,7 +123,7 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 		if !found.image.Visible.Within(request.Vector) {
 			return fmt.Errorf("%w: a repeated request has replaced it with a later one", ErrSessionLost)
 		}
-		if _, err := s.settle(ctx, request.Shard, request.Vector); err != nil {
+		if _, err := s.settle(ctx, request); err != nil {
 			return err
 		}
 		if found.watch != nil {
@@ -159,6 +159,9 @@ func (s *Service) read(request Message) (reply Message, err error) {
 			return errUnwatched
 		}
 		reply.Data, reply.Place = found.snapshot.page(request.Place, pageBytes)
+		if found.watch == nil {
+			return checkUnwatchedPage(reply.Data)
+		}
 		return nil
 	})
 	return reply, err

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/backup/service"
+)
+
+// askToInclude has one of the nodes take a step that first waits until a shard shows a past.
+//
+// After a release, a region's other shards go on past the time at which this one's stream stopped. If that region
+// is left out, it is enough to have as much of the stream as either other region shows.
+func (a *attempt) askToInclude(ctx context.Context, nodes []topology.NodeID, verb service.Verb, shard topology.ShardID,
+	past hlc.Vector) (reply service.Message, err error) {
+	request := service.Message{Shard: shard, Session: a.session, Vector: past}
+	for _, absent := range allRegions() {
+		if slices.Contains(a.asked, absent) || a.layout.ReleasedAt(shard, absent) == 0 {
+			continue
+		}
+		for _, region := range a.asked {
+			shown, _, err := a.ask(ctx, a.holders(shard, region), service.Settle, service.Message{Shard: shard})
+			if err != nil {
+				return reply, err
+			}
+			request.Enough[absent] = max(request.Enough[absent], shown.Vector[absent], 1)
+		}
+	}
+	reply, a.frozen[shard], err = a.ask(ctx, nodes, verb, request)
+	return reply, err
+}
+
+// cut fixes what a frozen shard's pages hold.
+func (a *attempt) cut(ctx context.Context, shard topology.ShardID, at hlc.Vector) error {
+	reply, err := a.askToInclude(ctx, []topology.NodeID{a.frozen[shard]}, service.Cut, shard, at)
+	if err == nil && reply.Vector != at && reply.Vector != (hlc.Vector{}) { // earlier releases give none
+		a.Progress("shard %d was released in the region that is left out; if its stopped machines have writes "+
+			"that no other has, the backup lacks those, and may have some that depended on them", shard)
+	}
+	return err
+}
