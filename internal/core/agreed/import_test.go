@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/reservation"
 )
 
@@ -18,7 +19,7 @@ func TestAnOverdueImportBringsBackNoReservation(t *testing.T) {
 	imported := command.Command{
 		Operation: command.ImportReservations, Key: []byte("k"), Arguments: [][]byte{[]byte("a"), row.Append(nil)}, Number: int64(until),
 	}
-	step := Execute(&command.Request{Command: imported}, Offer{Delta: cell.Delta{Key: imported.Key}}, 0, Barrier{Epoch: 1})
+	step := Execute(&command.Request{Command: imported}, Offer{Delta: cell.Delta{Key: imported.Key}}, 0, Barrier{Epoch: 1}, version.Newest)
 	s.Apply(step)
 	s.gets("RELEASE k a", ":1")
 	for s.Clock() <= until {

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // restoreStep applies a step of a pass that begins now, and returns it.
 func (m *Machine) restoreStep(c command.Command) []byte {
 	c.Key, c.Number = []byte("k"), int64(m.LastWrite(m.region))
-	step := Write(&command.Request{Command: c, Level: command.Eventual})
+	step := Write(&command.Request{Command: c, Level: command.Eventual}, version.Newest)
 	m.Apply(step)
 	return step
 }
@@ -56,7 +57,7 @@ func TestNoStepOfARestoreTakesEffectTwice(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal}))
+			m.Apply(Write(&command.Request{Command: parsed, Level: command.Causal}, version.Newest))
 			if random.IntN(2) == 0 {
 				history = append(history, "(collection)")
 				m.data.collect(m.data.deletions.Last(), m.LastWrite(us), 0)

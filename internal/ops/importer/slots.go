@@ -56,6 +56,7 @@ func (s *server) owns(key string) bool { return s.slots == nil || s.slots.has[sl
 
 // findPrimaries connects to the owners of a cluster's slots. It fails unless, by their own word, each slot has just one.
 func (r *Redis) findPrimaries(ctx context.Context, seed *server) error {
+	//lint:ignore SA1019 Redis 6 has no CLUSTER SHARDS.
 	spans, err := seed.client.ClusterSlots(ctx).Result()
 	if err != nil {
 		return err
