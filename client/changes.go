@@ -15,8 +15,6 @@ import (
 
 const (
 	changesPerBatch = "1000"
-	// changesBlock is how long a quiet shard is waited for, before it is asked again.
-	changesBlock = 20 * time.Second
 	// changesGather lets changes gather once a shard has given all that it has. A busy key is then read less often.
 	changesGather = 5 * time.Millisecond
 	// changesRetry is the rest after a call that has failed.
@@ -143,7 +141,7 @@ func (r *shardReader) nextPage(ctx context.Context) changesPage {
 		from = "0"
 	}
 	reply, err := r.session.do(ctx, request{
-		level: Causal, inShard: string(slot.Key(r.lastSlot)), block: changesBlock,
+		level: Causal, inShard: string(slot.Key(r.lastSlot)), block: followBlock,
 		words: []string{"CHANGES", strconv.Itoa(r.shard), from, "MATCH", r.pattern, "COUNT", changesPerBatch},
 	})
 	if err != nil {

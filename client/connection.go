@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
+	// dialTimeout allows for the four round trips of a secure login. A call meanwhile asks other nodes.
+	dialTimeout = 3 * time.Second
 	// A connection is given up when its node has owed a reply for silenceLimit,
 	// and that attempt's TIMEOUT has been over for replyGrace.
 	silenceLimit, replyGrace = 3 * time.Second, time.Second

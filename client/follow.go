@@ -11,7 +11,7 @@ import (
 
 const (
 	maxBlock = time.Minute
-	// followBlock bounds how long Follow waits on a machine that has frozen.
+	// followBlock bounds how long Follow or Changes waits on a machine that has frozen.
 	followBlock = 5 * time.Second
 	followCount = 1000
 )

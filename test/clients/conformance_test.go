@@ -28,6 +28,7 @@ var scriptedCases = cases{
 	"routes":          routesByShard,
 	"region":          staysInItsRegion,
 	"addresses":       asksItsAddressesOnceAllThatItLearntAreGone,
+	"far away":        connectsFromFarAway,
 	"hedge":           asksASecondNodeBesideASlowOne,
 	"growth":          givesLaterAttemptsMoreTime,
 	"budget":          retriesWithinOneBudget,

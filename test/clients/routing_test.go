@@ -200,3 +200,15 @@ func keepsOtherCallsOffConnectionsThatWaitForTokens(t *testing.T, d *driver) {
 		}
 	}
 }
+
+func connectsFromFarAway(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	r.setRest(func(q request) string {
+		if q.words[0] == "AUTH" || q.words[0] == "INFO" {
+			time.Sleep(600 * time.Millisecond) // as long as two of a secure login's four round trips, at 300 ms
+		}
+		return r.asUsual(q)
+	})
+	c := d.connect(t, options{Addresses: []string{r.listeners[0].Addr().String()}, Password: "secret"})
+	c.session().call(causal, "get", "key").is(`"causal"`)
+}

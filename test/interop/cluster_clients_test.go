@@ -2,6 +2,7 @@ package interop
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"os/exec"
 	"strings"
@@ -126,12 +127,14 @@ func (c cluster) testClusterClientsLeave(t *testing.T, region, fault string) {
 	victim := region + "-1"
 	c.awaitSlots(t, region)
 	clients := clusterClients(t, c.addresses[victim])
+	maps.Copy(clients, levelledClients(t, c.addresses[victim]))
 	awaitService(t, clients, "before-"+fault)
 	c.fault(t, fault, victim)
 	awaitService(t, clients, "after-"+fault)
 
 	neighbour := plain(t, c.addresses[region+"-2"])
 	c.awaitLost(t, neighbour, victim)
+	awaitService(t, clients, "once-lost-by-"+fault) // a quick client can finish its keys before the fault takes hold
 	expect(t, neighbour, "CLUSTER INFO", "cluster_state:ok…")
 	if fault != "isolate" {
 		return

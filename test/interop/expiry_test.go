@@ -20,7 +20,7 @@ import (
 func (c cluster) testNodeLibraries(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, "node", "libraries.js", "redis://"+c.addresses["eu-1"]).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "node", "libraries.js", "redis://"+c.addresses["eu-1"], recipe(t, "Keyv")).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
@@ -50,6 +50,21 @@ func (c cluster) testSCS(t *testing.T) {
 	token := commit(first)
 	second := load(token)
 	gives(t, "ann")(sessions.GetString(second, "user"), nil)
+	stored := func() (count int, err error) {
+		err = sessions.Iterate(t.Context(), func(context.Context) error {
+			count++
+			return nil
+		})
+		return count, err
+	}
+	other := load("")
+	sessions.Put(other, "user", "bo")
+	replaced := commit(other)
+	gives(t, "renewed")("renewed", sessions.RenewToken(other))
+	gives(t, "false bo")(sessions.Exists(load(replaced), "user"), sessions.GetString(load(commit(other)), "user"), nil)
+	gives(t, "2")(stored())
+	gives(t, "destroyed")("destroyed", sessions.Destroy(other))
+	gives(t, "1")(stored())
 	sessions.SetDeadline(second, time.Now().Add(time.Second))
 	commit(second)
 	eventually(t, "the session to end", func() bool { return !sessions.Exists(load(token), "user") })
@@ -69,6 +84,13 @@ func (c cluster) testGoRedisCache(t *testing.T) {
 		err := prices.Once(&cache.Item{Key: "cached:lamp", Value: &price, Do: compute})
 		gives(t, "7 1")(price, computed, err)
 	}
+	for _, item := range []cache.Item{{Value: 5, SetXX: true}, {Value: 6, SetNX: true}} {
+		item.Key = "cached:lamp"
+		err := errors.Join(prices.Set(&item), prices.GetSkippingLocalCache(t.Context(), item.Key, &price))
+		gives(t, "5 true")(price, prices.Exists(t.Context(), item.Key), err)
+	}
+	err := prices.Delete(t.Context(), "cached:lamp")
+	gives(t, "false")(prices.Exists(t.Context(), "cached:lamp"), err)
 	gives(t, "set")("set", prices.Set(&cache.Item{Key: "cached:lamp", Value: 8, TTL: time.Second}))
 	eventually(t, "the price to expire", func() bool {
 		return errors.Is(prices.Get(t.Context(), "cached:lamp", &price), cache.ErrCacheMiss)

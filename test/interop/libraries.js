@@ -1,5 +1,5 @@
-// Runs connect-redis and Keyv with their defaults, and exits with an error if either misbehaves.
-// Usage: node libraries.js URL
+// Runs connect-redis and Keyv through all their methods, and exits with an error if either misbehaves.
+// Usage: node libraries.js URL KEYV-RECIPE
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import KeyvRedis from "@keyv/redis";
@@ -25,10 +25,26 @@ await untilGone(() => sessions.get("touched"));
 assert.deepEqual(await sessions.ids(), ["kept"]);
 await sessions.destroy("kept");
 assert.equal(await sessions.length(), 0);
+
+const many = Array.from({ length: 1001 }, (_, number) => `many${number}`);
+async function inBatches(items, act) {
+  for (let at = 0; at < items.length; at += 100) await Promise.all(items.slice(at, at + 100).map(act));
+}
+
+await inBatches(many, (id) => sessions.set(`{s}${id}`, lasting(hour)));
+await assert.rejects(sessions.all(), /too many keys/);
+await assert.rejects(sessions.clear(), /too many keys/);
+assert.equal((await sessions.ids()).length, 1001);
+await sessions.destroy("{s}many0");
+assert.equal((await sessions.all()).length, 1000);
+await sessions.clear();
+assert.equal(await sessions.length(), 0);
 client.destroy();
 
-const cache = new Keyv(new KeyvRedis(url));
-cache.on("error", assert.ifError);
+const openKeyv = new Function("Keyv", "KeyvRedis", "url", `return ${process.argv[3]}`).bind(null, Keyv, KeyvRedis);
+const cache = openKeyv(url);
+const errors = [];
+cache.on("error", (error) => errors.push(error));
 await cache.set("kept", { price: 7 }, hour);
 await cache.set("deleted", 1);
 await cache.set("brief", 2, 200);
@@ -37,6 +53,32 @@ await untilGone(() => cache.store.has("keyv:brief"));
 assert.equal(await cache.store.has("keyv:kept"), true);
 assert.equal(await cache.delete("deleted"), true);
 assert.deepEqual(await cache.get(["kept", "brief", "deleted"]), [{ price: 7 }, undefined, undefined]);
+assert.deepEqual([await cache.has("kept"), await cache.has("deleted")], [true, false]);
+assert.deepEqual((await cache.getRaw("kept")).value, { price: 7 });
+assert.deepEqual((await cache.getManyRaw(["kept"]))[0].value, { price: 7 });
+
+const keys = many.map((name) => `{k}${name}`);
+await inBatches(keys, (key) => cache.set(key, 1));
+const listed = async () => {
+  const found = new Set();
+  for await (const [key] of cache.iterator()) found.add(key);
+  return found.size;
+};
+assert.equal(await listed(), keys.length + 1);
 await cache.clear();
+assert.equal(await listed(), 0);
 assert.equal(await cache.get("kept"), undefined);
+assert.deepEqual(errors, []);
+
+await cache.set("kept", "old");
+await assert.rejects(cache.getMany(keys), /too many keys/);
+await assert.rejects(cache.setMany([{ key: "kept", value: "new" }]), /MULTI|transaction/i);
+for (const method of ["has", "hasMany", "delete", "deleteMany"]) {
+  await assert.rejects(cache[method](["kept", "deleted"]), /MULTI|transaction/i);
+}
+assert.equal(await cache.get("kept"), "old");
 await cache.disconnect();
+
+const strong = openKeyv(url.replace("//", "//default+strong:any@"));
+await assert.rejects(strong.clear(), /LEVEL/);
+await strong.disconnect();

@@ -5,7 +5,8 @@ import { LoggedOutError, parseError, removedUserError, TidemarkError } from "./e
 import type { Node } from "./node.js";
 import type { Bytes, Reply } from "./request.js";
 
-export const DIAL_TIMEOUT_MS = 1000;
+/** Allows for the four round trips of a secure login. A call meanwhile asks other nodes. */
+export const DIAL_TIMEOUT_MS = 3000;
 // A connection is given up when its node has owed a reply for the first of these,
 // and that attempt's TIMEOUT has been over for the second.
 export const SILENCE_LIMIT_MS = 3000;

@@ -1,0 +1,83 @@
+package interop
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/quayside/tidemark/internal/harness/dev"
+)
+
+// recipe returns the code with which the manual opens a library.
+func recipe(t *testing.T, library string) string {
+	manual, err := os.ReadFile("../../docs/clients.md")
+	row := regexp.MustCompile("(?m)^\\| " + regexp.QuoteMeta(library) + " \\| `([^`]+)`").FindSubmatch(manual)
+	if row == nil {
+		t.Fatalf("the manual has no recipe for %s: %v", library, err)
+	}
+	return string(row[1])
+}
+
+var clusterRecipes = []string{"go-redis, cluster", "ioredis, cluster", "node-redis, cluster", "redis-py 7, cluster"}
+
+// openByRecipe runs the manual's own code, or for Go checks that it has the same.
+func openByRecipe(t *testing.T, library, address, username string) driver {
+	const password = "any"
+	host, port, _ := net.SplitHostPort(address)
+	code, addresses := recipe(t, library), []string{address}
+	if strings.HasPrefix(library, "redis-py") {
+		return converse(t, "../../clients/python/.venv/bin/python", "recipe.py", code, host, port, username, password)
+	} else if !strings.HasPrefix(library, "go-redis") {
+		return converse(t, "node", "recipe.js", code, host, port, username, password)
+	}
+	if source, err := os.ReadFile("recipes_test.go"); !strings.Contains(string(source), code) {
+		t.Fatalf("this file lacks the manual's %s: %v", code, err)
+	}
+	if library == "go-redis" {
+		return driveGoRedis(t, redis.NewClient(&redis.Options{Addr: address, Username: username, Password: password, MaxRetries: -1}))
+	}
+	return driveGoRedis(t, redis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses, Username: username, Password: password, MaxRedirects: -1, ClusterStateReloadInterval: time.Second}))
+}
+
+// With no users, nothing else would show that a connection has not logged in.
+func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
+	const login = "default+strong"
+	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
+	for number, library := range append([]string{"go-redis", "ioredis", "node-redis", "redis-py"}, clusterRecipes...) {
+		t.Run(library, func(t *testing.T) {
+			link := startLossyLink(t, node)
+			send, key := openByRecipe(t, library, link.seed, login), fmt.Sprint("count:", number)
+			eventually(t, "a strong write", func() bool { return send("SET "+key+" 0") == "OK" })
+			expectError(t, send, "INCR "+key, "")
+			// What a library resends on a new connection goes ahead of this.
+			eventually(t, "a read", func() bool { return !strings.HasPrefix(send("GET "+key), "(error)") })
+			if logins := link.loginsOfIncrements(); !slices.Equal(logins, []string{login}) {
+				t.Errorf("the node got the INCR with the logins %q", logins)
+			}
+		})
+	}
+}
+
+// levelledClients opens each cluster recipe, and puts a level before every command. A node redirects no such command unasked.
+func levelledClients(t *testing.T, seed string) map[string]driver {
+	clients := map[string]driver{}
+	for _, library := range clusterRecipes {
+		send := openByRecipe(t, library, seed, "default+causal")
+		token := "-"
+		clients[strings.Trim(strings.Fields(library)[0], ",")+"/recipe"] = func(line string) string {
+			reply := send("CAUSAL " + token + " " + line)
+			if strings.HasPrefix(reply, "[") {
+				reply, token = cutToken(t, reply)
+			}
+			return reply
+		}
+	}
+	return clients
+}
