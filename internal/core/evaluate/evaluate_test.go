@@ -408,3 +408,17 @@ func TestDeletingMissingFieldsLeavesOnlySoManyTombstones(t *testing.T) {
 		t.Errorf("the key has %d tombstones", record.Elements())
 	}
 }
+
+func TestAKeyThatRegionsHaveFilledPastItsLimitRefusesOnlyToGrow(t *testing.T) {
+	const half = evaluate.MaxCollectionElements / 2
+	here, there := newRecord(), newRecord()
+	run(t, here, cell.Author{Stamp: 1}, onFields("HSET k", 0, half, " 1"))
+	run(t, here, cell.Author{Stamp: 2}, onFields("HSET k", half, 2*half, " 1"))
+	run(t, there, cell.Author{Origin: 1, Stamp: 2}, "HSET k theirs 1")
+	here.Merge(there.Beyond(here), hlc.Vector{})
+	for index, step := range [][2]string{{"HINCRBY k 0 1", "2"}, {"HSET k theirs 2", "0"}, {"HSET k new 1", "(error) ERR"}} {
+		if got := run(t, here, cell.Author{Stamp: hlc.Timestamp(3 + index)}, step[0]); !strings.HasPrefix(got, step[1]) {
+			t.Errorf("%s: got %s, want %s", step[0], got, step[1])
+		}
+	}
+}

@@ -48,11 +48,12 @@ func (e *extent) count(name string, element cell.Cell, sign int) {
 }
 
 // refusal returns the reply for a write that would take a key to this extent from another, or nil if it may.
+// Other regions' writes may have taken the key past a limit. One that makes that no worse is let through.
 func (e extent) refusal(before extent) []byte {
 	switch {
-	case e.live > MaxCollectionElements || e.liveBytes > command.MaxCollectionBytes:
+	case e.live > max(MaxCollectionElements, before.live) || e.liveBytes > max(command.MaxCollectionBytes, before.liveBytes):
 		return replyFull
-	// Other regions' writes may have taken the key past the count. One that adds no name makes that no worse.
+	// MaxMergedBytes rests on no log's writing beyond MaxKeptBytes. Each could otherwise trade all that it has for new bytes.
 	case e.kept > max(maxKeptElements, before.kept) || e.keptBytes > command.MaxKeptBytes:
 		return replyCrowded
 	}
@@ -64,14 +65,14 @@ func (w *Writer) admit(written keytype.Type, reply []byte) []byte {
 	before := extentOf(w.record)
 	// Most keys have room even if nothing is replaced, which spares a second look at their cells.
 	added, size := len(w.parts), table.SizeOf(w.parts...)
-	if atMost := (extent{before.live + added, before.liveBytes + size, before.kept + added, before.keptBytes + size}); atMost.refusal(before) != nil {
+	if atMost := (extent{before.live + added, before.liveBytes + size, before.kept + added, before.keptBytes + size}); atMost.refusal(w.excused(before)) != nil {
 		after := before
 		for _, part := range w.parts {
 			old := w.record.Cell(part.Name)
 			after.count(part.Name, old, -1)
 			after.count(part.Name, old.Merge(part.Cell), 1)
 		}
-		if refusal := after.refusal(before); refusal != nil {
+		if refusal := after.refusal(w.excused(before)); refusal != nil {
 			w.parts = nil
 			return refusal
 		}

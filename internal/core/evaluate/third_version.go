@@ -28,6 +28,14 @@ func (w *Writer) discardHidden(shown keytype.Type) {
 	}
 }
 
+// excused returns as much of a key's extent as a write may leave past the limits.
+func (w *Writer) excused(held extent) extent {
+	if w.beforeFourth() {
+		return extent{kept: held.kept}
+	}
+	return held
+}
+
 // beforeWriteInThird settles a deadline that a write's stamp has reached, whatever the write then does.
 func beforeWriteInThird(record *table.Record, stamp hlc.Timestamp) []cell.Part {
 	deadline := record.Deadline()
