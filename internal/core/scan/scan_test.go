@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/prefixes"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -157,6 +159,26 @@ func TestAScanMissesNoKeyWithItsPrefixAndCountsNoOther(t *testing.T) {
 		}
 		if found != want || steps != want {
 			t.Errorf("%d steps found %d of the %d keys that start %q", steps, found, want, prefix)
+		}
+	}
+}
+
+// Rights are judged by a pattern's start, so that must be true of every match, and must not stop at a quoted byte.
+func TestEveryMatchBeginsWithItsPatternsStart(t *testing.T) {
+	if start := prefixes.OfPattern([]byte(`shop\[7\]:*`)); string(start) != "shop[7]:" {
+		t.Errorf("the start is %q", start)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	word := func() (drawn []byte) {
+		for range random.IntN(5) {
+			drawn = append(drawn, `a*?[]\`[random.IntN(6)])
+		}
+		return drawn
+	}
+	for range 200_000 {
+		pattern, key := word(), word()
+		if matched, _ := Matches(pattern, key); matched && !bytes.HasPrefix(key, prefixes.OfPattern(pattern)) {
+			t.Fatalf("%q matches %q, whose start is %q", key, pattern, prefixes.OfPattern(pattern))
 		}
 	}
 }

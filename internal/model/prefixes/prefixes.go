@@ -51,8 +51,12 @@ func (s Set) Within(start []byte) (beginnings [][]byte) {
 
 // OfPattern returns what all the keys that match a pattern of Redis's begin with.
 func OfPattern(pattern []byte) []byte {
-	if special := bytes.IndexAny(pattern, `*?[\`); special >= 0 {
-		return pattern[:special]
+	var start []byte
+	for ; len(pattern) > 0 && !bytes.ContainsAny(pattern[:1], "*?["); pattern = pattern[1:] {
+		if pattern[0] == '\\' && len(pattern) > 1 {
+			pattern = pattern[1:]
+		}
+		start = append(start, pattern[0])
 	}
-	return pattern
+	return start
 }
