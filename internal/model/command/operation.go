@@ -102,6 +102,18 @@ func (o Operation) WeakOnly() bool { return o.has(weakOnly) }
 // ImportsCells reports whether the operation writes a backup's cells.
 func (o Operation) ImportsCells() bool { return o == Import || o == ImportMembers }
 
+// MembersCounted returns how many members a write names, if its reply counts those that it found or did not. A set's
+// members are its value, so a user who may not read gets this in place of that reply.
+func (c *Command) MembersCounted() (named int, counts bool) {
+	switch c.Operation {
+	case MemberAdd, MemberRemove, SortedRemove:
+		return len(c.Arguments), true
+	case SortedAdd:
+		return len(c.Arguments) / 2, true
+	}
+	return 0, false
+}
+
 // KeyType returns the type that the operation belongs to, or None if it belongs to them all.
 func (o Operation) KeyType() keytype.Type { return table[o].keyType }
 

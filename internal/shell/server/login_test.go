@@ -213,3 +213,11 @@ func TestStrongOnlyKeysRefuseWeakerWrites(t *testing.T) {
 		"SET stock:1 5", "STRONG stock:1…",
 	)
 }
+
+func TestAUserWhoMayOnlyWriteCannotTestASetForAMember(t *testing.T) {
+	g := guard(start(t, Limits{}, func(call Call) { call.Done(command.Response{Reply: []byte(":0\r\n")}) }))
+	g.dialAs("shop").script(
+		"SADD log:1 a b", "2", "SREM log:1 a", "1", "ZADD log:1 1 a 2 b", "2", "CAUSAL - ZREM log:1 a", "[1 …",
+		"SADD cart:1 a b", "0", "ZREM cart:1 a", "0",
+	)
+}

@@ -114,6 +114,8 @@ func (o *output) writeReply(writer *bufio.Writer, c *call) {
 	}
 	if c.request.Shape == command.OK {
 		writer.Write(replyOK)
+	} else if named, counts := c.request.MembersCounted(); counts && c.user != nil && !c.user.Read.Cover(c.request.Key) {
+		writer.Write(resp.AppendInteger(writer.AvailableBuffer(), int64(named)))
 	} else if c.resp3 {
 		writeAsRESP3(writer, c.request.Shape, c.response.Reply)
 	} else {
