@@ -29,6 +29,7 @@ func (e *Exchange) tickReconcile() {
 			e.answer(region)
 			e.excuseGap(region)
 			e.checkEpoch(&e.remotes[region])
+			e.wantStrays(&e.remotes[region])
 		}
 	}
 }
@@ -141,6 +142,16 @@ func (e *Exchange) lacksStrays(r *remote) (lacks bool) {
 		lacks = lacks || r.streams[origin].Strays > max(0, e.Machine.Position(origin).Strays)
 	}
 	return lacks
+}
+
+// wantStrays has each stream close up to where a region found strays in it. They are not copied before that,
+// and an idle origin has no other reason to go so far.
+func (e *Exchange) wantStrays(r *remote) {
+	for origin := range hlc.Region(hlc.Regions) {
+		if theirs := &r.streams[origin]; theirs.Strays > max(0, e.Machine.Position(origin).Strays) {
+			e.Frontier.Want(origin, theirs.StrayedAt)
+		}
+	}
 }
 
 // checkEpoch acts on what another region says of this one's stream, once this one is adding to it again.
