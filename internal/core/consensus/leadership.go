@@ -46,8 +46,10 @@ type leading struct {
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	staysUntil     time.Duration // a leaver that has led in a laggard's place does not hand over before then
-	catchUp        catchUp
-	applied        map[topology.NodeID]report
+	// diskSlowThrough is how far it had applied when its own disk was last slow.
+	diskSlowThrough uint64
+	catchUp         catchUp
+	applied         map[topology.NodeID]report
 }
 
 // noteLeader follows a change of term or leader.
@@ -161,10 +163,17 @@ const Hiccup = 5 * time.Second
 // this one is unwell or leaving, to any that is neither.
 func (g *Group) handOver() {
 	m := g.member
+	if g.slowOwnDisk() > 0 {
+		m.leading.diskSlowThrough = g.Applied().Index
+	}
 	candidates, needed, patience := g.config.Roster[:g.config.Seats], peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
 	if g.Peers.Health(g.self) != peers.Unwell && !g.Leaving() {
 		if g.slowQuorumTrip() > 0 || (g.config.Occupied != nil && g.config.Occupied()) {
 			return // a mere preference is not worth a slow election, or lost work
+		}
+		if g.Applied().Index <= m.leading.diskSlowThrough && candidates[0] != g.self {
+			g.Nudge() // an idle disk forgets that it is slow, and a write finds out for less than an election does
+			return
 		}
 		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
 		candidates = slices.DeleteFunc(candidates, g.busyCatchingUp)

@@ -160,12 +160,11 @@ func (s *streams) noteRevealed(origin hlc.Region, stamp hlc.Timestamp, number ui
 }
 
 // step returns as much of frontier as one entry should apply, after one that had previous.
-// A backlog is revealed a little at a time, so that requests are served in between.
-func (s *streams) step(previous, frontier hlc.Vector) hlc.Vector {
-	const mostRevealed = 1024 // of each stream
+// A backlog is revealed a little at a time, so that requests are served in between: so many writes of each stream.
+func (s *streams) step(previous, frontier hlc.Vector, mostRevealed int) hlc.Vector {
 	for _, origin := range s.region.Others() {
 		position, count := &s.positions[origin], 0
-		if position.Number-position.RevealedNumber <= mostRevealed {
+		if position.Number-position.RevealedNumber <= uint64(mostRevealed) {
 			continue
 		}
 		s.queues[origin].Read(max(position.Revealed, previous[origin]), func(stamp hlc.Timestamp, _ []byte) bool {

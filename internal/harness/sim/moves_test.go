@@ -23,6 +23,7 @@ func (s scene) mustChangeMap(change placement.Change) (made bool) {
 	made = s.changeMap(change)
 	for _, holder := range s.machines(s.Map.Holders(0)) {
 		if !made {
+			s.Sleep(20 * time.Millisecond) // a holder refuses at once by its own map, which may lack the last change
 			s.askForChange(holder, change, &made)
 		}
 	}

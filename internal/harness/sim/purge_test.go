@@ -11,7 +11,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/wire"
-	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Each weaker write found nothing left to remove, since a lost write had just removed it.
@@ -218,7 +217,7 @@ func TestAPurgeThatIsInterruptedInItsRewriteGoesOn(t *testing.T) {
 		heal()
 		s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
 		leader, second, _ := s.cast(ap)
-		stagedLittle := func(m *regional.Machine) bool { return m.Tainted() && m.Unsaved() < table.EntryEffort/2 }
+		stagedLittle := func(m *regional.Machine) bool { return m.Tainted() && !m.Outcome().Deferred }
 		for s.leaderIs(ap, 0, stagedLittle) {
 			s.Sleep(20 * time.Microsecond)
 		}

@@ -1,6 +1,10 @@
 package table
 
-import "github.com/quayside/tidemark/internal/storage/disk"
+import (
+	"math"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
 
 // Partial reports whether the disk may have something of the table that the cache lacks.
 // Until then there is no need to look ahead.
@@ -8,6 +12,14 @@ func (t *Table) Partial() bool { return t.coldFrom != nil || t.dropped }
 
 // MayReadDisk reports whether any use of the table could wait for its rows, or for a layer's.
 func (t *Table) MayReadDisk() bool { return t.Partial() || t.folding.mayReadDisk() }
+
+// RoomAhead returns about how many light keys can be fetched together, and all be kept.
+func (t *Table) RoomAhead() int {
+	if !t.Partial() {
+		return math.MaxInt
+	}
+	return t.cache.budget / lightBytes
+}
 
 // Expect starts to fetch what a write to a key is about to need. Of a large collection only the caller can tell
 // that. It then returns a record that avoids the disk, to be used as the write will and then told to ExpectMissed.
