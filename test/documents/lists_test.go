@@ -7,14 +7,29 @@ import (
 	"testing"
 )
 
+const markedBug = `known\.Bug\(t, "(\w+)"`
+
 func TestTheKnownIssuesAreThoseThatTestsAreMarkedWith(t *testing.T) {
 	t.Chdir("../..")
 	marked, listed := map[string]bool{}, map[string]bool{}
-	eachMatch(t, ".", "_test.go", `known\.Bug\(t, "(\w+)"`, func(_, id string) { marked[id] = true })
+	eachMatch(t, ".", "_test.go", markedBug, func(_, id string) { marked[id] = true })
 	eachMatch(t, "docs", "known-issues.md", `(?m)^### (\w+)$`, func(_, id string) { listed[id] = true })
 	if !maps.Equal(marked, listed) {
 		t.Errorf("tests are marked with %v, and docs/known-issues.md lists %v",
 			slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+	}
+}
+
+func TestTheREADMEHasALineForEachKnownIssue(t *testing.T) {
+	t.Chdir("../..")
+	open, lines := map[string]bool{}, map[string]bool{}
+	eachMatch(t, ".", "_test.go", markedBug, func(_, id string) { open[id] = true })
+	eachMatch(t, "docs", "known-issues.md", `(?m)^\| ([A-Z]\w+) \|`, func(_, id string) { open[id] = true })
+	eachMatch(t, "README.md", ".md", `(?m)^- \*\*([A-Z]\d\w*)\*\* \S`, func(_, id string) { lines[id] = true })
+	for id := range open {
+		if !lines[id] {
+			t.Errorf("README.md's known issues lack the line `- **%s** What happens.`", id)
+		}
 	}
 }
 
