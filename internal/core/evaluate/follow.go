@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/storage/disk"
@@ -22,10 +23,11 @@ import (
 //  2. New entries are given in the order of their ids. Each is stamped above all that its writer had seen, so that
 //     order is causal, and COUNT may stop anywhere.
 //  3. Every origin's position moves up to where the scan stopped, so that no stretch is passed over twice for it. It
-//     never moves past that origin's latest entry here, since others may be on their way, and it never moves back.
+//     never moves past what this copy has of that origin, since more may be on its way.
 //  4. A key that has expired moves nothing, since an extension may yet bring its entries back.
-//  5. A region that has lost entries may stamp new ones behind them. So a position does move back, once for each
-//     such loss, as follow_epochs.go says.
+//  5. A loss of writes can put entries behind a position. The cursor then starts again, as follow_epochs.go says.
+//  6. So can a restore that is under way. To a cursor that is beyond the restored entries, one is new if the write that
+//     restored it is. If COUNT stops among those, the cursor goes back there, and so gives the later entries again.
 
 var (
 	replyBadCursor    = errorReply(command.ErrFollowCursor.Class, command.ErrFollowCursor.Message)
@@ -36,19 +38,41 @@ var (
 // stretch is the positions from first to last.
 type stretch struct{ first, last uint64 }
 
+// scan is one call's view of a thread.
+type scan struct {
+	trails   *table.Trails
+	restored table.Restored
+	cursor   command.FollowCursor
+	// overtook means that entries have been restored behind the cursor.
+	overtook bool
+}
+
+func newScan(record *table.Record, cursor command.FollowCursor) scan {
+	restored := record.Restored()
+	overtook := isBeyond(&cursor, restored.Written) && slices.Max(cursor.Positions[:]) > restored.Last
+	return scan{record.Trails(), restored, cursor, overtook}
+}
+
+func isBeyond(cursor *command.FollowCursor, position uint64) bool {
+	return position > cursor.Positions[position%table.Origins]
+}
+
 // appendStretches lists where there may be new entries, in the order of the stretches' starts.
-func appendStretches(stretches []stretch, trails *table.Trails, cursor command.FollowCursor) []stretch {
-	for origin, trail := range trails {
-		if trail.Latest > cursor.Positions[origin] {
-			stretches = append(stretches, stretch{trail.NextAfter(cursor.Positions[origin]), trail.Latest})
+func (s *scan) appendStretches(stretches []stretch) []stretch {
+	if s.overtook {
+		stretches = append(stretches, stretch{0, s.restored.Last})
+	}
+	for origin, trail := range s.trails {
+		if trail.Latest > s.cursor.Positions[origin] {
+			stretches = append(stretches, stretch{trail.NextAfter(s.cursor.Positions[origin]), trail.Latest})
 		}
 	}
 	slices.SortFunc(stretches, func(a, b stretch) int { return cmp.Compare(a.first, b.first) })
 	return stretches
 }
 
-// Follow is Read for XFOLLOW. The epochs must be those of the copy that has the record, and no older than it.
-func Follow(buffer []byte, record *table.Record, c *command.Command, epochs *Epochs) []byte {
+// Follow is Read for XFOLLOW. The history must be that of the copy that has the record, as of the same moment.
+func Follow(buffer []byte, record *table.Record, c *command.Command, history *History) []byte {
 	record = shown(record)
 	if !c.Operation.Accepts(heldType(record)) {
 		return replyWrongType
@@ -57,42 +81,72 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, epochs *Epo
 	if !ok {
 		return replyBadCursor
 	}
-	trails := record.Trails()
-	placed := epochs.place(&cursor, trails)
-	if !placed {
-		return replyOtherHistory
+	if !history.place(&cursor, record.Vector()) {
+		if history.Stale {
+			return replyOtherHistory
+		}
+		cursor = command.FollowCursor{Detailed: history.Detailed}
 	}
-	entries := newEntries(record, trails, cursor, c.Number)
-	stoppedAt := uint64(math.MaxUint64)
-	if len(entries) > 0 && int64(len(entries)) == c.Number {
-		stoppedAt = table.PositionOf(entries[len(entries)-1].Name)
+	s := newScan(record, cursor)
+	entries, stoppedAt := s.newEntries(record, c.Number)
+	var seen hlc.Vector
+	if *s.trails != (table.Trails{}) {
+		seen = record.Vector()
+		s.advance(stoppedAt, history, seen)
 	}
-	for origin, trail := range trails {
-		epochs.advance(&cursor, origin, min(stoppedAt, trail.Latest))
-	}
-	reply := resp.AppendBulk(resp.AppendArray(buffer, 2), cursor.AppendText(make([]byte, 0, 64), c.Key))
+	history.noteIn(&s.cursor, seen)
+	reply := resp.AppendBulk(resp.AppendArray(buffer, 2), s.cursor.AppendText(make([]byte, 0, 64), c.Key))
 	return appendEntries(reply, entries)
 }
 
 // newEntries returns the first so many, or all if that is negative.
-func newEntries(record *table.Record, trails *table.Trails, cursor command.FollowCursor, most int64) []cell.Part {
-	var entries []cell.Part
+//
+// It does not stop among the entries that were added during a restore. A position there would leave some of the restore's
+// writes beyond it, and the cursor would go round for ever.
+func (s *scan) newEntries(record *table.Record, most int64) (entries []cell.Part, stoppedAt uint64) {
+	stoppedAt = math.MaxUint64
 	keepIfNew := func(entry cell.Part) bool {
 		position := table.PositionOf(entry.Name)
-		if position > cursor.Positions[position%table.Origins] {
-			entries = append(entries, entry)
+		if !isBeyond(&s.cursor, position) && !(s.overtook && isBeyond(&s.cursor, table.WrittenAt(entry.Cell))) {
+			return true
 		}
-		return int64(len(entries)) != most
+		entries = append(entries, entry)
+		duringRestore := s.restored.Last < position && position < s.restored.Written
+		if most > 0 && int64(len(entries)) >= most && !duringRestore {
+			stoppedAt = position
+		}
+		return stoppedAt == math.MaxUint64
 	}
 	var scannedTo uint64
-	for _, next := range appendStretches(make([]stretch, 0, table.Origins), trails, cursor) {
-		if next.last >= scannedTo && int64(len(entries)) != most {
+	for _, next := range s.appendStretches(make([]stretch, 0, table.Origins+1)) {
+		if next.last >= scannedTo && stoppedAt == math.MaxUint64 {
 			start := table.NameAt(max(next.first, scannedTo))
 			scannedTo = next.last + 1
 			record.ScanEntries(start, table.NameAt(scannedTo), disk.Ascending, keepIfNew)
 		}
 	}
-	return entries
+	return entries, stoppedAt
+}
+
+// advance moves the positions past what has been given. Seen is the key's vector.
+func (s *scan) advance(stoppedAt uint64, history *History, seen hlc.Vector) {
+	amongRestored := stoppedAt <= s.restored.Last
+	for origin, trail := range s.trails {
+		position := &s.cursor.Positions[origin]
+		if amongRestored && s.overtook {
+			*position = min(*position, stoppedAt)
+		}
+		*position = max(*position, min(stoppedAt, trail.Latest))
+		if origin >= hlc.Regions || !s.cursor.Detailed || amongRestored || trail.Latest > stoppedAt {
+			continue
+		}
+		// The region has no more entries here. So its position can go on to its reach, which then needs no rounding.
+		through := min(seen[origin], history.Streams[origin].Shown)
+		*position = max(*position, uint64(through)*table.Origins)
+		if s.restored.Written%table.Origins == uint64(origin) {
+			*position = max(*position, s.restored.Written)
+		}
+	}
 }
 
 func followCost(record *table.Record, c *command.Command) time.Duration {
@@ -101,7 +155,8 @@ func followCost(record *table.Record, c *command.Command) time.Duration {
 		return whole
 	}
 	cursor, _ := command.ParseFollowCursor(c.Arguments[0], c.Key)
-	stretches := appendStretches(make([]stretch, 0, table.Origins), record.Trails(), cursor)
+	s := newScan(record, cursor)
+	stretches := s.appendStretches(make([]stretch, 0, table.Origins+1))
 	if len(stretches) == 0 || length == 0 {
 		return 0
 	}

@@ -5,69 +5,105 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// A follower may have had entries that their region has since lost. If those were stamped by a fast clock, the
-// region's next epoch starts behind the cursor. So a cursor names the epoch that each region's position is in.
+// A cursor's positions rest on every write to its key that its copies had: the entries, the publications that brought
+// the strong ones, and the removals of those that it passed over. If one of these is lost, an entry can come to lie
+// behind a position, as a new one or as one that is no longer removed. All of them are in the regions' streams. So a
+// cursor says how far it reaches into each stream, and in which epoch, and a copy checks that against its own history.
 //
-//  1. All that was kept of an epoch is before the start of the next. A position beyond that start goes back to it,
-//     and is then in the next epoch. It has had nothing of that one, so no entry is given twice.
-//  2. A copy that does not know the cursor's epoch is usually just behind. It then has nothing beyond the position,
-//     and leaves that alone.
-//  3. If it does have more, either it or the cursor is of a history that was given up, or the epoch is long
-//     forgotten. It goes on from the position.
-//  4. A stale copy may itself have been given up, so it refuses rather than act on 1 or 3.
+//  1. The cursor holds if each of its epochs is the present one, or was kept as far as it reaches.
+//  2. An unknown epoch may be one that the copy has yet to hear of, if it is another region's, and is further on both
+//     in time and in number. The cursor then keeps it, to be judged later.
+//  3. A write that was lost and has come back may lie anywhere, so the count of those must be the same.
+//  4. A cursor that does not hold starts again. Nothing says which entries the lost writes had removed.
+//  5. A stale copy may itself have been given up, so it refuses rather than act on 4.
 
-// Epochs is what a copy knows of the histories of the regions' streams.
-type Epochs struct {
-	// Starts has those of the epochs that each stream remembers, in order. An epoch's writes are stamped above it.
-	Starts [hlc.Regions][]hlc.Timestamp
+// History is what a copy knows of the regions' streams.
+type History struct {
+	Streams [hlc.Regions]StreamHistory
+	// Strays counts the writes that their regions lost, and that came back by way of a table.
+	Strays int64
+	// Detailed means that every node can read such a cursor, and that the table notes restores.
+	Detailed bool
 	// Stale means that the copy does not keep up with its log, and so may have missed a recovery.
 	Stale bool
 }
 
-// place brings a cursor into this copy's history, and reports whether it could.
-func (e *Epochs) place(cursor *command.FollowCursor, trails *table.Trails) bool {
-	for region, tag := range cursor.Epochs {
-		position := cursor.Positions[region]
-		begun := e.begunBy(region, position)
-		index := len(begun) - 1
-		for index >= 0 && command.TagOf(begun[index]) != tag {
-			index--
+// StreamHistory is one region's part of a History.
+type StreamHistory struct {
+	// Epochs has those that are remembered, up to the present one. Forgotten counts those before them.
+	Epochs    []Epoch
+	Forgotten int
+	// Shown is the time up to which the copy has all of the stream's writes in its table.
+	Shown hlc.Timestamp
+	// Own means that the copy is in this region.
+	Own bool
+	// Struck means that the others have gone on without the region, whose present epoch may then never be ended.
+	Struck bool
+}
+
+// Epoch says up to what time one's writes were kept as they were made. For the present one that is hlc.Never.
+type Epoch struct{ Name, Kept hlc.Timestamp }
+
+func (s *StreamHistory) tagAt(index int, cursor *command.FollowCursor) command.EpochTag {
+	return cursor.TagOf(s.Epochs[index].Name, s.Forgotten+index)
+}
+
+// find returns how much was kept of a cursor's epoch. The zero tag is for restored entries, which are of no epoch.
+func (h *History) find(cursor *command.FollowCursor, region int) (kept hlc.Timestamp, known bool) {
+	stream, tag := &h.Streams[region], cursor.Epochs[region]
+	if tag == (command.EpochTag{}) {
+		return hlc.Never, true
+	}
+	for index, epoch := range stream.Epochs {
+		if stream.tagAt(index, cursor) == tag {
+			return epoch.Kept, true
 		}
-		overshot := index >= 0 && index+1 < len(begun)
-		parted := index < 0 && position != 0 && trails[region].Latest > position
-		if e.Stale && (overshot || parted) {
+	}
+	return 0, false
+}
+
+// place reports whether a cursor holds, and if so makes it detailed where that can be. Seen is the vector of its key.
+func (h *History) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
+	allKnown := true
+	for region, reach := range cursor.Reach {
+		stream := &h.Streams[region]
+		kept, known := h.find(cursor, region)
+		awaited := !known && !stream.Own && reach > stream.Shown &&
+			cursor.MayFollow(region, stream.Forgotten+len(stream.Epochs)-1)
+		givenUp := stream.Struck && cursor.StampOf(region) > max(stream.Shown, seen[region])
+		if reach > kept && !awaited || givenUp {
 			return false
 		}
-		if overshot {
-			next := begun[index+1]
-			cursor.Positions[region] = uint64(next) * table.Origins
-			cursor.Epochs[region] = command.TagOf(next)
+		allKnown = allKnown && known
+	}
+	if cursor.Detailed {
+		return cursor.Strays == byte(h.Strays)
+	}
+	if cursor.Detailed = h.Detailed && allKnown; cursor.Detailed {
+		for region := range cursor.Reach {
+			h.tag(cursor, region)
 		}
 	}
 	return true
 }
 
-// advance moves an origin's position up to one in this copy's history, unless it is there already.
-func (e *Epochs) advance(cursor *command.FollowCursor, origin int, position uint64) {
-	if position <= cursor.Positions[origin] {
-		return
+// noteIn records that a cursor which has been placed now rests on the writes in a vector too.
+func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector) {
+	cursor.Strays = byte(h.Strays)
+	for region, before := range cursor.Reach {
+		cursor.RaiseReach(region, seen[region])
+		if _, known := h.find(cursor, region); known && cursor.Reach[region] > before {
+			h.tag(cursor, region)
+		}
 	}
-	cursor.Positions[origin] = position
-	if origin >= hlc.Regions {
-		return
-	}
-	var epoch hlc.Timestamp
-	if begun := e.begunBy(origin, position); len(begun) > 0 {
-		epoch = begun[len(begun)-1]
-	}
-	cursor.Epochs[origin] = command.TagOf(epoch)
 }
 
-// begunBy returns the starts of a region's epochs, up to that which a position is in by its time.
-func (e *Epochs) begunBy(region int, position uint64) []hlc.Timestamp {
-	count, _ := slices.BinarySearch(e.Starts[region], hlc.Timestamp(position/table.Origins)+1)
-	return e.Starts[region][:count]
+// tag names the first epoch that was kept as far as the cursor reaches.
+func (h *History) tag(cursor *command.FollowCursor, region int) {
+	stream := &h.Streams[region]
+	if index := slices.IndexFunc(stream.Epochs, func(e Epoch) bool { return e.Kept >= cursor.Reach[region] }); index >= 0 {
+		cursor.Epochs[region] = stream.tagAt(index, cursor)
+	}
 }

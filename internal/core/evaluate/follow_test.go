@@ -26,7 +26,7 @@ type thread struct {
 	version version.Number
 	clock   hlc.Timestamp
 	writer  evaluate.Writer
-	epochs  evaluate.Epochs
+	history evaluate.History
 	scanned int             // by the latest command
 	removed map[string]bool // ids, unless nil
 }
@@ -94,7 +94,7 @@ func (k *thread) receive(origin cell.Origin, count int) {
 
 func (k *thread) answer(record *table.Record, c *command.Command) []byte {
 	if c.Operation == command.ThreadFollow {
-		return evaluate.Follow(nil, record, c, &k.epochs)
+		return evaluate.Follow(nil, record, c, &k.history)
 	}
 	return evaluate.Read(nil, record, c)
 }
@@ -183,49 +183,6 @@ func TestAnEntryThatWasPassedAsATombstoneDoesNotComeLate(t *testing.T) {
 		if got := append(ahead.follow(&cursor, ""), behind.follow(&cursor, "")...); len(got) != 1 {
 			t.Errorf("the question came after its answer: %v", got)
 		}
-	}
-}
-
-func TestACursorGoesBackOnceToTheStartOfALaterEpoch(t *testing.T) {
-	struck, behind, recovered := newThread(t, version.Third), newThread(t, version.Third), newThread(t, version.Third)
-	first := struck.clock
-	kept := struck.entry(0)
-	struck.clock += 2e6
-	lost := struck.entry(0)
-	struck.record().Merge([]cell.Part{kept, lost}, hlc.Vector{})
-	struck.epochs.Starts[0] = []hlc.Timestamp{first}
-	struck.epochs.Stale = true
-	behind.record().Merge([]cell.Part{kept}, hlc.Vector{})
-	behind.epochs = struck.epochs
-	recovered.record().Merge([]cell.Part{kept}, hlc.Vector{})
-	recovered.epochs.Starts[0] = []hlc.Timestamp{first, first + 1000, first + 2000}
-	for _, start := range recovered.epochs.Starts[0][1:] {
-		recovered.clock = start
-		recovered.receive(0, 2)
-	}
-
-	cursor := "0"
-	got := struck.follow(&cursor, "")
-	for range 6 {
-		got = append(got, recovered.follow(&cursor, " COUNT 1")...)
-		got = append(got, behind.follow(&cursor, "")...)
-		reply := struck.answer(struck.record(), struck.parse("XFOLLOW k "+cursor))
-		if !bytes.HasPrefix(reply, []byte("-BEHIND")) {
-			t.Fatalf("the copy that was given up answers %q", reply)
-		}
-	}
-	want := slices.Insert(idsIn(recovered.read("XRANGE k - +")), 1, evaluate.EntryID(lost.Name))
-	if !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-
-	// The cursor's own epoch may be given up too.
-	behind.clock += 5000
-	behind.epochs = evaluate.Epochs{}
-	behind.epochs.Starts[0] = []hlc.Timestamp{first, behind.clock}
-	behind.receive(0, 1)
-	if got := append(behind.follow(&cursor, ""), behind.follow(&cursor, "")...); len(got) != 1 {
-		t.Errorf("a rival history gave %v, and not its one new entry", got)
 	}
 }
 
@@ -345,7 +302,7 @@ func BenchmarkThreads(b *testing.B) {
 			for b.Loop() {
 				record := k.table.Peek(follow.Key)
 				evaluate.ReadCost(record, follow)
-				evaluate.Follow(buffer, record, follow, &k.epochs)
+				evaluate.Follow(buffer, record, follow, &k.history)
 			}
 		})
 		b.Run(fmt.Sprint("XADD+XTRIM/", length), func(b *testing.B) {

@@ -130,15 +130,6 @@ func (p Position) Named(lineage *Lineage) History { return History{lineage.value
 // Lineage returns that of an origin's stream here.
 func (s *streams) Lineage(origin hlc.Region) *Lineage { return s.lineages[origin] }
 
-// AppendEpochs lists those that an origin's stream here remembers, up to the one that it bears. Each is named by a
-// time that is later than the one before it, and than all that was kept of that.
-func (s *streams) AppendEpochs(epochs []hlc.Timestamp, origin hlc.Region) []hlc.Timestamp {
-	for _, ended := range s.lineages[origin].value().endings {
-		epochs = append(epochs, ended.epoch)
-	}
-	return append(epochs, s.positions[origin].Epoch)
-}
-
 // History returns that of an origin's stream here.
 func (s *streams) History(origin hlc.Region) History {
 	return s.positions[origin].History(s.lineages[origin])

@@ -52,10 +52,22 @@ func (r *Replica) seesAcrossGap(request *command.Request) bool {
 	return request.SeesRegion() && r.regional.HasGap(r.region)
 }
 
+// followsAcrossGap reports whether a request's cursor could pass the place of an entry that is only in the agreed state.
+func (r *Replica) followsAcrossGap(request *command.Request) bool {
+	if request.Operation != command.ThreadFollow {
+		return false
+	}
+	_, anyOpen := r.regional.Gaps()
+	return anyOpen && r.regional.SpansGap(r.regional.Record(request.Key).Vector())
+}
+
 // pastAtStake returns the past that a request must be sure of. Any region's lost history may have offered an orphan.
 func (r *Replica) pastAtStake(request *command.Request) hlc.Vector {
 	if r.mayRepeatAnOrphan(request) || r.seesAcrossGap(request) {
 		return hlc.Vector{hlc.Never, hlc.Never, hlc.Never}
+	}
+	if r.followsAcrossGap(request) {
+		return request.Past.Vector.Join(r.regional.Record(request.Key).Vector())
 	}
 	return request.Past.Vector
 }
@@ -63,7 +75,7 @@ func (r *Replica) pastAtStake(request *command.Request) hlc.Vector {
 // gapMayHide reports whether the region may lack a strong write to the request's key that its token names, or an orphan that it repeats.
 func (r *Replica) gapMayHide(request *command.Request) bool {
 	spansGap := request.NeedsPast() && r.regional.SpansGap(request.Past.Vector)
-	spansGap = spansGap || r.seesAcrossGap(request)
+	spansGap = spansGap || r.seesAcrossGap(request) || r.followsAcrossGap(request)
 	if !spansGap && !r.mayRepeatAnOrphan(request) {
 		return false
 	}

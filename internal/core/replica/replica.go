@@ -195,7 +195,7 @@ type Replica struct {
 
 	overdueAtZero atomic.Uint64 // see shareOverdue
 
-	epochs evaluate.Epochs // reused from one XFOLLOW to the next
+	followed evaluate.History // reused from one XFOLLOW to the next
 }
 
 // progress changes whenever something that calls wait for may have happened.

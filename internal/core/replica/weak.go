@@ -89,11 +89,12 @@ func (r *Replica) replyTo(c *command.Command, record *table.Record) []byte {
 	if c.Operation != command.ThreadFollow {
 		return evaluate.ReadAt(r.expiryTime(), record, c)
 	}
-	for origin, starts := range r.epochs.Starts {
-		r.epochs.Starts[origin] = r.regional.AppendEpochs(starts[:0], hlc.Region(origin))
+	r.regional.TellHistory(&r.followed)
+	for _, origin := range r.region.Others() {
+		r.followed.Streams[origin].Struck = r.agreed.AwaitsVetting(origin)
 	}
-	r.epochs.Stale = !r.KeepsUp()
-	return evaluate.Follow(nil, record, c, &r.epochs)
+	r.followed.Stale = !r.KeepsUp()
+	return evaluate.Follow(nil, record, c, &r.followed)
 }
 
 // answer returns the response to a request that was evaluated here, on a state with this vector.
@@ -102,8 +103,15 @@ func (r *Replica) answer(request *command.Request, reply []byte, seen hlc.Vector
 }
 
 func (r *Replica) mayRead(request *command.Request) bool {
-	return r.Serving() && r.confirmed(request) && (request.Level == command.Eventual || r.covers(request)) &&
-		r.freshEnough(request) && r.mayPin(request)
+	return r.Serving() && r.confirmed(request) && r.hasEnoughFor(request) && r.freshEnough(request) && r.mayPin(request)
+}
+
+// hasEnoughFor holds an eventual read to no token, but its cursor must not pass a gap either.
+func (r *Replica) hasEnoughFor(read *command.Request) bool {
+	if read.Level == command.Eventual {
+		return !r.followsAcrossGap(read) || !r.gapMayHide(read)
+	}
+	return r.covers(read)
 }
 
 // covers reports whether the key's state here includes every write to it in the request's token.
@@ -132,6 +140,9 @@ func (r *Replica) serveRead(c *Call) bool {
 		return r.serveUnconfirmed(c)
 	case c.Step == command.ReadPinned:
 		r.whenCovered(c, func() { r.fetchAndRead(c) })
+	case r.regionalLog.Leads() && c.Level == command.Eventual && !r.hasEnoughFor(c.Request):
+		r.sweepKey(c)
+		r.when(c, func() { r.fetchAndRead(c) }, func() *command.Error { return r.lacks(c.Request) })
 	case r.regionalLog.Leads():
 		r.Counters["reads that waited at the leader"]++
 		r.whenCovered(c, func() { r.fetchAndRead(c) })

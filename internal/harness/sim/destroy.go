@@ -107,5 +107,5 @@ func (r *run) withhold(region, deprived hlc.Region) (release func()) {
 func (r *run) noteDestruction(region hlc.Region, struck ...*world.Machine) {
 	r.NoteDestruction(region, struck...)
 	r.regions[region].destroyed = true
-	r.abandonedHistory = true
+	r.abandonedHistory, r.everAbandoned = true, true
 }

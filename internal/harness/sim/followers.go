@@ -23,9 +23,10 @@ type inbox struct {
 
 type follower struct {
 	cursor string
-	given  map[string]int // the place of each id in all that it has got
+	given  map[string]int // the latest place of each id in all that it has got
+	count  int
 	// skipped has the ids that it lacked after a whole reply, although its token named them.
-	// They must have been removed.
+	// They must have been removed. If that removal is lost, they must be given by the end.
 	skipped map[string]bool
 }
 
@@ -34,7 +35,7 @@ func (r *run) startFollowers() {
 	for _, box := range r.inboxes {
 		box.seenBy = map[string][]string{}
 		for range 2 {
-			box.followers = append(box.followers, &follower{"0", map[string]int{}, map[string]bool{}})
+			box.followers = append(box.followers, &follower{cursor: "0", given: map[string]int{}, skipped: map[string]bool{}})
 		}
 	}
 	r.work(func() { r.writeToInbox(pick(r.Random, r.inboxes...)) })
@@ -125,15 +126,24 @@ func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 	reply := replyOf(response)
 	f.cursor = reply.Items[0].Text
 	for _, id := range idsIn(reply.Items[1]) {
-		if f.given[id] > 0 {
+		if f.given[id] > 0 && !r.cursorsMayRestart() {
 			r.Failf("XFOLLOW gave an entry twice", "%s of %s", id, box.key)
 			return
 		}
-		place := len(f.given) + 1
-		f.given[id] = place
+		if f.given[id] > 0 {
+			r.Counters["simulator: entries followed again"]++
+		}
+		if r.everAbandoned {
+			delete(f.skipped, id)
+		}
+		f.count++
+		f.given[id] = f.count
 		r.Counters["simulator: entries followed"]++
 	}
 }
+
+// cursorsMayRestart reports whether a copy may be unable to prove that nothing which a cursor rests on was lost.
+func (r *run) cursorsMayRestart() bool { return r.everAbandoned || r.AnyEpochEnded() }
 
 // noteFollowedAfter is for a response with no COUNT, to a request with the token of a read.
 func (r *run) noteFollowedAfter(box *inbox, f *follower, read, response command.Response) {
@@ -170,6 +180,9 @@ func (r *run) judgeFollower(box *inbox, f *follower, left []string) {
 	}
 	var early []string
 	for id, place := range f.given {
+		if r.cursorsMayRestart() && !slices.Contains(left, id) {
+			continue // its causes may have been given again since it was removed
+		}
 		if slices.ContainsFunc(box.seenBy[id], func(cause string) bool { return f.given[cause] > place }) {
 			early = append(early, id)
 		}

@@ -115,7 +115,7 @@ func TestAFollowerGetsTheEntriesThatAreStampedBehindALostOne(t *testing.T) {
 		next := s.visit(eu).ask(causal, "XADD chat * text new")
 		s.expect(next < lost, "%s is not behind %s", next, lost)
 		s.settlesOn("XLEN chat", "2")
-		f.gets(s.in(us)[0], "new")
+		f.gets(s.in(us)[0], "kept new")
 		f.gets(s.in(eu)[0], "")
 	})
 }

@@ -150,7 +150,7 @@ func (l *loss) writeAndLose() (heal func(), lost bool) {
 		machine.ReplaceDisk(earlier.of(machine))
 		l.restored[machine.ID] = true
 	}
-	l.abandonedHistory = true
+	l.abandonedHistory, l.everAbandoned = true, true
 	heal()
 	heal = l.cutOffRegion()
 	l.switchOnLater(l.pair...)

@@ -1,9 +1,12 @@
 package command
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
+	"slices"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -11,66 +14,147 @@ import (
 // ErrFollowCursor refuses a cursor that XFOLLOW did not give for the key.
 var ErrFollowCursor = Errorf(Invalid, "invalid cursor; send 0, or a cursor that XFOLLOW gave for this key")
 
+const cursorOrigins = hlc.Regions + 1
+
 // FollowCursor says how much of a thread has been given. It is no token: nothing waits for it, so a forged one
 // misleads only its sender.
 type FollowCursor struct {
 	// Positions has, for each region and for the strong log, the one up to which that origin's entries have been given.
-	Positions [hlc.Regions + 1]uint64
-	// Epochs names the epoch of each region's stream that its position is in.
+	Positions [cursorOrigins]uint64
+	// Reach is how much of each region's stream the positions rest on, and Epochs names the epoch that had that much.
+	Reach  hlc.Vector
 	Epochs [hlc.Regions]EpochTag
+	// Strays is the low byte of the count of lost writes that had come back to the shard.
+	Strays byte
+	// Detailed is false before version.Fourth. The text then has no Strays, and no Reach beyond the positions.
+	Detailed bool
 }
 
 // EpochTag is enough of an epoch's name to tell it from the few others that a stream remembers.
 type EpochTag [3]byte
 
-// TagOf returns an epoch's tag.
-func TagOf(epoch hlc.Timestamp) EpochTag {
+// TagOf returns the tag of an epoch that follows so many others. In a detailed cursor it begins with that number.
+func (c *FollowCursor) TagOf(epoch hlc.Timestamp, number int) EpochTag {
+	if c.Detailed {
+		return EpochTag{byte(number), byte(epoch >> 8), byte(epoch)}
+	}
 	return EpochTag{byte(epoch >> 16), byte(epoch >> 8), byte(epoch)}
 }
 
-// Clients keep cursors, so another layout needs another first byte.
-const (
-	followCursorLayout = 1
-	followCursorBytes  = 1 + 8*len(FollowCursor{}.Positions) + hlc.Regions*len(EpochTag{}) + crc32.Size
-)
+// MayFollow reports whether the cursor's epoch in a region may come after the one with a number.
+func (c *FollowCursor) MayFollow(region, number int) bool {
+	return !c.Detailed || int8(c.Epochs[region][0]-byte(number)) > 0
+}
 
-var cursorText = base64.RawURLEncoding.Strict()
+// StampOf returns the time of an origin's position.
+func (c *FollowCursor) StampOf(origin int) hlc.Timestamp {
+	return hlc.Timestamp(c.Positions[origin] / cursorOrigins)
+}
+
+// The text has two bytes for a reach: a power of two, and how many steps of that size it is beyond its position.
+const stepBits = 10
+
+func (c *FollowCursor) stepOf(region int) (power int) {
+	return max(0, bits.Len64(uint64(c.Reach[region]-c.StampOf(region)))-(stepBits-1))
+}
+
+// RaiseReach takes a region's reach up to its position and to a time, and then to the next time that the text can hold.
+// That adds under 0.4% of its distance from the position.
+func (c *FollowCursor) RaiseReach(region int, to hlc.Timestamp) {
+	reach := &c.Reach[region]
+	if !c.Detailed {
+		*reach = c.StampOf(region)
+		return
+	}
+	*reach = max(*reach, to, c.StampOf(region))
+	for step := hlc.Timestamp(1) << c.stepOf(region); *reach%step != 0; step = 1 << c.stepOf(region) {
+		*reach += step - *reach%step
+	}
+}
+
+// cursorLayout is a form of the text. Clients keep cursors, so another form needs another first byte.
+type cursorLayout struct {
+	first                              byte
+	positionBytes, checksumBytes, size int
+}
+
+var (
+	plainLayout    = cursorLayout{first: 1, positionBytes: 8, checksumBytes: 4, size: 46}
+	detailedLayout = cursorLayout{first: 2, positionBytes: 7, checksumBytes: 3, size: 48}
+	cursorText     = base64.RawURLEncoding.Strict()
+)
 
 // AppendText writes the cursor as clients see it. Its checksum covers the key.
 func (c FollowCursor) AppendText(text, key []byte) []byte {
-	packed := append(make([]byte, 0, followCursorBytes), followCursorLayout)
+	layout := plainLayout
+	if c.Detailed && slices.Max(c.Positions[:])>>(8*detailedLayout.positionBytes) == 0 {
+		layout = detailedLayout
+	}
+	packed := append(make([]byte, 0, 48), layout.first)
 	for _, position := range c.Positions {
-		packed = binary.BigEndian.AppendUint64(packed, position)
+		packed = appendLowBytes(packed, position, layout.positionBytes)
 	}
 	for _, tag := range c.Epochs {
 		packed = append(packed, tag[:]...)
 	}
-	packed = binary.BigEndian.AppendUint32(packed, cursorChecksum(key, packed))
-	return cursorText.AppendEncode(text, packed)
+	if layout == detailedLayout {
+		for region := range c.Reach {
+			c.RaiseReach(region, 0)
+			power := c.stepOf(region)
+			steps := c.Reach[region]>>power - c.StampOf(region)>>power
+			packed = binary.BigEndian.AppendUint16(packed, uint16(power)<<stepBits|uint16(steps))
+		}
+		packed = append(packed, c.Strays)
+	}
+	return cursorText.AppendEncode(text, append(packed, layout.checksum(key, packed)...))
 }
 
 // ParseFollowCursor reads what AppendText wrote for the same key, or "0".
 func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
-	if len(text) != cursorText.EncodedLen(followCursorBytes) {
+	layout := plainLayout
+	if c.Detailed = len(text) == cursorText.EncodedLen(detailedLayout.size); c.Detailed {
+		layout = detailedLayout
+	}
+	if len(text) != cursorText.EncodedLen(layout.size) {
 		return c, string(text) == "0"
 	}
 	packed, err := cursorText.AppendDecode(nil, text)
-	if err != nil || len(packed) != followCursorBytes || packed[0] != followCursorLayout {
+	if err != nil || len(packed) != layout.size || packed[0] != layout.first {
 		return c, false
 	}
 	rest := packed[1:]
+	take := func(count int) (number uint64) {
+		for _, next := range rest[:count] {
+			number = number<<8 | uint64(next)
+		}
+		rest = rest[count:]
+		return number
+	}
 	for origin := range c.Positions {
-		c.Positions[origin] = binary.BigEndian.Uint64(rest)
-		rest = rest[8:]
+		c.Positions[origin] = take(layout.positionBytes)
 	}
 	for region := range c.Epochs {
-		c.Epochs[region] = EpochTag(rest)
+		c.Epochs[region], c.Reach[region] = EpochTag(rest), c.StampOf(region)
 		rest = rest[len(EpochTag{}):]
 	}
-	const checked = followCursorBytes - crc32.Size
-	return c, binary.BigEndian.Uint32(packed[checked:]) == cursorChecksum(key, packed[:checked])
+	if c.Detailed {
+		for region, reach := range c.Reach {
+			beyond := hlc.Timestamp(take(2))
+			power, steps := beyond>>stepBits, beyond%(1<<stepBits)
+			c.Reach[region] = min((reach>>power+steps)<<power, hlc.Max)
+		}
+		c.Strays = byte(take(1))
+	}
+	return c, bytes.Equal(rest, layout.checksum(key, packed[:len(packed)-len(rest)]))
 }
 
-func cursorChecksum(key, packed []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, packed)
+func (l cursorLayout) checksum(key, packed []byte) []byte {
+	sum := crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, packed)
+	return appendLowBytes(nil, uint64(sum), l.checksumBytes)
+}
+
+func appendLowBytes(packed []byte, number uint64, count int) []byte {
+	var whole [8]byte
+	binary.BigEndian.PutUint64(whole[:], number)
+	return append(packed, whole[len(whole)-count:]...)
 }

@@ -105,6 +105,21 @@ func (t *Trails) decode(r *wire.Reader) {
 	}
 }
 
+// Restored says where a thread's restored entries are. They keep their old ids, so they can come behind any other
+// entry. But each has the stamp and origin of the write that restored it, which is later than all of them.
+type Restored struct {
+	// Last is the greatest of their positions, and Written the greatest of their writes'. Both are zero if there are none.
+	Last, Written uint64
+}
+
+// WrittenAt returns the position of the write that made an entry's cell. Only for a restored entry is it not its own.
+func WrittenAt(entry cell.Cell) uint64 { return uint64(entry.Stamp())*Origins + uint64(entry.Origin()) }
+
+func (s Restored) encode(w *wire.Writer) {
+	w.Uint(s.Last)
+	w.Uint(s.Written)
+}
+
 // trailsState says how a head has come by its trails.
 type trailsState uint8
 
@@ -121,6 +136,8 @@ const (
 type threadIndex struct {
 	state  trailsState
 	trails Trails
+	// restored is kept from version.Fourth on, beside stored trails.
+	restored Restored
 	// No live entry has a position before liveFrom. It is only cached, and zero until a scan has raised it.
 	liveFrom uint64
 }
@@ -129,12 +146,18 @@ func (x *threadIndex) encode(w *wire.Writer) {
 	if x.state == trailsStored {
 		x.trails.encode(w)
 	}
+	if x.restored != (Restored{}) {
+		x.restored.encode(w)
+	}
 }
 
 func (x *threadIndex) decode(r *wire.Reader) {
 	if r.More() {
 		x.state = trailsStored
 		x.trails.decode(r)
+	}
+	if r.More() {
+		x.restored = Restored{r.Uint(), r.Uint()}
 	}
 }
 
@@ -143,6 +166,7 @@ func (x *threadIndex) pack(w *wire.Writer) {
 	w.Uint(x.liveFrom)
 	if x.state != trailsUnknown {
 		x.trails.encode(w)
+		x.restored.encode(w)
 	}
 }
 
@@ -151,6 +175,7 @@ func (x *threadIndex) unpack(r *wire.Reader) {
 	x.liveFrom = r.Uint()
 	if x.state != trailsUnknown {
 		x.trails.decode(r)
+		x.restored = Restored{r.Uint(), r.Uint()}
 	}
 }
 
@@ -172,7 +197,14 @@ func (r *Record) indexEntry(name string, entry cell.Cell) {
 	if x.state != trailsUnknown {
 		x.trails.add(position)
 	}
+	notesRestores := x.state == trailsStored && r.table.logVersion != nil && *r.table.logVersion >= version.Fourth
+	if notesRestores && entry.Live() && WrittenAt(entry) > position {
+		x.restored = Restored{max(x.restored.Last, position), max(x.restored.Written, WrittenAt(entry))}
+	}
 }
+
+// Restored returns where the thread's restored entries are.
+func (r *Record) Restored() Restored { return r.thread.restored }
 
 // KnowsTrails reports whether Trails would return without a scan of the whole thread.
 func (r *Record) KnowsTrails() bool { return r.thread.state != trailsUnknown || !r.hasEntries() }

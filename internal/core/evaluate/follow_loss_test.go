@@ -1,0 +1,208 @@
+package evaluate_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+// newCopy returns a thread whose streams are all in one epoch.
+func newCopy(t testing.TB, logVersion version.Number, epoch hlc.Timestamp) *thread {
+	k := newThread(t, logVersion)
+	k.history.Detailed = logVersion >= version.Fourth
+	for region := range k.history.Streams {
+		k.history.Streams[region].Epochs = []evaluate.Epoch{{}, {Name: epoch, Kept: hlc.Never}}
+	}
+	return k
+}
+
+// show merges a write that a region's stream has at a time.
+func (k *thread) show(region int, stamp hlc.Timestamp, parts ...cell.Part) {
+	var vector hlc.Vector
+	vector[region], k.history.Streams[region].Shown = stamp, stamp
+	k.record().Merge(parts, vector)
+}
+
+func (k *thread) add(region int) cell.Part {
+	entry := k.entry(cell.Origin(region))
+	k.show(region, k.clock, entry)
+	return entry
+}
+
+func (k *thread) recover(region int) {
+	k.clock++
+	stream := &k.history.Streams[region]
+	stream.Epochs[len(stream.Epochs)-1].Kept = stream.Shown
+	stream.Epochs = append(stream.Epochs, evaluate.Epoch{Name: k.clock, Kept: hlc.Never})
+}
+
+// restore imports entries in the first region, as one write.
+func (k *thread) restore(entries []cell.Part) {
+	k.clock += 300
+	var parts []cell.Part
+	for _, entry := range entries {
+		parts = append(parts, cell.Part{Name: entry.Name, Cell: cell.Cell{}.Set(cell.Author{Stamp: k.clock}, entry.Cell.Value())})
+	}
+	k.show(0, k.clock, parts...)
+}
+
+func (k *thread) drain(cursor *string, count int) (all []string) {
+	for range 1000 {
+		got := k.follow(cursor, fmt.Sprint(" COUNT ", count))
+		if len(got) == 0 {
+			return all
+		}
+		all = append(all, got...)
+	}
+	k.Fatal("the follower never comes to the end")
+	return nil
+}
+
+func (k *thread) expectAll(got []string) {
+	k.Helper()
+	if want := idsIn(k.read("XRANGE k - +")); !slices.Equal(got, want) {
+		k.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func TestACursorStartsAgainOnceAfterALoss(t *testing.T) {
+	for _, logVersion := range []version.Number{version.Third, version.Fourth} {
+		struck, behind, recovered := newCopy(t, logVersion, 1), newCopy(t, logVersion, 1), newCopy(t, logVersion, 1)
+		for _, k := range []*thread{struck, behind, recovered} {
+			k.add(0)
+		}
+		struck.clock += 2e6
+		struck.add(0)
+		struck.history.Stale = true
+		for range 2 {
+			recovered.recover(0)
+			recovered.add(0)
+		}
+
+		cursor := "0"
+		struck.follow(&cursor, "")
+		var got []string
+		for range 6 {
+			got = slices.Concat(got, recovered.follow(&cursor, " COUNT 1"), behind.follow(&cursor, ""))
+		}
+		recovered.expectAll(got)
+		if reply := struck.answer(struck.record(), struck.parse("XFOLLOW k "+cursor)); !bytes.HasPrefix(reply, []byte("-BEHIND")) {
+			t.Errorf("the copy that was given up answers %q", reply)
+		}
+
+		// The cursor's own epoch may be given up too.
+		behind.clock += 5000
+		behind.recover(0)
+		behind.add(0)
+		behind.expectAll(behind.drain(&cursor, 1))
+	}
+}
+
+// COUNT stops the follower before the removal's place in its stream, but after the removed entry's in the thread.
+func TestAPagingFollowerGetsAnEntryWhoseRemovalWasLost(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		lost, kept := newCopy(t, version.Fourth, 1), newCopy(t, version.Fourth, 1)
+		var entries []cell.Part
+		for range 12 {
+			region := random.IntN(hlc.Regions)
+			lost.clock += 1 << random.IntN(36)
+			entries = append(entries, lost.add(region))
+			kept.show(region, lost.clock, entries[len(entries)-1])
+		}
+		removed, remover := entries[random.IntN(3)], random.IntN(hlc.Regions)
+		removed.Cell = removed.Cell.Retract()
+		lost.show(remover, lost.clock+1, removed)
+		cursor := "0"
+		lost.follow(&cursor, fmt.Sprint(" COUNT ", 1+random.IntN(12)))
+		kept.recover(remover)
+		kept.expectAll(kept.drain(&cursor, 1+random.IntN(5)))
+	}
+}
+
+func TestAFollowerGetsALostEntryThatComesBackBehindIt(t *testing.T) {
+	k, cursor := newCopy(t, version.Fourth, 1), "0"
+	stray := k.entry(0)
+	k.recover(0)
+	k.add(0)
+	k.follow(&cursor, "")
+	k.record().Merge([]cell.Part{stray}, hlc.Vector{})
+	k.history.Strays++
+	k.expectAll(k.drain(&cursor, 1))
+}
+
+func TestACursorFromVersion3GoesOnWhereItWas(t *testing.T) {
+	k, cursor := newCopy(t, version.Third, 0x123456), "0"
+	k.add(0)
+	k.recover(0)
+	k.add(1)
+	got := k.follow(&cursor, "")
+	if want := "AQAZlFyiYgSwABmUXKJiCWUAAAAAAAAAAAAAAAAAAAAAEjRWEjRWAAAAd0DY8g"; cursor != want {
+		t.Errorf("the cursor is %s, where version 3 gave %s", cursor, want)
+	}
+	k.version, k.history.Detailed, k.history.Strays = version.Fourth, true, 3
+	k.add(0)
+	k.expectAll(append(got, k.drain(&cursor, 1)...))
+}
+
+func TestACursorThatIsKeptAcrossARestoreStartsAgain(t *testing.T) {
+	old, restored, cursor := newCopy(t, version.Fourth, 1), newCopy(t, version.Fourth, 2), "0"
+	backup := []cell.Part{old.add(1), old.add(2)}
+	old.show(1, old.clock+1, cell.Part{Name: backup[0].Name, Cell: backup[0].Cell.Retract()})
+	old.follow(&cursor, "")
+	restored.clock += 1e6
+	restored.restore(backup)
+	restored.expectAll(restored.drain(&cursor, 1))
+}
+
+func TestAFollowerMissesNothingWhileARestoreRuns(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		k, cursor := newCopy(t, version.Fourth, 1), "0"
+		var backup []cell.Part
+		for range 20 {
+			backup = append(backup, k.entry(cell.Origin(random.IntN(4))))
+		}
+		hasWriter, count := seed%3 > 0, []int{1, 3, 1000}[random.IntN(3)]
+		var got []string
+		for page := range slices.Chunk(backup, 1+random.IntN(6)) {
+			k.restore(page)
+			for range random.IntN(8) {
+				if hasWriter && random.IntN(4) == 0 {
+					k.add(random.IntN(hlc.Regions))
+				}
+				got = append(got, k.follow(&cursor, fmt.Sprint(" COUNT ", count))...)
+			}
+		}
+		got = append(got, k.drain(&cursor, count)...)
+		if hasWriter {
+			slices.SortFunc(got, func(a, b string) int {
+				all := idsIn(k.read("XRANGE k - +"))
+				return slices.Index(all, a) - slices.Index(all, b)
+			})
+		}
+		if hasWriter && count < 1000 {
+			got = slices.Compact(got)
+		}
+		k.expectAll(got)
+		k.expectAll(k.drain(new("0"), count))
+	}
+}
+
+// The copy is behind the cursor in time, but has had as many epochs.
+func TestACursorFromARivalEpochWithAFastClockStartsAgain(t *testing.T) {
+	lost, rival, cursor := newCopy(t, version.Fourth, 1), newCopy(t, version.Fourth, 1), "0"
+	lost.clock += 3e8
+	for _, k := range []*thread{lost, rival} {
+		k.recover(0)
+		k.add(0)
+		k.expectAll(k.drain(&cursor, 1))
+	}
+}

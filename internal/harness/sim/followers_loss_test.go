@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+)
+
+func TestAFollowerGetsAnEntryWhoseRemovalWasLost(t *testing.T) {
+	t.Parallel()
+	for _, removal := range []string{"XDEL chat ID", "XTRIM chat MAXLEN 0", "DEL chat"} {
+		t.Run(removal, func(t *testing.T) {
+			stageWith(t, 1, sized(3, 1), func(s scene) {
+				f, moderator := s.subscribe(), s.visit(ap)
+				question := s.visit(us).ask(strong, "XADD chat * text question")
+				s.Sleep(time.Second)
+				heal := s.isolate(s.in(ap)...)
+				moderator.gets(causal, strings.Replace(removal, "ID", question, 1), "1")
+				f.gets(moderator.machine, "")
+				s.Sleep(time.Second)
+				s.destroy(ap, emptyDisks)
+				heal()
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.visit(us).ask(strong, "XADD chat * text answer")
+				s.settlesOn("XLEN chat", "2")
+				f.gets(s.in(us)[0], "question answer")
+				f.gets(s.in(ap)[0], "")
+			})
+		})
+	}
+}
+
+// One follower comes back while the struck region is still away, and the other after its purge.
+func TestAFollowerGetsAnEntryWhoseStrongRemovalWasGivenUp(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		early, late := s.subscribe(), s.subscribe()
+		question := s.visit(us).ask(causal, "XADD chat * text question")
+		heal := s.loseWithAP(true, func() {
+			moderator := s.visit(ap)
+			moderator.gets(strong, "XDEL chat "+question, "1")
+			early.gets(moderator.machine, "")
+			late.gets(moderator.machine, "")
+		})
+		early.gets(s.in(us)[0], "question")
+		heal()
+		s.settlesOn("XLEN chat", "1")
+		s.awaitHealthy("stuck: a node does not become ready")
+		late.gets(s.in(ap)[0], "question")
+		early.gets(s.in(ap)[0], "")
+	})
+}
+
+func TestAFollowerGetsNewEntriesThoughItsWholeEpochWasLost(t *testing.T) {
+	stageWith(t, 1, sized(3, 1), func(s scene) {
+		f, writer := s.subscribe(), s.visit(ap)
+		writer.ask(causal, "XADD chat * text old")
+		s.Sleep(time.Second)
+		heal := s.restartAlone(ap, (*world.Machine).Backup, 5*time.Minute)
+		s.trust(ap)
+		writer.ask(causal, "XADD chat * text lost")
+		f.gets(writer.machine, "old lost")
+		s.cutPower(s.in(ap)...)
+		s.Sleep(time.Second)
+		heal()
+		s.destroy(ap, emptyDisks)
+		s.settlesOn("XLEN chat", "1")
+		s.visit(ap).ask(causal, "XADD chat * text new")
+		s.settlesOn("XLEN chat", "2")
+		f.gets(s.in(us)[0], "old new")
+		f.gets(s.in(ap)[0], "")
+	})
+}
+
+// The strong log alone has the first entry, and its sweep comes to the other keys first.
+func TestAFollowerGetsAnEntryThatComesBackFromTheStrongLog(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		f, healAP, writer := s.subscribe(), s.splitRegion(ap), s.visit(us)
+		s.Together(20, func(client int) {
+			for index := range 100 {
+				s.visit(us).ask(strong, fmt.Sprint("INCR other-", client, "-", index))
+			}
+		})
+		writer.ask(causal, "XADD chat * text first")
+		writer.gets(strong, "XLEN chat", "1")
+		s.Sleep(time.Second)
+		s.restartOn(us, emptyDisks)
+		s.restartOn(eu, emptyDisks)
+		healAP()
+		writer = s.visit(us)
+		s.Until(recoveryBound, func() bool { return writer.ask(eventual, "INCR probe") == "1" })
+		s.visitAt(writer.machine).ask(eventual, "XADD chat * text second")
+		s.Together(2, func(index int) {
+			if index == 0 {
+				f.gets(writer.machine, "first second")
+				return
+			}
+			got := s.visitAt(writer.machine).ask(eventual, "XFOLLOW chat 0")
+			s.expect(strings.Contains(got, "first"), "an eventual follower got %s", got)
+		})
+	})
+}
+
+func TestARecoveryThatLosesNothingRepeatsNoEntry(t *testing.T) {
+	stageWith(t, 2, sized(3, 1), func(s scene) {
+		f := s.subscribe()
+		addAndFollow := func(text string) {
+			writer := s.visit(ap)
+			writer.ask(causal, "XADD chat * text "+text)
+			writer.ask(causal, "XTRIM chat MAXLEN 2")
+			f.gets(writer.machine, text)
+			for _, machine := range s.Machines {
+				f.gets(machine, "")
+			}
+		}
+		addAndFollow("first")
+		s.restartOn(ap, (*world.Machine).Backup)
+		s.awaitHealthy("stuck: a node does not become ready")
+		addAndFollow("rebooted")
+		s.Sleep(time.Second)
+		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
+		s.trust(ap)
+		addAndFollow("trusted")
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+		addAndFollow("healed")
+		s.Sleep(time.Second)
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		addAndFollow("emptied")
+	})
+}
