@@ -122,7 +122,7 @@ func TestAHeldCommandIsAuthorizedAgainAtItsTurn(t *testing.T) {
 	waiting := <-first
 	g.config.Guard.Enforce(&access.Policy{Users: access.Users{}})
 	describe(waiting)
-	client.expect("CAUSAL…", "(error) NOAUTH…", "(error) NOAUTH…")
+	client.expect("(error) NOAUTH…", "(error) NOAUTH…", "(error) NOAUTH…")
 }
 
 // The weaker ones are more than a connection may have unanswered.

@@ -57,7 +57,7 @@ func (c *connection) authorize(request *command.Request) *command.Error {
 	return refusal
 }
 
-// reauthorize checks a bare command again, if the policy has changed while it was held.
+// reauthorize checks a call again, if the policy has changed since it was read.
 func (c *call) reauthorize(policy *access.Policy) *command.Error {
 	if policy == c.policy {
 		return nil

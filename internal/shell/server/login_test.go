@@ -221,3 +221,17 @@ func TestAUserWhoMayOnlyWriteCannotTestASetForAMember(t *testing.T) {
 		"SADD cart:1 a b", "0", "ZREM cart:1 a", "0",
 	)
 }
+
+// A read can end long after it was let in: it may wait for its token, or be run again when a slow client makes room.
+func TestAReadThatEndsAfterItsUserWasRemovedTellsNothing(t *testing.T) {
+	for _, line := range []string{"EVENTUAL - GET cart:1", "EVENTUAL - MGET cart:1", "GET cart:1"} {
+		held := make(chan Call, 1)
+		g := guard(start(t, Limits{}, func(call Call) { held <- call }))
+		shop := g.dialAs("shop")
+		shop.send(line)
+		call := <-held
+		g.config.Guard.Enforce(&access.Policy{Users: access.Users{}})
+		describe(call)
+		shop.expect("(error) NOAUTH…")
+	}
+}

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
@@ -30,4 +32,23 @@ func TestAStalledBackendsCallsAreFailedOnceAndInOrder(t *testing.T) {
 	if reply, err := client.replies.Read(); err != nil || reply.Kind != resp.Array || !strings.Contains(string(reply.Elements[0].Bytes), "patient") {
 		t.Errorf("the next reply is %+v, %v", reply, err)
 	}
+}
+
+func TestBareCommandsDoNotEachWaitOutTheSameToken(t *testing.T) {
+	held := make(chan Call, 4)
+	client := start(t, Limits{}, func(call Call) {
+		if key := string(call.Request.Key); key == "first" || key == "marker" {
+			held <- call
+		} else {
+			describe(call)
+		}
+	}).dial()
+	client.send("GET first", "GET k", "SET k v", "CAUSAL - GET marker")
+	calls := []Call{<-held, <-held} // so all four have been read
+	time.Sleep(defaultTimeout)
+	for _, call := range calls {
+		call.Done(command.Response{Error: command.Errorf(command.Behind, "not yet")})
+	}
+	client.expect(slices.Repeat([]string{"(error) BEHIND not yet"}, 4)...)
+	client.script("GET k", "CAUSAL k…")
 }

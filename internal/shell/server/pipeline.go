@@ -242,8 +242,11 @@ func (p *pipeline) finish(c *call, response command.Response) {
 		return
 	}
 	p.session.noteWaits(c)
-	if c.request.Block > 0 {
-		response = c.afterBlock(response)
+	// However a read was held up, it must not show what was written after its user lost the right.
+	if !c.request.Operation.Writes() {
+		if refusal := c.reauthorize(p.server.config.Guard.Policy()); refusal != nil {
+			response = command.Response{Error: refusal}
+		}
 	}
 	switch bytes := replyBytes(response); {
 	case c.request.Operation.Writes():
@@ -316,6 +319,7 @@ func (p *pipeline) conclude(c *call, response command.Response) {
 		}
 	}
 	if !c.prefixed {
+		p.session.noteOutcome(c)
 		p.concludeBare(&c.response)
 	}
 	if p.pending >= p.server.config.Limits.Pending && p.hasPlace() {

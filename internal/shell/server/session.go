@@ -24,6 +24,11 @@ type session struct {
 	advancing bool
 	// cold is how many more commands will start with a prefetch (prefetch.go).
 	cold int
+	// startedAt is when the latest held call had its turn, on the server's clock.
+	startedAt time.Duration
+	// behind is the latest refusal of a call that had long waited for the session's token, and behindAt its time.
+	behind   *command.Error
+	behindAt time.Duration
 }
 
 func (s *session) idle() bool { return !s.busy && !s.advancing && len(s.held) == 0 }
@@ -117,6 +122,7 @@ func (p *pipeline) advance() {
 			p.advanceAfterRest(s.held[0].party)
 			return
 		}
+		s.startedAt = began
 		p.startHeld(s.takeHeld())
 	}
 	s.advancing = false
@@ -149,6 +155,9 @@ func (p *pipeline) startHeld(c *call) {
 	refusal := c.reauthorize(config.Guard.Policy())
 	if refusal == nil {
 		refusal = p.session.renew(config.Tokens)
+	}
+	if refusal == nil {
+		refusal = p.session.shareWait(c)
 	}
 	if refusal != nil {
 		p.conclude(c, command.Response{Error: refusal})
