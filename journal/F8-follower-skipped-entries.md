@@ -35,5 +35,5 @@ A cursor has 64 characters in place of 62, and a restored thread's row about 16 
 **What is left.** An entry whose removal was lost is given only once the loss is known: when its region has recovered, or is struck. A cursor from version 3 does not say which removals it has passed, so it is protected only from its next call at version 4.
 
 **Tests.** `sim/followers_loss_test.go` and `evaluate/follow_loss_test.go` have one for each row, with the mutants `follow-…`, and `TestARecoveryThatLosesNothingRepeatsNoEntry` guards the other side.
-`TestAFollowerGetsTheEntriesThatAreStampedBehindALostOne`, and `TestACursorStartsAgainOnceAfterALoss` in place of `TestACursorGoesBackOnceToTheStartOfALaterEpoch`, now demand the whole stream again, once.
+`TestAFollowerGetsTheEntriesThatAreStampedBehindALostOne`, and `TestACursorStartsAgainOnceAfterALoss` in place of `TestACursorGoesBackOnceToTheStartOfALaterEpoch`, now demand the whole stream again, once. So does `TestTheProgramRestoresIntoALargerCluster`, of the old cluster's cursor.
 The seeds' oracle allows repeats once an epoch has ended. Once copies have been destroyed it lets a skipped entry come later, but demands it by the end.

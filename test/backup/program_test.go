@@ -64,6 +64,7 @@ func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
 		want = append(want, patiently(t, original, "CAUSAL", read...))
 	}
 	end, entries := follow(t, original, "0")
+	var newEnd string
 	tidemark(t, true, "Backed up 5 keys", "backup", "--dir", source.Dir(), folder)
 	tidemark(t, false, "is not empty", "backup", "--dir", source.Dir(), folder)
 	tidemark(t, true, "The backup is whole: 5 keys", "restore", "--check", folder)
@@ -89,19 +90,20 @@ func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
 				t.Errorf("%q at %s gives %.60q, want %.60q", read, node.Name, got, want[index])
 			}
 		}
-		newEnd, restored := follow(t, node.Address, "0")
-		if restored != entries {
-			t.Errorf("a follower at %s gets %s, want %s", node.Name, restored, entries)
-		}
-		for _, cursor := range []string{end, newEnd} {
+		// The old cluster's cursor may have passed an entry that was removed after the backup, so it starts again.
+		for _, start := range []string{"0", end} {
+			cursor, restored := follow(t, node.Address, start)
+			if newEnd = cursor; restored != entries {
+				t.Errorf("a follower from %s at %s gets %s, want %s", start, node.Name, restored, entries)
+			}
 			if _, again := follow(t, node.Address, cursor); again != "[]" {
 				t.Errorf("the cursor %s at %s gives %s again", cursor, node.Name, again)
 			}
 		}
 	}
 	added := patiently(t, nodes[0].Address, "CAUSAL", "XADD", "thread", "*", "says", "more")
-	if _, got := follow(t, nodes[0].Address, end); got != "[["+added+" [says more]]]" {
-		t.Errorf("the old cluster's cursor gives %s after the entry %s", got, added)
+	if _, got := follow(t, nodes[0].Address, newEnd); got != "[["+added+" [says more]]]" {
+		t.Errorf("the cursor that started again gives %s after the entry %s", got, added)
 	}
 	if got := patiently(t, nodes[11].Address, "STRONG", "INCREX", "stock", "BYINT", "-5", "LBOUND", "0"); got != "[0 -5]" {
 		t.Errorf("taking all the stock gave %s", got)
