@@ -175,11 +175,13 @@ func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
 func TestAnEntryThatWasPassedAsATombstoneDoesNotComeLate(t *testing.T) {
 	for _, logVersion := range []version.Number{version.Purges, version.Third} {
 		ahead, behind := newThread(t, logVersion), newThread(t, logVersion)
+		cursor := "0"
+		ahead.receive(2, 1) // so that the thread has stored trails
+		ahead.follow(&cursor, "")
 		question, answer := ahead.entry(0), ahead.entry(1)
 		behind.record().Merge([]cell.Part{question, answer}, hlc.Vector{})
 		question.Cell = question.Cell.Retract()
 		ahead.record().Merge([]cell.Part{question, answer}, hlc.Vector{})
-		cursor := "0"
 		if got := append(ahead.follow(&cursor, ""), behind.follow(&cursor, "")...); len(got) != 1 {
 			t.Errorf("the question came after its answer: %v", got)
 		}
