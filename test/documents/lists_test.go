@@ -31,6 +31,11 @@ func TestTheREADMEHasALineForEachKnownIssue(t *testing.T) {
 			t.Errorf("README.md's known issues lack the line `- **%s** What happens.`", id)
 		}
 	}
+	for id := range lines {
+		if !open[id] {
+			t.Errorf("README.md lists %s, which has no marked test and no row in docs/known-issues.md", id)
+		}
+	}
 }
 
 // An operator searches the table for what status has printed, so its quotations must stay exact.
