@@ -45,11 +45,10 @@ type leading struct {
 	answersDueAt   time.Duration // when a slow quorum can have answered the first heartbeat
 	beatAt         time.Duration
 	handedOverAt   time.Duration
-	staysUntil     time.Duration // a leaver that has led in a laggard's place does not hand over before then
-	// diskSlowThrough is how far it had applied when its own disk was last slow.
-	diskSlowThrough uint64
-	catchUp         catchUp
-	applied         map[topology.NodeID]report
+	staysUntil     time.Duration                 // a leaver that has led in a laggard's place does not hand over before then
+	slowWrites     map[topology.NodeID]slowWrite // of the members whose last write was one
+	catchUp        catchUp
+	applied        map[topology.NodeID]report
 }
 
 // noteLeader follows a change of term or leader.
@@ -150,6 +149,7 @@ func (g *Group) tickLeader() {
 		g.vacateAbsentSlot()
 		g.swapVoters()
 		g.confirmPlacement()
+		g.noteDiskDelays()
 		g.handOver()
 		g.beat()
 		g.dirty = true
@@ -163,25 +163,20 @@ const Hiccup = 5 * time.Second
 // this one is unwell or leaving, to any that is neither.
 func (g *Group) handOver() {
 	m := g.member
-	if g.slowOwnDisk() > 0 {
-		m.leading.diskSlowThrough = g.Applied().Index
-	}
 	candidates, needed, patience := g.config.Roster[:g.config.Seats], peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
 	if g.Peers.Health(g.self) != peers.Unwell && !g.Leaving() {
 		if g.slowQuorumTrip() > 0 || (g.config.Occupied != nil && g.config.Occupied()) {
 			return // a mere preference is not worth a slow election, or lost work
 		}
-		if g.Applied().Index <= m.leading.diskSlowThrough && candidates[0] != g.self {
-			g.Nudge() // an idle disk forgets that it is slow, and a write finds out for less than an election does
-			return
-		}
 		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
-		candidates = slices.DeleteFunc(candidates, g.busyCatchingUp)
+		candidates = slices.DeleteFunc(slices.DeleteFunc(candidates, g.busyCatchingUp), g.lastWroteSlowly)
 		needed, patience = peers.Well, 3*patience
-	} else if !g.Leaving() && g.slowOwnDisk() > 0 && g.slowQuorumTrip() > 0 {
+	} else if !g.Leaving() && g.lastWroteSlowly(g.self) && !g.Peers.Hung(g.self) {
 		// A follower's disk may seem sound only because it has less to write, and every commit needs a slow member whoever leads.
 		// So a term must last long enough for much work to end in it, such as another region's recovery.
-		patience = 10 * g.Slowness()
+		if g.slowQuorumTrip() > 0 {
+			patience = 10 * g.Slowness()
+		}
 		if !g.Retiring && g.Peers.Room(g.self) == peers.Ample {
 			candidates = slices.DeleteFunc(slices.Clone(candidates), g.asSlowADisk)
 		}
@@ -216,6 +211,37 @@ func (g *Group) handOver() {
 		m.leading.handedOverAt = g.Clock.Elapsed()
 		m.raft.TransferLeader(successor)
 	}
+}
+
+// slowWrite is how long a member's disk took, when the leader had applied so far.
+type slowWrite struct {
+	took  time.Duration
+	index uint64
+}
+
+// noteDiskDelays remembers a slow disk until the log has moved on. An idle one soon says nothing of it, and slow members
+// would then pass the lead round for ever, by one slow election after another.
+func (g *Group) noteDiskDelays() {
+	l := &g.member.leading
+	for _, member := range g.config.Roster {
+		took := g.diskDelayOf(member)
+		if took >= 2*g.config.Heartbeat && !g.Peers.Hung(member) {
+			if l.slowWrites == nil {
+				l.slowWrites = map[topology.NodeID]slowWrite{}
+			}
+			l.slowWrites[member] = slowWrite{took, g.Applied().Index}
+		} else if l.slowWrites[member].index != g.Applied().Index {
+			delete(l.slowWrites, member)
+		}
+	}
+}
+
+func (g *Group) diskDelayOf(member topology.NodeID) time.Duration {
+	return g.Peers.DurableTrip(member) - g.Peers.RoundTrip(member)
+}
+
+func (g *Group) lastWroteSlowly(member topology.NodeID) bool {
+	return g.member.leading.slowWrites[member].took > 0
 }
 
 // busyCatchingUp reports whether a member should be handed the lead only for want of another. If a strong log's leader turns

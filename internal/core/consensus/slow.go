@@ -59,7 +59,8 @@ func (g *Group) answersLate(member topology.NodeID) bool {
 // two writes, but to hand over to it would only stop the log for an election in which each vote waits for a disk.
 // One that answers late may do better all the same, since it may be this member that lags.
 func (g *Group) asSlowADisk(member topology.NodeID) bool {
-	return !g.answersLate(member) && g.Peers.DurableTrip(member)-g.Peers.RoundTrip(member) >= max(2*g.config.Heartbeat, g.slowOwnDisk()/4)
+	delay := max(g.diskDelayOf(member), g.member.leading.slowWrites[member].took)
+	return !g.answersLate(member) && delay >= max(2*g.config.Heartbeat, g.slowOwnDisk()/4)
 }
 
 // mayAcknowledge reports whether another member's ID can answer, as far as this one knows.
