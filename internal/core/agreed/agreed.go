@@ -450,6 +450,10 @@ func (m *Machine) applyDropDeleted(r *wire.Reader) {
 		vector := r.Vector()
 		m.delta.Decode(r)
 		record := m.table.Record(m.delta.Key)
+		if m.version >= version.Fourth {
+			m.doubtReservations(record, m.delta)
+			m.tapChanges(record)
+		}
 		record.Merge(m.delta.Parts, vector)
 		record.Drop(m.delta.Parts...)
 		m.noteDropped(m.delta)

@@ -66,10 +66,33 @@ func (m *Machine) noteReserving(c *command.Command) {
 
 // doubtReservations must come before the cells are merged.
 func (m *Machine) doubtReservations(record *table.Record, cells cell.Delta) {
-	held, _ := m.book.Counts()
-	if held > 0 && m.doubtedAt > 0 && m.HasLost(record, cells) {
-		m.book.MarkDoubt(cells.Key, m.doubtedAt)
+	if held, _ := m.book.Counts(); held == 0 || m.doubtedAt == 0 {
+		return
 	}
+	if m.HasLost(record, cells) {
+		m.book.MarkDoubt(cells.Key, m.doubtedAt)
+		return
+	}
+	for _, part := range cells.Parts {
+		if part.Name != "" || m.version < version.Fourth {
+			continue
+		}
+		if through := doubtedThrough(m.doubtedAt, record.Cell(""), part.Cell, hlc.Never); through > 0 {
+			m.book.WidenDoubt(cells.Key, through)
+		}
+	}
+}
+
+// doubtedThrough returns the stamp up to which a key's rows are in doubt, or zero, given its count here and in a region.
+//
+// Unlike HasLost it takes no account of the floor, since a SET or DEL resets the increment that is the only trace of a
+// row's end. A count that is not here at all is left out: every region offers again the tombstone that one has had dropped.
+func doubtedThrough(doubtedAt hlc.Timestamp, held, offered cell.Cell, begunBefore hlc.Timestamp) hlc.Timestamp {
+	lost := offered.LastStrongIncrementBeyond(held, begunBefore)
+	if lost == 0 || held.IsZero() {
+		return 0
+	}
+	return min(doubtedAt, lost-1)
 }
 
 // Partial implements consensus.Machine.

@@ -1,11 +1,13 @@
 package agreed
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/reservation"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -90,7 +92,7 @@ func (m *Machine) tapChanges(record *table.Record) {
 }
 
 // Amend is step 4. It gets each key's plain cell in the cut from countOf.
-func (t *ReservationTap) Amend(image *reservation.Image, countOf func(key []byte) cell.Cell) {
+func (t *ReservationTap) Amend(image *ReservationImage, countOf func(key []byte) cell.Cell) {
 	type progress struct {
 		count   cell.Cell
 		stopped bool
@@ -105,16 +107,36 @@ func (t *ReservationTap) Amend(image *reservation.Image, countOf func(key []byte
 		}
 		own.stopped = own.stopped || !own.count.Includes(change.count)
 		if !own.stopped {
-			image.Amend(change.name, change.row)
+			image.rows.Amend(change.name, change.row)
 		}
 	}
 }
 
-// ReservationsOf returns the rows in a frozen copy of the machine. They are valid until its view is closed.
-func (m *Machine) ReservationsOf(frozen transfer.Frozen) *reservation.Image {
+// ReservationImage is the rows of a frozen copy of the machine. It may be used outside the core.
+type ReservationImage struct {
+	rows   *reservation.Image
+	counts table.Stored
+	// These are as in Machine.
+	epoch, doubtedAt hlc.Timestamp
+}
+
+// ReservationsOf returns the image of a frozen copy. It is valid until that one's view is closed.
+func (m *Machine) ReservationsOf(frozen transfer.Frozen) (*ReservationImage, error) {
 	copied := New(m.cache, m.onceWindow)
 	defer copied.Close()
-	// Checkpoint has just encoded the header.
-	_ = copied.Restore(disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}, frozen.Header)
-	return copied.book.Image(copied.clock)
+	if err := copied.Restore(disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}, frozen.Header); err != nil {
+		return nil, err
+	}
+	return &ReservationImage{copied.book.Image(copied.clock), copied.table.Stored(), copied.epoch, copied.doubtedAt}, nil
+}
+
+// Export is as in reservation.Image, with countOf as in Amend. A count may be later than the image, but the log
+// extends no tally from before its epoch. So whatever the image lacks of those was lost.
+func (i *ReservationImage) Export(from string, countOf func(key []byte) cell.Cell, visit func(string, reservation.Row) bool) {
+	i.rows.Export(from, func(key []byte) hlc.Timestamp {
+		if i.doubtedAt == 0 {
+			return 0
+		}
+		return doubtedThrough(i.doubtedAt, i.counts.Cell(key, ""), countOf(key), cmp.Or(i.epoch, hlc.Never))
+	}, visit)
 }

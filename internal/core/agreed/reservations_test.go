@@ -228,10 +228,14 @@ func TestATapBringsRowsToTheMomentOfAnyLaterCount(t *testing.T) {
 		t.Fatal("only the small tap should have missed a change")
 	}
 	for _, count := range counts {
-		image := s.ReservationsOf(transfer.Frozen{View: s.store.Freeze(), Prefix: s.space.Prefix, Header: s.header})
-		tap.Amend(image, func([]byte) cell.Cell { return count })
+		image, err := s.ReservationsOf(transfer.Frozen{View: s.store.Freeze(), Prefix: s.space.Prefix, Header: s.header})
+		if err != nil {
+			t.Fatal(err)
+		}
+		countOf := func([]byte) cell.Cell { return count }
+		tap.Amend(image, countOf)
 		total, _ := count.Integer()
-		image.Export("", func(_ string, row reservation.Row) bool {
+		image.Export("", countOf, func(_ string, row reservation.Row) bool {
 			total += row.Amount
 			return true
 		})

@@ -66,6 +66,7 @@ func (g *Group) poll() recovery.Poll {
 
 			PoweredOff:     g.PoweredOff[machine] && !g.Peers.Alive(machine),
 			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[hosting],
+			Forgotten:      g.forgotten(machine),
 		})
 	}
 	if g.config.Registry != nil {

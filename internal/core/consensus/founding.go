@@ -13,6 +13,8 @@ import (
 type Registry interface {
 	// Register returns the register as this machine knows it, and whether it could now be changed from here.
 	Register() (known recovery.Register, open bool)
+	// Forgotten lists the machines whose copies the strong log has given up, and that have not rejoined it.
+	Forgotten() []topology.NodeID
 	// Enter tries to change the register as in its method With. It may do nothing.
 	Enter(after uint64, next recovery.Register)
 }
@@ -22,6 +24,18 @@ func (g *Group) register() (known recovery.Register, open bool) {
 		return recovery.Register{}, false
 	}
 	return g.config.Registry.Register()
+}
+
+func (g *Group) forgotten(machine topology.NodeID) bool {
+	return g.config.Registry != nil && slices.Contains(g.config.Registry.Forgotten(), machine)
+}
+
+// registersForOthers is false while a member that is not in the strong log could found this one beside a lone voter,
+// for want of knowing that the register may have forgotten that.
+func (g *Group) registersForOthers() bool {
+	return len(g.config.Outsiders) == 0 || !slices.ContainsFunc(g.config.Roster, func(machine topology.NodeID) bool {
+		return g.forgotten(machine) && !g.Peers.Alive(machine) && !g.PoweredOff[machine]
+	})
 }
 
 // latestRegister returns the latest that this member or another has seen, and a machine that can change it, or Nobody.
@@ -142,6 +156,13 @@ func (g *Group) registerHosts() {
 		return
 	}
 	known, open := g.register()
+	if founding := g.history.Founding(); open && g.Alone() && known.Latest() < founding {
+		// The strong log has lost it, and nothing else tells the other two that they are behind.
+		g.config.Registry.Enter(known.Latest(), recovery.Register{
+			Foundings: g.history.Foundings, Founders: []uint64{g.Life()}, Reserved: max(known.Reserved, founding),
+			Hosts: g.history.Hosts.Only(votersOf(g.voters).Names),
+		})
+	}
 	if !open || known.Latest() != g.history.Founding() {
 		return
 	}

@@ -27,6 +27,8 @@ func (r *registry) Register() (known recovery.Register, open bool) {
 	return r.agreed.Register(r.region), r.strongLog.Leader() != topology.Nobody
 }
 
+func (r *registry) Forgotten() []topology.NodeID { return r.strongLog.GivenUp() }
+
 func (r *registry) Enter(after uint64, next recovery.Register) {
 	if r.entering || r.agreed.Register(r.region).Latest() > after {
 		return

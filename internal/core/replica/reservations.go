@@ -10,7 +10,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/reservation"
 )
 
 const (
@@ -113,8 +112,11 @@ func (r *Replica) lapse(request *command.Request) {
 }
 
 // FreezeReservations calls back, from a later event, with the rows as of now or later. The caller must close the view.
-func (r *Replica) FreezeReservations(ready func(*reservation.Image, disk.View)) {
-	r.strongLog.Freeze(func(frozen transfer.Frozen) { ready(r.agreed.ReservationsOf(frozen), frozen.View) })
+func (r *Replica) FreezeReservations(ready func(*agreed.ReservationImage, disk.View, error)) {
+	r.strongLog.Freeze(func(frozen transfer.Frozen) {
+		image, err := r.agreed.ReservationsOf(frozen)
+		ready(image, frozen.View, err)
+	})
 }
 
 // CompleteTap closes a tap once it has every change that any region showed when CompleteTap was called.

@@ -193,3 +193,37 @@ func TestAMachineThatSharesNoOtherLogInItsRegionGoesAlone(t *testing.T) {
 		shopper.handTo(eu).gets(causal, "GET "+l.key, "alone")
 	})
 }
+
+// loseTheRegister leaves the lone voter cut off and struck, and the other regions on disks from before its founding.
+func (l lonely) loseTheRegister() (heal func()) {
+	older := backUp(l.except(l.in(us)))
+	l.loseSecond()
+	heal = l.isolate(l.last)
+	l.restartOn(eu, older)
+	l.restartOn(ap, older)
+	restart(l.first, l.second)
+	l.Sleep(8 * time.Second)
+	l.strike(l.last)
+	l.Sleep(20 * time.Second)
+	return heal
+}
+
+func TestALoneVoterThatTheStrongLogHasForgottenIsStruckOnlyAsPoweredOff(t *testing.T) {
+	stageLonely(t, 2, sized(5, 1), func(l lonely) {
+		heal := l.loseTheRegister()
+		l.visitAt(l.second).gets(causal, "SET "+l.key+" later", "NOQUORUM")
+		l.expect(l.reports(func(g status.Group) bool { return g.MayBeRunning }), "status does not ask for the word")
+		l.cutPower(l.last)
+		heal()
+		l.strikePoweredOff(l.last)
+		l.comesToGet(func() *visitor { return l.visitAt(l.second) }, "GET "+l.key, "paired")
+	})
+}
+
+func TestALoneVoterThatTheStrongLogHasForgottenIsJoinedAtTheHeal(t *testing.T) {
+	stageLonely(t, 2, sized(5, 1), func(l lonely) {
+		l.loseTheRegister()()
+		l.comesToGet(func() *visitor { return l.visitAt(l.second) }, "GET "+l.key, "paired")
+		l.expectWrites()
+	})
+}

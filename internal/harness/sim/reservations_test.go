@@ -2,13 +2,18 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/reservation"
 )
 
 // showsEverywhere makes no strong request, which could itself bring a release about.
@@ -162,25 +167,29 @@ func TestAReservationKeepsItsTimeThoughARegionsClocksRunAhead(t *testing.T) {
 	})
 }
 
-// The strong log loses a release and a confirmation, whose publications survive in ap.
+// loseEnds has the strong log lose a release and a confirmation, whose publications survive in ap.
+func (s scene) loseEnds() {
+	for _, key := range []string{"released", "confirmed", "untouched"} {
+		s.visit(us).gets(strong, "SET "+key+" 5", "OK")
+		s.visit(us).gets(strong, "RESERVE "+key+" a 2 PX 30000", "[3 2]")
+	}
+	s.Sleep(4 * time.Second)
+	leader, coordinator, third := s.cast(ap)
+	heal := s.Network.Sever([]*world.Machine{leader, third}, s.except(s.in(ap)))
+	s.Sleep(2 * time.Second)
+	oldUS, oldEU, old := backUp(s.in(us)), backUp(s.in(eu)), coordinator.Backup()
+	s.visitAt(coordinator).gets(strong, "RELEASE released a", "1")
+	s.visitAt(coordinator).gets(strong, "CONFIRM confirmed a", "1")
+	coordinator.ReplaceDisk(old)
+	s.restartOn(us, oldUS)
+	s.restartOn(eu, oldEU)
+	coordinator.Start()
+	heal()
+}
+
 func TestAReservationWhoseEndWasLostGivesNothingBack(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		for _, key := range []string{"released", "confirmed", "untouched"} {
-			s.visit(us).gets(strong, "SET "+key+" 5", "OK")
-			s.visit(us).gets(strong, "RESERVE "+key+" a 2 PX 30000", "[3 2]")
-		}
-		s.Sleep(4 * time.Second)
-		leader, coordinator, third := s.cast(ap)
-		heal := s.Network.Sever([]*world.Machine{leader, third}, s.except(s.in(ap)))
-		s.Sleep(2 * time.Second)
-		oldUS, oldEU, old := backUp(s.in(us)), backUp(s.in(eu)), coordinator.Backup()
-		s.visitAt(coordinator).gets(strong, "RELEASE released a", "1")
-		s.visitAt(coordinator).gets(strong, "CONFIRM confirmed a", "1")
-		coordinator.ReplaceDisk(old)
-		s.restartOn(us, oldUS)
-		s.restartOn(eu, oldEU)
-		coordinator.Start()
-		heal()
+		s.loseEnds()
 		s.Sleep(30 * time.Second)
 		s.expect(s.holdsNoReservation(), "a reservation is left")
 		s.settlesOn("GET released", "5")
@@ -190,6 +199,58 @@ func TestAReservationWhoseEndWasLostGivesNothingBack(t *testing.T) {
 		s.visit(us).gets(strong, "RELEASE confirmed a", "UNKNOWN")
 		s.visit(us).gets(strong, "RESERVE confirmed b 1 PX 30000", "[2 1]")
 		s.visit(us).gets(strong, "RELEASE confirmed b", "1")
+	})
+}
+
+func TestALostEndIsFoundThoughAWeakerWriteHasResetItsTrace(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.TombstoneGrace = time.Second
+	}, func(s scene) {
+		s.loseEnds()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(2 * time.Second)
+		seller := s.visit(ap)
+		seller.gets(causal, "SET confirmed 10", "OK")
+		seller.gets(causal, "DEL released", "1")
+		s.expect(s.Until(10*time.Second, func() bool { return s.counter(ap, "tombstones collected") > 0 }), "the deletion stays")
+		s.Sleep(2 * time.Second)
+		seller.gets(causal, "SET released 10", "OK")
+		s.Sleep(30 * time.Second)
+		s.settlesOn("GET confirmed", "10")
+		s.settlesOn("GET released", "10")
+		seller.gets(strong, "CONFIRM confirmed a", "UNKNOWN")
+	})
+}
+
+func TestABackupDoubtsAReservationWhoseEndWasLost(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.loseEnds()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(2 * time.Second)
+		var image *agreed.ReservationImage
+		var view disk.View
+		machine := s.in(us)[0]
+		machine.Visit(func(n *node.Node) {
+			n.Replica(0).FreezeReservations(func(made *agreed.ReservationImage, of disk.View, err error) {
+				s.expect(err == nil, "no image: %v", err)
+				image, view = made, of
+			})
+		})
+		s.expect(s.Until(recoveryBound, func() bool { return image != nil }), "no image is made")
+		s.visitAt(machine).gets(strong, "INCR untouched", "4") // which the image lacks too, but is not lost
+		states := map[string]reservation.State{}
+		machine.Visit(func(n *node.Node) {
+			defer view.Close()
+			countOf := func(key []byte) cell.Cell { return n.Replica(0).Regional().Record(key).Cell("") }
+			image.Export("", countOf, func(name string, row reservation.Row) bool {
+				key, _ := reservation.SplitName([]byte(name))
+				states[string(key)] = row.State
+				return true
+			})
+		})
+		want := map[string]reservation.State{"released": reservation.InDoubt, "confirmed": reservation.InDoubt, "untouched": reservation.Held}
+		s.expect(maps.Equal(states, want), "the backup has %v, want %v", states, want)
 	})
 }
 

@@ -115,6 +115,13 @@ func (b *Book) MarkDoubt(key []byte, through hlc.Timestamp) {
 	b.write(b.rows.load(key, nil), Row{State: InDoubt, MadeAt: through})
 }
 
+// WidenDoubt is MarkDoubt, unless the key's mark already goes as far.
+func (b *Book) WidenDoubt(key []byte, through hlc.Timestamp) {
+	if b.Get(key, nil).MadeAt < through {
+		b.MarkDoubt(key, through)
+	}
+}
+
 // IsMarkRow reports whether a row of a book's space is from MarkDoubt.
 func IsMarkRow(name []byte) bool {
 	if name[0] != rowSpace {

@@ -25,6 +25,7 @@
 //     overtakes a lost one (invariant 23). If none comes back, as after a purge, count and rows went back together.
 //
 //  6. A backup has a key's rows as they were when its count was what the backup holds (agreed/reservations_tap.go).
+//     It makes no offer, so it looks for lost writes in that count itself.
 //
 // Memory holds only the rows that the last two checkpoints' entries named, and a start reads none.
 package reservation

@@ -31,17 +31,19 @@ func (m *Image) Amend(name string, row Row) {
 
 // Export visits the rows in the order of their names, from one on, until visit returns false.
 // They are in the form that Book.Import takes: a held row is due at a real time, and no other time is given.
-func (m *Image) Export(from string, visit func(name string, row Row) bool) {
+// Doubted gives the stamp up to which a key's rows are in doubt even without a mark.
+func (m *Image) Export(from string, doubted func(key []byte) hlc.Timestamp, visit func(name string, row Row) bool) {
 	var markName string
 	var mark Row
 	m.scan(from, func(name string, row Row) bool {
-		_, id := SplitName([]byte(name))
+		key, id := SplitName([]byte(name))
 		if len(id) == 0 || row.State == Absent {
 			return true
 		}
 		if own := name[:len(name)-len(id)]; own != markName {
 			markName = own
 			mark = m.get(own)
+			mark.MadeAt = max(mark.MadeAt, doubted(key))
 		}
 		exported := Row{State: row.State, Amount: row.Amount}
 		if mark.covers(row) {

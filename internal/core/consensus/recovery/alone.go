@@ -73,25 +73,33 @@ func (p Poll) mayGoAlone(m *Member, present []*Member) bool {
 	return vouches && AllowsLoneVoter(kept.VacantID())
 }
 
-// mayHaveGoneAlone reports whether the sound participants' logs leave it open that another voter has applied rule 4.
-// It would have committed entries without any of them, so only the register can rule that out.
-func mayHaveGoneAlone(participants []*Member) bool {
+// possibleLoneVoters returns the other voters that may have applied rule 4, for all that the sound participants' logs show.
+// Such a one would have committed entries without any of them, so only the register can rule that out.
+func possibleLoneVoters(participants []*Member) (machines []topology.NodeID) {
 	sound := slices.DeleteFunc(slices.Clone(participants), func(m *Member) bool { return !isSound(m) })
 	if len(sound) == 0 {
-		return false
+		return nil
 	}
 	latest := best(sound)
 	vacant := latest.openVacancy(participants)
 	if !AllowsLoneVoter(vacant) {
-		return false
+		return nil
 	}
-	return slices.ContainsFunc(slices.Concat(latest.Logged.Incoming, latest.Logged.Outgoing), func(id uint64) bool {
-		return MachineOf(id) != MachineOf(vacant) && !includes(sound, MachineOf(id))
-	})
+	for _, id := range slices.Concat(latest.Logged.Incoming, latest.Logged.Outgoing) {
+		if MachineOf(id) != MachineOf(vacant) && !includes(sound, MachineOf(id)) {
+			machines = append(machines, MachineOf(id))
+		}
+	}
+	return machines
+}
+
+// forgot reports whether a machine is silent, and the register cannot rule out that it has gone on alone.
+func (p Poll) forgot(machine topology.NodeID) bool {
+	return slices.ContainsFunc(p.Members, func(m *Member) bool { return m.Machine == machine && m.Forgotten && !m.Present })
 }
 
 // couldBeQuorum reports whether some machines that take no part in a bootstrap could go on by themselves.
 func (p Poll) couldBeQuorum(machines []topology.NodeID) bool {
 	hasLoneVoter := len(p.Register.Hosts) == 1 && slices.Contains(machines, p.Register.Hosts[0].Machine)
-	return len(machines) > p.Slots/2 || hasLoneVoter
+	return len(machines) > p.Slots/2 || hasLoneVoter || p.HasOutsiders && slices.ContainsFunc(machines, p.forgot)
 }

@@ -22,6 +22,8 @@ type Member struct {
 	Struck, PoweredOff bool
 	// PredecessorOff is that word for the other hosts that have had its name.
 	PredecessorOff bool
+	// Forgotten means that the strong log has given up its copy, and so may have lost a founding of its from the register.
+	Forgotten bool
 }
 
 // Poll is all that a decision is made from.
@@ -163,7 +165,8 @@ func (p Poll) remembered(writers []*Member, voters Voters) bool {
 // without any sound member's knowing. That founding had a majority of the names, so these are not the machines or disks that it had.
 func (p Poll) withoutStaleProofs() Poll {
 	sound := p.those(func(m *Member) bool { return isSound(m) && !m.copiesLoneVoter() })
-	leftBehind := !slices.ContainsFunc(sound, func(m *Member) bool { return p.Register.Knows(m.Answer) })
+	leftBehind := !slices.ContainsFunc(sound, func(m *Member) bool { return p.Register.Knows(m.Answer) }) ||
+		slices.ContainsFunc(possibleLoneVoters(sound), p.forgot)
 	members := slices.Clone(p.Members)
 	for index, m := range p.Members {
 		// A disk that may have gone back is still a witness of what it has seen, unless it is of an unrelated history.
@@ -333,7 +336,7 @@ func (p Poll) check(participants []*Member, absent, struck []topology.NodeID) De
 		return m.Machine != vacant && proposer.Logged.Names(m.Machine)
 	})
 
-	doubtsLoneVoter := mayHaveGoneAlone(participants)
+	doubtsLoneVoter := len(possibleLoneVoters(participants)) > 0
 
 	// A host whose name another has taken still has its proof, just as one that is struck does. A hung member may forget the successor.
 	replaced := p.replaced(participants)

@@ -38,6 +38,7 @@
 // having missed its founding, and while the best sound log has
 // such a mark and one of its two voters is not sound, any bootstrap is a founding. Only groups that have machines outside their
 // roster use the mark: where every machine has every shard, a lone voter would have no other shard to spare.
+// A strong log that has given up a silent machine's copy may have lost its founding. That machine is then taken to have gone alone, if it could have.
 //
 // In a move, rule 1 does not count a newcomer that the best log shows never to have had a vote. A promise of a later bootstrap
 // casts doubt on that, unless its proposer takes part with proof, and so shows that it never wrote the entry.

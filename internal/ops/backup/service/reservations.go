@@ -23,7 +23,7 @@ var errUnwatched = fmt.Errorf("%w: it lacks the shard's reservations; "+
 
 // watch is a backup's hold on a shard's reservations. The steps are explained in agreed/reservations_tap.go.
 type watch struct {
-	image *reservation.Image
+	image *agreed.ReservationImage
 	view  disk.View
 	tap   *agreed.ReservationTap
 }
@@ -49,8 +49,13 @@ func (s *Service) watchReservations(ctx context.Context, request Message) error 
 	}
 	_, err = s.await(ctx, request.Shard, func(held *replica.Replica, done func(command.Response)) {
 		tap := held.Agreed().OpenTap(mostTappedBytes)
-		held.FreezeReservations(func(image *reservation.Image, view disk.View) {
+		held.FreezeReservations(func(image *agreed.ReservationImage, view disk.View, err error) {
 			made := &watch{image, view, tap}
+			if err != nil {
+				made.close(held)
+				done(command.Response{Error: command.Errorf(command.Invalid, "the shard's reservations are unreadable: %v", err)})
+				return
+			}
 			if !opened.adoptWatch(made) {
 				made.close(held)
 			}
@@ -121,7 +126,7 @@ func (s *Service) readReservations(request Message) (reply Message, err error) {
 		if found.snapshot == nil {
 			return errors.New("the backup has no cut yet")
 		}
-		found.watch.image.Export(request.Place, func(name string, row reservation.Row) bool {
+		found.watch.image.Export(request.Place, found.snapshot.count, func(name string, row reservation.Row) bool {
 			if len(reply.Data) >= pageBytes {
 				reply.Place = name
 				return false
