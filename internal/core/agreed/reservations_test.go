@@ -182,6 +182,39 @@ func TestChangesOfLeaderTakeNothingOffAReservation(t *testing.T) {
 	s.gets("CONFIRM k due", ":0")
 }
 
+func TestAStuckKeyHoldsUpNoLaterReservation(t *testing.T) {
+	const stuckRows = 20_000 // several times what is kept in memory
+	s := openShop(t)
+	s.gets("SET stuck 1000000", "+OK")
+	s.gets("SET later 1", "+OK")
+	for id := range stuckRows {
+		s.pass(0)
+		s.gets(fmt.Sprintf("RESERVE stuck %d 1 PX 1", id), "*2")
+	}
+	s.gets("RESERVE later a 1 PX 2", "*2 :0 :1")
+	s.beginCheckpoint()
+	s.restart()
+	firstDue := func(stuck string) (first string) {
+		for range 100 {
+			s.book.ReadAhead(s.store)
+			s.finishIO()
+			isStuck := func(key []byte) bool { return string(key) == stuck }
+			s.book.VisitDue(time.Second, isStuck, func(key, _ []byte) bool {
+				first = string(key)
+				return false
+			})
+		}
+		return first
+	}
+	if got := firstDue("stuck"); got != "later" {
+		t.Errorf("the first that is due and not stuck is %q", got)
+	}
+	s.book.Rewind()
+	if got := firstDue(""); got != "stuck" {
+		t.Errorf("after a rewind the first is %q", got)
+	}
+}
+
 func TestReservationsOfWhatIsNoCount(t *testing.T) {
 	s := openShop(t)
 	s.gets("RESERVE k a 1 PX 5", "*2 :0 :0")

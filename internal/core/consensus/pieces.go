@@ -37,6 +37,9 @@ func (g *Group) proposePiece() {
 	case len(rest) > g.ChunkBytes:
 		w.Byte(pieceEntry)
 		w.Raw(rest[:g.ChunkBytes])
+		if l.proposedBytes == 0 {
+			l.firstPieceAt = g.Clock.Elapsed()
+		}
 		// Only a wait between two pieces counts, or the largest commands could never get through a slow log.
 		l.proposedBytes, l.inbox[0].since = l.proposedBytes+g.ChunkBytes, g.Clock.Elapsed()
 	default:

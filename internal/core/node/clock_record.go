@@ -28,7 +28,8 @@ var reckoningsRow = []byte("\xffreckonings")
 // timeRow is saved with it, and has a time that had come. The logs of an idle cluster have only much earlier ones.
 var timeRow = []byte("\xfftime")
 
-const saveReckoningsEvery = 10 * time.Second
+// A restart forgets the time since the last save. Ids age only by entries, so a log that is written saves more often.
+const saveWithWritesEvery, saveAloneEvery = time.Second, 10 * time.Second
 
 // clockRecord says when the reckonings were last saved.
 type clockRecord struct {
@@ -36,13 +37,13 @@ type clockRecord struct {
 	boots   uint64 // that had been heard by then
 }
 
-func (n *Node) reckoningsDue() bool {
-	return n.clockRecord.boots != n.Peers.BootsHeard() || n.Clock.Since(n.clockRecord.savedAt) >= saveReckoningsEvery
+func (n *Node) reckoningsDue(every time.Duration) bool {
+	return n.clockRecord.boots != n.Peers.BootsHeard() || n.Clock.Since(n.clockRecord.savedAt) >= every
 }
 
 // saveReckonings adds them to a write that the log is making anyway. One of their own would hold up commits on a slow disk.
 func (n *Node) saveReckonings(batch *disk.Batch) {
-	if n.reckoningsDue() {
+	if n.reckoningsDue(saveWithWritesEvery) {
 		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
 		if n.Peers.Version() >= version.Fourth {
@@ -65,7 +66,7 @@ func (n *Node) recallClocks(log disk.Store) error {
 // tickReckonings makes a write for them if the log is quiet. The first lane saves them for all.
 func (n *Node) tickReckonings() {
 	const quietAfter = 2 * time.Second
-	if log := n.disks[0]; n.lane == 0 && n.reckoningsDue() && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
+	if log := n.disks[0]; n.lane == 0 && n.reckoningsDue(saveAloneEvery) && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
 		log.Write(new(disk.Batch), nil)
 	}
 }

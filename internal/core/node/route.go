@@ -31,7 +31,7 @@ const LongestAttempt = peers.LongestDelay + longestWait + peers.MostSteps*peers.
 // in memory. It is not an event: any goroutine may call it at any time, each with
 // a record of its own to work in. The reply is appended to buffer.
 // Now is the monotonic time, as events are told it, and must have been read after the request arrived.
-func (n *Node) TryRead(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+func (n *Node) TryRead(now Time, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
 	if request.Level == command.Strong || request.Operation.Writes() || request.Operation.SpansShard() {
 		return response, false
 	}
@@ -39,7 +39,7 @@ func (n *Node) TryRead(now time.Duration, request *command.Request, record *tabl
 	if held == nil || request.Step != 0 || !n.knownActive(request.LeastVersion()) {
 		return response, false
 	}
-	response, answered = held.TryRead(now, request, record, buffer)
+	response, answered = held.TryRead(now.Monotonic, now.Wall, request, record, buffer)
 	return response, answered && !response.Drained
 }
 

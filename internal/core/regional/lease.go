@@ -39,19 +39,19 @@ func NewLease(clock *hlc.Clock, machine *Machine) *Lease {
 	return &Lease{clock: clock, machine: machine}
 }
 
-// Preamble writes the head of an entry that this node is about to propose.
-func (l *Lease) Preamble(w *wire.Writer, term uint64, frontier, trim hlc.Vector, reading hlc.Reading) {
+// Preamble writes the head of an entry that this node is about to propose, and that lets time pass up to at.
+func (l *Lease) Preamble(w *wire.Writer, term uint64, at time.Duration, frontier, trim hlc.Vector, reading hlc.Reading) {
 	if term != l.term {
-		l.term, l.inFlight, l.proposedAt = term, nil, l.clock.Elapsed()
+		l.term, l.inFlight, l.proposedAt = term, nil, at
 	}
 	l.forgetApplied()
 	l.clock.Observe(max(l.machine.streams.clock, l.clock.Now()) + 1)
 	now := l.clock.Now()
 	preamble{
 		clock: now, lease: max(l.clock.Physical().Add(LeaseLength), now.Add(leaseMargin)),
-		frontier: frontier, trim: trim, elapsed: l.clock.Since(l.proposedAt), reading: reading,
+		frontier: frontier, trim: trim, elapsed: at - l.proposedAt, reading: reading,
 	}.encode(w)
-	l.inFlight, l.proposedAt = append(l.inFlight, now), l.clock.Elapsed()
+	l.inFlight, l.proposedAt = append(l.inFlight, now), at
 }
 
 func (l *Lease) forgetApplied() {

@@ -138,5 +138,7 @@ func (r *Replica) submitRound(p *roundPace, encoded []byte, counter string) {
 func (r *Replica) countKeys(result consensus.ProposalResult, counter string) {
 	if result == consensus.Applied {
 		r.Counters[counter] += uint64(r.regional.Outcome().Keys)
+	} else {
+		r.noteFailure("rounds of expiry", errNoRegionalQuorum)
 	}
 }

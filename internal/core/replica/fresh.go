@@ -85,10 +85,9 @@ func (r *Replica) resumeFresh(c *Call) {
 // A read keeps its first proof, since it might never catch up with ever later ones.
 func (r *Replica) staleness(c *Call) *command.Error {
 	if c.Proof == nil {
-		since := c.FreshSince(c.BeganAt)
-		c.Proof = r.prober.oldestSince(since)
+		c.Proof = r.prober.oldestFor(c.Request, c.BeganAt, r.Peers.Wall().Add(-r.Clock.Since(c.BeganAt)))
 		if c.Proof == nil {
-			r.probeFor(since)
+			r.probeFor(c.FreshSince(c.BeganAt))
 			return errNoProof
 		}
 		r.sweepKey(&Call{Call: call.Call{Request: withProofAsToken(c.Request), Deadline: c.Deadline}})
@@ -122,9 +121,9 @@ func (r *Replica) countAwaitingProof(c *Call) {
 
 // tryProof returns a proof that will do for a read outside the core. Any goroutine may call it.
 // It leaves to the core a read that should cause a probe.
-func (r *Replica) tryProof(now time.Duration, request *command.Request) (vector hlc.Vector, ok bool) {
+func (r *Replica) tryProof(now time.Duration, wall time.Time, request *command.Request) (vector hlc.Vector, ok bool) {
 	oldest := r.prober.oldest.Load()
-	if oldest == nil || oldest.askedAt < request.FreshSince(now) {
+	if oldest == nil || !oldest.suits(request, now, hlc.At(wall)) {
 		return vector, false
 	}
 	return oldest.vector, !r.prober.renewalDue(request.Fresh, now)

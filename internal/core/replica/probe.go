@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/frontier"
 	"github.com/quayside/tidemark/internal/core/peers"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -37,6 +38,8 @@ const (
 	probeLife = 10 * time.Second
 	// Probes are apart by at least the age of the oldest that is open, over this. Under 200 are thus ever open.
 	probesPerAge = 32
+	// wallJitter allows for the two clocks not being read at quite the same moment.
+	wallJitter = time.Millisecond
 	// mostProofs bounds those that are kept while the shard lags behind them.
 	mostProofs = 64
 
@@ -47,6 +50,13 @@ const (
 type proof struct {
 	askedAt time.Duration
 	vector  hlc.Vector
+	wall    hlc.Timestamp // this machine's wall clock at askedAt
+}
+
+// suits reports whether the proof is recent enough for a read, given both clocks as of after its arrival. Each must say
+// so, since a hypervisor can hide a suspension from the monotonic one. A wrong wall clock thus costs only a new proof.
+func (p *proof) suits(request *command.Request, arrivedBy time.Duration, wall hlc.Timestamp) bool {
+	return p.askedAt > arrivedBy || p.askedAt >= request.FreshSince(arrivedBy) && wall.Sub(p.wall) <= request.Fresh+wallJitter
 }
 
 // openProbe is a proof that lacks some region's answer.
@@ -74,10 +84,10 @@ func (p *prober) renewalDue(bound, now time.Duration) bool {
 	return now-time.Duration(p.probedAt.Load()) >= min(bound/renewalsPerBound, longestRenewal)
 }
 
-// oldestSince returns the first proof that was asked for at or after a time, which is the likeliest to be covered.
-func (p *prober) oldestSince(since time.Duration) *hlc.Vector {
+// oldestFor returns the first proof that suits a read, which is the likeliest to be covered.
+func (p *prober) oldestFor(request *command.Request, arrivedBy time.Duration, wall hlc.Timestamp) *hlc.Vector {
 	for _, held := range p.proofs {
-		if held.askedAt >= since {
+		if held.suits(request, arrivedBy, wall) {
 			return &held.vector
 		}
 	}
@@ -105,7 +115,7 @@ func (r *Replica) probe() {
 		}
 	}
 	number := r.Random.Uint64()
-	p.open = append(p.open, openProbe{proof: proof{askedAt: now}, number: number})
+	p.open = append(p.open, openProbe{proof: proof{askedAt: now, wall: r.Peers.Wall()}, number: number})
 	p.probedAt.Store(int64(now))
 	r.Counters["probes for fresh reads"]++
 	for _, other := range r.region.Others() {

@@ -245,7 +245,7 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 func (r *Replica) regionalPreamble(w *wire.Writer) {
 	r.stepped = r.regional.Step(r.stepped, r.Frontier.Frontier())
 	r.stepping = r.stepped != r.Frontier.Frontier()
-	r.lease.Preamble(w, r.regionalLog.Term(), r.stepped, r.exchange.Trim(), r.readingForLogs())
+	r.lease.Preamble(w, r.regionalLog.Term(), r.regionalLog.EntryTime(), r.stepped, r.exchange.Trim(), r.readingForLogs())
 }
 
 // readingForLogs is zero, and so left out of an entry, in the versions that have no place for it.
@@ -257,12 +257,12 @@ func (r *Replica) readingForLogs() hlc.Reading {
 }
 
 func (r *Replica) strongPreamble(w *wire.Writer) {
-	last := &r.strongProposed
+	last, at := &r.strongProposed, r.strongLog.EntryTime()
 	if last.term != r.strongLog.Term() {
-		last.term, last.at = r.strongLog.Term(), r.Clock.Elapsed()
+		last.term, last.at = r.strongLog.Term(), at
 	}
-	agreed.Preamble(w, r.Clock.Now(), r.Clock.Since(last.at), r.readingForLogs())
-	last.at = r.Clock.Elapsed()
+	agreed.Preamble(w, r.Clock.Now(), at-last.at, r.readingForLogs())
+	last.at = at
 }
 
 // Serve takes on a call, or reports false if another replica should. All that a causal

@@ -21,6 +21,10 @@ const (
 	lapseCommandRows = 256
 	// lapseInterval is the least time from the start of one round to the next.
 	lapseInterval = 50 * time.Millisecond
+	// lapseRetryInterval is the least time before a key whose write has failed is tried again.
+	lapseRetryInterval = 500 * time.Millisecond
+	// mostStuckKeys bounds those that are remembered. One that is forgotten only has its later rows tried sooner.
+	mostStuckKeys = 4 * lapseKeys
 	// lapseHeadStart is how long the other regions leave a due row to that of the strong leader.
 	lapseHeadStart = time.Second
 	// reservationTickInterval is how often a quiet strong log notes the time while any row is held.
@@ -35,6 +39,9 @@ type lapser struct {
 	// startedAt is when the latest round began, and calls is how many of its writes have yet to end.
 	startedAt time.Duration
 	calls     int
+	// stuck has the keys whose writes have failed since stuckAt, or is nil. They wait until all others have had their turn.
+	stuck   map[string]bool
+	stuckAt time.Duration
 }
 
 func (r *Replica) tickReservations() {
@@ -75,7 +82,9 @@ func (r *Replica) dueReservations(passed time.Duration) (requests []*command.Req
 	open := map[string]*command.Request{}
 	rows := 0
 	size := 0
-	r.agreed.Reservations().VisitDue(passed, func(key, id []byte) bool {
+	l, book := &r.lapser, r.agreed.Reservations()
+	isStuck := func(key []byte) bool { return l.stuck[string(key)] }
+	visitedAll := book.VisitDue(passed, isStuck, func(key, id []byte) bool {
 		request := open[string(key)]
 		if request == nil || len(request.Arguments) == lapseCommandRows {
 			write := command.Command{Operation: command.LapseReservations, Key: key}
@@ -88,10 +97,16 @@ func (r *Replica) dueReservations(passed time.Duration) (requests []*command.Req
 		size += len(key) + len(id)
 		return len(requests) < lapseKeys && rows < lapseRows && size < lapseBytes
 	})
+	if visitedAll && l.stuck != nil && r.Clock.Since(l.stuckAt) >= lapseRetryInterval {
+		l.stuck = nil
+		book.Rewind()
+	} else if len(l.stuck) > mostStuckKeys {
+		clear(l.stuck)
+	}
 	return requests
 }
 
-// lapse makes one attempt. Whatever that leaves is still due in the next round.
+// lapse makes one attempt. Whatever that leaves is still due in a later round.
 func (r *Replica) lapse(request *command.Request) {
 	r.lapser.calls++
 	c := &Call{
@@ -104,7 +119,13 @@ func (r *Replica) lapse(request *command.Request) {
 		r.lapser.calls--
 		if response.Error == nil {
 			r.Counters["reservations found due"] += uint64(len(request.Arguments))
+			return
 		}
+		if r.lapser.stuck == nil {
+			r.lapser.stuck, r.lapser.stuckAt = map[string]bool{}, r.Clock.Elapsed()
+		}
+		r.lapser.stuck[string(request.Key)] = true
+		r.noteFailure("releases of reservations", response.Error)
 	}
 	if !r.Serve(c) {
 		c.Fail(errRepairing)

@@ -26,7 +26,7 @@ var (
 )
 
 // TryRead is Read for any goroutine, as of the latest Flush.
-func (r *Replica) TryRead(now time.Duration, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
+func (r *Replica) TryRead(now time.Duration, wall time.Time, request *command.Request, record *table.Record, buffer []byte) (response command.Response, answered bool) {
 	if request.Operation == command.ThreadFollow {
 		return response, false // only the core knows the streams' epochs
 	}
@@ -35,7 +35,7 @@ func (r *Replica) TryRead(now time.Duration, request *command.Request, record *t
 		needed = hlc.Vector{}
 	}
 	if request.Fresh != 0 {
-		proven, ok := r.tryProof(now, request)
+		proven, ok := r.tryProof(now, wall, request)
 		if !ok {
 			return response, false
 		}

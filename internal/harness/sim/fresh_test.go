@@ -171,6 +171,25 @@ func TestAPauseAgesAProofAndTheAnswersToAProbe(t *testing.T) {
 	})
 }
 
+func TestASuspensionThatOnlyTheWallClockCountsAgesAProof(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		const bound, away = 2 * time.Second, 10 * time.Second
+		reader, _, _ := s.cast(us)
+		s.must(s.in(ap)[0], command.Causal, nil, "SET", "key", "old")
+		s.mustFresh(reader, rightNow, "key")
+		defer s.isolate(reader)()
+		wakesAt := s.Now() + away
+		reader.Suspend(away)
+		s.must(s.in(ap)[0], command.Causal, nil, "SET", "key", "new")
+		s.Sleep(wakesAt - s.Now())
+		s.Together(10, func(index int) {
+			s.Sleep(time.Duration(index) * 50 * time.Millisecond)
+			read := s.tryFresh(reader, bound, "key")
+			s.expect(!read.Answered(), "want no answer: %v", read)
+		})
+	})
+}
+
 // One machine of ap sleeps on a probe until the asker has restarted. Its answer then comes just after the new process's first probe.
 func TestAnAnswerToAnEarlierProcessProvesNothing(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {

@@ -121,6 +121,22 @@ func (s scene) suspendWith(send func(), machine *world.Machine, length time.Dura
 	send()
 }
 
+// No witness runs for as long as ten seconds.
+func TestAMemberThatWasSuspendedWhileAllItsPeersKeptRestartingDoesNotRepeatAWrite(t *testing.T) {
+	stageLateAttemptAt(t, 1, 0, []command.Level{causal}, func(s scene, member *world.Machine, length time.Duration, send func()) {
+		const life = 9 * time.Second
+		s.suspendWith(send, member, length)
+		s.Go(func() {
+			for range length / life {
+				for until := s.Now() + life; s.Now() < until; s.Sleep(200 * time.Millisecond) {
+					s.visitAt(s.in(us)[1]).ask(causal, "INCR views")
+				}
+				s.restartAfter(0, s.except([]*world.Machine{member}))
+			}
+		})
+	})
+}
+
 // Only their disks know of it.
 func TestAMemberThatWasSuspendedWhileAllItsPeersWereDownTogetherDoesNotRepeatAWrite(t *testing.T) {
 	stageLateAttemptAt(t, 1, 0, []command.Level{causal, strong}, func(s scene, member *world.Machine, length time.Duration, send func()) {
@@ -324,6 +340,30 @@ func TestARepeatWhosePiecesWaitedThroughAPauseIsNotApplied(t *testing.T) {
 		s.Sleep(delay + 5*time.Second)
 		client.gets(causal, "GET page", "later")
 		client.gets(causal, "ONCE edit-2 "+write, "OK") // which must not be joined to what was given up
+	})
+}
+
+// No wait between two pieces is long enough for the repeat to be given up, but together they outlast its id.
+func TestARepeatWhosePiecesEachTookLongIsNotApplied(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		sized(3, 1)(shape)
+		shape.Limits.OnceWindow, shape.Limits.ChunkBytes = 5*time.Second, 1<<10 // as much as is left of the window
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, _, _ := s.cast(us)
+		client, write := s.visitAt(leader), "ONCE edit-1 SET page "+strings.Repeat("v", 200<<10)
+		client.gets(causal, write, "OK")
+		client.gets(causal, "SET page later", "OK")
+		for _, machine := range s.in(us) {
+			machine.DiskDelay = 300 * time.Millisecond
+		}
+		client.ask(causal, write)
+		s.Sleep(30 * time.Second)
+		for _, machine := range s.in(us) {
+			machine.DiskDelay = 0
+		}
+		s.Sleep(5 * time.Second)
+		client.gets(causal, "STRLEN page", "5")
 	})
 }
 

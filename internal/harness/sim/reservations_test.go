@@ -254,6 +254,23 @@ func TestABackupDoubtsAReservationWhoseEndWasLost(t *testing.T) {
 	})
 }
 
+func TestAReleaseThatFailsIsCountedAndTriedAgain(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET stock 5", "OK")
+		s.visit(us).gets(strong, "RESERVE stock a 2 PX 1000", "[3 2]")
+		for _, machine := range s.Machines {
+			machine.SetDiskFull(true)
+		}
+		s.Sleep(3 * time.Second)
+		s.expect(s.counter(eu, "releases of reservations that failed") > 0, "no failure was counted")
+		for _, machine := range s.Machines {
+			machine.SetDiskFull(false)
+		}
+		s.Sleep(2 * time.Second)
+		s.showsEverywhere("GET stock", "5")
+	})
+}
+
 func TestAReleaseThatAStruckRegionPurgesIsMadeAgainOnce(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET stock 5", "OK")

@@ -36,7 +36,9 @@ func (h *host) TryRead(request *command.Request, buffer []byte) (command.Respons
 	}
 	record := spareRecords.Get().(*table.Record)
 	defer spareRecords.Put(record)
-	return h.core.TryRead(h.loop.sleep.atLatest(h.loop.now()), request, record, buffer)
+	now := h.loop.now()
+	now.Monotonic = h.loop.sleep.atLatest(now)
+	return h.core.TryRead(now, request, record, buffer)
 }
 
 // Ticket implements server.Backend.

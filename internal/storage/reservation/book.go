@@ -141,17 +141,34 @@ func (r Row) covers(row Row) bool { return row.State == Held && row.MadeAt <= r.
 
 // VisitDue visits the ids that will be due once some more time has passed, held ones first, until visit returns false.
 // It may pass over some until a later call, and so must not decide what a command does.
-func (b *Book) VisitDue(after time.Duration, visit func(key, id []byte) bool) {
-	more := true
+// The rows of a key that is stuck are left out, and stay so until Rewind.
+func (b *Book) VisitDue(after time.Duration, stuck func(key []byte) bool, visit func(key, id []byte) bool) (visitedAll bool) {
+	more, visitedAll := true, true
 	for _, line := range [...]*timeline{&b.held, &b.kept} {
 		if line.count == 0 || !more {
 			continue
 		}
+		var passed []schedule.Row
 		line.index.Due(schedule.Row{}, line.now.Add(after), func(row schedule.Row) bool {
-			more = visit(SplitName([]byte(row.Name)))
+			if key, id := SplitName([]byte(row.Name)); stuck(key) {
+				passed = append(passed, row)
+			} else {
+				more = visit(key, id)
+			}
 			return more
 		})
+		for _, row := range passed {
+			line.index.PassOver(row)
+		}
+		visitedAll = visitedAll && more && line.index.HasRead(line.now.Add(after))
 	}
+	return visitedAll
+}
+
+// Rewind brings back the rows that VisitDue has left out.
+func (b *Book) Rewind() {
+	b.held.index.Rewind()
+	b.kept.index.Rewind()
 }
 
 // ReadAhead fetches more of what VisitDue will need.

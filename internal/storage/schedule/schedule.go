@@ -63,7 +63,7 @@ type Index struct {
 	unsavedBytes    int
 	durable         uint64 // counts the checkpoints that have become so
 
-	// window has exactly the rows that come before unread.
+	// window has exactly the rows that come before unread, but for those that were passed over.
 	window  *changes
 	unread  Row
 	reading bool
@@ -109,6 +109,15 @@ func (x *Index) show(c change) {
 func (x *Index) Due(from Row, through hlc.Timestamp, visit func(Row) bool) {
 	x.window.Ascend(change{Row: from}, func(c change) bool { return c.At <= through && visit(c.Row) })
 }
+
+// PassOver hides a row from readers until Rewind, so that any number which cannot be dealt with leave room for later ones.
+func (x *Index) PassOver(row Row) { x.window.Delete(change{Row: row}) }
+
+// Rewind has every row read again.
+func (x *Index) Rewind() { x.shorten(Row{}) }
+
+// HasRead reports whether ReadAhead has passed a time.
+func (x *Index) HasRead(through hlc.Timestamp) bool { return x.unread.At > through }
 
 // Earliest returns a time that no row comes before. It is hlc.Never once the index is known to be empty.
 func (x *Index) Earliest() hlc.Timestamp {

@@ -75,7 +75,7 @@ func (c *call) arrive() {
 func (c *call) serve() {
 	w := c.boot.machine.world
 	c.deadline = w.now + c.request.Block + c.request.Timeout
-	if response, answered := c.boot.node.TryRead(c.boot.time().Monotonic, c.request, &c.boot.glanced, nil); answered {
+	if response, answered := c.boot.node.TryRead(c.boot.time(), c.request, &c.boot.glanced, nil); answered {
 		c.answer(response)
 		return
 	}

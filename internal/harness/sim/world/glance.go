@@ -5,7 +5,7 @@ import "github.com/quayside/tidemark/internal/model/command"
 // TryRead reads as a goroutine outside the core does. It takes no time and is not an event, so it may
 // be called in the middle of one. The machine must be up.
 func (m *Machine) TryRead(request *command.Request) (response command.Response, answered bool) {
-	return m.boot.node.TryRead(m.boot.time().Monotonic, request, &m.boot.glanced, nil)
+	return m.boot.node.TryRead(m.boot.time(), request, &m.boot.glanced, nil)
 }
 
 func (m *Machine) noteChange(key []byte) {
