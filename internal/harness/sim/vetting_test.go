@@ -39,6 +39,9 @@ func TestALostWriteFromAFastClockUndoesNoLaterStrongWrite(t *testing.T) {
 					s.visit(ap).gets(strong, lost, "OK", "1")
 					s.visit(ap).gets(causal, "SET unsent kept", "OK")
 					mend()
+					// A frame that was on its way between ap's two helpers as they restart would carry its clock to the others.
+					helpers := slices.DeleteFunc(s.except(s.in(ap)), cutOff)
+					s.After(time.Second, s.Network.Sever(helpers[:1], helpers[1:]))
 				})
 				s.visit(us).gets(strong, "SET k later", "OK")
 				s.expect(s.positions(ap)[ap].Closed.Sub(s.positions(us)[us].Closed) > time.Hour/2, "ap's clocks are not ahead of us's")
