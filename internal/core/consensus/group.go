@@ -210,6 +210,9 @@ type Group struct {
 	tickedAt      time.Duration
 	appliedAtTick raftlog.Point
 	dirty, closed bool
+
+	// firstPieceAt is when this member last began to propose a command in pieces.
+	firstPieceAt time.Duration
 }
 
 // member is everything that dies with a Raft ID.

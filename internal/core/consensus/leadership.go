@@ -37,8 +37,7 @@ type leading struct {
 	held           []heldCommand // those not yet admitted
 	inboxBytes     int
 	heldBytes      int
-	proposedBytes  int           // of the inbox's first item, in pieces
-	firstPieceAt   time.Duration // when the first of those were
+	proposedBytes  int // of the inbox's first item, in pieces
 	unappliedBytes int
 	joins          []join
 	swappedAt      uint64        // the index of the latest change of voters proposed

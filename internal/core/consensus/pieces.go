@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -38,7 +39,7 @@ func (g *Group) proposePiece() {
 		w.Byte(pieceEntry)
 		w.Raw(rest[:g.ChunkBytes])
 		if l.proposedBytes == 0 {
-			l.firstPieceAt = g.Clock.Elapsed()
+			g.firstPieceAt = g.Clock.Elapsed()
 		}
 		// Only a wait between two pieces counts, or the largest commands could never get through a slow log.
 		l.proposedBytes, l.inbox[0].since = l.proposedBytes+g.ChunkBytes, g.Clock.Elapsed()
@@ -50,6 +51,15 @@ func (g *Group) proposePiece() {
 		g.Counters["commands sent in pieces"]++
 	}
 	g.propose(w.Bytes)
+}
+
+// EntryTime returns, to Config.Preamble, the monotonic time up to which the entry lets time pass. For a command in
+// pieces that is when the first went, so that its ONCE id is not forgotten on the way, however slow the log.
+func (g *Group) EntryTime() time.Duration {
+	if g.member.leading.proposedBytes > 0 {
+		return g.firstPieceAt
+	}
+	return g.Clock.Elapsed()
 }
 
 func (g *Group) applyPiece(piece []byte) {

@@ -318,15 +318,6 @@ func (g *Group) proposeEntry() {
 	g.propose(w.Bytes)
 }
 
-// EntryTime returns, to Config.Preamble, the monotonic time up to which the entry lets time pass. For a command in
-// pieces that is when the first went, so that its ONCE id is not forgotten on the way, however slow the log.
-func (g *Group) EntryTime() time.Duration {
-	if l := &g.member.leading; l.proposedBytes > 0 {
-		return l.firstPieceAt
-	}
-	return g.Clock.Elapsed()
-}
-
 func (g *Group) beginEntry(w *wire.Writer, kind byte) {
 	w.Byte(versionedEntry)
 	w.Byte(byte(g.Peers.Version()))
