@@ -1,6 +1,6 @@
-# A81: Four scripts passed only by the luck of their seeds
+# A81: Five scripts passed only by the luck of their seeds
 
-**Found by** the simulator, when longer frames shifted its timing. The failures per seeds are for 288c6e3, but the last.
+**Found by** the simulator, when longer frames shifted its timing. The failures per seeds are for 288c6e3, but the fourth.
 
 | script | failed | cause | fix |
 | --- | --- | --- | --- |
@@ -8,5 +8,6 @@
 | `TestAStrongRequestFetchesBothCopiesOfItsKeyTogether` | 2 of 20 | Idle disks forgot that they were slow, so the lead went back to the preferred member. That election showed them slow again, for ever | A leader remembers a slow disk until the log moves on. Probing it with a write was tried first, and only made the leader unwell in turn |
 | `TestAFeedCursorOutlastsKillsAndAMove` | 6 of 20 | The script asked every holder for a change within one instant, before any had adopted the last | `mustChangeMap` lets 20 ms pass between refusals |
 | `TestAPurgeThatIsInterruptedInItsRewriteGoesOn` | 1 of 6 | The script took unsaved bytes for the sign of a rewrite under way, and a checkpoint could hide those. It then interrupted nothing, and said so | It waits for the entry that runs out of room |
+| `TestSpansHealACutAndFailNobodyWhoStayed` | not counted | It demanded that a tombstone be collected at the instant when the last span went, though collection needs every fold to have ended | It allows one second |
 
-The first two changed the store. The last two changed only how a script reaches its scene, and no expectation, limit or seed.
+The first two changed the store. The next two changed only how a script reaches its scene, and no expectation, limit or seed.

@@ -120,7 +120,9 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 					s.expect(s.counter(region, "span folds") >= spanShards, "region %d folded too few", region)
 				}
 				s.expect(s.counter(ap, "spans merged early") > 0, "nothing was merged during the cut")
-				s.expect(s.counter(ap, "tombstones collected") > 0, "a tombstone that came in a span is kept for good")
+				// Collection can begin only when every fold has ended, and then takes a round of the strong log.
+				collected := s.Until(time.Second, func() bool { return s.counter(ap, "tombstones collected") > 0 })
+				s.expect(collected, "a tombstone that came in a span is kept for good")
 			})
 		})
 	}
