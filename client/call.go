@@ -176,7 +176,7 @@ func (k *call) retry(now time.Time) (wait time.Duration, refusal *Error) {
 		k.client.suspectRoutes()
 		return k.launch(target, now), nil
 	}
-	if k.failure != nil && k.failure.Is(ErrOverloaded) && k.flow.overloaded(now) {
+	if k.failure != nil && k.failure.Is(ErrOverloaded) && (k.failure.blamesKey() || k.flow.overloaded(now)) {
 		return wait, k.ifNothingApplied(k.failure)
 	}
 	return wait, nil
@@ -209,7 +209,7 @@ func (k *call) launch(target *node, now time.Time) time.Duration {
 		k.sendBlocking(a)
 		return min(a.block+patience, k.deadline.Sub(now))
 	}
-	line := queue{lane: k.flow.lane, atHomeIn: k.flow.atHomeIn, patient: timeout > brief}
+	line := queue{lane: k.flow.lane, atHomeIn: k.flow.atHomeIn, size: k.flow.size, patient: timeout > brief}
 	target.connection(k.client, line, now.Add(-min(patience/4, brief))).send(a, &k.request)
 	if k.hurry.time != 0 { // it has another choice to fall back on, and so need not hedge early
 		return min(patience*time.Duration(len(k.inFlight)), k.deadline.Sub(now))
@@ -287,6 +287,10 @@ func (k *call) noteFailure(failed *attempt) {
 
 // noteRefusal tells the flow what a node's error shows about the other calls.
 func (k *call) noteRefusal(failed *attempt, now time.Time) {
+	if failed.err.blamesKey() && k.flow.size == 0 {
+		k.refusedAtOnce, k.cutOff = false, nil
+		return
+	}
 	holders := len(k.client.routes.Load().candidates(&k.request))
 	expired := failed.expired(now)
 	// A node sheds a write whose log takes over a third of its TIMEOUT. A strong log does that with no overload

@@ -91,6 +91,11 @@ func (e *Error) saysCutOff() bool {
 	return e.Is(ErrNoQuorum) && strings.Contains(e.Message, "across regions cannot be reached")
 }
 
+// blamesKey reports whether a node has shed a request for its key's size or deletions, which says nothing of other keys.
+func (e *Error) blamesKey() bool {
+	return e.Is(ErrOverloaded) && (strings.Contains(e.Message, "large key") || strings.Contains(e.Message, "this key has too many"))
+}
+
 // passing reports whether another attempt might succeed.
 func (e *Error) passing() bool {
 	return e.Is(ErrUnknown) || e.Is(ErrNoQuorum) || e.Is(ErrBehind) || e.Is(ErrOverloaded) || e.Is(ErrUnavailable)

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A flow is the calls that fare alike: those of one lane, to one shard, whose tokens are at home in the same regions.
+// A flow is the calls that fare alike: those of one lane and size, to one shard, whose tokens are at home in the same regions.
 // They share what is learnt of latency, a budget for retries and a breaker. Flows share none of these, so trouble with
 // strong calls, with one shard or with another region's tokens takes nothing from the rest.
 // journal/go-client-retries.md has the designs that were tried.
@@ -31,6 +31,7 @@ type flowKey struct {
 	lastSlot int // of the shard, or one of the two below
 	lane     lane
 	atHomeIn uint8
+	size     uint8
 	hurry    hurry
 }
 
@@ -45,7 +46,7 @@ const leastOpenCalls = 16
 
 // flowOf keeps every flow for good. A shard has eight for each lane and hurry, at most.
 func (c *Client) flowOf(r *request) *flow {
-	key := flowKey{lastSlot: noShard, lane: laneOf(r), atHomeIn: r.atHomeIn(), hurry: r.hurry}
+	key := flowKey{lastSlot: noShard, lane: laneOf(r), atHomeIn: r.atHomeIn(), size: r.size(), hurry: r.hurry}
 	if r.namesSeveralKeys() {
 		key.lastSlot = severalShards
 	} else if r.level != "" {

@@ -52,6 +52,7 @@ func laneOf(r *request) lane {
 type queue struct {
 	lane     lane
 	atHomeIn uint8
+	size     uint8
 	// patient attempts have more than their lane's timeout. They keep apart, so that no brief one waits that long.
 	patient bool
 }
@@ -62,4 +63,19 @@ func (r *request) atHomeIn() uint8 {
 		return token.Everywhere
 	}
 	return token.AtHomeIn(r.token)
+}
+
+// size is 0 for most requests, and 1 or 2 for those so large that a node makes them take turns. A word costs it about as much as 128 bytes.
+func (r *request) size() uint8 {
+	weight := 128 * len(r.words)
+	for _, word := range r.words {
+		weight += len(word)
+	}
+	switch {
+	case weight < 16<<10:
+		return 0
+	case weight < 256<<10:
+		return 1
+	}
+	return 2
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/client"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -41,5 +42,42 @@ func TestMiddlewareSendsTheTokenHoweverTheResponseBegins(t *testing.T) {
 			cookies[1].Name != "tidemark-token-"+old || cookies[1].MaxAge >= 0 {
 			t.Errorf("%s: the cookies are %v", name, cookies)
 		}
+	}
+}
+
+func TestAWriteAfterTheBodyHasBegunReachesACookie(t *testing.T) {
+	known.Bug(t, "K59", "the response set no cookie")
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.WriteString(w, "body")
+		if err := client.SessionFrom(r.Context()).Set(r.Context(), client.Causal, "key", "value"); err != nil {
+			t.Error(err)
+		}
+	})
+	recorder := httptest.NewRecorder()
+	site := startRegion(t, succeed).dial(t).Middleware(handler, client.MiddlewareOptions{})
+	site.ServeHTTP(recorder, httptest.NewRequest("POST", "/", nil))
+	if len(recorder.Result().Cookies()) == 0 {
+		t.Error("the response set no cookie")
+	}
+}
+
+func TestVeryManyOverlappingResponsesLeaveCookiesThatAProxyPasses(t *testing.T) {
+	known.Bug(t, "F24", "bytes of cookies")
+	var latest hlc.Timestamp
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		latest++
+		client.SessionFrom(r.Context()).Merge(tokenOf(hlc.Vector{latest}))
+	})
+	site := startRegion(t, succeed).dial(t).Middleware(handler, client.MiddlewareOptions{})
+	next := httptest.NewRequest("GET", "/", nil)
+	for range 150 {
+		recorder := httptest.NewRecorder()
+		site.ServeHTTP(recorder, httptest.NewRequest("GET", "/", nil))
+		for _, cookie := range recorder.Result().Cookies() {
+			next.AddCookie(cookie)
+		}
+	}
+	if size := len(next.Header.Get("Cookie")); size > 8<<10 {
+		t.Errorf("the next request has %d bytes of cookies", size)
 	}
 }

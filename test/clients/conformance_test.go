@@ -29,6 +29,7 @@ var scriptedCases = cases{
 	"region":          staysInItsRegion,
 	"addresses":       asksItsAddressesOnceAllThatItLearntAreGone,
 	"far away":        connectsFromFarAway,
+	"costly":          shedsNoSmallCallForCostlyOnes,
 	"hedge":           asksASecondNodeBesideASlowOne,
 	"growth":          givesLaterAttemptsMoreTime,
 	"budget":          retriesWithinOneBudget,
@@ -51,6 +52,11 @@ func TestEveryClientConforms(t *testing.T) {
 		}
 	}
 	t.Run("scripted", func(t *testing.T) { runAtOnce(t, drivers, scriptedCases) })
+	inEach(t, pythons, "stream", func(t *testing.T, d *driver) {
+		if output, err := d.command("test_stream").CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+	})
 	t.Run("real", func(t *testing.T) {
 		c := startCluster(t)
 		runAtOnce(t, drivers, cases{

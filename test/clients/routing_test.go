@@ -6,9 +6,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/slot"
@@ -211,4 +213,31 @@ func connectsFromFarAway(t *testing.T, d *driver) {
 	})
 	c := d.connect(t, options{Addresses: []string{r.listeners[0].Addr().String()}, Password: "secret"})
 	c.session().call(causal, "get", "key").is(`"causal"`)
+}
+
+// The small calls go on for longer than an overload would take to be believed.
+func shedsNoSmallCallForCostlyOnes(t *testing.T, d *driver) {
+	for trouble, size := range map[string]int{"OVERLOADED it is busy": 20_000, evaluate.ErrCrowded.Error(): 1} {
+		r := startRegion(t, func(q request) string {
+			if q.words[1] == "small" {
+				return succeed(q)
+			}
+			time.Sleep(200 * time.Millisecond)
+			return refusal(trouble)
+		})
+		s := r.connect(t, d).session()
+		var over atomic.Bool
+		costly := together(30, func(int) {
+			for ; !over.Load(); time.Sleep(50 * time.Millisecond) {
+				s.call(causal, "set", "costly", strings.Repeat("x", size))
+			}
+		})
+		for range 25 {
+			s.call(causal, "set", "small", "value").is("null")
+			time.Sleep(100 * time.Millisecond)
+		}
+		over.Store(true)
+		r.setData(succeed)
+		costly.Wait()
+	}
 }

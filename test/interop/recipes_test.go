@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // recipe returns the code with which the manual opens a library.
@@ -62,6 +63,24 @@ func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
 				t.Errorf("the node got the INCR with the logins %q", logins)
 			}
 		})
+	}
+}
+
+func TestLibrariesAreSafeWithTheirDefaults(t *testing.T) {
+	known.Bug(t, "F20", "with the logins")
+	const login = "default+strong"
+	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
+	for library, open := range map[string]func(t *testing.T, url string) driver{
+		"go-redis": goRedisAt,
+		"node-redis, cluster": func(t *testing.T, url string) driver {
+			return converse(t, "node", "recipe.js", fmt.Sprintf("createCluster({ rootNodes: [{ url: %q }] })", url))
+		},
+	} {
+		link := startLossyLink(t, node)
+		open(t, "redis://"+login+":any@"+link.seed)("INCR count")
+		if logins := link.loginsOfIncrements(); !slices.Equal(logins, []string{login}) {
+			t.Errorf("%s sent the INCR with the logins %q", library, logins)
+		}
 	}
 }
 

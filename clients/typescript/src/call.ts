@@ -1,5 +1,5 @@
 import type { Attempt } from "./connection.js";
-import { abortedError, closedError, cutOffError, removedUserError, saysCutOff } from "./errors.js";
+import { abortedError, blamesKey, closedError, cutOffError, removedUserError, saysCutOff } from "./errors.js";
 import { LoggedOutError, TidemarkError } from "./errors.js";
 import type { Flow } from "./flow.js";
 import { jittered } from "./measures.js";
@@ -166,7 +166,8 @@ export class Call {
         this.region.suspectRoutes();
         return this.launch(target, now);
       }
-      if (this.failure?.code === "OVERLOADED" && this.flow.overload.lasts(now)) refusal = this.failure;
+      const { failure } = this;
+      if (failure?.code === "OVERLOADED" && (blamesKey(failure) || this.flow.overload.lasts(now))) refusal = failure;
     }
     // A write that may have taken effect uses the rest of its time, in which it may still learn its outcome.
     if (refusal && this.inFlight.length === 0 && !this.inDoubt()) return this.fail(refusal);
@@ -184,7 +185,7 @@ export class Call {
     const timeoutMs = Math.min(wantedMs, MAX_ATTEMPT_MS, leftMs - this.marginMs);
     const blockMs = request.blockMs ? Math.max(request.blockMs - ageMs, 1) : 0;
     // In a cut, a token from the far side holds up its connection. So does an attempt that is not brief.
-    const queue = (flow.lane.index * 8 + flow.homes) * 2 + Number(timeoutMs > briefMs);
+    const queue = ((flow.lane.index * 8 + flow.homes) * 3 + flow.size) * 2 + Number(timeoutMs > briefMs);
     const connection = blockMs > 0 ? node.takeSpare() : node.connection(queue, now - Math.min(patienceMs / 4, briefMs));
     const words = wordsToSend(request, timeoutMs, blockMs);
     const binary = request.binary ?? false;
@@ -224,6 +225,11 @@ export class Call {
 
   /** Tells the flow what a node's error shows about the other calls. */
   private noteRefusal(failed: Attempt, error: TidemarkError, now: number): void {
+    if (blamesKey(error) && this.flow.size === 0) {
+      this.refusedAtOnce = false;
+      this.cutOff = undefined;
+      return;
+    }
     const holders = this.region.candidates(this.request).length;
     const expired = now - failed.sent > failed.timeoutMs / 2;
     // A node sheds a write whose log takes over a third of its TIMEOUT. A strong log does that with no overload once

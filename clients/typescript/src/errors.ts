@@ -53,6 +53,11 @@ export function saysCutOff(error: TidemarkError): boolean {
   return error.code === "NOQUORUM" && error.message.includes("across regions cannot be reached");
 }
 
+/** Whether a node has shed a request for its key's size or deletions, which says nothing of other keys. */
+export function blamesKey(error: TidemarkError): boolean {
+  return error.code === "OVERLOADED" && /large key|this key has too many/.test(error.message);
+}
+
 export function cutOffError(): TidemarkError {
   return new TidemarkError(
     "NOQUORUM",

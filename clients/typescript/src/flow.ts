@@ -12,9 +12,9 @@ const LEAST_OPEN_CALLS = 16;
 const MOST_MISSES = 3;
 
 /**
- * The calls that fare alike: those of one lane, to one shard, whose tokens are at home in the same regions. They share
- * what is learnt of latency, a budget for retries and a breaker. Trouble in one flow takes nothing from the rest.
- * journal/go-client-retries.md has the reasons for each rule.
+ * The calls that fare alike: those of one lane and size, to one shard, whose tokens are at home in the same regions.
+ * They share what is learnt of latency, a budget for retries and a breaker. Trouble in one flow takes nothing from the
+ * rest. journal/go-client-retries.md has the reasons for each rule.
  */
 export class Flow {
   readonly budget = new Budget();
@@ -33,6 +33,7 @@ export class Flow {
   constructor(
     readonly lane: Lane,
     readonly homes: number,
+    readonly size: number,
   ) {}
 
   /** How long an attempt may take before another node is asked. It grows when every node is slow. */

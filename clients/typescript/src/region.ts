@@ -6,7 +6,7 @@ import { abortedError, closedError, TidemarkError } from "./errors.js";
 import { Flow } from "./flow.js";
 import { Node } from "./node.js";
 import { asList } from "./replies.js";
-import { homesOf, laneOf, namesSeveralKeys, type Reply, type Request } from "./request.js";
+import { homesOf, laneOf, namesSeveralKeys, sizeClassOf, type Reply, type Request } from "./request.js";
 import { Routes } from "./routes.js";
 
 export interface ClientOptions {
@@ -112,10 +112,11 @@ export class Region {
     const homes = homesOf(request);
     const shard = namesSeveralKeys(request) ? -2 : (request.shard ?? -1);
     const choice = request.choiceMs === undefined ? 0 : classOf(request.choiceMs) * 64 + classOf(request.freshMs);
-    const key = ((shard * 4096 + choice) * 8 + lane.index) * 8 + homes;
+    const size = sizeClassOf(request);
+    const key = (((shard * 4096 + choice) * 8 + lane.index) * 8 + homes) * 3 + size;
     let flow = this.flows.get(key);
     if (!flow) {
-      flow = new Flow(lane, homes);
+      flow = new Flow(lane, homes, size);
       this.flows.set(key, flow);
     }
     return flow;

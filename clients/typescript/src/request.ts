@@ -68,6 +68,16 @@ export function homesOf(request: Request): number {
   return atHomeIn(request.token);
 }
 
+/**
+ * Is 0 for most requests, and 1 or 2 for those so large that a node makes them take turns.
+ * A word costs it about as much as 128 bytes.
+ */
+export function sizeClassOf(request: Request): number {
+  let weight = 0;
+  for (const word of request.words) weight += 128 + word.length;
+  return Number(weight >= 16 << 10) + Number(weight >= 256 << 10);
+}
+
 export function namesSeveralKeys(request: Request): boolean {
   return request.words.length > 2 && WITH_SEVERAL_KEYS.has(request.words[0]);
 }

@@ -14,6 +14,7 @@ from ._errors import (
     TidemarkError,
     UnavailableError,
     UnknownError,
+    blames_key,
     closed_error,
     cut_off_error,
     removed_user_error,
@@ -146,7 +147,9 @@ class Call:
                 self._region.suspect_routes()
                 self._launch(target, now)
                 return
-            if isinstance(self._failure, OverloadedError) and self._flow.is_overloaded(now):
+            if isinstance(self._failure, OverloadedError) and (
+                blames_key(self._failure) or self._flow.is_overloaded(now)
+            ):
                 refusal = self._failure
         # A write that may have taken effect uses the rest of its time, in which it may still learn its outcome.
         if refusal and not self._in_flight and not self._in_doubt():
@@ -267,6 +270,9 @@ class Call:
 
     def _note_refusal(self, failed: Attempt, error: TidemarkError, now: float) -> None:
         """Tells the flow what a node's error shows about the other calls."""
+        if blames_key(error) and not self._request.size():
+            self._refused_at_once, self._cut_off = False, frozenset()
+            return
         holders = len(self._region.candidates(self._request))
         expired = now - failed.sent > failed.timeout / 2
         # A node sheds a write whose log takes over a third of its TIMEOUT. A strong log does that with no overload once

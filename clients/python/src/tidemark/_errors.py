@@ -125,6 +125,11 @@ def says_cut_off(error: TidemarkError) -> bool:
     return isinstance(error, NoQuorumError) and "across regions cannot be reached" in str(error)
 
 
+def blames_key(error: TidemarkError) -> bool:
+    """Whether a node has shed a request for its key's size or deletions, which says nothing of other keys."""
+    return isinstance(error, OverloadedError) and ("large key" in str(error) or "this key has too many" in str(error))
+
+
 def cut_off_error() -> TidemarkError:
     return NoQuorumError(
         "this region is cut off from the majority, and the call did nothing; retry later, or use a weaker level"

@@ -57,7 +57,15 @@ class Request:
             return _WRITE_LANE
         return _READ_LANE if self.fresh_ms is None else _FRESH_LANE
 
-    def flow_key(self) -> tuple[Lane, int | None, int, tuple[int, int] | None]:
+    def size(self) -> int:
+        """Is 0 for most requests, and 1 or 2 for those so large that a node makes them take turns.
+
+        A word costs it about as much as 128 bytes.
+        """
+        weight = 128 * len(self.words) + sum(map(len, self.words))
+        return (weight >= 16 << 10) + (weight >= 256 << 10)
+
+    def flow_key(self) -> tuple[Lane, int, int | None, int, tuple[int, int] | None]:
         """Lengths of time count only by their magnitude, so that the number of flows is bounded."""
         name = self.words[0]
         shard = -1 if name in _WITH_SEVERAL_KEYS and len(self.words) > 2 else self.shard
@@ -65,7 +73,7 @@ class Request:
         choice = None
         if self.choice_time is not None:
             choice = (int(self.choice_time * 1000).bit_length(), (self.fresh_ms or 0).bit_length())
-        return self.lane(), shard, EVERYWHERE if never_waits else at_home_in(self.token), choice
+        return self.lane(), self.size(), shard, EVERYWHERE if never_waits else at_home_in(self.token), choice
 
     def packed(self, timeout: float, block: float) -> bytes:
         if self.level is None:
