@@ -363,6 +363,8 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodeEnvelope, g.onRaft)
 	case proposalMessage:
 		return handle(r, from, decodeProposal, g.onProposal)
+	case numberedProposalMessage:
+		return handle(r, from, decodeNumberedProposal, g.onProposal)
 	case probeMessage:
 		g.send(from, answerMessage, g.answer().Encode)
 		return nil

@@ -49,6 +49,7 @@ type leading struct {
 	slowWrites     map[topology.NodeID]slowWrite // of the members whose last write was one
 	catchUp        catchUp
 	applied        map[topology.NodeID]report
+	serials        map[uint64]*serials // by Raft ID
 }
 
 // noteLeader follows a change of term or leader.

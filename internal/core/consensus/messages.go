@@ -37,6 +37,7 @@ const (
 	copyMessage
 	leftoverFetchMessage
 	leftoverEntriesMessage
+	numberedProposalMessage // from version.Fourth on
 )
 
 func (g *Group) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
@@ -124,6 +125,8 @@ func decodeEntries(r *wire.Reader, after uint64) (entries []*raftpb.Entry) {
 type proposal struct {
 	term, id uint64 // id is the sender's Raft ID
 	commands []byte
+	// These are as in serials, or zero before version.Fourth.
+	serial, oldest uint64
 }
 
 // eachCommand visits each command, with and without its packing, and reports whether all could be read.
@@ -139,10 +142,17 @@ func eachCommand(commands []byte, visit func(packed, command []byte)) bool {
 }
 
 func decodeProposal(r *wire.Reader) proposal {
-	p := proposal{r.Fixed(), r.Fixed(), r.Rest()}
+	p := proposal{term: r.Fixed(), id: r.Fixed(), commands: r.Rest()}
 	if !eachCommand(p.commands, func(_, _ []byte) {}) {
 		r.Fail()
 	}
+	return p
+}
+
+func decodeNumberedProposal(r *wire.Reader) proposal {
+	serial, oldest := r.Uint(), r.Uint()
+	p := decodeProposal(r)
+	p.serial, p.oldest = serial, oldest
 	return p
 }
 

@@ -51,6 +51,8 @@ type submissions struct {
 	sent    map[uint64]*submission // by ticket
 	dueAt   time.Duration          // no deadline is earlier
 	latency time.Duration          // of the latest to be applied
+	// forwarded is the proposals that have those of sent, oldest first.
+	forwarded []forwarded
 	// nudged asks the leader for an entry even if there are no commands.
 	nudged bool
 	// hurried means that a client may be waiting for one of the unsent.
@@ -154,22 +156,6 @@ func (g *Group) Propose() {
 	}
 }
 
-// forwarding reports whether this member has commands for another that leads.
-func (g *Group) forwarding() bool {
-	m := g.member
-	return len(g.submissions.unsent) > 0 && m.leader != g.self && m.leader != topology.Nobody
-}
-
-func (g *Group) forward() {
-	for g.forwarding() {
-		g.send(g.member.leader, proposalMessage, func(w *wire.Writer) {
-			w.Fixed(g.member.term)
-			w.Fixed(g.member.id)
-			g.packOwn(w)
-		})
-	}
-}
-
 func (g *Group) mayPropose() bool {
 	// A hung leader sends nothing. Entries that only it had would make a bootstrap wait for its disk.
 	if g.Peers.Hung(g.self) {
@@ -183,29 +169,45 @@ func (g *Group) mayPropose() bool {
 		m.raft.BasicStatus().LeadTransferee == raft.None
 }
 
-// packOwn writes about a chunk of unsent commands, which are then this term's to propose.
+// packOwn writes about a chunk of unsent commands.
 func (g *Group) packOwn(w *wire.Writer) {
+	tickets, size := g.takeChunk(make([]uint64, 0, 64))
+	g.pack(w, tickets, size)
+}
+
+// takeChunk appends the tickets of about a chunk of unsent commands, which are then this term's to propose.
+func (g *Group) takeChunk(tickets []uint64) (_ []uint64, size int) {
+	const packing = 24
 	s, count := &g.submissions, 0
 	if s.sent == nil {
 		s.sent = map[uint64]*submission{}
 	}
-	const packing = 24
-	size := 0
 	for ; count < len(s.unsent) && size < g.ChunkBytes; count++ {
 		size += packing + len(s.unsent[count].command)
 	}
-	w.Bytes = slices.Grow(w.Bytes, size)
+	tickets = slices.Grow(tickets, count)
 	for _, next := range s.unsent[:count] {
 		if g.Clock.Since(next.deadline) > peers.LongestStep { // this process has stood still
 			s.refused = append(s.refused, next)
 			continue
 		}
-		w.Fixed(g.Peers.Boot())
-		w.Uint(next.ticket)
-		w.Blob(next.command)
+		tickets = append(tickets, next.ticket)
 		next.term, s.sent[next.ticket] = g.member.term, next
 	}
 	s.unsent = slices.Delete(s.unsent, 0, count)
+	return tickets, size
+}
+
+// pack writes those of a chunk's commands that are still awaited.
+func (g *Group) pack(w *wire.Writer, tickets []uint64, size int) {
+	w.Bytes = slices.Grow(w.Bytes, size)
+	for _, ticket := range tickets {
+		if sent := g.submissions.sent[ticket]; sent != nil {
+			w.Fixed(g.Peers.Boot())
+			w.Uint(ticket)
+			w.Blob(sent.command)
+		}
+	}
 }
 
 // onProposal lets a machine wait out the commands that it has sent. So it ignores an ID whose machine
@@ -215,7 +217,9 @@ func (g *Group) onProposal(from topology.NodeID, p proposal) {
 		return
 	}
 	latest := cmp.Or(g.voterOn(from), recovery.VoterOn(g.voters.VotersOutgoing, from))
-	if m := g.member; latest != 0 && p.id == latest && m.leader == g.self && p.term == m.term && m.leading.inboxBytes < mostUnappliedBytes {
+	m := g.member
+	current := latest != 0 && p.id == latest && m.leader == g.self && p.term == m.term
+	if current && m.leading.inboxBytes < mostUnappliedBytes && m.leading.isNew(p) {
 		g.accept(p.commands)
 	}
 }
@@ -403,6 +407,11 @@ func (s *submissions) doubtAll() {
 
 func (g *Group) tickSubmissions() {
 	g.Reconsider()
+	g.expireSubmissions()
+	g.forwardAgain()
+}
+
+func (g *Group) expireSubmissions() {
 	s := &g.submissions
 	if g.Clock.Elapsed() < s.dueAt && len(s.refused) == 0 {
 		return
