@@ -2,7 +2,8 @@
 //
 // Each change has a position, and positions only grow. A change may be left out once its key has a later one, since a
 // reader who has yet to pass the first will come to the second. That is done in memory between checkpoints, and on
-// disk by a Compactor. Replicas do both at different times, and so their rows differ. But after any position they all
+// disk by a Compactor, within limits (see samePeriod).
+// Replicas do both at different times, and so their rows differ. But after any position they all
 // have the same keys, each with the same last position.
 //
 // Adding a change reads nothing. A checkpoint packs many in a row, which is named for its last.

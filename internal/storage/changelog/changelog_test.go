@@ -167,6 +167,59 @@ func TestTheDiskHoldsAFewEntriesForEachKeyAndThenNone(t *testing.T) {
 	}
 }
 
+// busyRound changes some of so many keys, and then the busy one. It ends with a checkpoint, and any compaction.
+func (r *rig) busyRound(random *rand.Rand, keys int) {
+	for range keys {
+		r.change(fmt.Sprint("key", random.IntN(keys)))
+	}
+	r.change("busy")
+	r.present += Position(10 * time.Second)
+	r.save()
+	for range 20 {
+		r.compactor.Tend(r.Log, r.store, 4*keys, 0)
+		r.sync()
+	}
+}
+
+func TestAReaderWhoNeverCatchesUpStillGetsABusyKey(t *testing.T) {
+	const keys, mostBetween = 200, 8 * 200
+	for seed := range uint64(8) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		r := newRig()
+		r.present = Position(random.Int64N(int64(1000 * time.Hour)))
+		var reader Position
+		perRound, between := 5+random.IntN(30), 0
+		for range 1000 {
+			r.busyRound(random, keys)
+			had := map[string]Position{}
+			reader = r.page(t, reader, perRound, had)
+			if between += perRound; had["busy"] != 0 {
+				between = 0
+			}
+			if between > mostBetween {
+				t.Fatalf("seed %d: the reader has had %d changes of %d keys since the busy one", seed, between, keys)
+			}
+		}
+	}
+}
+
+func TestADayOfChangesTakesAFewDozenEntriesForEachKey(t *testing.T) {
+	const keys, mostEach = 20, 40
+	random, r := rand.New(rand.NewPCG(1, 2)), newRig()
+	for r.present < Position(25*time.Hour) {
+		r.busyRound(random, keys)
+	}
+	entries := 0
+	r.FromDisk(0, r.store.Freeze()).Read(func(Position, []byte) bool {
+		entries++
+		return true
+	})
+	t.Logf("%d entries", entries)
+	if entries > keys*mostEach {
+		t.Errorf("%d keys have %d entries", keys, entries)
+	}
+}
+
 func BenchmarkAdd(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	zipf := rand.NewZipf(random, 1.01, 1, 1_000_000)

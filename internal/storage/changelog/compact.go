@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// mostSeen bounds the keys that a pass remembers, to about 20 MB. The older changes of any others stay.
+	// mostSeen bounds the keys that a pass remembers, to about 30 MB. The older changes of any others stay.
 	mostSeen = 800_000
 	// mostRewrittenBytes bounds the rows that wait for a checkpoint.
 	mostRewrittenBytes = 4 << 20
@@ -21,7 +22,7 @@ const (
 // Compactor drops stored changes whose keys have later ones, so that a log grows with the keys that change, and not
 // with how often they do. It works on one log at a time.
 //
-// A pass goes from the newest stored row to the oldest, and keeps only the first change that it meets of each key. It
+// A pass goes from the newest stored row to the oldest, and keeps only each key's last change in each period. It
 // begins when as much has been added as the last one left, so its cost is a fixed multiple of that of adding.
 // It may stop after any step. Its rows are written by the log's checkpoints, so a reader sees all of a step or none.
 type Compactor struct {
@@ -34,8 +35,9 @@ type pass struct {
 	// reading means that a step is under way in the background, and owns the fields below.
 	reading bool
 
-	seen      map[keyed.Digest]struct{}
-	before    Position // the rows that end before this have yet to be read
+	seen      map[keyed.Digest]Position // of each key, the earliest change that has been kept
+	before    Position                  // the rows that end before this have yet to be read
+	newest    Position
 	keptBytes int
 }
 
@@ -52,7 +54,7 @@ func (c *Compactor) Tend(l *Log, store disk.Store, stepBytes int, now time.Durat
 		c.pass = nil
 	}
 	if c.pass == nil && l != nil && l.needsPass(stepBytes) {
-		c.pass = &pass{log: l, seen: map[keyed.Digest]struct{}{}, before: l.recentAfter + 1}
+		c.pass = &pass{log: l, seen: map[keyed.Digest]Position{}, newest: l.recentAfter, before: l.recentAfter + 1}
 		l.addedBytes = 0
 	}
 	p := c.pass
@@ -96,7 +98,7 @@ func (p *pass) step(stepBytes int) (made rewrite, changed bool) {
 	made.first = p.before
 	kept := changes[:0]
 	for _, c := range changes {
-		if p.isLatest(c.key) {
+		if p.keeps(c) {
 			kept = append(kept, c)
 		}
 	}
@@ -134,14 +136,26 @@ func (p *pass) readBack(stepBytes int) (changes []storedChange) {
 	return changes
 }
 
-// isLatest reports whether the pass meets a key for the first time, as far as it remembers.
-func (p *pass) isLatest(key []byte) bool {
-	digest := p.log.hashKey.Digest(key)
-	_, seen := p.seen[digest]
-	if !seen && len(p.seen) < mostSeen {
-		p.seen[digest] = struct{}{}
+// keeps reports whether a change is its key's last in a period, as far as the pass remembers.
+func (p *pass) keeps(c storedChange) bool {
+	digest := p.log.hashKey.Digest(c.key)
+	later, seen := p.seen[digest]
+	if seen && samePeriod(c.at, later, p.newest) {
+		return false
 	}
-	return !seen
+	if seen || len(p.seen) < mostSeen {
+		p.seen[digest] = c.at
+	}
+	return true
+}
+
+// samePeriod reports whether a later change may stand for an earlier. If any could, a busy key would keep ahead of a
+// reader who never catches up. Periods are aligned, and double in length as their age does. So a change is put off ever
+// more rarely, which lets any reader reach it, and a key's entries grow only with the logarithm of the log's age.
+func samePeriod(earlier, later, newest Position) bool {
+	const leastBits = 34 // about 17 s, since a position counts nanoseconds
+	lengthBits := max(leastBits, bits.Len64(uint64(newest-later)))
+	return earlier>>lengthBits == later>>lengthBits
 }
 
 // saveRewrites leaves out the rows that end by unwanted, which may have been deleted since they were read.
