@@ -146,14 +146,15 @@ func (e *Exchange) tickRelay(origin hlc.Region) {
 }
 
 // isFarBehind compares a copy of a stream with its origin's, whose last write is given.
-// The count alone would not do, since a busy stream has many writes on their way at any moment.
+// The count alone would not do, since a busy stream has many writes on their way at any moment. Into a slow log they
+// are so for seconds, and to rest the batches for a span would only put it further behind.
 func (e *Exchange) isFarBehind(copied, source regional.Position, last hlc.Timestamp) bool {
 	enough := e.SpanWrites
 	if e.Machine.Folding() { // a replay would also have to fold each write's key
 		enough -= enough / 2
 	}
 	many := source.Number > copied.Number+uint64(enough)
-	return many && source.Epoch == copied.Epoch && last.Sub(copied.Closed) > paceMemory
+	return many && source.Epoch == copied.Epoch && last.Sub(copied.Closed) > paceMemory+e.Group.Slowness()
 }
 
 // aim raises the target if this shard is far behind. It waits until every region has reached the last one,
