@@ -18,4 +18,8 @@ write, for no change in any reply.
 
 **Fix.** The test has the same writes and seeds, and plays 400. When a local write changes only one side, it demands that the write
 be nothing but tombstones from before the horizon, of cells that the other side lacks. It gives that side the same write, and
-compares all that it did before. It now also demands the same reply to every local write. Seeds 0 to 2,399 pass.
+compares all that it did before. It now also demands the same reply to every local write.
+
+In version 4 a withdrawn deadline is such a tombstone too, and a write that finds one takes a stamp to clear it. So the test gives both
+sides that one before the write. Leaving it out of a fold was tried, and only moved the difference to other seeds, in which the replay took the stamp.
+Seeds 0 to 2,399 pass.
