@@ -12,7 +12,8 @@ does. So an entry is put off ever more rarely, and a reader of any speed reaches
 and the rows keep their form, so this needs no version.
 
 A slow reader must still pass the other keys that changed first. Of 10,000 keys that all keep changing, one who takes 100 a second
-can get each only about every 100 s, whatever the order.
+can get each only about every 100 s, if it is to get them all. So the script that first showed the bug, which allows 60 s, still
+fails. With 2,000 keys and a reader of 60 a second, the longest wait in 150 s was 47 s, over 2,674 other keys. On 288c6e3 it was 109 s, over 6,294.
 
 **Considered.** With periods of one length, or a bound on the entries between two of one key, the log would grow with the writes of a whole
 day and not with the keys. A listing for a reader who stays behind would walk the whole table.
