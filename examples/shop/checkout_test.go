@@ -90,13 +90,7 @@ func TestCheckout(t *testing.T) {
 		check(t, err)
 		w.run(2, never, "")
 		w.expect(1, 0)
-
-		muchLater := w.direct()
-		muchLater.slowest = -lateBy
-		check(t, muchLater.sweep(t.Context()))
-		if w.listed("watched") > 0 {
-			t.Error("the order is watched for ever")
-		}
+		w.expectSweepsToEnd()
 	})
 
 	t.Run("after a day it asks for a recount", func(t *testing.T) {
@@ -179,5 +173,7 @@ func (s scenario) crash(w *world, steps []string, stopAt int) {
 
 	// All the processes that were taken for dead go on from where they were.
 	w.wakeAll()
+	w.expect(cups, teapots)
+	w.expectSweepsToEnd()
 	w.expect(cups, teapots)
 }

@@ -93,6 +93,17 @@ func (w *world) wakeAll() {
 	w.running.Wait()
 }
 
+// expectSweepsToEnd sweeps as if no request could do any more, which must leave no work.
+func (w *world) expectSweepsToEnd() {
+	w.t.Helper()
+	muchLater := w.direct()
+	muchLater.slowest = -lateBy
+	check(w.t, muchLater.sweep(w.t.Context()))
+	if watched, unfinished := w.listed("watched"), w.listed("unfinished"); watched+unfinished > 0 {
+		w.t.Errorf("%d orders are still watched, and %d unfinished", watched, unfinished)
+	}
+}
+
 func (w *world) listed(list string) int64 {
 	count, err := w.regions[1].Session().Fresh(0).ZCard(w.t.Context(), client.Causal, w.prefix+list)
 	check(w.t, err)

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// A site takes the steps in a request's path, and sets the cookie "own" unless one fails:
+// A site takes the steps in a request's path, and sets the cookie "own":
 //
 //	get    reads
 //	set    adds the bit 0x10 to the session's token
@@ -22,6 +22,8 @@ import (
 type site struct {
 	t    *testing.T
 	port int
+	// catches is false if a step's error leaves the site, so that the 500 is not its own.
+	catches bool
 }
 
 func startSite(t *testing.T, d *driver, settings options) site {
@@ -52,7 +54,7 @@ func startSite(t *testing.T, d *driver, settings options) site {
 		}
 		return r.asUsual(q)
 	})
-	return site{t, valueOf[int](r.connect(t, d).with(order{Options: settings}).ask("serve"))}
+	return site{t, valueOf[int](r.connect(t, d).with(order{Options: settings}).ask("serve")), d.extension != ".py"}
 }
 
 // visit takes a star for the cookies' usual prefix.
@@ -92,7 +94,7 @@ func (s site) expect(steps, cookies, header, want string) {
 	if got != want {
 		s.t.Errorf("%s with the cookies %q and the header %.80q gave %.200q, and not %q", steps, cookies, header, got, want)
 	}
-	if (response.StatusCode < 500 && !own) || (response.StatusCode == 201 && response.Header.Get("Started") != "true") {
+	if ((s.catches || response.StatusCode < 500) && !own) || (response.StatusCode == 201 && response.Header.Get("Started") != "true") {
 		s.t.Errorf("%s lost a header of the site's own: %v", steps, response.Header)
 	}
 }
