@@ -143,8 +143,19 @@ func ask(t *testing.T, address, command string) string { return send(t, address,
 func expect(t *testing.T, address, command, want string) {
 	t.Helper()
 	const elections = 5 * time.Second
+	expectWithin(t, elections, address, command, want)
+}
+
+// expectAtOnce is for a request that is owed an answer in a fault.
+func expectAtOnce(t *testing.T, address, command, want string) {
+	t.Helper()
+	expectWithin(t, 0, address, command, want)
+}
+
+func expectWithin(t *testing.T, patience time.Duration, address, command, want string) {
+	t.Helper()
 	got := send(t, address, command)
-	for began := time.Now(); got.isError && isPassing(got.text) && !isPassing(want) && time.Since(began) < elections; {
+	for began := time.Now(); got.isError && isPassing(got.text) && !isPassing(want) && time.Since(began) < patience; {
 		fmt.Fprintf(t.Output(), "%s at %s gave %q, and is sent again\n", command, address, got.text)
 		time.Sleep(50 * time.Millisecond)
 		got = send(t, address, command)

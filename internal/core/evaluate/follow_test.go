@@ -173,11 +173,14 @@ func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
 
 // A span or a copied table can bring an entry's tombstone without the entry.
 func TestAnEntryThatWasPassedAsATombstoneDoesNotComeLate(t *testing.T) {
-	for _, logVersion := range []version.Number{version.Purges, version.Third} {
+	for index := range 4 {
+		logVersion, primed := []version.Number{version.Purges, version.Third}[index%2], index >= 2
 		ahead, behind := newThread(t, logVersion), newThread(t, logVersion)
 		cursor := "0"
-		ahead.receive(2, 1) // so that the thread has stored trails
-		ahead.follow(&cursor, "")
+		if primed {
+			ahead.receive(2, 1) // so that the thread has stored trails
+			ahead.follow(&cursor, "")
+		}
 		question, answer := ahead.entry(0), ahead.entry(1)
 		behind.record().Merge([]cell.Part{question, answer}, hlc.Vector{})
 		question.Cell = question.Cell.Retract()

@@ -78,7 +78,7 @@ func TestTrafficFollowsTheMix(t *testing.T) {
 	for kind := range percents {
 		total += float64(f.seen[kind])
 	}
-	near(t, "the rate that was due", (total+float64(outcome.Failed))/options.Duration.Seconds(), options.Rate, 0.05*options.Rate)
+	near(t, "the rate that was served, however late", (total-float64(outcome.Failed))/options.Duration.Seconds(), options.Rate, 0.05*options.Rate)
 	near(t, "the rate that was achieved", outcome.Achieved, float64(outcome.Answered)/options.Duration.Seconds(), 1)
 	if float64(outcome.Answered) > total {
 		t.Errorf("%d requests were answered, and the mix had %v", outcome.Answered, total)

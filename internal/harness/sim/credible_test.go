@@ -79,6 +79,7 @@ func TestHonestTokensOutlastClocksThatWereDecadesFast(t *testing.T) {
 		shopper.gets(causal, "SET k w", "OK")
 		heal := s.cutOff(us)
 		shopper.handTo(us).gets(causal, "SET k x", "OK")
+		s.expect(believes(s.in(eu)[0], shopper), "an honest token from across the cut is not believed")
 		heal()
 		s.Sleep(time.Second)
 		shopper.handTo(eu).gets(eventual, "INCR other", "1")
@@ -94,8 +95,14 @@ func TestATokenFromARegionWithFastClocksWaitsForNewsOfThem(t *testing.T) {
 			s.Sleep(3 * time.Second)
 			shopper.gets(causal, "SET k v", "OK")
 			shopper.handTo(us).gets(eventual, "INCR other", "BEHIND")
+			s.expect(believes(s.in(us)[0], shopper) == (skew != fiftyYears), "a token that is %v ahead is misjudged", skew)
 		}
 		heal()
 		shopper.tour()
 	})
+}
+
+func believes(machine *world.Machine, client *visitor) (credible bool) {
+	machine.Visit(func(n *node.Node) { credible = n.Credible(client.past.Vector) })
+	return credible
 }

@@ -24,6 +24,7 @@ type inbox struct {
 type follower struct {
 	cursor string
 	given  map[string]int // the latest place of each id in all that it has got
+	first  map[string]int // and its first place, while no write had been lost
 	count  int
 	// skipped has the ids that it lacked after a whole reply, although its token named them.
 	// They must have been removed. If that removal is lost, they must be given by the end.
@@ -35,7 +36,7 @@ func (r *run) startFollowers() {
 	for _, box := range r.inboxes {
 		box.seenBy = map[string][]string{}
 		for range 2 {
-			box.followers = append(box.followers, &follower{cursor: "0", given: map[string]int{}, skipped: map[string]bool{}})
+			box.followers = append(box.followers, &follower{cursor: "0", given: map[string]int{}, first: map[string]int{}, skipped: map[string]bool{}})
 		}
 	}
 	r.work(func() { r.writeToInbox(pick(r.Random, r.inboxes...)) })
@@ -98,7 +99,7 @@ func (r *run) writeToInbox(box *inbox) {
 	}
 	level := pick(r.Random, command.Eventual, command.Causal, command.Causal, command.Strong)
 	written := r.callOnInbox(machine, level, read.Past, words...)
-	if written.Error == nil && words[0] == "XADD" && level != command.Eventual {
+	if written.Error == nil && words[0] == "XADD" {
 		box.seenBy[replyOf(written).Text] = seen
 	}
 }
@@ -126,7 +127,7 @@ func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 	reply := replyOf(response)
 	f.cursor = reply.Items[0].Text
 	for _, id := range idsIn(reply.Items[1]) {
-		if f.given[id] > 0 && !r.cursorsMayRestart() {
+		if f.given[id] > 0 && !r.cursorsMayRestart(box) {
 			r.Failf("XFOLLOW gave an entry twice", "%s of %s", id, box.key)
 			return
 		}
@@ -137,13 +138,18 @@ func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 			delete(f.skipped, id)
 		}
 		f.count++
+		if f.given[id] == 0 && !r.everAbandoned {
+			f.first[id] = f.count
+		}
 		f.given[id] = f.count
 		r.Counters["simulator: entries followed"]++
 	}
 }
 
 // cursorsMayRestart reports whether a copy may be unable to prove that nothing which a cursor rests on was lost.
-func (r *run) cursorsMayRestart() bool { return r.everAbandoned || r.AnyEpochEnded() }
+func (r *run) cursorsMayRestart(box *inbox) bool {
+	return r.everAbandoned || r.AnyEpochEnded(r.Map.ShardOf([]byte(box.key)))
+}
 
 // noteFollowedAfter is for a response with no COUNT, to a request with the token of a read.
 func (r *run) noteFollowedAfter(box *inbox, f *follower, read, response command.Response) {
@@ -166,6 +172,10 @@ func (r *run) closeInboxes() {
 		for _, f := range box.followers {
 			followed := r.require(pick(r.Random, r.Machines...), parse(command.Causal, "XFOLLOW", box.key, f.cursor))
 			r.noteFollowedAfter(box, f, before, followed)
+			again := replyOf(r.require(pick(r.Random, r.Machines...), parse(command.Causal, "XFOLLOW", box.key, f.cursor)))
+			if len(again.Items) > 1 && slices.ContainsFunc(idsIn(again.Items[1]), func(id string) bool { return f.given[id] > 0 }) {
+				r.Failf("XFOLLOW goes on repeating entries in a healthy cluster", "%s", box.key)
+			}
 		}
 		left := idsIn(replyOf(r.require(pick(r.Random, r.Machines...), readAll)))
 		for _, f := range box.followers {
@@ -179,8 +189,13 @@ func (r *run) judgeFollower(box *inbox, f *follower, left []string) {
 		r.Failf("XFOLLOW passed over an entry", "%s of %s", left[index], box.key)
 	}
 	var early []string
+	for id, place := range f.first {
+		if slices.ContainsFunc(box.seenBy[id], func(cause string) bool { return f.first[cause] > place }) {
+			early = append(early, id)
+		}
+	}
 	for id, place := range f.given {
-		if r.cursorsMayRestart() && !slices.Contains(left, id) {
+		if r.cursorsMayRestart(box) && !slices.Contains(left, id) {
 			continue // its causes may have been given again since it was removed
 		}
 		if slices.ContainsFunc(box.seenBy[id], func(cause string) bool { return f.given[cause] > place }) {

@@ -83,7 +83,7 @@ func (s scene) giveUpSharedHistory(skew time.Duration) (snapshots diskSupply) {
 	s.Sleep(4 * time.Second)
 	heal, lost := s.isolate(s.in(ap)...), s.except(s.in(ap))
 	for _, machine := range lost {
-		machine.Mislead(skew)
+		machine.MisleadNow(skew)
 	}
 	s.Sleep(3 * time.Second)
 	writer := s.visit(us)

@@ -81,7 +81,7 @@ func TestWriteWithTheTokenWins(t *testing.T) {
 	t.Parallel()
 	eachPair(t, everyLevel, everyLevel, func(s scene, first, second command.Level) {
 		for _, machine := range s.in(us) {
-			machine.Skew = 200 * time.Millisecond
+			machine.MisleadNow(200 * time.Millisecond)
 		}
 		writer := s.visit(us)
 		writer.gets(first, "SET k first", "OK")
@@ -131,12 +131,21 @@ func TestAnEventualWriteWaitsOnlyForATokenFromAcrossACut(t *testing.T) {
 // This is the last sentence of promise P29, which gave way to P8.
 func TestAnEventualSetWithATokenFromAcrossACutIsServed(t *testing.T) {
 	t.Parallel()
+	serveAcrossACut(t, "SET mine a", "OK")
+}
+
+func TestAnEventualIncrementWithATokenFromAcrossACutIsServed(t *testing.T) {
+	t.Parallel()
+	serveAcrossACut(t, "INCR views", "1")
+}
+
+func serveAcrossACut(t *testing.T, line, reply string) {
 	known.Bug(t, "A17", `gave "BEHIND"`)
 	stage(t, func(s scene) {
 		heal := s.cutOff(ap)
 		writer := s.visit(us)
 		writer.gets(causal, "SET other a", "OK")
-		writer.handTo(ap).gets(eventual, "SET mine a", "OK")
+		writer.handTo(ap).gets(eventual, line, reply)
 		heal()
 	})
 }

@@ -156,7 +156,7 @@ func (s scene) troubleClocks(done *bool) {
 	for s.Sleep(s.Between(0, 10*time.Second)); !*done; s.Sleep(s.Between(0, 10*time.Second)) {
 		skew := pick(s.Random, 0, 0, -1, time.Duration(1)) * pick(s.Random, spread(s.Random, time.Millisecond, 200*year), 500*time.Millisecond, 25*time.Hour)
 		for _, machine := range pick(s.Random, s.victims(), s.Machines, s.except(s.in(s.anyRegion()))) {
-			machine.Skew = skew
+			machine.MisleadNow(skew)
 		}
 		s.note("skew %v", skew)
 	}

@@ -21,7 +21,7 @@ var everySkew = map[string]time.Duration{"right": 0, "seconds slow": -8 * time.S
 func (s scene) restartAlone(region hlc.Region, disks diskSupply, skew time.Duration) (heal func()) {
 	setSkew := func(skew time.Duration) {
 		for _, machine := range s.in(region) {
-			machine.Skew = skew
+			machine.Mislead(skew)
 		}
 	}
 	rejoin := s.isolate(s.in(region)...)
@@ -106,7 +106,8 @@ func TestALaterTokenDoesNotHideALostWrite(t *testing.T) {
 		}
 		browsing := func() *visitor {
 			client := shopper.handTo(ap)
-			client.ask(eventual, "INCR "+s.probeKeys[1])
+			s.visit(ap).ask(eventual, "INCR "+s.probeKeys[1])
+			client.ask(eventual, "GET "+s.probeKeys[1])
 			return client
 		}
 		holders := []func() *visitor{func() *visitor { return shopper }, merged, browsing, func() *visitor { return s.visit(ap) }}

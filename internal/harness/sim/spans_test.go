@@ -114,6 +114,7 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 						s.Sleep(40 * time.Millisecond)
 					}
 				})
+				began := s.Now()
 				b.converge()
 				b.expectNoCopy()
 				for region := range hlc.Region(hlc.Regions) {
@@ -122,7 +123,7 @@ func TestSpansHealACutAndFailNobodyWhoStayed(t *testing.T) {
 				s.expect(s.counter(ap, "spans merged early") > 0, "nothing was merged during the cut")
 				// Collection can begin only when every fold has ended, and then takes a round of the strong log.
 				collected := s.Until(time.Second, func() bool { return s.counter(ap, "tombstones collected") > 0 })
-				s.expect(collected, "a tombstone that came in a span is kept for good")
+				s.expect(collected && s.Now()-began <= 30*time.Second, "a tombstone that came in a span is kept for good")
 			})
 		})
 	}

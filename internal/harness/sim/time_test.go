@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -243,5 +244,17 @@ func TestAnOperatorsFastClockMovesNoTime(t *testing.T) {
 		trust(1500*time.Millisecond, true)
 		heal()
 		expectOnTime()
+	})
+}
+
+func TestNoLifetimeEndsEarlyThoughAllRestartTogetherOnFastClocks(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F4r", `GET k gave "nil"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
+		s.restartAfter(time.Second, s.Machines, slices.Repeat([]time.Duration{2 * time.Hour}, len(s.Machines))...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(time.Second)
+		s.visit(us).gets(strong, "GET k", "v")
 	})
 }

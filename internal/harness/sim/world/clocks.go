@@ -3,6 +3,8 @@ package world
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -18,6 +20,13 @@ func (w *World) SkewRanges() []SkewRange { return append([]SkewRange{{}}, w.skew
 // Mislead sets Skew. While that stays and is ahead, the machine's new processes take their timestamps from it, as those
 // of an earlier release may. A fast clock alone seldom moves timestamps, yet recovery must be safe whatever they are.
 func (m *Machine) Mislead(skew time.Duration) { m.Skew, m.misledBy = skew, skew }
+
+// MisleadNow is Mislead for the running process too.
+func (m *Machine) MisleadNow(skew time.Duration) {
+	if m.Mislead(skew); skew > 0 {
+		m.Visit(func(n *node.Node) { n.Clock.Observe(hlc.At(m.world.Wall().Add(skew))) })
+	}
+}
 
 func (m *Machine) misled() bool { return m.Skew > 0 && m.Skew == m.misledBy }
 

@@ -209,13 +209,11 @@ func (w *World) logsLeft(region hlc.Region, shard topology.ShardID, struck []*Ma
 	return logs
 }
 
-// AnyEpochEnded reports whether any region has had to recover a stream.
-func (w *World) AnyEpochEnded() bool {
-	for shard := range w.copies.streams {
-		for _, s := range w.copies.streams[shard] {
-			if len(slices.DeleteFunc(slices.Clone(s.epochs), func(epoch hlc.Timestamp) bool { return epoch == 0 })) > 1 {
-				return true
-			}
+// AnyEpochEnded reports whether any region has had to recover its stream of a shard.
+func (w *World) AnyEpochEnded(shard topology.ShardID) bool {
+	for _, s := range w.copies.streams[shard] {
+		if len(slices.DeleteFunc(slices.Clone(s.epochs), func(epoch hlc.Timestamp) bool { return epoch == 0 })) > 1 {
+			return true
 		}
 	}
 	return false
