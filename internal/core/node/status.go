@@ -41,6 +41,7 @@ func (n *Node) Status() status.Node {
 	report := status.Node{
 		Name: n.Cluster.Name(n.self), Region: n.Cluster.Regions[n.region],
 		ActiveVersion: n.Peers.Version(), MapVersion: n.Cluster.Version, Ready: true, Unwell: n.Peers.Complaint(),
+		Apart:              n.Peers.Hung(n.self) || n.Peers.Elsewhere() != nil,
 		Lanes:              len(n.shared.lanes),
 		BehindMilliseconds: map[string]int64{}, ClockErrorMilliseconds: n.Peers.ClockError().Milliseconds(),
 		InProgress: n.inProgress, Blocked: n.blocking.count,

@@ -225,6 +225,10 @@ func (p *knowledge) hear(h *header) {
 	}
 	p.clock.Observe(h.clock)
 	if !h.detoured {
+		// Two that rest beat too seldom for either to say that it hears the other, and a mended link would stay down.
+		if now-other.directAt > 2*RestingBeat {
+			p.Work()
+		}
 		if other.directAt = now; h.hearsYou {
 			other.linkAt = now
 		}

@@ -129,3 +129,29 @@ func TestFaultsDuringARest(t *testing.T) {
 		})
 	}
 }
+
+func TestAMendedLinkComesUpInAnIdleCluster(t *testing.T) {
+	stageWith(t, 5, fullSize, func(s scene) {
+		restart(s.Machines...) // so that they beat in step
+		s.awaitHealthy("stuck: a node does not become ready")
+		heal := s.Network.Separate(s.in(us), s.in(ap))
+		s.Sleep(20 * time.Second)
+		heal()
+		s.Sleep(4 * time.Second)
+		for _, machine := range s.in(us) {
+			s.expect(machine.Status().Linked["ap"], "%v has no link with ap", machine)
+		}
+	})
+}
+
+func TestOnlyANodeThatIsHungOrIsolatedIsApart(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		healRegion, healNode := s.cutOff(ap), s.isolate(s.in(us)[2])
+		s.Sleep(5 * time.Second)
+		for _, machine := range s.Machines {
+			s.expect(machine.Status().Apart == (machine == s.in(us)[2]), "%v is misjudged", machine)
+		}
+		healNode()
+		healRegion()
+	})
+}

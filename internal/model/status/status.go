@@ -26,6 +26,8 @@ type Node struct {
 	Ready bool `json:"ready"`
 	// Unwell says why this node is avoiding leadership. It is empty on a healthy node.
 	Unwell string `json:"unwell,omitempty"`
+	// Apart means that its disk has hung, or it is isolated from its region, so that it cannot speak for that.
+	Apart bool `json:"apart,omitempty"`
 	// Silent lists the nodes that this one expects to hear from and does not.
 	Silent []string `json:"silent,omitempty"`
 	// Relayed lists the nodes of its own region that it hears only by way of another.

@@ -71,6 +71,9 @@ func (c collector) Collect(into chan<- prometheus.Metric) {
 	if report.Phase == admin.Running {
 		s.surroundings(report.Node)
 		s.replicas(report.Replicas)
+		s.logs("regional", report.Node, func(replica status.Replica) status.Group { return replica.Regional })
+		s.logs("strong", report.Node, func(replica status.Replica) status.Group { return replica.Strong })
+		s.lag(report.Node)
 		s.counters(report.Counters)
 	}
 }
@@ -124,17 +127,11 @@ func (s scrape) surroundings(node status.Node) {
 	for store, microseconds := range node.SyncMicroseconds {
 		s.gauge("disk_sync_seconds", "Moving average of the time for a write to become durable.", float64(microseconds)/1e6, "store", store)
 	}
-	for origin, milliseconds := range node.BehindMilliseconds {
-		s.gauge("frontier_lag_seconds", "How far this region trails the origin region's writes, or how long that has been silent.",
-			float64(milliseconds)/1e3, "origin", origin)
-	}
 }
 
 func (s scrape) replicas(replicas []status.Replica) {
-	var regional, strong []status.Group
 	var backlogBytes, largestBacklog, repairing, held, kept float64
 	for _, replica := range replicas {
-		regional, strong = append(regional, replica.Regional), append(strong, replica.Strong)
 		backlogBytes += float64(replica.BacklogBytes)
 		largestBacklog = max(largestBacklog, float64(replica.BacklogBytes))
 		repairing += truth(replica.Repairing)
@@ -150,18 +147,31 @@ func (s scrape) replicas(replicas []status.Replica) {
 	s.gauge("replicas_repairing", "Shards that are being checked or rebuilt from other regions.", repairing)
 	s.gauge("backlog_bytes", "Writes kept for regions that lack them.", backlogBytes)
 	s.gauge("largest_backlog_bytes", "The largest backlog of any one shard, which is what backlog_kib limits.", largestBacklog)
-	s.logs("regional", regional)
-	s.logs("strong", strong)
 }
 
-func (s scrape) logs(kind string, groups []status.Group) {
+// lag and logs leave out what a node that is apart thinks of its region, since the alerts take the worst of those.
+func (s scrape) lag(node status.Node) {
+	if node.Apart {
+		return
+	}
+	for origin, milliseconds := range node.BehindMilliseconds {
+		s.gauge("frontier_lag_seconds", "How far this region trails the origin region's writes, or how long that has been silent.",
+			float64(milliseconds)/1e3, "origin", origin)
+	}
+}
+
+func (s scrape) logs(kind string, node status.Node, of func(status.Replica) status.Group) {
 	var led, leaderless, blocked float64
-	for _, group := range groups {
+	for _, replica := range node.Replicas {
+		group := of(replica)
 		led += truth(group.Role == "leader")
 		leaderless += truth(group.Leader == "")
 		blocked += truth(len(group.WaitingFor) > 0 || group.AwaitsRegions)
 	}
 	s.gauge("logs_led", "Logs that this node leads.", led, "log", kind)
+	if node.Apart {
+		return
+	}
 	s.gauge("logs_leaderless", "Logs of which this node knows no leader.", leaderless, "log", kind)
 	s.gauge("logs_blocked", "Logs that wait for a machine to return or be struck.", blocked, "log", kind)
 }
