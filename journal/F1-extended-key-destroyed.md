@@ -22,8 +22,10 @@ region cannot know of an extension. If it only hid the old cells, they would com
 `role admin` in the next user's session. So it destroys the cells that it saw. What only the other side has, and extended, stays.
 `TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire` shows both.
 
-A strong extension enters a stream only when it is published. A weaker write allows 200 ms for that if the old deadline was a strong
-write's too. To be exact it would need a round of the strong log for every such write, which a weaker write is promised not to wait for.
+**A gap in the first fix,** found by an independent test of it. A strong extension enters a stream only when it is published. A weaker
+write allowed 200 ms for that only if the old deadline was a strong write's, and 7 carts of 140 were lost otherwise. Now it always
+asks the agreed state, once it has read the strong log or heard 200 ms beyond the deadline
+(`TestAStrongExtensionAtTheLastMomentKeepsItsKeyFromAWeakerWrite`). A replica whose strong log lags by more than that can still miss one.
 
 **Cost.** A write to a key within about a trip after its deadline waits out that trip. It waits up to a second as a cut begins,
 and after a heal until the backlog shows, with `NOQUORUM` if its time runs out. `SET` does not wait. A write to a key with a deadline is 8 bytes longer.

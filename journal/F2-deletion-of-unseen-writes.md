@@ -21,3 +21,10 @@ demanded it, but P24 says otherwise.
 **Tests.** `TestADeletionSparesTheWritesThatItNeverSaw`, `TestADeletionBringsBackNothingThatHasExpired`, and
 `TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery`, whose twin sees four of its rules fail at version 3.
 A script of `TestReplies` and the simulator's reference model demanded the old rule, and now demand the new one as exactly.
+
+**Two gaps in the first fix,** found by an independent test of it (`TestADeletionMakesNoUnseenWriteLastOrShowInTheNextLife`).
+
+- An `EXPIRE` and then a `DEL` beat the deadline of a concurrent `SET`, whose value now survived, for good. So a `DEL` releases the
+  [bindings](F5-lives-of-a-key.md) that it saw, and a withdrawn deadline still runs while any other is left. That first failed, since the
+  `EXPIRE` had spoken for the other origin under its own later stamp. It now speaks only for the writes that it saw.
+- A write that filled a deleted key began no new life, so a field that had expired elsewhere showed in it. It does now.

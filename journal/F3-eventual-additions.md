@@ -24,3 +24,6 @@ region, or sends no token, is served as before. The log's entry is 24 bytes long
 **Tests.** `TestAnEventualAdditionActsOnItsToken`. `TestAnEventualWriteWaitsOnlyForATokenFromAcrossACut` and the checker's rule for
 `BEHIND` used to demand that these never wait. They now demand that only for a client that has stayed, and the checker holds the replies to their tokens.
 Three scripts used such an increment only as a means (`TestTokenFromBothSidesOfACutIsBehindOnBoth`, and two in `credible_test.go`). They now use a read, send it after the heal, or expect the refusal.
+
+**A fault in the first fix,** found by an independent test of an upgrade. A `SET` could now follow an eventual increment in one chain, and
+288c6e3 dropped such a frame as malformed. Eventual chains are forwarded only from version 4 (`TestAnEventualChainIsForwardedOnlyFromTheFourthVersion`).

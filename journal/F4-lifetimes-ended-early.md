@@ -43,7 +43,7 @@ Timestamps follow a lower bound on the time, deadlines come due by that, and lif
 ## What it cost
 
 - Each frame has 8 more bytes, and each log entry about 11. A write makes one more check. Neither was measured.
-- In a region that restarts whole in a cut, keys go late by the length of the outage, until the heal or `trust-disks`. A fast clock there
+- In a region that reboots whole in a cut, keys go late by the length of the outage, until the heal or `trust-disks`. A fast clock there
   lengthens new lifetimes by its error. Its stamps lag too, so its writes lose more often to concurrent ones from elsewhere.
 - A weaker write that meets its key's deadline just after a change of leader waits up to 0.2 s.
 - A cluster that started on wrong clocks keeps their error, in stream ids and in the deadlines of backups. A restart of all

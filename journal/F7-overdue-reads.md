@@ -15,7 +15,9 @@ read looked only at its region's copy.
 - A step of `SCAN` sets such keys aside, and decides on them from the live table. Its stored rows may be from before an extension.
 - Reads outside the core add the monotonic time to the core's last reading, so a pause hides nothing.
 - A node that is [unsure of the time](F4-lifetimes-ended-early.md) refuses a key that is overdue by every wall clock that it hears, and does not mark it.
-  So a region that restarts whole in a cut refuses each expired key for as long as it was down, or until the heal.
+  An independent test showed what that cost a region that restarted in a cut: it refused each expired key for as long as it had been down.
+  A process now measures the outage by its machine's uptime (`TestKeysExpireOnTimeInARegionThatRestartsInACut`). After a reboot
+  such a region serves only on `trust-disks`, which brings the time.
 
 To answer nil by the reader's own clock was rejected: the same token could then see the key again on a slower one.
 

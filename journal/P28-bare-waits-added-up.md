@@ -14,3 +14,6 @@ So waits that end in `NOQUORUM` can still add up, and the manual now says when a
 **Cost.** A `BEHIND` that was slow to come, but was only for one shard, also refuses the commands that had waited 2 s behind it.
 
 **Test.** `TestBareCommandsDoNotEachWaitOutTheSameToken`.
+
+**A fault in the first fix,** found by an independent test of it. The wait was also charged to a token from `SESSION REPLACE` or `RESET`,
+which now clear it (`TestATokenThatReplacesAnotherTakesNoneOfItsWait`).

@@ -10,3 +10,6 @@
 every program that only adds members, until it was given all that it should not have.
 
 **Test.** `TestAUserWhoMayOnlyWriteCannotTestASetForAMember`.
+
+**A gap in the first fix,** found by an independent test of it. `SREM` of a missing member wrote nothing, so its token did not move.
+From version 4 it leaves one tombstone that removes nothing (`TestARemovalOfMembersWritesWhetherOrNotItFindsThem`).

@@ -21,7 +21,7 @@ func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard
 		m.outcome.Deferred = true
 		return false
 	}
-	m.writer.Version = m.version
+	m.writer.Version, m.writer.Horizon = m.version, m.floor
 	for {
 		now := evaluate.Moment{Stamp: m.clock, Passed: passed, Heard: heard}
 		parts, unheard := m.writer.BeforeWrite(record, c, now)

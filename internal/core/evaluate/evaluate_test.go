@@ -422,3 +422,12 @@ func TestAKeyThatRegionsHaveFilledPastItsLimitRefusesOnlyToGrow(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalOfMembersWritesWhetherOrNotItFindsThem(t *testing.T) {
+	for _, line := range []string{"SREM k guess", "ZREM k guess"} {
+		removal, _ := command.Parse(bytes.Fields([]byte(line)))
+		if parts, _ := new(evaluate.Writer).Write(newRecord(), &removal, cell.Author{Stamp: 1}); len(parts) != 1 {
+			t.Errorf("%s wrote %d cells, so its token tells what it found", line, len(parts))
+		}
+	}
+}

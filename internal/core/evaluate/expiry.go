@@ -15,7 +15,7 @@ import (
 //
 //  1. A deadline is part of the key's plain cell (cell.Deadline). The later write wins, and then the later phase.
 //     A change of phase keeps the write's stamp, and so loses to any extension. A DEL withdraws the deadline that it
-//     saw. That loses to a lapse too, so it brings back nothing that has expired elsewhere.
+//     saw. That loses to a lapse too, and still runs for unseen writes that were to expire, so it makes nothing last.
 //  2. A write that was made after a deadline, without knowing of it, cancels it for good (table.Record.Outlived).
 //     Otherwise a key is gone once its deadline has lapsed, and reads as empty, with its own vector.
 //  3. Each region marks as lapsed the deadlines that have come (Mark, replica/lapse.go). A mark deletes nothing: a
@@ -121,16 +121,22 @@ func (w *Writer) BeforeWrite(record *table.Record, c *command.Command, now Momen
 		return startAgain(record, now), 0
 	case record.Gone():
 		return nil, 0
+	case fills && heldType(record) == keytype.None:
+		return startAgain(record, now), 0
 	case deadline.Over() || fills:
 		return advance(record, cell.Cleared), 0
 	}
 	return nil, 0
 }
 
-// startAgain returns the write that ends the life of a key that is gone.
+// startAgain returns the write that ends the life of a key that is gone or empty.
 func startAgain(record *table.Record, now Moment) []cell.Part {
 	deadline := record.Deadline()
-	ending := cell.Beginning(max(deadline.At, min(now.Passed, now.Stamp)))
+	began := min(now.Passed, now.Stamp)
+	if record.Gone() {
+		began = max(began, deadline.At)
+	}
+	ending := cell.Beginning(began)
 	ending = ending.Merge(record.Cell("").Merge(ending).Released()).Merge(deadline.Advanced(cell.Cleared))
 	return retractEach(record, cell.Cell.Retract, ending, cell.Cell{})
 }
@@ -151,7 +157,10 @@ func (w *Writer) bind() {
 	if index >= 0 {
 		deadline = held.DeadlineAfter(w.parts[index].Cell)
 	}
-	if deadline.Phase != cell.Running && deadline.Phase != cell.Withdrawn {
+	if deadline.Phase == cell.Withdrawn {
+		return
+	}
+	if deadline.Phase != cell.Running {
 		deadline.At = 0
 	}
 	switch binding := held.Binding(w.by, deadline.At); {

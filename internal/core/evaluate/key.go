@@ -3,7 +3,6 @@ package evaluate
 import (
 	"time"
 
-	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
@@ -38,9 +37,8 @@ func (w *Writer) deleteKey(*command.Command) []byte {
 func (w *Writer) delete() {
 	w.keepOnly(keytype.Value)
 	removal := w.removal(w.record.Cell(""))
-	// It repeats the end of a deadline that it finds, in case that one is lost with its disks.
-	if deadline := w.record.Deadline(); !w.beforeFourth() && deadline.Phase != 0 {
-		removal = removal.Merge(deadline.Advanced(deadline.Phase)).Merge(deadline.Advanced(cell.Withdrawn))
+	if !w.beforeFourth() {
+		removal = removal.Merge(w.record.Cell("").Withdrawal(w.Horizon))
 	}
 	w.put("", removal)
 }

@@ -68,6 +68,10 @@ func (w *Writer) removeMembers(c *command.Command) []byte {
 			w.put(member.name, old.Retract())
 		}
 	}
+	// A token that did not move would tell a user who may not read that the members were missing. This removes nothing.
+	if len(w.parts) == 0 && !w.beforeFourth() {
+		w.put(prefix, cell.Cell{}.Remove(w.by))
+	}
 	w.discardHidden(collection)
 	return integerReply(removed)
 }

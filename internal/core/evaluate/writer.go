@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/reservation"
@@ -23,6 +24,8 @@ type Writer struct {
 	Reservations *reservation.Book
 	// Version is the log's. Zero stands for the newest.
 	Version version.Number
+	// Horizon is the time up to which the log's table has had every write, and may have dropped tombstones.
+	Horizon hlc.Timestamp
 
 	record *table.Record
 	by     cell.Author
@@ -40,7 +43,7 @@ func (w *Writer) Write(record *table.Record, c *command.Command, by cell.Author)
 	if cap(w.parts) > mostReused {
 		w.parts = nil
 	}
-	*w = Writer{Reservations: w.Reservations, Version: w.Version, record: record, by: by, parts: w.parts[:0]}
+	w.record, w.by, w.parts = record, by, w.parts[:0]
 	if !w.beforeFourth() && record.Gone() { // and BeforeWrite has found that the command leaves it so
 		w.record = new(table.Record)
 		return nil, writes[c.Operation].apply(w, c)

@@ -47,15 +47,17 @@ func (n *Node) saveReckonings(batch *disk.Batch) {
 		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
 		if n.Peers.Version() >= version.Fourth {
-			batch.Put(timeRow, n.Peers.KeptTime())
+			batch.Put(timeRow, n.Peers.KeptTime(n.shared.config.Boot, n.uptime()))
 		}
 	}
 }
 
+func (n *Node) uptime() time.Duration { return n.shared.config.Uptime + n.Clock.Elapsed() }
+
 // recallClocks takes up what an earlier process has saved.
 func (n *Node) recallClocks(log disk.Store) error {
 	if saved, found := log.Get(timeRow); found {
-		if err := n.Peers.RecallTime(saved); err != nil {
+		if err := n.Peers.RecallTime(saved, n.shared.config.Boot, n.uptime()); err != nil {
 			return err
 		}
 	}

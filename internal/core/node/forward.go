@@ -147,6 +147,9 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 	// The other node gives up first, so that a refusal has time to get back.
 	request := *c.Request
 	request.Timeout = max(0, c.Deadline-n.Clock.Elapsed()) * 15 / 16
+	if request.Level == command.Eventual && n.Peers.Version() < version.Fourth {
+		request.Chain = nil // the release before that takes some such chains for malformed
+	}
 	if request.NeedsPast() {
 		request.Past.Complete |= 1 << n.region
 	}

@@ -69,6 +69,10 @@ type Config struct {
 	SaveMemento func(offset int, part []byte)
 	// HostID is the same after a reboot, whatever has become of the disks, and differs on any other host.
 	HostID recovery.HostID
+	// Boot names the machine's present boot, or is zero if that is not known.
+	// Uptime is how long ago that was, as of a moment before the time that New is given.
+	Boot   uint64
+	Uptime time.Duration
 	// Newest, unless zero, stands in for version.Newest, so that a simulated machine can run another release.
 	Newest version.Number
 	// CopyStores keeps a copy of both stores where an operator can find it, and then calls done as an event of the core.

@@ -37,6 +37,7 @@ func New(config Config, now Time) (*Node, error) {
 	if config.Mementos == nil {
 		config.Mementos = make([]byte, consensus.MementoBytes(len(layout.Shards)))
 	}
+	config.Uptime -= now.Monotonic // see uptime
 	all := newShared(config, layout, now)
 	first := all.lanes[0]
 	if err := first.recallClocks(config.Log); err != nil {

@@ -229,7 +229,7 @@ func (p *knowledge) date(latest offset, walls bounds, sure bool) offset {
 }
 
 // KeptTime returns what this process knows of the time, for its successor to give RecallTime.
-func (p *Peers) KeptTime() []byte {
+func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
 	node := p.lock()
 	defer p.unlock()
 	lag := node.time.wallLag
@@ -239,17 +239,25 @@ func (p *Peers) KeptTime() []byte {
 	var w wire.Writer
 	w.Stamp(node.clock.Physical())
 	w.Int(int64(lag))
+	w.Fixed(boot)
+	w.Int(int64(uptime))
 	return w.Bytes
 }
 
 // RecallTime takes a lower bound from an earlier process. It also lets a wall clock that was already slow
-// show how long the outage may have been.
-func (p *Peers) RecallTime(kept []byte) error {
+// show how long the outage may have been. If the machine has not rebooted, its uptime says how long that was.
+func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error {
 	node := p.lock()
 	defer p.unlock()
 	r := wire.NewReader(kept)
-	node.clock.Observe(r.Stamp())
+	then := r.Stamp()
+	node.clock.Observe(then)
 	node.time.wallLag = offset(r.Int())
+	if sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int()); sameBoot && outage > 0 {
+		now := then.Add(outage - outage/slewDivisor)
+		node.clock.Calibrate(hlc.Reading{Earliest: now, Latest: now})
+		node.time.calibratedAt = node.clock.Elapsed()
+	}
 	return r.Err()
 }
 

@@ -1,8 +1,6 @@
 package regional
 
 import (
-	"time"
-
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -110,23 +108,16 @@ func (m *Machine) applyReclaim(r *wire.Reader) {
 	}
 }
 
-// publishedWithin is how long a strong write usually takes, at most, to enter some region's stream.
-const publishedWithin = 200 * time.Millisecond
-
 // settleDeadline commits whatever must come before a client's write to a key, and returns the author of that write.
 // It reports false if it has refused the write instead.
 func (m *Machine) settleDeadline(record *table.Record, c *command.Command, heard hlc.Timestamp) (author cell.Author, settled bool) {
-	m.writer.Version = m.version
-	var lag time.Duration // of an extension, behind its stamp
-	if origin, _ := record.Deadline().Author(); origin == cell.Strong {
-		lag = publishedWithin
-	}
+	m.writer.Version, m.writer.Horizon = m.version, m.data.horizon
 	for {
 		author = m.streams.author(record.Vector())
-		now := evaluate.Moment{Stamp: author.Stamp, Passed: m.reading.Earliest, Heard: heard.Add(-lag)}
+		now := evaluate.Moment{Stamp: author.Stamp, Passed: m.reading.Earliest, Heard: heard}
 		parts, unheard := m.writer.BeforeWrite(record, c, now)
 		if unheard != 0 {
-			m.outcome = Outcome{Refused: true, Unheard: unheard.Add(lag)}
+			m.outcome = Outcome{Refused: true, Unheard: unheard}
 		}
 		if len(parts) == 0 {
 			return author, unheard == 0

@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // An expired key may have been extended elsewhere, so it is not destroyed before the regions in reach have been heard up
@@ -90,14 +91,50 @@ func (r *Replica) unheard(deadline hlc.Timestamp) *command.Error {
 	return errUnheard
 }
 
-// serveWhenHeard takes up a call again once a key with a deadline may be destroyed.
+// publishedWithin is how long a strong write usually takes, at most, to reach every copy of the agreed state.
+const publishedWithin = 200 * time.Millisecond
+
+// heardForWrite is heardForLog for a weaker write. A strong extension is in no stream until it has been published.
+func (r *Replica) heardForWrite(c *Call, held *table.Record) hlc.Timestamp {
+	heard := max(c.heard, r.heardForLog().Add(-publishedWithin))
+	if at := held.Deadline().At; at <= min(heard, r.Clock.Latest()) && r.agreedExtends(c.Key) {
+		return 0
+	}
+	return heard
+}
+
+// agreedExtends reports whether the agreed state has a write that replaces the region's deadline for a key.
+// A recent one is cached.
+func (r *Replica) agreedExtends(key []byte) bool {
+	ours := r.regional.Table().Known(key).Cell("")
+	deadline := ours.Deadline()
+	return deadline.Pending() && ours.DeadlineAfter(r.agreed.Table().Known(key).Cell("")).At != deadline.At
+}
+
+// serveWhenHeard takes up a call again once a key with a deadline may be destroyed. For a weaker write, a read of the
+// strong log may save waiting for publishedWithin.
 func (r *Replica) serveWhenHeard(c *Call, deadline hlc.Timestamp) {
 	r.enter(c, timeline.OtherRegions)
 	r.Counters["requests that waited to end an expired key"]++
-	c.awaitedHearing = true
+	var asked, read bool
 	r.when(c, func() {
-		if !r.Serve(c) {
+		if c.heard = deadline; !r.Serve(c) {
 			c.Reroute(c, errUnheard)
 		}
-	}, func() *command.Error { return r.unheard(deadline) })
+	}, func() *command.Error {
+		if obstacle := r.unheard(deadline); obstacle != nil || c.Level == command.Strong {
+			return obstacle
+		}
+		if !asked && r.strongLog.Current() {
+			asked = true
+			r.strongLog.Read(c.Deadline, func(ok bool) { read, r.fetches = ok, r.fetches+1 })
+		}
+		if r.agreedExtends(c.Key) {
+			return errUnheard
+		}
+		if read {
+			return nil
+		}
+		return r.unheard(deadline.Add(publishedWithin))
+	})
 }

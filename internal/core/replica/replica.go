@@ -102,8 +102,8 @@ type Call struct {
 	fetchRounds int
 	// needsFitReplica means that its key was unsettled, at a replica that could not mend that.
 	needsFitReplica bool
-	// awaitedHearing means that it has waited for the other regions' word on a deadline.
-	awaitedHearing bool
+	// heard is the latest deadline on which it has waited for the word of the other regions and the strong log.
+	heard hlc.Timestamp
 	// awaitedProof means that it counts in AwaitingProofs.
 	awaitedProof bool
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // chainOf returns a bare request that increments each of some keys of one shard.
@@ -162,4 +163,20 @@ func TestALinkIsCheckedAsAWriteOfItsOwnWouldBe(t *testing.T) {
 		s.expect(response.Error == nil && len(response.Chain) == 1, "the response is %+v", response)
 		s.settlesOn("GET "+s.keyIn(0, "a"), "2")
 	})
+}
+
+// 288c6e3 drops a frame that has an eventual chain in which a SET follows an increment.
+func TestAnEventualChainIsForwardedOnlyFromTheFourthVersion(t *testing.T) {
+	for active, links := range map[version.Number]int{version.Third: 0, version.Fourth: 1} {
+		stageWith(t, 1, func(shape *Shape) {
+			sized(4, 1)(shape)
+			shape.Version = active
+		}, func(s scene) {
+			s.Sleep(3 * time.Second)
+			request := chainOf("a", "a")
+			request.Level, request.Timeout = eventual, time.Second
+			response := s.except(s.machines(s.Map.Holders(0)))[0].Call(&request)
+			s.expect(response.Error == nil && len(response.Chain) == links, "%d links were answered, and %v", len(response.Chain), response.Error)
+		})
+	}
 }

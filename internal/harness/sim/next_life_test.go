@@ -270,3 +270,40 @@ func TestNoReadShowsAKeyThatExpiredWhileEveryNodeWasDown(t *testing.T) {
 		})
 	})
 }
+
+func TestADeletionMakesNoUnseenWriteLastOrShowInTheNextLife(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "SET slid old EX 100", "OK")
+		near.gets(causal, "HSET reused user ann", "1")
+		near.gets(causal, "EXPIRE reused 5", "1")
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		near.gets(causal, "SET slid new EX 8", "OK")
+		near.gets(causal, "HSET reused role admin", "1")
+		for _, line := range []string{"EXPIRE slid 8", "DEL slid", "DEL reused"} {
+			far.gets(causal, line, "1")
+		}
+		s.Sleep(3 * time.Second)
+		far.gets(causal, "HSET reused user bob", "1")
+		heal()
+		s.settlesOn("GET slid", "new")
+		s.Sleep(6 * time.Second)
+		s.staysAs("GET slid", "nil", "HGETALL reused", "[user bob]")
+	})
+}
+
+func TestAStrongExtensionAtTheLastMomentKeepsItsKeyFromAWeakerWrite(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		s.Sleep(4 * time.Second) // for leaders to stop moving
+		s.Together(severalKeys, func(index int) {
+			s.Sleep(time.Duration(index) * time.Second)
+			key, deadline := fmt.Sprint("n", index), s.Wall().Add(500*time.Millisecond)
+			s.visit(ap).gets(causal, fmt.Sprintf("SET %s 1000 PXAT %d", key, deadline.UnixMilli()), "OK")
+			s.Sleep(deadline.Sub(s.Wall()) - time.Duration(45+3*index)*time.Millisecond)
+			s.Go(func() { s.visit(ap).gets(strong, "PERSIST "+key, "1") })
+			s.Sleep(deadline.Sub(s.Wall()) + 5*time.Millisecond)
+			s.visit(us).gets(causal, "INCR "+key, "1001")
+		})
+	})
+}

@@ -258,3 +258,30 @@ func TestNoLifetimeEndsEarlyThoughAllRestartTogetherOnFastClocks(t *testing.T) {
 		s.visit(us).gets(strong, "GET k", "v")
 	})
 }
+
+func TestKeysExpireOnTimeInARegionThatRestartsInACut(t *testing.T) {
+	expireAfterAnOutageInACut(t, (*world.Machine).Kill)
+}
+
+// Such a region serves only on an operator's word, which brings the time.
+func TestKeysExpireOnTimeInARegionThatIsTrustedAfterAPowerCut(t *testing.T) {
+	expireAfterAnOutageInACut(t, (*world.Machine).Crash, ap)
+}
+
+func expireAfterAnOutageInACut(t *testing.T, stop func(*world.Machine), trusted ...hlc.Region) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(2 * time.Second)
+		s.visit(ap).gets(causal, "SET old v EX 10", "OK")
+		defer s.cutOff(ap)()
+		for _, machine := range s.in(ap) {
+			stop(machine)
+		}
+		s.restartAfter(20*time.Second, s.in(ap))
+		s.Sleep(4 * time.Second)
+		s.trust(trusted...)
+		s.visit(ap).gets(eventual, "GET old", "nil")
+		s.visit(ap).gets(causal, "SET new v EX 1", "OK")
+		s.Sleep(1600 * time.Millisecond)
+		s.visit(ap).gets(causal, "GET new", "nil")
+	})
+}

@@ -93,7 +93,7 @@ func (c Cell) Live() bool { return c.present || c.counted() }
 
 // Tombstone reports whether the cell records only a deletion.
 func (c Cell) Tombstone() bool {
-	return !c.IsZero() && !c.Live() && !c.deadline.Pending() && c.LeftoversThrough() == 0
+	return !c.IsZero() && !c.Live() && !c.Deadline().Pending() && c.LeftoversThrough() == 0
 }
 
 // Stamp returns when the value was written or deleted. A retraction keeps that of what it retracts.

@@ -65,8 +65,14 @@ func (d Deadline) Later(other Deadline) Deadline {
 	return d
 }
 
-// Deadline returns the deadline of the key whose plain cell this is.
-func (c Cell) Deadline() Deadline { return c.deadline }
+// Deadline returns the deadline of the key whose plain cell this is. One that a DEL has withdrawn still runs for the
+// writes which that did not see, if they were to expire: it may have beaten their own deadline.
+func (c Cell) Deadline() Deadline {
+	if c.deadline.Phase == Withdrawn && c.lives.bindsAny() {
+		c.deadline.Phase = Running
+	}
+	return c.deadline
+}
 
 // Expiring returns a write with a deadline added. The zero cell gives one that changes nothing else.
 func (c Cell) Expiring(by Author, at hlc.Timestamp) Cell {
@@ -107,6 +113,9 @@ func (c Cell) WithoutLapseUnknownTo(held Cell) Cell {
 	return c
 }
 
+// Withdrawn reports whether the cell has a withdrawn deadline, even if that still runs.
+func (c Cell) Withdrawn() bool { return c.deadline.Phase == Withdrawn }
+
 // neverHad reports whether the cell has neither a deadline's write, in any phase, nor a later one.
 func (c Cell) neverHad(d Deadline) bool {
 	return d.compareWrite(c.stamp, c.origin) > 0 && d.compareWrite(c.deadline.stamp, c.deadline.origin) > 0
@@ -117,7 +126,10 @@ func (c Cell) DeadlineAfter(write Cell) Deadline {
 	if write.supersedes(c) {
 		c.stamp, c.origin = write.stamp, write.origin
 	}
-	return c.deadlineWith(write.deadline)
+	if c.deadline = c.deadlineWith(write.deadline); c.deadline.Phase == Withdrawn {
+		c.lives = c.lives.join(write.lives)
+	}
+	return c.Deadline()
 }
 
 // deadlineWith returns the deadline that the cell has once another is merged.

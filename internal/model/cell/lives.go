@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
@@ -62,29 +64,49 @@ func (l *lives) ended(origin Origin) hlc.Timestamp {
 	return l.bindings[origin].until
 }
 
-// after leaves out the bindings from up to a time, unless held still has them.
+// after leaves out the bindings from up to a time, unless held still has one of their origin.
 func (l *lives) after(through hlc.Timestamp, held *lives) *lives {
 	kept, has := l.orZero(), held.orZero()
 	for origin, b := range kept.bindings {
-		if b.stamp <= through && b.stamp != has.bindings[origin].stamp {
+		if b.stamp <= through && has.bindings[origin].stamp == 0 {
 			kept.bindings[origin] = binding{}
 		}
 	}
 	return kept.write().lives
 }
 
+func (l *lives) bindsAny() bool {
+	return l != nil && slices.ContainsFunc(l.bindings[:], func(b binding) bool { return b.until != 0 })
+}
+
+// Withdrawal returns the write that withdraws this plain cell's deadline, and releases the bindings that it has had.
+// Those up to horizon may have been collected here, and not in another copy. If the deadline has ended already, it
+// repeats that, in case the write that ended it is lost with its disks.
+func (c Cell) Withdrawal(horizon hlc.Timestamp) Cell {
+	if c.deadline.Phase == 0 {
+		return Cell{}
+	}
+	var released lives
+	for origin, held := range c.lives.orZero().bindings {
+		released.bindings[origin].stamp = max(held.stamp, horizon)
+	}
+	return released.write().Merge(Cell{deadline: c.deadline}).Merge(c.deadline.Advanced(Withdrawn))
+}
+
 // Beginning returns the write which says that a key was found gone, and started again, at a time.
 func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
 
 // Binding returns what a write must add to this plain cell, given when it leaves the key to expire, or zero for never.
-// One that changes the deadline speaks for the other origins that were bound by it too.
+// One that changes the deadline speaks for the other origins that were bound by it too, but only for the writes that it saw.
 func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 	var bound lives
-	moves := c.deadline.Pending() && c.deadline.At != until
+	moves := c.Deadline().Pending() && c.deadline.At != until
 	for origin, held := range c.lives.orZero().bindings {
-		own := Origin(origin) == by.Origin && (until != 0 || held.until != 0)
-		if own || moves && held.until == c.deadline.At {
+		switch {
+		case Origin(origin) == by.Origin && (until != 0 || held.until != 0):
 			bound.bindings[origin] = binding{by.Stamp, until}
+		case moves && held.until == c.deadline.At:
+			bound.bindings[origin] = binding{held.stamp + 1, until}
 		}
 	}
 	return bound.write()

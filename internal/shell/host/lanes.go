@@ -89,6 +89,7 @@ func (h *host) startLanes(config node.Config) (err error) {
 	config.Post = func(index int, event func()) { h.lanes[index].loop.post(event) }
 	config.Wake = func(index int) { h.lanes[index].loop.askForTurn() }
 	config.OnMalformed = h.noteMalformed
+	config.Boot, config.Uptime = uint64(h.computer.Boot), uptime()
 	h.core, err = node.New(config, h.loop.now())
 	if err != nil {
 		h.haltLanes()

@@ -12,6 +12,14 @@ func timeAsleep() time.Duration {
 	return max(readTimeAsleep(), readTimeAsleep(), readTimeAsleep())
 }
 
+func uptime() time.Duration {
+	var sinceBoot unix.Timespec
+	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot) != nil {
+		return 0
+	}
+	return time.Duration(sinceBoot.Nano())
+}
+
 func readTimeAsleep() time.Duration {
 	var sinceBoot, awake unix.Timespec
 	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {

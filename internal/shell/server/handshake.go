@@ -97,8 +97,7 @@ func (c *connection) refuseHTTP([][]byte) ([]byte, *command.Error) {
 
 func (c *connection) reset([][]byte) ([]byte, *command.Error) {
 	session := c.pipeline.awaitSession()
-	session.past = command.Past{}
-	session.origin = token.Origin{}
+	session.replace(command.Past{}, token.Origin{})
 	c.resp3, c.name = false, ""
 	c.named, c.chosen = askedLevel{}, askedLevel{}
 	c.refusals = refusals{}

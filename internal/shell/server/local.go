@@ -108,8 +108,7 @@ func (c *connection) replaceSession(list []byte) *command.Error {
 		return err
 	}
 	session := c.pipeline.awaitSession()
-	session.past = past
-	session.origin = origin
+	session.replace(past, origin)
 	c.refusals.session = false
 	return nil
 }

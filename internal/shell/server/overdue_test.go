@@ -52,3 +52,15 @@ func TestBareCommandsDoNotEachWaitOutTheSameToken(t *testing.T) {
 	client.expect(slices.Repeat([]string{"(error) BEHIND not yet"}, 4)...)
 	client.script("GET k", "CAUSAL k…")
 }
+
+func TestATokenThatReplacesAnotherTakesNoneOfItsWait(t *testing.T) {
+	client := start(t, Limits{}, func(call Call) {
+		if string(call.Request.Key) != "first" {
+			describe(call)
+			return
+		}
+		time.AfterFunc(defaultTimeout, func() { call.Done(command.Response{Error: command.Errorf(command.Behind, "not yet")}) })
+	}).dial()
+	client.send("GET first", "SESSION REPLACE -", "SET j v", "GET k", "GET k")
+	client.expect("(error) BEHIND not yet", "…", "CAUSAL j…", "CAUSAL k…", "CAUSAL k…")
+}

@@ -239,3 +239,8 @@ func (p *pipeline) concludeLinks(first *command.Response) {
 		}
 	}
 }
+
+// replace also forgets how long the old token has waited, which says nothing of the new one.
+func (s *session) replace(past command.Past, origin token.Origin) {
+	s.past, s.origin, s.behind, s.behindAt = past, origin, nil, 0
+}

@@ -119,11 +119,21 @@ type outliving struct {
 // since a scan may show the record to readers. If the merge cancels, it returns any deadline that a write then outlives.
 func (r *Record) recount(parts []cell.Part, cancels bool) (outlived cell.Deadline) {
 	held := r.Deadline()
-	next := held
+	next, withdrawn := held, r.value.Withdrawn()
 	for index := range parts {
 		if offered := parts[index].Cell.Deadline(); offered.Pending() {
 			next = next.Later(offered)
 		}
+		withdrawn = withdrawn || parts[index].Cell.Withdrawn()
+	}
+	if withdrawn { // whether that runs depends on the whole cell
+		merged := r.value
+		for _, part := range parts {
+			if part.Name == "" {
+				merged = merged.Merge(part.Cell)
+			}
+		}
+		next = merged.Deadline()
 	}
 	if !next.Pending() {
 		return cell.Deadline{}

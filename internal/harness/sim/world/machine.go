@@ -112,6 +112,7 @@ func (m *Machine) Start() {
 	config := node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
 		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host),
+		Boot: uint64(m.host)<<32 + uint64(m.history.PowerLosses) + 1, Uptime: w.now,
 		LogLost: m.image.logLost, Newest: m.installed(),
 		Send:      m.send,
 		DigestKey: w.digestKey, CopyStores: b.copyStores,
