@@ -84,8 +84,8 @@ func (c *catalogue) change(node dev.Node) {
 	must(c.t, err)
 	defer store.Close()
 	session := store.Session()
-	for range 40 {
-		key := fmt.Sprint("item:", node.Region, c.random.IntN(100))
+	for range 100 {
+		key := fmt.Sprint("item:", node.Region, c.random.IntN(300))
 		if c.random.IntN(3) == 0 {
 			delete(c.values, key)
 			_, err = session.Delete(ctx, client.Causal, key)

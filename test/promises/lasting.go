@@ -62,6 +62,35 @@ func (r *run) loneVoter() {
 			r.owe(4*second, append(both(others(reg)[0], others(reg)[1]), "P86")...)
 		})
 	}
+	r.cutOffInTurn()
+}
+
+// cutOffInTurn is a round of loneVoter in which the two still hear each other. The second leads, so the first keeps its vote.
+func (r *run) cutOffInTurn() {
+	reg, key := one(r.rng, regions), one(r.rng, r.keysOf("hot"))
+	h := r.holders(key, reg)
+	if at := slices.Index(h, r.leader(key, reg, "regional_leader")); at >= 0 {
+		h[at], h[1] = h[1], h[at]
+	}
+	lose := func(name string) {
+		each(r.names, len(r.names), func(other string) {
+			if !slices.Contains(h[:2], other) {
+				r.fault("sever", name, other)
+			}
+		})
+	}
+	r.round(fmt.Sprintf("%s and then %s are cut off together", h[0], h[1]), func() {
+		defer r.lasting("one-way", h[:2]...)() // which excuses their refusals, and no answer
+		lose(h[0])
+		r.sleep(remedy + grace)
+		lose(h[1])
+		r.sleep(remedy)
+		begun := r.now()
+		r.owe(4*second, strong, "visitors", "P86")
+		host := regions[(slices.Index(regions, reg)+2)%3] // whose visitors carry the faulty region's tokens
+		r.expect("K85", "P86", begun, reg+" "+strong, reg+" visitors", host+" visitors")
+		r.owe(4*second, append(both(others(reg)[0], others(reg)[1]), "P86")...)
+	})
 }
 
 // deadAndLagging leaves a shard with one sound machine and one that hears late. Requests are given 10 s.

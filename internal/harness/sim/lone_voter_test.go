@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 )
@@ -78,6 +79,50 @@ func TestALoneVoterRefusesOnlyWeakerWritesToItsShard(t *testing.T) {
 		writer.gets(eventual, "SET "+l.key+" refused", "NOQUORUM")
 		restart(pick(l.Random, l.first, l.second))
 		l.expectWrites()
+	})
+}
+
+// stageCutOffInTurn severs two of a shard's machines from all others, 20 s apart. They still hear each other. So if the
+// second leads, the first keeps its vote, and the shard loses both at one moment.
+func stageCutOffInTurn(t *testing.T, script func(lonely)) {
+	for place := range 3 { // of the leader
+		stageWith(t, 1, sized(5, 1), func(s scene) {
+			s.Sleep(4 * time.Second)
+			roster := s.shuffled(s.roster(loneShard, us))
+			_, leader := s.leaders(roster[0], loneShard)
+			at := slices.Index(roster, leader)
+			roster[at], roster[place] = roster[place], leader
+			l := lonely{scene: s, first: roster[0], second: roster[1], last: roster[2], key: s.keyIn(loneShard, "k")}
+			defer s.Network.Sever(roster[:1], s.except(roster[:2]))()
+			s.Sleep(20 * time.Second)
+			s.visitAt(l.last).gets(causal, "SET "+l.key+" paired", "OK")
+			defer s.Network.Sever(roster[1:2], s.except(roster[:2]))()
+			s.Sleep(15 * time.Second)
+			script(l)
+		})
+	}
+}
+
+func TestTheLastMachineGoesOnAfterTwoAreCutOffInTurn(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K85", owedRefusal)
+	stageCutOffInTurn(t, func(l lonely) {
+		shopper := l.visit(eu)
+		shopper.gets(strong, "SET "+l.key+" alone", "OK")
+		shopper.machine = l.last
+		shopper.isOwed(causal, "GET "+l.key, "alone")
+		shopper.isOwed(strong, "SET "+l.key+" again", "OK")
+	})
+}
+
+func TestTwoMachinesThatAreCutOffInTurnGiveNothingStale(t *testing.T) {
+	stageCutOffInTurn(t, func(l lonely) {
+		shopper := l.visit(eu)
+		shopper.gets(strong, "SET "+l.key+" alone", "OK")
+		for _, shopper.machine = range l.in(us) {
+			shopper.gets(causal, "GET "+l.key, "alone", "NOQUORUM", "BEHIND")
+			l.visitAt(shopper.machine).gets(strong, "GET "+l.key, "alone", "NOQUORUM")
+		}
 	})
 }
 

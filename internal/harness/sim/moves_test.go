@@ -493,23 +493,7 @@ func TestEmptyNewcomersAreNoLossOfHistory(t *testing.T) {
 
 func TestTheStrongLogIsFoundedWithoutARegionThatIsStruck(t *testing.T) {
 	stageWith(t, 2, usualLimits, func(s scene) {
-		s.must(s.in(us)[0], command.Strong, nil, "SET", "k", "kept")
-		s.settlesOn("GET k", "kept")
-		for _, machine := range s.in(ap) {
-			machine.Crash()
-		}
-		for _, machine := range s.in(us)[1:] {
-			machine.ReplaceDisk(world.EmptyImage())
-			machine.Start()
-		}
-		s.Sleep(time.Second)
-		for _, dead := range s.in(ap) {
-			for _, machine := range s.Machines {
-				machine.Visit(func(n *node.Node) { n.Strike(dead.ID) })
-			}
-		}
-		founded := func() bool { return s.in(eu)[0].Status().Replicas[0].Strong.Leader != "" }
-		s.expect(s.Until(15*time.Second, founded), "the strong log has no leader")
+		s.foundWithAPStruck()
 		// us cannot recover without ap, and its last disk may have a strong write that the log has lost.
 		s.visit(eu).gets(strong, "GET k", "NOQUORUM")
 		for _, machine := range s.in(ap) {
@@ -517,6 +501,27 @@ func TestTheStrongLogIsFoundedWithoutARegionThatIsStruck(t *testing.T) {
 		}
 		s.expectValue(s.must(s.in(eu)[0], command.Strong, nil, "GET", "k"), "kept")
 	})
+}
+
+// foundWithAPStruck writes k, and has the strong log start again with ap dead and two disks of us empty.
+func (s scene) foundWithAPStruck() {
+	s.must(s.in(us)[0], command.Strong, nil, "SET", "k", "kept")
+	s.settlesOn("GET k", "kept")
+	for _, machine := range s.in(ap) {
+		machine.Crash()
+	}
+	for _, machine := range s.in(us)[1:] {
+		machine.ReplaceDisk(world.EmptyImage())
+		machine.Start()
+	}
+	s.Sleep(time.Second)
+	for _, dead := range s.in(ap) {
+		for _, machine := range s.Machines {
+			machine.Visit(func(n *node.Node) { n.Strike(dead.ID) })
+		}
+	}
+	founded := func() bool { return s.in(eu)[0].Status().Replicas[0].Strong.Leader != "" }
+	s.expect(s.Until(15*time.Second, founded), "the strong log has no leader")
 }
 
 func (s scene) expectTheMapToRest() {

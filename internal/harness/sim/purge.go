@@ -23,7 +23,7 @@ import (
 //  3. The region is cut off alone, and struck. The others write it off, and go on.
 //  4. It returns, and further faults hit the steps of its purge.
 //
-// The clients of the record send no strong request during steps 1 and 2, so the checker allows no loss that it did not allow before.
+// The clients of the record begin no strong request from the cut to the end of step 2, so the checker allows no loss that it did not allow before.
 // The lost writes go to books.
 
 // A loss is one run of the fault.
@@ -112,12 +112,6 @@ func (l *loss) keep(b *book, list *[]bookWrite, write bookWrite, level command.L
 
 // writeAndLose is steps 1 and 2. It leaves the region cut off, unless other faults have got in the way.
 func (l *loss) writeAndLose() (heal func(), lost bool) {
-	// A request that the cut caught could be held at the barrier, and be let in with the writes that are to be lost.
-	l.strongClosed = true
-	defer func() { l.strongClosed = false }()
-	if !l.Until(2*preparation, func() bool { return l.strongRequests == 0 }) {
-		return nil, false
-	}
 	l.Sleep(max(l.Network.Horizon-l.Now(), 0))
 	if !l.Until(preparation, l.allHealthy) {
 		return nil, false
@@ -125,6 +119,14 @@ func (l *loss) writeAndLose() (heal func(), lost bool) {
 	version, side := l.Map.Version, slices.Concat(l.in(l.region), l.pair)
 	l.note("cut off %v", side)
 	heal = l.Network.Separate(side, l.except(side))
+	// The requests that the cut catches end, and their entries commit, before the disks are copied. So none of those may be lost.
+	l.strongClosed = true
+	defer func() { l.strongClosed = false }()
+	l.Counters["simulator: strong requests cut off"] += uint64(l.strongRequests)
+	if !l.Until(2*preparation, func() bool { return l.strongRequests == 0 }) {
+		heal()
+		return nil, false
+	}
 	l.idle(2 * time.Second)
 	// A token would now name a publication that cannot leave, so the strong writes go without. The first are kept, but their publications are not.
 	l.eachBook(func(b *book) {

@@ -453,14 +453,7 @@ func TestTheWaitForARegionsAccountEndsOnlyWithTheHeal(t *testing.T) {
 		fullSize(shape)
 		shape.Limits.OnceWindow = time.Minute // in place of 20
 	}, func(s scene) {
-		s.Sleep(4 * time.Second)
-		s.cutPower(s.Machines...)
-		for _, machine := range s.Machines {
-			s.switchOn(machine)
-		}
-		s.atOnceWhen("us reconciles", func() bool { return s.leaderIs(us, 0, (*regional.Machine).Reconciling) })
-		s.atOnceWhen("both resume", func() bool { return s.leaderIs(us, 0, hasResumed) && s.leaderIs(eu, 0, hasResumed) })
-		heal := s.isolate(s.in(ap)...)
+		heal := s.cutOffAPAfterAPowerCut()
 		s.Sleep(75 * time.Second)
 		s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
 		s.visit(us).gets(strong, "GET n", "NOQUORUM")
@@ -469,6 +462,18 @@ func TestTheWaitForARegionsAccountEndsOnlyWithTheHeal(t *testing.T) {
 		s.Sleep(5 * time.Second)
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
 	})
+}
+
+// cutOffAPAfterAPowerCut does so once the other regions have resumed, and before ap has given its account.
+func (s scene) cutOffAPAfterAPowerCut() (heal func()) {
+	s.Sleep(4 * time.Second)
+	s.cutPower(s.Machines...)
+	for _, machine := range s.Machines {
+		s.switchOn(machine)
+	}
+	s.atOnceWhen("us reconciles", func() bool { return s.leaderIs(us, 0, (*regional.Machine).Reconciling) })
+	s.atOnceWhen("both resume", func() bool { return s.leaderIs(us, 0, hasResumed) && s.leaderIs(eu, 0, hasResumed) })
+	return s.isolate(s.in(ap)...)
 }
 
 // The Go client gives every write an id. One machine stays off, so the shards that it holds wait, and hold their regions' frontiers back.
@@ -662,15 +667,15 @@ func (s scene) rebootAndTrust(regions ...hlc.Region) {
 
 // Another shard is stopped in eu, so what eu writes to this one stays hidden abroad. None of that is lost.
 func TestManyHiddenWritesStopNoCheckoutWithAnIDAfterAFounding(t *testing.T) {
-	stageHiddenWrites(t, "some value")
+	stageHiddenWrites(t, "some value", scene.strike)
 }
 
 // A region is sent only a window of what it cannot show, which must not keep its stream short of the account.
 func TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID(t *testing.T) {
-	stageHiddenWrites(t, strings.Repeat("v", 4<<10))
+	stageHiddenWrites(t, strings.Repeat("v", 4<<10), scene.strike)
 }
 
-func stageHiddenWrites(t *testing.T, value string) {
+func stageHiddenWrites(t *testing.T, value string, remedy func(scene, *world.Machine)) {
 	stageWith(t, 1, sized(5, 10), func(s scene) {
 		s.Sleep(4 * time.Second)
 		off := s.in(eu)[:2]
@@ -691,12 +696,12 @@ func stageHiddenWrites(t *testing.T, value string) {
 		}
 		s.Sleep(2 * time.Second)
 		for _, machine := range off {
-			s.strike(machine)
+			remedy(s, machine)
 		}
 		s.Sleep(13 * time.Second)
 		buyer := s.roster(topology.ShardID(shard), us)[0]
-		s.visitAt(buyer).gets(strong, "INCR "+s.keyIn(shard, "bare"), "1")
-		s.visitAt(buyer).gets(strong, "ONCE id INCR "+s.keyIn(shard, "sold"), "1")
+		s.visitAt(buyer).isOwed(strong, "INCR "+s.keyIn(shard, "bare"), "1")
+		s.visitAt(buyer).isOwed(strong, "ONCE id INCR "+s.keyIn(shard, "sold"), "1")
 		s.switchOnLater(off...)
 	})
 }

@@ -507,7 +507,9 @@ func TestAnOldTokenGetsNoStaleAnswerFromAnUnevenSnapshot(t *testing.T) {
 			s.refusesEverything(ap, ahead)
 			heal()
 			s.comesToGet(func() *visitor { return reader }, "GET "+behind, "v")
+			recovered := s.Now()
 			s.comesToGet(func() *visitor { return reader }, "GET "+ahead, "v")
+			s.expect(s.Now()-recovered <= time.Second, "one shard recovered %v after the other", s.Now()-recovered)
 		})
 	}
 }

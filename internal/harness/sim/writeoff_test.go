@@ -556,7 +556,7 @@ func TestALostResetOfACountDoesNotFollowItsRefusedRepeat(t *testing.T) {
 // ap stays apart, and so can neither send its account to us nor give one for eu.
 func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A48", `ONCE other INCR n gave "NOQUORUM"`)
+	known.Bug(t, "A48", owedRefusal)
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
@@ -570,7 +570,8 @@ func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
 			s.strike(machine)
 		}
 		s.Sleep(20 * time.Second)
-		s.visit(us).gets(strong, "ONCE other INCR n", "2")
+		s.visit(us).isOwed(strong, "GET n", "1")
+		s.visit(us).isOwed(strong, "ONCE other INCR n", "2")
 		s.switchOnLater(s.in(eu)...)
 		s.restartOn(ap, emptyDisks)
 	})
