@@ -15,7 +15,6 @@ A measured miss had become "may". The changelog's formats ended at version 2, an
 | Reads of two keys with no shared token can miss a cause (W20) | Only a token orders them. |
 | A feed restarts after a reboot of most of a copy's machines | To that copy it is a power cut, and the reply says `restarted`. |
 | A write that returns a large value can get `UNKNOWN` past the limit on replies | Otherwise one connection could hold a gigabyte. |
-| A move's speed | It is now the measured one. |
 | redis-py 4.3 does not leave a dead first node | That is the library's own bug. |
 
 **Tests.** `TestTheREADMEHasALineForEachKnownIssue` and `TestTheChangelogsLastColumnHasTheNewestFormats`.

@@ -19,7 +19,8 @@ func newStrikeCommand() *cobra.Command {
 that machine still holds are lost. Without --accept-loss this changes nothing,
 and tells what is at stake. A strike lasts until the machine is heard from.
 For a running machine whose data is damaged, it gives up only that data.
-For a name that now runs on another host, it is of the host that had it before.
+For a name that now runs on another host, it is of the host that had it before,
+and lasts two minutes.
 A machine that was removed can be struck while a group waits for it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -46,10 +46,11 @@ func newVerifyCommand() *cobra.Command {
 	var options verifyOptions
 	command := &cobra.Command{
 		Use:   "verify",
-		Short: "Check every promise on real processes, under load and faults",
+		Short: "Check the levels' promises on real processes, under load and faults",
 		Long: `Start a local cluster, break it while clients use all three levels, record what
-they sent and got, and check the record against each promise. It exits with an
-error unless everything passed, and then keeps the record and the nodes' logs.
+they sent and got, and check the record against what each level promises. It exits
+with an error unless everything passed, and then keeps the record and the
+nodes' logs.
 
 With --addresses it causes no faults, but records a cluster that someone else is
 breaking, for --duration or until interrupted. Their faults must be over by then.
