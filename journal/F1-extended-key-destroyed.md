@@ -32,3 +32,6 @@ and after a heal until the backlog shows, with `NOQUORUM` if its time runs out. 
 
 **Tests.** `TestAWriteThatChangesNothingSparesAKeyThatWasExtendedAcrossACut`, `TestARegionThatRestartsDestroysNoKeyThatWasExtendedMeanwhile`
 and `TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere`.
+
+**What stays (F1r).** An independent test showed that a region whose links lag by 2.5 s holds up these writes in the other two by as much.
+To take it for out of reach would destroy keys that it has extended, so the wait stays.

@@ -24,3 +24,6 @@ To answer nil by the reader's own clock was rejected: the same token could then 
 **Cost.** Such a read gets `NOQUORUM` where it used to get the key, also at `EVENTUAL`. Other keys are served as before.
 
 **Tests.** `TestAnIsolatedNodeShowsNoKeyThatIsOverdue` and `TestNoReadShowsAKeyThatExpiredWhileEveryNodeWasDown`.
+
+**A fault in the first fix,** found by an independent test of it. A strong read marked either copy's deadline, even one that the other had
+withdrawn, and so destroyed a live key. It now judges the two merged (`TestAStrongReadMarksNoDeadlineThatItsRegionHasWithdrawn`).

@@ -78,15 +78,10 @@ var errUnsettled = command.Errorf(command.NoQuorum,
 // toSettle returns what a strong call must offer, so that the agreed state may be shown to it.
 // The region's copy may lack the deadline, and a lone voter could not mark it.
 func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Part) {
-	for _, record := range [...]*table.Record{ours, theirs} {
-		if !evaluate.Overdue(record, r.overdueAt(c.BeganAt)) {
-			continue
-		}
-		for _, mark := range evaluate.Mark(record, r.markTime()) {
-			if !theirs.Cell("").Includes(mark.Cell) {
-				parts = append(parts, mark)
-			}
-		}
+	// Either copy's deadline may be one that the other has ended.
+	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
+	if merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime() {
+		parts = append(parts, cell.Part{Cell: merged.Advanced(cell.Lapsed)})
 	}
 	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil && theirs.Cell("").Includes(ours.Cell("")) {
 		parts = append(parts, evaluate.Sweep(theirs, leftovers)...)

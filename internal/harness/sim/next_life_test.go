@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 )
 
@@ -305,5 +307,39 @@ func TestAStrongExtensionAtTheLastMomentKeepsItsKeyFromAWeakerWrite(t *testing.T
 			s.Sleep(deadline.Sub(s.Wall()) + 5*time.Millisecond)
 			s.visit(us).gets(causal, "INCR "+key, "1001")
 		})
+	})
+}
+
+// The field's writer never knew of the deadline, and only the agreed state has yet to hear of the DEL.
+func TestAStrongReadMarksNoDeadlineThatItsRegionHasWithdrawn(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		near := s.visit(us)
+		heal := s.cutOff(ap)
+		s.visit(ap).gets(causal, "HSET cart scarf 1", "1")
+		near.gets(strong, "HSET cart hat 1", "1")
+		near.gets(strong, "EXPIRE cart 4", "1")
+		dueAt := s.Now() + 4*time.Second
+		near.gets(causal, "DEL cart", "1")
+		heal()
+		s.Sleep(dueAt + 200*time.Millisecond - s.Now())
+		near.gets(strong, "HKEYS cart", "[scarf]")
+	})
+}
+
+func TestASlowRegionHoldsUpNoWriteToAnExpiredKeyElsewhere(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F1r", `gave "NOQUORUM"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+			if (from.Region == ap) != (to.Region == ap) {
+				return 2500 * time.Millisecond
+			}
+			return 0
+		}
+		defer func() { s.Network.LinkLag = nil }()
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(eventual, "SET tries 5 PX 100", "OK")
+		s.Sleep(200 * time.Millisecond)
+		s.visit(us).gets(eventual, "INCR tries", "1")
 	})
 }
