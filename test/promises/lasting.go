@@ -86,7 +86,8 @@ func (r *run) cutOffInTurn() {
 		lose(h[1])
 		r.sleep(remedy)
 		begun := r.now()
-		r.owe(4*second, strong, "visitors", "P86")
+		r.sleep(4 * second)
+		r.owed(begun, strong, "visitors", "P86")
 		host := regions[(slices.Index(regions, reg)+2)%3] // whose visitors carry the faulty region's tokens
 		r.expect("K85", "P86", begun, reg+" "+strong, reg+" visitors", host+" visitors")
 		r.owe(4*second, append(both(others(reg)[0], others(reg)[1]), "P86")...)
