@@ -16,7 +16,8 @@ func newCompareCommand() *cobra.Command {
 		Use:   "compare FOLDER",
 		Short: "List what a set-aside copy (struck-N) holds and the cluster lacks",
 		Long: `List what a set-aside copy (a folder struck-N in a node's data folder) holds and
-the running cluster lacks, as JSON lines. It changes neither.
+the running cluster lacks, as JSON lines. It changes neither. FOLDER may also be
+a whole data folder that no node is using.
 
 Each line is one value, one field of a hash or one entry of a stream:
 
@@ -25,7 +26,7 @@ Each line is one value, one field of a hash or one entry of a stream:
 null means that there is no value. Bytes that are not UTF-8 are given as
 {"base64":"..."}. What the cluster has had, and has overwritten or deleted since,
 is left out. Where that cannot be told, "certain" is false and "note" says why.
-A node holds only some shards, so compare the copies of all that were struck.`,
+A node holds only some shards, so compare every node's copies.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			// A read that fails never returns, so the comparison runs beside the wait for that.

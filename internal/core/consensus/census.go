@@ -146,6 +146,9 @@ func (g *Group) takeLeftover(from topology.NodeID) {
 		return
 	}
 	c := &g.member.census
+	if !g.mayGiveUpLog(c.copies[from].History) {
+		return
+	}
 	if c.taking = &from; g.Clock.Elapsed() >= c.fetchAt && !g.sitsOut() {
 		g.fetchFromLeftover()
 	}

@@ -172,11 +172,10 @@ func (g *Group) registerHosts() {
 	}
 }
 
-// mayGiveUpLog reports whether this member may take another's log in place of its own. If it was struck,
+// mayGiveUpLog reports whether this member may take another's log in place of its own. If that was founded without this disk,
 // its own may have the only copy of a write, and is first set aside.
 func (g *Group) mayGiveUpLog(theirs recovery.History) bool {
-	struck := slices.Contains(theirs.Struck, g.self) && theirs.Founding() != g.loggedHistory().Founding()
-	if !struck || g.log.Last() == raftlog.Genesis || g.keptAside {
+	if g.log.Last() == raftlog.Genesis || g.keptAside || !theirs.FoundedWithout(g.self, g.loggedHistory(), g.log.Promised()) {
 		return true
 	}
 	g.keptAside = g.SetAsideAfter(g.asidesAtChange)

@@ -180,7 +180,7 @@ type Group struct {
 	durable raftlog.Point
 	// upToDate is the opposite of Lapsed in the member's answer.
 	upToDate bool
-	// keptAside means that the log has been set aside since the member was struck.
+	// keptAside means that the log has been set aside since the member last ran Raft.
 	// AsidesAtChange is how many copies of the stores were begun before the log's latest change.
 	keptAside      bool
 	asidesAtChange int

@@ -129,10 +129,12 @@ func (g *Group) awaitsNewcomers(participants []*recovery.Member, waited time.Dur
 // is in a round trip sooner, and in time for the first campaign, which would otherwise be wasted at a cost of two more.
 func (g *Group) foreseeFetches() {
 	m := g.member
-	struck := m.bootstrap.decision.History(m.bootstrap.term).Struck
+	history := m.bootstrap.decision.History(m.bootstrap.term)
 	for _, other := range m.bootstrap.decision.Participants {
-		// One that was struck must ask for itself, once it has set its own log aside.
-		if other.Machine != g.self && g.Peers.DurableTrip(other.Machine) >= 2*g.config.Heartbeat && !slices.Contains(struck, other.Machine) {
+		// One that must first set its own log aside asks for itself.
+		setsAside := slices.Contains(history.Struck, other.Machine) ||
+			other.Last != raftlog.Genesis && history.FoundedWithout(other.Machine, other.History, m.bootstrap.term)
+		if other.Machine != g.self && g.Peers.DurableTrip(other.Machine) >= 2*g.config.Heartbeat && !setsAside {
 			held := [...]raftlog.Point{other.Applied, {}, other.Last}
 			m.rejoin.foreseen = append(m.rejoin.foreseen, fetch{id: m.bootstrap.fresh[other.Machine], held: held})
 		}

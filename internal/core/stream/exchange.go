@@ -100,6 +100,8 @@ type tenure struct {
 	repair     repair
 	// question tells the answers that this leader asked for, while reconciling, from any earlier ones.
 	question uint64
+	// asides is how many copies of the stores had been begun when the term did. Any later one has all that the region came back with.
+	asides int
 }
 
 // remote is another region's leader.
@@ -147,7 +149,7 @@ func (e *Exchange) active() bool {
 	}
 	if e.term != e.Group.Term() {
 		e.dropOwnSpan()
-		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1}
+		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1, asides: e.Asides()}
 	}
 	return true
 }

@@ -35,7 +35,7 @@ func (b Blockage) problem() Problem {
 				"of each other, so nothing shows which is the later. All are kept as they are.",
 				b.subject(), b.Unrelated[0], strings.Join(b.Unrelated[1:], ", ")),
 			"Find out which machines are on snapshots, or on disks that were given up. Stop those, move their data folders aside, " +
-				"and start them empty. What only they hold is then left out.",
+				"and start them empty. What only they hold is then left out." + keepMovedFolders,
 		}
 	}
 	absent := strings.Join(b.WaitingFor, ", ")

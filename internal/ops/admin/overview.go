@@ -110,7 +110,7 @@ func Summarize(answers []Answer) *Overview {
 	o.findLag()
 	o.Warnings = append(rackWarnings(answers), slices.Concat(copyWarnings(answers), o.linkWarnings(), expiryWarnings(answers))...)
 	o.findVersions()
-	o.Warnings = append(o.Warnings, purgeWarnings(o.Regions, answers)...)
+	o.Warnings = append(o.Warnings, asideWarnings(o.Regions, answers)...)
 	o.Healthy = len(o.Problems) == 0
 	return o
 }
@@ -223,7 +223,7 @@ func (o *Overview) findUnbackedMaps() {
 		"If they are lost, `tidemark strike NODE --addr ADDRESS --accept-loss`, with the address of a node that refuses it, gives up on each machine that it does without."
 	if o.outnumberedEverywhere(holders) {
 		remedy = fmt.Sprintf("Most machines of every region have gone back to before that map. If that was a restore which left out %s, stop each such machine, move its data folder aside, and start it empty. "+
-			"If not, it may have the latest data: keep it, and see docs/troubleshooting.md#the-three-overrides.", list(holders))
+			"If not, it may have the latest data: keep it, and see docs/troubleshooting.md#the-three-overrides.", list(holders)) + keepMovedFolders
 	}
 	o.addProblem(
 		fmt.Sprintf("The shard map on %s is refused by %s: it does without %s, which may have the only copies of writes, and too few machines have it. Shards may wait for this.",
@@ -279,21 +279,21 @@ func (o *Overview) findStoppedCopies() {
 				fmt.Sprintf("WAITING in %s: %s. Its disks hold writes that a recovery recorded in %s went on without.",
 					region, describeShards(rivalled), rival),
 				"If this lasts, find which region was given disks from before a recovery. Stop its machines, move their data "+
-					"folders aside, and start them empty. Empty one region only: the other has the present history.")
+					"folders aside, and start them empty. Empty one region only: the other has the present history."+keepMovedFolders)
 		}
 		if len(outdated) > 0 {
 			o.addProblem(
 				fmt.Sprintf("WAITING in %s: %s. Its disks hold writes that a recovery went on without, and the strong log has writes from after that.",
 					region, describeShards(outdated)),
 				"If this lasts, give any region disks from after that recovery. Or stop this region's machines, move their data folders aside, and start them "+
-					"empty, which loses what only they hold. Or stop all three regions, and restore them together from snapshots of one time.")
+					"empty, which leaves out what only they hold. Or move all three regions' folders aside, and restore them together from snapshots of one time."+keepMovedFolders)
 		}
 		if len(forked) > 0 {
 			o.addProblem(
 				fmt.Sprintf("STOPPED in %s: %s. It went on, by an operator's word, from disks that had gone back.",
 					region, describeShards(forked)),
 				"Stop the region's machines, move their data folders aside, and start them empty to refill from the "+
-					"other regions. That loses the writes that only this region has.")
+					"other regions. That leaves out the writes that only this region has."+keepMovedFolders)
 		}
 	}
 }
@@ -369,6 +369,12 @@ func (o *Overview) findNodeProblems() {
 				"The others treat it as dead. It returns by itself if the disk answers; otherwise replace the disk.")
 			continue
 		}
+		if strangers := o.unawareOf(answer); len(strangers) > 0 && !report.Ready {
+			o.addProblem(fmt.Sprintf("%s is not in the shard map of %s.", answer.Name, strings.Join(strangers, ", ")),
+				"If this lasts, their disks are from before it was added, and they lack the writes since. Give them their later disks. "+
+					"Failing that, stop it, move its data folder aside, start it empty and `tidemark add` it."+keepMovedFolders)
+			continue
+		}
 		if report.DiskHung() {
 			o.addProblem(fmt.Sprintf("%s cannot write: %s.", answer.Name, report.DescribeHang()),
 				"Look in its kernel's log, and restart no other node. It will soon give up its place.")
@@ -379,7 +385,7 @@ func (o *Overview) findNodeProblems() {
 		}
 		if report.EstrangedFrom != "" {
 			o.addProblem(fmt.Sprintf("%s and %s have shard maps of different histories, which list different machines. Both keep their data.", answer.Name, report.EstrangedFrom),
-				"Find out which is on a snapshot, or on a disk that was given up. Stop it, move its data folder aside, and start it empty.")
+				"Find out which is on a snapshot, or on a disk that was given up. Stop it, move its data folder aside, and start it empty."+keepMovedFolders)
 		}
 		if offset := report.ClockErrorMilliseconds; max(offset, -offset) > worryingClockMilliseconds {
 			o.addProblem(fmt.Sprintf("%s's clock is off by %+d ms.", answer.Name, offset), "Set it right. Answers stay correct meanwhile.")
@@ -431,6 +437,20 @@ func (o *Overview) knowsOnlyTheRemoved(stale Answer) bool {
 	}
 	isAwaited := func(other Answer) bool { return slices.Contains(stale.Report.Silent, other.Name) }
 	return len(stale.Report.Silent) > 0 && slices.ContainsFunc(o.Nodes, hasLater) && !slices.ContainsFunc(o.Nodes, isAwaited)
+}
+
+// unawareOf returns the running nodes that a node cannot hear, if all their maps are from before it was added.
+func (o *Overview) unawareOf(added Answer) (names []string) {
+	for _, other := range o.Nodes {
+		if !other.takesPart() || !slices.Contains(added.Report.Silent, other.Name) {
+			continue
+		}
+		if listed := other.Report.MapNodes; listed == 0 || listed > added.Report.MapIndex {
+			return nil
+		}
+		names = append(names, other.Name)
+	}
+	return names
 }
 
 func (o *Overview) isDown(name string) bool {

@@ -32,7 +32,7 @@ var needs = []struct {
 		status.NeedsEmptying,
 		"its disks are emptied: it holds strong writes that were given up, and both other regions have lost the table that it would copy",
 		"Bring back the others' latest disks if you can. Otherwise move this region's data folders aside and start it on " +
-			"empty ones, which gives up what only it has. tidemark compare on its struck-N folders then lists that.",
+			"empty ones, which leaves out what only it has." + keepMovedFolders,
 	},
 }
 

@@ -40,6 +40,9 @@ type Report struct {
 	Rack string `json:"rack,omitempty"`
 	// Copies is how many nodes of its region hold each shard.
 	Copies int `json:"copies,omitempty"`
+	// MapNodes is how many machines the node's shard map has ever listed, and MapIndex its own place among them.
+	MapNodes int `json:"map_nodes,omitempty"`
+	MapIndex int `json:"map_index,omitempty"`
 	// Support says which versions the node and its folder allow.
 	Support topology.Support `json:"versions"`
 	// SetAside lists the folders struck-N in the node's data folder.

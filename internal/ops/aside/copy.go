@@ -1,4 +1,5 @@
-// Package aside owns the reading of a copy that a node has set aside, a folder struck-N, and its comparison with a running cluster.
+// Package aside owns the reading of a copy that a node has set aside, a folder struck-N, or of a stopped node's data folder,
+// and its comparison with a running cluster.
 package aside
 
 import (
@@ -25,10 +26,12 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/storage/table"
+	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
-// The folders in a copy.
+// The folders in a copy. A data folder has them inside Stores.
 const (
+	Stores     = "stores"
 	LogStore   = "log"
 	StateStore = "state"
 )
@@ -42,12 +45,29 @@ type Copy struct {
 	close func() error
 }
 
-// Open opens a folder struck-N. Fail is told if a file proves unreadable later, and the read then never returns.
+// Open opens a folder struck-N, or a data folder that no node is using. Fail is told if a file proves unreadable later,
+// and the read then never returns.
 func Open(folder string, fail func(error)) (*Copy, error) {
+	stores := filepath.Join(folder, Stores)
+	if !pebblestore.Exists(filepath.Join(stores, StateStore)) {
+		return openStores(folder, fail)
+	}
+	lock, err := durable.LockFolder(folder)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := openStores(stores, fail)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &Copy{opened.log, opened.state, func() error { return errors.Join(opened.Close(), lock.Close()) }}, nil
+}
+
+func openStores(folder string, fail func(error)) (*Copy, error) {
 	logFolder, stateFolder := filepath.Join(folder, LogStore), filepath.Join(folder, StateStore)
 	hasLog := logstore.Exists(vfs.Default, logFolder) || pebblestore.Exists(logFolder)
 	if !hasLog || !pebblestore.Exists(stateFolder) {
-		return nil, fmt.Errorf("%s is not a copy that a node has set aside; give a folder struck-N from a node's data folder", folder)
+		return nil, fmt.Errorf("%s is not a copy that a node has set aside; give a folder struck-N, or the data folder of a stopped node", folder)
 	}
 	options := pebblestore.Options{Use: pebblestore.Log, Fail: fail, Logger: slog.New(slog.DiscardHandler)}
 	log, err := openLog(logFolder, options)

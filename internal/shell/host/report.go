@@ -62,6 +62,7 @@ func (h *host) report() admin.Report {
 		report.Withdrawn = h.watchdog.withdrawn()
 		report.Rack = h.layout.Load().Nodes[h.self].Rack
 		report.Copies = h.layout.Load().Copies(h.self)
+		report.MapNodes, report.MapIndex = len(h.layout.Load().Nodes), int(h.self)
 		report.Support = topology.Support{Newest: version.Newest, Floor: h.keeper.SavedFloor()}
 		report.DiskFull = h.diskFull.Load()
 		report.Phase = h.askCore(&report)

@@ -26,7 +26,7 @@ func (h *host) copyStores(done func()) {
 		for {
 			folder, err := h.copyStoresOnce()
 			if err == nil {
-				h.Logger.Warn("this node was struck, or a shard that has left it was founded again without it, so its data has been set aside; "+
+				h.Logger.Warn("a strike or a recovery went on without this node's disk, so its data has been set aside; "+
 					"that may hold the only copy of a write, and tidemark compare lists what the cluster lacks of it", "copied_to", folder)
 				done()
 				return

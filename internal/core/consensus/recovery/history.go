@@ -53,6 +53,20 @@ func (h History) succeeds(other History) bool {
 	return slices.Index(h.Foundings, other.Founding()) > 0
 }
 
+// FoundedWithout reports whether a founding in this history may have gone on without the disk that a machine has now.
+// Own is the history of that disk's log, and promised the last bootstrap that the disk has promised.
+//
+// A founding that can lose entries hears every machine that is not struck. So it missed the disk only if the machine
+// was struck, answered from another disk, or was not in its map.
+func (h History) FoundedWithout(machine topology.NodeID, own History, promised uint64) bool {
+	if slices.Contains(h.Struck, machine) {
+		return h.Founding() != own.Founding()
+	}
+	foundedSince := h.Founding() != 0 && !slices.Contains(own.Foundings, h.Founding())
+	tookPart := promised == h.Founding() && slices.Index(h.Foundings, own.Founding()) == 1
+	return foundedSince && !tookPart && VoterOn(h.Lives, machine) != VoterOn(own.Lives, machine)
+}
+
 func first(terms []uint64) uint64 {
 	if len(terms) == 0 {
 		return 0

@@ -261,7 +261,7 @@ func (m *Machine) trustDisk(inStrongLogs bool) {
 	m.Visit(func(n *node.Node) { n.TrustDisks(hlc.At(wallEpoch.Add(m.world.now)), inStrongLogs) })
 }
 
-// SetAside returns the copies of its disk that the machine has kept because it was struck.
+// SetAside returns the copies of its disk that the machine has kept because a strike or a recovery went on without it.
 func (m *Machine) SetAside() []Image { return m.setAside }
 
 func (b *boot) copyStores(done func()) {
