@@ -246,7 +246,9 @@ func (k *Keeper) CheckAgainstPeers(ctx context.Context, dial transport.DialFunc)
 	if !k.mayTake(ctx, dial, offered, answers[:1]) {
 		return nil
 	}
-	return k.Follow(found.Map)
+	// A full disk must not stop the start. Mirror saves the map once the stores are open, and SaveFloor guards what cannot wait.
+	_ = k.Follow(found.Map)
+	return nil
 }
 
 // Found makes a new cluster of the configured nodes, all of which must be

@@ -3,7 +3,10 @@ package identity
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -204,5 +207,31 @@ func joinBesideOldMaps(t *testing.T, old int) {
 		if cancel(); err != nil || !reflect.DeepEqual(keepers[7].Current(), replaced) {
 			t.Errorf("when they were %s, the empty node did not join: %v", name, err)
 		}
+	}
+}
+
+func TestANodeThatCannotSaveALaterMapStillStarts(t *testing.T) {
+	settings, keepers := startKeepers(t)
+	founded := New(settings.NewMap())
+	rotated := later(founded, rotate)
+	starting := keepers[0]
+	starting.Adopt(founded)
+	keepers[1].Adopt(rotated)
+	keepers[2].Adopt(rotated)
+	obstacle := filepath.Join(starting.folder, FileName+".new")
+	if err := os.MkdirAll(filepath.Join(obstacle, "full"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	// A start goes on without the peers that are slow.
+	for deadline := time.Now().Add(time.Minute); starting.Current().Map.Version != rotated.Map.Version && time.Now().Before(deadline); {
+		if err := starting.CheckAgainstPeers(t.Context(), transport.DialTCP); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(starting.SaveFloor(), os.RemoveAll(obstacle), starting.Mirror(t.TempDir())); err != nil {
+		t.Fatal(err)
+	}
+	if saved, err := Load(starting.folder, starting.name); err != nil || saved.Map.Version != rotated.Map.Version {
+		t.Errorf("the map was not saved once there was room: %v", err)
 	}
 }
