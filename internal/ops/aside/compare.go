@@ -97,7 +97,7 @@ func (c *comparison) compareBatch(ctx context.Context, batch []heldCell) error {
 	}
 	for index, held := range batch {
 		c.Cells++
-		found := judge(held.Cell, theirs[index], extent.Horizon, c.copy.arrivals(held, &extent))
+		found := judgeInKey(held, theirs[index], extent.Horizon, func(of heldCell) arrivalTest { return c.copy.arrivals(of, &extent) })
 		switch found {
 		case nothingLacking:
 			continue
@@ -119,14 +119,29 @@ type finding uint8
 
 const (
 	nothingLacking finding = iota
+	expiredOrDeleted
 	lackingOrCollected
 	lackingOrSuperseded
 	lacking
 )
 
+// arrivalTest tells whether a write is known, by other means than the cells, to have reached the cluster.
+type arrivalTest func(cell.Origin, hlc.Timestamp) bool
+
+// judgeInKey is judge, but also finds what the cluster once had, and may have let expire for lack of the key's last change of deadline.
+func judgeInKey(held heldCell, theirs cell.Cell, horizon hlc.Timestamp, arrivals func(heldCell) arrivalTest) finding {
+	found := judge(held.Cell, theirs, horizon, arrivals(held))
+	if held.lifetime == nil || !held.Cell.Live() || theirs.Live() {
+		return found
+	}
+	if deadline := held.lifetime.Cell.Deadline(); !arrivals(*held.lifetime)(deadline.Author()) {
+		return max(found, expiredOrDeleted)
+	}
+	return found
+}
+
 // judge compares a copy's cell with the cluster's, whose tombstones up to horizon may be gone.
-// Arrived tells whether a write is known, by other means than the cells, to have reached the cluster.
-func judge(ours, theirs cell.Cell, horizon hlc.Timestamp, arrived func(cell.Origin, hlc.Timestamp) bool) (found finding) {
+func judge(ours, theirs cell.Cell, horizon hlc.Timestamp, arrived arrivalTest) (found finding) {
 	anyWrite := func(cell.Origin, hlc.Timestamp) bool { return true }
 	if !theirs.RemovedIn(ours, anyWrite).IsZero() {
 		return lacking // the cluster still shows what the copy has overwritten or deleted
@@ -149,7 +164,7 @@ func judge(ours, theirs cell.Cell, horizon hlc.Timestamp, arrived func(cell.Orig
 //
 // A weaker write has if the cluster's history of its stream includes it. A strong one names no stream. It has if it came
 // in a record that the copy had from another region or has trimmed, and the cluster has all such records.
-func (s *shardCopy) arrivals(held heldCell, cluster *regional.Extent) func(cell.Origin, hlc.Timestamp) bool {
+func (s *shardCopy) arrivals(held heldCell, cluster *regional.Extent) arrivalTest {
 	includes := func(origin hlc.Region, through hlc.Timestamp) bool {
 		return through <= cluster.Revealed[origin] && !cluster.Histories[origin].GaveUp(s.regional.HistoryAt(origin, through))
 	}

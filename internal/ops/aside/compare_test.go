@@ -77,3 +77,29 @@ func TestALineKeepsEveryByte(t *testing.T) {
 		}
 	}
 }
+
+// The data reached the cluster at time 10, with a deadline. The change of that deadline is from time 30.
+func TestWhatExpiredForLackOfALaterDeadlineIsListed(t *testing.T) {
+	var none cell.Cell
+	data := none.Set(at(10), []byte("v"))
+	for name, change := range map[string]cell.Cell{"PERSIST": cell.Persisting(at(30)), "EXPIRE": none.Expiring(at(30), 900)} {
+		for kind, cells := range map[string][]heldCell{
+			"string": {{Part: cell.Part{Cell: data.Merge(change)}}},
+			"hash":   {{Part: cell.Part{Name: table.Fields + "hat", Cell: data}}, {Part: cell.Part{Cell: change}}},
+		} {
+			for state, theirs := range map[string]cell.Cell{"reclaimed": data.Retract(), "collected": none} {
+				for through, want := range map[hlc.Timestamp]bool{20: true, 30: false} {
+					arrived := func(_ cell.Origin, stamp hlc.Timestamp) bool { return stamp <= through }
+					theirs := theirs
+					if deadline := cells[0].Cell.Deadline(); !theirs.IsZero() && arrived(deadline.Author()) {
+						theirs = theirs.Merge(deadline.Advanced(cell.Cleared))
+					}
+					found := judgeInKey(withLifetime(cells)[0], theirs, 100, func(heldCell) arrivalTest { return arrived })
+					if listed := found != nothingLacking; listed != want {
+						t.Errorf("%s of a %s that is %s, with all up to %d arrived: listed is %v", name, kind, state, through, listed)
+					}
+				}
+			}
+		}
+	}
+}

@@ -197,6 +197,8 @@ type heldCell struct {
 	cell.Part
 	// mayBeUnsent means that the cell may have a strong write which no other region's table ever had.
 	mayBeUnsent bool
+	// lifetime is the key's plain cell with the last write that set or removed a deadline, or nil.
+	lifetime *heldCell
 }
 
 // cells returns those of a key, tombstones included: the region's, and then any that only the agreed state has.
@@ -205,12 +207,26 @@ func (s *shardCopy) cells(key []byte) (cells []heldCell) {
 	key = slices.Clone(key)
 	published := s.regional.Record(key)
 	for _, part := range partsOf(published) {
-		cells = append(cells, heldCell{key, part, s.unconfirmed[table.Place(key, part.Name)]})
+		cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: s.unconfirmed[table.Place(key, part.Name)]})
 	}
 	for _, part := range partsOf(s.agreed.Record(key)) {
 		if !published.Cell(part.Name).Includes(part.Cell) {
-			cells = append(cells, heldCell{key, part, true})
+			cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: true})
 		}
+	}
+	return withLifetime(cells)
+}
+
+func withLifetime(cells []heldCell) []heldCell {
+	var lifetime *heldCell
+	var latest cell.Deadline
+	for _, held := range cells {
+		if later := latest.Later(held.Cell.Deadline()); later != latest {
+			lifetime, latest = &held, later
+		}
+	}
+	for index := range cells {
+		cells[index].lifetime = lifetime
 	}
 	return cells
 }

@@ -32,6 +32,7 @@ type line struct {
 var notes = map[finding]string{
 	lackingOrSuperseded: "the cluster has a later write here, and may or may not have had the copy's before that",
 	lackingOrCollected:  "the cluster either never had the copy's write, or has deleted it and kept no trace",
+	expiredOrDeleted:    "the cluster has deleted this, or has let it expire for lack of the copy's last change to the key's deadline",
 }
 
 const noteOfEqualValues = "the values are equal, but the cluster's comes from other writes, which may be repeats"
