@@ -274,7 +274,7 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte, logVersion version.
 		return deferred
 	}
 	// Every page does this, so that little is left for the last.
-	if r.copy.replaysAhead() && !r.replayAhead() {
+	if !r.replayAhead() {
 		return deferred
 	}
 	into, number := r.data.table, r.data.tableNumber
@@ -349,6 +349,7 @@ func (r *repair) finishCopy(source source) {
 		r.noteLoss()
 	}
 	r.rewind(r.copy.rewinds)
+	r.noteReplayedAhead()
 	if r.Stages() {
 		r.staged.Collected = r.staged.Collected.Join(r.data.table.Collected)
 		r.setAside(r.Serving())

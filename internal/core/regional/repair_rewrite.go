@@ -53,18 +53,23 @@ func (r *repair) adoptRewritten() {
 
 // rewriteOwn rewrites at least one more record, and reports whether the entry had room for all that were left.
 func (r *repair) rewriteOwn() (done bool) {
-	done = true
-	after := max(r.rewritten.Last(), r.copy.source.streams[r.region].Revealed)
-	r.streams.queues[r.region].Read(after, func(stamp hlc.Timestamp, record []byte) bool {
-		r.rewritten.Append(stamp, r.rewrite(r.streams.decodeRecord(r.region, record)))
-		if r.copy.replaysAhead() {
-			done = r.replayAhead()
-		} else {
-			done = !r.data.effort.Spent()
+	for next := r.nextToRewrite(); next != nil; next = r.nextToRewrite() {
+		r.rewritten.Append(next.stamp(), r.rewrite(next))
+		if _, replays := r.replayGoal(); !r.replayAhead() || !replays && r.data.effort.Spent() {
+			return false
 		}
-		return done
+	}
+	return true
+}
+
+// nextToRewrite returns nil if no record is left. The result is valid until another is decoded.
+func (r *repair) nextToRewrite() (next *queuedWrite) {
+	after := max(r.rewritten.Last(), r.copy.source.streams[r.region].Revealed)
+	r.streams.queues[r.region].Read(after, func(_ hlc.Timestamp, record []byte) bool {
+		next = r.streams.decodeRecord(r.region, record)
+		return false
 	})
-	return done
+	return next
 }
 
 func (r *repair) rewrite(write *queuedWrite) []byte {

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/once"
 )
@@ -70,11 +71,36 @@ func (r *repair) stage(serving bool) {
 // afterwards, as the frontier admits them anew: what is kept of them may depend on times that the source has yet to close.
 func (c *copying) replaysAhead() bool { return c.staging.active && !c.rewinds.Any() }
 
-// replayAhead gives the staged table the writes that the other has revealed, and reports whether the entry had room for all.
+// replayGoal returns how far the staged table must now be given the streams, if at all.
+//
+// A purge that rewinds another's stream still needs the past of each record that it rewrites. Those rows are then ahead
+// of the streams. The table does not serve before the streams have caught up, since its own writes come after them.
+func (r *repair) replayGoal() (through hlc.Vector, replays bool) {
+	if r.copy.replaysAhead() {
+		return revealed(r.streams.positions), true
+	}
+	if !r.rewrites() || *r.data.logVersion < version.Fourth {
+		return through, false
+	}
+	if next := r.nextToRewrite(); next != nil {
+		for origin, rewound := range r.copy.rewinds {
+			if !rewound {
+				through[origin] = next.vector[origin]
+			}
+		}
+	}
+	return through, true
+}
+
+// replayAhead gives the staged table the writes up to its goal, and reports whether the entry had room for all.
 func (r *repair) replayAhead() (level bool) {
+	goal, replays := r.replayGoal()
+	if !replays {
+		return true
+	}
 	level = true
 	for origin := range hlc.Region(hlc.Regions) {
-		replayed, through := &r.copy.staging.replayed[origin], r.streams.positions[origin].Revealed
+		replayed, through := &r.copy.staging.replayed[origin], goal[origin]
 		queue := r.streams.queues[origin]
 		if origin == r.region && r.rewrites() {
 			queue = r.rewritten
@@ -91,6 +117,16 @@ func (r *repair) replayAhead() (level bool) {
 		})
 	}
 	return level
+}
+
+// noteReplayedAhead comes after a rewind, which reveals the streams anew from where the source had.
+func (r *repair) noteReplayedAhead() {
+	for origin, replayed := range r.copy.staging.replayed {
+		if r.copy.rewinds.Any() && replayed > r.copy.source.streams[origin].Revealed {
+			r.ahead[origin] = replayed
+			r.extendReach(hlc.Region(origin), reach{last: replayed})
+		}
+	}
 }
 
 func (r *repair) stageWrite(write *queuedWrite) {
