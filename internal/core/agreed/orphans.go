@@ -182,6 +182,9 @@ func (m *Machine) HasLost(record *table.Record, cells cell.Delta) bool {
 	})
 }
 
+// MarksOrphans reports whether a lost write's id could still be repeated, so that an offer of the write marks its key.
+func (m *Machine) MarksOrphans() bool { return m.watchFor > 0 }
+
 // markOrphans must come before the cells are merged.
 func (m *Machine) markOrphans(record *table.Record, cells cell.Delta) {
 	if m.watchFor > 0 && m.HasLost(record, cells) {

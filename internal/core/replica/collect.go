@@ -19,6 +19,7 @@ import (
 //     refuses publications made from the state before the drop.
 type collector struct {
 	horizon delayed
+	search  deletionSearch
 	// gaps is how many had been opened when horizon was last started afresh.
 	gaps uint64
 	// oldest looks at the deletions that are to be collected next, and scout at those behind them.
@@ -59,6 +60,9 @@ func (r *Replica) collect() {
 		c.gaps, c.horizon = opened, delayed{}
 	}
 	horizon := c.horizon.follow(r.exchange.Horizon(), r.Clock.Elapsed(), r.TombstoneGrace)
+	if !r.searchDeletions(opened) {
+		return
+	}
 	r.reclaim(horizon)
 	mayScout, mayCollect := c.drops > 0 && c.scoutMay > 0, !c.collecting && !c.stalled
 	if !mayScout && !mayCollect || !r.regional.HasDeletionBy(horizon) { // which spares decoding it at every tick
