@@ -11,4 +11,4 @@ within seconds, and passes lost writes that no request has offered yet.
 
 **Test.** `TestALostWriteMarksItsKeyThoughTheFloorHasPassedIt`, on the state machine. The storm passes with this change.
 
-**Cost.** None but that of the marks that were missed. A lost write that has since been deleted, from before the floor, still leaves no mark, so that its repeat makes it anew.
+**Cost.** None but that of the marks that were missed. A lost write that has since been deleted, from before the floor, left no mark until [K76](K76-repeat-undid-a-deletion.md).

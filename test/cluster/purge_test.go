@@ -111,6 +111,8 @@ func TestAStruckRegionGivesUpItsLostStrongWritesAndCompareListsThem(t *testing.T
 	// The writes are too new for any checkpoint, so this copy has them only in its logs.
 	unsaved := filepath.Join(older, "unsaved")
 	c.copyFolder(filepath.Join(c.nodes["ap-1"].Data, "stores"), unsaved)
+	moved := filepath.Join(older, "moved")
+	c.copyFolder(c.nodes["ap-1"].Data, moved)
 	for _, name := range pair {
 		c.copyFolder(filepath.Join(older, name), c.nodes[name].Data)
 	}
@@ -148,7 +150,7 @@ func TestAStruckRegionGivesUpItsLostStrongWritesAndCompareListsThem(t *testing.T
 	}
 	setAside, err := filepath.Glob(filepath.Join(c.nodes["ap-1"].Data, "..", "ap-?", "struck-?"))
 	must(t, err)
-	for name, folders := range map[string][]string{"the copies set aside": setAside, "the copy of the logs": {unsaved}} {
+	for name, folders := range map[string][]string{"the copies set aside": setAside, "the copy of the logs": {unsaved}, "the whole data folder": {moved}} {
 		if got := c.compare(folders...); !slices.Equal(got, want) {
 			t.Errorf("%s give\n%s\nwant\n%s", name, got, want)
 		}
@@ -159,5 +161,6 @@ func TestAStruckRegionGivesUpItsLostStrongWritesAndCompareListsThem(t *testing.T
 	must(t, os.WriteFile(password, []byte(printed), 0o600))
 	succeeds(t, "reload", "--dir", c.Dir())
 	fails(t, "admin right", "compare", unsaved, "--dir", c.Dir(), "--user", "reader", "--password-file", password)
+	fails(t, "is in use", "compare", c.nodes["ap-1"].Data, "--dir", c.Dir())
 	fails(t, "not a copy that a node has set aside", "compare", older, "--dir", c.Dir())
 }

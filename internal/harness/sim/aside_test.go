@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/placement"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // recoverWithout has a visitor to us make a write in a cut, and us then recover on empty disks. It returns us's own.
@@ -82,5 +86,69 @@ func TestPowerCutsSetNothingAside(t *testing.T) {
 			s.awaitHealthy("stuck: a node does not become ready")
 		}
 		s.expect(len(s.copiesSetAside()) == 0, "%d copies were set aside", len(s.copiesSetAside()))
+	})
+}
+
+func TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F10", `HGET cart scarf still gives "nil"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.restartOn(us, s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGET cart scarf", "1")
+	})
+}
+
+// This is why that write stays aside. Here its author has removed it since, and no region has a trace of that any more.
+func TestDisksThatReturnDoNotUndoALaterRemoval(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		shopper := s.visit(us)
+		own := s.recoverWithout(shopper, "HSET cart scarf 1", "1")
+		shopper.gets(causal, "HSET cart scarf 2", "1")
+		shopper.gets(causal, "HDEL cart scarf", "1")
+		hasNoTrace := func(m *regional.Machine) bool { return m.Record([]byte("cart")).Elements() == 0 }
+		s.expect(s.Until(time.Minute, func() bool {
+			return s.leaderIs(us, 0, hasNoTrace) && s.leaderIs(eu, 0, hasNoTrace) && s.leaderIs(ap, 0, hasNoTrace)
+		}), "the removal has left a trace, so perhaps such writes can be merged")
+		s.restartOn(us, own)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(5 * time.Second)
+		shopper.gets(causal, "HGET cart scarf", "nil")
+	})
+}
+
+// The others go back to before the machine was added. It is then added again, with the disk that it had.
+func TestTheDiskOfAMachineThatARecoveryNeverKnewIsSetAside(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		founders, leaver := slices.Clone(s.Machines), s.in(us)[0]
+		older := backUp(founders)
+		described := topology.Node{Name: "us-4", Region: us, ClientAddress: "us-4", PeerAddress: "us-4"}
+		replace := func() {
+			for _, change := range []placement.Change{placement.Add(described), placement.Drain(leaver.Name)} {
+				s.expect(s.Until(recoveryBound, func() bool { return s.changeMap(change) }), "the map cannot be changed")
+				s.Sleep(time.Second)
+			}
+		}
+		added := s.AddMachine(described)
+		replace()
+		added.GiveMap()
+		added.Start()
+		s.awaitMove()
+		s.visitAt(added).gets(strong, "SET k the-only-copy", "OK")
+		s.awaitDurable(added)
+
+		s.cutPower(s.Machines...)
+		for _, machine := range founders {
+			machine.ReplaceDisk(older(machine))
+		}
+		s.RecallMap()
+		startAll(founders)
+		s.Sleep(10 * time.Second)
+		replace()
+		added.Start()
+		s.awaitMove()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.expectSetAside(added, "the-only-copy")
 	})
 }

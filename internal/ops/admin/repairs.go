@@ -22,7 +22,8 @@ var needs = []struct {
 	},
 	{
 		status.NeedsTable, "it has copied another region's table",
-		"That takes as long as the shard is large, and goes on by itself while a region that has the shard is in reach.",
+		"That takes as long as the shard is large, and goes on by itself while a region that has the shard is in reach. " +
+			"A node that must first set its data aside says in its log if it has no room for that.",
 	},
 	{
 		status.NeedsPast, "the region has all the writes on which its repaired table depends",

@@ -55,3 +55,11 @@ func (m *Machine) Shelve() (putBack func()) {
 		m.mementos, m.host = mementos, host
 	}
 }
+
+// ShelveForClone is Shelve, for a successor that has the same host identity.
+func (m *Machine) ShelveForClone() (putBack func()) {
+	host := m.host
+	putBack = m.Shelve()
+	m.host = host
+	return putBack
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -145,6 +146,23 @@ func TestACommitThatTheDiskTookBackIsMissed(t *testing.T) {
 			expectDamage(t, files, "a commit was taken back")
 		}
 	}
+}
+
+// The manifest is as a loss of power leaves it, soon after the last commit.
+func TestALastCommitThatTheDiskTookBackInALossOfPowerIsMissed(t *testing.T) {
+	known.Bug(t, "K21", "opening gave <nil>")
+	files := vfs.NewMem()
+	store := openOn(t, files)
+	commit(store, putting("old", 1))
+	commit(store, putting("new", 1))
+	must(t, store.Close())
+	lagging, _, err := folder{files, here}.loadManifest()
+	must(t, err)
+	lagging.nextCommit--
+	must(t, folder{files, here}.saveManifest(lagging))
+	newest := store.ring[len(store.ring)-1]
+	unwrite(t, files, newest, newest.usedBytes-blockBytes)
+	expectDamage(t, files, "the last commit was taken back")
 }
 
 func TestAnOldManifestOfSegmentsIsDamage(t *testing.T) {

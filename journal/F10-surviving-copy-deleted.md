@@ -1,0 +1,38 @@
+# F10: The last copy of a write was deleted once a recovery had gone on without it (partly open)
+
+**Found by** an independent test of suspected bugs, on real processes. It covers K6 and K17.
+
+**How it showed.** A region started once on empty volumes, and then on its own. Its unsent write was gone from every disk, and `status` said `Healthy`.
+Nine machines went back to snapshots from before a tenth was added. That one kept its writes, but no tool could read them, and `status` blamed the network.
+
+**Cause.** Only a strike made a node set its stores aside. Two other paths replaced data just as finally: a region's [rewind](L1a-streams-given-up.md),
+and a member's taking the log of a founding that had heard another disk under its name, or had not known the name.
+
+**Fix.** Both now wait for a copy in `struck-N`. `status` names every such folder, and a machine that the others' map lacks. `compare` also reads a whole data folder,
+and each remedy that has one moved says to keep and compare it. That includes the remedy for [A6a](A6a-half-given-up.md). No format or message between nodes changed.
+
+| when a member sets its log aside | verdict |
+| --- | --- |
+| After every founding that it missed | A lone voter's founding loses nothing, and would use up the eight folders |
+| If its log is no prefix of the leader's | The leader has trimmed the entries that would show it |
+| If the founding has another life under its name, and this disk did not promise it (built) | Power cuts set nothing aside. One old snapshot from before a founding does, needlessly |
+
+**Cost.** Such a recovery waits for the copy, and so for room on the disk and a free one of the eight names. Nothing on a request's path.
+
+**Tests.** `TestDisksThatARecoveryWentOnWithoutAreSetAside`, with the mutants `rewound-copy` and `missed-disk`; `TestTheDiskOfAMachineThatARecoveryNeverKnewIsSetAside`;
+`TestPowerCutsSetNothingAside`; `TestEveryCopyThatIsSetAsideIsNamed`; `TestAMachineThatTheOthersMapLacksIsNotBlamedOnTheNetwork`.
+
+## What stays: the writes are not served again
+
+A strong write cannot be, since strong reads have answered without it. For a weaker one, take two runs. In both, a shopper's `HSET cart scarf 1` is left out of a recovery.
+
+1. She then sets the scarf to 2, and removes it.
+2. She does the same to a field of another key of the shard.
+
+Seconds later the tombstone has been collected and the streams trimmed, and no table says which run it was. Then the old disks return. To merge the write undoes her own
+acknowledged removal in the first run. Not to merge it leaves out an acknowledged write in the second. So once a shard has collected any tombstone later than the write, no rule is right in both,
+and the choice is left to whoever reads `compare`'s list. An increment that was repeated under its `ONCE` id is the same, once the id has been forgotten.
+
+A merge could be right in a shard that has collected nothing since, for writes up to the first that was repeated. That is not built.
+
+**Tests.** `TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks` is expected to fail. `TestDisksThatReturnDoNotUndoALaterRemoval` is the first run, which any merge must pass.

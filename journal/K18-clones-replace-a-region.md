@@ -1,0 +1,16 @@
+# K18: Clones replace a region's hosts unasked (open)
+
+**Found by** reasoning, in [L3a](L3a-old-machines-in-a-cut.md), and shown by an independent test of recoveries, on real processes.
+
+**How it shows.** Empty hosts with the old ones' identities recover a region, and take a write. The old hosts, never rebooted, are put back while both other regions are down. They answer that write's token with the old value.
+
+**Why it is not mended.** L3a shows that the old hosts cannot tell this from a restart in a cut, so the successors must wait. But they, and the other regions, see the same identities under new kernels, with no mementos.
+That is just what they see when the old hosts have rebooted and lost their disks, and the region must then recover by itself. These options were weighed, and none was built.
+
+| option | verdict |
+| --- | --- |
+| Wait for an operator when most of a shard's machines are both rebooted and empty | A region that loses its disks would no longer recover by itself. Clones with copies of the disks would still pass, for a power cut |
+| Add the hardware to the identity | The default has the DMI UUID already. The case takes an equal `TIDEMARK_HOST_ID`, or a hypervisor that copies the UUID |
+| Have a restarted region refuse, in a cut, a token that is later than its own last write | One shard's leader cannot know every other shard's, and any new write there overtakes the token |
+
+**Test.** `TestHostsThatClonesHaveReplacedAnswerNoLaterToken`, which is expected to fail.
