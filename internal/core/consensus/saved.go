@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -42,7 +41,7 @@ func OpenSaved(log disk.Store, state disk.Reader, address peers.Address) (*Saved
 
 // AnyMember returns a machine that has been in the group, or Nobody if the stores hold nothing of it.
 func (s *Saved) AnyMember() topology.NodeID {
-	member := recovery.MachineOf(s.mark.voters.Voters[0])
+	member := earliestMachine(s.mark.voters.Voters)
 	if member != topology.Nobody {
 		return member
 	}
@@ -51,10 +50,19 @@ func (s *Saved) AnyMember() topology.NodeID {
 		_, kind := openEntry(r)
 		if entry.GetType() == raftpb.EntryNormal && r.Err() == nil && kind == bootstrapEntry {
 			voters, _, _ := decodeBootstrap(r)
-			return recovery.MachineOf(voters.Incoming[0])
+			return earliestMachine(voters.Incoming)
 		}
 	}
 	return member
+}
+
+// earliestMachine is the likeliest to be in a map that has gone back.
+func earliestMachine(voters []uint64) topology.NodeID {
+	earliest := machineOf(voters[0])
+	for _, voter := range voters {
+		earliest = min(earliest, machineOf(voter))
+	}
+	return earliest
 }
 
 // Replay gives a machine the checkpoint, and then every later entry. Nothing says which of the last

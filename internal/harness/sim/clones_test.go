@@ -26,7 +26,6 @@ func TestHostsThatClonesHaveReplacedAnswerNoLaterToken(t *testing.T) {
 			return
 		}
 		heal := s.isolate(s.in(us)...)
-		defer heal()
 		for index, machine := range s.in(us) {
 			machine.Kill()
 			putBack[index]()
@@ -34,5 +33,7 @@ func TestHostsThatClonesHaveReplacedAnswerNoLaterToken(t *testing.T) {
 		startAll(s.in(us))
 		s.Sleep(10 * time.Second)
 		s.expect(shopper.ask(causal, "GET k") != "old", "the old hosts answer the token with the old value")
+		s.restartOn(us, emptyDisks)
+		heal()
 	})
 }
