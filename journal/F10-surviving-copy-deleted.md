@@ -33,6 +33,18 @@ Seconds later the tombstone has been collected and the streams trimmed, and no t
 acknowledged removal in the first run. Not to merge it leaves out an acknowledged write in the second. So once a shard has collected any tombstone later than the write, no rule is right in both,
 and the choice is left to whoever reads `compare`'s list. An increment that was repeated under its `ONCE` id is the same, once the id has been forgotten.
 
-A merge could be right in a shard that has collected nothing since, for writes up to the first that was repeated. That is not built.
+A merge could be right in a shard that has collected nothing since. A prototype kept the records that a rewind takes from the region's own stream, and streamed their cells again once it served.
+
+| prototype | result in the simulator's scripts |
+| --- | --- |
+| Merge every weaker write before the first publication | The scarf returns. But it also does in the first run, after its removal |
+| Also stop at the first write that is below the horizon, or whose id was repeated | Both scripts pass. One script that requires a given-up increment to stay out fails, as it must |
+
+The second is worth finishing, and is not in the product. It lacks these:
+
+- The records must be in the checkpoint, and be merged in rounds. In memory, a replica that restarts would differ from the others.
+- Another region could collect a later tombstone while the old cells are on their way, and the copies would then differ for good (reasoned). Collection must wait for the merge.
+- Another origin's writes, and those that a member gives up with its log, need a way in.
+- The checker holds that a destroyed write is never shown again, and must learn when one may be.
 
 **Tests.** `TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks` is expected to fail. `TestDisksThatReturnDoNotUndoALaterRemoval` is the first run, which any merge must pass.
