@@ -28,3 +28,7 @@ A script of `TestReplies` and the simulator's reference model demanded the old r
   [bindings](F5-lives-of-a-key.md) that it saw, and a withdrawn deadline still runs while any other is left. That first failed, since the
   `EXPIRE` had spoken for the other origin under its own later stamp. It now speaks only for the writes that it saw.
 - A write that filled a deleted key began no new life, so a field that had expired elsewhere showed in it. It does now.
+
+**A key made after a `DEL`.** An independent test of expiry found that an earlier, concurrent extension took it. The write that
+fills the key now clears the deadline in the name of the `DEL`. Doing so after a `DEL` that saw no deadline failed the property test:
+it brought back what had expired. `TestAKeyThatIsMadeAfterADeletionIgnoresAnEarlierExtension` covers it.

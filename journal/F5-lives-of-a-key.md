@@ -31,3 +31,7 @@ Cells that version 3 wrote are not bound until their origin writes the key again
 
 **Tests.** `TestACancelledDeadlineStaysSoWhenTheWriteThatCancelledItIsRemoved`, `TestNothingThatHasExpiredShowsInAKeysNextLife`,
 `TestAPurgeGivesNoDeadKeysDeadlineToTheWriteThatReplacedIt` and `TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery`.
+
+**A write that raced an extension.** An independent test of expiry found that it stayed bound to the old deadline, since only bindings to
+the present one were moved. So a heal swept a field that a strong `PERSIST` had seen. A change of deadline now moves every binding of
+this life (`TestAPersistSavesAFieldThatRacedAnEarlierExtension`).

@@ -16,6 +16,7 @@ import (
 //  1. A deadline is part of the key's plain cell (cell.Deadline). The later write wins, and then the later phase.
 //     A change of phase keeps the write's stamp, and so loses to any extension. A DEL withdraws the deadline that it
 //     saw. That loses to a lapse too, and still runs for unseen writes that were to expire, so it makes nothing last.
+//     Once a write has filled the key again, it beats every earlier extension (cell.Restarted).
 //  2. A write that was made after a deadline, without knowing of it, cancels it for good (table.Record.Outlived).
 //     Otherwise a key is gone once its deadline has lapsed, and reads as empty, with its own vector.
 //  3. Each region marks as lapsed the deadlines that have come (Mark, replica/lapse.go). A mark deletes nothing: a
@@ -136,7 +137,7 @@ func startAgain(record *table.Record, now Moment) []cell.Part {
 	if record.Gone() {
 		began = max(began, deadline.At)
 	}
-	ending := cell.Beginning(began)
+	ending := cell.Beginning(began).Merge(record.Cell("").Restarted())
 	ending = ending.Merge(record.Cell("").Merge(ending).Released()).Merge(deadline.Advanced(cell.Cleared))
 	return retractEach(record, cell.Cell.Retract, ending, cell.Cell{})
 }

@@ -343,3 +343,42 @@ func TestASlowRegionHoldsUpNoWriteToAnExpiredKeyElsewhere(t *testing.T) {
 		s.visit(us).gets(eventual, "INCR tries", "1")
 	})
 }
+
+// The scarf is bound to the first deadline, since its writer had not seen the extension.
+func TestAPersistSavesAFieldThatRacedAnEarlierExtension(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSize, func(s scene) {
+		near := s.visit(us)
+		near.gets(causal, "HSET cart hat 1", "1")
+		near.gets(causal, "EXPIRE cart 9", "1")
+		dueAt := s.Now() + 9*time.Second
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		s.Sleep(4 * time.Second)
+		s.visit(eu).gets(causal, "EXPIRE cart 600", "1")
+		near.gets(causal, "HSET cart scarf 1", "1")
+		s.Sleep(time.Second)
+		near.gets(strong, "PERSIST cart", "1")
+		s.Sleep(dueAt + time.Second - s.Now())
+		s.visit(ap).gets(causal, "HSET cart sock 1", "1")
+		heal()
+		s.Sleep(5 * time.Second)
+		near.gets(strong, "HGET cart scarf", "1")
+	})
+}
+
+func TestAKeyThatIsMadeAfterADeletionIgnoresAnEarlierExtension(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSize, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "HSET cart hat 1", "1")
+		near.gets(causal, "EXPIRE cart 3", "1")
+		s.Sleep(time.Second)
+		near.gets(causal, "EXPIRE cart 3", "1")
+		s.Sleep(20 * time.Millisecond)
+		far.gets(causal, "DEL cart", "1")
+		far.gets(causal, "HSET cart scarf 1", "1")
+		s.Sleep(4 * time.Second)
+		far.gets(strong, "HKEYS cart", "[scarf]")
+	})
+}

@@ -97,7 +97,7 @@ func (c Cell) Withdrawal(horizon hlc.Timestamp) Cell {
 func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
 
 // Binding returns what a write must add to this plain cell, given when it leaves the key to expire, or zero for never.
-// One that changes the deadline speaks for the other origins that were bound by it too, but only for the writes that it saw.
+// One that changes the deadline speaks for the other origins in this life too, but only for the writes that it saw.
 func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 	var bound lives
 	moves := c.Deadline().Pending() && c.deadline.At != until
@@ -105,7 +105,7 @@ func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 		switch {
 		case Origin(origin) == by.Origin && (until != 0 || held.until != 0):
 			bound.bindings[origin] = binding{by.Stamp, until}
-		case moves && held.until == c.deadline.At:
+		case moves && held.until > c.lives.orZero().began:
 			bound.bindings[origin] = binding{held.stamp + 1, until}
 		}
 	}

@@ -38,3 +38,12 @@ func (c *Cell) mergeRemoval(other *Cell) {
 		c.removedAt, c.removedBy = 0, 0
 	}
 }
+
+// Restarted returns what a write must add to this plain cell when it fills a key whose deadline a DEL has withdrawn.
+// That DEL then counts as a PERSIST, so that no earlier extension takes the new key.
+func (c Cell) Restarted() Cell {
+	if c.removedAt == 0 || c.Deadline().Phase != Withdrawn {
+		return Cell{}
+	}
+	return Persisting(Author{Stamp: c.removedAt, Origin: c.removedBy})
+}
