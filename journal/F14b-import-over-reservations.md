@@ -13,4 +13,4 @@ A conditional write would be exact, but a key's open reservations are not counte
 
 **Tests.** `OpenReservationsAreNamed` in `TestImportAndExport`.
 
-**Cost.** One `LOCATE` for each slot that has a count. A listing needs all three regions. A reservation that is made during the import is not seen.
+**Cost.** One `LOCATE` for each slot that has a count. With the other fixes of the import, 20,000 counts took 0.7 and 0.9 s, against 0.6 and 0.7, on three cores. A listing needs all three regions. A reservation that is made during the import is not seen.

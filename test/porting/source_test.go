@@ -91,7 +91,8 @@ func (c cluster) testASourceThatEvicts(t *testing.T) {
 func (c cluster) testASourceThatLimitsReplies(t *testing.T) {
 	address, source := startRedis(t, "")
 	fillWith(t, source, "limited:", 30, 50_000)
-	fillWith(t, source, "limited:large", 1, 1<<20)
+	// Valkey does not count a large string against the limit, since it sends that without a copy.
+	do(t, source, "EVAL", "for i = 1, 2000 do redis.call('HSET', KEYS[1], i, string.rep('v', 500)) end", 1, "limited:large")
 	do(t, source, "CONFIG", "SET", "client-output-buffer-limit", "normal 512kb 0 0")
 	c.run(t, "", "import", "redis://"+address).failed(t, "imported 30 keys", "client-output-buffer-limit", "and 1 could not")
 }
