@@ -9,9 +9,10 @@ In another run, a trial key expired just before a restore. Its tombstone was col
 
 **Fix.** Each shard is also asked in each region, after a mark. Any reservation refuses the restore, even a confirmed one, whose id would answer for the backup's. A row in an index of deadlines is waited for, up to two minutes.
 The restore's start is marked after that. The scan logs in as causal.
+A collection that was emptied without `DEL` keeps its deadline, which could come during the restore. One that is too far off to wait for refuses it at once.
 
 The first form never found a cluster with three nodes a region empty: only leaders read those indexes, and an unread one may have rows. Tests with one node a region passed.
 
-**Tests.** `TestAClusterWithAReservationIsNotEmpty`, `TestAKeyThatHasExpiredDoesNotStopARestore` and `TestAnAdminOfAnyLevelCanRestore`.
+**Tests.** `TestAClusterWithAReservationIsNotEmpty`, `TestADeadlineWithNoKeyRefusesARestoreUntilItIsDeleted`, `TestAKeyThatHasExpiredDoesNotStopARestore` and `TestAnAdminOfAnyLevelCanRestore`.
 
 **Cost.** Four more rounds of marks. A cluster that has confirmed a reservation takes no restore for a day. Nodes of earlier releases refuse the new step, before anything is written.

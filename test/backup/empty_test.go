@@ -36,6 +36,22 @@ func TestAClusterWithAReservationIsNotEmpty(t *testing.T) {
 	tidemark(t, true, "Restored 1 keys", "restore", "--dir", cluster.Dir(), folder)
 }
 
+func TestADeadlineWithNoKeyRefusesARestoreUntilItIsDeleted(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	address := members(t, cluster)[0].Address
+	patiently(t, address, "CAUSAL", "HSET", "cart", "hat", "1")
+	folder := backUp(t, cluster, "")
+	patiently(t, address, "CAUSAL", "EXPIRE", "cart", "3600")
+	patiently(t, address, "CAUSAL", "HDEL", "cart", "hat")
+	tidemark(t, false, "still has its deadline", "restore", "--dir", cluster.Dir(), folder)
+	patiently(t, address, "CAUSAL", "DEL", "cart")
+	tidemark(t, true, "Restored 1 keys", "restore", "--dir", cluster.Dir(), folder)
+	if left := patiently(t, address, "STRONG", "TTL", "cart"); left != "-1" {
+		t.Errorf("the restored key has the TTL %s", left)
+	}
+}
+
 // The restore is so slow that the expired key's tombstone has been collected before its first import.
 func TestAKeyThatHasExpiredDoesNotStopARestore(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,9 @@ import (
 const reclaimPatience = 2 * time.Minute
 
 var (
-	errReserved    = errors.New("the cluster is not empty: it has reservations, open or confirmed; restore into a new one")
+	errReserved = errors.New("the cluster is not empty: it has reservations, open or confirmed; restore into a new one")
+	errEmptied  = errors.New("the cluster is not empty: a key whose elements were all removed still has its deadline; " +
+		"delete that key, or restore into a new cluster")
 	errUnreclaimed = errors.New("the cluster is not empty: it has yet to reclaim keys that have expired; try later, or restore into a new one")
 )
 
@@ -108,6 +110,8 @@ func (c *Cluster) lookForLeftovers(ctx context.Context, shard topology.ShardID, 
 	switch {
 	case found.Reservations > 0:
 		return errReserved
+	case found.FirstDueIn > reclaimPatience:
+		return errEmptied
 	case found.Deadlines:
 		return errUnreclaimed
 	}

@@ -3,7 +3,7 @@ package service
 import (
 	"context"
 	"encoding/json"
-	"slices"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -18,6 +18,8 @@ type Leftovers struct {
 	Reservations uint64 `json:"reservations"`
 	// Deadlines means that this region may have yet to mark or reclaim some key.
 	Deadlines bool `json:"deadlines"`
+	// FirstDueIn is at most the time until the first of those deadlines.
+	FirstDueIn time.Duration `json:"first_due_in"`
 }
 
 // leftovers looks after a mark, so that both logs are up to date here.
@@ -29,8 +31,15 @@ func (s *Service) leftovers(ctx context.Context, shard topology.ShardID) ([]byte
 		}
 		held.Mark(StepTimeout, func(response command.Response) {
 			open, kept := held.Agreed().Reservations().Counts()
-			mayHaveRows := func(index *schedule.Index) bool { return index.Earliest() != hlc.Never }
-			found <- Leftovers{Reservations: open + kept, Deadlines: slices.ContainsFunc(deadlinesOf(held), mayHaveRows)}
+			first := hlc.Never
+			for _, index := range deadlinesOf(held) {
+				first = min(first, index.Earliest())
+			}
+			left := Leftovers{Reservations: open + kept, Deadlines: first != hlc.Never}
+			if now := held.Clock.Now(); left.Deadlines && first > now {
+				left.FirstDueIn = min(first, now.Add(time.Hour)).Sub(now) // a far one would overflow
+			}
+			found <- left
 			done(response)
 		})
 	})
