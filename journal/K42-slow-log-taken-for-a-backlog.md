@@ -20,3 +20,7 @@ but at real sizes batches would lose it faster.
 **Cost.** A region with a slow log takes the backlog of a cut of a few seconds by batches.
 
 **Test.** `TestARegionWhoseLogsAreSlowKeepsUpWithTheOthers`.
+
+**A slow third region.** A seed with lasting faults then showed a healed region's strong requests stalled for 20 s. Its batches to the
+quick region rested until the slow one had the span too. They no longer wait for a region whose machines lag. That seed failed
+without this change and passed with it. No script pins it, since it depends on the timing of the spans.

@@ -58,7 +58,9 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 	}
 	if theirs.reached >= theirs.goal {
 		// By batches the quicker of two regions would show what the slower lacks, and stop the strong requests there.
-		if origin == e.region && e.awaitsOwnSpan(e.region.Third(region)) {
+		// A region whose machines lag is not waited for, since the sender's own strong requests would wait as long.
+		third := e.region.Third(region)
+		if origin == e.region && e.awaitsOwnSpan(third) && e.stalledAfter(third) == usualStall {
 			f.hopefulAt = now
 			r.flows[origin].revealedAt = now
 		}

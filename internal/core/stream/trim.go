@@ -63,10 +63,12 @@ func (e *Exchange) revealedIn(r *remote, origin hlc.Region) hlc.Timestamp {
 	return r.streams[origin].Revealed
 }
 
+const usualStall = 2 * time.Second
+
 // stalledAfter is how long a region may reveal nothing before the bound applies to it. One with a machine that lags may
 // need that machine for an election and for each commit, and a copy of the table would only cost it more of them.
 func (e *Exchange) stalledAfter(region hlc.Region) time.Duration {
-	const usual, slowTrip, longestTrip, trips = 2 * time.Second, 250 * time.Millisecond, 4 * time.Second, 8
+	const slowTrip, longestTrip, trips = 250 * time.Millisecond, 4 * time.Second, 8
 	var slowest time.Duration
 	for _, id := range e.Peers.Neighbours() {
 		if e.Cluster.Nodes[id].Region == region && e.Peers.Alive(id) && !e.Peers.Hung(id) {
@@ -74,9 +76,9 @@ func (e *Exchange) stalledAfter(region hlc.Region) time.Duration {
 		}
 	}
 	if slowest < slowTrip {
-		return usual
+		return usualStall
 	}
-	return usual + trips*min(slowest, longestTrip)
+	return usualStall + trips*min(slowest, longestTrip)
 }
 
 // exported returns how far some other region has revealed this one's stream.
