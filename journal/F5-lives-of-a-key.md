@@ -35,3 +35,8 @@ Cells that version 3 wrote are not bound until their origin writes the key again
 **A write that raced an extension.** An independent test of expiry found that it stayed bound to the old deadline, since only bindings to
 the present one were moved. So a heal swept a field that a strong `PERSIST` had seen. A change of deadline now moves every binding of
 this life (`TestAPersistSavesAFieldThatRacedAnEarlierExtension`).
+
+An independent test of the core lost such a field with no later write at all. Rebinding under the extension's own stamp would let a `DEL`
+release writes that it never saw. So a binding also says when its origin first moved a deadline, and that spares every binding which had
+not run out by then (`TestAHealTakesNoFieldThatAConcurrentExtensionKept`). An extension that lost to a concurrent, shorter deadline spares
+them too, unless the write that started the key again had seen it. That errs towards keeping a field.

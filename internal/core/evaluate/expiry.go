@@ -27,7 +27,8 @@ import (
 //     deadline that was withdrawn, or whose key was emptied. Stamps can be ahead of real time, which must not end a
 //     key early. So a write whose stamp has reached a deadline waits until that has surely come (Premature).
 //  5. Each write binds its origin's cells to the deadline that it leaves (cell.Binding). Those whose deadline had come
-//     when the key was started again are leftovers. They can arrive after that, and are then retracted (Sweep).
+//     when the key was started again are leftovers, unless another origin had extended it. They can arrive after that,
+//     and are then retracted (Sweep).
 //  6. No write finds a key gone, and nothing is swept, until the region has all that the regions in reach wrote before the
 //     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
 //  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
@@ -137,8 +138,8 @@ func startAgain(record *table.Record, now Moment) []cell.Part {
 	if record.Gone() {
 		began = max(began, deadline.At)
 	}
-	ending := cell.Beginning(began).Merge(record.Cell("").Restarted())
-	ending = ending.Merge(record.Cell("").Merge(ending).Released()).Merge(deadline.Advanced(cell.Cleared))
+	plain := record.Cell("")
+	ending := cell.Beginning(began).Merge(plain.Unbound(0)).Merge(deadline.Advanced(cell.Cleared)).Merge(plain.Restarted())
 	return retractEach(record, cell.Cell.Retract, ending, cell.Cell{})
 }
 

@@ -382,3 +382,40 @@ func TestAKeyThatIsMadeAfterADeletionIgnoresAnEarlierExtension(t *testing.T) {
 		far.gets(strong, "HKEYS cart", "[scarf]")
 	})
 }
+
+func TestAHealTakesNoFieldThatAConcurrentExtensionKept(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSize, func(s scene) {
+		carts := []struct{ key, inUS, inEU, inAP string }{
+			{"a", "TYPE a", "EXPIRE a 600", "TYPE a"},
+			{"b", "TYPE b", "PERSIST b", "TYPE b"},
+			{"c", "TYPE c", "EXPIRE c 600", "DEL c"},
+			{"d", "EXPIRE d 2", "EXPIRE d 600", "DEL d"},
+		}
+		for _, cart := range carts {
+			s.visit(us).gets(causal, "HSET "+cart.key+" old 1", "1")
+			s.visit(us).gets(causal, "EXPIRE "+cart.key+" 9", "1")
+		}
+		dueAt := s.Now() + 9*time.Second
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		s.Sleep(4 * time.Second)
+		for _, cart := range carts {
+			s.visit(us).gets(causal, "HSET "+cart.key+" hat 1", "1")
+			s.visit(us).gets(causal, cart.inUS, "1", "hash")
+			s.Sleep(5 * time.Millisecond)
+			s.visit(eu).gets(causal, cart.inEU, "1")
+			s.visit(ap).gets(causal, cart.inAP, "1", "hash")
+		}
+		s.Sleep(dueAt + time.Second - s.Now())
+		for _, cart := range carts {
+			s.visit(us).gets(strong, "HGET "+cart.key+" hat", "1")
+			s.visit(ap).gets(causal, "HSET "+cart.key+" scarf 1", "1")
+		}
+		heal()
+		s.Sleep(5 * time.Second)
+		for _, cart := range carts {
+			s.visit(us).gets(strong, "HGET "+cart.key+" hat", "1")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -19,13 +20,15 @@ type lives struct {
 type binding struct {
 	stamp hlc.Timestamp
 	until hlc.Timestamp // zero if they do not, or have been retracted
+	// extended is when the origin first moved a deadline in this life, or zero. The key has lasted from then to until.
+	extended hlc.Timestamp
 }
 
-const livesBytes = 9 * (1 + 2*len(lives{}.bindings))
+const livesBytes = 9 * (1 + 3*len(lives{}.bindings))
 
 // follows orders bindings. Releasing one keeps its stamp, so that a later write binds its origin again.
 func (b binding) follows(other binding) bool {
-	return b.stamp > other.stamp || b.stamp == other.stamp && b.until < other.until
+	return cmp.Or(cmp.Compare(other.stamp, b.stamp), cmp.Compare(b.until, other.until), cmp.Compare(b.extended, other.extended)) < 0
 }
 
 func (l *lives) orZero() lives {
@@ -56,12 +59,19 @@ func (l *lives) join(other *lives) *lives {
 // write returns the cell that has only this, which is zero if this is.
 func (l lives) write() Cell { return Cell{lives: (*lives)(nil).join(&l)} }
 
-// ended returns the time up to which an origin's writes belong to an earlier life, or zero.
+// ended returns the time up to which an origin's writes belong to an earlier life, or zero. They do not if another
+// origin extended the key in time, even without having seen them.
 func (l *lives) ended(origin Origin) hlc.Timestamp {
 	if l == nil || origin > Strong || l.bindings[origin].until > l.began {
 		return 0
 	}
-	return l.bindings[origin].until
+	until := l.bindings[origin].until
+	for _, other := range l.bindings {
+		if other.extended != 0 && other.extended <= until && (other.until == 0 || other.until > l.began) {
+			return 0
+		}
+	}
+	return until
 }
 
 // after leaves out the bindings from up to a time, unless held still has one of their origin.
@@ -86,11 +96,16 @@ func (c Cell) Withdrawal(horizon hlc.Timestamp) Cell {
 	if c.deadline.Phase == 0 {
 		return Cell{}
 	}
+	return c.Unbound(horizon).Merge(Cell{deadline: c.deadline}).Merge(c.deadline.Advanced(Withdrawn))
+}
+
+// Unbound returns the write that releases all of this plain cell's bindings, and any from up to horizon.
+func (c Cell) Unbound(horizon hlc.Timestamp) Cell {
 	var released lives
 	for origin, held := range c.lives.orZero().bindings {
 		released.bindings[origin].stamp = max(held.stamp, horizon)
 	}
-	return released.write().Merge(Cell{deadline: c.deadline}).Merge(c.deadline.Advanced(Withdrawn))
+	return released.write()
 }
 
 // Beginning returns the write which says that a key was found gone, and started again, at a time.
@@ -100,13 +115,25 @@ func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
 // One that changes the deadline speaks for the other origins in this life too, but only for the writes that it saw.
 func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 	var bound lives
-	moves := c.Deadline().Pending() && c.deadline.At != until
-	for origin, held := range c.lives.orZero().bindings {
+	var before hlc.Timestamp
+	if c.Deadline().Pending() {
+		before = c.deadline.At
+	}
+	all := c.lives.orZero()
+	for origin, held := range all.bindings {
+		if held.until != 0 && held.until <= by.Stamp {
+			held.extended = 0
+		}
+		inThisLife := (held.until != 0 || held.extended != 0) && c.lives.ended(Origin(origin)) == 0
+		spared := held.until != 0 && held.until <= all.began
 		switch {
-		case Origin(origin) == by.Origin && (until != 0 || held.until != 0):
-			bound.bindings[origin] = binding{by.Stamp, until}
-		case moves && held.until > c.lives.orZero().began:
-			bound.bindings[origin] = binding{held.stamp + 1, until}
+		case Origin(origin) == by.Origin && (until != 0 || held.until != 0 || before != 0):
+			if held.extended == 0 && before != 0 && before != until {
+				held.extended = by.Stamp
+			}
+			bound.bindings[origin] = binding{by.Stamp, until, held.extended}
+		case inThisLife && (before != until || spared):
+			bound.bindings[origin] = binding{held.stamp + 1, until, held.extended}
 		}
 	}
 	return bound.write()
@@ -155,13 +182,14 @@ func (l *lives) encode(w *wire.Writer) {
 	for _, b := range l.bindings {
 		w.Uint(uint64(b.stamp))
 		w.Uint(uint64(b.until))
+		w.Uint(uint64(b.extended))
 	}
 }
 
 func decodeLives(r *wire.Reader) *lives {
 	l := &lives{began: r.ShortStamp()}
 	for origin := range l.bindings {
-		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint())}
+		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp()}
 	}
 	return l
 }
