@@ -46,7 +46,7 @@ Timestamps follow a lower bound on the time, deadlines come due by that, and lif
 - In a region that reboots whole in a cut, keys go late by the length of the outage, until the heal or `trust-disks`. A fast clock there
   lengthens new lifetimes by its error. Its stamps lag too, so its writes lose more often to concurrent ones from elsewhere.
 - A weaker write that meets its key's deadline just after a change of leader waits up to 0.2 s.
-- A cluster that started on wrong clocks keeps their error, in stream ids and in the deadlines of backups. A restart of all
+- A cluster that started on wrong clocks keeps their error, in stream ids. A restart of all
   nodes at once ends a lag, and takes that much off the lifetimes that are running.
 
 ## What is left, and why
@@ -74,3 +74,7 @@ The checker used to excuse a lock that was early by any clock's error, and let a
 both to the true time, and allows only for the cases above (`harmfulSkew`).
 
 Many scripts of recovery used fast clocks to put one region's stamps ahead, which those no longer do. They now call `Mislead`, which forces it.
+
+**Backups.** An independent test of the tools restored a backup from a cluster that had started an hour slow, and lost every key with
+a deadline. Pages had dates by the cluster's time, which a restore took for the wall clocks'. Deadlines and reservations are now converted
+both ways (`TestLifetimesKeepTheirLengthInABackupAfterTheClocksAreSetRight`).

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -141,16 +142,54 @@ func TestTheLargestValueAndEntrySurvive(t *testing.T) {
 	}
 }
 
+// skewAll sets every wall clock. A running node does not take its time from that.
+func skewAll(t *testing.T, cluster *dev.Cluster, by string) {
+	for _, node := range members(t, cluster) {
+		must(t, cluster.Fault(t.Context(), "skew", node.Name, by))
+	}
+}
+
+func startOnFastClocks(t *testing.T) *dev.Cluster {
+	cluster := devtest.Start(t, dev.Options{NodesPerRegion: 1})
+	skewAll(t, cluster, "1h")
+	for _, step := range []string{"kill", "start"} {
+		for _, node := range members(t, cluster) {
+			must(t, cluster.Fault(t.Context(), step, node.Name))
+		}
+	}
+	return cluster
+}
+
+func TestLifetimesKeepTheirLengthInABackupAfterTheClocksAreSetRight(t *testing.T) {
+	t.Parallel()
+	source := startOnFastClocks(t)
+	address := members(t, source)[0].Address
+	awaitEntryFromTheFuture(t, address)
+	skewAll(t, source, "0s")
+	for _, node := range members(t, source) {
+		awaitRightDates(t, node.Address)
+	}
+	patiently(t, address, "STRONG", "SET", "session", "ann", "EX", "1800")
+	left := patiently(t, move(t, source), "STRONG", "TTL", "session")
+	if seconds, _ := strconv.Atoi(left); seconds < 900 || seconds > 2700 {
+		t.Errorf("a key that had 1800 s to live is restored with %s", left)
+	}
+}
+
+// awaitRightDates waits until a node no longer takes a date ten minutes from now for past.
+func awaitRightDates(t *testing.T, address string) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		patiently(t, address, "CAUSAL", "SET", address, "probe", "EXAT", fmt.Sprint(time.Now().Add(10*time.Minute).Unix()))
+		if patiently(t, address, "CAUSAL", "EXISTS", address) == "1" {
+			return
+		}
+	}
+	t.Fatalf("%s never went by its corrected clock", address)
+}
+
 func TestANewEntryFollowsThoseFromAClusterWithFastClocks(t *testing.T) {
 	t.Parallel()
-	source := devtest.Start(t, dev.Options{NodesPerRegion: 1})
-	for _, node := range members(t, source) {
-		must(t, source.Fault(t.Context(), "skew", node.Name, "1h"))
-		must(t, source.Fault(t.Context(), "kill", node.Name)) // since a running node ignores its wall clock
-	}
-	for _, node := range members(t, source) {
-		must(t, source.Fault(t.Context(), "start", node.Name))
-	}
+	source := startOnFastClocks(t)
 	restoredID := awaitEntryFromTheFuture(t, members(t, source)[0].Address)
 	if id := patiently(t, move(t, source), "CAUSAL", "XADD", "thread", "*", "a", "reply"); milliseconds(id) < milliseconds(restoredID) {
 		t.Errorf("the reply %s comes before %s", id, restoredID)

@@ -3,6 +3,7 @@ package service
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -17,6 +18,8 @@ const pageBytes = 1 << 20
 type snapshot struct {
 	stored table.Stored
 	later  []placed // in order, one for each place
+	// lead is how far the cluster's time is ahead of the wall clocks. A backup has dates by the latter.
+	lead time.Duration
 }
 
 type placed struct {
@@ -65,7 +68,7 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 			keyPlace = found.place
 			gone = deadline.Phase == cell.Lapsed
 			if !gone {
-				page = page.Append(archive.DeadlineItem(found.key, deadline.At))
+				page = page.Append(archive.DeadlineItem(found.key, deadline.At.Add(-s.lead)))
 			}
 		}
 		if found.Cell.Live() && !gone {
