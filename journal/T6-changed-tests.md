@@ -38,3 +38,15 @@ proposal: failed requests count against the rate, and late ones for it, so that 
 | The mutants | They follow the code. `expiry-stopped-stamps` went with its line. | No other was dropped. |
 
 The other changes follow signatures, move code or add demands.
+
+## From 3452acad to f2e30e12
+
+A second independent reading found no test or mutant deleted, and three changes that were weaker. All three are mended.
+
+| test | how it was weaker | mend |
+| --- | --- | --- |
+| The rules of deletion and expiry | Any addition to an empty key excused a missing item | A deadline must have come between the two |
+| `TestSpansLeaveTheRowsThatAReplayDoes` | Sharing collected tombstones also hid a difference between two replicas of one log | Those must be the same, and no listener may lack a withdrawal |
+| `TestSeedsWithUpgrades` | Starts at version 3 took half of those at version 2 | Twice the seeds |
+
+Since then, `TestASpanWithAChangedBlockIsDiscarded` picks a byte whose change leaves the part readable. That change has had no second reading.

@@ -266,7 +266,12 @@ func (p *keyPlay) judge(read *deed) {
 		taken := some(func(d *deed) bool { return d.knows(item) && (d.removesAll || d.removes == item || startsAgain(d)) })
 		// Its own log has left it to expire, and the key has been started again since.
 		leftOver := some(func(d *deed) bool { return d.by.Origin == item.by.Origin && d.number >= item.number && d.timed }) &&
-			some(func(d *deed) bool { return d.adds && d.shown == 0 && d.number > item.number })
+			some(func(d *deed) bool {
+				refills := d.adds && d.shown == 0 &&
+					some(func(l *deed) bool { return l.deadline != 0 && d.knows(l) }) &&
+					some(func(l *deed) bool { return item.by.Stamp <= l.deadline && l.deadline <= d.by.Stamp })
+				return d.number > item.number && (startsAgain(d) || refills)
+			})
 		if !taken && !leftOver {
 			p.expect(ruleTakesSeen, due)
 			p.expect(ruleCancelled, !due || !cancelled)

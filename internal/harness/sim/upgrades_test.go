@@ -16,9 +16,9 @@ import (
 
 func TestSeedsWithUpgrades(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(24)
+	seeds := uint64(48)
 	if testing.Short() {
-		seeds = 4
+		seeds = 8
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
