@@ -39,6 +39,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A {{ $labels.log }} log has no leader that {{ $labels.region }} can reach" }
 
+      - alert: TidemarkRegionSplit
+        expr: min by (region) (tidemark_apart) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Every node of {{ $labels.region }} is hung, or isolated from the rest of it" }
+
       - alert: TidemarkRegionBehind
         expr: max by (region, origin) (tidemark_frontier_lag_seconds) > 2
         for: 1m

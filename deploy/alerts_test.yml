@@ -88,6 +88,20 @@ tests:
           - { value: 1, labels: '{alertname="TidemarkLogBlocked",region="ap"}' }
           - { value: 1, labels: '{alertname="TidemarkBacklogLarge",region="ap"}' }
 
+  - name: a region pages once no node can speak for it
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'tidemark_apart{region="us",node="a"}', values: "1x20" }
+      - { series: 'tidemark_apart{region="us",node="b"}', values: "1x20" }
+      - { series: 'tidemark_apart{region="eu",node="c"}', values: "1x20" }
+      - { series: 'tidemark_apart{region="eu",node="d"}', values: "0x20" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { value: 1, labels: '{alertname="TidemarkRegionSplit",region="us"}' }
+
   - name: a link between regions is down only if no node has it
     interval: 1m
     input_series:

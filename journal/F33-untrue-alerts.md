@@ -8,3 +8,6 @@
 | In an idle cluster, a mended link stayed down for minutes | A node says that it hears a peer only within 280 ms of a direct frame, and resting nodes beat every 500 ms | The first direct frame after a silence wakes the node. Lengthening the 280 ms for a resting peer mended only four seeds of five |
 
 **Tests.** `TestOnlyANodeThatIsHungOrIsolatedIsApart` and `TestAMendedLinkComesUpInAnIdleCluster`.
+
+**A gap in the first fix.** An independent test broke all three links within a region. Every node was then apart, so nothing paged.
+`TidemarkRegionSplit` now does, and `deploy/alerts_test.yml` has the case.

@@ -151,6 +151,7 @@ func (s scrape) replicas(replicas []status.Replica) {
 
 // lag and logs leave out what a node that is apart thinks of its region, since the alerts take the worst of those.
 func (s scrape) lag(node status.Node) {
+	s.gauge("apart", "1 if this node is hung or isolated, and so cannot speak for its region.", truth(node.Apart))
 	if node.Apart {
 		return
 	}
