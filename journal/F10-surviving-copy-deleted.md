@@ -48,3 +48,6 @@ The second is worth finishing, and is not in the product. It lacks these:
 - The checker holds that a destroyed write is never shown again, and must learn when one may be.
 
 **Tests.** `TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks` is expected to fail. `TestDisksThatReturnDoNotUndoALaterRemoval` is the first run, which any merge must pass.
+
+**What the fix brought (F10r).** An independent test cut the power several times during a recovery, and sound disks were set aside.
+By reading, `History.FoundedWithout` knows only of a disk's last promise. It would need every bootstrap that the disk has promised since its log's founding.

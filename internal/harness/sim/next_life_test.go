@@ -419,3 +419,39 @@ func TestAHealTakesNoFieldThatAConcurrentExtensionKept(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatIsDeletedAfterItHasExpiredStaysGone(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F1d", `gave "admin"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		near, heal := s.visit(us), s.cutOff(ap)
+		near.gets(strong, "HSET session role admin", "1")
+		near.gets(strong, "EXPIRE session 2", "1")
+		s.Sleep(3 * time.Second)
+		near.gets(strong, "DEL session", "0")
+		s.visit(ap).gets(causal, "HINCRBY session views 1", "1")
+		heal()
+		s.Sleep(5 * time.Second)
+		near.gets(strong, "HGET session role", "nil")
+	})
+}
+
+func TestFillingADeletedKeyBringsBackNothingThatExpiredElsewhere(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F5r", `gave "admin"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "HSET session user ann", "1")
+		near.gets(causal, "EXPIRE session 60", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		near.gets(strong, "HSET session role admin", "1")
+		near.gets(strong, "EXPIRE session 3", "1")
+		far.gets(causal, "DEL session", "1")
+		far.gets(causal, "HSET session flash bye", "1")
+		s.Sleep(4 * time.Second)
+		heal()
+		s.Sleep(5 * time.Second)
+		near.gets(strong, "HGET session role", "nil")
+	})
+}
