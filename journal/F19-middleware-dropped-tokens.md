@@ -16,3 +16,7 @@ Holding back whole bodies would end streaming. Such a handler sends its token in
 **Test.** The shared case `middleware` in `test/clients` is one table for all four. Two of its rows had demanded that good cookies go with a bad one, and now demand that they stay.
 
 **Cost.** A request with a bad token makes a few more calls. Go copies the headers of a response that calls `WriteHeader`.
+
+**What the fix brought (F19r).** An independent test of the clients found that a gateway with no call of its own keeps a bad cookie, since it
+drops the service's `Tidemark-Token: -`. To clear cookies on that would bring back F19, and miss a bad cookie beside a good one.
+Not tried: set a short-lived cookie that has the next request check its tokens with `MERGETOKENS`.
