@@ -49,4 +49,5 @@ A second independent reading found no test or mutant deleted, and three changes 
 | `TestSpansLeaveTheRowsThatAReplayDoes` | Sharing collected tombstones also hid a difference between two replicas of one log | Those must be the same, and no listener may lack a withdrawal |
 | `TestSeedsWithUpgrades` | Starts at version 3 took half of those at version 2 | Twice the seeds |
 
-Since then, `TestASpanWithAChangedBlockIsDiscarded` picks a byte whose change leaves the part readable. That change has had no second reading.
+Since then, `TestASpanWithAChangedBlockIsDiscarded` picks a byte whose change leaves the part readable. `TestTrafficFollowsTheMix` failed once by one
+request, since its bound on the answers left out the views that were read after the last price. It now counts them. Neither change has had a second reading.

@@ -65,6 +65,7 @@ func TestTrafficFollowsTheMix(t *testing.T) {
 	mustBeRight(t, outcome)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	lastViews := f.seen["EVENTUAL GET views"] - viewsBeforeAudit // the audit's, and any that shoppers read after the last price
 	f.seen["EVENTUAL GET views"] = viewsBeforeAudit
 	f.seen["cart change"] = f.seen["CAUSAL HSET cart"] + f.seen["CAUSAL HDEL cart"]
 	percents := map[string]float64{
@@ -80,7 +81,7 @@ func TestTrafficFollowsTheMix(t *testing.T) {
 	}
 	near(t, "the rate that was served, however late", (total-float64(outcome.Failed))/options.Duration.Seconds(), options.Rate, 0.05*options.Rate)
 	near(t, "the rate that was achieved", outcome.Achieved, float64(outcome.Answered)/options.Duration.Seconds(), 1)
-	if float64(outcome.Answered) > total {
+	if float64(outcome.Answered) > total+float64(lastViews) {
 		t.Errorf("%d requests were answered, and the mix had %v", outcome.Answered, total)
 	}
 	for kind, percent := range percents {
