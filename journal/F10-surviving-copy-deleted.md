@@ -49,5 +49,25 @@ The second is worth finishing, and is not in the product. It lacks these:
 
 **Tests.** `TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks` is expected to fail. `TestDisksThatReturnDoNotUndoALaterRemoval` is the first run, which any merge must pass.
 
-**What the fix brought (F10r).** An independent test cut the power several times during a recovery, and sound disks were set aside.
-By reading, `History.FoundedWithout` knows only of a disk's last promise. It would need every bootstrap that the disk has promised since its log's founding.
+## What the fix brought: power cuts during a recovery (F10r)
+
+**How it showed.** An independent test cut the power several times during a recovery, and nine sound disks were set aside 6 to 15 times.
+
+**Cause.** A disk records only its latest promise. To `History.FoundedWithout`, one that every founding heard therefore looks like one that only the last did.
+A member also acted on any answer, even from one that had just restarted and had no log to offer.
+
+**Fix.** Take a member that has rebooted, is neither struck nor damaged, and has promised the other's founding or a later bootstrap. It waits until it is offered a log,
+and first sends a fetch that names only its own log's end. If the reply starts there, at or before what the voter has applied, then by Raft's log matching the new history
+has committed every entry on this disk, and no copy is made. After any other reply it is. Every other member goes by the earlier rule. No format or message changed.
+
+| rule | verdict |
+| --- | --- |
+| Pass over foundings that never had a leader | Unsafe: such a founding's entry still outranks a longer log that it never heard |
+| Record every promise since the log's founding | Changes the log's format, and a proposer records no promise of its own |
+| Compare the logs, and set aside if that proves nothing (built) | A disk that only the later foundings heard is also spared, but only if all its entries were kept |
+
+**Cost.** One more round trip and one more probe for such a member. Nothing on a request's path.
+
+**What stays (reasoned).** A needless copy is still made if the voter has trimmed its log past this one's end, or if this one ends in uncommitted entries that a founding dropped.
+
+**Tests.** `TestPowerCutsDuringARecoverySetNothingAside`, and `TestADiskThatOnlyLaterRecoveriesHeardIsSetAside` for the guarantee.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
-	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -170,16 +169,6 @@ func (g *Group) registerHosts() {
 	if len(hosts) > 0 && !known.Hosts.Equal(hosts) {
 		g.config.Registry.Enter(known.Latest(), recovery.Register{Hosts: hosts})
 	}
-}
-
-// mayGiveUpLog reports whether this member may take another's log in place of its own. If that was founded without this disk,
-// its own may have the only copy of a write, and is first set aside.
-func (g *Group) mayGiveUpLog(theirs recovery.History) bool {
-	if g.log.Last() == raftlog.Genesis || g.keptAside || !theirs.FoundedWithout(g.self, g.loggedHistory(), g.log.Promised()) {
-		return true
-	}
-	g.keptAside = g.SetAsideAfter(g.asidesAtChange)
-	return g.keptAside
 }
 
 // GivenUp returns the machines that were struck for a founding, and that the applied log has not swapped back in.

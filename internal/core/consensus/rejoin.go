@@ -44,6 +44,8 @@ type rejoin struct {
 	copied bool
 	// finished means that the group can again spare as many members as before.
 	finished bool
+
+	comparison comparison
 }
 
 func newRejoin() rejoin { return rejoin{answers: map[topology.NodeID]recovery.Answer{}} }
@@ -126,7 +128,7 @@ func (g *Group) onAnswer(from topology.NodeID, a recovery.Answer) {
 			g.logger.Info("this member's ID was removed; taking a new one")
 			g.takeNewID()
 		}
-	case m.rejoin.starting || g.download != nil || !g.mayGiveUpLog(a.History):
+	case m.rejoin.starting || g.download != nil || !g.mayFollow(from, a):
 	case a.Running.Lists(m.id):
 		if g.Clock.Elapsed() >= m.rejoin.fetchAt && !g.sitsOut() {
 			g.fetch(from)
@@ -299,6 +301,10 @@ func (g *Group) entriesFor(f fetch, target raftlog.Point) welcome {
 
 func (g *Group) onWelcome(from topology.NodeID, w welcome) {
 	m := g.member
+	if a := m.rejoin.answers[from]; w.id == a.ID && a.Votes() {
+		g.onComparison(a, w)
+		return
+	}
 	if w.id != m.id || m.raft != nil || m.rejoin.starting || g.download != nil || g.sitsOut() {
 		return
 	}

@@ -89,6 +89,46 @@ func TestPowerCutsSetNothingAside(t *testing.T) {
 	})
 }
 
+// interruptRecoveries cuts the power of some machines again and again, each time a little longer after one has written a bootstrap.
+func (s scene) interruptRecoveries(machines []*world.Machine) {
+	hasFounded := func(machine *world.Machine) bool { return machine.Status().Counters["foundings"] > 0 }
+	s.cutPower(machines...)
+	for _, pause := range []time.Duration{0, 1, 2, 3, 5, 10, 30, 100, 300} {
+		startAll(machines)
+		for waited := time.Duration(0); !slices.ContainsFunc(machines, hasFounded) && waited < recoveryBound; waited += time.Millisecond {
+			s.Sleep(time.Millisecond)
+		}
+		s.expect(slices.ContainsFunc(machines, hasFounded), "stuck: no log is founded")
+		s.Sleep(pause * time.Millisecond)
+		s.cutPower(machines...)
+	}
+	startAll(machines)
+	s.Sleep(time.Second)
+	s.awaitHealthy("stuck: a node does not become ready")
+}
+
+func TestPowerCutsDuringARecoverySetNothingAside(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET k v", "OK")
+		s.interruptRecoveries(s.Machines)
+		s.interruptRecoveries(s.in(us))
+		s.expect(len(s.copiesSetAside()) == 0, "%d copies were set aside", len(s.copiesSetAside()))
+		s.visit(us).gets(strong, "GET k", "v")
+	})
+}
+
+// The disk promises every founding but the first, which is the one that lost its write.
+func TestADiskThatOnlyLaterRecoveriesHeardIsSetAside(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		own, returner := s.recoverWithout(s.visit(us), "SET k the-only-copy", "OK"), s.in(us)[1]
+		s.cutPower(s.in(us)...)
+		returner.ReplaceDisk(own(returner))
+		s.interruptRecoveries(s.in(us))
+		hasWrite := func(image world.Image) bool { return image.Contains("the-only-copy") }
+		s.expect(slices.ContainsFunc(returner.SetAside(), hasWrite), "no copy of the write was set aside")
+	})
+}
+
 func TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F10", `HGET cart scarf still gives "nil"`)

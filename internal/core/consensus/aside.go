@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// comparison is what a member that has yet to run Raft has learned by holding its log against a voter's.
+type comparison struct {
+	// within is a founding whose history has committed all of this member's log, and beyond one whose voter could not show that.
+	within, beyond uint64
+	askAt          time.Duration
+}
+
+// mayHaveOnlyCopy reports whether another history may have been founded without this disk, which has not been set aside since.
+func (g *Group) mayHaveOnlyCopy(theirs recovery.History) bool {
+	return g.log.Last() != raftlog.Genesis && !g.keptAside && theirs.FoundedWithout(g.self, g.loggedHistory(), g.log.Promised())
+}
+
+// mayGiveUpLog reports whether this member may take another's log in place of its own. If that was founded without this disk,
+// its own may have the only copy of a write, and is first set aside.
+func (g *Group) mayGiveUpLog(theirs recovery.History) bool {
+	if !g.mayHaveOnlyCopy(theirs) {
+		return true
+	}
+	g.keptAside = g.SetAsideAfter(g.asidesAtChange)
+	return g.keptAside
+}
+
+// mayHaveBeenHeard reports whether a loss of power could be all that makes a history seem to have missed this disk.
+func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
+	rebooted := !slices.Contains(g.loggedHistory().Lives, g.memento.life)
+	return rebooted && g.log.Promised() >= theirs.Founding() && !slices.Contains(theirs.Struck, g.self)
+}
+
+// mayFollow is mayGiveUpLog for another member's answer.
+//
+// A disk records only its latest promise. So after power cuts in a recovery, one that every founding heard looks like
+// one that only the last did. The logs tell whether that matters: if theirs has committed all of this one, nothing is given up.
+func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
+	c, founding := &g.member.rejoin.comparison, a.History.Founding()
+	if !g.mayHaveOnlyCopy(a.History) || !g.mayHaveBeenHeard(a.History) || g.damaged() {
+		return g.mayGiveUpLog(a.History)
+	}
+	switch {
+	case c.within == founding:
+		return true
+	case !a.Leads && !a.Running.Lists(g.member.id): // it has no log to offer yet
+	case c.beyond == founding || !a.Votes():
+		return g.mayGiveUpLog(a.History)
+	case g.Clock.Elapsed() >= c.askAt:
+		// A fetch is answered only for a voter's ID, which this member may not have yet. So it gives the other's own.
+		c.askAt = g.Clock.Elapsed() + 3*g.config.Heartbeat
+		g.send(from, fetchMessage, fetch{id: a.ID, held: [...]raftlog.Point{{}, {}, g.log.Last()}}.encode)
+	}
+	return false
+}
+
+// onComparison takes the reply to mayFollow's fetch, which starts at this log's end only if the voter's log passes through that.
+// An ID runs Raft under one founding only, so the answer and the reply are of the same.
+func (g *Group) onComparison(a recovery.Answer, w welcome) {
+	if c := &g.member.rejoin.comparison; w.base == g.log.Last() && w.base.Index <= w.target.Index {
+		c.within = a.History.Founding()
+	} else {
+		c.beyond = a.History.Founding()
+	}
+}
