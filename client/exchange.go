@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quayside/tidemark/internal/security/token"
 )
@@ -16,15 +18,22 @@ const (
 	maxRemovals = 8
 	// malformedToken stands in a session for text that cannot be a token. No node accepts it.
 	malformedToken = "malformed"
+	// A cookie has relayedValue if its response passed on a service's TokenHeader. Such a handler may make no call
+	// that would find a bad token, so a request that brings the cookie has its tokens checked first.
+	plainValue, relayedValue = "1", "2"
+	// checkTimeout is the most that the check delays a handler, which may need no node.
+	checkTimeout = time.Second
 )
 
 // An exchange takes the tokens of one HTTP request, and gives those of its response.
 type exchange struct {
 	options MiddlewareOptions
 	session *Session
+	checked bool
 	// These are sorted.
 	inCookies []string
 	brought   []string // in cookies or the header
+	refused   []string // by the check; they stay in the session, so that what depends on them fails
 }
 
 func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exchange {
@@ -34,6 +43,7 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 		single, ours := strings.CutPrefix(cookie.Name, options.CookiePrefix)
 		if ours && !options.HeaderOnly && wellFormed(single) {
 			e.inCookies = append(e.inCookies, single)
+			e.checked = e.checked || cookie.Value == relayedValue
 		}
 	}
 	e.inCookies = union(e.inCookies)
@@ -42,6 +52,12 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 	e.brought = e.session.past.snapshot()
 	if len(e.inCookies) > maxRemovals { // they would pile up if the handler made no call
 		e.session.mergeDownTo(r.Context(), 1)
+		e.checked = true
+	}
+	if e.checked {
+		ctx, cancel := context.WithTimeout(r.Context(), checkTimeout)
+		defer cancel()
+		e.refused = c.badAmong(ctx, e.session.past.snapshot())
 	}
 	return e
 }
@@ -67,6 +83,17 @@ func wellFormed(single string) bool {
 // addTokens gives a response the session's tokens, and those that a service behind the handler has put in its header.
 func (e *exchange) addTokens(header http.Header) {
 	held, named, rejected := e.session.past.snapshot(), tokensIn(header), e.session.tidier.bad.Load()
+	value := plainValue
+	if header.Get(TokenHeader) != "" {
+		value = relayedValue
+		if rejected == nil && len(e.refused) > 0 {
+			rejected = &e.refused
+		}
+		// The service may have rejected every token, or been sent none. Setting them again has the next request find out.
+		if len(named) == 0 && !e.checked && slices.Equal(held, e.brought) {
+			named = e.inCookies
+		}
+	}
 	if slices.Equal(held, e.brought) && len(named) == 0 && rejected == nil {
 		return
 	}
@@ -96,7 +123,7 @@ func (e *exchange) addTokens(header http.Header) {
 	known := union(e.brought, e.inCookies)
 	for _, single := range good {
 		if replaced || !includes(known, single) || includes(named, single) {
-			header.Add("Set-Cookie", e.cookie(single, e.options.Domain, cookieSeconds))
+			header.Add("Set-Cookie", e.cookie(single, value, e.options.Domain, cookieSeconds))
 		}
 	}
 	for _, removal := range e.removals(good, bad) {
@@ -109,12 +136,12 @@ func (e *exchange) removals(good, bad []string) []string {
 	var first, rest []string
 	for _, single := range without(e.inCookies, good) {
 		if !includes(bad, single) {
-			rest = append(rest, e.cookie(single, e.options.Domain, -1))
+			rest = append(rest, e.cookie(single, plainValue, e.options.Domain, -1))
 			continue
 		}
-		first = append(first, e.cookie(single, e.options.Domain, -1))
+		first = append(first, e.cookie(single, plainValue, e.options.Domain, -1))
 		if e.options.Domain != "" { // it may be from before that was set
-			first = append(first, e.cookie(single, "", -1))
+			first = append(first, e.cookie(single, plainValue, "", -1))
 		}
 	}
 	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
@@ -122,9 +149,9 @@ func (e *exchange) removals(good, bad []string) []string {
 	return all[:min(len(all), maxRemovals)]
 }
 
-func (e *exchange) cookie(single, domain string, seconds int) string {
+func (e *exchange) cookie(single, value, domain string, seconds int) string {
 	cookie := http.Cookie{
-		Name: e.options.CookiePrefix + single, Value: "1", Path: "/", Domain: domain, MaxAge: seconds,
+		Name: e.options.CookiePrefix + single, Value: value, Path: "/", Domain: domain, MaxAge: seconds,
 		Secure: e.options.Secure, HttpOnly: true, SameSite: http.SameSiteLaxMode,
 	}
 	return cookie.String()

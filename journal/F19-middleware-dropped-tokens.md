@@ -19,4 +19,18 @@ Holding back whole bodies would end streaming. Such a handler sends its token in
 
 **What the fix brought (F19r).** An independent test of the clients found that a gateway with no call of its own keeps a bad cookie, since it
 drops the service's `Tidemark-Token: -`. To clear cookies on that would bring back F19, and miss a bad cookie beside a good one.
-Not tried: set a short-lived cookie that has the next request check its tokens with `MERGETOKENS`.
+After `token-key retire`, 20 of 20 requests failed. The cause is that only a call of the gateway's own ever asked a node about its cookies.
+
+**The fix of F19r.** A response that passes on a service's header gives its cookies the value 2 in place of 1. A request that brings such a cookie,
+or over eight of any kind, has the search for bad tokens run before its handler, for a second at most. Bad tokens stay in the session, so the service still
+fails that request. They are cleared if the response passes on a service's header, so a page that uses no token does not drop one unnoticed.
+If a service answers `-` to cookies that were not checked, they are set again with the value 2, and so two requests fail.
+
+| considered, and not built | why not |
+| --- | --- |
+| Search when the service answers. | Node.js cannot wait there. |
+| Check every request. | Sites with no service would pay a round trip. |
+| Set a short-lived cookie after a rejection. | A service that leaves out a bad token looks like one that merged it. The next request would have to fail too, or drop tokens with no error. |
+
+**Test and cost.** The case `middleware` has rows for a gateway. A request with such a cookie makes one more round trip within the region.
+A gateway that does not copy the service's header still needs a call of its own to clear a bad cookie. So does one whose caller keeps no cookies, and sends a bad token beside a good one.

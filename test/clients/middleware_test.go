@@ -144,8 +144,32 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 		{"get", "*1=1", "undefined", "500 [1]"},
 		{"get", "*1=1", "2," + strings.Repeat("f", 65), "500 [1,2]"},
 		{"get", "*1=1", strings.Join(tooMany, ","), "500 [1]"},
+
+		// A gateway makes no call, and its service names only the tokens that it did not reject.
+		{"-", "*junk=2", "", "200 [-] -*junk"},
+		{"1", "*1=2; *junk=1", "", "200 [1] +*1 -*junk"},
+		{"-", "*1=1; *2=1; *3=1; *4=1; *5=1; *6=1; *7=1; *9=1; *junk=1", "", "200 [1,2,3,4,5,6,7,9] -*junk"},
+		{"-", "", "junk", "200 [-]"},
+		// The service's word alone clears nothing.
+		{"-", "*1=2", "", "200 [-]"},
+		{"-", "*1=2", "junk", "200 [1]"},
+		// Nor does the check alone, or a user would lose her past with no error.
+		{"start", "*junk=2", "", "201 []"},
+		{"get", "*1=2; *junk=2", "", "500 [1] -*junk"},
 	} {
 		s.expect(row.steps, row.cookies, row.header, row.want)
+	}
+
+	// Only a response that passes on a service's header has the next request checked.
+	for _, row := range []struct{ steps, cookies, want string }{
+		{"set", "", "10=1"},
+		{"20", "", "20=2"},
+		{"-", "*junk=1", "junk=2"},
+	} {
+		set := s.visit(row.steps, row.cookies, "").Header.Values("Set-Cookie")
+		if !strings.Contains(strings.Join(set, "\n"), "tidemark-token-"+row.want+";") {
+			t.Errorf("%s with the cookies %q set %q, and not %s", row.steps, row.cookies, set, row.want)
+		}
 	}
 
 	start(options{HeaderOnly: true}).expect("set/20", "*1=1", "2", "200 [12,20]")

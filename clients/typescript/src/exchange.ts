@@ -11,6 +11,14 @@ const COOKIE_SECONDS = 7 * 24 * 60 * 60;
 const MAX_REMOVALS = 8;
 /** Stands in a session for text that cannot be a token. No node accepts it. */
 const MALFORMED = "malformed";
+const PLAIN_VALUE = "1";
+/**
+ * A cookie has this value if its response passed on a service's header. Such a handler may make no call that would
+ * find a bad token, so a request that brings the cookie has its tokens checked first.
+ */
+const RELAYED_VALUE = "2";
+/** The most that the check delays a handler, which may need no node. */
+const CHECK_MS = 1000;
 
 export interface MiddlewareOptions {
   /** Neither reads nor sets cookies. */
@@ -26,13 +34,15 @@ export interface MiddlewareOptions {
 /** The session of one HTTP request, for a framework that does not take Connect's middleware. */
 export class Exchange {
   readonly session: Session;
-  /** Set if the request brought many cookies, which a node then merges. Await it before the handler runs. */
+  /** Set if a node must first merge or check the request's tokens. Await it before the handler runs. */
   readonly ready: Promise<void> | undefined;
   private readonly prefix: string;
   private readonly tidier = new Tidier();
   private readonly inCookies = new Set<string>();
   /** In cookies or the header. */
   private readonly brought: ReadonlySet<string>;
+  /** By the check. They stay in the session, so that what depends on them fails. */
+  private refused: string[] = [];
 
   constructor(
     client: Client,
@@ -41,17 +51,27 @@ export class Exchange {
   ) {
     this.prefix = options.cookiePrefix ?? "tidemark-token-";
     const cookies = options.headerOnly ? [] : (headers.cookie ?? "").split(";");
+    let relayed = false;
     for (const cookie of cookies) {
-      const [name = ""] = cookie.trim().split("=", 1);
+      const [name = "", value] = cookie.trim().split("=", 2);
       const token = name.slice(this.prefix.length);
-      if (name.startsWith(this.prefix) && wellFormed(token)) this.inCookies.add(token);
+      if (!name.startsWith(this.prefix) || !wellFormed(token)) continue;
+      this.inCookies.add(token);
+      relayed ||= value === RELAYED_VALUE;
     }
     this.session = client.session(...this.inCookies, tokensIn(headers.token).join(","));
     const { sender } = this.session;
     sender.past.tidier = this.tidier;
     this.brought = new Set(sender.past.tokens);
-    // They would pile up if the handler made no call.
-    if (this.inCookies.size > MAX_REMOVALS) this.ready = sender.mergeAll(sender.deadline());
+    const crowded = this.inCookies.size > MAX_REMOVALS;
+    if (crowded || relayed) this.ready = this.check(crowded);
+  }
+
+  private async check(crowded: boolean): Promise<void> {
+    const { sender } = this.session;
+    // Cookies would pile up if the handler made no call.
+    if (crowded) await sender.mergeAll(sender.deadline());
+    this.refused = await sender.badTokens(Math.min(sender.deadline(), performance.now() + CHECK_MS));
   }
 
   /**
@@ -63,8 +83,12 @@ export class Exchange {
     const named = tokensIn(alreadyNamed);
     const kept = tokens.filter((token) => this.brought.has(token)).length;
     const replaced = kept < this.brought.size && !overflowed;
-    if (!replaced && kept === tokens.length && named.length === 0 && !rejected) return [];
-    const bad = [MALFORMED, ...(this.tidier.bad ?? [])];
+    const unchanged = !replaced && kept === tokens.length;
+    const refused = alreadyNamed ? this.refused : [];
+    // The service may have rejected every token, or been sent none. Setting them again has the next request find out.
+    if (alreadyNamed && named.length === 0 && !this.ready && unchanged) named.push(...this.inCookies);
+    if (unchanged && named.length === 0 && !rejected && refused.length === 0) return [];
+    const bad = [MALFORMED, ...(this.tidier.bad ?? refused)];
     const good = new Set([...(overflowed ? this.inCookies : tokens), ...named].sort());
     for (const token of bad) good.delete(token);
     const inHeader = [...good].filter((token) => good.size <= MAX_MERGED || !this.inCookies.has(token));
@@ -75,7 +99,7 @@ export class Exchange {
     // has replaced others, since another response may have removed it meanwhile.
     const cookies = [...good]
       .filter((token) => replaced || !(this.brought.has(token) || this.inCookies.has(token)) || named.includes(token))
-      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS))
+      .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS, alreadyNamed ? RELAYED_VALUE : PLAIN_VALUE))
       .concat(this.removals(good, bad));
     return [header, ...cookies.map((cookie): [string, string] => ["set-cookie", cookie])];
   }
@@ -96,10 +120,10 @@ export class Exchange {
     return removals.slice(0, MAX_REMOVALS);
   }
 
-  private cookie(token: string, domain: string | undefined, seconds: number): string {
+  private cookie(token: string, domain: string | undefined, seconds: number, value = PLAIN_VALUE): string {
     const scope = domain ? `; Domain=${domain}` : "";
     const secure = this.options.secure ? "; Secure" : "";
-    return `${this.prefix}${token}=1; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax${scope}${secure}`;
+    return `${this.prefix}${token}=${value}; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax${scope}${secure}`;
   }
 }
 

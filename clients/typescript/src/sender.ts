@@ -116,7 +116,7 @@ export class Sender {
   }
 
   /** Halves the lists that a node refuses to merge, since its error names no token. */
-  private async badTokens(deadline: number): Promise<string[]> {
+  async badTokens(deadline: number): Promise<string[]> {
     const bad: string[] = [];
     const suspects = [this.past.tokens];
     for (let some = suspects.pop(); some && bad.length < MAX_BAD_TOKENS; some = suspects.pop()) {

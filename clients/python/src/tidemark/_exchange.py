@@ -1,4 +1,5 @@
 import math
+import time
 from dataclasses import dataclass
 
 from ._client import Client
@@ -11,6 +12,11 @@ TOKEN_HEADER = "Tidemark-Token"
 _COOKIE_SECONDS = 7 * 24 * 60 * 60  # so that a token outlasts a browser's restart during a long cut
 _MAX_REMOVALS = 8  # which keeps a response's headers well within the 4 KiB that nginx allows by default
 _MALFORMED = "malformed"  # stands in a session for text that cannot be a token; no node accepts it
+_PLAIN_VALUE = "1"
+# A cookie has this value if its response passed on a service's header. Such a handler may make no call that would
+# find a bad token, so a request that brings the cookie has its tokens checked first.
+_RELAYED_VALUE = "2"
+_CHECK_TIMEOUT = 1.0  # the most that the check delays a handler, which may need no node
 
 Headers = list[tuple[str, str]]
 
@@ -34,29 +40,40 @@ class Exchange:
         self._options = options
         self._by_tls = by_tls
         prefix = options.cookie_prefix
-        names = [] if options.header_only else [cookie.strip().partition("=")[0] for cookie in cookies.split(";")]
-        tokens = [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
-        self._in_cookies = frozenset(filter(well_formed, tokens))
+        parts = [] if options.header_only else [cookie.strip().partition("=") for cookie in cookies.split(";")]
+        ours = [(name.removeprefix(prefix), value) for name, _, value in parts if name.startswith(prefix)]
+        ours = [(token, value) for token, value in ours if well_formed(token)]
+        self._in_cookies = frozenset(token for token, _ in ours)
         self.session = client.session(*self._in_cookies, *_tokens_in(header))
         self._sender = self.session._sender
         self._tidier = self._sender.past.tidier = Tidier()
         self._brought = self._sender.past.tokens
-        self.crowded = len(self._in_cookies) > _MAX_REMOVALS
+        self._refused: set[str] = set()  # by the check; they stay in the session, so that what depends on them fails
+        self._crowded = len(self._in_cookies) > _MAX_REMOVALS
+        self.needs_check = self._crowded or any(value == _RELAYED_VALUE for _, value in ours)
 
-    def merge_cookies(self) -> None:
-        """Is for a crowded request, whose cookies would pile up if its handler made no call."""
-        self._sender.merge_all(math.inf)
+    def check(self) -> None:
+        """Comes before the handler, if the request needs it."""
+        if self._crowded:  # cookies would pile up if the handler made no call
+            self._sender.merge_all(math.inf)
+        self._refused = self._sender.bad_tokens(time.monotonic() + _CHECK_TIMEOUT)
 
     def with_tokens(self, headers: Headers) -> Headers:
         """Adds the session's tokens, and those that a service behind the handler has put in the header."""
         held = self._sender.past.tokens
-        named = _tokens_in(",".join(value for name, value in headers if name.lower() == TOKEN_HEADER.lower()))
-        if held == self._brought and not named and not self.session.rejected:
+        relayed = ",".join(value for name, value in headers if name.lower() == TOKEN_HEADER.lower())
+        named = _tokens_in(relayed)
+        refused = self._refused if relayed else set()
+        # The service may have rejected every token, or been sent none. Setting them again has the next request
+        # find out.
+        if relayed and not named and not self.needs_check and held == self._brought:
+            named = set(self._in_cookies)
+        if held == self._brought and not named and not self.session.rejected and not refused:
             return headers
         replaced = not self._brought <= held
         if OVERFLOW in held:
             held, replaced = self._in_cookies, False
-        bad = {_MALFORMED, *(self._tidier.bad or ())}
+        bad = {_MALFORMED, *(self._tidier.bad or refused)}
         good = (held | named) - bad
         in_header = good if len(good) <= MAX_MERGED else good - self._in_cookies
         headers = [header for header in headers if header[0].lower() != TOKEN_HEADER.lower()]
@@ -67,7 +84,8 @@ class Exchange:
         # cookie, the slower of two requests would undo what the quicker had seen. A token that was brought is set
         # again if it has replaced others, since another response may have removed it meanwhile.
         to_set = good if replaced else good - ((self._brought | self._in_cookies) - named)
-        headers += [self._cookie(token, self._options.domain, _COOKIE_SECONDS) for token in to_set]
+        value = _RELAYED_VALUE if relayed else _PLAIN_VALUE
+        headers += [self._cookie(token, value, self._options.domain, _COOKIE_SECONDS) for token in to_set]
         return headers + self._removals(good, bad)
 
     def _removals(self, good: frozenset[str], bad: set[str]) -> Headers:
@@ -78,10 +96,10 @@ class Exchange:
         rest = list(self._in_cookies - good - bad)
         RANDOM.shuffle(rest)
         removals += [(token, domain) for token in rest]
-        return [self._cookie(token, scope, 0) for token, scope in removals[:_MAX_REMOVALS]]
+        return [self._cookie(token, _PLAIN_VALUE, scope, 0) for token, scope in removals[:_MAX_REMOVALS]]
 
-    def _cookie(self, token: str, domain: str | None, seconds: int) -> tuple[str, str]:
-        cookie = f"{self._options.cookie_prefix}{token}=1; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax"
+    def _cookie(self, token: str, value: str, domain: str | None, seconds: int) -> tuple[str, str]:
+        cookie = f"{self._options.cookie_prefix}{token}={value}; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax"
         if domain:
             cookie += f"; Domain={domain}"
         if self._options.secure or self._by_tls:

@@ -44,8 +44,8 @@ class WSGIMiddleware(_Middleware[WSGIApplication]):
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         cookies, tokens = environ.get("HTTP_COOKIE", ""), environ.get("HTTP_TIDEMARK_TOKEN", "")
         exchange = Exchange(self.client, self, cookies, tokens, environ.get("wsgi.url_scheme") == "https")
-        if exchange.crowded:
-            exchange.merge_cookies()
+        if exchange.needs_check:
+            exchange.check()
         environ[_SESSION_KEY] = exchange.session
         response = _WSGIResponse(exchange, start_response)
         try:
@@ -123,8 +123,8 @@ class ASGIMiddleware(_Middleware[Callable[[_Message, _Receive, _Send], Awaitable
         cookies = ";".join(value for name, value in headers if name == "cookie")
         tokens = ",".join(value for name, value in headers if name == "tidemark-token")
         exchange = Exchange(self.client, self, cookies, tokens, scope.get("scheme") in ("https", "wss"))
-        if exchange.crowded:
-            await _off_the_loop(exchange.merge_cookies)
+        if exchange.needs_check:
+            await _off_the_loop(exchange.check)
         response = _ASGIResponse(exchange, send)
         try:
             await self.app({**scope, _SESSION_KEY: exchange.session}, receive, response.send)

@@ -103,12 +103,12 @@ class Sender:
         last = tidier.count_calls(-1) == 0
         if self.past.rejected:
             if tidier.bad is None:
-                tidier.bad = self._bad_tokens(deadline)
+                tidier.bad = self.bad_tokens(deadline)
         elif last and tidier.forked:
             tidier.forked = False
             self.merge_all(deadline)
 
-    def _bad_tokens(self, deadline: float) -> set[str]:
+    def bad_tokens(self, deadline: float) -> set[str]:
         """Halves the lists that a node refuses to merge, since its error names no token."""
         bad: set[str] = set()
         suspects = [list(self.past.tokens)]
