@@ -36,6 +36,4 @@ and `TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere`.
 **What stays (F1r).** An independent test showed that a region whose links lag by 2.5 s holds up these writes in the other two by as much.
 To take it for out of reach would destroy keys that it has extended, so the wait stays.
 
-**What stays (F1d).** An independent test of the core deleted an expired key, and a write from across a cut then brought its fields back.
-Version 3 did not do that, since its `DEL` destroyed them, which was F1. A fix needs a removal that holds unless an extension came in time.
-Not tried: let the removal record only a new life, and sweep nothing while the key is gone.
+Removals are an exception to the first rule: see [F1d](F1d-deleted-after-expiry.md).

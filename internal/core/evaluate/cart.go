@@ -26,7 +26,7 @@ var cartReads = meanings[read]{
 var cartWrites = meanings[write]{
 	command.HashSet:       {apply: (*Writer).setFields, cells: pairsNamed, held: bulkyPairsCost},
 	command.HashSetNew:    {apply: (*Writer).setNewField, held: bulkyPairsCost},
-	command.HashDelete:    {apply: (*Writer).deleteFields, cells: argumentsNamed, held: bulkyFieldsCost},
+	command.HashDelete:    {apply: (*Writer).deleteFields, cells: argumentsNamed, held: bulkyFieldsCost, removes: true},
 	command.HashIncrement: {apply: (*Writer).incrementField, held: bulkyFieldsCost},
 }
 

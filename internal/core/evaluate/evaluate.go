@@ -43,6 +43,8 @@ type write struct {
 	held func(record *table.Record, c *command.Command) time.Duration
 	// free exempts it from every cost.
 	free bool
+	// removes says that it may ask for a removal that rests on no condition, and on nothing in the reply.
+	removes bool
 }
 
 // meanings is what one file gives. Its keys are the operations.

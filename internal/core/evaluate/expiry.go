@@ -23,12 +23,13 @@ import (
 //     region that is cut off would destroy a lock that strong writes had extended. That also makes it harmless on a
 //     strong-only key. The strong log has no timer, since the next strong request offers the mark.
 //  4. Only a write that starts a gone key again destroys it (BeforeWrite). That first retracts every live cell, or it
-//     would bring them back. Any other write to a gone key changes nothing. A write that fills a key also clears a
-//     deadline that was withdrawn, or whose key was emptied. Stamps can be ahead of real time, which must not end a
-//     key early. So a write whose stamp has reached a deadline waits until that has surely come (Premature).
+//     would bring them back. A removal takes what it names, as it would have before the deadline. Any other write to a
+//     gone key changes nothing (writeToGone). A write that fills a key also clears a deadline that was withdrawn, or
+//     whose key was emptied. Stamps can be ahead of real time, which must not end a key early. So a write whose stamp
+//     has reached a deadline waits until that has surely come (Premature).
 //  5. Each write binds its origin's cells to the deadline that it leaves (cell.Binding). Those whose deadline had come
-//     when the key was started again are leftovers, unless another origin had extended it. They can arrive after that,
-//     and are then retracted (Sweep).
+//     when the key was started again are leftovers, unless another origin had extended it. So are those that a region
+//     marked without knowing of the new life, even if that began first. Leftovers are retracted as they arrive (Sweep).
 //  6. No write finds a key gone, and nothing is swept, until the region has all that the regions in reach wrote before the
 //     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
 //  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
@@ -58,7 +59,7 @@ func Mark(record *table.Record, stamp hlc.Timestamp) []cell.Part {
 	if !Overdue(record, stamp) {
 		return nil
 	}
-	return advance(record, cell.Lapsed)
+	return []cell.Part{{Cell: record.Cell("").Lapse()}}
 }
 
 func advance(record *table.Record, to cell.Phase) []cell.Part {
@@ -149,6 +150,21 @@ func (w *Writer) tryOnNothing(c *command.Command, stamp hlc.Timestamp) (fills, r
 	parts, _ := trial.Write(new(table.Record), c, cell.Author{Stamp: stamp})
 	index := slices.IndexFunc(parts, func(part cell.Part) bool { return part.Cell.Live() })
 	return index >= 0, index >= 0 && parts[index].Name == "" && parts[index].Cell.Stamp() == stamp
+}
+
+// writeToGone answers as for a missing key. A removal still takes what it names, or a write from across a cut could
+// bring that back.
+func (w *Writer) writeToGone(c *command.Command) (reply []byte) {
+	meaning := &writes[c.Operation]
+	onNothing := Writer{Reservations: w.Reservations, Version: w.Version, record: new(table.Record), by: w.by}
+	reply = meaning.apply(&onNothing, c)
+	if meaning.removes && c.Operation.Accepts(heldType(w.record)) {
+		meaning.apply(w, c)
+	}
+	if !slices.ContainsFunc(w.parts, func(part cell.Part) bool { return w.record.Cell(part.Name).Live() }) {
+		w.parts = nil
+	}
+	return reply
 }
 
 // bind ends a write that has put some cells.

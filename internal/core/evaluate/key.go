@@ -17,7 +17,7 @@ var keyReads = meanings[read]{
 }
 
 var keyWrites = meanings[write]{
-	command.Delete: {apply: (*Writer).deleteKey, held: clearingCost},
+	command.Delete: {apply: (*Writer).deleteKey, held: clearingCost, removes: true},
 }
 
 func readExists(_ []byte, record *table.Record, _ *command.Command) []byte {

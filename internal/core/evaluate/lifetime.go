@@ -16,7 +16,7 @@ var expiryReads = meanings[read]{
 }
 
 var expiryWrites = meanings[write]{
-	command.Expire:       {apply: (*Writer).expireKey, held: endingCost},
+	command.Expire:       {apply: (*Writer).expireKey, held: endingCost, removes: true},
 	command.Persist:      {apply: (*Writer).persistKey},
 	command.GetAndExpire: {apply: (*Writer).getAndExpire, held: returningCost},
 }
@@ -41,7 +41,7 @@ func readTimeToLive(record *table.Record, c *command.Command, now hlc.Timestamp)
 }
 
 func (w *Writer) expireKey(c *command.Command) []byte {
-	if exists(w.record) {
+	if exists(w.record) || w.record.Gone() && w.over(c.Lifetime) {
 		w.changeLifetime(c.Lifetime)
 	}
 	return booleanReply(exists(w.record))

@@ -24,7 +24,9 @@ import (
 
 const (
 	ruleAgree     = "copies agree"
-	ruleTakesSeen = "a removal takes only what it saw, and one that reports nothing takes nothing"
+	ruleTakesSeen = "a removal takes only what it saw and named, and nothing else that reports no change takes anything"
+	ruleRemoved   = "what a removal saw and named never comes back, though it had expired"
+	ruleRefilled  = "filling a key brings back nothing that was found expired"
 	ruleNextLife  = "what has expired does not show in the next life"
 	ruleStaysGone = "no removal brings back what has expired"
 	ruleCancelled = "a cancelled deadline takes nothing"
@@ -84,6 +86,7 @@ type deed struct {
 	// These are from just before it: the items that its log showed, and whether it had any that had expired.
 	shown     uint64
 	foundGone bool
+	lapsed    hlc.Timestamp // by which deadline
 	// timed says that its key had a lifetime just after it.
 	timed bool
 }
@@ -127,10 +130,12 @@ func playKey(t *testing.T, seed uint64, in version.Number) (broken map[string]st
 			d.deadline = (p.now/1000 + 2 + hlc.Timestamp(random.IntN(8))) * 1000
 			p.write(d, fmt.Sprint("PEXPIREAT k ", d.deadline/1000))
 		case roll == 4:
-			d.removesAll = p.write(d, "DEL k") == ":1"
+			d.removesAll = p.write(d, "DEL k") == ":1" || d.foundGone
+		case roll == 3 && d.foundGone:
+			p.write(d, "EXPIRE k 1000")
 		case roll < 7 && roll > 4:
 			item := p.deeds[len(p.deeds)-1-random.IntN(min(len(p.deeds), 4))]
-			if p.write(d, withItem(p.kind.remove, item.number)) == ":1" {
+			if p.write(d, withItem(p.kind.remove, item.number)) == ":1" || d.foundGone {
 				d.removes, d.removesAll = item, p.kind.remove == "DEL k"
 			}
 		default:
@@ -192,7 +197,7 @@ func (p *keyPlay) look(origin cell.Origin) *deed {
 			d.shown |= 1 << item
 		}
 	}
-	d.foundGone = record.Gone()
+	d.foundGone, d.lapsed = record.Gone(), record.Deadline().At
 	fmt.Fprintf(&p.story, "%d. at %d log %d shows %b\n", d.number, d.by.Stamp, origin, d.shown)
 	p.judge(d)
 	return d
@@ -258,6 +263,14 @@ func (p *keyPlay) judge(read *deed) {
 		}
 		due := item.by.Stamp <= last.deadline && last.deadline <= read.by.Stamp
 		if read.shown&(1<<item.number) != 0 {
+			p.expect(ruleRemoved, !some(func(d *deed) bool { return d.knows(item) && (d.removesAll || d.removes == item) }))
+			p.expect(ruleRefilled, !item.timed || !some(func(finder *deed) bool {
+				return finder.foundGone && finder.knows(item) && !some(func(d *deed) bool {
+					// These may bring it back: an extension, a write that outlives the deadline, or a later one that binds its log.
+					outlives := d.adds && d.by.Stamp > finder.lapsed && !d.foundGone
+					return d != finder && !finder.knows(d) && (d.deadline != 0 || d.persists || outlives || d.by.Origin == item.by.Origin && !d.foundGone)
+				})
+			}))
 			surelyExpired := due && len(lifetimes) == 1 && !ended
 			p.expect(ruleNextLife, !surelyExpired || !item.timed || cancelled || !some(startsAgain))
 			p.expect(ruleStaysGone, !surelyExpired || cancelled || some(startsAgain) || !some(func(d *deed) bool { return d.foundGone }))
@@ -269,8 +282,11 @@ func (p *keyPlay) judge(read *deed) {
 			some(func(d *deed) bool {
 				refills := d.adds && d.shown == 0 &&
 					some(func(l *deed) bool { return l.deadline != 0 && d.knows(l) }) &&
-					some(func(l *deed) bool { return item.by.Stamp <= l.deadline && l.deadline <= d.by.Stamp })
-				return d.number > item.number && (startsAgain(d) || refills)
+					some(func(l *deed) bool {
+						expiredBefore := d.number > item.number && item.by.Stamp <= l.deadline && l.deadline <= d.by.Stamp
+						return expiredBefore || l.foundGone && l.knows(item) && !l.knows(d) && l != d
+					})
+				return d.number > item.number && startsAgain(d) || refills
 			})
 		if !taken && !leftOver {
 			p.expect(ruleTakesSeen, due)

@@ -21,7 +21,7 @@ var setReads = meanings[read]{
 
 var setWrites = meanings[write]{
 	command.MemberAdd:    {apply: (*Writer).addMembers, cells: argumentsNamed},
-	command.MemberRemove: {apply: (*Writer).removeMembers, cells: argumentsNamed},
+	command.MemberRemove: {apply: (*Writer).removeMembers, cells: argumentsNamed, removes: true},
 }
 
 func readMemberExists(_ []byte, record *table.Record, c *command.Command) []byte {

@@ -25,8 +25,8 @@ var sortedSetReads = meanings[read]{
 var sortedSetWrites = meanings[write]{
 	command.SortedAdd:       {apply: (*Writer).setScores, cells: rowsOfPairs},
 	command.SortedIncrement: {apply: (*Writer).incrementScore},
-	command.SortedRemove:    {apply: (*Writer).removeMembers, cells: rowsOfMembers},
-	command.RemoveByScore:   {apply: (*Writer).removeByScore, held: removingCost},
+	command.SortedRemove:    {apply: (*Writer).removeMembers, cells: rowsOfMembers, removes: true},
+	command.RemoveByScore:   {apply: (*Writer).removeByScore, held: removingCost, removes: true},
 }
 
 var (

@@ -26,8 +26,8 @@ var threadReads = meanings[read]{
 
 var threadWrites = meanings[write]{
 	command.ThreadAdd:    {apply: (*Writer).addEntry},
-	command.ThreadDelete: {apply: (*Writer).deleteEntries, cells: namedEntries, held: deletingCost},
-	command.ThreadTrim:   {apply: (*Writer).trimThread, held: trimmingCost},
+	command.ThreadDelete: {apply: (*Writer).deleteEntries, cells: namedEntries, held: deletingCost, removes: true},
+	command.ThreadTrim:   {apply: (*Writer).trimThread, held: trimmingCost, removes: true},
 }
 
 // entryName sorts as entry ids do.

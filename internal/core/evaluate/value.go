@@ -23,7 +23,7 @@ var valueWrites = meanings[write]{
 	command.SetIfAbsent:        {apply: (*Writer).set},
 	command.SetIfPresent:       {apply: (*Writer).set, held: clearingCost},
 	command.SetIfEqual:         {apply: (*Writer).set},
-	command.SetExpiring:        {apply: (*Writer).setExpiring, held: clearingCost},
+	command.SetExpiring:        {apply: (*Writer).setExpiring, held: clearingCost, removes: true},
 	command.SetExpiringIf:      {apply: (*Writer).setExpiring, held: clearingCost},
 	command.SetExpiringIfEqual: {apply: (*Writer).setExpiring},
 	command.SetNew:             {apply: (*Writer).setNew},

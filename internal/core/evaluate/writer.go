@@ -45,11 +45,8 @@ func (w *Writer) Write(record *table.Record, c *command.Command, by cell.Author)
 	}
 	w.record, w.by, w.parts = record, by, w.parts[:0]
 	if !w.beforeFourth() && record.Gone() { // and BeforeWrite has found that the command leaves it so
-		w.record = new(table.Record)
-		return nil, writes[c.Operation].apply(w, c)
-	}
-	reply = writes[c.Operation].apply(w, c)
-	if !w.beforeFourth() && len(w.parts) > 0 {
+		reply = w.writeToGone(c)
+	} else if reply = writes[c.Operation].apply(w, c); !w.beforeFourth() && len(w.parts) > 0 {
 		w.bind()
 	}
 	if table.SizeOf(w.parts...) > command.MaxDeltaBytes {

@@ -58,7 +58,7 @@ func TestADeletionBringsBackNothingThatHasExpired(t *testing.T) {
 
 func TestAWriteThatChangesNothingSparesAKeyThatWasExtendedAcrossACut(t *testing.T) {
 	harmless := [][2]string{
-		{"EXPIRE %s 1000", "0"}, {"PERSIST %s", "0"}, {"DEL %s", "0"}, {"GETEX %s EX 1000", "nil"}, {"HDEL %s f", "0"},
+		{"EXPIRE %s 1000", "0"}, {"PERSIST %s", "0"}, {"GETDEL %s", "nil"}, {"GETEX %s EX 1000", "nil"}, {"HDEL %s f", "0"},
 		{"SREM %s m", "0"}, {"ZREM %s m", "0"}, {"ZREMRANGEBYSCORE %s 0 9", "0"}, {"XDEL %s 1-0", "0"}, {"XTRIM %s MAXLEN 0", "0"},
 	}
 	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
@@ -421,8 +421,6 @@ func TestAHealTakesNoFieldThatAConcurrentExtensionKept(t *testing.T) {
 }
 
 func TestWhatIsDeletedAfterItHasExpiredStaysGone(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F1d", `gave "admin"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		near, heal := s.visit(us), s.cutOff(ap)
 		near.gets(strong, "HSET session role admin", "1")
@@ -433,12 +431,63 @@ func TestWhatIsDeletedAfterItHasExpiredStaysGone(t *testing.T) {
 		heal()
 		s.Sleep(5 * time.Second)
 		near.gets(strong, "HGET session role", "nil")
+		near.gets(strong, "HGET session views", "1")
+	})
+}
+
+func TestARemovalFromAnExpiredKeyTakesWhatItNamesAndNoMore(t *testing.T) {
+	cases := []struct{ fill, filled, remove, removed, read, left string }{
+		{"SET %d v", "OK", "DEL %d", "0", "GET %d", "nil"},
+		{"SET %d v", "OK", "EXPIRE %d 0", "0", "GET %d", "nil"},
+		{"SET %d v", "OK", "SET %d w PXAT 1", "OK", "GET %d", "nil"},
+		{"INCRBY %d 5", "5", "DEL %d", "0", "GET %d", "nil"},
+		{"HSET %d a 1 b 1", "2", "DEL %d", "0", "EXISTS %d", "0"},
+		{"HSET %d a 1 b 1", "2", "HDEL %d a", "0", "HKEYS %d", "[b]"},
+		{"HSET %d a 1 b 1", "2", "HDEL %d c", "0", "HKEYS %d", "[a b]"},
+		{"SADD %d a b", "2", "SREM %d a", "0", "SMEMBERS %d", "[b]"},
+		{"ZADD %d 1 a 2 b", "2", "ZREM %d a", "0", "ZRANGE %d 0 -1", "[b]"},
+		{"ZADD %d 1 a 2 b", "2", "ZREMRANGEBYSCORE %d 0 1", "0", "ZRANGE %d 0 -1", "[b]"},
+	}
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		s.Together(len(cases), func(key int) {
+			near := s.visit(us)
+			near.gets(strong, fmt.Sprintf(cases[key].fill, key), cases[key].filled)
+			near.gets(strong, fmt.Sprintf("EXPIRE %d 6", key), "1")
+		})
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		s.Together(len(cases), func(key int) { s.visit(us).gets(strong, fmt.Sprintf("EXPIRE %d 1000", key), "1") })
+		s.Sleep(6 * time.Second)
+		var left []string
+		for key, c := range cases {
+			s.visit(ap).gets(causal, fmt.Sprintf(c.remove, key), c.removed)
+			s.visit(ap).gets(causal, fmt.Sprintf("EXISTS %d", key), "0")
+			left = append(left, fmt.Sprintf(c.read, key), c.left)
+		}
+		heal()
+		s.staysAs(left...)
+	})
+}
+
+func TestFillingAnExpiredKeyInACutDestroysNothingThatWasExtended(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F1", `gave "nil"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		near := s.visit(us)
+		near.gets(strong, "HSET cart hat 1", "1")
+		near.gets(strong, "EXPIRE cart 6", "1")
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		near.gets(strong, "EXPIRE cart 1000", "1")
+		s.Sleep(6 * time.Second)
+		s.visit(ap).gets(causal, "HSET cart scarf 1", "1")
+		heal()
+		s.Sleep(5 * time.Second)
+		near.gets(strong, "HGET cart hat", "1")
 	})
 }
 
 func TestFillingADeletedKeyBringsBackNothingThatExpiredElsewhere(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F5r", `gave "admin"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		near.gets(causal, "HSET session user ann", "1")
@@ -453,5 +502,24 @@ func TestFillingADeletedKeyBringsBackNothingThatExpiredElsewhere(t *testing.T) {
 		heal()
 		s.Sleep(5 * time.Second)
 		near.gets(strong, "HGET session role", "nil")
+		s.staysAs("HKEYS session", "[flash]", "TTL session", "-1")
+	})
+}
+
+// The other side's deadline speaks for what this region wrote in the key's last life, and must not take its next.
+func TestAKeyThatIsFilledAgainByItsOnlyWriterOutlastsADeadlineFromAcrossACut(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		far.gets(causal, "HSET session user ann", "1")
+		far.gets(causal, "EXPIRE session 60", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		near.gets(causal, "EXPIRE session 3", "1")
+		s.Sleep(time.Second)
+		far.gets(causal, "DEL session", "1")
+		far.gets(causal, "HSET session flash bye", "1")
+		s.Sleep(4 * time.Second)
+		heal()
+		s.staysAs("HKEYS session", "[flash]")
 	})
 }

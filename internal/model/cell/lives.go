@@ -22,13 +22,16 @@ type binding struct {
 	until hlc.Timestamp // zero if they do not, or have been retracted
 	// extended is when the origin first moved a deadline in this life, or zero. The key has lasted from then to until.
 	extended hlc.Timestamp
+	// lapsedIn is zero until a mark has found these writes expired. That knew of no life which began after this time.
+	lapsedIn hlc.Timestamp
 }
 
-const livesBytes = 9 * (1 + 3*len(lives{}.bindings))
+const livesBytes = 9 * (1 + 4*len(lives{}.bindings))
 
 // follows orders bindings. Releasing one keeps its stamp, so that a later write binds its origin again.
 func (b binding) follows(other binding) bool {
-	return cmp.Or(cmp.Compare(other.stamp, b.stamp), cmp.Compare(b.until, other.until), cmp.Compare(b.extended, other.extended)) < 0
+	return cmp.Or(cmp.Compare(other.stamp, b.stamp), cmp.Compare(b.until, other.until), cmp.Compare(b.extended, other.extended),
+		cmp.Compare(other.lapsedIn, b.lapsedIn)) < 0
 }
 
 func (l *lives) orZero() lives {
@@ -62,16 +65,35 @@ func (l lives) write() Cell { return Cell{lives: (*lives)(nil).join(&l)} }
 // ended returns the time up to which an origin's writes belong to an earlier life, or zero. They do not if another
 // origin extended the key in time, even without having seen them.
 func (l *lives) ended(origin Origin) hlc.Timestamp {
-	if l == nil || origin > Strong || l.bindings[origin].until > l.began {
+	if l == nil || origin > Strong || !l.ranOut(l.bindings[origin]) {
 		return 0
 	}
 	until := l.bindings[origin].until
 	for _, other := range l.bindings {
-		if other.extended != 0 && other.extended <= until && (other.until == 0 || other.until > l.began) {
+		if other.extended != 0 && other.extended <= until && !l.ranOut(other) {
 			return 0
 		}
 	}
 	return until
+}
+
+// ranOut reports whether a binding expired in an earlier life of the key.
+func (l *lives) ranOut(b binding) bool {
+	return b.until != 0 && (b.until <= l.began || b.lapsedIn != 0 && b.lapsedIn < l.began)
+}
+
+// Lapse returns the write that marks this plain cell's deadline as lapsed, and the writes that expire with it.
+func (c Cell) Lapse() Cell {
+	var lapsed lives
+	all := c.lives.orZero()
+	for origin, held := range all.bindings {
+		if held.until != 0 && !all.ranOut(held) {
+			// Another copy may still have a beginning that this one has collected, but none as late as the deadline's write.
+			held.until, held.lapsedIn = min(held.until, c.deadline.At), max(all.began, c.deadline.stamp)
+			lapsed.bindings[origin] = held
+		}
+	}
+	return lapsed.write().Merge(c.deadline.Advanced(Lapsed))
 }
 
 // after leaves out the bindings from up to a time, unless held still has one of their origin.
@@ -125,15 +147,16 @@ func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 			held.extended = 0
 		}
 		inThisLife := (held.until != 0 || held.extended != 0) && c.lives.ended(Origin(origin)) == 0
-		spared := held.until != 0 && held.until <= all.began
+		// A concurrent write may yet move a binding from before the deadline ended, which must not take this write.
+		outdated := held.stamp != 0 && held.stamp <= max(all.began, c.deadline.stamp)
 		switch {
-		case Origin(origin) == by.Origin && (until != 0 || held.until != 0 || before != 0):
+		case Origin(origin) == by.Origin && (until != 0 || held.until != 0 || before != 0 || outdated):
 			if held.extended == 0 && before != 0 && before != until {
 				held.extended = by.Stamp
 			}
-			bound.bindings[origin] = binding{by.Stamp, until, held.extended}
-		case inThisLife && (before != until || spared):
-			bound.bindings[origin] = binding{held.stamp + 1, until, held.extended}
+			bound.bindings[origin] = binding{stamp: by.Stamp, until: until, extended: held.extended}
+		case inThisLife && (before != until || all.ranOut(held)):
+			bound.bindings[origin] = binding{stamp: held.stamp + 1, until: until, extended: held.extended}
 		}
 	}
 	return bound.write()
@@ -183,13 +206,14 @@ func (l *lives) encode(w *wire.Writer) {
 		w.Uint(uint64(b.stamp))
 		w.Uint(uint64(b.until))
 		w.Uint(uint64(b.extended))
+		w.Uint(uint64(b.lapsedIn))
 	}
 }
 
 func decodeLives(r *wire.Reader) *lives {
 	l := &lives{began: r.ShortStamp()}
 	for origin := range l.bindings {
-		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp()}
+		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp(), r.ShortStamp()}
 	}
 	return l
 }
