@@ -46,14 +46,13 @@ Timestamps follow a lower bound on the time, deadlines come due by that, and lif
 - In a region that reboots whole in a cut, keys go late by the length of the outage, until the heal or `trust-disks`. A fast clock there
   lengthens new lifetimes by its error. Its stamps lag too, so its writes lose more often to concurrent ones from elsewhere.
 - A weaker write that meets its key's deadline just after a change of leader waits up to 0.2 s.
-- A cluster that started on wrong clocks keeps their error, in stream ids. A restart of all
-  nodes at once ends a lag, and takes that much off the lifetimes that are running.
+- A cluster that started on wrong clocks keeps their error, in stream ids.
 
 ## What is left, and why
 
 An outage of every node that a process can hear is measured only by wall clocks.
 
-- If all those nodes start together, and five of a shard's nine clocks are fast, that looks exactly like a longer outage.
+- If all those machines reboot together, and five of a shard's nine clocks jump ahead meanwhile, that looks exactly like a longer outage ([F4r](F4r-restart-on-fast-clocks.md)).
 - If a cut-off region restarts and all its clocks fall behind meanwhile, that looks like a shorter one. Lifetimes that begin there before
   the heal lose up to the outage. Refusing them would break the promise that causal writes work in any region. A suspension
   that is hidden from all of a cut-off region's monotonic clocks does the same.

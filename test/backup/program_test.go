@@ -150,14 +150,7 @@ func skewAll(t *testing.T, cluster *dev.Cluster, by string) {
 }
 
 func startOnFastClocks(t *testing.T) *dev.Cluster {
-	cluster := devtest.Start(t, dev.Options{NodesPerRegion: 1})
-	skewAll(t, cluster, "1h")
-	for _, step := range []string{"kill", "start"} {
-		for _, node := range members(t, cluster) {
-			must(t, cluster.Fault(t.Context(), step, node.Name))
-		}
-	}
-	return cluster
+	return devtest.Start(t, dev.Options{NodesPerRegion: 1, Skew: time.Hour})
 }
 
 func TestLifetimesKeepTheirLengthInABackupAfterTheClocksAreSetRight(t *testing.T) {

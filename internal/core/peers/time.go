@@ -16,6 +16,7 @@ import (
 //  1. It runs by the monotonic clock. A node that is sure of it lets no wall clock move it, but for a slow slew.
 //  2. A process starts unsure, with a lower bound from its disk. It takes the time from any peer that is sure.
 //  3. Only if there is none do wall clocks say how long the cluster was down, and only a majority of a shard's holders.
+//     What they had gained before the outage does not count, nor what a machine that has not rebooted knows to be too much.
 //  4. Until then timestamps follow the lower bound, and lifetimes count from an upper one (hlc.Reading).
 //  5. If timestamps get far ahead all the same, it follows them. Otherwise nothing would expire until it caught up.
 
@@ -94,6 +95,8 @@ type timekeeping struct {
 	calibratedAt time.Duration
 	tooFewAt     time.Duration // when last no majority of them had been heard
 	wallLag      offset        // how far this machine's wall clock was behind the time that its last process kept
+	wallsLead    offset        // how far most wall clocks were surely ahead of the time, when that was last kept
+	unbroken     bounds        // the time by this machine's uptime, if an earlier process of this boot kept it
 	walls, times poll          // reused from one tick to the next
 }
 
@@ -129,7 +132,9 @@ func (p *knowledge) calibrate(active version.Number) {
 	kept, sure := offsetOf(p.clock.Physical(), now), p.clock.Reading().Sure
 	var told bounds
 	if sure {
-		kept = p.steer(kept, walls)
+		if kept = p.steer(kept, walls); walls.known {
+			t.wallsLead = max(0, walls.low-kept)
+		}
 	} else {
 		told = p.askTime(kept, walls, active)
 		if sure = told.known && told.high-told.low <= micros(sureWithin); sure {
@@ -191,7 +196,7 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 		return told
 	}
 	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Since(t.tooFewAt) >= surePeerPatience) {
-		return walls
+		return t.afterOutage(walls)
 	}
 	heard := p.wallsHeard()
 	guess := bounds{low: kept, high: max(slices.Max(heard.highs), p.vitals.wall.high+t.wallLag)}
@@ -204,6 +209,15 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 		guess.low = heard.lows[slowest]
 	}
 	return guess
+}
+
+// afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
+func (t *timekeeping) afterOutage(walls bounds) bounds {
+	walls.low, walls.high = walls.low-t.wallsLead, walls.high-t.wallsLead
+	if t.unbroken.known && walls.low > t.unbroken.high {
+		walls.low, walls.high = t.unbroken.high, t.unbroken.high
+	}
+	return walls
 }
 
 // wallsHeard polls this node's wall clock and all its neighbours'.
@@ -241,6 +255,8 @@ func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
 	w.Int(int64(lag))
 	w.Fixed(boot)
 	w.Int(int64(uptime))
+	w.Int(int64(node.time.wallsLead))
+	w.Bool(node.clock.Reading().Sure || node.time.unbroken.known)
 	return w.Bytes
 }
 
@@ -253,8 +269,14 @@ func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error
 	then := r.Stamp()
 	node.clock.Observe(then)
 	node.time.wallLag = offset(r.Int())
-	if sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int()); sameBoot && outage > 0 {
-		now := then.Add(outage - outage/slewDivisor)
+	sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int())
+	node.time.wallsLead = offset(r.Int())
+	if wasKept := r.Bool(); sameBoot && outage >= 0 {
+		drift := outage / slewDivisor
+		now := then.Add(outage - drift)
+		if wasKept {
+			node.time.unbroken = boundsOf(now, node.clock.Elapsed(), 2*drift)
+		}
 		node.clock.Calibrate(hlc.Reading{Earliest: now, Latest: now})
 		node.time.calibratedAt = node.clock.Elapsed()
 	}

@@ -92,6 +92,9 @@ func (c *Cluster) boot(ctx context.Context) (err error) {
 	for region := range hlc.Region(hlc.Regions) {
 		c.board.SetRoundTrip(region, (region+1)%hlc.Regions, c.options.RoundTrips[region])
 	}
+	for id := range c.processes {
+		c.board.Skew(topology.NodeID(id), c.options.Skew)
+	}
 	if err := c.serveControl(); err != nil {
 		return err
 	}

@@ -34,6 +34,12 @@ func (s scene) restartAfter(outage time.Duration, machines []*world.Machine, ske
 	}
 }
 
+func (s scene) cutAllPower() {
+	for _, machine := range s.Machines {
+		machine.Crash()
+	}
+}
+
 // beginLifetimes gives a lifetime to a lock, a key, a key with a date and a reservation.
 // What it returns expects them all to last until just before that ends, and to be gone soon after.
 func (s scene) beginLifetimes(name string, lifetime time.Duration) (expectOnTime func()) {
@@ -82,6 +88,15 @@ func TestNoLifetimeEndsEarlyAcrossRestarts(t *testing.T) {
 			s.restartAfter(time.Second, s.except(s.in(ap)), slices.Repeat([]time.Duration{fast}, 6)...)
 		},
 		"of all, with four fast clocks": func(s scene) { s.restartAfter(5*time.Second, s.Machines, fast, fast, fast, fast) },
+		"of all, on clocks that turn fast meanwhile": func(s scene) {
+			s.restartAfter(5*time.Second, s.Machines, slices.Repeat([]time.Duration{fast}, len(s.Machines))...)
+		},
+		"of all in a power cut, with five clocks that were fast already": func(s scene) {
+			setSkew(fast, s.Machines[:5]...)
+			s.Sleep(15 * time.Second) // by when each node has saved the time
+			s.cutAllPower()
+			s.restartAfter(3*time.Second, s.Machines)
+		},
 		"of all, with four slow clocks": func(s scene) { s.restartAfter(5*time.Second, s.Machines, -fast, -fast, -fast, -fast) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -179,6 +194,7 @@ func TestAnOutageDoesNotCountTowardsLifetimesThatBeganAfterIt(t *testing.T) {
 func TestLifetimesRunOnAfterAllHaveStartedOnFastClocks(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		for _, skew := range []time.Duration{time.Hour, 0} {
+			s.cutAllPower()
 			s.restartAfter(0, s.Machines, slices.Repeat([]time.Duration{skew}, len(s.Machines))...)
 			s.awaitHealthy("stuck: the cluster does not restart")
 			s.visit(us).gets(strong, "SET k v", "OK")
@@ -247,11 +263,12 @@ func TestAnOperatorsFastClockMovesNoTime(t *testing.T) {
 	})
 }
 
-func TestNoLifetimeEndsEarlyThoughAllRestartTogetherOnFastClocks(t *testing.T) {
+func TestNoLifetimeEndsEarlyThoughAllClocksJumpInAPowerCut(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F4r", `GET k gave "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
+		s.cutAllPower()
 		s.restartAfter(time.Second, s.Machines, slices.Repeat([]time.Duration{2 * time.Hour}, len(s.Machines))...)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.Sleep(time.Second)
