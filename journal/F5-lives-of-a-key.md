@@ -38,5 +38,4 @@ this life (`TestAPersistSavesAFieldThatRacedAnEarlierExtension`).
 
 An independent test of the core lost such a field with no later write at all. Rebinding under the extension's own stamp would let a `DEL`
 release writes that it never saw. So a binding also says when its origin first moved a deadline, and that spares every binding which had
-not run out by then (`TestAHealTakesNoFieldThatAConcurrentExtensionKept`). An extension that lost to a concurrent, shorter deadline spares
-them too, unless the write that started the key again had seen it. That errs towards keeping a field.
+not run out by then (`TestAHealTakesNoFieldThatAConcurrentExtensionKept`). [F5s](F5s-rival-deadlines.md) has two gaps in that.

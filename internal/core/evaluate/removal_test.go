@@ -29,6 +29,8 @@ const (
 	ruleRefilled  = "filling a key brings back nothing that was found expired"
 	ruleNextLife  = "what has expired does not show in the next life"
 	ruleStaysGone = "no removal brings back what has expired"
+	ruleLatest    = "a deadline that a later one replaced in time takes nothing"
+	ruleNoLoss    = "no log takes another's copy for proof that it has lost a write"
 	ruleCancelled = "a cancelled deadline takes nothing"
 )
 
@@ -149,6 +151,7 @@ func playKey(t *testing.T, seed uint64, in version.Number) (broken map[string]st
 
 // deliver gives one log the deeds that another has, up to a number: one by one, or else as that one's state.
 func (p *keyPlay) deliver(random *rand.Rand, from, to cell.Origin, before int) {
+	p.expect(ruleNoLoss, !p.copies[from].Cell("").Unseen(p.copies[to].Cell(""), 0).Has(to))
 	news := p.has[from] &^ p.has[to] & (1<<before - 1)
 	if before >= len(p.deeds) && from != to && random.IntN(2) == 0 {
 		p.copies[to].Merge(p.copies[from].Beyond(p.copies[to]), hlc.Vector{})
@@ -277,6 +280,11 @@ func (p *keyPlay) judge(read *deed) {
 			continue
 		}
 		taken := some(func(d *deed) bool { return d.knows(item) && (d.removesAll || d.removes == item || startsAgain(d)) })
+		replacedInTime := last.deadline > read.by.Stamp && !some(func(d *deed) bool {
+			endsLife := d.removesAll || d.removes != nil || d.foundGone
+			return d.deadline != 0 && d.deadline <= last.by.Stamp || endsLife && (d.knows(last) || last.knows(d))
+		})
+		p.expect(ruleLatest, taken || !replacedInTime)
 		// Its own log has left it to expire, and the key has been started again since.
 		leftOver := some(func(d *deed) bool { return d.by.Origin == item.by.Origin && d.number >= item.number && d.timed }) &&
 			some(func(d *deed) bool {

@@ -523,3 +523,55 @@ func TestAKeyThatIsFilledAgainByItsOnlyWriterOutlastsADeadlineFromAcrossACut(t *
 		s.staysAs("HKEYS session", "[flash]")
 	})
 }
+
+func TestTheLaterOfTwoRivalDeadlinesDecidesWhatOutlastsARefillAcrossACut(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		first, second, far := s.visit(us), s.visit(eu), s.visit(ap)
+		heal := s.cutOff(ap)
+		for _, key := range []string{"kept", "ended"} {
+			far.gets(causal, "SADD "+key+" old", "1")
+			far.gets(causal, "EXPIRE "+key+" 2", "1")
+			first.gets(causal, "SADD "+key+" hat", "1")
+		}
+		s.Sleep(time.Second)
+		first.gets(causal, "EXPIRE kept 2", "1")
+		second.gets(causal, "EXPIRE ended 3600", "1")
+		second.gets(causal, "EXPIRE kept 3600", "1")
+		first.gets(causal, "EXPIRE ended 2", "1")
+		s.Sleep(4 * time.Second)
+		far.gets(causal, "SADD kept scarf", "1")
+		far.gets(causal, "SADD ended scarf", "1")
+		heal()
+		s.staysAs("SMEMBERS kept", "[hat scarf]", "SMEMBERS ended", "[scarf]")
+	})
+}
+
+func TestAKeysNextLifeExtendsNothingThatExpiredInItsLast(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "HSET session user ann", "1")
+		near.gets(causal, "EXPIRE session 8", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		near.gets(causal, "HSET session role admin", "1")
+		far.gets(causal, "DEL session", "1")
+		far.gets(causal, "HSET session guest bob", "1")
+		far.gets(causal, "EXPIRE session 3600", "1")
+		s.Sleep(5 * time.Second)
+		heal()
+		s.staysAs("HKEYS session", "[guest]")
+	})
+}
+
+func TestAKeyThatIsDeletedAndFilledAtAnotherLevelTakesWritesWithIDs(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		client := s.visit(us)
+		for key, levels := range [][2]command.Level{{causal, strong}, {strong, causal}} {
+			for _, line := range []string{"HSET %d hat 1", "EXPIRE %d 3600", "DEL %d"} {
+				client.gets(levels[0], fmt.Sprintf(line, key), "1")
+			}
+			client.gets(levels[1], fmt.Sprintf("HSET %d scarf 1", key), "1")
+			client.gets(levels[0], fmt.Sprintf("ONCE new HSET %d boots 1", key), "1")
+		}
+	})
+}

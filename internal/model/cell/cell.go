@@ -351,7 +351,7 @@ func (c Cell) Unseen(held Cell, after hlc.Timestamp) (origins Origins) {
 			origins |= 1 << t.origin
 		}
 	}
-	if c.deadline.stamp > after && held.neverHad(c.deadline) {
+	if c.deadline.stamp > after && held.neverHad(c.deadline) && !held.hadRemovalOf(c.deadline) {
 		origins |= 1 << c.deadline.origin
 	}
 	if c.removedAt > after && held.lacksRemoval(&c) {

@@ -20,18 +20,20 @@ type lives struct {
 type binding struct {
 	stamp hlc.Timestamp
 	until hlc.Timestamp // zero if they do not, or have been retracted
-	// extended is when the origin first moved a deadline in this life, or zero. The key has lasted from then to until.
+	// extended is when the origin first set or moved a deadline in this life, or zero. The key has lasted from then to until.
 	extended hlc.Timestamp
+	// life is when that began, as far as the origin knew.
+	life hlc.Timestamp
 	// lapsedIn is zero until a mark has found these writes expired. That knew of no life which began after this time.
 	lapsedIn hlc.Timestamp
 }
 
-const livesBytes = 9 * (1 + 4*len(lives{}.bindings))
+const livesBytes = 9 * (1 + 5*len(lives{}.bindings))
 
 // follows orders bindings. Releasing one keeps its stamp, so that a later write binds its origin again.
 func (b binding) follows(other binding) bool {
 	return cmp.Or(cmp.Compare(other.stamp, b.stamp), cmp.Compare(b.until, other.until), cmp.Compare(b.extended, other.extended),
-		cmp.Compare(other.lapsedIn, b.lapsedIn)) < 0
+		cmp.Compare(b.life, other.life), cmp.Compare(other.lapsedIn, b.lapsedIn)) < 0
 }
 
 func (l *lives) orZero() lives {
@@ -68,18 +70,22 @@ func (l *lives) ended(origin Origin) hlc.Timestamp {
 	if l == nil || origin > Strong || !l.ranOut(l.bindings[origin]) {
 		return 0
 	}
-	until := l.bindings[origin].until
+	own := l.bindings[origin]
 	for _, other := range l.bindings {
-		if other.extended != 0 && other.extended <= until && !l.ranOut(other) {
+		outlasts := other.extended != 0 && other.extended <= own.until && (other.until == 0 || other.until > own.until)
+		if outlasts && !l.ranOut(other) && !own.lapsedBefore(other.life) {
 			return 0
 		}
 	}
-	return until
+	return own.until
 }
+
+// lapsedBefore reports whether a mark has found the binding expired, with no knowledge of a life that began at a time.
+func (b binding) lapsedBefore(began hlc.Timestamp) bool { return b.lapsedIn != 0 && b.lapsedIn < began }
 
 // ranOut reports whether a binding expired in an earlier life of the key.
 func (l *lives) ranOut(b binding) bool {
-	return b.until != 0 && (b.until <= l.began || b.lapsedIn != 0 && b.lapsedIn < l.began)
+	return b.until != 0 && (b.until <= l.began || b.lapsedBefore(l.began))
 }
 
 // Lapse returns the write that marks this plain cell's deadline as lapsed, and the writes that expire with it.
@@ -151,12 +157,12 @@ func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 		outdated := held.stamp != 0 && held.stamp <= max(all.began, c.deadline.stamp)
 		switch {
 		case Origin(origin) == by.Origin && (until != 0 || held.until != 0 || before != 0 || outdated):
-			if held.extended == 0 && before != 0 && before != until {
-				held.extended = by.Stamp
+			if held.extended == 0 && before != until {
+				held.extended, held.life = by.Stamp, all.began
 			}
-			bound.bindings[origin] = binding{stamp: by.Stamp, until: until, extended: held.extended}
+			bound.bindings[origin] = binding{stamp: by.Stamp, until: until, extended: held.extended, life: held.life}
 		case inThisLife && (before != until || all.ranOut(held)):
-			bound.bindings[origin] = binding{stamp: held.stamp + 1, until: until, extended: held.extended}
+			bound.bindings[origin] = binding{stamp: held.stamp + 1, until: until, extended: held.extended, life: held.life}
 		}
 	}
 	return bound.write()
@@ -206,6 +212,7 @@ func (l *lives) encode(w *wire.Writer) {
 		w.Uint(uint64(b.stamp))
 		w.Uint(uint64(b.until))
 		w.Uint(uint64(b.extended))
+		w.Uint(uint64(b.life))
 		w.Uint(uint64(b.lapsedIn))
 	}
 }
@@ -213,7 +220,7 @@ func (l *lives) encode(w *wire.Writer) {
 func decodeLives(r *wire.Reader) *lives {
 	l := &lives{began: r.ShortStamp()}
 	for origin := range l.bindings {
-		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp(), r.ShortStamp()}
+		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp(), r.ShortStamp(), r.ShortStamp()}
 	}
 	return l
 }

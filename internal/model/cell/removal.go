@@ -47,3 +47,9 @@ func (c Cell) Restarted() Cell {
 	}
 	return Persisting(Author{Stamp: c.removedAt, Origin: c.removedBy})
 }
+
+// hadRemovalOf reports whether a deadline may be from Restarted, in the name of a DEL that the cell has had.
+// Another log made it, so to lack it is no sign of a loss.
+func (c Cell) hadRemovalOf(d Deadline) bool {
+	return d.Phase == Cleared && d.At == 0 && d.compareWrite(c.removedAt, c.removedBy) <= 0
+}
