@@ -20,6 +20,8 @@ const (
 	headStart = 200 * time.Millisecond
 )
 
+var errSilent = errors.New("it does not answer")
+
 // call gives a command all the time that its waits may take, but only while its node shows that it is running.
 // A paused or cut-off node would otherwise take most of a step's patience, and so would each of the next two.
 func call(ctx context.Context, address string, words ...string) (resp.Value, error) {
@@ -42,7 +44,7 @@ func awaitSilence(ctx context.Context, address string) error {
 		}
 		_, err := admin.Call(ctx, address, "PING")
 		if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
-			return fmt.Errorf("it does not answer: %w", err)
+			return fmt.Errorf("%w: %w", errSilent, err)
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"context"
 	"net"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
 )
@@ -59,5 +61,26 @@ func TestASlowNodeIsWaitedForBesideAPausedRegion(t *testing.T) {
 	cluster, err := Open(t.Context(), []admin.Member{paused, paused, paused, slow})
 	if err != nil || cluster.id != "ours" {
 		t.Errorf("got %+v, %v", cluster, err)
+	}
+}
+
+func TestAPausedNodeHoldsUpOnlyOneStep(t *testing.T) {
+	t.Parallel()
+	var asked []string
+	paused := "a"
+	c := &Cluster{Call: func(_ context.Context, address string, _ ...string) (resp.Value, error) {
+		if asked = append(asked, address); address == paused {
+			return resp.Value{}, errSilent
+		}
+		return resp.Value{Bytes: []byte(service.Message{}.Encode())}, nil
+	}}
+	c.layout.Nodes = []topology.Node{{ClientAddress: "a"}, {ClientAddress: "b"}}
+	for _, paused = range []string{"a", "a", "b", "b"} {
+		if _, _, err := c.ask(t.Context(), []topology.NodeID{0, 1}, service.Mark, service.Message{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := strings.Join(asked, " "); got != "a b b b a a" {
+		t.Errorf("the steps went to %s", got)
 	}
 }

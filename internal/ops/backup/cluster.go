@@ -48,6 +48,8 @@ type Cluster struct {
 	// metClaimKey means that the backup has a key by the claim's name, which the nodes skip.
 	metDeadline atomic.Bool
 	metClaimKey atomic.Bool
+	// silent says, by node, whether it was silent when it was last asked.
+	silent sync.Map
 }
 
 // Open gets a cluster's layout from the first member that answers.
@@ -71,9 +73,11 @@ func (c *Cluster) send(ctx context.Context, address string, verb service.Verb, r
 
 // persist makes an attempt at each of the nodes in turn, until one succeeds or patience runs out.
 func (c *Cluster) persist(ctx context.Context, nodes []topology.NodeID, attempt func(address string) error) (topology.NodeID, error) {
+	nodes = c.silentLast(nodes)
 	for turn, began := 0, time.Now(); ; turn++ {
 		node := nodes[turn%len(nodes)]
 		err := attempt(c.layout.Nodes[node].ClientAddress)
+		c.silent.Store(node, errors.Is(err, errSilent))
 		switch {
 		case err == nil:
 			return node, nil
@@ -86,6 +90,19 @@ func (c *Cluster) persist(ctx context.Context, nodes []topology.NodeID, attempt 
 		case <-time.After(retryPause):
 		}
 	}
+}
+
+// silentLast keeps a paused node from holding up every step, of which an export has several for each shard in turn.
+func (c *Cluster) silentLast(nodes []topology.NodeID) []topology.NodeID {
+	var first, last []topology.NodeID
+	for _, node := range nodes {
+		if silent, _ := c.silent.Load(node); silent == true {
+			last = append(last, node)
+		} else {
+			first = append(first, node)
+		}
+	}
+	return append(first, last...)
 }
 
 func sessionLost(err error) bool {

@@ -66,7 +66,7 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	if entry.Password != "" {
 		options.Username = entry.Causal().User
 	}
-	nodes := newClusterClient(addresses, options)
+	nodes := newClusterClient(answering(ctx, addresses, options), options)
 	t := &Target{
 		report:   report,
 		writes:   writes,
@@ -87,6 +87,31 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	}
 	t.region = info.Item("Server", "region")
 	return t, nil
+}
+
+// answering leaves out the nodes that are silent, unless all are. A cluster client asks its first addresses at random,
+// several times over, and waits out its timeout at each.
+func answering(ctx context.Context, addresses []string, like redis.Options) []string {
+	answered := make([]string, len(addresses))
+	var asking sync.WaitGroup
+	for index, address := range addresses {
+		asking.Go(func() {
+			options := like
+			options.Addr, options.Protocol, options.ContextTimeoutEnabled = address, 2, true
+			node := redis.NewClient(&options)
+			defer node.Close()
+			ctx, cancel := context.WithTimeout(ctx, mostReadingTime)
+			defer cancel()
+			if node.Ping(ctx).Err() == nil {
+				answered[index] = address
+			}
+		})
+	}
+	asking.Wait()
+	if answered = slices.DeleteFunc(answered, func(address string) bool { return address == "" }); len(answered) > 0 {
+		return answered
+	}
+	return addresses
 }
 
 func newClusterClient(addresses []string, like redis.Options) *redis.ClusterClient {
