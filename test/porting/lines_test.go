@@ -159,6 +159,9 @@ func (c cluster) testOpenReservationsAreNamed(t *testing.T) {
 	c.run(t, counts, "import", "-", "--replace").failed(t, `"stock:open": the cluster has open reservations`, "imported 2 keys")
 	folder, asBo := c.addUser(t, "bo", "--read", "*", "--write", "*")
 	start(t, folder, counts, append([]string{"import", "--replace"}, asBo...)...).failed(t, `"stock:open": its shard has open`)
+	for _, other := range []string{stringLine("stock:open", "sold out"), `{"key":"stock:open","type":"hash","value":[["f","v"]]}`} {
+		c.run(t, other, "import", "-", "--replace").failed(t, `"stock:open": the cluster has open reservations`)
+	}
 	expect(t, c.direct, "6", "GET", "stock:open")
 	do(t, c.direct, "STRONG", "-", "TIMEOUT", 60000, "DEL", "stock:open")
 	c.run(t, counts, "import", "-").failed(t, `"stock:open": the cluster has open reservations`)

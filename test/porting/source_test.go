@@ -72,6 +72,19 @@ func (c cluster) testASourceNearItsLimit(t *testing.T) {
 	expect(t, source, "601", "DBSIZE")
 }
 
+// Redis keeps the field's name once for a hundred entries, so a reply with them all is over 30 times the stream's size.
+func (c cluster) testAStreamThatGrowsAsItIsRead(t *testing.T) {
+	address, source := startRedis(t, "", "--maxmemory-policy", "allkeys-lru")
+	const fill = "for i = 1, 1000 do redis.call('XADD', KEYS[1], '*', string.rep('n', 1000), i, string.rep('m', 700), 1) end"
+	do(t, source, "EVAL", fill, 1, "wordy")
+	leaveRoom(t, source, 1500<<10)
+	c.run(t, "", "import", "redis://"+address).succeeded(t)
+	do(t, source, "CONFIG", "SET", "maxmemory", 0)
+	if expectCopies(t, source, c.direct) != 1 {
+		t.Error("the source has lost the stream")
+	}
+}
+
 func (c cluster) testASourceThatEvicts(t *testing.T) {
 	address, source := startRedis(t, "", "--maxmemory-policy", "allkeys-lru")
 	fillWith(t, source, "evicted:", 10, 10)

@@ -53,12 +53,14 @@ func TestImportAndExport(t *testing.T) {
 	t.Run("AnExportGoesOnOnlyIfNothingWasWritten", c.testAnExportGoesOnOnlyIfNothingWasWritten)
 	// Each list runs beside the others. Only two of them export, since a shard allows two frozen copies.
 	runLists(t, map[string]func(*testing.T){
-		"FromRedis":                    c.testFromRedis,
-		"WhatCannotBeCarriedIsNamed":   c.testWhatCannotBeCarriedIsNamed,
-		"LinesGoOnFromTheirCheckpoint": c.testLinesGoOnFromTheirCheckpoint,
-		"ASourceNearItsLimit":          c.testASourceNearItsLimit,
-		"ASourceThatLimitsReplies":     c.testASourceThatLimitsReplies,
-		"ASourceThatEvicts":            c.testASourceThatEvicts,
+		"FromRedis":                        c.testFromRedis,
+		"WhatCannotBeCarriedIsNamed":       c.testWhatCannotBeCarriedIsNamed,
+		"LinesGoOnFromTheirCheckpoint":     c.testLinesGoOnFromTheirCheckpoint,
+		"ASourceNearItsLimit":              c.testASourceNearItsLimit,
+		"ASourceThatLimitsReplies":         c.testASourceThatLimitsReplies,
+		"ASourceThatEvicts":                c.testASourceThatEvicts,
+		"AStreamThatGrowsAsItIsRead":       c.testAStreamThatGrowsAsItIsRead,
+		"AKillAmidAQuestionAboutADeadline": c.testAKillAmidAQuestionAboutADeadline,
 	}, map[string]func(*testing.T){
 		"LinesComeBackTheSame":        c.testLinesComeBackTheSame,
 		"AScanGoesOnFromItsCursor":    c.testAScanGoesOnFromItsCursor,
@@ -73,6 +75,8 @@ func TestImportAndExport(t *testing.T) {
 		"Rights":                            c.testRights,
 		"AnImportSurvivesKills":             c.testAnImportSurvivesKills,
 		"AHalfWrittenKeyThatHasGoneIsNamed": c.testAHalfWrittenKeyThatHasGoneIsNamed,
+		"AKeyDeletedBetweenRunsIsNamed":     c.testAKeyDeletedBetweenRunsIsNamed,
+		"ALineRemovedBetweenRunsIsNamed":    c.testALineRemovedBetweenRunsIsNamed,
 	})
 	t.Run("AnExportThatAlwaysFailsInOneKeyEnds", c.testAnExportThatAlwaysFailsInOneKeyEnds)
 	t.Run("OpenReservationsAreNamed", c.testOpenReservationsAreNamed) // from here on, an import of a count freezes a copy too

@@ -4,6 +4,8 @@ import (
 	"context"
 	"strconv"
 	"time"
+
+	"github.com/quayside/tidemark/internal/ops/record"
 )
 
 // Only the cluster decides that a key has expired. Clocks serve only to choose the keys that are worth asking about.
@@ -36,4 +38,9 @@ func (j *job) hasExpired(ctx context.Context, w *writer, step string) (bool, err
 	}
 	w.target.notePassed(j.Deadline)
 	return true, nil
+}
+
+// isProbe reports whether a key holds what hasExpired leaves if it is interrupted.
+func isProbe(key *fetched) bool {
+	return key.readable() && key.Type == record.String && key.Elements[0][0] == "" && key.Deadline != 0
 }

@@ -20,8 +20,6 @@ const (
 	mostMemoryBytes = 4 * command.MaxCollectionBytes
 	// framingBytes is the most that a reply adds to a key or an element, whose numbers Redis may keep in a byte or two.
 	framingBytes = 64
-	// streamGrowth allows for the names of a stream's fields, which Redis keeps once and sends with every entry.
-	streamGrowth = 8
 )
 
 // fetcher reads whole keys from a Redis, a Valkey or Tidemark. It asks for their sizes first, to bound its memory.
@@ -45,6 +43,8 @@ type fetched struct {
 	mostBytes int64
 	// length counts a collection's elements.
 	length int64
+	// entryBytes is what each of a stream's entries counts for in mostBytes. pageEntries is zero if it is read whole.
+	entryBytes, pageEntries int64
 	// asked is its command in the current pipeline.
 	asked *redis.Cmd
 }
@@ -115,7 +115,10 @@ func (f *fetcher) countThatFit(ctx context.Context, keys []fetched) (count int, 
 		}
 	}
 	if keys[0].readable() && keys[0].mostBytes > left.forOne {
-		keys[0].refusal = errNoRoom
+		if keys[0].pageEntries = keys[0].entriesThatFit(left.forOne); keys[0].pageEntries < 2 { // pages overlap by one
+			keys[0].refusal = errNoRoom
+		}
+		return 1, nil
 	}
 	count = 1
 	for size := keys[0].mostBytes; count < len(keys) && size+keys[count].mostBytes <= left.forSeveral; count++ {
@@ -180,17 +183,21 @@ func takeMemory(key *fetched) {
 	size, err := key.asked.Int64()
 	if size > mostMemoryBytes {
 		key.refusal = errTooLarge
+	} else if err == nil && key.Type == record.Stream {
+		key.estimateStream(size)
 	} else if err == nil {
 		key.mostBytes = size + key.length*framingBytes
-		if key.Type == record.Stream {
-			key.mostBytes *= streamGrowth
-		}
 	}
 }
 
 // readContent reads the deadlines after the content, so a key that expires meanwhile is found to have gone.
 func (f *fetcher) readContent(ctx context.Context, keys []fetched) error {
-	err := f.exchange(ctx, keys, askContent, takeContent)
+	var err error
+	if keys[0].readable() && keys[0].pageEntries > 0 { // such a key is read alone
+		err = f.readPages(ctx, &keys[0])
+	} else {
+		err = f.exchange(ctx, keys, askContent, takeContent)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/ops/record"
 )
 
@@ -73,6 +74,7 @@ type run struct {
 // group is the keys of a batch that are looked up together. None is in it twice.
 type group struct {
 	jobs     []*job
+	number   uint64 // in this run
 	position string
 	writing  sync.WaitGroup
 	named    atomic.Int64
@@ -85,11 +87,15 @@ func (i Import) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer saved.folder.Close()
+	defer saved.close()
 	r := &run{Import: i, state: saved, room: semaphore.NewWeighted(openBytes), jobs: make(chan *job, openKeys)}
 	err = r.copyAll(ctx)
+	leftoversRemain := false
 	if err == nil {
-		err = r.nameAbandoned(ctx)
+		leftoversRemain, err = r.nameLeftovers(ctx)
+	}
+	if err == nil && leftoversRemain { // or a mere repeat would succeed
+		return saved.saveAtExit(true)
 	}
 	if err == nil {
 		return saved.remove()
@@ -198,8 +204,11 @@ func (r *run) copyGroup(ctx context.Context, g *group) error {
 // judgeAll ends the jobs that need no write, and returns the rest.
 func (r *run) judgeAll(ctx context.Context, g *group) (needed []*job, _ error) {
 	var asked []*job
-	var keys []string
+	var given, keys []string
 	for _, j := range g.jobs {
+		if len(j.Key) <= command.MaxKeyBytes { // no other can be in the cluster
+			given = append(given, j.Key)
+		}
 		j.nonce, j.resumed = r.state.inheritedNonce(j.Key)
 		refusal := checkLimits(&j.Record)
 		if refusal != nil {
@@ -210,7 +219,11 @@ func (r *run) judgeAll(ctx context.Context, g *group) (needed []*job, _ error) {
 		keys = append(keys, j.Key)
 	}
 	g.jobs = nil // so that one slow key does not keep the others in memory
-	err := r.Target.lookUp(ctx, keys, func(index int, present *fetched) {
+	err := r.state.sightings.note(given, sighting{r.state.run, g.number})
+	if err != nil {
+		return nil, err
+	}
+	err = r.Target.lookUp(ctx, keys, func(index int, present *fetched) {
 		j := asked[index]
 		outcome := j.judge(present, r.Replace)
 		if outcome == nil && !present.exists() && r.Target.knowsPassed(j.Deadline) {
@@ -265,18 +278,6 @@ func (r *run) end(j *job, outcome error) {
 	r.open.Delete(j.Key)
 	close(j.ended)
 	r.room.Release(j.weight)
-}
-
-var errAbandoned = errors.New("an interrupted run may have written only part of it, and the source no longer has it")
-
-// nameAbandoned names the keys that an earlier run began, and that this one has not met.
-// One with a deadline is whole, since that is written last.
-func (r *run) nameAbandoned(ctx context.Context) error {
-	return r.Target.lookUp(ctx, r.state.inheritedKeys(), func(_ int, present *fetched) {
-		if present.exists() && present.Deadline == 0 {
-			r.Report.Name(record.KeyFailure(present.Key, errAbandoned))
-		}
-	})
 }
 
 const (

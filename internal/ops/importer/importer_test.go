@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/quayside/tidemark/internal/ops/record"
 )
 
@@ -41,6 +43,15 @@ func TestOnlyTheImportsOwnHalfOfAKeyIsCompleted(t *testing.T) {
 	}
 }
 
+// These are Redis 7's figures for 1,000 entries that share 1,400 bytes of names.
+func TestTheEstimateForAStreamCoversTheNamesInEachEntry(t *testing.T) {
+	const memory, reply = 32_792, 1_456_956
+	key := fetched{Record: record.Record{Type: record.Stream}, length: 1000, asked: redis.NewCmdResult(int64(memory), nil)}
+	if takeMemory(&key); key.mostBytes < reply {
+		t.Errorf("a reply of %d bytes is taken for at most %d", reply, key.mostBytes)
+	}
+}
+
 func TestIntentsOutlastEveryRunUntilTheirKeysAreMet(t *testing.T) {
 	settings := Import{
 		Source: NewLines("lines", strings.NewReader("")), Target: &Target{}, StatePath: t.TempDir(),
@@ -59,6 +70,6 @@ func TestIntentsOutlastEveryRunUntilTheirKeysAreMet(t *testing.T) {
 		if run > 0 && (!found || nonce != j.nonce) {
 			t.Errorf("run %d has the nonce %q, want %q", run, nonce, j.nonce)
 		}
-		s.folder.Close()
+		s.close()
 	}
 }

@@ -36,6 +36,8 @@ type job struct {
 
 	// overwrite means that the key has other content, which must go.
 	overwrite bool
+	// overwritesCount means that this content is a count.
+	overwritesCount bool
 	// completes means that it has a part of this content, which stays.
 	completes bool
 	// present is how many of the elements, from the first, need no write.
@@ -44,7 +46,7 @@ type job struct {
 
 // judge compares the key with what the cluster has. It returns nil if writes are needed, and otherwise the outcome.
 func (j *job) judge(theirs *fetched, replace bool) error {
-	j.overwrite, j.completes = false, false
+	j.overwrite, j.overwritesCount, j.completes = false, false, false
 	j.present = 0
 	if !theirs.exists() {
 		return theirs.refusal
@@ -61,8 +63,8 @@ func (j *job) judge(theirs *fetched, replace bool) error {
 			j.present = len(theirs.Elements)
 		}
 		return nil
-	case replace:
-		j.overwrite = true
+	case replace || (j.resumed && isProbe(theirs)):
+		j.overwrite, j.overwritesCount = true, theirs.readable() && isCount(&theirs.Record)
 		return nil
 	}
 	return errConflict

@@ -22,7 +22,7 @@ import (
 
 // A reservation that is released adds its stock to whatever count its key then has. An imported count never lacked that.
 var (
-	errReserved      = errors.New("the cluster has open reservations of it, which would be added to the imported count")
+	errReserved      = errors.New("the cluster has open reservations of it, whose stock would return to whatever is imported")
 	errMayBeReserved = errors.New("its shard has open reservations, and only an admin can tell whether they would be added to it")
 )
 
@@ -42,7 +42,10 @@ func isCount(r *record.Record) bool {
 	return err == nil
 }
 
-// refuseReserved returns a refusal for each job whose count must not be written.
+// touchesCount reports whether a job would write a count, or take away one to which stock may be due.
+func (j *job) touchesCount() bool { return j.overwritesCount || isCount(&j.Record) }
+
+// refuseReserved returns a refusal for each job whose key must be left to its reservations.
 func (t *Target) refuseReserved(ctx context.Context, jobs []*job) (map[*job]error, error) {
 	t.reserved.mutex.Lock()
 	defer t.reserved.mutex.Unlock()
@@ -52,7 +55,7 @@ func (t *Target) refuseReserved(ctx context.Context, jobs []*job) (map[*job]erro
 	refusals := map[*job]error{}
 	for _, j := range jobs {
 		location := t.reserved.locations[slot.Of([]byte(j.Key))]
-		if !location.HasReservations || !isCount(&j.Record) {
+		if !location.HasReservations || !j.touchesCount() {
 			continue
 		}
 		keys, err := t.reservedKeys(ctx, location.Shard)
@@ -73,7 +76,7 @@ func (t *Target) locateCounts(ctx context.Context, jobs []*job) error {
 	var commands []redis.Cmder
 	for _, j := range jobs {
 		number := slot.Of([]byte(j.Key))
-		if _, known := t.reserved.locations[number]; !known && asked[number] == nil && isCount(&j.Record) {
+		if _, known := t.reserved.locations[number]; !known && asked[number] == nil && j.touchesCount() {
 			asked[number] = redis.NewStringCmd(ctx, "LOCATE", j.Key)
 			asked[number].SetFirstKeyPos(1) // so that it goes to a node that holds the shard
 			commands = append(commands, asked[number])

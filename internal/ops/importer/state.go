@@ -6,19 +6,27 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/quayside/tidemark/internal/ops/record"
+	"github.com/quayside/tidemark/internal/sys/durable"
 )
 
-// intentPrefix starts the name of a file that lists one group's intents.
-const intentPrefix = "intents-"
+const (
+	// intentPrefix starts the name of a file that lists one group's intents.
+	intentPrefix    = "intents-"
+	sightingsFolder = "sightings"
+	// spentFolder is where the sightings go to be removed, so that a kill leaves no half of them.
+	spentFolder = "sightings.spent"
+)
 
-// An intent is on disk from before a collection's first write until after its last. It tells a later run that a part
+// An intent is on disk from before the first of a key's several writes until after the last. It tells a later run that a part
 // of the key is the import's own work. And it gives that run the ONCE ids of the writes that may still be on their way.
 type intent struct {
 	Key   record.Text `json:"key"`
@@ -37,16 +45,21 @@ type checkpoint struct {
 	Named    int64  `json:"named"`
 	// Inherited has the intents of earlier runs, until their keys have been met again.
 	Inherited []intent `json:"inherited"`
+	// Passed says, by run, how many of its groups lie before Position.
+	Passed map[uint64]uint64 `json:"passed"`
 }
 
 // state keeps the folder from which an import can go on after a kill at any moment.
 type state struct {
-	folder *record.StateFolder
-	target *Target
+	folder    *record.StateFolder
+	target    *Target
+	sightings sightings
+	run       uint64
 
-	mutex sync.Mutex
-	saved checkpoint
-	queue []*group // in the source's order, from the first that is not done
+	mutex  sync.Mutex
+	saved  checkpoint
+	queue  []*group // in the source's order, from the first that is not done
+	groups uint64   // so far
 	// namedSincePosition counts failures that a later run would name again.
 	namedSincePosition int64
 
@@ -63,17 +76,25 @@ func openState(ctx context.Context, i Import) (*state, error) {
 	s := &state{folder: folder, target: i.Target, inherited: map[string]string{}}
 	err = s.load(ctx, i)
 	if err == nil {
+		s.sightings, err = openSightings(filepath.Join(folder.Path, sightingsFolder))
+	}
+	if err == nil {
 		err = s.inherit()
 	}
 	if err != nil {
-		folder.Close()
+		s.close()
 		return nil, err
 	}
 	return s, nil
 }
 
+func (s *state) close() {
+	_ = s.sightings.close() // each is on disk already
+	s.folder.Close()
+}
+
 func (s *state) load(ctx context.Context, i Import) error {
-	s.saved.Region = s.target.region
+	s.saved.Region, s.saved.Passed = s.target.region, map[uint64]uint64{}
 	found, err := s.folder.Load(record.CheckpointFile, &s.saved)
 	if err != nil {
 		return err
@@ -100,6 +121,7 @@ func (s *state) load(ctx context.Context, i Import) error {
 		s.rewind()
 	}
 	s.saved.Of = of
+	s.run = mathrand.Uint64()
 	if found {
 		i.Report.Resume(s.saved.Named)
 	}
@@ -109,6 +131,7 @@ func (s *state) load(ctx context.Context, i Import) error {
 func (s *state) rewind() {
 	s.saved.Position = ""
 	s.saved.Named = 0
+	clear(s.saved.Passed)
 }
 
 // inherit moves the intents that an earlier run has left into the checkpoint.
@@ -131,7 +154,10 @@ func (s *state) inherit() error {
 	for _, each := range all {
 		s.inherited[string(each.Key)] = each.Nonce
 	}
-	err = s.save()
+	err = s.sightings.note(slices.Collect(maps.Keys(s.inherited)), sighting{}) // an earlier release kept none
+	if err == nil {
+		err = s.save()
+	}
 	if err != nil {
 		return err
 	}
@@ -156,7 +182,20 @@ func (s *state) forget(prefix string) error {
 	return err
 }
 
-func (s *state) remove() error { return s.forget(record.CheckpointFile) }
+// remove takes the checkpoint first, so that none outlives its sightings.
+func (s *state) remove() error {
+	spent := filepath.Join(s.folder.Path, spentFolder)
+	err := errors.Join(s.forget(record.CheckpointFile), s.sightings.close(), os.RemoveAll(spent))
+	if err == nil {
+		err = durable.Rename(filepath.Join(s.folder.Path, sightingsFolder), spent)
+	}
+	return errors.Join(err, os.RemoveAll(spent))
+}
+
+// isCurrent reports whether a sighting is this run's, or one from which it has gone on. All groups must have ended.
+func (s *state) isCurrent(at sighting) bool {
+	return at.run == s.run || at.group < s.saved.Passed[at.run]
+}
 
 func (s *state) inheritedNonce(key string) (nonce string, found bool) {
 	s.inheritedMutex.Lock()
@@ -171,12 +210,11 @@ func (s *state) disinherit(key string) {
 	delete(s.inherited, key)
 }
 
-// inheritedKeys is for when all groups have ended.
-func (s *state) inheritedKeys() []string { return slices.Sorted(maps.Keys(s.inherited)) }
-
 func (s *state) enqueue(g *group) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	g.number = s.groups
+	s.groups++
 	s.queue = append(s.queue, g)
 }
 
@@ -190,7 +228,7 @@ func (s *state) begin(jobs []*job) (intentFile string, _ error) {
 			continue
 		}
 		j.nonce = nonce
-		if j.Type != record.String { // which takes one write, and a repeat of that does no harm
+		if j.Type != record.String || j.Deadline != 0 { // any other takes one write, and a repeat of that does no harm
 			intents = append(intents, intent{record.Text(j.Key), nonce})
 		}
 	}
@@ -236,6 +274,7 @@ func (s *state) pass(g *group) {
 	s.namedSincePosition += g.named.Load()
 	if g.position != "" {
 		s.saved.Position = g.position
+		s.saved.Passed[s.run] = g.number + 1
 		s.saved.Named += s.namedSincePosition
 		s.namedSincePosition = 0
 	}
