@@ -12,9 +12,11 @@ import (
 type Checker struct {
 	// AllowFuture accepts timestamps that are far ahead of this machine's clock.
 	AllowFuture bool
+	// AcceptLoss accepts a backup that may not be causally consistent.
+	AcceptLoss bool
 }
 
-// Check reads all of a backup, and returns its manifest if it is whole and its cut is credible.
+// Check reads all of a backup, and returns its manifest if it is whole and consistent, and its cut is credible.
 // A restore moves the cluster's timestamps past the cut, and nothing can move them back.
 func (c Checker) Check(folder string) (archive.Manifest, error) {
 	manifest, err := archive.Verify(folder)
@@ -32,5 +34,8 @@ func (c Checker) Check(folder string) (archive.Manifest, error) {
 			"and the backup is genuine, give --allow-future",
 			time.UnixMicro(int64(latest)).UTC().Format(time.DateOnly))
 	}
-	return manifest, nil
+	if c.AcceptLoss {
+		return manifest, nil
+	}
+	return manifest, Inconsistency(manifest)
 }

@@ -49,7 +49,7 @@ func (l *Lookup) Freeze(ctx context.Context, shard topology.ShardID) error {
 func (l *Lookup) freezeAt(ctx context.Context, nodes []topology.NodeID, shard topology.ShardID, past hlc.Vector) error {
 	reply, err := l.askToInclude(ctx, nodes, service.Freeze, shard, past)
 	if err == nil {
-		err = l.cut(ctx, shard, reply.Vector)
+		_, err = l.cut(ctx, shard, reply.Vector)
 	}
 	return err
 }

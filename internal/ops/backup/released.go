@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
 )
 
@@ -32,12 +34,33 @@ func (a *attempt) askToInclude(ctx context.Context, nodes []topology.NodeID, ver
 	return reply, err
 }
 
-// cut fixes what a frozen shard's pages hold.
-func (a *attempt) cut(ctx context.Context, shard topology.ShardID, at hlc.Vector) error {
+// cut fixes what a frozen shard's pages hold. That falls short of the cut only after a release.
+func (a *attempt) cut(ctx context.Context, shard topology.ShardID, at hlc.Vector) (fallsShort bool, _ error) {
 	reply, err := a.askToInclude(ctx, []topology.NodeID{a.frozen[shard]}, service.Cut, shard, at)
 	if err == nil && reply.Vector != at && reply.Vector != (hlc.Vector{}) { // earlier releases give none
-		a.Progress("shard %d was released in the region that is left out; if its stopped machines have writes "+
-			"that no other has, the backup lacks those, and may have some that depended on them", shard)
+		a.Progress("shard %d was released in the region that is left out, and lacks any writes that only its "+
+			"stopped machines have", shard)
+		return true, nil
 	}
-	return err
+	return false, err
+}
+
+// noteReleased names the shards that fall short in a manifest. It then takes a format that no release reads which
+// would restore it unasked.
+func noteReleased(manifest *archive.Manifest, fallShort []bool) {
+	for shard, short := range fallShort {
+		if short {
+			manifest.Released = append(manifest.Released, shard)
+			manifest.Format = archive.Format
+		}
+	}
+}
+
+// Inconsistency says why a backup may hold a write without its cause. It is nil for one that cannot.
+func Inconsistency(manifest archive.Manifest) error {
+	if len(manifest.Released) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this backup may hold writes without their causes, since shards %v had stopped in %q and were released; "+
+		"use one from before that or after their return, or give restore --accept-loss", manifest.Released, manifest.Absent)
 }

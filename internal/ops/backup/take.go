@@ -142,9 +142,10 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 	}
 	a.Progress("reading %d shards in %s", len(a.frozen), a.layout.Regions[a.source])
 	into.Parts = make([]archive.Part, len(a.frozen))
+	fallShort := make([]bool, len(a.frozen))
 	reservations := make([][]archive.Part, len(a.frozen))
 	_, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (_ hlc.Vector, err error) {
-		err = a.cut(ctx, shard, into.Cut)
+		fallShort[shard], err = a.cut(ctx, shard, into.Cut)
 		if err == nil {
 			into.Parts[shard], err = archive.WritePart(folder, int(shard), a.pages(ctx, service.Read, shard, ""))
 		}
@@ -154,6 +155,9 @@ func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vecto
 		return hlc.Vector{}, err
 	})
 	into.Reservations = slices.Concat(reservations...)
+	if err == nil {
+		noteReleased(into, fallShort)
+	}
 	return err
 }
 

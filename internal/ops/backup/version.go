@@ -13,7 +13,7 @@ func (c *Cluster) format() int {
 	if c.layout.Gate.Active < version.Third {
 		return archive.FirstFormat
 	}
-	return archive.Format
+	return archive.SecondFormat
 }
 
 // requireVersion fails unless the cluster's active version has all that a backup holds.

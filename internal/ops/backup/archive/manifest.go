@@ -26,7 +26,7 @@ import (
 
 const (
 	manifestFile  = "manifest.json"
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // Manifest describes a backup.
@@ -35,7 +35,9 @@ type Manifest struct {
 	Began  time.Time `json:"began"`
 	Region string    `json:"region"`            // that was read
 	Absent string    `json:"without,omitempty"` // a region that was not asked
-	// Cut is the causal past that the backup holds, exactly.
+	// Released lists the shards that lack the end of Absent's part of Cut. Writes to others may depend on that.
+	Released []int `json:"released,omitempty"`
+	// Cut is the causal past that the backup holds: exactly, if no shard is in Released.
 	Cut   hlc.Vector `json:"cut"`
 	Parts []Part     `json:"parts"`
 	// Reservations has items of a key, an id and its row, as of the key's count in Parts. Format 1 has none.

@@ -5,4 +5,6 @@ const (
 	Format = formatVersion
 	// FirstFormat has no deadlines, members or reservations.
 	FirstFormat = 1
+	// SecondFormat names no released shards.
+	SecondFormat = 2
 )
