@@ -199,7 +199,7 @@ func combine(request *command.Request, responses []command.Response) command.Res
 // failureOf returns the first key's error, if any key had one. A refusal says
 // that nothing was applied, so a write gets one only if every key was refused.
 func failureOf(request *command.Request, responses []command.Response) *command.Error {
-	var first *command.Error
+	var first, lasting *command.Error
 	var applied, inDoubt int
 	for _, response := range responses {
 		switch {
@@ -207,6 +207,8 @@ func failureOf(request *command.Request, responses []command.Response) *command.
 			applied++
 		case response.Error.Class == command.Unknown:
 			inDoubt++
+		case response.Error.Class == command.Invalid:
+			lasting = response.Error
 		}
 		if first == nil {
 			first = response.Error
@@ -215,6 +217,10 @@ func failureOf(request *command.Request, responses []command.Response) *command.
 	if first == nil || !request.Operation.Writes() || applied+inDoubt == 0 {
 		return first
 	}
-	return command.Errorf(command.Unknown, "DEL was applied to %d of %d keys and is in doubt for %d; retry with the same ONCE id. One key's error: %v",
-		applied, len(responses), inDoubt, first)
+	advice := "retry with the same ONCE id"
+	if lasting != nil {
+		advice, first = "no retry with this ONCE id can complete it", lasting
+	}
+	return command.Errorf(command.Unknown, "DEL was applied to %d of %d keys and is in doubt for %d; %s. One key's error: %v",
+		applied, len(responses), inDoubt, advice, first)
 }

@@ -46,6 +46,8 @@ func TestADeletionIsRefusedOnlyIfEveryKeyIs(t *testing.T) {
 		"CAUSAL - DEL a NOQUORUM", "(error) UNKNOWN DEL was applied to 1 of 2 keys and is in doubt for 0…",
 		"CAUSAL - DEL OVERLOADED UNKNOWN", "(error) UNKNOWN DEL was applied to 0 of 2 keys and is in doubt for 1…",
 		"DEL ERR a", "(error) UNKNOWN …",
+		"CAUSAL - DEL BEHIND ERR a", "(error) UNKNOWN DEL was applied to 1 of 3 keys and is in doubt for 0; "+
+			"no retry with this ONCE id can complete it. One key's error: ERR as asked…",
 		"MGET a NOQUORUM BEHIND", "(error) NOQUORUM as asked",
 		"EXISTS a OVERLOADED", "(error) OVERLOADED as asked",
 	)
