@@ -12,7 +12,11 @@ import (
 // TokenHeader carries a session in requests and responses, as Session.Token gives it.
 const TokenHeader = "Tidemark-Token"
 
-const defaultCookiePrefix = "tidemark-token-"
+const (
+	defaultCookiePrefix = "tidemark-token-"
+	// mostHeldBytes bounds the start of a body that waits for the headers.
+	mostHeldBytes = 64 << 10
+)
 
 // MiddlewareOptions says how tokens are kept in cookies. The zero value suits a site on one host.
 type MiddlewareOptions struct {
@@ -38,8 +42,9 @@ func SessionFrom(ctx context.Context) *Session {
 // has moved on by the time that the response's body begins, the headers carry its new token in both ways, and any that
 // the handler has put in TokenHeader. After ErrBadToken they clear the bad tokens, so that the user's next request works.
 //
-// A handler gets the session from SessionFrom. What it does once the body has begun, as for server-sent events, reaches
-// no cookie: send Session.Token in the body, and have it sent back in TokenHeader.
+// A handler gets the session from SessionFrom. The body begins when the handler returns, flushes, or has written over
+// 64 KiB. What it does after that, as for server-sent events, reaches no cookie: send Session.Token in the body, and
+// have it sent back in TokenHeader.
 func (c *Client) Middleware(next http.Handler, options MiddlewareOptions) http.Handler {
 	options.CookiePrefix = cmp.Or(options.CookiePrefix, defaultCookiePrefix)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -56,7 +61,10 @@ type tokenWriter struct {
 	// These are as they were at WriteHeader, which is put off until the body begins.
 	status int
 	header http.Header
-	begun  bool
+	// held is what the handler has written meanwhile. Implied means that it wrote before it gave a status.
+	held    []byte
+	implied bool
+	begun   bool
 }
 
 func (w *tokenWriter) WriteHeader(status int) {
@@ -68,42 +76,61 @@ func (w *tokenWriter) WriteHeader(status int) {
 	}
 }
 
-func (w *tokenWriter) begin() {
+func (w *tokenWriter) begin() (err error) {
 	if w.begun {
-		return
+		return nil
 	}
 	w.begun = true
 	header := w.Header()
 	if w.status == 0 {
 		w.exchange.addTokens(header)
-		return
+		return nil
 	}
 	withTrailers := maps.Clone(header)
 	clear(header)
 	maps.Copy(header, w.header)
 	w.exchange.addTokens(header)
-	w.ResponseWriter.WriteHeader(w.status)
+	if !w.implied { // a writer may detect the content's type only if Write comes first
+		w.ResponseWriter.WriteHeader(w.status)
+	}
+	if w.implied || len(w.held) > 0 {
+		_, err = w.ResponseWriter.Write(w.held)
+		w.held = nil
+	}
 	for name, values := range withTrailers {
 		if _, sent := header[name]; !sent {
 			header[name] = values
 		}
 	}
+	return err
 }
 
 func (w *tokenWriter) Write(body []byte) (int, error) {
-	w.begin()
+	if !w.begun && len(w.held)+len(body) <= mostHeldBytes {
+		w.implied = w.implied || w.status == 0
+		w.WriteHeader(http.StatusOK)
+		w.held = append(w.held, body...)
+		return len(body), nil
+	}
+	if err := w.begin(); err != nil {
+		return 0, err
+	}
 	return w.ResponseWriter.Write(body)
 }
 
 func (w *tokenWriter) FlushError() error {
-	w.begin()
+	if err := w.begin(); err != nil {
+		return err
+	}
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
 func (w *tokenWriter) Flush() { _ = w.FlushError() } // http.Flusher has no way to report a failure
 
 func (w *tokenWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	w.begin()
+	if err := w.begin(); err != nil {
+		return nil, nil, err
+	}
 	return http.NewResponseController(w.ResponseWriter).Hijack()
 }
 

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/quayside/tidemark/client"
@@ -45,10 +47,50 @@ func TestMiddlewareSendsTheTokenHoweverTheResponseBegins(t *testing.T) {
 	}
 }
 
+// net/http sends a short response only when its handler has returned, so the user takes it for the end of the work.
+func TestAWriteBeforeTheBodyIsSentReachesACookie(t *testing.T) {
+	t.Parallel()
+	c := startRegion(t, succeed).dial(t)
+	for name, respond := range map[string]http.HandlerFunc{
+		"a page":     func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>") },
+		"no bytes":   func(w http.ResponseWriter, _ *http.Request) { w.Write(nil) },
+		"a redirect": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/cart", http.StatusFound) },
+	} {
+		for _, rest := range []string{"", strings.Repeat("long", 1<<16)} {
+			handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Trailer", "Sum")
+				respond(w, r)
+				if session := client.SessionFrom(r.Context()); session != nil {
+					if err := session.Set(r.Context(), client.Causal, "key", "value"); err != nil {
+						t.Error(err)
+					}
+				}
+				w.Header().Set("Too-Late", "1")
+				io.WriteString(w, rest)
+				w.Header().Set("Sum", "7")
+			})
+			plain, wrapped := httptest.NewRecorder(), httptest.NewRecorder()
+			handler.ServeHTTP(plain, httptest.NewRequest("GET", "/", nil))
+			c.Middleware(handler, client.MiddlewareOptions{}).ServeHTTP(wrapped, httptest.NewRequest("GET", "/", nil))
+
+			got, want := wrapped.Result(), plain.Result()
+			if len(got.Cookies()) != 1 {
+				t.Errorf("%s: the cookies are %v", name, got.Cookies())
+			}
+			got.Header.Del("Set-Cookie")
+			got.Header.Del(client.TokenHeader)
+			if !reflect.DeepEqual(got, want) {
+				t.Errorf("%s: the response is %.200v, and with no middleware %.200v", name, got, want)
+			}
+		}
+	}
+}
+
 func TestAWriteAfterTheBodyHasBegunReachesACookie(t *testing.T) {
 	known.Bug(t, "K59", "the response set no cookie")
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, "body")
+		w.(http.Flusher).Flush()
 		if err := client.SessionFrom(r.Context()).Set(r.Context(), client.Causal, "key", "value"); err != nil {
 			t.Error(err)
 		}

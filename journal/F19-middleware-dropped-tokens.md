@@ -10,7 +10,7 @@
 
 The search is a part of the call, since Node.js writes headers in a method that cannot wait. It stops at 16 bad tokens, so junk cannot cause much work.
 
-**What stays (K59).** A handler's calls after the first byte of its body reach no cookie, since the headers have gone and browsers take no cookie from a trailer.
+**What stays ([K59](K59-calls-after-the-body.md)).** A handler's calls after the first byte of its body reach no cookie, since the headers have gone and browsers take no cookie from a trailer.
 Holding back whole bodies would end streaming. Such a handler sends its token in the body.
 
 **Test.** The shared case `middleware` in `test/clients` is one table for all four. Two of its rows had demanded that good cookies go with a bad one, and now demand that they stay.

@@ -14,6 +14,8 @@ A request with over eight cookies has them merged before its handler runs. After
 
 **What stays.** Over about 110 responses that all overlap, each with a different token, still leave more than nginx passes.
 They know nothing of each other, so a fixed set of names would have one overwrite another's token, and a user miss her own write.
+One name for each stretch of time would be safe only if its token covered all of that stretch, and reads would then wait for its end. A shorter life for cookies would lose tokens in a long cut.
+And the proxy refuses the request before any middleware can merge them.
 
 **Tests.** The shared cases `cookies` and `middleware` in `test/clients`.
 

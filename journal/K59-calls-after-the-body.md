@@ -1,0 +1,23 @@
+# K59: what a handler did after the first byte of its body reached no cookie
+
+**Found by** the design of the middleware, whose manual admitted it.
+
+**How it showed.** A Go handler calls `http.Redirect` or renders a page, and then writes to the store. The user gets the response only after that write, but with no token for it.
+
+**Cause.** The middleware fixed the headers at the first `Write`, although net/http sends nothing yet.
+
+**Fix.** Go's middleware holds up to 64 KiB of the body, until the handler returns or flushes. A `ResponseWriter` has always been free to buffer.
+In Node.js, WSGI and ASGI a piece of the body must be sent when it is given, and there is no flush, so holding it would stall server-sent events.
+
+**What stays.** Once the headers have left, a browser takes no cookie: not from a trailer, and from a script none that is `HttpOnly`.
+Its next request is then the same, byte for byte, whether or not the handler went on to write.
+
+| considered | why not |
+| --- | --- |
+| Refuse calls once the headers have left. | It breaks streams that carry their token in the body, as the manual has them do. |
+| Set a cookie that names a key, and store later tokens there. | Only a strong read could tell that there are none. Every request after a stream would then fail in a cut, and causal ones must not. |
+| Set a token for a time in the future. | The user's other requests would wait for that time, and a stream can outlast any. |
+
+**Tests.** `TestAWriteBeforeTheBodyIsSentReachesACookie`. `TestAWriteAfterTheBodyHasBegunReachesACookie` now flushes first, and is still marked as known to fail.
+
+**Cost.** In Go, a copy of each response's headers and of its first 64 KiB. A `Write` that is held reports no error, so one past a declared length fails only later.
