@@ -18,6 +18,11 @@ fails. With 2,000 keys and a reader of 60 a second, the longest wait in 150 s wa
 **Considered.** With periods of one length, or a bound on the entries between two of one key, the log would grow with the writes of a whole
 day and not with the keys. A listing for a reader who stays behind would walk the whole table.
 
+To pass that script, a feed would have to favour one key over 10,000 that each change every 3 s, and all of those would then wait longer. Keeping one in sixteen of
+all superseded changes would do that, but a key with 5,000 writes a second would then cost every reader who is behind 300 entries a second.
+What could still be gained is a constant: a reader may get every other key several times before the busy one, where once would do.
+`TestASlowReaderGetsABusyKeyBeforeItGetsAllOthersTwice` shows that, and is marked as known to fail.
+
 **Cost.** A key that changes all day keeps about 16 entries on disk, where it had one or two. A compaction's memory is at most about 30 MB,
 where it was 20. Nothing on a write's path changes.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
@@ -181,8 +182,13 @@ func (r *rig) busyRound(random *rand.Rand, keys int) {
 	}
 }
 
-func TestAReaderWhoNeverCatchesUpStillGetsABusyKey(t *testing.T) {
-	const keys, mostBetween = 200, 8 * 200
+const slowReadersKeys = 200
+
+func TestAReaderWhoNeverCatchesUpStillGetsABusyKey(t *testing.T) { followSlowly(t, 8*slowReadersKeys) }
+
+// followSlowly fails if a reader who is slower than the writers gets too many changes between two of a busy key.
+func followSlowly(t *testing.T, mostBetween int) {
+	const keys = slowReadersKeys
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		r := newRig()
@@ -201,6 +207,12 @@ func TestAReaderWhoNeverCatchesUpStillGetsABusyKey(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A feed that gave the keys in turn would bring the busy one after each of the others had come once.
+func TestASlowReaderGetsABusyKeyBeforeItGetsAllOthersTwice(t *testing.T) {
+	known.Bug(t, "F11", "since the busy one")
+	followSlowly(t, 2*slowReadersKeys)
 }
 
 func TestADayOfChangesTakesAFewDozenEntriesForEachKey(t *testing.T) {
