@@ -14,8 +14,19 @@ So the manual gives the code that opens each library, and the tests run that cod
 A second test of the clients found that Keyv's `clear()` did nothing on a strong login, where `SCAN` is refused. It hides every error, whatever the settings, so the manual's code replaces it.
 Running that `SCAN` as causal would give a weaker level than was asked.
 
-**What stays.** A library's defaults are still unsafe.
-connect-redis puts all its keys in one command, so any limit would be met. It gets a clear refusal, which changes nothing, and the manual gives the way round.
+The manual's code also has Keyv send a command for each key where it would use `MULTI`, and connect-redis split its lists. Those methods then work: they were tried with 12,000 keys.
+The test has a node refuse everything, and demands that each of Keyv's methods throws.
+
+**What stays.** A library's defaults are still unsafe, and no reply from a node can mend them.
+
+| with its defaults | what a node could do | why not |
+| --- | --- | --- |
+| Keyv's `has` and `delete` of several keys | Give another error, or hang up. | @keyv/redis 5.1 catches every error of `EXEC`, and returns `false`. It throws only if it cannot connect at all. |
+| | Run a `MULTI` that has only `EXISTS` or `UNLINK`, key by key. | The bytes are those of any program that wants both keys gone at once. It would get a torn result with no error, and no log spans two shards. |
+| A cluster client's level in its URL, with no users | Give that level to connections from the same host that do not log in. | They are the same, byte for byte, as those of a causal client beside it, which must keep working in a cut. And only the first node saw the login. |
+| | Refuse `CLUSTER SLOTS` to a login with a level. | A client with the login in its options asks in the same way, and would stop working. |
+| | List another port for each level. | Sound, but every node needs more ports, and clients that work today would fail until those are open. With users, the client already gets `NOAUTH`. |
+| connect-redis's `all()` and `clear()` | Take more keys in one command. | It puts all its keys in one, so any limit would be met, and the present one is promised. It gets a clear refusal, which changes nothing. |
 
 **Tests.** `TestEachRecipeKeepsItsLevelAndSendsAWriteOnce`, and `TestAHealthyCluster`, which now tries every method of Keyv, connect-redis, scs and go-redis/cache that reaches the store.
 

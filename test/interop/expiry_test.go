@@ -20,7 +20,8 @@ import (
 func (c cluster) testNodeLibraries(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, "node", "libraries.js", "redis://"+c.addresses["eu-1"], recipe(t, "Keyv")).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "node", "libraries.js", "redis://"+c.addresses["eu-1"],
+		recipe(t, "Keyv"), recipe(t, "connect-redis")).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}

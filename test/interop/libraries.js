@@ -1,5 +1,5 @@
 // Runs connect-redis and Keyv through all their methods, and exits with an error if either misbehaves.
-// Usage: node libraries.js URL KEYV-RECIPE
+// Usage: node libraries.js URL KEYV-RECIPE CONNECT-REDIS-RECIPE
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import KeyvRedis from "@keyv/redis";
@@ -15,7 +15,7 @@ async function untilGone(read) {
 }
 
 const client = await createClient({ url }).connect();
-const sessions = new RedisStore({ client });
+const sessions = new Function("RedisStore", "client", `return ${process.argv[4]}`)(RedisStore, client);
 const lasting = (ms) => ({ user: "ann", cookie: { expires: new Date(Date.now() + ms) } });
 await sessions.set("kept", lasting(hour));
 await sessions.set("touched", lasting(hour));
@@ -32,11 +32,12 @@ async function inBatches(items, act) {
 }
 
 await inBatches(many, (id) => sessions.set(`{s}${id}`, lasting(hour)));
-await assert.rejects(sessions.all(), /too many keys/);
-await assert.rejects(sessions.clear(), /too many keys/);
+const withDefaults = new RedisStore({ client: await createClient({ url }).connect() });
+await assert.rejects(withDefaults.all(), /too many keys/);
+await assert.rejects(withDefaults.clear(), /too many keys/);
+withDefaults.client.destroy();
 assert.equal((await sessions.ids()).length, 1001);
-await sessions.destroy("{s}many0");
-assert.equal((await sessions.all()).length, 1000);
+assert.equal((await sessions.all()).length, 1001);
 await sessions.clear();
 assert.equal(await sessions.length(), 0);
 client.destroy();
@@ -72,11 +73,21 @@ assert.deepEqual(errors, []);
 
 await cache.set("kept", "old");
 await assert.rejects(cache.getMany(keys), /too many keys/);
-await assert.rejects(cache.setMany([{ key: "kept", value: "new" }]), /MULTI|transaction/i);
-for (const method of ["has", "hasMany", "delete", "deleteMany"]) {
-  await assert.rejects(cache[method](["kept", "deleted"]), /MULTI|transaction/i);
+for (const [has, remove] of [["has", "delete"], ["hasMany", "deleteMany"]]) {
+  assert.deepEqual(await cache.setMany([{ key: "a", value: 1 }, { key: "b", value: 2, ttl: hour }]), [true, true]);
+  assert.deepEqual(await cache.get(["a", "b"]), [1, 2]);
+  assert.deepEqual(await cache[has](["a", "deleted", "b"]), [true, false, true]);
+  assert.equal(await cache[remove](["a", "b"]), true);
+  assert.deepEqual(await cache.get(["a", "b", "kept"]), [undefined, undefined, "old"]);
 }
-assert.equal(await cache.get("kept"), "old");
+
+// After this the node refuses every command on the connection, and no method may hide that.
+await assert.rejects((await cache.store.getClient()).sendCommand(["SELECT", "1"]));
+const calls = {
+  get: ["a"], getRaw: ["a"], has: ["a"], set: ["a", 1], delete: ["a"], clear: [],
+  getMany: [["a"]], getManyRaw: [["a"]], hasMany: [["a"]], setMany: [[{ key: "a", value: 1 }]], deleteMany: [["a"]],
+};
+for (const [method, words] of Object.entries(calls)) await assert.rejects(cache[method](...words), /not run/, method);
 await cache.disconnect();
 
 const strong = openKeyv(url.replace("//", "//default+strong:any@"));
