@@ -19,7 +19,7 @@ fails. With 2,000 keys and a reader of 60 a second, the longest wait in 150 s wa
 day and not with the keys. A listing for a reader who stays behind would walk the whole table.
 
 To pass that script, a feed would have to favour one key over 10,000 that each change every 3 s, and all of those would then wait longer. Keeping one in sixteen of
-all superseded changes would do that, but a key with 5,000 writes a second would then cost every reader who is behind 300 entries a second.
+all superseded changes should do that (it was not built), but a key with 5,000 writes a second would then cost every reader who is behind 300 entries a second.
 What could still be gained is a constant: a reader may get every other key several times before the busy one, where once would do.
 `TestASlowReaderGetsABusyKeyBeforeItGetsAllOthersTwice` shows that, and is marked as known to fail.
 
