@@ -227,6 +227,8 @@ type member struct {
 	rejoin    rejoin
 	bootstrap bootstrap
 	census    census
+	// readingFor is the newcomers for which entries are on their way from the disk.
+	readingFor []topology.NodeID
 
 	raft     *raft.RawNode // nil until the ID has caught up
 	term     uint64

@@ -248,7 +248,14 @@ func (g *Group) lastWroteSlowly(member topology.NodeID) bool {
 // busyCatchingUp reports whether a member should be handed the lead only for want of another. If a strong log's leader turns
 // slow, so do the regions that have nothing to catch up on. A regional log's members all share that work, whoever leads.
 func (g *Group) busyCatchingUp(member topology.NodeID) bool {
-	return !g.regional() && g.Peers.CatchingUp(member)
+	return (!g.regional() && g.Peers.CatchingUp(member)) || g.hasMuchToApply(member)
+}
+
+// hasMuchToApply reports whether a member would keep the log waiting if it led. One that has rejoined has the
+// entries long before it has applied them.
+func (g *Group) hasMuchToApply(member topology.NodeID) bool {
+	const closeEnough = 256 // entries, which allows for a report from the furthest region
+	return g.member.leading.applied[member].index+closeEnough < g.applied.Index
 }
 
 // successor returns the ID of the first candidate that could take over at once, or zero.

@@ -32,6 +32,8 @@ type rejoin struct {
 	fetchAt  time.Duration
 	fetched  raftlog.Point // the end of the latest entries fetched
 	starting bool
+	// pagedAt is when fetched last moved on, and pageTook how long that was after the time before.
+	pagedAt, pageTook time.Duration
 	// undecidedAt is when it was last not this member's turn to bootstrap the group.
 	undecidedAt time.Duration
 	// reconsiderAt is when it next works out whether its turn has come.
@@ -270,70 +272,6 @@ func (g *Group) announce() {
 			g.send(other, answerMessage, g.answer().Encode)
 		}
 	}
-}
-
-func (g *Group) fetch(from topology.NodeID) {
-	m := g.member
-	m.rejoin.fetchAt = g.Clock.Elapsed() + 3*g.config.Heartbeat
-	g.send(from, fetchMessage, fetch{id: m.id, held: [...]raftlog.Point{g.applied, m.rejoin.fetched, g.log.Last()}}.encode)
-}
-
-// onFetch sends a newcomer committed entries, from the latest point that both logs are known to hold.
-func (g *Group) onFetch(from topology.NodeID, f fetch) {
-	if g.member.raft == nil || !votersOf(g.voters).Lists(f.id) {
-		return
-	}
-	g.send(from, welcomeMessage, g.entriesFor(f, g.applied).encode)
-}
-
-func (g *Group) entriesFor(f fetch, target raftlog.Point) welcome {
-	w := welcome{id: f.id, term: g.member.term, target: target, base: g.log.Base()}
-	for _, offered := range f.held {
-		if offered.Index > w.base.Index && g.log.Holds(offered) {
-			w.base = offered
-		}
-	}
-	if w.base.Index < w.target.Index {
-		w.entries, _ = g.log.Entries(w.base.Index+1, w.target.Index+1, uint64(16*g.ChunkBytes)) // the log holds both ends
-	}
-	return w
-}
-
-func (g *Group) onWelcome(from topology.NodeID, w welcome) {
-	m := g.member
-	if a := m.rejoin.answers[from]; w.id == a.ID && a.Votes() {
-		g.onComparison(a, w)
-		return
-	}
-	if w.id != m.id || m.raft != nil || m.rejoin.starting || g.download != nil || g.sitsOut() {
-		return
-	}
-	if !g.reaches(w.target) {
-		if !g.reaches(w.base) {
-			g.startDownload(from, w.term)
-			return
-		}
-		fresh := slices.IndexFunc(w.entries, func(entry *raftpb.Entry) bool { return !g.log.Holds(pointOf(entry)) })
-		if fresh >= 0 {
-			g.appendToLog(w.entries[fresh:])
-		}
-		if count := len(w.entries); count > 0 {
-			m.rejoin.fetched = pointOf(w.entries[count-1])
-		}
-	}
-	if !g.reaches(w.target) {
-		g.fetch(from)
-		return
-	}
-	g.logger.Info("rejoined", "index", w.target.Index)
-	g.Counters["rejoins"]++
-	m.rejoin.since = w.target
-	g.startRaft(w.term, w.target.Index)
-}
-
-// reaches reports whether the log leads from the machine's state to point.
-func (g *Group) reaches(point raftlog.Point) bool {
-	return point.Index >= g.applied.Index && g.log.Holds(point) && !g.damage.lostState
 }
 
 func pointOf(entry *raftpb.Entry) raftlog.Point {

@@ -285,13 +285,8 @@ func (l *Log) Entries(from, before, mostBytes uint64) ([]*raftpb.Entry, error) {
 	if before > l.Last().Index+1 {
 		return nil, raft.ErrUnavailable
 	}
-	slots := l.slots[from-l.base.Index-1 : before-l.base.Index-1]
-	count := 0
-	for size := uint64(0); count < len(slots); count++ {
-		if size += uint64(slots[count].size); size > mostBytes && count > 0 {
-			break
-		}
-	}
+	slots := l.page(from, before, mostBytes)
+	count := len(slots)
 	entries := make([]*raftpb.Entry, 0, count)
 	if count > 0 && slots[0].entry == nil {
 		l.store.Scan(l.span(from, from+uint64(count)), disk.Ascending, func(_, row []byte) bool {
@@ -303,6 +298,18 @@ func (l *Log) Entries(from, before, mostBytes uint64) ([]*raftpb.Entry, error) {
 		entries = append(entries, cached.entry)
 	}
 	return entries, nil
+}
+
+// page returns as many of a range's slots as fit in mostBytes, and at least the first.
+func (l *Log) page(from, before, mostBytes uint64) []slot {
+	slots := l.slots[from-l.base.Index-1 : before-l.base.Index-1]
+	count := 0
+	for size := uint64(0); count < len(slots); count++ {
+		if size += uint64(slots[count].size); size > mostBytes && count > 0 {
+			break
+		}
+	}
+	return slots[:count]
 }
 
 // Evicted reports whether the log has an entry only on disk.
@@ -330,6 +337,27 @@ func (l *Log) ReadLater(from uint64, mostBytes int, done func([]*raftpb.Entry)) 
 		})
 	}, func() { done(entries) })
 	return before
+}
+
+// EntriesLater is Entries for a range that begins with an evicted entry, and reads the disk in the background.
+// Done gets what the log has there now, in a later event, or nothing if some of that has left the disk meanwhile.
+func (l *Log) EntriesLater(from, before uint64, mostBytes int, done func([]*raftpb.Entry)) {
+	slots := slices.Clone(l.page(from, before, uint64(mostBytes)))
+	l.ReadLater(from, mostBytes, func(read []*raftpb.Entry) {
+		entries := make([]*raftpb.Entry, len(slots))
+		for at, s := range slots {
+			switch {
+			case s.entry != nil:
+				entries[at] = s.entry
+			case at < len(read) && read[at].GetTerm() == s.term:
+				entries[at] = read[at]
+			default:
+				done(nil)
+				return
+			}
+		}
+		done(entries)
+	})
 }
 
 // Term is as in raft.Storage.
