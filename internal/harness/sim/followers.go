@@ -31,12 +31,16 @@ type follower struct {
 	skipped map[string]bool
 }
 
+func newFollower() *follower {
+	return &follower{cursor: "0", given: map[string]int{}, first: map[string]int{}, skipped: map[string]bool{}}
+}
+
 func (r *run) startFollowers() {
 	r.inboxes = []*inbox{{key: "inbox:kept"}, {key: "inbox:expiring", expires: true}}
 	for _, box := range r.inboxes {
 		box.seenBy = map[string][]string{}
 		for range 2 {
-			box.followers = append(box.followers, &follower{cursor: "0", given: map[string]int{}, first: map[string]int{}, skipped: map[string]bool{}})
+			box.followers = append(box.followers, newFollower())
 		}
 	}
 	r.work(func() { r.writeToInbox(pick(r.Random, r.inboxes...)) })
@@ -129,7 +133,6 @@ func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 	for _, id := range idsIn(reply.Items[1]) {
 		if f.given[id] > 0 && !r.cursorsMayRestart(box) {
 			r.Failf("XFOLLOW gave an entry twice", "%s of %s", id, box.key)
-			return
 		}
 		if f.given[id] > 0 {
 			r.Counters["simulator: entries followed again"]++
@@ -148,7 +151,8 @@ func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 
 // cursorsMayRestart reports whether a copy may be unable to prove that nothing which a cursor rests on was lost.
 func (r *run) cursorsMayRestart(box *inbox) bool {
-	return r.everAbandoned || r.AnyEpochEnded(r.Map.ShardOf([]byte(box.key)))
+	shard := r.Map.ShardOf([]byte(box.key))
+	return r.everAbandoned || r.AnyEpochEnded(shard) || r.AnyRegionWrittenOff(shard)
 }
 
 // noteFollowedAfter is for a response with no COUNT, to a request with the token of a read.

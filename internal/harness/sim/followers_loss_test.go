@@ -53,6 +53,37 @@ func TestAFollowerGetsAnEntryWhoseStrongRemovalWasGivenUp(t *testing.T) {
 	})
 }
 
+// Only the strong log recovers, so no epoch ends. The others cannot tell the write of ap's that they lack from a strong removal.
+func TestTheOracleLetsACursorStartAgainOnlyOnceARegionIsWrittenOff(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		box, f := &inbox{key: "chat"}, newFollower()
+		follow := func(machine *world.Machine) {
+			s.noteFollowed(box, f, s.raw(machine, causal, "XFOLLOW", box.key, f.cursor))
+		}
+		s.visit(us).ask(causal, "XADD chat * text question")
+		s.settlesOn("XLEN chat", "1")
+		heal := s.isolate(s.in(ap)...)
+		s.visit(ap).ask(causal, "XADD chat * text answer")
+		follow(s.in(ap)[0])
+		for _, region := range ap.Others() {
+			s.in(region)[2].Crash()
+			s.in(region)[2].Start()
+		}
+		s.Sleep(7 * time.Second)
+		follow(s.in(us)[0])
+		s.expect(!s.cursorsMayRestart(box), "a repeat is excused before any recovery")
+
+		for _, machine := range s.in(ap) {
+			s.strike(machine)
+		}
+		s.Sleep(10 * time.Second)
+		follow(s.in(us)[0])
+		s.expect(f.count == 3 && !s.AnyEpochEnded(0), "%d entries were given, or an epoch has ended", f.count)
+		heal()
+	})
+}
+
 func TestAFollowerGetsNewEntriesThoughItsWholeEpochWasLost(t *testing.T) {
 	stageWith(t, 1, sized(3, 1), func(s scene) {
 		f, writer := s.subscribe(), s.visit(ap)

@@ -36,6 +36,7 @@ type copies struct {
 	known        map[writeID]bool
 	streams      [][hlc.Regions]stream // by shard and origin
 	destructions []time.Duration
+	writtenOff   []bool // by shard: whether its strong log has ever gone on without a region
 }
 
 // writeID is the same at every replica that applies a write.
@@ -60,7 +61,7 @@ type loss struct {
 }
 
 func newCopies(shards int) copies {
-	return copies{known: map[writeID]bool{}, streams: make([][hlc.Regions]stream, shards)}
+	return copies{known: map[writeID]bool{}, streams: make([][hlc.Regions]stream, shards), writtenOff: make([]bool, shards)}
 }
 
 // Writes returns all the causal and eventual writes so far, in the order in which they took effect.
@@ -96,8 +97,14 @@ func (l *lane) noteCopies() {
 	here, c := b.machine.Region, &b.machine.world.copies
 	for shard := range topology.ShardID(len(c.streams)) {
 		held := b.node.Replica(shard)
+		if held == nil || !l.node.Owns(shard) {
+			continue
+		}
+		for _, other := range here.Others() {
+			c.writtenOff[shard] = c.writtenOff[shard] || held.Agreed().AwaitsVetting(other)
+		}
 		// Until it has caught up, a replica may be replaying a history that its group has abandoned.
-		if held == nil || !l.node.Owns(shard) || !held.Logs()[peers.RegionalLog].CaughtUp() {
+		if !held.Logs()[peers.RegionalLog].CaughtUp() {
 			continue
 		}
 		for origin := range hlc.Region(hlc.Regions) {
@@ -208,6 +215,10 @@ func (w *World) logsLeft(region hlc.Region, shard topology.ShardID, struck []*Ma
 	}
 	return logs
 }
+
+// AnyRegionWrittenOff reports whether a shard's strong log has recovered without a struck region. That ends no epoch
+// until the region returns, and none at all if it then proves to have lost nothing.
+func (w *World) AnyRegionWrittenOff(shard topology.ShardID) bool { return w.copies.writtenOff[shard] }
 
 // AnyEpochEnded reports whether any region has had to recover its stream of a shard.
 func (w *World) AnyEpochEnded(shard topology.ShardID) bool {
