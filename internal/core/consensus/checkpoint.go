@@ -126,6 +126,15 @@ func readMark(generation disk.Space, newest version.Number) (mark, error) {
 	return decodeMark(row, newest)
 }
 
+// CheckpointIn returns a function that reads the checkpoint which a new view of the state store has. That may be called outside the core.
+func (g *Group) CheckpointIn(view disk.View) func() transfer.Frozen {
+	generation, newest := generationSpace(view, g.config.Address, g.log.Generation()), g.Peers.Newest()
+	return func() transfer.Frozen {
+		written, _ := readMark(generation, newest) // this member wrote it
+		return transfer.Frozen{View: view, Prefix: generation.Sub(machineSpace).Prefix, Header: written.machine}
+	}
+}
+
 // MachineRow returns whose a row of the state store is, and its name in the machine's space, or nil.
 func MachineRow(rowKey []byte) (log peers.Channel, name []byte) {
 	const logAt, partAt = 2, 7

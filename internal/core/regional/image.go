@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"slices"
+
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -8,7 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
-// Image is the table as of one checkpoint. It may be read outside the core.
+// Image is the table as of one checkpoint, with all that its spans then showed. It may be read outside the core.
 type Image struct {
 	table.Stored
 	// Visible joins the vectors of all the writes in the image.
@@ -40,16 +42,24 @@ func DecodeExtent(r *wire.Reader) Extent {
 	return Extent{r.Vector(), [...]History{DecodeHistory(r), DecodeHistory(r), DecodeHistory(r)}, r.Stamp()}
 }
 
-// ImageOf takes over a frozen checkpoint of the machine.
+// ImageOf takes over a frozen checkpoint of the machine. It may be called outside the core.
 func (m *Machine) ImageOf(frozen transfer.Frozen) *Image {
 	h, _ := decodeHeader(frozen.Header) // the caller's own checkpoint wrote it
-	space := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}.Sub(tableName(h.standIn.shownTable(h.tableNumber))...)
+	space, shown := disk.Space{Reader: frozen.View, Prefix: frozen.Prefix}, h.standIn.shownTable(h.tableNumber)
+	stored := table.Stored{Space: space.Sub(tableName(shown)...)}
+	if shown == h.tableNumber && slices.ContainsFunc(h.held, (*heldSpan).folds) {
+		stored = stored.Folded(m.data.cache, func() []*table.Layer { return h.layersIn(space) }, func(cache *table.Cache) *table.Table {
+			opened := (&data{space: space, cache: cache, region: m.region, logVersion: &h.version}).openTable(shown)
+			opened.Collected = h.collected
+			return opened
+		})
+	}
 	visible := h.standIn.shown(m.region, h.visible, h.admitted)
 	extent := Extent{Revealed: revealed(h.positions), Horizon: h.horizon}
 	for origin, position := range h.positions {
 		extent.Histories[origin] = position.History(h.lineages[origin])
 	}
-	return &Image{Stored: table.Stored{Space: space}, Visible: visible, Extent: extent, view: frozen.View}
+	return &Image{Stored: stored, Visible: visible, Extent: extent, view: frozen.View}
 }
 
 // Close gives back the disk space that the image holds.

@@ -40,8 +40,9 @@ import (
 //   - A span that is not being folded is discarded by any repair, and by a fence, a write-off or a new epoch in its
 //     stream. If the frontier had already leapt, the shard is then like one that has stopped: it refuses the tokens
 //     that it cannot cover.
-//   - A fold is never undone, and needs only this log. Whatever would drop a cell, or read or replace the stored rows,
-//     waits for its end: collection, a copy in either direction, a scan and a backup. Settled stays where it was.
+//   - A fold is never undone, and needs only this log. Whatever would drop a cell, or send or replace the stored rows,
+//     waits for its end: collection, and a copy in either direction. Settled stays where it was. A scan or a backup
+//     reads an Image, which folds for itself.
 //   - The switch leaves a stream's queue as a finished copy does: empty, and trimmed to the last write. Recovery
 //     therefore meets no new state. A region that can take neither batches nor the span copies a table.
 //
@@ -167,8 +168,10 @@ func decodeSpansHeader(r *wire.Reader, in version.Number) spansHeader {
 	return h
 }
 
-func (s *spans) spaceOf(held *heldSpan) disk.Space {
-	return s.data.space.Sub(binary.AppendUvarint([]byte{spanSpace}, held.slot)...)
+func (s *spans) spaceOf(held *heldSpan) disk.Space { return held.spaceIn(s.data.space) }
+
+func (h *heldSpan) spaceIn(machine disk.Space) disk.Space {
+	return machine.Sub(binary.AppendUvarint([]byte{spanSpace}, h.slot)...)
 }
 
 // open starts from a header, once data has.

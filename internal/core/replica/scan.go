@@ -31,7 +31,6 @@ var (
 	errStrongScan    = command.Errorf(command.WrongLevel, "SCAN cannot be STRONG, since no level spans keys; send it as CAUSAL")
 	errForeignCursor = command.Errorf(command.Invalid, "this cursor is from another region; go on there, or start again from 0")
 	errTooManyScans  = command.Errorf(command.Overloaded, "too many scans are waiting for this node's disk; retry later")
-	errFolding       = command.Errorf(command.Overloaded, "this shard is still storing a backlog; retry later, or run tidemark status")
 	errCallerGone    = command.Errorf(command.Overloaded, "the scan was dropped, because its connection has closed")
 )
 
@@ -148,10 +147,6 @@ func (r *Replica) startScan(c *Call) {
 	}
 	settling := r.ownCall(c.Deadline-r.Clock.Elapsed(), func(failed command.Response) { c.Reroute(c, failed.Error) })
 	r.settle(settling, past, func() {
-		if r.regional.Folding() {
-			r.scanAfterFold(c)
-			return
-		}
 		if !r.scans.hasRoomFor(c.User) { // any number may have been settling together
 			c.Fail(errTooManyScans)
 			return
@@ -159,24 +154,10 @@ func (r *Replica) startScan(c *Call) {
 		var start scan.Bookmark
 		saved := r.awaitDisk(c, func() { r.scanFrom(c, start) })
 		r.Freeze(func(image *regional.Image) {
-			start.Table = image.Prefix
+			start.Table, start.Folding = image.Prefix, image.Folds()
 			image.Close()
 			saved()
 		})
-	})
-}
-
-// scanAfterFold waits without a place among the scans, which would stay taken long after the call had run out of time.
-func (r *Replica) scanAfterFold(c *Call) {
-	r.when(c, func() {
-		if !r.serveScan(c) {
-			c.Reroute(c, errNoRegionalQuorum)
-		}
-	}, func() *command.Error {
-		if r.regional.Folding() {
-			return errFolding
-		}
-		return nil
 	})
 }
 
@@ -199,9 +180,18 @@ func (r *Replica) takeStep(c *Call, bookmark scan.Bookmark) {
 	view, step := r.State.Freeze(), scan.NewStep(&c.Command)
 	step.Overdue = r.overdueAt(c.BeganAt)
 	read := r.awaitDisk(c, func() { r.settleStep(c, step, func() { r.endStep(c, step, bookmark) }) })
-	stored, from := table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}}, bookmark.Place
+	stored, from := r.scannedIn(view, bookmark), bookmark.Place
 	r.Counters["scan steps"]++
-	r.readInTurn(view, func() { step.Take(stored, from) }, read)
+	r.readInTurn(view, func() { step.Take(stored(), from) }, read)
+}
+
+// scannedIn returns a function that opens a scan's table, outside the core. One that began during a fold owes the spans' keys too.
+func (r *Replica) scannedIn(view disk.View, bookmark scan.Bookmark) func() table.Stored {
+	if !bookmark.Folding {
+		return func() table.Stored { return table.Stored{Space: disk.Space{Reader: view, Prefix: bookmark.Table}} }
+	}
+	checkpoint := r.regionalLog.CheckpointIn(view)
+	return func() table.Stored { return r.regional.ImageOf(checkpoint()).Stored }
 }
 
 // settleStep decides on the keys that a step has left, which may have been extended or marked since they were stored.

@@ -66,7 +66,7 @@ func (r *Replica) Mark(timeout time.Duration, done func(command.Response)) {
 
 // Freeze calls back, from a later event, with the table as of now or later.
 func (r *Replica) Freeze(ready func(*regional.Image)) {
-	r.exchange.Freeze(func(frozen transfer.Frozen) { ready(r.regional.ImageOf(frozen)) })
+	r.regionalLog.Freeze(func(frozen transfer.Frozen) { ready(r.regional.ImageOf(frozen)) })
 }
 
 // OpenTap is as in regional.Machine.

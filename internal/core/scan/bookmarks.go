@@ -16,6 +16,8 @@ type Bookmark struct {
 	Table []byte // the prefix of the rows that it is reading
 	Place string
 	User  string
+	// Folding means that spans lay over those rows when the scan began.
+	Folding bool
 
 	number, previous uint64
 }

@@ -83,6 +83,9 @@ func (s *Step) Take(stored table.Stored, from string) {
 				return false
 			}
 			s.budget--
+			if stored.Folds() {
+				s.cost += seekCost
+			}
 			s.examine(key, record)
 			return true
 		})

@@ -185,7 +185,7 @@ func (e *Exchange) onPage(page transfer.Page) {
 }
 
 func (e *Exchange) freezeTable(ready func(transfer.Frozen)) {
-	e.Freeze(func(machine transfer.Frozen) { ready(regional.ForCopy(machine)) })
+	e.freeze(func(machine transfer.Frozen) { ready(regional.ForCopy(machine)) })
 }
 
 func (e *Exchange) sendPage(to topology.NodeID, page transfer.Page) {

@@ -292,9 +292,9 @@ func (e *Exchange) tickFold() {
 	})
 }
 
-// Freeze is as in consensus.Group, but gives a checkpoint whose rows have all that the table shows.
+// freeze is as in consensus.Group, but gives a checkpoint whose rows have all that the table shows.
 // So it waits for any fold to end.
-func (e *Exchange) Freeze(ready func(transfer.Frozen)) {
+func (e *Exchange) freeze(ready func(transfer.Frozen)) {
 	if e.Machine.Folding() {
 		e.awaitingFold = append(e.awaitingFold, ready)
 		return
@@ -316,6 +316,6 @@ func (e *Exchange) resumeFreezes() {
 	waiting := e.awaitingFold
 	e.awaitingFold = nil
 	for _, ready := range waiting {
-		e.Freeze(ready)
+		e.freeze(ready)
 	}
 }

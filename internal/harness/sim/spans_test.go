@@ -4,6 +4,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,8 +16,8 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
-	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 const spanShards = 2
@@ -428,37 +429,58 @@ func TestAScanDuringAFoldMissesNoKey(t *testing.T) {
 	})
 }
 
-func TestABackupWaitsForAFold(t *testing.T) {
+// healIntoALongFold returns once ap shows all of the cut's writes, and its first shard has many of them to fold.
+func (s scene) healIntoALongFold() backlogs {
+	b := s.cutAndWrite()
+	for key := range 600 {
+		b.writers[us].gets(causal, "SET "+s.keyIn(0, fmt.Sprint("more", key))+" new", "OK")
+	}
+	b.heal()
+	showsAll := func(m *regional.Machine) bool { return m.Leapt()[us] >= b.writers[us].past.Vector[us] && m.Folding() }
+	s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, showsAll) })
+	return b
+}
+
+func TestABackupDuringAFoldHasTheSpansAndDoesNotWait(t *testing.T) {
 	stageWith(t, 1, withSpans, func(s scene) {
-		b := s.cutAndWrite()
-		b.heal()
-		s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, spanSwitched.reached) })
+		b := s.healIntoALongFold()
 		var frozen frozenShard
 		frozen.machine, _, _ = s.cast(ap)
 		s.freeze(&frozen, 0)
 		s.atOnceWhen("the shard is frozen", func() bool { return frozen.image != nil })
-		s.expect(!s.leaderIs(ap, 0, spanSwitched.reached), "the rows were frozen without the spans")
+		values := s.readAt(&frozen, 0, frozen.image.Visible)
+		s.expect(s.leaderIs(ap, 0, spanSwitched.reached), "the backup waited for the fold")
+		for name, want := range map[string]string{"count": "3", fmt.Sprint("news", us): "new", "deleted": ""} {
+			got := values[table.Place([]byte(b.lastKey(0, name)), "")]
+			s.expect(got == want, "the backup has %q for %s, and not %q", got, name, want)
+		}
 		frozen.release()
 		b.converge()
 	})
 }
 
-func TestScansThatGaveUpOnAFoldLeaveRoomForOthers(t *testing.T) {
+func TestAScanDuringAFoldDoesNotWait(t *testing.T) {
 	stageWith(t, 1, withSpans, func(s scene) {
-		b := s.cutAndWrite()
-		s.fillShard(us, 0, "more", 1500)
-		b.heal()
-		s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, spanSwitched.reached) })
+		b := s.healIntoALongFold()
 		leader, _, _ := s.cast(ap)
-		scan := func(timeout time.Duration) *command.Error {
-			request := parse(causal, "SCAN", "0")
-			request.Timeout = timeout
-			return leader.Call(&request).Error
+		scan := func() (keys []string) {
+			for cursor := ""; cursor != "0"; {
+				reply := replyOf(s.require(leader, parse(causal, "SCAN", cmp.Or(cursor, "0"), "COUNT", "100")))
+				if len(reply.Items) == 0 {
+					return nil // require has failed the run
+				}
+				cursor = reply.Items[0].Text
+				for _, key := range reply.Items[1].Items {
+					keys = append(keys, key.Text)
+				}
+			}
+			return keys
 		}
-		s.Together(100, func(int) { s.expect(scan(50*time.Millisecond) != nil, "a scan did not wait for the fold") })
-		failure := scan(5 * time.Second)
-		s.expect(failure == nil, "a patient scan got %v", failure)
+		during := scan()
+		s.expect(s.leaderIs(ap, 0, spanSwitched.reached), "the scan waited for the fold")
 		b.converge()
+		after := scan()
+		s.expect(len(after) > 600 && slices.Equal(during, after), "%d keys were listed during the fold, and %d after it", len(during), len(after))
 	})
 }
 
