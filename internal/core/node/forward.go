@@ -34,8 +34,6 @@ type forwarder struct {
 	// askedAt is, for each node, when it was first sent a request that nothing from it has followed.
 	askedAt map[topology.NodeID]time.Duration
 	serving int // requests that others have passed here
-	// reviewedAt is when pending was last searched for attempts to give up.
-	reviewedAt time.Duration
 }
 
 type forwarded struct {
@@ -280,13 +278,7 @@ func (n *Node) conclude(sent forwarded, declined bool, response command.Response
 }
 
 // tickForwards gives up on nodes that do not answer, and on attempts that an earlier one has made needless.
-// The more there are, the less often it looks, or looking would leave the core no time to take their answers.
 func (n *Node) tickForwards() {
-	const pauseForEach = 4 * time.Microsecond
-	if n.Clock.Since(n.forwarder.reviewedAt) < time.Duration(len(n.forwarder.pending))*pauseForEach {
-		return
-	}
-	n.forwarder.reviewedAt = n.Clock.Elapsed()
 	overdue := map[uint64]forwarded{}
 	for id, sent := range n.forwarder.pending {
 		if n.Clock.Elapsed() >= sent.call.Deadline || sent.call.Repeatable() && n.seemsLost(sent) || sent.call.LateAnswer != nil {
