@@ -505,3 +505,21 @@ func TestSeedsWithFaultsAimedAtSpans(t *testing.T) {
 		})
 	}
 }
+
+// eu copies from ap, whose rows lack most of what it shows.
+func TestACopyWaitsForItsSourcesFold(t *testing.T) {
+	stageWith(t, 1, withSpans, func(s scene) {
+		b := s.healIntoALongFold()
+		for _, machine := range s.in(ap) {
+			machine.DiskDelay = 50 * time.Millisecond // so that the fold outlasts eu's restart
+		}
+		s.restartOn(eu, emptyDisks)
+		s.atOnceWhen("eu asks for a copy", func() bool { return s.counter(eu, "table copies") >= spanShards })
+		s.expect(s.leaderIs(ap, 0, spanSwitched.reached), "the fold has ended, so this shows nothing")
+		s.Sleep(time.Second)
+		for _, machine := range s.in(ap) {
+			machine.DiskDelay = 0
+		}
+		b.converge()
+	})
+}
