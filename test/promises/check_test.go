@@ -204,10 +204,10 @@ func TestIdleSystemFails(t *testing.T) { // the passing side of this check takes
 	}
 }
 
-func TestOneDeadShardDoesNotHideAmongMany(t *testing.T) {
+func TestOneMissDoesNotHideAmongMany(t *testing.T) {
 	sound := strings.Repeat("probe/x C GET hot:1 =; ", 100)
 	for steps, want := range map[string]int{
-		sound + "probe/x C GET hot:2 = !NOQUORUM":                                  0,
+		sound + "probe/x C GET hot:2 = !NOQUORUM":                                  1,
 		sound + strings.Repeat("probe/x C GET hot:2 = !NOQUORUM; ", 3) + "wait":    1,
 		sound + strings.Repeat("home C GET value:1 = !NOQUORUM; ", 3) + "wait":     1,
 		sound + strings.Repeat("home E GET value:1 = !NOQUORUM; ", 3) + "wait":     1,
@@ -220,6 +220,12 @@ func TestOneDeadShardDoesNotHideAmongMany(t *testing.T) {
 		if found := Check(h); len(found) != want || want > 0 && !slices.Equal(broken(found...), []string{"P10", "P40"}) {
 			t.Errorf("%s: %v", steps[len(sound):], found)
 		}
+	}
+}
+
+func TestOneMissInACutFailsTheRun(t *testing.T) {
+	if found := Check(parse("alone us; " + strings.Repeat("a C GET value:1 =; ", 50) + "a C GET value:1 = !BEHIND; heal")); len(found) == 0 {
+		t.Error("the refusal passed")
 	}
 }
 

@@ -76,22 +76,20 @@ func (o *Op) owedBy(kind string) bool {
 	return o.Home && (o.Level == kind || o.Level == eventual && kind == causal)
 }
 
-// served checks that nodes which ran, and did not lag, answered what was owed: 95% of the probes, 95% of
-// the other clients that stayed in the region, and most of the probes of each shard.
+// served checks that nodes which ran, and did not lag, answered all that was owed: the probes, and the
+// other clients that stayed in the region.
 func (c *checker) served(f *Fault) {
-	all, bad := map[string]int{}, map[string][]*Op{}
+	var missed []*Op
+	owed, probes := 0, 0
 	for _, o := range c.Ops {
 		if !o.owedBy(f.Arg) || region(o.Node) != f.On || o.Call < f.From || o.Call+o.limit() > f.To || f.Keys != nil && !slices.Contains(f.Keys, o.key()) || c.excused(o) {
 			continue
 		}
-		groups := []string{"requests"}
-		if o.probe() != "" {
-			groups = []string{"probes", o.probe() + " probes of " + o.key()}
+		if owed++; o.probe() != "" {
+			probes++
 		}
-		for _, g := range groups {
-			if all[g]++; !o.ok() {
-				bad[g] = append(bad[g], o)
-			}
+		if c.unserved(o) {
+			missed = append(missed, o)
 		}
 	}
 	report := func(text string, ops ...*Op) {
@@ -103,16 +101,17 @@ func (c *checker) served(f *Fault) {
 	if f.Arg == bare {
 		longEnough = bareTimeout + timeout
 	}
-	if all["probes"] == 0 && c.Scenario != "" && f.To-f.From > longEnough && slices.ContainsFunc(c.Ops, func(o *Op) bool { return o.Call > f.To }) {
+	if probes == 0 && c.Scenario != "" && f.To-f.From > longEnough && slices.ContainsFunc(c.Ops, func(o *Op) bool { return o.Call > f.To }) {
 		c.fail("progress", "", fmt.Sprintf("no probe tested the %s service that %s owed, %.1f..%.1f", f.Arg, f.On, f.From.Seconds(), f.To.Seconds()))
 	}
-	for _, g := range slices.SortedFunc(maps.Keys(bad), func(a, b string) int { return len(a) - len(b) }) {
-		n := len(bad[g])
-		if strings.Contains(g, " of ") && n >= 3 && n*2 > all[g] || !strings.Contains(g, " of ") && n > 1 && n*20 > all[g] {
-			report(fmt.Sprintf("%d of %d %s %s failed", n, all[g], f.Arg, g), bad[g][0], bad[g][n-1])
-			return
-		}
+	if len(missed) > 0 {
+		report(fmt.Sprintf("%d of %d %s requests failed", len(missed), owed, f.Arg), slices.Compact([]*Op{missed[0], missed[len(missed)-1]})...)
 	}
+}
+
+// unserved leaves out a request during which the checker stood still, since the nodes on its machine then did too.
+func (c *checker) unserved(o *Op) bool {
+	return !o.ok() && !slices.ContainsFunc(c.Faults, func(f *Fault) bool { return f.Kind == "stall" && o.Ret > f.From && o.Call < f.To })
 }
 
 // excused: the request went to a node that had a fault of its own, or was never sent, as the client
@@ -150,14 +149,9 @@ func (c *checker) availability() {
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(groups)) {
-			all, stalled := groups[name], time.Duration(0)
-			bad := slices.DeleteFunc(slices.Clone(all), (*Op).ok)
-			for _, o := range bad {
-				if o.Level == causal {
-					stalled += o.Ret - o.Call
-				}
-			}
-			if len(bad) == len(all) || len(bad) >= 5 && len(bad)*10 > len(all) || stalled > max(2500*time.Millisecond, (f.To-f.From)/10) {
+			all := groups[name]
+			bad := slices.DeleteFunc(slices.Clone(all), func(o *Op) bool { return !c.unserved(o) })
+			if len(bad) > 0 || !slices.ContainsFunc(all, (*Op).ok) {
 				var ops []*Op
 				if len(bad) > 0 {
 					for _, id := range bad[0].After {

@@ -134,9 +134,9 @@ func (c *checker) checkAvailability() {
 	}
 	var stretches []stretch
 	owed, missed := map[stretch]int{}, map[stretch][]*attempt{}
-	sources := c.sources()
+	sources, failovers := c.sources(), c.failovers()
 	for _, a := range c.attempts {
-		during, isOwed := c.owed(a, sources[a.ID])
+		during, isOwed := c.owed(a, sources[a.ID], failovers)
 		if !isOwed {
 			continue
 		}
@@ -158,13 +158,33 @@ func (c *checker) checkAvailability() {
 	}
 }
 
+// failover is a fault, by its index, and a region in which it takes machines down.
+type failover struct {
+	fault  int
+	region string
+}
+
+func (c *checker) failovers() map[failover]bool {
+	found := map[failover]bool{}
+	for index, fault := range c.record.Faults {
+		for _, a := range c.attempts {
+			if fault.Down.Include(a.Operation) {
+				found[failover{index, a.Region}] = true
+			}
+		}
+	}
+	return found
+}
+
 // owed reports whether the store was bound to answer, and names the stretch of the run.
-func (c *checker) owed(a *attempt, sources []string) (during string, isOwed bool) {
+func (c *checker) owed(a *attempt, sources []string, failovers map[failover]bool) (during string, isOwed bool) {
+	local := !a.strong() && a.Fresh == 0 && !slices.ContainsFunc(sources, func(source string) bool { return source != a.Region })
 	var latest time.Duration
 	during = "before any fault"
 	for index := range c.record.Faults {
 		fault := &c.record.Faults[index]
-		if a.overlaps(began(*fault), fault.Start+fault.Grace) || a.overlaps(fault.End, settled(*fault)) {
+		inGrace := a.overlaps(began(*fault), fault.Start+fault.Grace) || a.overlaps(fault.End, settled(*fault))
+		if inGrace && (!local || failovers[failover{index, a.Region}]) {
 			return "", false
 		}
 		inForce := a.overlaps(fault.Start, fault.End)

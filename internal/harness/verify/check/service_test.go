@@ -22,6 +22,8 @@ func TestServiceDuringACut(t *testing.T) {
 		{"the minority refuses causal requests", Available, once("ann causal @ap GET x -> BEHIND")},
 		{"the majority refuses strong requests", Available, once("bob strong GET x -> NOQUORUM")},
 		{"within the grace", nothing, once("bob strong 1-2 bare GET x -> NOQUORUM")},
+		{"a client that stays has no grace", Available, once("bob causal 1-2 bare GET x -> NOQUORUM")},
+		{"nor at the heal", Available, once("bob causal 20-21 GET x -> OVERLOADED")},
 		{"a token crosses the cut", nothing, once("ann causal @us GET x -> BEHIND")},
 		{"a token goes from the majority to the minority", nothing, once("bob causal @ap GET x -> BEHIND")},
 		{"a token stays within the majority", Available, once("bob causal @eu GET x -> BEHIND")},
@@ -34,6 +36,14 @@ func TestServiceDuringACut(t *testing.T) {
 			record.Faults = []history.Fault{cut}
 			expect(t, record, example.breaks)
 		})
+	}
+}
+
+func TestAFailoverExcusesWeakerRequestsOnlyInItsRegion(t *testing.T) {
+	for region, breaks := range map[string]Promise{"ap": nothing, "eu": Available} {
+		record := script(t, "ann causal @ap SET x a -> OK\nbob causal @"+region+" 20-21 GET x -> NOQUORUM")
+		record.Faults = []history.Fault{{Start: 10 * time.Second, End: 19 * time.Second, Grace: 3 * time.Second, Down: history.Places{"ap"}}}
+		expect(t, record, breaks)
 	}
 }
 

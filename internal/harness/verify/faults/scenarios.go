@@ -118,12 +118,12 @@ func isolate(in *injector) {
 	in.network(history.Fault{Down: history.Places{leader}, Stranded: history.Places{leader}}, in.linger, "isolate", leader)
 }
 
-// cutOff follows the cut with a spell in which strong requests may be refused, while the backlog drains.
+// cutOff follows the cut with a spell in which that region's strong requests may be refused, while the backlog drains.
 func (in *injector) cutOff(region string, meanwhile func()) {
 	in.depth++
 	in.network(history.Fault{Stranded: history.Places{region}}, meanwhile, "cut", region)
 	in.depth--
-	in.spell(history.Fault{What: "the drain of " + region, Weakened: in.regions, Apart: history.Places{region}}, nothing, func() {
+	in.spell(history.Fault{What: "the drain of " + region, Weakened: history.Places{region}, Apart: history.Places{region}}, nothing, func() {
 		in.awaitReady(in.running())
 		in.await(in.running(), "caught up", behindBy(time.Second))
 	}, nothing)

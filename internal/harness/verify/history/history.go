@@ -167,9 +167,10 @@ type Fault struct {
 	// The fault is wholly in force from Start to End.
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
-	// Any request may fail from Began, when work on causing the fault began,
+	// A request may fail from Began, when work on causing the fault began,
 	// until Grace after Start; and from End until Grace after Mended, when
 	// work on ending it was done. Began and Mended may be left zero.
+	// One that needs only its own region has no such excuse, unless a machine there is Down.
 	Began  time.Duration `json:"began"`
 	Mended time.Duration `json:"mended"`
 	Grace  time.Duration `json:"grace"`
