@@ -93,7 +93,7 @@ func (r *Replica) replyTo(c *command.Command, record *table.Record) []byte {
 	for _, origin := range r.region.Others() {
 		r.followed.Streams[origin].Struck = r.agreed.AwaitsVetting(origin)
 	}
-	r.followed.Stale = !r.KeepsUp()
+	r.followed.Stale = !r.KeepsUp() || r.regionalLog.Leaderless(0) // with no leader, nothing tells it that it is behind
 	return evaluate.Follow(nil, record, c, &r.followed)
 }
 

@@ -84,6 +84,35 @@ func TestTheOracleLetsACursorStartAgainOnlyOnceARegionIsWrittenOff(t *testing.T)
 	})
 }
 
+// The struck machine feels well again once an empty neighbour answers it, but it has no leader and knows nothing of the recovery.
+func TestAStruckMachineWithNoLeaderStartsNoCursorAgain(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		f := s.subscribe()
+		keeper, emptied, struck := s.cast(ap)
+		s.visit(us).ask(causal, "XADD chat * text question")
+		s.settlesOn("XLEN chat", "1")
+		reconnect := s.isolate(struck)
+		s.cutPower(keeper, emptied)
+		restart(keeper, emptied)
+		s.Sleep(time.Second)
+		s.strike(struck)
+		s.Sleep(10 * time.Second)
+		s.visitAt(keeper).ask(causal, "XADD chat * text answer")
+		f.gets(keeper, "question answer")
+
+		heal := s.isolate(s.in(ap)...)
+		keeper.Crash()
+		emptied.ReplaceDisk(world.EmptyImage())
+		emptied.Start()
+		reconnect()
+		s.Sleep(time.Second)
+		response := s.raw(struck, eventual, "XFOLLOW", "chat", f.cursor)
+		s.expect(response.Error != nil, "the struck machine gave %q", response.Reply)
+		keeper.Start()
+		heal()
+	})
+}
+
 func TestAFollowerGetsNewEntriesThoughItsWholeEpochWasLost(t *testing.T) {
 	stageWith(t, 1, sized(3, 1), func(s scene) {
 		f, writer := s.subscribe(), s.visit(ap)
