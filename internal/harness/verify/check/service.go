@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/verify/history"
@@ -158,6 +159,9 @@ func (c *checker) checkAvailability() {
 	}
 }
 
+// awaitsExtension is in the refusal of a write to an expired key, which needs the other regions. That is known issue F1r.
+const awaitsExtension = "unless another region extended it"
+
 // failover is a fault, by its index, and a region in which it takes machines down.
 type failover struct {
 	fault  int
@@ -179,6 +183,7 @@ func (c *checker) failovers() map[failover]bool {
 // owed reports whether the store was bound to answer, and names the stretch of the run.
 func (c *checker) owed(a *attempt, sources []string, failovers map[failover]bool) (during string, isOwed bool) {
 	local := !a.strong() && a.Fresh == 0 && !slices.ContainsFunc(sources, func(source string) bool { return source != a.Region })
+	local = local && !strings.Contains(a.Error, awaitsExtension)
 	var latest time.Duration
 	during = "before any fault"
 	for index := range c.record.Faults {

@@ -1,0 +1,18 @@
+# K68: The checks forgave requests that were owed an answer
+
+**Found by** an independent reading of the checks against the promises (K68 and K72).
+
+| allowance | now |
+| --- | --- |
+| The standing check let 5% of the owed requests fail, and half of one shard's probes. | One fails the run, unless the checker itself stood still meanwhile. |
+| In a plain cut it let 10% of a session's requests fail. | Likewise. |
+| `verify` let any request fail within 3 s of any fault's start or end. | A weaker request that needs only its own region is owed throughout, unless a machine there is down (P10). |
+| `verify` let strong requests fail everywhere while a cut drained. | Only in the region that returns (P19). |
+
+**What that showed.** In `last-copy`, three writes to an expired key failed in the two sound regions. That is [F1r](../docs/known-issues.md#f1r), so `verify` names that refusal, and gives it the 3 s.
+
+**What stays.** No promise gives a time for a failover, so the checks keep their own: 3 s in `verify`, and 5 s for strong requests in the standing check.
+The 15 s of `TestBadDay` are those of P45. A reply may be 1.5 s late, because the client times it: on four saturated cores the latest was 1.25 s late.
+The audits that are off where disks are destroyed, and the missing scenarios (K69), were not worked on.
+
+**Tests.** `TestOneMissDoesNotHideAmongMany`, `TestOneMissInACutFailsTheRun`, `TestServiceDuringACut` and `TestAFailoverExcusesWeakerRequestsOnlyInItsRegion`.
