@@ -116,4 +116,3 @@ func (r *rejoin) notePage(now time.Duration) {
 func (g *Group) reaches(point raftlog.Point) bool {
 	return point.Index >= g.applied.Index && g.log.Holds(point) && !g.damage.lostState
 }
-
