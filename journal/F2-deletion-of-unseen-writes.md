@@ -32,3 +32,7 @@ A script of `TestReplies` and the simulator's reference model demanded the old r
 **A key made after a `DEL`.** An independent test of expiry found that an earlier, concurrent extension took it. The write that
 fills the key now clears the deadline in the name of the `DEL`. Doing so after a `DEL` that saw no deadline failed the property test:
 it brought back what had expired. `TestAKeyThatIsMadeAfterADeletionIgnoresAnEarlierExtension` covers it.
+
+An independent test of the core then reported the other case: a key's *first* deadline takes a key that was deleted and made again
+concurrently. That stays, since it is P24's rule: the `DEL` saw no deadline, and so takes none. Every reply is the same as if the `EXPIRE` had come
+last, and an `HSET` with no `DEL` goes in the same way. To let the `DEL` win would make endless whatever it had not seen, unless that origin had heard of the deadline.

@@ -24,7 +24,7 @@ import (
 //   - A mark carries the deadline that has lapsed. It loses a strong write's that the staged table lacks.
 //   - A write finds nothing of what a lost one had removed. It gains tombstones for as much of that as would outlive or
 //     hide it: the elements that a SET or DEL clears, whatever is of another type, and a value that is no number.
-//     It also clears a deadline that it found ended.
+//     It also gains them for whatever had expired, and clears a deadline that it found ended.
 //
 // The second queue begins where the source's stream is revealed. Whoever lacks an earlier record must get it from
 // another region, since these disks may be from before an earlier purge, and have it as it was before that.
@@ -85,12 +85,14 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 		delta.Parts[index].Cell = part.Cell.WithoutResetUnknownTo(record.Cell(part.Name), sent)
 		delta.Parts[index].Cell = delta.Parts[index].Cell.WithoutLapseUnknownTo(record.Cell(""))
 	}
-	obstacles := obstaclesTo(delta.Parts, write.stamp(), record)
+	deadline := record.Deadline()
+	expired := *r.data.logVersion >= version.Fourth && deadline.Pending() && deadline.At <= write.stamp()
+	obstacles := obstaclesTo(delta.Parts, write.stamp(), record, expired)
 	if len(obstacles) > 0 {
 		delta.Parts = mergeParts(delta.Parts, r.hiddenFrom(write, obstacles))
 	}
 	if *r.data.logVersion >= version.Fourth {
-		delta.Parts = mergeParts(delta.Parts, r.endedDeadline(write, delta.Parts, record.Deadline()))
+		delta.Parts = mergeParts(delta.Parts, r.endedDeadline(write, delta.Parts, deadline))
 	}
 	r.data.effort.Add(record)
 
@@ -116,8 +118,8 @@ func typeWritten(parts []cell.Part, stamp hlc.Timestamp) keytype.Type {
 }
 
 // obstaclesTo returns the live cells of a staged record that a write would have removed, or been refused for, had it
-// found them.
-func obstaclesTo(parts []cell.Part, stamp hlc.Timestamp, staged *table.Record) (obstacles []cell.Part) {
+// found them. That is all of them, if the record had expired.
+func obstaclesTo(parts []cell.Part, stamp hlc.Timestamp, staged *table.Record, expired bool) (obstacles []cell.Part) {
 	written := typeWritten(parts, stamp)
 	if written == keytype.None {
 		return nil
@@ -128,11 +130,11 @@ func obstaclesTo(parts []cell.Part, stamp hlc.Timestamp, staged *table.Record) (
 		}
 		return true
 	}
-	if written != keytype.Value {
+	if written != keytype.Value || expired {
 		add(cell.Part{Cell: staged.Cell("")})
 	}
 	for _, collection := range keytype.Collections {
-		if collection != written && staged.Live(collection) > 0 {
+		if (collection != written || expired) && staged.Live(collection) > 0 {
 			start, end := table.Names(collection)
 			staged.Scan(start, end, disk.Ascending, add)
 		}

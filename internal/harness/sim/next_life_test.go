@@ -229,6 +229,30 @@ func TestAPurgeGivesNoDeadKeysDeadlineToTheWriteThatReplacedIt(t *testing.T) {
 	})
 }
 
+func TestAPurgeBringsBackNothingThatHadExpired(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		keys := []string{"endless", "timed"}
+		for _, key := range keys {
+			s.visit(us).gets(strong, "HSET "+key+" role admin", "1")
+			s.visit(us).gets(strong, "EXPIRE "+key+" 3", "1")
+		}
+		s.visit(us).gets(strong, "SET n 100 EX 3", "OK")
+		heal := s.loseWithAP(true, func() {
+			far := s.visit(ap)
+			refills := []string{"HSET endless user bob", "HSET timed user bob", "INCR n"}
+			s.Together(len(refills), func(index int) { s.visit(ap).gets(strong, refills[index], "1") })
+			s.Sleep(10 * time.Millisecond)
+			for _, key := range keys {
+				far.gets(causal, "HSET "+key+" theme dark", "1")
+			}
+			far.gets(causal, "EXPIRE timed 3600", "1")
+			far.gets(causal, "INCR n", "2")
+		})
+		heal()
+		s.staysAs("HKEYS endless", "[theme]", "HKEYS timed", "[theme]", "GET n", "1")
+	})
+}
+
 func TestAnIsolatedNodeShowsNoKeyThatIsOverdue(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		_, follower, _ := s.cast(us)
