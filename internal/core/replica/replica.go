@@ -132,6 +132,7 @@ type Replica struct {
 
 	confirmations confirmations
 	secondCopy    secondCopy
+	abstainsUntil hlc.Vector // see SettleOrAbstain
 	prober        prober
 	pinsSweptAt   time.Duration
 
@@ -328,7 +329,7 @@ func (r *Replica) congested(c *Call) bool {
 
 // Serving reports whether the region's copy here may be used at all.
 func (r *Replica) Serving() bool {
-	return r.regionalLog.CaughtUp() && r.regional.Serving() && !r.mayHaveOnlyCopy()
+	return r.regionalLog.CaughtUp() && r.regional.Serving() && !r.mayHaveOnlyCopy() && !r.abstains()
 }
 
 // fit reports whether this replica would see a command of its own applied promptly.
@@ -448,6 +449,7 @@ func (r *Replica) Tick() {
 	r.poll()
 	r.exchange.Tick()
 	r.noteSecondCopy()
+	r.endAbstention()
 	r.Frontier.NoteFlowing(r.shard, r.exchange.Flowing())
 	r.Frontier.NoteEnds(r.shard, r.exchange.Ends())
 	r.watchStreams()

@@ -27,6 +27,30 @@ func (r *Replica) Settle(past hlc.Vector, timeout time.Duration, done func(comma
 	r.settle(c, past, func() { r.tellVisible(c) })
 }
 
+// SettleOrAbstain answers once this replica will never again serve without every write within past, which its region must already show.
+// One that is outside its log may stay so for long, as a newcomer does whose move waits, so it promises instead to serve nothing until it
+// shows them. The promise need not outlast the replica: any later one catches up with a leader first.
+func (r *Replica) SettleOrAbstain(past hlc.Vector, timeout time.Duration, done func(command.Response)) {
+	if r.regionalLog.CaughtUp() {
+		r.Settle(past, timeout, done)
+		return
+	}
+	r.abstainsUntil = r.abstainsUntil.Join(past)
+	r.regional.RevokeView()
+	done(command.Response{})
+}
+
+func (r *Replica) abstains() bool {
+	return r.abstainsUntil != hlc.Vector{} && !r.regional.Passed(r.abstainsUntil)
+}
+
+// endAbstention leaves a replica that has kept its promise just like one that has settled.
+func (r *Replica) endAbstention() {
+	if r.Serving() {
+		r.abstainsUntil = hlc.Vector{}
+	}
+}
+
 // Trimmed is Settle, but also waits until this region's streams have let go of every write within past.
 // A region that recovers after that does not serve until it shows them.
 func (r *Replica) Trimmed(past hlc.Vector, timeout time.Duration, done func(command.Response)) {

@@ -9,7 +9,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/replica"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -89,10 +88,14 @@ func (s scene) settled(machine *world.Machine, past hlc.Vector) bool {
 	return s.survey(machine, func(held *replica.Replica, done func(command.Response)) { held.Settle(past, 3*time.Second, done) }).Error == nil
 }
 
-// A restore asks this of every running node that believes it holds the shard, and ends only when all have answered.
+// confirms asks what a restore asks of every running node that believes it holds the shard.
+func (s scene) confirms(machine *world.Machine, past hlc.Vector) bool {
+	return s.survey(machine, func(held *replica.Replica, done func(command.Response)) {
+		held.SettleOrAbstain(past, 3*time.Second, done)
+	}).Error == nil
+}
+
 func TestANewcomerWhoseMoveWaitsConfirmsARestore(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A66", "cannot confirm")
 	stageWith(t, 1, sized(4, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		holders := s.roster(0, us)
@@ -105,9 +108,42 @@ func TestANewcomerWhoseMoveWaitsConfirmsARestore(t *testing.T) {
 		s.must(s.in(eu)[0], command.Eventual, nil, "SET", "k", "v")
 		written := s.mark(s.in(eu)[0])
 		s.expect(s.settled(stayer, written), "the write never arrived")
-		s.expect(s.settled(newcomer, written), "%v cannot confirm a restore while %v is away", newcomer, away)
+		s.expect(s.confirms(newcomer, written), "%v cannot confirm a restore while %v is away", newcomer, away)
+		s.visitAt(newcomer).gets(eventual, "GET k", "v")
 		restart(away)
 		s.awaitMove()
+	})
+}
+
+// The replica has restarted. All that would let it catch up is already on its way, and is from before the restored key.
+func TestAReplicaThatConfirmedARestoreFromOutsideItsLogDeniesNoKey(t *testing.T) {
+	stage(t, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, _, late := s.cast(us)
+		caughtUp := func() (has bool) {
+			late.Visit(func(n *node.Node) { has = n.Replica(0).Logs()[0].CaughtUp() })
+			return has
+		}
+		s.Network.LinkLag = func(_, to *world.Machine) time.Duration {
+			if to == late {
+				return 200 * time.Millisecond
+			}
+			return 0
+		}
+		restart(late)
+		restored := ""
+		s.Go(func() {
+			for index, writer := 0, s.visitAt(leader); !caughtUp(); index++ {
+				key := fmt.Sprint("k", index)
+				if writer.gets(causal, "SET "+key+" v", "OK"); !caughtUp() && s.confirms(late, writer.past.Vector) {
+					restored = key
+				}
+				s.Sleep(20 * time.Millisecond)
+			}
+		})
+		s.atOnceWhen("it has caught up", caughtUp)
+		s.visitAt(late).gets(eventual, "GET "+restored, "v")
+		s.Network.LinkLag = nil
 	})
 }
 

@@ -271,7 +271,7 @@ func (c *Cluster) settleNode(ctx context.Context, id topology.NodeID, address st
 		return err
 	}
 	for _, shard := range layout.Held(id) {
-		if _, err := c.send(ctx, address, service.Settle, service.Message{Shard: shard, Vector: past}); err != nil {
+		if _, err := c.send(ctx, address, service.Settle, service.Message{Shard: shard, Vector: past, MayAbstain: true}); err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}

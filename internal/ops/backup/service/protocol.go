@@ -48,6 +48,8 @@ type Message struct {
 	// Enough has a time only for a region that is left out. If the shard has been released there, a step waits for that
 	// much of the region's stream, or for what has arrived, and not for all that Vector names.
 	Enough hlc.Vector
+	// MayAbstain makes a Settle as in replica.SettleOrAbstain.
+	MayAbstain bool
 }
 
 // Encode returns the message as one word of a command, or as a reply.
@@ -61,15 +63,16 @@ func (m Message) Encode() string {
 	w.String(m.Cluster)
 	w.Stamp(m.Until)
 	w.Vector(m.Enough)
+	w.Bool(m.MayAbstain)
 	return string(w.Bytes)
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}}
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false}
 	if r.More() { // earlier releases send no more, and ignore the rest
-		m.Until, m.Enough = r.Stamp(), r.Vector()
+		m.Until, m.Enough, m.MayAbstain = r.Stamp(), r.Vector(), r.Bool()
 	}
 	return m, r.Err()
 }

@@ -170,6 +170,9 @@ func (s *Service) settle(ctx context.Context, request Message) (hlc.Vector, erro
 	if err != nil {
 		return past, err
 	}
+	if request.MayAbstain {
+		return s.awaitPast(ctx, request.Shard, past, (*replica.Replica).SettleOrAbstain)
+	}
 	return s.awaitPast(ctx, request.Shard, past, (*replica.Replica).Settle)
 }
 
