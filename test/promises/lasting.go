@@ -65,7 +65,7 @@ func (r *run) loneVoter() {
 	r.cutOffInTurn()
 }
 
-// cutOffInTurn is a round of loneVoter in which the two still hear each other. The second leads, so the first keeps its vote.
+// cutOffInTurn is a round of loneVoter in which the two still hear each other. The second leads, and so never misses the first.
 func (r *run) cutOffInTurn() {
 	reg, key := one(r.rng, regions), one(r.rng, r.keysOf("hot"))
 	h := r.holders(key, reg)
@@ -84,12 +84,7 @@ func (r *run) cutOffInTurn() {
 		lose(h[0])
 		r.sleep(remedy + grace)
 		lose(h[1])
-		r.sleep(remedy)
-		begun := r.now()
-		r.sleep(4 * second)
-		r.owed(begun, strong, "visitors", "P86")
-		host := regions[(slices.Index(regions, reg)+2)%3] // whose visitors carry the faulty region's tokens
-		r.expect("K85", "P86", begun, reg+" "+strong, reg+" visitors", host+" visitors")
+		r.regain(remedy, strong, "visitors", "P86")
 		r.owe(4*second, append(both(others(reg)[0], others(reg)[1]), "P86")...)
 	})
 }

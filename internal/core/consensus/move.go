@@ -114,7 +114,7 @@ func (g *Group) allows(j join) bool {
 		return false
 	}
 	if old == newcomer {
-		return true // a restart
+		return !recovery.IsVacant(j.old) || !g.longTethered(newcomer) // a restart, or a return
 	}
 	// Each voter beside a vacant slot believes that it is in every quorum. If one's vote could move, the group
 	// could go on with either the leaver or the newcomer, and the other would still believe it. So the slot is filled first.
@@ -151,7 +151,7 @@ func (g *Group) moveWaitsFor() (absent []topology.NodeID) {
 		return nil
 	}
 	for _, machine := range g.config.Roster[:g.config.Seats] {
-		if !g.Peers.Alive(machine) || g.Peers.Hung(machine) {
+		if !g.Peers.Alive(machine) || g.Peers.Hung(machine) || g.longTethered(machine) {
 			absent = append(absent, machine)
 		}
 	}

@@ -85,6 +85,7 @@ func (p *knowledge) tick(complaint string) {
 	p.noteLinks()
 	p.noteSilent()
 	p.noteIsolation()
+	p.noteTethered()
 	if !slices.ContainsFunc(p.neighbours, func(id topology.NodeID) bool { return p.all[id].pingEvery == regionalPing }) {
 		p.vitals.promptAt = now // there is nobody to be slower than
 	}

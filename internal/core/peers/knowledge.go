@@ -62,7 +62,9 @@ type peer struct {
 	abroad     bool
 	hung       bool
 	hungAt     time.Duration // when it first said so
-	wall, time bounds        // of its wall clock, and of the cluster's time if it is sure of that
+	tethered   bool
+	tetheredAt time.Duration
+	wall, time bounds // of its wall clock, and of the cluster's time if it is sure of that
 	roundTrip  time.Duration
 	diskDelay  time.Duration
 

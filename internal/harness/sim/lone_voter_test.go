@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 )
@@ -82,21 +81,25 @@ func TestALoneVoterRefusesOnlyWeakerWritesToItsShard(t *testing.T) {
 	})
 }
 
-// stageCutOffInTurn severs two of a shard's machines from all others, 20 s apart. They still hear each other. So if the
-// second leads, the first keeps its vote, and the shard loses both at one moment.
+// stageCutOffInTurn cuts two of a shard's machines from all others, 20 s apart. They still hear each other, so in
+// between the leader hears the first if it is the second, or if frames can go round by that.
 func stageCutOffInTurn(t *testing.T, script func(lonely)) {
-	for place := range 3 { // of the leader
+	for variant := range 6 {
 		stageWith(t, 1, sized(5, 1), func(s scene) {
+			place, cut := variant%3, s.Network.Sever // the place is the leader's
+			if variant >= 3 {
+				cut = s.Network.Separate
+			}
 			s.Sleep(4 * time.Second)
 			roster := s.shuffled(s.roster(loneShard, us))
 			_, leader := s.leaders(roster[0], loneShard)
 			at := slices.Index(roster, leader)
 			roster[at], roster[place] = roster[place], leader
 			l := lonely{scene: s, first: roster[0], second: roster[1], last: roster[2], key: s.keyIn(loneShard, "k")}
-			defer s.Network.Sever(roster[:1], s.except(roster[:2]))()
+			defer cut(roster[:1], s.except(roster[:2]))()
 			s.Sleep(20 * time.Second)
 			s.visitAt(l.last).gets(causal, "SET "+l.key+" paired", "OK")
-			defer s.Network.Sever(roster[1:2], s.except(roster[:2]))()
+			defer cut(roster[1:2], s.except(roster[:2]))()
 			s.Sleep(15 * time.Second)
 			script(l)
 		})
@@ -104,8 +107,6 @@ func stageCutOffInTurn(t *testing.T, script func(lonely)) {
 }
 
 func TestTheLastMachineGoesOnAfterTwoAreCutOffInTurn(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "K85", owedRefusal)
 	stageCutOffInTurn(t, func(l lonely) {
 		shopper := l.visit(eu)
 		shopper.gets(strong, "SET "+l.key+" alone", "OK")
