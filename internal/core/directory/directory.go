@@ -207,6 +207,13 @@ func (d *Directory) holdsBack(from topology.NodeID, theirs *topology.Map, said b
 	return now-r.firstSeenAt < rivalPatience || r.alien || len(abandoned) > 0
 }
 
+// Take adopts a map that did not come in a frame, unless this node's has since gone another way.
+func (d *Directory) Take(later *topology.Map) {
+	if later.Knows(d.layout) && sameMachines(later, d.layout) {
+		d.adopt(decode(later.Encode(), d.layout))
+	}
+}
+
 // Estranged returns a peer whose map has the higher number but can never be taken here, or Nobody.
 func (d *Directory) Estranged() topology.NodeID {
 	if r := &d.rival; r.alien && r.version > d.layout.Version && d.Clock.Since(r.seenAt) < rivalPatience {

@@ -26,6 +26,12 @@ func (n *Node) ChangeMap(change placement.Change, done func(error)) {
 	n.shared.directory.Change(change, done)
 }
 
+// TakeMap takes a later map that the host has found, and has judged as it would at a start.
+func (n *Node) TakeMap(later *topology.Map) {
+	n.checkOwns(directory.Shard)
+	n.shared.directory.Take(later)
+}
+
 // Release has the other regions go on without a shard's stream from one, until that has passed the present time.
 func (n *Node) Release(shard topology.ShardID, region hlc.Region, done func(error)) {
 	at := max(n.Clock.Now(), n.Frontier.WantedOf(region)+1)

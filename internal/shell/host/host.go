@@ -107,6 +107,7 @@ type host struct {
 	layout      atomic.Pointer[topology.Map]
 	self        topology.NodeID
 	removal     removal
+	unlisted    chan config.Node // a caller that the map lacks
 	tokens      *token.Signer
 
 	guard     access.Guard
@@ -163,6 +164,7 @@ func Run(ctx context.Context, options Options) error {
 	h := &host{Options: options, addresses: addresses, loop: newLoop(reactor.New(), options.Surroundings.Skew), failed: make(chan error, 1)}
 	h.computer = hostid.Local()
 	h.coreStarted = make(chan struct{})
+	h.unlisted = make(chan config.Node, 1)
 	if err := h.countCores(); err != nil {
 		return err
 	}
@@ -246,6 +248,7 @@ func (h *host) live(ctx context.Context) error {
 	go h.watchForHang(ctx)
 	go h.watchMemento(ctx)
 	go h.saveAddresses(ctx)
+	go h.watchForSuccessors(ctx)
 	h.Logger.Info("serving", "clients", h.addresses.Client, "peers", h.addresses.Peer, "cluster", cluster.ID, "lanes", len(h.lanes))
 	h.Listening()
 	go keepThreadsForReaders(h.state)

@@ -55,7 +55,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 	}
 	h.endpoint = transport.New(peers, transport.Config{
 		Name: h.Name, Host: h.computer, Dial: h.dialPeers(), Keyring: h.keyring, Answer: h.answer, Removed: h.noteRemoved,
-		Logger: h.Logger, Strangers: h.descriptors.peerStrangers,
+		Unlisted: h.noteUnlisted, Logger: h.Logger, Strangers: h.descriptors.peerStrangers,
 	})
 	if h.Identity == nil && stored == nil {
 		const reason = admin.NotFounded + "; for a new cluster, start every node and run `tidemark init` once; for a new machine, run `tidemark add`; " +

@@ -240,7 +240,7 @@ func (k *Keeper) CheckAgainstPeers(ctx context.Context, dial transport.DialFunc)
 	}
 	offered := latest(withoutRemoved(answers), own.ID)
 	found := offered.identity
-	if found == nil || k.check(found) != nil || len(found.Map.Shards) != len(own.Map.Shards) || !found.Map.Knows(own.Map) {
+	if found == nil || !k.mayFollow(found) {
 		return nil
 	}
 	if !k.mayTake(ctx, dial, offered, answers[:1]) {
@@ -249,6 +249,12 @@ func (k *Keeper) CheckAgainstPeers(ctx context.Context, dial transport.DialFunc)
 	// A full disk must not stop the start. Mirror saves the map once the stores are open, and SaveFloor guards what cannot wait.
 	_ = k.Follow(found.Map)
 	return nil
+}
+
+// mayFollow reports whether another node's map could come after this one's, in one history.
+func (k *Keeper) mayFollow(found *Identity) bool {
+	own := k.Current().Map
+	return k.check(found) == nil && len(found.Map.Shards) == len(own.Shards) && found.Map.Knows(own)
 }
 
 // Found makes a new cluster of the configured nodes, all of which must be

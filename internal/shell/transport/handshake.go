@@ -38,6 +38,8 @@ type hello struct {
 	Question json.RawMessage `json:"question,omitempty"`
 	From     string          `json:"from,omitempty"`
 	Cluster  string          `json:"cluster,omitempty"`
+	// Address is where the caller listens, for a node whose map is from before the caller was added.
+	Address string `json:"address,omitempty"`
 	// Connection says which of the caller's this is. Before the third version it has only one.
 	Connection peers.Connection `json:"connection,omitempty"`
 	// Versions is those that the caller can run.

@@ -172,6 +172,9 @@ func (e *Endpoint) recognize(connection net.Conn, greeting hello) (topology.Node
 	}
 	from := joined.layout.Find(greeting.From)
 	if from == topology.Nobody {
+		if e.config.Unlisted != nil && greeting.Address != "" {
+			e.config.Unlisted(greeting.From, greeting.Address)
+		}
 		return from, fmt.Errorf("its cluster has no node called %q", greeting.From)
 	}
 	if err := e.checkNotRemoved(greeting.From); err != nil {

@@ -42,7 +42,9 @@ type Config struct {
 	Answer func(asker certificate.Holder, question json.RawMessage) (json.RawMessage, error)
 	// Removed, unless nil, is called when a peer refuses this node because its map, of that version, has it removed.
 	Removed func(peer topology.NodeID, mapVersion uint64)
-	Logger  *slog.Logger
+	// Unlisted, unless nil, is called when a node of this cluster is refused because the map lacks it. It must not block.
+	Unlisted func(name, address string)
+	Logger   *slog.Logger
 	// Strangers bounds the handshakes under way. The default is MostStrangers.
 	Strangers int
 	// CallerTimeout bounds each caller's handshake. The default is handshakeTimeout.
@@ -170,6 +172,9 @@ func (e *Endpoint) connect(ctx context.Context, to topology.NodeID, over peers.C
 	peer := joined.layout.Nodes[to]
 	greeting := hello{To: peer.Name, From: e.config.Name, Cluster: joined.cluster, Process: e.process, Versions: runsIn(joined), Host: e.config.Host}
 	greeting.Connection = over
+	if self := joined.layout.Find(e.config.Name); self != topology.Nobody {
+		greeting.Address = joined.layout.Nodes[self].PeerAddress
+	}
 	connection, reply, err := greet(ctx, e.config.Dial, peer.PeerAddress, greeting)
 	if err == nil {
 		e.noteAnswerer(to, reply.Process)

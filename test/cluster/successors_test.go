@@ -1,0 +1,33 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestARegionThatMissedTheReplacementOfAllOtherMachinesRejoins(t *testing.T) {
+	t.Parallel()
+	inAP := func(name string) bool { return strings.HasPrefix(name, "ap") }
+	late := []string{"ap-1", "ap-2", "ap-3"}
+	replaced, successors := slices.DeleteFunc(numbered(1, 2, 3), inAP), slices.DeleteFunc(numbered(4, 5, 6), inAP)
+	m := foundSome(t, "shards = 1", numbered(1, 2, 3), successors)
+	await(t, m.clients["ap-1"], "STRONG - SET k old", "OK")
+	m.stop(late...)
+	m.start(successors...)
+	for index, name := range replaced {
+		succeeds(t, "replace", "--config", m.config, name, successors[index])
+		m.stop(name)
+	}
+	await(t, m.clients["us-4"], "STRONG - SET k new", "OK")
+
+	whole, err := os.ReadFile(m.config)
+	must(t, err)
+	old, _, _ := strings.Cut(string(whole), fmt.Sprintf("[[nodes]]\nname = %q", successors[0]))
+	must(t, os.WriteFile(m.config, []byte(old), 0o644))
+	m.start(late...)
+	await(t, m.clients["ap-1"], "STRONG - GET k", "new")
+	awaitStatus(t, "--addr", m.clients["us-4"], healthy)
+}
