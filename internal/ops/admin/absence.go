@@ -12,6 +12,9 @@ import (
 // NotFounded begins what a node tells its clients until it belongs to a cluster.
 const NotFounded = "this node is empty and has not found its cluster"
 
+// KeptOutBy may follow that, with the names of some machines.
+const KeptOutBy = "; it is kept out by the earlier shard maps of "
+
 // Refusal is a node's error reply.
 type Refusal string
 
@@ -37,6 +40,11 @@ func (o *Overview) findAbsences() {
 		case answer.Report != nil:
 		case answer.unfounded():
 			unfounded = append(unfounded, answer.Name)
+			if _, objectors, found := strings.Cut(answer.Error, KeptOutBy); found {
+				o.addProblem(fmt.Sprintf("%s does not take the latest shard map, which does without machines that hold shards by the maps of %s.", answer.Name, objectors),
+					"Start the machines that are down. If that is not enough, the two maps are of different histories: stop the machines that were "+
+						"removed, and those on disks that were given up, until it has joined.")
+			}
 		case answer.onAClone():
 			o.addProblem(answer.Name+" cannot join: "+answer.Error, "It joins by itself once that is done.")
 		case answer.turnedAway():

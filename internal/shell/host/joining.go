@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"time"
 
@@ -145,6 +146,8 @@ func (h *host) apologizeDuring(patience time.Duration, reason string, step func(
 func (h *host) apology(reason string) []byte {
 	if obstacle := h.keeper.Obstacle(); obstacle != nil {
 		reason = "this node stays out of its cluster: " + obstacle.Error()
+	} else if objectors := h.keeper.Objectors(); len(objectors) > 0 && h.keeper.Current() == nil {
+		reason += admin.KeptOutBy + strings.Join(objectors, ", ")
 	}
 	return resp.AppendError(nil, string(command.NoQuorum), reason)
 }

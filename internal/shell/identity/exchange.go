@@ -42,6 +42,7 @@ type Keeper struct {
 
 	savedFloor atomic.Uint32 // can be read while the disk hangs
 	clones     atomic.Pointer[hostid.Clones]
+	objectors  atomic.Pointer[[]string]
 
 	mutex   sync.Mutex
 	current *Identity

@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/shell/transport"
@@ -180,9 +179,27 @@ func offerMapsBesideARemovedMachine(t *testing.T) {
 // One region has stayed up, and the other two have lost every disk but one, which has missed the replacement of two machines.
 func TestOneOldMapKeepsNoEmptyNodeFromARegionsMap(t *testing.T) { joinBesideOldMaps(t, 1) }
 
-func TestTwoOldMapsKeepNoEmptyNodeFromARegionsMap(t *testing.T) {
-	known.Bug(t, "A54", "the empty node did not join")
-	joinBesideOldMaps(t, 2)
+func TestTwoOldMapsKeepNoEmptyNodeFromARegionsMap(t *testing.T) { joinBesideOldMaps(t, 2) }
+
+// The cluster has gone back and recovered, and one region has since returned with the map that was given up.
+func TestTwoMapsOfALaterRecoveryKeepAnEmptyNodeFromARegionsMap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		settings, keepers, dial := startInMemory(t, nil, "us-1", "us-2", "us-3", "eu-1", "eu-2", "eu-3", "eu-4", "eu-5", "ap-1", "ap-2", "ap-3")
+		founded := New(settings.NewMap())
+		give(later(founded, func(layout *topology.Map) { layout.Recoveries = []uint64{7} }), keepers[9:])
+		give(later(later(founded, rotate), func(layout *topology.Map) {
+			layout.Nodes[3].State, layout.Nodes[4].State = topology.Removed, topology.Removed
+			for index := range layout.Shards {
+				layout.Shards[index].Rosters[1] = []topology.NodeID{5, 6, 7}
+			}
+		}), keepers[:3])
+		empty := keepers[5]
+		ctx, cancel := context.WithTimeout(t.Context(), 5*pollInterval/2)
+		defer cancel()
+		if empty.Await(ctx, dial); empty.Current() != nil || !slices.Equal(empty.Objectors(), []string{"ap-2", "ap-3"}) {
+			t.Errorf("the empty node has %+v, and blames %v", empty.Current(), empty.Objectors())
+		}
+	})
 }
 
 func joinBesideOldMaps(t *testing.T, old int) {

@@ -46,7 +46,7 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 	}
 	backing := layout.Backing(func(id topology.NodeID) bool { return hasIt[layout.Name(id)] })
 	// An objection counts even if it is slow to come.
-	if unsure && !backing.Seconded && (slices.ContainsFunc(survey(ctx, dial, others), abandoned) || ctx.Err() != nil) {
+	if unsure && !backing.Seconded && (k.noteObjectors(survey(ctx, dial, others), abandoned) > 0 || ctx.Err() != nil) {
 		return false
 	}
 	refuses := func(other answer) bool {
@@ -55,9 +55,34 @@ func (k *Keeper) mayTake(ctx context.Context, dial transport.DialFunc, offered a
 	if !slices.ContainsFunc(earlier, refuses) {
 		return true
 	}
-	// An empty node has no history of its own to defend, and one machine that has long been away must not keep it from a region's map.
-	against := slices.DeleteFunc(answers, func(other answer) bool { return !refuses(other) })
-	return k.Current() == nil && slices.Contains(backing.Common[:], true) && len(against) == 1
+	objectors := k.noteObjectors(answers, refuses)
+	if k.Current() != nil || !slices.Contains(backing.Common[:], true) || objectors == 0 {
+		return false
+	}
+	// An empty node has no history of its own to defend, and old disks must not keep it from a region's map. It takes two
+	// whose history has gone another way. Any others that have served since are still asked by each log that starts again.
+	rivals := slices.DeleteFunc(answers, func(other answer) bool { return !refuses(other) || layout.Knows(other.identity.Map) })
+	return len(rivals) < 2
+}
+
+// noteObjectors returns how many of the answers object to a map.
+func (k *Keeper) noteObjectors(answers []answer, objects func(answer) bool) int {
+	var names []string
+	for _, other := range answers {
+		if objects(other) {
+			names = append(names, other.name)
+		}
+	}
+	k.objectors.Store(&names)
+	return len(names)
+}
+
+// Objectors names the machines whose earlier maps last kept Await from taking the latest.
+func (k *Keeper) Objectors() []string {
+	if names := k.objectors.Load(); names != nil {
+		return *names
+	}
+	return nil
 }
 
 // withoutRemoved drops the answers of the nodes that the others call removed at least as often as not. A
