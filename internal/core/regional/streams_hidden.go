@@ -2,12 +2,14 @@ package regional
 
 import (
 	"bytes"
-	"hash/crc32"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
 	"github.com/quayside/tidemark/internal/storage/backlog"
+	"github.com/quayside/tidemark/internal/storage/bloom"
 )
 
 // eachHidden visits, in order, the keys of an origin's writes that frontier would reveal, until visit returns false.
@@ -50,20 +52,37 @@ func (s *streams) hidesNoWriteTo(key []byte, past hlc.Vector) bool {
 
 // hiddenIndex lists by key those of a stream's hidden writes that MayHide may be asked about. It is no part of the
 // replicated state, and only saves reading. A queue never changes a record, so what it says of one stays true.
+//
+// A quick pass lists the writes that could matter. A slower one, which may read another table for each, sifts out those that do.
 type hiddenIndex struct {
 	queue *backlog.Queue
 	// It has looked at every write after from, and up to through.
 	from, through hlc.Timestamp
-	// stamps is by a checksum of the key, so that long keys take no more room. Keys that share one only cost a read.
-	stamps map[uint32][]hlc.Timestamp
-	listed int
+	// These are by a hash of the key, so that long keys take no more room. Keys that share one only cost a read.
+	unsifted, kept map[uint64][]hlc.Timestamp
+	order          []listedWrite // of the unsifted
+	keptCount      int
+	// surplus has the keys of the writes that matter, and for which kept had no room.
+	surplus bloom.Filter
+	// lastThatMatters is the latest write that the sifting has not dropped.
+	lastThatMatters hlc.Timestamp
+	// full means that the quick pass waits until all is sifted, so that the two do not take turns at the disk.
+	full bool
+}
+
+type listedWrite struct {
+	hash  uint64
+	stamp hlc.Timestamp
 }
 
 const (
-	// mostListed bounds an index. A full one goes no further until all that it has looked at is revealed.
+	// mostListed bounds each of an index's lists.
 	mostListed = 1 << 16
-	// mostExamined bounds the hidden writes that one call reads of a stream.
-	mostExamined = 1024
+	// mostExamined bounds the hidden writes that one call reads of a stream, and mostIndexedBytes their size in either pass.
+	mostExamined     = 1024
+	mostIndexedBytes = 64 << 10
+	// mostSifted bounds those about which one call of SiftHidden asks.
+	mostSifted = 64
 )
 
 // hiddenIn returns the index of an origin's stream, which is begun again if it says nothing of the first hidden write.
@@ -78,36 +97,93 @@ func (s *streams) hiddenIn(origin hlc.Region) *hiddenIndex {
 // IndexHidden reads a few more of the hidden writes up to a time in each stream, and lists those that could matter to MayHide.
 // CouldMatter must always give the same answer for a write. With zero times it frees the indexes.
 func (s *streams) IndexHidden(through hlc.Vector, couldMatter func(cell.Delta) bool) {
-	const mostReadBytes = 64 << 10
 	for _, origin := range s.region.Others() {
 		if through[origin] == 0 {
 			s.hidden[origin] = hiddenIndex{}
 			continue
 		}
 		index, examined, readBytes := s.hiddenIn(origin), 0, 0
-		if index.through >= min(through[origin], index.queue.Last()) || index.queue.Fetching(index.through, mostReadBytes) {
+		if !index.lists(through[origin]) || index.queue.Fetching(index.through, mostIndexedBytes) {
 			continue
 		}
 		index.queue.Read(index.through, func(stamp hlc.Timestamp, record []byte) bool {
-			if index.listed == mostListed {
-				return false
-			}
 			var written cell.Delta
 			if written.Decode(wire.NewReader(cellsIn(record))); couldMatter(written) {
 				index.list(written.Key, stamp)
 			}
 			index.through, examined, readBytes = stamp, examined+1, readBytes+len(record)
-			return stamp < through[origin] && examined < mostExamined && readBytes < mostReadBytes
+			return index.lists(through[origin]) && examined < mostExamined && readBytes < mostIndexedBytes
 		})
 	}
 }
 
+// lists reports whether the quick pass has work to do.
+func (h *hiddenIndex) lists(through hlc.Timestamp) bool {
+	return !h.full && h.through < min(through, h.queue.Last())
+}
+
 func (h *hiddenIndex) list(key []byte, stamp hlc.Timestamp) {
-	if h.stamps == nil {
-		h.stamps = map[uint32][]hlc.Timestamp{}
+	if h.unsifted == nil {
+		h.unsifted, h.kept = map[uint64][]hlc.Timestamp{}, map[uint64][]hlc.Timestamp{}
 	}
-	checksum := crc32.ChecksumIEEE(key)
-	h.stamps[checksum], h.listed = append(h.stamps[checksum], stamp), h.listed+1
+	hash := xxhash.Sum64(key)
+	h.unsifted[hash] = append(h.unsifted[hash], stamp)
+	h.order = append(h.order, listedWrite{hash, stamp})
+	h.full = len(h.order) == mostListed
+}
+
+// SiftHidden drops a few more of the listed writes that do not matter. If such a write may have come to matter, the indexes must be freed.
+func (s *streams) SiftHidden(through hlc.Vector, matters func(cell.Delta) bool) {
+	for _, origin := range s.region.Others() {
+		if len(s.hidden[origin].order) == 0 {
+			continue
+		}
+		index, examined, readBytes := s.hiddenIn(origin), 0, 0
+		index.dropThrough(s.positions[origin].Revealed)
+		if len(index.order) == 0 || index.lists(through[origin]) || index.queue.Fetching(index.order[0].stamp-1, mostIndexedBytes) {
+			continue
+		}
+		enough := max(0, len(index.order)-mostSifted)
+		index.queue.Read(index.order[0].stamp-1, func(stamp hlc.Timestamp, record []byte) bool {
+			if stamp == index.order[0].stamp {
+				var written cell.Delta
+				written.Decode(wire.NewReader(cellsIn(record)))
+				index.siftFirst(matters(written))
+			}
+			examined, readBytes = examined+1, readBytes+len(record)
+			return len(index.order) > enough && examined < mostExamined && readBytes < mostIndexedBytes
+		})
+	}
+}
+
+// dropThrough forgets the unsifted writes that have been revealed, and may have left the queue.
+func (h *hiddenIndex) dropThrough(revealed hlc.Timestamp) {
+	for len(h.order) > 0 && h.order[0].stamp <= revealed {
+		h.siftFirst(false)
+	}
+}
+
+func (h *hiddenIndex) siftFirst(matters bool) {
+	first := h.order[0]
+	h.order = h.order[1:]
+	h.full = h.full && len(h.order) > 0
+	if h.unsifted[first.hash] = h.unsifted[first.hash][1:]; len(h.unsifted[first.hash]) == 0 {
+		delete(h.unsifted, first.hash)
+	}
+	if !matters {
+		return
+	}
+	if h.lastThatMatters = first.stamp; h.keptCount == mostListed {
+		h.surplus.Add(first.hash)
+		return
+	}
+	h.kept[first.hash] = append(h.kept[first.hash], first.stamp)
+	h.keptCount++
+}
+
+// HidesWhatMatters reports whether SiftHidden has found a write of an origin's that is still hidden.
+func (s *streams) HidesWhatMatters(origin hlc.Region) bool {
+	return s.hiddenIn(origin).lastThatMatters > s.positions[origin].Revealed
 }
 
 // mayHide is Machine.MayHide for the writes that wait in a queue.
@@ -139,9 +215,12 @@ func (s *streams) mayHide(origin hlc.Region, through hlc.Timestamp, key []byte, 
 			return stamp < last && !hides
 		})
 	}
-	index := s.hiddenIn(origin)
-	for _, stamp := range index.stamps[crc32.ChecksumIEEE(key)] {
-		search(stamp-1, min(stamp, through))
+	index, hash := s.hiddenIn(origin), xxhash.Sum64(key)
+	hides = s.HidesWhatMatters(origin) && index.surplus.MayHold(hash)
+	for _, stamps := range [...][]hlc.Timestamp{index.kept[hash], index.unsifted[hash]} {
+		for _, stamp := range stamps {
+			search(stamp-1, min(stamp, through))
+		}
 	}
 	search(index.through, through)
 	return hides

@@ -151,3 +151,34 @@ func TestHiddenWritesAreFoundByKeyOnceTheyAreIndexed(t *testing.T) {
 		t.Error("a write that has been revealed counts as hidden")
 	}
 }
+
+func TestAnyNumberOfHiddenWritesHoldUpOnlyTheKeysOfThoseThatMatter(t *testing.T) {
+	const count = mostListed + 2*mostExamined
+	origin, m := servingMachine(t, us), servingMachine(t, ap)
+	var through hlc.Vector
+	for index := range count {
+		through = origin.increment(t, fmt.Sprint("key", index), hlc.Vector{})
+	}
+	m.Apply(Receive(origin.batchFor(m)))
+	last := fmt.Sprint("key", count-1)
+	every := func(cell.Delta) bool { return true }
+	for name, matters := range map[string]func(cell.Delta) bool{
+		"none":     func(cell.Delta) bool { return false },
+		"the last": func(written cell.Delta) bool { return string(written.Key) == last },
+		"all":      every,
+	} {
+		m.IndexHidden(hlc.Vector{}, nil)
+		for range 2 * count / mostSifted {
+			m.IndexHidden(through, every)
+			m.SiftHidden(through, matters)
+		}
+		for _, key := range []string{"key0", fmt.Sprint("key", mostListed), last} {
+			if want := matters(cell.Delta{Key: []byte(key)}); m.MayHide(us, through[us], []byte(key), matters) != want {
+				t.Errorf("when %s matter, whether %s counts as hidden should be %v", name, key, want)
+			}
+		}
+		if m.MayHide(us, through[us], []byte("other"), matters) || m.HidesWhatMatters(us) != (name != "none") {
+			t.Errorf("when %s matter, another key waits, or status is wrong", name)
+		}
+	}
+}

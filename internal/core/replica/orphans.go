@@ -31,11 +31,29 @@ func (r *Replica) mayLackStrongOrphan(request *command.Request, theirs *table.Re
 	if founding, _ := r.agreed.Accounts(); founding == 0 {
 		return false
 	}
+	r.forgetOutdatedSifting()
 	isLost := func(hidden cell.Delta) bool { return r.agreed.HasLost(theirs, hidden) }
 	others := r.region.Others()
 	return len(r.unaccounted()) > 0 || slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
 		return r.regional.MayHide(origin, r.accounted()[origin], request.Key, isLost)
 	})
+}
+
+// searchHidden does ahead of any request what would be too much for one: it finds which of the hidden writes are lost.
+func (r *Replica) searchHidden() {
+	r.forgetOutdatedSifting()
+	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
+	if r.strongLog.CaughtUp() {
+		r.regional.SiftHidden(r.accounted(), func(hidden cell.Delta) bool { return r.agreed.HasLost(r.agreed.Record(hidden.Key), hidden) })
+	}
+}
+
+// forgetOutdatedSifting frees the indexes if the strong log may have lost a write that it was seen to have.
+func (r *Replica) forgetOutdatedSifting() {
+	if r.siftedIn != r.agreed.DoubtedIn() {
+		r.siftedIn = r.agreed.DoubtedIn()
+		r.regional.IndexHidden(hlc.Vector{}, nil)
+	}
 }
 
 // unsearched returns the regions that have sent all that they accounted for, but of whose writes

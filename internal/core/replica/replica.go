@@ -145,6 +145,8 @@ type Replica struct {
 	trusting bool       // one is on its way with an operator's word for this machine's disk
 	// accounting means that the region's account is on its way to the strong log.
 	accounting bool
+	// siftedIn is the strong log's DoubtedIn, as of which hidden writes were found not to be lost.
+	siftedIn uint64
 	// settingFeed means that the change feed's prefixes are on their way to the regional log.
 	settingFeed bool
 	feedWokenAt changelog.Position
@@ -457,7 +459,7 @@ func (r *Replica) Tick() {
 	r.watchSpans()
 	r.pruneProofs()
 	r.sweepPins()
-	r.regional.IndexHidden(r.accounted(), agreed.HasStrongWrite)
+	r.searchHidden()
 	r.regional.ReadAhead(r.State)
 	r.agreed.ReadAhead(r.State)
 	r.Compactor.Tend(r.regional.Feed().Log(), r.State, r.ChunkBytes, r.Clock.Elapsed())
@@ -569,6 +571,11 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 		}
 		for _, origin := range r.unsearched() {
 			report.Unsearched = append(report.Unsearched, r.Cluster.Regions[origin])
+		}
+		for _, origin := range r.region.Others() {
+			if r.regional.HidesWhatMatters(origin) {
+				report.LostAndHidden = append(report.LostAndHidden, r.Cluster.Regions[origin])
+			}
 		}
 	}
 	report.Repairing = report.Repairing || report.Regional.AwaitsRegions

@@ -676,6 +676,23 @@ func TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID(t *testing.T) {
 }
 
 func stageHiddenWrites(t *testing.T, value string, remedy func(scene, *world.Machine)) {
+	stageHiding(t, remedy, func(s scene, shard int) {
+		s.Together(1500, func(index int) {
+			s.raw(s.roster(topology.ShardID(shard), eu)[0], causal, "SET", s.keyIn(shard, fmt.Sprint("a", index)), value)
+		})
+	})
+}
+
+// The key's hidden publications are more than one request may search, and the strong log has lost none of them.
+func TestManyHiddenStrongWritesToAKeyStopNoCheckoutOfIt(t *testing.T) {
+	stageHiding(t, scene.strike, func(s scene, shard int) {
+		for _, value := range append(slices.Repeat([]string{strings.Repeat("v", 1<<10)}, 40), "0") {
+			s.visitAt(s.roster(topology.ShardID(shard), eu)[0]).gets(strong, "SET "+s.keyIn(shard, "sold")+" "+value, "OK")
+		}
+	})
+}
+
+func stageHiding(t *testing.T, remedy func(scene, *world.Machine), write func(s scene, shard int)) {
 	stageWith(t, 1, sized(5, 10), func(s scene) {
 		s.Sleep(4 * time.Second)
 		off := s.in(eu)[:2]
@@ -685,9 +702,7 @@ func stageHiddenWrites(t *testing.T, value string, remedy func(scene, *world.Mac
 		}
 		s.cutPower(off...)
 		s.Sleep(4 * time.Second)
-		s.Together(1500, func(index int) {
-			s.raw(s.roster(topology.ShardID(shard), eu)[0], causal, "SET", s.keyIn(shard, fmt.Sprint("a", index)), value)
-		})
+		write(s, shard)
 		s.Sleep(2 * time.Second)
 		rebooted := slices.Concat(s.in(us), s.in(ap))
 		s.cutPower(rebooted...)

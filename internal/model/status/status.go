@@ -94,6 +94,8 @@ type Replica struct {
 	Unaccounted []string `json:"unaccounted,omitempty"`
 	// Unsearched names those that have sent it all, but too much of which is still hidden here to be searched for such a write. The wait is the same.
 	Unsearched []string `json:"unsearched,omitempty"`
+	// LostAndHidden names those among whose hidden writes such a one has been found. Strong requests wait only on its key.
+	LostAndHidden []string `json:"lost_and_hidden,omitempty"`
 }
 
 // Need is what a region's copy of a shard must get before its repair can end.

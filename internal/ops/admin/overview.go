@@ -327,8 +327,11 @@ func (o *Overview) findUnaccounted() {
 		StrongLogsFlag + "` for the regions that had rebooted ends it too, unless they have rebooted again since, or the wait is left from an earlier start."
 	o.findWaitsWithIDs(func(replica status.Replica) []string { return replica.Unaccounted },
 		"may survive in", "This takes a moment once every region is in reach and serves the shard. A region that cannot return is not waited for once its machines are struck."+otherwise)
+	const untilShown = "This ends when those can be shown: bring back any shard that has stopped, and any region that is cut off." + otherwise
 	o.findWaitsWithIDs(func(replica status.Replica) []string { return replica.Unsearched },
-		"may be among many that have arrived but cannot be shown yet, from", "This ends when those can be shown: bring back any shard that has stopped, and any region that is cut off."+otherwise)
+		"may be among many that have arrived but cannot be shown yet, from", "They are being searched, at thousands a second. "+untilShown)
+	o.findWaitsWithIDs(func(replica status.Replica) []string { return replica.LostAndHidden },
+		"is among those that have arrived but cannot be shown yet, from", "Only the keys of such writes wait. "+untilShown)
 }
 
 func (o *Overview) findWaitsWithIDs(awaitedBy func(status.Replica) []string, where, advice string) {
