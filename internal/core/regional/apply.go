@@ -165,7 +165,7 @@ func (m *Machine) Apply(encoded []byte) error {
 	case vetCommand:
 		m.repair.vetted = max(m.repair.vetted, r.Uint())
 	case purgeCommand:
-		m.outcome = m.repair.applyPurge(r.Uint(), r.Uint())
+		m.outcome = m.repair.applyPurge(r)
 	case voidCommand:
 		m.outcome = m.repair.applyVoid(r.Fixed(), r.Stamp())
 	case abandonCopyCommand:

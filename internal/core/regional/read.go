@@ -151,6 +151,9 @@ func (m *Machine) MayHideAnyKey(origin hlc.Region, through hlc.Timestamp) bool {
 // ShownBeforeLoss returns a past that includes all that the region can have shown of the others' writes, in any history
 // that it may have lost. Both answered before it resumed, and its epoch is stamped above all that they had written by then.
 func (m *Machine) ShownBeforeLoss() hlc.Vector {
+	if m.purge.bound != 0 { // such a purge begins with nothing to regain, and loses none of their streams
+		return hlc.Vector{}
+	}
 	return hlc.Vector{m.resumedIn, m.resumedIn, m.resumedIn}.Without(m.region)
 }
 

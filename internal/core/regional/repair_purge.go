@@ -23,6 +23,10 @@ import (
 //
 // An answer may come from older disks, and the newer ones may return with records that have since been rewritten.
 // So the region says from where it has rewritten: in its reports until step 4, and in its lineage from then on.
+//
+// From version.Fourth on, a purge may have a bound: the region's own log is in no doubt, and the two accounts that were given in its
+// place still say how much of its stream can have left. One region that holds that much then answers for a silent one too.
+// The silent one takes nothing of the new epoch until it has fenced the stream, as if the question had reached it late.
 type purge struct {
 	step purgeStep
 	// number is the write-off that is being vetted.
@@ -31,6 +35,8 @@ type purge struct {
 	sent hlc.Timestamp
 	// lost is how many publications the latest purge's vetting found that the agreed state lacked.
 	lost uint64
+	// bound, unless zero, is a time from which no write of this region's had left it. It stays until the log is next in doubt.
+	bound hlc.Timestamp
 }
 
 type purgeStep uint8
@@ -42,15 +48,27 @@ const (
 	awaitingEpoch
 )
 
+// bounded is added to the step, as that is encoded, if a bound follows.
+const bounded purgeStep = 0x80
+
 func (p *purge) encode(w *wire.Writer) {
-	w.Byte(byte(p.step))
+	if p.bound == 0 {
+		w.Byte(byte(p.step))
+	} else {
+		w.Byte(byte(p.step | bounded))
+		w.Stamp(p.bound)
+	}
 	w.Uint(p.number)
 	w.Uint(uint64(p.sent))
 	w.Uint(p.lost)
 }
 
-func decodePurge(r *wire.Reader) purge {
-	return purge{step: purgeStep(r.Byte()), number: r.Uint(), sent: r.ShortStamp(), lost: r.Uint()}
+func decodePurge(r *wire.Reader) (p purge) {
+	if p.step = purgeStep(r.Byte()); p.step&bounded != 0 {
+		p.step, p.bound = p.step&^bounded, r.Stamp()
+	}
+	p.number, p.sent, p.lost = r.Uint(), r.ShortStamp(), r.Uint()
+	return p
 }
 
 // Purging reports whether a purge is under way. The region's stream and table must not leave it meanwhile.
@@ -58,6 +76,39 @@ func (r *repair) Purging() bool { return r.purge.step != notPurging }
 
 // LostPublications returns how many the latest purge was begun for, or zero if there has been none.
 func (r *repair) LostPublications() uint64 { return r.purge.lost }
+
+// PurgeBound returns the bound of the purge under way, or zero.
+func (r *repair) PurgeBound() hlc.Timestamp {
+	if !r.Purging() {
+		return 0
+	}
+	return r.purge.bound
+}
+
+// MissedPurge returns when the last purge began that another copy of an origin's stream has gone through, if this region
+// has neither done so nor fenced the stream for it. Otherwise it returns zero. A region that reconciles opens every gap anyway.
+func (r *repair) MissedPurge(origin hlc.Region, theirs History) (at hlc.Timestamp) {
+	position := r.streams.positions[origin]
+	ours := position.Named(r.streams.lineages[origin])
+	if origin == r.region || r.Reconciling() || !theirs.Continues(ours) {
+		return 0
+	}
+	for _, e := range theirs.endings[ours.depth()-theirs.forgotten:] {
+		if e.rewrittenFrom != 0 && e.closed > position.Fenced {
+			at = e.closed
+		}
+	}
+	return at
+}
+
+// HistoriesIn returns those that the streams bear in the checkpoint with this header.
+func HistoriesIn(saved []byte) (histories [hlc.Regions]History) {
+	from, _ := decodeSource(saved) // no copy begins from one that is unreadable
+	for origin, position := range from.streams {
+		histories[origin] = position.Named(from.lineages[origin])
+	}
+	return histories
+}
 
 // AwaitsVetting reports whether there is a write-off of this region that no vetting or purge has dealt with.
 func (r *repair) AwaitsVetting() bool { return r.writtenOff[r.region] > max(r.vetted, r.purge.number) }
@@ -98,20 +149,31 @@ func (r *repair) Purifies(source [hlc.Regions]Position) bool {
 }
 
 // Purge encodes the command that begins one, for a write-off whose vetting has found so many lost publications.
-func Purge(number, lost uint64) []byte {
+// The bound must be zero before version.Fourth.
+func Purge(number, lost uint64, bound hlc.Timestamp) []byte {
 	w := wire.Writer{Bytes: []byte{purgeCommand}}
 	w.Uint(number)
 	w.Uint(lost)
+	if bound != 0 {
+		w.Stamp(bound)
+	}
 	return w.Bytes
 }
 
-func (r *repair) applyPurge(number, lost uint64) Outcome {
+func (r *repair) applyPurge(command *wire.Reader) Outcome {
+	number, lost, bound := command.Uint(), command.Uint(), hlc.Timestamp(0)
+	if command.More() {
+		bound = command.Stamp()
+	}
+	if r.Reconciling() {
+		bound = 0
+	}
 	if number <= max(r.vetted, r.purge.number) {
 		return refused
 	}
 	r.Bootstrap(r.streams.term, recovery.Doubt{Needed: 1})
 	r.abandonCopy()
-	r.purge = purge{step: awaitingAnswers, number: number, lost: lost}
+	r.purge = purge{step: awaitingAnswers, number: number, lost: lost, bound: bound}
 	return Outcome{}
 }
 

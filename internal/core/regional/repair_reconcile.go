@@ -33,6 +33,9 @@ func (r *repair) Bootstrap(term uint64, doubt recovery.Doubt) {
 	if !r.Reconciling() && !doubt.None() {
 		r.streams.kept = r.streams.Whole().Meet(r.streams.Closed())
 	}
+	if !doubt.None() {
+		r.purge.bound = 0
+	}
 	r.doubt = r.doubt.And(doubt)
 }
 

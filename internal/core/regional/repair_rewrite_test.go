@@ -28,7 +28,7 @@ func TestADeletionThatAPurgeBringsBackTakesFieldsThatItsSourceLacks(t *testing.T
 			m.do(t, "DEL", "cart")
 
 			saved, keys, ids := source.pages()
-			for index, step := range [][]byte{Purge(1, 1), Void(0, 0), BeginCopy(1, saved, rewinds), CopyRows(1, keys), CopyRows(1, ids), Resume(0, 0)} {
+			for index, step := range [][]byte{Purge(1, 1, 0), Void(0, 0), BeginCopy(1, saved, rewinds), CopyRows(1, keys), CopyRows(1, ids), Resume(0, 0)} {
 				if m.Apply(step); m.Outcome().Refused {
 					t.Fatalf("step %d of the purge was refused", index)
 				}

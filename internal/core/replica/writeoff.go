@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -134,9 +135,28 @@ func (r *Replica) vet() {
 		r.findLostWrites()
 	case v.lost == 0:
 		r.writeOffStep(r.regionalLog, regional.Vet(v.number), nil)
-	case r.SetAsideAfter(v.asides):
-		r.writeOffStep(r.regionalLog, regional.Purge(v.number, v.lost), r.notePurge)
+	case r.exchange.MayPurge(r.purgeBound()) && r.SetAsideAfter(v.asides):
+		r.writeOffStep(r.regionalLog, regional.Purge(v.number, v.lost, r.purgeBound()), r.notePurge)
 	}
+}
+
+// purgeBound returns a time from which no write of this region's has left it, or zero if only both other regions can say.
+//
+// Each account that was given in its place followed a write-off numbered from the founding on, and holds until the region is vetted
+// for that. Its own log shows that it has not been, unless that has gone through a recovery since.
+func (r *Replica) purgeBound() (bound hlc.Timestamp) {
+	founding, _ := r.agreed.Accounts()
+	if r.Peers.Version() < version.Fourth || !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= founding {
+		return 0
+	}
+	for _, holder := range r.region.Others() {
+		said := r.agreed.Secondhand(r.region)[holder]
+		if !said.Given || said.Epoch < r.regional.ResumedIn() {
+			return 0
+		}
+		bound = max(bound, said.Through+1)
+	}
+	return bound
 }
 
 func (r *Replica) notePurge() {

@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -145,6 +146,12 @@ func (c *copier) onCommitted() {
 }
 
 func (c *copier) open(first transfer.Page) {
+	for origin, theirs := range regional.HistoriesIn(first.Header) {
+		if c.exchange.fencesMissedPurge(hlc.Region(origin), theirs) {
+			c.stop()
+			return
+		}
+	}
 	c.page = first
 	switch {
 	case len(first.From) == 0:

@@ -46,6 +46,9 @@ func (e *Exchange) reconciled() bool {
 	fence := hlc.Never
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
+		if e.purgesWithout(region) {
+			continue
+		}
 		if !e.hasAnswered(r) || !r.vouches || r.streams[e.region].Closed > e.Machine.Position(e.region).Closed {
 			return false
 		}
@@ -127,7 +130,7 @@ func (e *Exchange) excuseGap(origin hlc.Region) {
 // Some of that may survive in a table alone. The origin copied it before it resumed, so the sender's
 // report shows it as strays, and this region must copy them too before it answers tokens that name them.
 func (e *Exchange) mayBeginEpoch(sender *remote, batch regional.Batch) bool {
-	if e.awaitsStrongFence(batch.Origin) {
+	if e.awaitsStrongFence(batch.Origin) || e.fencesMissedPurge(batch.Origin, regional.Position{Epoch: batch.Epoch}.Named(batch.Lineage)) {
 		return false
 	}
 	if e.Machine.Reconciling() || !e.Machine.Position(batch.Origin).InFencedEpoch() {

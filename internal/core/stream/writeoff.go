@@ -1,6 +1,9 @@
 package stream
 
 import (
+	"slices"
+	"time"
+
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -19,6 +22,34 @@ func (e *Exchange) WrittenOff() regional.WriteOffs {
 func (e *Exchange) awaitsVetting(region hlc.Region) bool {
 	numbers := e.WrittenOff()
 	return e.remotes[region].vetted < numbers[region] || e.Machine.Vetted() < numbers[e.region]
+}
+
+// MayPurge reports whether a purge with this bound would get its answers. Until then the region is better left serving its own clients.
+func (e *Exchange) MayPurge(bound hlc.Timestamp) bool {
+	others := e.region.Others()
+	return e.active() && !slices.ContainsFunc(others[:], func(region hlc.Region) bool { return !e.heard(region) && !e.spares(region, bound) })
+}
+
+// purgesWithout reports whether the purge under way needs no answer from a region.
+func (e *Exchange) purgesWithout(region hlc.Region) bool {
+	return e.spares(region, e.Machine.PurgeBound())
+}
+
+// spares reports whether a region stays silent, and the third holds every write of this one's from before a bound.
+func (e *Exchange) spares(region hlc.Region, bound hlc.Timestamp) bool {
+	const patience = 2 * time.Second // which outlasts an election
+	silent := e.Clock.Since(max(e.startedAt, e.remotes[region].heardAt)) > patience
+	third := e.region.Third(region)
+	return bound != 0 && silent && e.heard(third) && e.remotes[third].streams[e.region].last+1 >= bound
+}
+
+// fencesMissedPurge reports whether this region must fence an origin's stream before it takes anything from a copy that bears a history, and sees to that.
+func (e *Exchange) fencesMissedPurge(origin hlc.Region, theirs regional.History) bool {
+	at := e.Machine.MissedPurge(origin, theirs)
+	if at != 0 {
+		e.submitOnce(regional.Fence(origin, at))
+	}
+	return at != 0
 }
 
 // tickPurge tells a purge how much of the stream has left the region (see regional/repair_purge.go).
@@ -93,6 +124,9 @@ func (e *Exchange) mayDisavow(origin hlc.Region, source *remote) bool {
 func (e *Exchange) heldAbroad() (held [hlc.Regions]holding, answered bool) {
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
+		if e.purgesWithout(region) {
+			continue
+		}
 		if !e.hasAnswered(r) || !r.vouches {
 			return held, false
 		}
@@ -113,7 +147,7 @@ func (e *Exchange) CannotPurge() bool {
 		return false
 	}
 	held, answered := e.heldAbroad()
-	if !answered || e.yields() {
+	if others := e.region.Others(); !answered || e.yields() || slices.ContainsFunc(others[:], e.purgesWithout) {
 		return false
 	}
 	for origin := range hlc.Region(hlc.Regions) {

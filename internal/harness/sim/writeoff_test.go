@@ -9,7 +9,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -553,26 +552,31 @@ func TestALostResetOfACountDoesNotFollowItsRefusedRepeat(t *testing.T) {
 	})
 }
 
-// ap stays apart, and so can neither send its account to us nor give one for eu.
+// While ap stays apart, it can neither send its account to us, nor give one for eu, nor be the second region for a checkout.
 func TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A48", owedRefusal)
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageWith(t, 2, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
 		s.Sleep(10 * time.Second)
-		s.cutPower(s.in(eu)[0], s.in(us)[0], s.in(ap)[0])
-		s.switchOnLater(s.in(us)[0], s.in(ap)[0])
-		s.Sleep(10 * time.Second)
-		for _, machine := range s.in(eu) {
-			s.strike(machine)
-		}
-		s.Sleep(20 * time.Second)
-		s.visit(us).isOwed(strong, "GET n", "1")
-		s.visit(us).isOwed(strong, "ONCE other INCR n", "2")
+		s.foundWithEUStruck()
+		shopper := s.visit(us)
+		shopper.isOwed(strong, "GET n", "1")
+		shopper.isOwed(causal, "SET cart hat", "OK")
+		shopper.isOwed(strong, "ONCE other INCR n", "2")
+		shopper.handTo(ap).isOwed(causal, "GET n", "2")
 		s.switchOnLater(s.in(eu)...)
 		s.restartOn(ap, emptyDisks)
 	})
+}
+
+func (s scene) foundWithEUStruck() {
+	s.cutPower(s.in(eu)[0], s.in(us)[0], s.in(ap)[0])
+	s.switchOnLater(s.in(us)[0], s.in(ap)[0])
+	s.Sleep(10 * time.Second)
+	for _, machine := range s.in(eu) {
+		s.strike(machine)
+	}
+	s.Sleep(20 * time.Second)
 }

@@ -14,7 +14,7 @@ var needs = []struct {
 }{
 	{
 		status.NeedsVetting, "its strong writes have been checked against the strong log, which went on while the region was struck",
-		"It needs the shard's strong log to work. It then goes on by itself.",
+		"It needs the shard's strong log to work. If that has lost some of them, it may also need both other regions, on any disks. It then goes on by itself.",
 	},
 	{
 		status.NeedsAnswers, "both other regions have said what they hold, since its disks cannot prove that they have not gone back",

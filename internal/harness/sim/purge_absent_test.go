@@ -1,0 +1,106 @@
+package sim
+
+// In these scripts ap returns from a strike with a lost write, while eu is away.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/status"
+)
+
+func hasPurged(m *regional.Machine) bool { return m.LostPublications() > 0 && !m.Purging() }
+
+func TestARegionThatMissedAPurgeFencesTheStreamAndGetsAllThatWasKept(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		backlogBytes int
+		meanwhile    func(scene)
+	}{
+		"from a stream": {},
+		"from a table":  {2000, func(s scene) { s.fillShard(ap, 0, "a", 400); s.Sleep(15 * time.Second) }},
+		"from the third region": {0, func(s scene) {
+			s.After(5*time.Second, s.isolate(s.in(ap)...))
+		}},
+		"after a reboot": {0, func(s scene) { s.restartOn(eu, (*world.Machine).Backup) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, func(shape *Shape) {
+				if fullSize(shape); c.backlogBytes != 0 {
+					shape.Limits.BacklogBytes = c.backlogBytes
+				}
+			}, func(s scene) {
+				shopper := s.visit(ap)
+				healAP := s.loseWithAP(true, func() {
+					shopper.gets(strong, "ONCE id INCR n", "1")
+					shopper.gets(causal, "SET unsent kept", "OK")
+				})
+				s.visit(us).gets(strong, "ONCE id INCR n", "1")
+				healEU := s.isolate(s.in(eu)...)
+				healAP()
+				s.expect(s.Until(15*time.Second, func() bool { return s.leaderIs(ap, 0, hasPurged) }), "ap does not purge without eu")
+				s.comesToGet(func() *visitor { return shopper.handTo(us) }, "GET unsent", "kept")
+				s.expect(s.Until(15*time.Second, func() bool { return s.in(ap)[0].Status().Ready }), "ap is not ready without eu")
+				if c.meanwhile != nil {
+					c.meanwhile(s)
+				}
+				unfenced := func(m *regional.Machine) bool {
+					return m.Record([]byte("unsent")).Cell("").Live() && m.Fenced()[ap] <= m.ResumedIn().Add(time.Second) && m.ResumedIn() < m.Position(ap).Epoch && m.Serving()
+				}
+				s.neverShows(healEU, map[string]string{"GET n": "2"})
+				s.expect(!s.leaderIs(eu, 0, unfenced), "eu went on into the purged stream with no fence, and so with no sweep")
+				s.settlesOn("GET unsent", "kept")
+				s.settlesOn("GET n", "1")
+			})
+		})
+	}
+}
+
+// For all that ap can prove, its purge has ended on later disks, and its stream has since reached eu.
+func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "INCR n", "1") })
+		s.cutPower(s.in(eu)[1:]...)
+		heal()
+		s.awaitPurge()
+		s.restartOn(ap, (*world.Machine).Backup)
+		s.Sleep(20 * time.Second)
+		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, though its own log is in doubt")
+		s.switchOnLater(s.in(eu)[1:]...)
+	})
+}
+
+// The strong log is founded again before ap returns, and forgets what eu said in ap's place.
+func stageReturnAfterASecondStrike(t *testing.T, script func(s scene, stayer *visitor)) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		stayer := s.visit(ap)
+		heal := s.loseWithAP(true, func() { stayer.gets(strong, "ONCE id INCR n", "1") })
+		s.visit(us).gets(strong, "ONCE id INCR n", "1")
+		s.cutPower(s.in(eu)[1:]...)
+		heal()
+		s.foundWithEUStruck()
+		script(s, stayer)
+		s.switchOnLater(s.in(eu)...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET n", "1")
+	})
+}
+
+func TestARegionThatCannotPurgeYetServesItsOwnClientsAndSaysWhy(t *testing.T) {
+	stageReturnAfterASecondStrike(t, func(s scene, stayer *visitor) {
+		for count := range 3 {
+			stayer.gets(causal, "INCR views", fmt.Sprint(count+1))
+		}
+		s.expectStatus(ap, "says that it awaits its vetting", func(r status.Replica) bool { return r.Awaits == status.NeedsVetting })
+	})
+}
+
+func TestASecondStrikeEndsTheWaitsThoughTheFirstRegionHadNotReturned(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A48", owedRefusal)
+	stageReturnAfterASecondStrike(t, func(s scene, _ *visitor) { s.visit(us).isOwed(strong, "GET n", "1") })
+}
