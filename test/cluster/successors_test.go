@@ -58,7 +58,9 @@ func TestEmptyMachinesJoinBesideTwoOldSnapshots(t *testing.T) {
 	for _, name := range successors {
 		await(t, m.clients[name], "PING", "PONG")
 	}
-	m.start(replaced...) // the strong log has no proof, and asks them
+	for _, name := range replaced { // the strong log has no proof, and waits for them
+		m.strikeAsAdvised(name)
+	}
 	for _, name := range slices.Concat(restored, successors) {
 		await(t, m.clients[name], "STRONG - GET k", "new")
 	}

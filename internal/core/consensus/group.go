@@ -521,6 +521,9 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	if decision.Action == recovery.AwaitEmptying {
 		for _, machine := range append([]topology.NodeID{decision.Proposer}, decision.Unrelated...) {
 			report.Unrelated = append(report.Unrelated, cluster.Name(machine))
+			if cluster.Nodes[machine].State == topology.Removed {
+				report.Removed = append(report.Removed, cluster.Name(machine))
+			}
 		}
 	}
 	return report

@@ -117,7 +117,7 @@ func TestANewcomerWhoseMoveWaitsConfirmsARestore(t *testing.T) {
 
 // The replica has restarted. All that would let it catch up is already on its way, and is from before the restored key.
 func TestAReplicaThatConfirmedARestoreFromOutsideItsLogDeniesNoKey(t *testing.T) {
-	stage(t, func(s scene) {
+	stageWith(t, 3, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		leader, _, late := s.cast(us)
 		caughtUp := func() (has bool) {

@@ -143,7 +143,7 @@ type Group struct {
 	Alone bool `json:"alone,omitempty"`
 	// Outsiders lists those in WaitingFor that do not hold the shard by this node's map. They may by a later history than that map's.
 	Outsiders []string `json:"outsiders,omitempty"`
-	// Removed lists those of the Outsiders that the map has removed.
+	// Removed lists those of the Outsiders, or of Unrelated, that the map has removed.
 	Removed []string `json:"removed,omitempty"`
 	// Unrelated means that the group waits because its disks are of histories that know nothing of each other.
 	// It lists one machine of one history, and then the machines of the others.

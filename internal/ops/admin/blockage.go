@@ -29,6 +29,13 @@ type Blockage struct {
 
 // problem explains the wait, and gives the remedies from the safest down.
 func (b Blockage) problem() Problem {
+	if len(b.Unrelated) > 0 && len(b.Removed) > 0 {
+		removed := strings.Join(b.Removed, ", ")
+		return Problem{
+			fmt.Sprintf("BLOCKED, by the removed %s: %s. The copy there may have writes that the members lack, and nothing is taken from a removed machine.", removed, b.subject()),
+			fmt.Sprintf("Give the members their latest disks. Or stop %s, and strike each if you are then asked to. What only they hold is then left out.", removed) + keepMovedFolders,
+		}
+	}
 	if len(b.Unrelated) > 0 {
 		return Problem{
 			fmt.Sprintf("BLOCKED, by disks of different histories: %s. The copy on %s and that on %s were begun without knowing "+

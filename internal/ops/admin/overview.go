@@ -144,7 +144,7 @@ func (g groupState) with(node Member, member status.Group) groupState {
 		g.removed = member.Removed
 	}
 	if len(member.Unrelated) > 0 {
-		g.unrelated = member.Unrelated
+		g.unrelated, g.removed = member.Unrelated, member.Removed
 	}
 	if member.Damaged {
 		g.damaged = append(slices.Clip(g.damaged), node.Name)

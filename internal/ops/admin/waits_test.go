@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/status"
+)
+
+func TestStatusSaysWhomEachWaitAwaitsAndWhatEndsIt(t *testing.T) {
+	for _, c := range []struct {
+		spoil       func([]Answer)
+		whom, ended string
+	}{
+		{func(answers []Answer) {
+			answers[1] = failedAnswer(answers[1].Member, Refusal("NOQUORUM "+NotFounded+KeptOutBy+"eu-3, ap-3"))
+		}, "by the maps of eu-3, ap-3", "stop the machines that were removed"},
+		{func(answers []Answer) {
+			for _, answer := range answers {
+				answer.Report.Replicas[0].Strong = status.Group{Unrelated: []string{"us-1", "us-9"}, Removed: []string{"us-9"}}
+			}
+		}, "by the removed us-9", "Or stop us-9"},
+		{func(answers []Answer) {
+			answers[0].Report.Replicas[0].LostAndHidden = []string{"eu"}
+		}, "cannot be shown yet, from eu", "bring back any shard that has stopped"},
+	} {
+		answers := healthy()
+		c.spoil(answers)
+		var text strings.Builder
+		if Summarize(answers).Print(&text); !strings.Contains(text.String(), c.whom) || !strings.Contains(text.String(), c.ended) {
+			t.Errorf("%q or %q is missing from:\n%s", c.whom, c.ended, &text)
+		}
+	}
+}
