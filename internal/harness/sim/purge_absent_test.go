@@ -66,8 +66,9 @@ func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "INCR n", "1") })
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
-		s.awaitPurge()
-		s.restartOn(ap, (*world.Machine).Backup)
+		s.atOnceWhen("ap purges", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).Purging) })
+		s.cutPower(s.in(ap)[1:]...) // the strong log keeps its majority
+		startAll(s.in(ap)[1:])
 		s.Sleep(20 * time.Second)
 		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, though its own log is in doubt")
 		s.switchOnLater(s.in(eu)[1:]...)
