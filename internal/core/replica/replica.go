@@ -560,6 +560,11 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 			report.Rival = r.Cluster.Regions[rival]
 		}
 		_, report.Resweeping = r.regional.Gaps()
+		for _, origin := range r.region.Others() {
+			if report.Serving && r.streamStopped(origin) {
+				report.Lacks = append(report.Lacks, r.Cluster.Regions[origin])
+			}
+		}
 		if r.regional.Reconciling() && !r.regional.Copying() {
 			report.Regional.AwaitsRegions = true
 			report.Regional.Trustable = r.regional.Doubt().Trustable()

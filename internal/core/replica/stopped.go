@@ -45,10 +45,15 @@ func (r *Replica) passedOver(origin hlc.Region, through hlc.Timestamp) bool {
 // cannotReceive reports whether a past needs more of a stream that has stopped.
 func (r *Replica) cannotReceive(past hlc.Vector) bool {
 	for _, origin := range r.region.Others() {
-		watch := &r.streams[origin]
-		if past[origin] > watch.closed && r.Clock.Since(watch.liveAt) > streamStoppedAfter+r.regionalLog.Slowness() {
-			return r.regional.Position(origin).Closed == watch.closed
+		if past[origin] > r.streams[origin].closed && r.streamStopped(origin) {
+			return true
 		}
 	}
 	return false
+}
+
+// streamStopped reports whether an origin's stream stands still behind the frontier.
+func (r *Replica) streamStopped(origin hlc.Region) bool {
+	watch := &r.streams[origin]
+	return r.Clock.Since(watch.liveAt) > streamStoppedAfter+r.regionalLog.Slowness() && r.regional.Position(origin).Closed == watch.closed
 }

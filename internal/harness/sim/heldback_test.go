@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -143,7 +144,7 @@ func TestAShardThatStopsInTwoRegionsRefusesNoStrongRequestInTheThird(t *testing.
 // A visitor has us pass its stopped shard. The client that stays reads only another shard, and its token then names writes that the first can get only after the heal.
 func TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A64", `cart gave "NOQUORUM"`)
+	known.Bug(t, "A64", owedRefusal)
 	stageWith(t, 1, sized(5, 5), func(s scene) {
 		s.Sleep(6 * time.Second)
 		const stopped, healthy = 0, 2
@@ -160,7 +161,9 @@ func TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut(t *testing.T) {
 		restart(dead...)
 		s.Sleep(15 * time.Second)
 		s.visit(us).gets(causal, "SET "+cart+" hat", "OK")
-		shopper.gets(causal, "GET "+cart, "hat")
+		shopper.isOwed(causal, "GET "+cart, "hat")
+		lacksEU := func(r status.Replica) bool { return r.Shard == stopped && slices.Contains(r.Lacks, "eu") }
+		s.expect(slices.ContainsFunc(dead[0].Status().Replicas, lacksEU), "status does not say what the shard waits for")
 		heal()
 		s.comesToGet(func() *visitor { return shopper }, "GET "+cart, "hat")
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -138,7 +139,7 @@ func TestASecondPurgeSendsNoLostWriteThoughARegionLosesWhatTheFirstSent(t *testi
 func hasNext(m *regional.Machine) bool { return m.Record([]byte("next")).Cell("").Live() }
 
 // Both other regions lose their disks before ap has a table. Its own is then the only one, and has a write that was given up.
-func TestAPurgeWithNoTableToCopyWaitsAndSaysSo(t *testing.T) {
+func stagePurgeWithNoTable(t *testing.T, script func(scene)) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		oldUS, oldEU := backUp(s.in(us)), backUp(s.in(eu))
 		s.visit(ap).gets(causal, "SET sent v", "OK")
@@ -148,11 +149,26 @@ func TestAPurgeWithNoTableToCopyWaitsAndSaysSo(t *testing.T) {
 		s.restartOn(us, oldUS)
 		s.restartOn(eu, oldEU)
 		s.Sleep(30 * time.Second)
+		script(s)
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
+
+func TestAPurgeWithNoTableToCopyWaitsAndSaysSo(t *testing.T) {
+	stagePurgeWithNoTable(t, func(s scene) {
 		says := func(m *world.Machine) bool { return m.Status().Replicas[0].Awaits == status.NeedsEmptying }
 		s.expect(slices.ContainsFunc(s.in(ap), says), "ap does not say that it cannot purge its stream")
 		s.visit(us).gets(eventual, "GET n", "NOQUORUM")
-		s.restartOn(ap, emptyDisks)
-		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
+
+func TestAPurgeWithNoTableToCopyEnds(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K27", owedRefusal)
+	stagePurgeWithNoTable(t, func(s scene) {
+		s.visit(us).isOwed(eventual, "GET sent", "v")
+		s.visit(us).isOwed(strong, "GET n", "nil")
 	})
 }
 

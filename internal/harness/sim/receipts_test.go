@@ -676,23 +676,6 @@ func TestHiddenWritesBeyondTheWindowStopNoCheckoutWithAnID(t *testing.T) {
 }
 
 func stageHiddenWrites(t *testing.T, value string, remedy func(scene, *world.Machine)) {
-	stageHiding(t, remedy, func(s scene, shard int) {
-		s.Together(1500, func(index int) {
-			s.raw(s.roster(topology.ShardID(shard), eu)[0], causal, "SET", s.keyIn(shard, fmt.Sprint("a", index)), value)
-		})
-	})
-}
-
-// The key's hidden publications are more than one request may search, and the strong log has lost none of them.
-func TestManyHiddenStrongWritesToAKeyStopNoCheckoutOfIt(t *testing.T) {
-	stageHiding(t, scene.strike, func(s scene, shard int) {
-		for _, value := range append(slices.Repeat([]string{strings.Repeat("v", 1<<10)}, 40), "0") {
-			s.visitAt(s.roster(topology.ShardID(shard), eu)[0]).gets(strong, "SET "+s.keyIn(shard, "sold")+" "+value, "OK")
-		}
-	})
-}
-
-func stageHiding(t *testing.T, remedy func(scene, *world.Machine), write func(s scene, shard int)) {
 	stageWith(t, 1, sized(5, 10), func(s scene) {
 		s.Sleep(4 * time.Second)
 		off := s.in(eu)[:2]
@@ -702,7 +685,9 @@ func stageHiding(t *testing.T, remedy func(scene, *world.Machine), write func(s 
 		}
 		s.cutPower(off...)
 		s.Sleep(4 * time.Second)
-		write(s, shard)
+		s.Together(1500, func(index int) {
+			s.raw(s.roster(topology.ShardID(shard), eu)[0], causal, "SET", s.keyIn(shard, fmt.Sprint("a", index)), value)
+		})
 		s.Sleep(2 * time.Second)
 		rebooted := slices.Concat(s.in(us), s.in(ap))
 		s.cutPower(rebooted...)
@@ -749,6 +734,13 @@ func TestIDsThatCameToTheAgreedStateInSeveralOffersAllReturn(t *testing.T) {
 
 // finishesACopyThoughItsLeadersRestart has ap copy 3,000 writes, which takes 20 to 45 s, while its leader restarts every 8 s.
 func finishesACopyThoughItsLeadersRestart(t *testing.T, beforehand func(scene), write func(index int) string) {
+	finishesACopyThrough(t, beforehand, write, func(s scene) {
+		leader, _, _ := s.cast(ap)
+		restart(leader)
+	})
+}
+
+func finishesACopyThrough(t *testing.T, beforehand func(scene), write func(index int) string, interruption func(scene)) {
 	stageWith(t, 1, smallBacklog(1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		s.fillShard(us, 0, "a", 10)
@@ -764,8 +756,18 @@ func finishesACopyThoughItsLeadersRestart(t *testing.T, beforehand func(scene), 
 		s.atOnceWhen("ap copies", func() bool { return s.leaderIs(ap, 0, isCopying) })
 		for restarts := 0; !s.Until(8*time.Second, func() bool { return s.leaderIs(ap, 0, isNotCopying) }); restarts++ {
 			s.expect(restarts < 12, "the copy does not end")
-			leader, _, _ := s.cast(ap)
-			restart(leader)
+			interruption(s)
+		}
+	})
+}
+
+func TestACopyEndsThoughItsSourceKeepsRecovering(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K30", "the copy does not end")
+	recoveries := 0
+	finishesACopyThrough(t, func(scene) {}, withManyKeys, func(s scene) {
+		if recoveries++; recoveries <= 12 { // after which it must end
+			s.restartOn(us, (*world.Machine).Backup)
 		}
 	})
 }

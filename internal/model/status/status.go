@@ -78,6 +78,8 @@ type Replica struct {
 	// Resweeping is true while the region checks that it has every strong write, after some region has recovered.
 	// Scans and backups wait for it. Other requests wait only for their own key.
 	Resweeping bool `json:"resweeping,omitempty"`
+	// Lacks names the regions whose later writes this one shows in other shards, and cannot get in this one. Tokens that may name them are refused.
+	Lacks []string `json:"lacks,omitempty"`
 	// Forked means that the region went on, by an operator's word, from disks that had in fact gone back, and
 	// reused timestamps that the others had passed. Its copy of the shard has stopped for good, and must be emptied.
 	Forked bool `json:"forked,omitempty"`

@@ -102,6 +102,7 @@ func Summarize(answers []Answer) *Overview {
 	o.findLoneVoters()
 	o.findStoppedCopies()
 	o.findUnaccounted()
+	o.findPassedShards()
 	o.findRepairs()
 	o.findWaitingMoves()
 	o.findAbsences()
@@ -335,6 +336,18 @@ func (o *Overview) findUnaccounted() {
 }
 
 func (o *Overview) findWaitsWithIDs(awaitedBy func(status.Replica) []string, where, advice string) {
+	o.findWaitsForRegions(awaitedBy, "Strong requests wait in %s: %s. The strong log has started with no proof of its disks, and a write that it lost "+where+" %s.", advice)
+}
+
+// findPassedShards reports the shards that a region's frontier has gone on without, and that cannot catch up.
+func (o *Overview) findPassedShards() {
+	o.findWaitsForRegions(func(replica status.Replica) []string { return replica.Lacks },
+		"Fresh tokens are refused in %s: %s. The copy there lacks writes of %s, whose later writes the other shards show.",
+		"Mend the cut, or bring back the shard's machines in that region. It then catches up by itself. Eventual reads work meanwhile.")
+}
+
+// findWaitsForRegions gives format a region, its shards that wait, and the regions that they await.
+func (o *Overview) findWaitsForRegions(awaitedBy func(status.Replica) []string, format, advice string) {
 	for _, region := range o.Regions {
 		var shards []int
 		var awaited []string
@@ -351,10 +364,7 @@ func (o *Overview) findWaitsWithIDs(awaitedBy func(status.Replica) []string, whe
 		if len(shards) > 0 {
 			slices.Sort(shards)
 			slices.Sort(awaited)
-			o.addProblem(
-				fmt.Sprintf("Strong requests wait in %s: %s. The strong log has started with no proof of its disks, and a write that it lost %s %s.",
-					region, describeShards(slices.Compact(shards)), where, strings.Join(slices.Compact(awaited), ", ")),
-				advice)
+			o.addProblem(fmt.Sprintf(format, region, describeShards(slices.Compact(shards)), strings.Join(slices.Compact(awaited), ", ")), advice)
 		}
 	}
 }

@@ -23,6 +23,7 @@ var needs = []struct {
 	{
 		status.NeedsTable, "it has copied another region's table",
 		"That takes as long as the shard is large, and goes on by itself while a region that has the shard is in reach. " +
+			"It starts again if another region has to recover, so reboot no two of the shard's machines in one region. " +
 			"A node that must first set its data aside says in its log if it has no room for that.",
 	},
 	{

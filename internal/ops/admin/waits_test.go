@@ -23,6 +23,9 @@ func TestStatusSaysWhomEachWaitAwaitsAndWhatEndsIt(t *testing.T) {
 		{func(answers []Answer) {
 			answers[0].Report.Replicas[0].LostAndHidden = []string{"eu"}
 		}, "cannot be shown yet, from eu", "bring back any shard that has stopped"},
+		{func(answers []Answer) {
+			answers[0].Report.Replicas[0].Lacks = []string{"eu"}
+		}, "lacks writes of eu", "Mend the cut"},
 	} {
 		answers := healthy()
 		c.spoil(answers)
