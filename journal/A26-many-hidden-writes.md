@@ -10,8 +10,7 @@ Every strong write with an id there then got `NOQUORUM`, on untouched keys too, 
 **Fix.** Each replica reads the hidden writes within the accounts once, up to 1,024 of a stream in each tick, and lists by key those that hold a strong write (`regional/streams_hidden.go`).
 A request reads only those listed for its key, and any that have yet to be looked at. The list is in memory alone, and is begun again when its stream is replaced.
 
-**What stays.** The list holds 65,536 writes of each stream. With over 1,024 more beyond it every key waits as before, and `status` now says so, and what ends it.
-A key with over 16 KiB of hidden strong writes still waits by itself, which `status` does not show.
+**What stayed.** The list held 65,536 writes of each stream, and a request read 16 KiB of them: [K48](K48-hidden-but-not-lost.md).
 
 **Cost.** A few MiB for each replica at worst, for 20 minutes after a founding.
 

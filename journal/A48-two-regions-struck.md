@@ -1,4 +1,4 @@
-# A48: while one region awaits its vetting, a strike of another ends no wait (open)
+# A48: while one region awaits its vetting, a strike of another ends no wait (partly open)
 
 **Found by** a tester who attacked [A28](A28-struck-region-and-ids.md)'s fix on real processes.
 
@@ -18,14 +18,39 @@
 **The attempt.** The contested region joined in writing off the second one. It then had the strong log mark the key of every lost write that was still in its stream, and gave an account that ended where those began.
 Accounts are awaited only so that such keys are marked before a repeat comes, so that needed no word from `eu`. In the simulator, and in one run on real processes, `us` then served every key but the marked ones.
 
-**Why it is open.** That did not end the bug, since the contested key itself still refused, and now for 20 to 40 minutes, even once both regions were back.
+**Why that was taken out.** It did not end the bug, since the contested key itself still refused, and now for 20 to 40 minutes, even once both regions were back.
 It also had to be switched off in a shard that has ever had strays, which no stream holds. That gap was found only by reading, and nobody else had attacked the change.
 A mistake there is a double count, and this is a refusal that takes a real loss and the deaths of two regions in turn.
 
-**Since the purge.** The above was written when a region with a lost write was contested. It now [purges](L34-lost-write-out-of-order.md) that write by itself, and is never emptied for it.
-But a purge needs both other regions' answers, so the bug stays: while `eu` is away, `ap` can neither send its stream nor give a word in `eu`'s place.
-The wait is now wider. All strong requests to the shard are refused, reads too, and no longer for just 20 minutes. `ap` also refuses weaker requests to that shard. It ends when `eu` is back, on any disks.
-To purge on one answer would be wrong: `eu` may hold publications that `ap` would then make void.
+**Since the purge.** The above was written when a region with a lost write was contested. It now [purges](L34-lost-write-out-of-order.md) that write by itself.
+But a purge needed both other regions' answers, which made the wait wider: the shard refused all strong requests, and everything in `ap`, until `eu` was back.
 
-**Tests.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting`, which is expected to fail.
-Any fix must also pass `TestTwoRegionsThatAwaitTheirVettingBringBackNoWriteTwice` and `TestARepeatDoesNotOvertakeAContestedRegionsWriteThatAStruckOneHolds`.
+## The fix
+
+The options above all try to serve while `ap` stays apart. None could have served a checkout, since the barrier needs a second region to hold the cart. So `ap` must end its purge without `eu`.
+
+`eu`'s answer gave the purge three things.
+
+| it gave | in its place |
+| --- | --- |
+| how much of the stream has left | The two accounts that were given when `ap` was written off. They hold until `ap` is vetted, and its own log shows that it has not been, if that has had no recovery since. The purge's command carries this *bound*, and `us` must hold that much |
+| whatever `ap` may have lost | Nothing, for the same reason. A bootstrap with a doubt takes the bound away |
+| a fence and a gap in `eu`, so that it sweeps for the destroyed publications | `eu` fences the stream itself, before it takes a batch or a table whose lineage has a purge that it missed |
+
+The strong log keeps the accounts of its last two foundings, so one more founding does no harm. A purge does without a region only after 2 s of silence, so the usual one is as it was.
+A purge with a bound loses none of the others' writes, so bare commands need not wait to hear `eu` again.
+
+With no bound, a purge now begins only when both regions are heard. Until then `ap` serves its own clients, as it did in the cut.
+
+**Cost.** The bound needs version 4: eight bytes in the command and in the header. `ap`'s clients may see its lost writes for longer.
+
+## What stays
+
+`ap` still needs `eu`, on any disks, in three cases: its own log is in doubt, as after two of the shard's machines reboot during the purge; `eu` holds more of its stream than `us`; or the strong log has been founded twice more.
+Before the purge has begun, `trust-disks` ends the first.
+
+For the first, take this history. `ap` ended its purge, wrote more, sent that to `eu` alone, and was then put on snapshots from the middle of the purge. `us` and `ap` see the same as after a plain reboot.
+A purge on the old bound would give up acknowledged writes that `eu` goes on showing.
+
+**Tests.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting` was expected to fail, and now also demands a checkout. The others are in `sim/purge_absent_test.go`, where
+`TestAStrikeEndsTheWaitsBesideAPurgeThatARebootHasInterrupted` is expected to fail. The mutants are `purge-missed-in-a-stream`, `purge-missed-in-a-table` and `purge-bound-in-doubt`.

@@ -41,6 +41,18 @@ func (m *Machine) Secondhand(origin hlc.Region) [hlc.Regions]Secondhand {
 	return m.founding.secondhand[origin]
 }
 
+// BothSecondhand returns what the other two regions said of an origin's stream, after the latest founding that
+// is on record with both. That founding is zero if there is none.
+func (m *Machine) BothSecondhand(origin hlc.Region) (term uint64, accounts [2]Account) {
+	others := origin.Others()
+	for _, f := range [...]*founding{&m.founding, &m.replaced} {
+		if first, second := f.secondhand[origin][others[0]], f.secondhand[origin][others[1]]; first.Given && second.Given {
+			return f.term, [...]Account{first.Account, second.Account}
+		}
+	}
+	return 0, accounts
+}
+
 // WriteOff encodes the command that records write-offs, unless later ones are on record.
 func WriteOff(numbers regional.WriteOffs) []byte {
 	w := wire.Writer{Bytes: []byte{writeOffCommand}}

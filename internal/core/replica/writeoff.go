@@ -145,13 +145,12 @@ func (r *Replica) vet() {
 // Each account that was given in its place followed a write-off numbered from the founding on, and holds until the region is vetted
 // for that. Its own log shows that it has not been, unless that has gone through a recovery since.
 func (r *Replica) purgeBound() (bound hlc.Timestamp) {
-	founding, _ := r.agreed.Accounts()
+	founding, accounts := r.agreed.BothSecondhand(r.region)
 	if r.Peers.Version() < version.Fourth || !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= founding {
 		return 0
 	}
-	for _, holder := range r.region.Others() {
-		said := r.agreed.Secondhand(r.region)[holder]
-		if !said.Given || said.Epoch < r.regional.ResumedIn() {
+	for _, said := range accounts {
+		if said.Epoch < r.regional.ResumedIn() {
 			return 0
 		}
 		bound = max(bound, said.Through+1)

@@ -3,13 +3,14 @@ package sim
 // In these scripts ap returns from a strike with a lost write, while eu is away.
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
@@ -40,6 +41,8 @@ func TestARegionThatMissedAPurgeFencesTheStreamAndGetsAllThatWasKept(t *testing.
 					shopper.gets(causal, "SET unsent kept", "OK")
 				})
 				s.visit(us).gets(strong, "ONCE id INCR n", "1")
+				var fencedBefore hlc.Timestamp
+				s.leaderIs(eu, 0, func(m *regional.Machine) bool { fencedBefore = m.Fenced()[ap]; return true })
 				healEU := s.isolate(s.in(eu)...)
 				healAP()
 				s.expect(s.Until(15*time.Second, func() bool { return s.leaderIs(ap, 0, hasPurged) }), "ap does not purge without eu")
@@ -49,7 +52,7 @@ func TestARegionThatMissedAPurgeFencesTheStreamAndGetsAllThatWasKept(t *testing.
 					c.meanwhile(s)
 				}
 				unfenced := func(m *regional.Machine) bool {
-					return m.Record([]byte("unsent")).Cell("").Live() && m.Fenced()[ap] <= m.ResumedIn().Add(time.Second) && m.ResumedIn() < m.Position(ap).Epoch && m.Serving()
+					return m.Fenced()[ap] == fencedBefore && m.ResumedIn() < m.Position(ap).Epoch // a recovery of its own sweeps too
 				}
 				s.neverShows(healEU, map[string]string{"GET n": "2"})
 				s.expect(!s.leaderIs(eu, 0, unfenced), "eu went on into the purged stream with no fence, and so with no sweep")
@@ -60,9 +63,9 @@ func TestARegionThatMissedAPurgeFencesTheStreamAndGetsAllThatWasKept(t *testing.
 	}
 }
 
-// For all that ap can prove, its purge has ended on later disks, and its stream has since reached eu.
-func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
+// stageRebootInAPurge leaves ap's log in doubt. For all that it can prove, its purge has ended on later disks, and its stream has since reached eu.
+func stageRebootInAPurge(t *testing.T, script func(scene)) {
+	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "INCR n", "1") })
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
@@ -70,38 +73,69 @@ func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
 		s.cutPower(s.in(ap)[1:]...) // the strong log keeps its majority
 		startAll(s.in(ap)[1:])
 		s.Sleep(20 * time.Second)
-		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, though its own log is in doubt")
-		s.switchOnLater(s.in(eu)[1:]...)
+		script(s)
+		s.switchOnLater(s.in(eu)...)
 	})
 }
 
-// The strong log is founded again before ap returns, and forgets what eu said in ap's place.
-func stageReturnAfterASecondStrike(t *testing.T, script func(s scene, stayer *visitor)) {
-	stageWith(t, 1, fullSize, func(s scene) {
-		stayer := s.visit(ap)
-		heal := s.loseWithAP(true, func() { stayer.gets(strong, "ONCE id INCR n", "1") })
+func TestARegionThatMayHaveGoneBackPurgesOnlyWithBothOthers(t *testing.T) {
+	stageRebootInAPurge(t, func(s scene) {
+		s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, though its own log is in doubt")
+	})
+}
+
+func TestAStrikeEndsTheWaitsBesideAPurgeThatARebootHasInterrupted(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A48", owedRefusal)
+	stageRebootInAPurge(t, func(s scene) {
+		s.foundWithEUStruck()
+		s.visit(us).isOwed(strong, "GET n", "nil")
+	})
+}
+
+func TestAPurgeGoesOnThoughTheStrongLogIsFirstFoundedAgain(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "ONCE id INCR n", "1") })
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
 		s.cutPower(s.in(eu)[1:]...)
 		heal()
 		s.foundWithEUStruck()
-		script(s, stayer)
+		s.visit(us).gets(strong, "GET n", "1")
+		s.visit(ap).gets(strong, "ONCE id INCR n", "1")
+		s.neverShows(func() { s.switchOnLater(s.in(eu)...) }, map[string]string{"GET n": "2"})
+	})
+}
+
+func TestARegionThatReturnsFromAPowerCutPurgesWithOneOtherOnceItIsTrusted(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "INCR n", "1") })
+		s.cutPower(s.in(eu)...)
+		s.restartOn(ap, (*world.Machine).Backup)
+		heal()
+		s.Sleep(5 * time.Second)
+		s.trust(ap)
+		s.expect(s.Until(15*time.Second, func() bool { return s.leaderIs(ap, 0, hasPurged) }), "ap does not purge without eu")
+		s.comesToGet(func() *visitor { return s.visit(ap) }, "GET n", "nil")
 		s.switchOnLater(s.in(eu)...)
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.settlesOn("GET n", "1")
 	})
 }
 
+// The strong log works, but the shard has stopped in both other regions.
 func TestARegionThatCannotPurgeYetServesItsOwnClientsAndSaysWhy(t *testing.T) {
-	stageReturnAfterASecondStrike(t, func(s scene, stayer *visitor) {
-		for count := range 3 {
-			stayer.gets(causal, "INCR views", fmt.Sprint(count+1))
-		}
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		stayer := s.visit(ap)
+		heal := s.loseWithAP(true, func() { stayer.gets(strong, "INCR n", "1") })
+		away := slices.Concat(s.in(us)[1:], s.in(eu)[1:])
+		s.kill(away...)
+		heal()
+		s.Sleep(15 * time.Second)
+		stayer.gets(causal, "INCR views", "1")
 		s.expectStatus(ap, "says that it awaits its vetting", func(r status.Replica) bool { return r.Awaits == status.NeedsVetting })
+		restart(away...)
+		s.awaitPurge()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET views", "1")
+		s.settlesOn("GET n", "nil")
 	})
-}
-
-func TestASecondStrikeEndsTheWaitsThoughTheFirstRegionHadNotReturned(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A48", owedRefusal)
-	stageReturnAfterASecondStrike(t, func(s scene, _ *visitor) { s.visit(us).isOwed(strong, "GET n", "1") })
 }

@@ -1,0 +1,19 @@
+# K44: A strong log that may have lost writes waits for every silent machine (open)
+
+**Found by** an independent review of [tests that had been eased](K73-eased-tests-restored.md). The scripts are in `sim/absent_test.go`.
+
+Each asks for service in a harmless history. In each, the machines that run have the same disks, and hear the same, in a history where that service is a wrong answer.
+
+| the script | the other history | what ends the wait |
+| --- | --- | --- |
+| All lose power, and a machine that holds none of the shard stays off | The shard had moved to that machine and taken a write, and the rest are on snapshots from before. `TestSnapshotsFromBeforeAMoveWaitForTheSilentSuccessor` plays it | starting it, a strike, or `trust-disks` |
+| A region is cut off before it has given its account, for longer than ids last | It has the only copy of `INCR n`. A later `SET n 5` then reads 6, with no id involved ([L34](L34-lost-write-out-of-order.md)) | the heal, a strike, or `trust-disks` |
+| The same, and a later reboot is trusted | The same. The word is true of the second reboot alone | the heal or a strike |
+| `ap` is struck, and two of `us`'s disks are empty | `ap` has the only copy of `us`'s last weaker writes. If `us` closed its stream over them, `ap` would show them for good and nobody else would, since a region with proven disks does not compare on its return | starting `ap` on any disks |
+
+| option | verdict |
+| --- | --- |
+| Write a silent region off after some time | That is a strike which nobody gave, and it destroys acknowledged strong writes |
+| Let a strike stand for an empty answer, as [a purge](A48-two-regions-struck.md) does without one | A purge has the silent region's own account of what it holds. Here there is none. The struck region would have to rewind while it serves, which nothing can yet do. This is the one row that a fix could end |
+
+`status` names whom each wait is for, and those commands.
