@@ -16,6 +16,7 @@ import (
 var (
 	errNotSettled = command.Errorf(command.Behind, "this region has not yet received all that the others have acknowledged")
 	errNotSwept   = command.Errorf(command.Behind, "this region has not yet published every strong write")
+	errOutside    = command.Errorf(command.NoQuorum, "the shard is moving, and this node has no vote in it; see tidemark status")
 	errNotTrimmed = command.Errorf(command.Behind, "this region has not yet heard from both others that they have all that was written")
 )
 
@@ -70,6 +71,10 @@ func (r *Replica) Trimmed(past hlc.Vector, timeout time.Duration, done func(comm
 // that was acknowledged earlier: the journal drops only what two regions have.
 func (r *Replica) Mark(timeout time.Duration, done func(command.Response)) {
 	c := r.ownCall(timeout, done)
+	if r.Outside() {
+		c.Fail(errOutside)
+		return
+	}
 	r.strongLog.Read(c.Deadline, func(ok bool) {
 		if !ok {
 			c.Fail(errNoStrongQuorum)
@@ -110,6 +115,10 @@ func (r *Replica) tellVisible(c *call.Call) {
 // settle commits an entry that closes local time and applies the frontier, both
 // as far as past. It goes no further than the region knows that there are writes.
 func (r *Replica) settle(c *call.Call, past hlc.Vector, next func()) {
+	if r.Outside() { // at once, so that the tool asks another
+		c.Fail(errOutside)
+		return
+	}
 	r.waitlist.Await(c, func() *command.Error {
 		if !r.Frontier.Includes(past) || !r.Received(past) || past[r.region] > max(r.Clock.Now(), r.Frontier.Wanted()) {
 			return errNotSettled

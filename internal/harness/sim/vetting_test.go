@@ -265,8 +265,9 @@ func TestARepeatDoesNotOvertakeAContestedRegionsWriteThatAStruckOneHolds(t *test
 				for _, machine := range s.in(eu) {
 					s.strike(machine)
 				}
-				s.awaitPurge()
+				s.atOnceWhen("ap awaits its vetting", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).AwaitsVetting) })
 				s.Sleep(10 * time.Second)
+				s.expect(!s.leaderIs(ap, 0, hasPurged), "ap purged without eu, which holds more of its stream than us")
 				s.visit(us).gets(strong, "ONCE id INCR n", "NOQUORUM")
 				healEU()
 				s.Sleep(30 * time.Second)
