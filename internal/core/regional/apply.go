@@ -46,6 +46,7 @@ const (
 	foldCommand
 	feedCommand
 	sweepCommand
+	redoCommand
 	endOfCommands
 )
 
@@ -134,6 +135,8 @@ func (m *Machine) Apply(encoded []byte) error {
 		m.applyToKeys(r, m.sweepIfHeard)
 	case reclaimCommand:
 		m.applyReclaim(r)
+	case redoCommand:
+		m.applyRedo()
 	case resumeCommand:
 		m.repair.applyResume(r.Fixed(), r.Stamp(), DecodeHistory(r))
 	case fenceCommand:

@@ -81,6 +81,9 @@ func (h *header) encode(w *wire.Writer) {
 		h.spansHeader.encode(w, h.version)
 		h.feed.encode(w)
 	}
+	if h.version >= version.Fourth {
+		h.redo.encode(w)
+	}
 }
 
 func (h *header) decode(r *wire.Reader) {
@@ -109,6 +112,9 @@ func (h *header) decode(r *wire.Reader) {
 	if h.version >= version.Third {
 		h.spansHeader = decodeSpansHeader(r, h.version)
 		h.feed = decodeFeedHeader(r)
+	}
+	if h.version >= version.Fourth {
+		h.redo = decodeRedoHeader(r)
 	}
 }
 

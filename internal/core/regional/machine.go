@@ -24,6 +24,7 @@ const (
 	spanSpace      = 'm'
 	streamSpace    = 's'
 	tableSpace     = 't'
+	verdictsSpace  = 'v'
 )
 
 // Machine implements consensus.Machine. Its parts are embedded so that their exported methods are its own.
@@ -64,7 +65,7 @@ type Outcome struct {
 	Unheard hlc.Timestamp
 	Reply   []byte
 	Vector  hlc.Vector // the key's, afterwards
-	Keys    int        // how many a Lapse, a Sweep or a Reclaim changed
+	Keys    int        // how many a Lapse, a Sweep, a Reclaim or a Redo changed
 }
 
 var (
@@ -92,6 +93,7 @@ func (m *Machine) Close() {
 	if m.data.table != nil {
 		m.repair.abandonCopy()
 		m.repair.dropStandIn()
+		m.repair.endRedo()
 		m.data.table.Close()
 	}
 }
@@ -151,7 +153,7 @@ func (m *Machine) Unsaved() int {
 	if m.repair.Stages() { // a page of a few bytes can bring much of a stream with it
 		unsaved += m.repair.staged.Unsaved() + m.repair.stagedLedger.Unsaved()
 	}
-	return unsaved
+	return unsaved + m.repair.lost.unsaved()
 }
 
 // ReadAhead starts, in the background, reads that would soon hold up the core.
@@ -161,6 +163,7 @@ func (m *Machine) ReadAhead(store disk.Store) {
 		m.repair.stagedLedger.ReadAhead(store)
 	}
 	m.data.deletions.ReadAhead(store)
+	m.readAheadOfRedo(store)
 	m.data.table.Allow(table.EntryEffort, func() { m.spans.readAhead(store) })
 	for _, queue := range m.streams.queues {
 		queue.ReadAhead(store)

@@ -22,6 +22,8 @@ type repair struct {
 	staged       *table.Table
 	stagedLedger *once.Ledger
 	rewritten    *backlog.Queue // only in a purge
+
+	lost lostHistory
 }
 
 // repairHeader is repair's share of the header.
@@ -47,6 +49,8 @@ type repairHeader struct {
 	// vetted is the latest of this region's write-offs for which this copy has been vetted.
 	vetted uint64
 	purge  purge
+
+	redo redoHeader
 }
 
 // open starts from a header, once data has. If that is a checkpoint's, restore must follow.
@@ -58,6 +62,7 @@ func (r *repair) open(h repairHeader) {
 	if r.Stages() {
 		r.openStaged()
 	}
+	r.openRedo()
 }
 
 func (r *repair) restore(saved *wire.Reader) {
@@ -67,6 +72,7 @@ func (r *repair) restore(saved *wire.Reader) {
 	if r.rewrites() {
 		r.rewritten.Restore(saved)
 	}
+	r.lost.restore(saved)
 }
 
 func (r *repair) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
@@ -82,7 +88,9 @@ func (r *repair) checkpoint(batch *disk.Batch, w *wire.Writer) (saved func()) {
 	if r.standIn.active {
 		oldSaved = r.old.Checkpoint(batch)
 	}
+	lostSaved := r.lost.checkpoint(batch, w)
 	return func() {
+		lostSaved()
 		oldSaved()
 		stagedSaved()
 		stagedLedgerSaved()
@@ -96,6 +104,7 @@ func (r *repair) summarize(w *wire.Writer) {
 	if r.rewrites() {
 		r.rewritten.Summarize(w)
 	}
+	r.lost.summarize(w)
 }
 
 // Serving reports whether the machine may answer reads and take writes.

@@ -113,6 +113,7 @@ func (r *repair) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcom
 		return refused
 	}
 	r.abandonCopy()
+	r.endRedo()
 	serving := r.Serving()
 	r.copy = copying{id: id, afresh: afresh, rewinds: rewinds, source: from}
 	if rewinds.Any() {
@@ -120,6 +121,7 @@ func (r *repair) applyBeginCopy(id uint64, saved []byte, rewinds Rewinds) Outcom
 	}
 	r.takeSeenFounding(saved)
 	r.stage(serving)
+	r.beginRedo()
 	r.copy.foresight.turnTo(revealed(from.streams))
 	r.admitSource()
 	return Outcome{}
@@ -249,6 +251,7 @@ func (r *repair) dependOn(from source) {
 func (r *repair) abandonCopy() {
 	r.dropRewritten()
 	if r.staged != nil {
+		r.endRedo()
 		r.data.retire(r.staged, r.data.lastTable)
 	} else if r.Copying() {
 		r.claimStrays() // the rows merged so far may now be nowhere else
@@ -292,6 +295,7 @@ func (r *repair) applyCopyRows(id uint64, rows, next []byte, logVersion version.
 			r.copy.next = bytes.Clone(name)
 			full = true
 		default:
+			r.judgeRow(name[1:], row)
 			record, delta := into.Import(name[1:], row, take)
 			r.data.queueDeletion(number, record, delta)
 			r.data.effort.Add(record)
@@ -348,6 +352,7 @@ func (r *repair) finishCopy(source source) {
 	if source.streams[r.region].RevealedNumber > r.streams.positions[r.region].Number {
 		r.noteLoss()
 	}
+	r.keepForRedo(source)
 	r.rewind(r.copy.rewinds)
 	r.noteReplayedAhead()
 	if r.Stages() {

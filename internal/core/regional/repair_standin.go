@@ -74,6 +74,9 @@ func (r *repair) setAside(serving bool) {
 	if !serving {
 		r.dropStandIn()
 	}
+	if r.Redoing() { // which has taken it over
+		return
+	}
 	if !serving || r.standIn.active {
 		r.data.retire(r.data.table, r.data.tableNumber)
 		return

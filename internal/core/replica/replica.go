@@ -190,6 +190,7 @@ type Replica struct {
 	marker      marker
 	reclaimer   reclaimer
 	lapser      lapser
+	redoer      redoer
 	scans       scans
 
 	// These are for markTime.
@@ -487,6 +488,7 @@ func (r *Replica) Tick() {
 		r.giveAccount()
 		r.sweep()
 		r.collect()
+		r.redo()
 	}
 }
 

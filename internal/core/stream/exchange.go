@@ -318,7 +318,7 @@ func (e *Exchange) Horizon() hlc.Timestamp {
 	if !e.active() {
 		return 0
 	}
-	horizon := e.Machine.Settled()
+	horizon := e.Machine.SettledForGood()
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
 		// The first pass proves an earlier claim, the second perhaps the latest.

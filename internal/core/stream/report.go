@@ -81,7 +81,7 @@ func (r *report) positions() [hlc.Regions]regional.Position {
 
 func (e *Exchange) ownReport() report {
 	m := e.Machine
-	own := report{term: e.term, settled: m.Settled(), horizon: m.Horizon(), resumedIn: m.ResumedIn()}
+	own := report{term: e.term, settled: m.SettledForGood(), horizon: m.Horizon(), resumedIn: m.ResumedIn()}
 	own.vouches = e.vouches()
 	own.spans = e.ownSpanReport()
 	own.writtenOff, own.vetted = m.WrittenOff(), m.Vetted()

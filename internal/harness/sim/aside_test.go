@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -16,9 +15,14 @@ import (
 
 // recoverWithout has a visitor to us make a write in a cut, and us then recover on empty disks. It returns us's own.
 func (s scene) recoverWithout(writer *visitor, write, reply string) (own diskSupply) {
+	return s.recoverWithoutAll(func() { writer.gets(causal, write, reply) })
+}
+
+// recoverWithoutAll is recoverWithout for any writes.
+func (s scene) recoverWithoutAll(write func()) (own diskSupply) {
 	s.Sleep(4 * time.Second)
 	heal := s.isolate(s.in(us)...)
-	writer.gets(causal, write, reply)
+	write()
 	s.awaitDurable(s.in(us)...)
 	own = backUp(s.in(us))
 	s.cutPower(s.in(us)...)
@@ -130,8 +134,6 @@ func TestADiskThatOnlyLaterRecoveriesHeardIsSetAside(t *testing.T) {
 }
 
 func TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F10", `HGET cart scarf still gives "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.restartOn(us, s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
 		s.awaitHealthy("stuck: a node does not become ready")
@@ -139,7 +141,7 @@ func TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
 	})
 }
 
-// This is why that write stays aside. Here its author has removed it since, and no region has a trace of that any more.
+// Here its author has removed it since, and no region has a trace of the key any more.
 func TestDisksThatReturnDoNotUndoALaterRemoval(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		shopper := s.visit(us)

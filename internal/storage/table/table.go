@@ -285,3 +285,13 @@ func (t *Table) Import(rowName, row []byte, take func(key []byte, theirs cell.Pa
 	record.Merge(delta.Parts, theirs.vector)
 	return record, delta
 }
+
+// VectorIn returns the key of a row that is named as for Import. The vector is the key's, if the row is its head.
+func VectorIn(rowName, row []byte) (key []byte, vector hlc.Vector) {
+	key, name := splitRowName(rowName)
+	var theirs head
+	if name == "" {
+		theirs.load(row)
+	}
+	return key, theirs.vector
+}

@@ -1,0 +1,114 @@
+package evaluate_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// Each # is a small number.
+var (
+	writesByType = [][]string{
+		{"SET k #", "SET k # KEEPTTL", "SET k text", "INCRBY k #", "DECRBY k #", "SET k # EX 100", "GETDEL k"},
+		{"HSET k f# #", "HINCRBY k f# #", "HDEL k f#"},
+		{"SADD k m#", "SREM k m#"},
+		{"ZADD k #.1 m#", "ZINCRBY k 0.# m#", "ZINCRBY k 1e1# m#", "ZADD k inf m#", "ZREM k m#"},
+		{"XADD k * n #", "XADD k * m #", "XTRIM k MAXLEN #"},
+	}
+	writesToAnyType = []string{"DEL k", "EXPIRE k 10#", "PEXPIRE k 50#", "PERSIST k", "SET k #"}
+)
+
+// lostKey is a key that a recovery has taken back to an earlier state.
+type lostKey struct {
+	kept, lost *table.Record
+	lines      []string
+}
+
+// The writes are made within the first 50 ms, and so the shorter lifetimes end before the recovery.
+const redoEpoch, redoTime hlc.Timestamp = 2e6, 3e6
+
+func loseWrites(t *testing.T, seed uint64) lostKey {
+	random := rand.New(rand.NewPCG(seed, 0))
+	k, writes := lostKey{kept: newRecord(), lost: newRecord()}, writesByType[random.IntN(len(writesByType))]
+	write := func(origin cell.Origin) {
+		line := writes[random.IntN(len(writes))]
+		if random.IntN(4) == 0 {
+			line = writesToAnyType[random.IntN(len(writesToAnyType))]
+		}
+		for strings.Contains(line, "#") {
+			line = strings.Replace(line, "#", fmt.Sprint(1+random.IntN(3)), 1)
+		}
+		k.lines = append(k.lines, line)
+		run(t, k.lost, cell.Author{Origin: origin, Stamp: hlc.Timestamp(1000 * len(k.lines))}, line)
+	}
+	for range random.IntN(8) {
+		write(cell.Origin(random.IntN(4)))
+	}
+	k.kept.Merge(k.lost.Beyond(k.kept), hlc.Vector{})
+	k.lines = append(k.lines, "and then, lost:")
+	for range 1 + random.IntN(8) {
+		write(0)
+	}
+	return k
+}
+
+// redo reports false if the key is left as it is.
+func (k lostKey) redo(t *testing.T) bool {
+	now := evaluate.Moment{Stamp: redoTime, Passed: redoTime, Heard: redoTime}
+	may, fills := evaluate.MayRedo(k.kept, k.lost, 0, now)
+	if may == evaluate.Overdue(k.kept, redoTime) {
+		t.Fatalf("MayRedo is %v after %q", may, k.lines)
+	}
+	var writer evaluate.Writer
+	for fills {
+		before, _ := writer.BeforeWrite(k.kept, &command.Command{Operation: command.Increment}, now)
+		fills = k.kept.Merge(before, hlc.Vector{})
+	}
+	if may {
+		parts, _ := writer.Redo(k.kept, k.lost, cell.Author{Stamp: redoEpoch, Epoch: redoEpoch}, redoTime)
+		k.kept.Merge(parts, hlc.Vector{})
+	}
+	return may
+}
+
+func describe(t *testing.T, record *table.Record) (all string) {
+	for _, read := range []string{"GET k", "HGETALL k", "SMEMBERS k", "ZRANGE k 0 -1 WITHSCORES", "XRANGE k - +", "PTTL k"} {
+		if reply := run(t, record, cell.Author{Stamp: redoTime}, read); !strings.HasPrefix(reply, "(error) WRONGTYPE") {
+			all += reply + " "
+		}
+	}
+	return all
+}
+
+func TestARedoneKeyReadsAsItsLostCopyWould(t *testing.T) {
+	for seed := range uint64(3000) {
+		if k := loseWrites(t, seed); k.redo(t) && describe(t, k.kept) != describe(t, k.lost) {
+			t.Fatalf("seed %d: the key has %s, want %s, after %q", seed, describe(t, k.kept), describe(t, k.lost), k.lines)
+		}
+	}
+}
+
+func TestARedoLosesToAnOverwriteThatItHasNotSeen(t *testing.T) {
+	for _, test := range [][4]string{
+		{"SET k lost EX 100", "SET k later", "PTTL k", "-1"},
+		{"SET k lost", "SET k later", "GET k", "later"},
+		{"HSET k f lost", "HSET k f later", "HGET k f", "later"},
+		{"ZADD k 1 m", "ZADD k 2 m", "ZSCORE k m", "2"},
+	} {
+		k, elsewhere := lostKey{kept: newRecord(), lost: newRecord()}, newRecord()
+		run(t, k.lost, cell.Author{Stamp: 2 * redoTime}, test[0]) // by a fast clock
+		run(t, elsewhere, cell.Author{Origin: 1, Stamp: redoEpoch + 1}, test[1])
+		k.redo(t)
+		k.kept.Merge(elsewhere.Beyond(k.kept), hlc.Vector{})
+		if got := run(t, k.kept, cell.Author{Stamp: redoTime}, test[2]); got != test[3] {
+			t.Errorf("%q gave %s", test, got)
+		}
+	}
+}

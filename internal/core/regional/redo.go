@@ -1,0 +1,167 @@
+package regional
+
+import (
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// This file commits the writes that a recovery had given up. The rules are in repair_redo.go.
+
+// RedoRound is the most records that one command takes.
+const RedoRound = 96
+
+// Redo encodes the command that takes a redo some records further. The region must show every strong outcome up to RedoStamp.
+func Redo() []byte { return []byte{redoCommand} }
+
+// RedoStamp returns the stamp that a redo gives to its cells.
+func (m *Machine) RedoStamp() hlc.Timestamp { return m.streams.positions[m.region].Epoch }
+
+// SettledForGood is Settled, but short of any stamp that a redo has yet to use. Horizons go by this.
+func (m *Machine) SettledForGood() hlc.Timestamp {
+	if settled := m.Settled(); !m.repair.Redoing() || settled < m.RedoStamp() || settled == 0 {
+		return settled
+	}
+	return m.RedoStamp() - 1
+}
+
+// MayRedo reports whether a command from Redo would be taken. An open gap may hide a strong write.
+func (m *Machine) MayRedo() bool {
+	_, anyOpen := m.streams.Gaps()
+	return m.repair.Redoing() && m.repair.Serving() && !anyOpen && m.Settled() >= m.RedoStamp()
+}
+
+func (m *Machine) applyRedo() {
+	if !m.MayRedo() {
+		m.outcome = refused
+		return
+	}
+	h := &m.repair.redo
+	for taken := 0; m.repair.Redoing() && taken < RedoRound && !m.data.effort.Spent(); taken++ {
+		m.repair.lost.stream.Read(h.after, func(stamp hlc.Timestamp, record []byte) bool {
+			h.after = stamp
+			m.data.effort.AddRow(len(record))
+			m.takeLost(m.streams.decodeRecord(m.region, record))
+			return false
+		})
+		switch {
+		case h.after < m.repair.lost.stream.Last():
+		case h.step == redoingKeys:
+			m.repair.endRedo()
+		default:
+			h.step, h.after, m.repair.lost.fetched = h.step+1, 0, 0
+		}
+	}
+}
+
+// takeLost does with a record of the lost stream what the present pass is for.
+func (m *Machine) takeLost(write *queuedWrite) {
+	lost, key, answered := &m.repair.lost, write.delta.Key, write.receipt
+	decided := lost.verdictOn(key)
+	if decided == leftAside {
+		return
+	}
+	record := m.Record(key)
+	defer m.data.effort.Add(record)
+	switch m.repair.redo.step {
+	case screening:
+		if m.streams.isPublication(write.stamp(), write.delta, answered) || m.mayHaveUsed(key, answered.id) || !m.untouched(record) {
+			lost.decide(key, leftAside)
+		}
+	case doubtingIDs:
+		if m.mayHaveUsed(key, answered.id) || !m.untouched(record) {
+			lost.decide(key, leftAside)
+		} else {
+			m.commitReceipt(record, key, receipt{id: answered.id})
+		}
+	case redoingKeys:
+		if decided == undecided {
+			decided = m.redoKey(record, key)
+			lost.decide(key, decided)
+		}
+		if decided == redone {
+			m.commitReceipt(record, key, answered)
+		}
+	}
+}
+
+func (m *Machine) mayHaveUsed(key, id []byte) bool {
+	if len(id) == 0 {
+		return false
+	}
+	_, found := m.data.ledger.Recall(key, m.data.scoped(m.region, id))
+	return found || m.data.marked(key)
+}
+
+// untouched reports whether a key that was not left aside as its rows came has still had no write that the old table lacks.
+func (m *Machine) untouched(record *table.Record) bool {
+	h := &m.repair.redo
+	if isMissing(record) {
+		return !h.dropped && m.data.table.Collected.Within(h.copied)
+	}
+	return record.Vector().Within(h.copied)
+}
+
+func isMissing(record *table.Record) bool { return record.Elements() == 0 && record.Cell("").IsZero() }
+
+func (m *Machine) commitReceipt(record *table.Record, key []byte, answered receipt) {
+	m.commit(record, cell.Delta{Key: key}, answered, m.streams.author(record.Vector()).Stamp, hlc.Vector{})
+}
+
+func (m *Machine) redoKey(record *table.Record, key []byte) verdict {
+	old := m.repair.lost.table.Record(key)
+	defer m.data.effort.Add(old)
+	if !m.untouched(record) || !isMissing(old) && !old.Vector().Within(m.repair.redo.kept) {
+		return leftAside
+	}
+	m.data.effort.AddRow(3 * old.EffortToCompare(record))
+	author := m.streams.author(record.Vector())
+	may, fills := evaluate.MayRedo(record, old, author.Origin, evaluate.Moment{Stamp: author.Stamp, Passed: m.reading.Earliest})
+	if may && fills {
+		author, may = m.settleDeadline(record, &command.Command{Operation: command.Increment, Key: key}, m.Settled())
+	}
+	if !may {
+		return leftAside
+	}
+	stamp := author.Stamp
+	author.Stamp = m.RedoStamp()
+	m.writer.Version, m.writer.Horizon = m.version, m.data.horizon
+	parts, fits := m.writer.Redo(record, old, author, stamp)
+	if !fits {
+		return leftAside
+	}
+	m.commit(record, cell.Delta{Key: key, Parts: parts}, receipt{}, stamp, hlc.Vector{})
+	m.outcome.Keys += min(1, len(parts))
+	return redone
+}
+
+// readAheadOfRedo sends for both copies of the keys of the next two rounds.
+func (m *Machine) readAheadOfRedo(store disk.Store) {
+	lost := &m.repair.lost
+	if lost.verdicts != nil {
+		lost.verdicts.ReadAhead(store)
+	}
+	if !m.MayRedo() {
+		return
+	}
+	lost.stream.ReadAhead(store)
+	visited := 0
+	lost.stream.Read(m.repair.redo.after, func(stamp hlc.Timestamp, record []byte) bool {
+		if stamp > lost.fetched {
+			key := cell.KeyOf(wire.NewReader(cellsIn(record)))
+			m.data.table.Prefetch(store, "", key, true)
+			if lost.fetched = stamp; m.repair.redo.step == redoingKeys {
+				lost.table.Prefetch(store, "", key, true)
+			}
+		}
+		visited += 1 + len(record)/largeRecordBytes
+		return visited < 2*RedoRound
+	})
+}
+
+// largeRecordBytes is how much of a record counts as one more, so that reading ahead goes through few of a queue's chunks.
+const largeRecordBytes = 1024
