@@ -16,9 +16,17 @@ type comparison struct {
 	askAt          time.Duration
 }
 
-// mayHaveOnlyCopy reports whether another history may have been founded without this disk, which has not been set aside since.
+// mayHaveOnlyCopy reports whether another history may have gone on without some of this disk, which has not been set aside since.
 func (g *Group) mayHaveOnlyCopy(theirs recovery.History) bool {
-	return g.log.Last() != raftlog.Genesis && !g.keptAside && theirs.FoundedWithout(g.self, g.loggedHistory(), g.log.Promised())
+	if g.log.Last() == raftlog.Genesis || g.keptAside {
+		return false
+	}
+	own := g.loggedHistory()
+	// A damaged disk may hold more than its log shows, and an operator who has struck a machine is promised a copy.
+	if dropped, known := theirs.Dropped(own, g.log.Last()); dropped || known && !g.damaged() && !slices.Contains(theirs.Struck, g.self) {
+		return dropped
+	}
+	return theirs.FoundedWithout(g.self, own, g.log.Promised())
 }
 
 // mayGiveUpLog reports whether this member may take another's log in place of its own. If that was founded without this disk,
@@ -39,17 +47,20 @@ func (g *Group) mayHaveBeenHeard(theirs recovery.History) bool {
 
 // mayFollow is mayGiveUpLog for another member's answer.
 //
-// A disk records only its latest promise. So after power cuts in a recovery, one that every founding heard looks like
+// A history from before version.Fourth has no splices, and a disk records only its latest promise.
+// So after power cuts in a recovery, one that every founding heard looks like
 // one that only the last did. The logs tell whether that matters: if theirs has committed all of this one, nothing is given up.
 func (g *Group) mayFollow(from topology.NodeID, a recovery.Answer) bool {
 	c, founding := &g.member.rejoin.comparison, a.History.Founding()
+	if !a.Leads && !a.Running.Lists(g.member.id) && !g.damaged() {
+		return false // it has no log to offer yet
+	}
 	if !g.mayHaveOnlyCopy(a.History) || !g.mayHaveBeenHeard(a.History) || g.damaged() {
 		return g.mayGiveUpLog(a.History)
 	}
 	switch {
 	case c.within == founding:
 		return true
-	case !a.Leads && !a.Running.Lists(g.member.id): // it has no log to offer yet
 	case c.beyond == founding || !a.Votes():
 		return g.mayGiveUpLog(a.History)
 	case g.Clock.Elapsed() >= c.askAt:

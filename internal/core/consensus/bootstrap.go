@@ -256,7 +256,7 @@ func (g *Group) appendBootstrap() {
 	entry := wire.Writer{Bytes: []byte{bootstrapEntry}}
 	recovery.Voters{Incoming: g.newVoters()}.Encode(&entry)
 	b.decision.Doubt.Encode(&entry)
-	b.decision.History(b.term).Encode(&entry)
+	b.decision.History(b.term, g.Peers.Version()).Encode(&entry)
 
 	g.logger.Info("bootstrapping the group", "term", point.Term, "index", point.Index, "proven", b.decision.Doubt.None())
 	g.Counters["foundings"]++

@@ -270,6 +270,9 @@ func Open(host *Host, config Config) (*Group, error) {
 		return nil, err
 	}
 	g.findChanges()
+	if len(g.loggedHistory().Splices) > 0 { // which its answers will have, though a bootstrap's entry names no version
+		g.Peers.RaiseVersion(version.Fourth)
+	}
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
 	g.discardOtherGenerations()
 	g.takeNewID()

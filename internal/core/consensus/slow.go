@@ -129,10 +129,11 @@ func (g *Group) awaitsNewcomers(participants []*recovery.Member, waited time.Dur
 // is in a round trip sooner, and in time for the first campaign, which would otherwise be wasted at a cost of two more.
 func (g *Group) foreseeFetches() {
 	m := g.member
-	history := m.bootstrap.decision.History(m.bootstrap.term)
+	history := m.bootstrap.decision.History(m.bootstrap.term, g.Peers.Version())
 	for _, other := range m.bootstrap.decision.Participants {
 		// One that must first set its own log aside asks for itself.
-		setsAside := slices.Contains(history.Struck, other.Machine) ||
+		dropped, _ := history.Dropped(other.History, other.Last)
+		setsAside := dropped || slices.Contains(history.Struck, other.Machine) ||
 			other.Last != raftlog.Genesis && history.FoundedWithout(other.Machine, other.History, m.bootstrap.term)
 		if other.Machine != g.self && g.Peers.DurableTrip(other.Machine) >= 2*g.config.Heartbeat && !setsAside {
 			held := [...]raftlog.Point{other.Applied, {}, other.Last}

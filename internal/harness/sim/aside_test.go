@@ -194,3 +194,69 @@ func TestTheDiskOfAMachineThatARecoveryNeverKnewIsSetAside(t *testing.T) {
 		s.expectSetAside(added, "the-only-copy")
 	})
 }
+
+// The machines keep their lives on the empty disks, so only the logs show that the recovery did not hear their own.
+func TestADiskThatWasMissedWithNoRebootIsSetAside(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(us)...)
+		s.visit(us).gets(causal, "SET k the-only-copy", "OK")
+		s.awaitDurable(s.in(us)...)
+		returner := s.in(us)[0]
+		own := returner.Backup()
+		for _, machine := range s.in(us) {
+			machine.Kill()
+		}
+		s.Sleep(time.Second)
+		heal()
+		s.restartOn(us, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		returner.Kill()
+		returner.ReplaceDisk(own)
+		returner.Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.expectSetAside(returner, "the-only-copy")
+	})
+}
+
+func TestADiskThatAFalseTrustWentOnWithoutIsSetAside(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(us)...)
+		s.Sleep(time.Second)
+		absent, restored := s.in(us)[0], s.in(us)[1:]
+		older := backUp(restored)
+		s.visit(us).gets(causal, "SET k the-only-copy", "OK")
+		s.awaitDurable(absent)
+		s.cutPower(s.in(us)...)
+		for _, machine := range restored {
+			machine.ReplaceDisk(older(machine))
+			machine.Start()
+		}
+		s.Sleep(7 * time.Second)
+		for _, machine := range restored {
+			machine.TrustDiskInRegion()
+		}
+		s.comesToGet(func() *visitor { return s.visitAt(restored[0]) }, "GET k", "nil")
+		absent.Start()
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.expectSetAside(absent, "the-only-copy")
+	})
+}
+
+// The others have trimmed their logs beyond the end of this one, so no voter can say whether it has the same entries.
+func TestPowerCutsDuringARecoverySetNoDiskAsideThatWasOnlyBehind(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.LogBytes = 4 << 10
+	}, func(s scene) {
+		s.visit(us).gets(strong, "SET k v", "OK")
+		s.in(us)[0].Crash()
+		s.Sleep(time.Second)
+		s.fillShard(eu, 0, "many", 600)
+		s.Sleep(25 * time.Second)
+		s.interruptRecoveries(s.in(us))
+		s.expect(len(s.copiesSetAside()) == 0, "%d copies were set aside", len(s.copiesSetAside()))
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -35,6 +36,7 @@ type History struct {
 	Struck []topology.NodeID
 	// At is the term of the latest bootstrap's entry, and Led the latest founding under which the log had had a leader by then.
 	At, Led uint64
+	Splices Splices
 }
 
 // led returns the latest founding under which the member's log has had a leader. Those since have added nothing but their own entries.
@@ -215,7 +217,7 @@ func (d Decision) hosts() (hosts Hosts) {
 }
 
 // History returns what the entry of a bootstrap with this term must record.
-func (d Decision) History(term uint64) History {
+func (d Decision) History(term uint64, active version.Number) History {
 	own := d.proposer().History
 	var nearest, rest []uint64
 	if d.Founds {
@@ -236,6 +238,9 @@ func (d Decision) History(term uint64) History {
 		}
 	}
 	next.Struck = slices.Compact(slices.Sorted(slices.Values(slices.Concat(own.Struck, d.GivenUp))))
+	if next.Splices = own.Splices; !d.Doubt.None() && active >= version.Fourth {
+		next.Splices = own.Splices.then(Splice{term, d.proposer().Last, own.Founding()})
+	}
 	return next
 }
 
@@ -261,6 +266,7 @@ func (d Decision) unrelated(sound, seenFoundings bool) (machines []topology.Node
 
 // Encode writes the history.
 func (h History) Encode(w *wire.Writer) {
+	h.Splices.encode(w)
 	encodeOpening(w, h.Hosts)
 	EncodeIDs(w, h.Foundings)
 	EncodeIDs(w, h.Lives)
@@ -272,7 +278,7 @@ func (h History) Encode(w *wire.Writer) {
 // DecodeHistory reads what Encode wrote.
 func DecodeHistory(r *wire.Reader) History {
 	return History{
-		Hosts: decodeOpening(r), Foundings: DecodeIDs(r), Lives: DecodeIDs(r),
+		Splices: decodeSplices(r), Hosts: decodeOpening(r), Foundings: DecodeIDs(r), Lives: DecodeIDs(r),
 		Struck: topology.DecodeIDs[topology.NodeID](r), At: r.Fixed(), Led: r.Fixed(),
 	}
 }
