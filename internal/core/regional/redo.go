@@ -136,6 +136,9 @@ func (m *Machine) redoKey(record *table.Record, key []byte) verdict {
 	}
 	m.commit(record, cell.Delta{Key: key, Parts: parts}, receipt{}, stamp, hlc.Vector{})
 	m.outcome.Keys += min(1, len(parts))
+	if m.OnRedo != nil && len(parts) > 0 {
+		m.OnRedo(key)
+	}
 	return redone
 }
 

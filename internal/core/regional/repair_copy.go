@@ -347,7 +347,7 @@ func (r *repair) finishCopy(source source) {
 		r.adoptRewritten()
 	}
 	if r.Tainted() {
-		r.purge.step = awaitingEpoch
+		r.endRewrite(source.lineages[r.region])
 	}
 	if source.streams[r.region].RevealedNumber > r.streams.positions[r.region].Number {
 		r.noteLoss()

@@ -27,3 +27,24 @@ func TestACopyBringsBackNoTallyThatWasCollected(t *testing.T) {
 		}
 	}
 }
+
+// ap has claimed rows of us's, which has recovered without them. Other disks of ap's may have made a claim of their own,
+// and been lost before they resumed. No lineage then tells of those.
+func TestRowsAheadWereKeptOnlyIfTheirOwnClaimWasCopied(t *testing.T) {
+	m := servingMachine(t, ap)
+	m.hear(servingMachine(t, us))
+	stream := m.Position(us)
+	m.repair.ahead[us] = stream.Closed + 10
+	m.repair.extendReach(us, reach{last: stream.Closed + 10})
+	m.Apply(Fence(us, stream.Closed))
+	recovered := historyOf(1000, 2000, ending{final: true}, ending{epoch: stream.Epoch, closed: stream.Closed, final: true})
+
+	source := m.streams.positions
+	if m.RowsGivenUp(us, recovered, source) {
+		t.Error("rows count as given up, though their claim was copied")
+	}
+	source[ap].StrayedAt++
+	if !m.RowsGivenUp(us, recovered, source) {
+		t.Error("rows count as kept, on the strength of another claim")
+	}
+}

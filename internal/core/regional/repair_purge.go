@@ -2,9 +2,11 @@ package regional
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -31,7 +33,7 @@ type purge struct {
 	step purgeStep
 	// number is the write-off that is being vetted.
 	number uint64
-	// sent is the last write of this region's that either answer has.
+	// sent is the last write of this region's that either answer has. After the rewrite, it is the last that no purge has changed.
 	sent hlc.Timestamp
 	// lost is how many publications the latest purge's vetting found that the agreed state lacked.
 	lost uint64
@@ -127,6 +129,21 @@ func (r *repair) RewrittenFrom() hlc.Timestamp {
 		return 0
 	}
 	return r.purge.sent + 1
+}
+
+// endRewrite takes the lineage of this region's stream in the table that has been copied. That may tell of a purge which
+// these disks are too old to know of. Their next epoch will replace it, and so must speak for what it rewrote too.
+func (r *repair) endRewrite(copied *Lineage) {
+	r.purge.step = awaitingEpoch
+	ours, theirs := r.streams.lineages[r.region].value(), copied.value()
+	for index, e := range theirs.endings {
+		known := theirs.forgotten+index < ours.forgotten || slices.ContainsFunc(ours.endings, func(own ending) bool {
+			return own.epoch == e.epoch && own.rewrittenFrom == e.rewrittenFrom
+		})
+		if e.rewrittenFrom != 0 && !known && *r.data.logVersion >= version.Fourth {
+			r.purge.sent = min(r.purge.sent, e.rewrittenFrom-1)
+		}
+	}
 }
 
 // HoldsRewritten reports whether an origin's stream here has a record as it was before a purge that another copy of

@@ -75,13 +75,19 @@ func (r *repair) extendReach(origin hlc.Region, rows reach) {
 
 // RowsGivenUp reports whether a recovery in another region's history of an origin went on without writes that this table has ahead of
 // that stream. The origin copies such writes before it resumes, and so does whoever follows it. But it hears of them only as
-// strays, from the disks that answer it. So they were kept if they were claimed, and that region has as many strays.
+// strays, from the disks that answer it. So they were kept if they were claimed, and that region has copied that claim.
 func (r *repair) RowsGivenUp(origin hlc.Region, theirs History, source [hlc.Regions]Position) bool {
 	rows, closed := r.reachIn(origin), r.streams.positions[origin].Closed
-	if rows.last <= closed || r.ahead[origin] <= closed && !r.HasStraysBeyond(source) {
+	if rows.last <= closed || r.ahead[origin] <= closed && !r.HasStraysBeyond(source) && !r.hasOtherClaim(source[r.region]) {
 		return false
 	}
 	return theirs.GaveUp(Position{Epoch: rows.epoch, Closed: rows.last}.History(rows.lineage))
+}
+
+// hasOtherClaim reports whether a region's count of this one's strays ends with a claim that these disks have not made.
+func (r *repair) hasOtherClaim(theirs Position) bool {
+	own := r.streams.positions[r.region]
+	return own.Strays > 0 && theirs.Strays > 0 && own.StrayedAt != theirs.StrayedAt
 }
 
 // GivenUpBy reports whether a recovery in a history of an origin's stream went on without something that this machine holds of it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
@@ -149,5 +150,26 @@ func TestARegionThatGoesForwardKeepsToItsAccountOfAStruckOne(t *testing.T) {
 		s.restartOn(eu, newer)
 		heal()
 		s.endsWithCount("1")
+	})
+}
+
+// eu's newer disks end before the second purge's rewrite begins. Its older ones have no room for the stream, so us trims none of it.
+func TestARegionThatGoesForwardDropsWhatOnlyTheFirstOfTwoPurgesHasRewritten(t *testing.T) {
+	stageWith(t, 1, smallPages, func(s scene) {
+		newer, heal := s.leakToEU(0)
+		s.fillShard(ap, 0, "later", 1500) // so that us gets only a part, and ap's old disks take nothing back
+		oldAP := backUp(s.in(ap))
+		heal()
+		s.atOnceWhen("ap awaits its epoch", func() bool { return s.leaderIs(ap, 0, awaitsEpoch) })
+		giveRoom(peers.Exhausted, s.in(eu)...)
+		s.atOnceWhen("us has as much as eu's newer disks", func() bool { return s.leaderIs(us, 0, hasLast) })
+		s.restartOn(ap, oldAP)
+		s.awaitPurge()
+		s.atOnceWhen("ap has resumed", func() bool { return s.leaderIs(ap, 0, hasResumed) })
+		s.atOnceWhen("us is in ap's epoch", func() bool { return s.positions(us)[ap].Epoch == s.positions(ap)[ap].Epoch })
+		s.expect(!s.leaderIs(eu, 0, hasLast), "eu has the stream")
+		s.restartOn(eu, newer)
+		giveRoom(peers.Ample, s.in(eu)...)
+		s.endsWithCount("nil")
 	})
 }

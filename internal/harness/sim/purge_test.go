@@ -255,3 +255,23 @@ func TestAPurgeThatIsInterruptedInItsRewriteGoesOn(t *testing.T) {
 		}
 	})
 }
+
+// Each weaker write bears the name of the lost strong one that it removed.
+func TestAPurgeLeavesNoKeyInDoubtForAWriteThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K43", `HSET cart scarf 1 gave "UNKNOWN"`, `new INCR n gave "UNKNOWN"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		heal := s.loseWithAP(true, func() {
+			shopper, seller := s.visit(ap), s.visit(ap)
+			shopper.gets(strong, "HSET cart hat 1", "1")
+			seller.gets(strong, "ONCE lost INCR n", "1")
+			shopper.gets(causal, "HDEL cart hat", "1")
+			seller.gets(causal, "SET n 5", "OK")
+		})
+		heal()
+		s.awaitPurge()
+		s.settlesOn("GET n", "5")
+		s.visit(us).gets(strong, "ONCE new HSET cart scarf 1", "1")
+		s.visit(us).gets(strong, "ONCE new INCR n", "6")
+	})
+}
