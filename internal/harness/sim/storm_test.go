@@ -7,6 +7,7 @@ package sim
 //   - A client's past includes that of each element that it has read, on any key.
 //   - An element that a client missed in spite of its token is lost for good, everywhere. So is a deletion that
 //     one missed. The only excuse is a return to old snapshots, after which no region has disks that have served since that read.
+//     Or the region that made the write has got its disks back, and has been seen to redo the key.
 //   - An increment counts once or not at all.
 //   - A strong write is in every region at the end, unless a majority of its log went together.
 //   - The cluster recovers, and all copies agree.
@@ -16,7 +17,7 @@ package sim
 // STORM_WITH takes any of "old" (snapshots from before a loss), "two" (regions lost together), "mixed" (each machine's disk
 // of another age), "moves", "skew", "lasting" (a machine that is dead or lags throughout),
 // "small" (a machine to a region, which is much quicker), "aimed" (snapshots from the middle of copies), "room" (disks that are exhausted or spent),
-// "repeats" (of increments, with their ONCE ids) and "noloss".
+// "repeats" (of increments, with their ONCE ids), "returns" (of a region's own disks, after it has recovered without them) and "noloss".
 // Each adds its kind of fault or request; how much more each finds was not measured. They are off so that a failure names what
 // it needs. Turn on those that a change to recovery touches. See journal/L21-strong-log-went-back.md.
 
@@ -53,6 +54,11 @@ type stormKey struct {
 	elements []*stormElement
 	// deleting counts the deletions of the whole key that may yet take effect.
 	deleting int
+	// deletedIn names the regions that have been asked for a weaker one.
+	deletedIn [hlc.Regions]bool
+	// The clients of some regions only read it for a time.
+	restsIn    [hlc.Regions]bool
+	restsUntil time.Duration
 }
 
 type stormElement struct {
@@ -66,6 +72,9 @@ type stormElement struct {
 	missed, deletionMissed miss
 	// A repeat may bring back an element that was lost, and was rightly missed.
 	repeated bool
+	// These name the regions that were asked for a weaker write of it, or deletion, and say whether one has since redone its key.
+	writtenIn, deletedIn   [hlc.Regions]bool
+	redone, deletionRedone bool
 	// after is what its writer knew, and so what whoever reads it must see.
 	after knowledge
 }
@@ -137,6 +146,7 @@ func TestAFewStorms(t *testing.T) {
 	t.Parallel()
 	blowStorms(t, 1, 3, nil)
 	blowStorms(t, 4, 10, []string{"old", "two"})
+	blowStorms(t, 11, 14, []string{"returns", "repeats", "small"})
 }
 
 func blowStorms(t *testing.T, first, last uint64, kinds []string) {
@@ -211,6 +221,10 @@ func (s *storm) blow() {
 	}
 	s.repeat(s.ambush)
 	s.repeat(func() {
+		if s.with("returns") {
+			s.loseAndReturn()
+			return
+		}
 		s.Sleep(spread(s.Random, 500*time.Millisecond, 12*time.Second))
 		s.takeDisks()
 	})
@@ -235,7 +249,7 @@ func (s *storm) blow() {
 // Some of those waits are A6a in docs/known-issues.md.
 func (s *storm) emptyRivals() {
 	for range hlc.Regions - 1 {
-		if !s.with("old") || s.Until(30*time.Second, s.allHealthy) {
+		if !s.with("old") && !s.with("returns") || s.Until(30*time.Second, s.allHealthy) {
 			return
 		}
 		index := slices.IndexFunc(s.Machines, func(machine *world.Machine) bool {
@@ -342,12 +356,17 @@ func (s *storm) client(number int) (step func()) {
 			}
 			return response
 		}
-		switch choice := s.Random.IntN(100); {
+		choice := s.Random.IntN(100)
+		if s.Now() < key.restsUntil && key.restsIn[machine.Region] {
+			choice = 99
+		}
+		switch {
 		case choice < 45 && len(key.elements) >= mostElements:
 			s.addKey()
 		case choice < 45:
 			e := &stormElement{key: key, index: len(key.elements), deletions: key.deleting, origin: fmt.Sprintf("%v at %v, %v", level, machine, s.Now())}
 			key.elements, e.after = append(key.elements, e), maps.Clone(known)
+			e.writtenIn[machine.Region], e.deletedIn = level != strong, key.deletedIn
 			words, losses := []string{"HSET", key.name, fmt.Sprint(e.index), "v"}, s.losses
 			if key.counts {
 				words = []string{"INCRBY", key.name, fmt.Sprint(int64(1) << (2 * e.index))}
@@ -362,13 +381,16 @@ func (s *storm) client(number int) (step func()) {
 		case choice < 52 && !key.counts && len(key.elements) > 0:
 			e := pick(s.Random, key.elements...)
 			e.deletions++
+			e.deletedIn[machine.Region] = e.deletedIn[machine.Region] || level != strong
 			if send("HDEL", key.name, fmt.Sprint(e.index)).Error == nil {
 				known.delete(e)
 			}
 		case choice < 52:
 			key.deleting++
+			key.deletedIn[machine.Region] = key.deletedIn[machine.Region] || level != strong
 			for _, e := range key.elements {
 				e.deletions++
+				e.deletedIn[machine.Region] = e.deletedIn[machine.Region] || level != strong
 			}
 			response := send("DEL", key.name)
 			if response.Error == nil || response.Error.Class != command.Unknown {
@@ -425,6 +447,9 @@ func (s *storm) watch() {
 		for shard := range topology.ShardID(s.shape.Shards) {
 			machine.Visit(func(n *node.Node) {
 				held, place := n.Replica(shard), [2]int{int(machine.Region), int(shard)}
+				if held != nil {
+					held.Regional().OnRedo = func(key []byte) { s.noteRedo(machine.Region, string(key)) }
+				}
 				if held == nil || !held.Serving() || !held.Logs()[0].Leads() {
 					return
 				}
@@ -443,6 +468,16 @@ func (s *storm) watch() {
 	}
 }
 
+func (s *storm) noteRedo(region hlc.Region, name string) {
+	s.Tracef("redo", "of %s in %s", name, s.Map.Regions[region])
+	for _, key := range s.keys {
+		for _, e := range key.elements {
+			e.redone = e.redone || key.name == name && e.writtenIn[region]
+			e.deletionRedone = e.deletionRedone || key.name == name && e.mayBeDeleted() && e.deletedIn[region]
+		}
+	}
+}
+
 func (s *storm) follow(key *stormKey, machine *world.Machine, reply []byte) {
 	shown, region := s.shows(key, reply, machine), machine.Region
 	for _, e := range key.elements {
@@ -450,13 +485,13 @@ func (s *storm) follow(key *stormKey, machine *world.Machine, reply []byte) {
 		case shown == nil:
 		case shown[e.index] && e.gone[region]:
 			s.Failf("a deleted element came back", "%v at %v", e, machine)
-		case shown[e.index] && e.missed.by != "" && !e.repeated:
+		case shown[e.index] && e.missed.by != "" && !e.repeated && !e.redone:
 			s.Failf("a read missed a write that was not lost", "%v shows at %v, and was missed by %s", e, machine, e.missed.by)
 		case shown[e.index]:
 			e.shown[region] = true
 		case e.shown[region] && !e.mayBeDeleted():
 			s.Failf("an element vanished", "%v at %v", e, machine)
-		case e.shown[region] && e.deletionMissed.by != "" && e.deletions == 1 && !e.repeated:
+		case e.shown[region] && e.deletionMissed.by != "" && e.deletions == 1 && !e.repeated && !e.deletionRedone:
 			s.Failf("a read missed a deletion that was not lost", "%v has gone at %v, and was shown to %s", e, machine, e.deletionMissed.by)
 		case e.shown[region]:
 			e.gone[region] = true
@@ -625,6 +660,34 @@ func (s *storm) takeDisks() {
 	}
 }
 
+// loseAndReturn has a region recover on empty disks after a cut, and then gives it its own. Meanwhile some keys are left alone.
+func (s *storm) loseAndReturn() {
+	region := s.anyRegion()
+	swap := func(disks stormBackup) {
+		s.cutPower(s.in(region)...)
+		s.replaceDisks(region, disks, false)
+		s.losses++
+		s.kept = nil
+		s.switchOnLater(s.in(region)...)
+	}
+	s.Until(10*time.Second, s.allHealthy)
+	s.Sleep(s.Between(0, 3*time.Second))
+	for _, key := range s.keys {
+		key.restsUntil, key.restsIn = s.Now()+s.Between(0, 25*time.Second), [...]bool{region != us, region != eu, region != ap}
+	}
+	s.Sleep(time.Second)
+	heal := s.isolate(s.in(region)...)
+	s.Sleep(s.Between(time.Second, 3*time.Second))
+	own := stormBackup{s.takeBackup(), maps.Clone(s.served)}
+	for _, key := range s.keys {
+		key.restsIn[region] = true
+	}
+	swap(stormBackup{})
+	heal()
+	s.Until(10*time.Second, s.allHealthy)
+	swap(own)
+}
+
 // mixSnapshots gives each of a region's machines a disk of its own age: an empty one, a snapshot, or the one that it has.
 func (s *storm) mixSnapshots(region hlc.Region) stormBackup {
 	mixed := stormBackup{s.takeBackup(), map[[2]int]time.Duration{}}
@@ -668,7 +731,7 @@ func (s *storm) replaceDisks(region hlc.Region, snapshot stormBackup, strongSurv
 		}
 		for _, e := range key.elements {
 			for _, read := range []*miss{&e.missed, &e.deletionMissed} {
-				if s.with("old") && remembered < read.at {
+				if (s.with("old") || s.with("returns")) && remembered < read.at {
 					*read = miss{}
 				}
 			}
@@ -704,7 +767,7 @@ func (s *storm) judgeTheEnd() {
 		}
 		shown := s.shows(key, reply, "the end")
 		for _, e := range key.elements {
-			if shown[e.index] && e.missed.by != "" && !e.repeated {
+			if shown[e.index] && e.missed.by != "" && !e.repeated && !e.redone {
 				s.Failf("a read missed a write that was not lost", "%v was missed by %s", e, e.missed.by)
 			}
 			if shown != nil && !shown[e.index] && e.inStrongLog && !e.mayBeDeleted() {
