@@ -20,5 +20,7 @@ or a write comes back that every region has answered tokens without. Once the st
 This shows that some such disks must wait, given what a table stores. Those with no such deletion could be parted cell by cell. That was not built: it would be a third kind of copy, for a part of a case that takes losses in all three regions.
 
 Since [F10](F10-surviving-copy-deleted.md), the remedy keeps the folders, and `compare` lists the writes of both kinds.
+Its redo does not end the wait. That finds its keys and ids in the stream, which here is trimmed, and leaves aside any key that a given-up write of another region's may have touched.
+To rewind unasked would still drop writes from service that the other regions' latest disks would have kept.
 
 **Test.** `TestDisksWithWritesThatWereGivenUpAndOthersThatWereNotCanBeRepaired`, which is expected to fail. It shows the refusal on the state machine alone.

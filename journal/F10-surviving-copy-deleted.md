@@ -22,32 +22,59 @@ and each remedy that has one moved says to keep and compare it. That includes th
 **Tests.** `TestDisksThatARecoveryWentOnWithoutAreSetAside`, with the mutants `rewound-copy` and `missed-disk`; `TestTheDiskOfAMachineThatARecoveryNeverKnewIsSetAside`;
 `TestPowerCutsSetNothingAside`; `TestEveryCopyThatIsSetAsideIsNamed`; `TestAMachineThatTheOthersMapLacksIsNotBlamedOnTheNetwork`.
 
-## What stays: the writes are not served again
+## Serving the writes again: the redo
 
-A strong write cannot be, since strong reads have answered without it. For a weaker one, take two runs. In both, a shopper's `HSET cart scarf 1` is left out of a recovery.
+From version 4, a region that rewinds its own stream keeps the old table and stream. Once it serves, it makes one new write for each of their keys that
+nobody has written since. `regional/repair_redo.go` has the rules.
+
+| how the writes return | verdict |
+| --- | --- |
+| Stream the old cells again (a first prototype) | It undid a later removal whose tombstone had gone. Copies, spans and the strong log also take a cell from below the horizon for a deleted one |
+| The same, but stop at the horizon (a second) | Right, but a shard with any deletions passes it in seconds, and then nothing returns |
+| Redo each record with a new stamp | It shows every state on the way again. An `INCR` would return without the `EXPIRE` that followed it and has passed, and never expire |
+| One write for each key, stamped now | It beats an overwrite that another region has acknowledged, and that is still on its way |
+| **The same, with cells stamped at the start of the new epoch (built)** | Every later write wins, and all earlier ones are seen first. The horizon must wait for the redo |
+
+| which keys | verdict |
+| --- | --- |
+| Those of a shard that has collected nothing | None, in a shop that is open |
+| **Those whose vector is within what the old disks had revealed (built)** | The vector outlasts tombstones. It also rules out a repeat, with an id or without, and an operator's own rewrite from `compare`'s list |
+
+A wrong guess: that the vector could be read from the copied table. A copy raises every key's to the source's whole past, so the rows are judged as they come.
+
+A key's ids may be far apart in the stream, and too many for one record. With the write first, a repeat in between counts twice. With the ids first, it is answered for a
+write that may never be made. So they go first as doubtful, and a repeat in that moment gets `UNKNOWN`. If someone writes the key just then, they stay so for their window.
+
+**Cost.** The old table stays on disk until the redo ends, and the shard collects no tombstone from the new epoch meanwhile. The stream is read three times, 96 records to
+an entry. The header has one more byte. Nothing is on a request's path.
+
+**Tests.** `TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks`, which was expected to fail; `TestDisksThatReturnDoNotUndoALaterRemoval`; `sim/redo_test.go`;
+`TestARedoneKeyReadsAsItsLostCopyWould`, on 3,000 seeded histories of every type; and the mutants that start with `redo-`. Storms have a new fault, `returns`.
+Their oracle held that a write which a token once missed is gone for good. It now excuses one whose own region is seen to redo its key, and no other.
+
+## What stays set aside
+
+**A key that has been written since.** Take two runs. In both, a shopper's `HSET cart scarf 1` is left out of a recovery.
 
 1. She then sets the scarf to 2, and removes it.
-2. She does the same to a field of another key of the shard.
+2. She does the same to the gloves.
 
-Seconds later the tombstone has been collected and the streams trimmed, and no table says which run it was. Then the old disks return. To merge the write undoes her own
-acknowledged removal in the first run. Not to merge it leaves out an acknowledged write in the second. So once a shard has collected any tombstone later than the write, no rule is right in both,
-and the choice is left to whoever reads `compare`'s list. An increment that was repeated under its `ONCE` id is the same, once the id has been forgotten.
+Seconds later the tombstone has been collected and the streams trimmed, and no table says which run it was. To merge the write undoes her own acknowledged removal in the
+first. Not to merge it leaves out an acknowledged write in the second. So no rule is right in both, and the choice is left to whoever reads `compare`'s list.
+A key that is missing is the same, once its shard has dropped any whole key since: it may have been that one. A key that has only been added to, in a shard that has collected
+nothing, could be told apart. That was not built, since only an idle shard would gain.
 
-A merge could be right in a shard that has collected nothing since. A prototype kept the records that a rewind takes from the region's own stream, and streamed their cells again once it served.
+**A strong write.** A strong read that finds nothing leaves nothing on any disk. So the runs with and without one look alike, and in the first the write would take effect
+after a read that began later than its reply. That is the case of the nine machines that go back to before a tenth was added. Nor can they wait for it: their disks and
+their network are just as if it had never existed, and then they must recover by themselves. A struck region's strong writes (K5) are given up for the same reason.
 
-| prototype | result in the simulator's scripts |
-| --- | --- |
-| Merge every weaker write before the first publication | The scarf returns. But it also does in the first run, after its removal |
-| Also stop at the first write that is below the horizon, or whose id was repeated | Both scripts pass. One script that requires a given-up increment to stay out fails, as it must |
+**Disks that return one at a time.** Each then joins a log that has gone on, and replaces its state by Raft. To redo from there, one member would have to feed its set-aside stores
+to the log. That was not built. Nor is anything redone if a purge or strays part the two histories, or a second copy comes first, since vectors then prove nothing.
 
-The second is worth finishing, and is not in the product. It lacks these:
+**What a redo cannot know.** A removal that found nothing may leave no trace, as `XDEL` and `GETDEL` do, and one from the last two seconds may be on its way. Either took only what it saw,
+so the write returns. Keys return one by one, so a write can show without another key's on which it depended, as after any loss.
 
-- The records must be in the checkpoint, and be merged in rounds. In memory, a replica that restarts would differ from the others.
-- Another region could collect a later tombstone while the old cells are on their way, and the copies would then differ for good (reasoned). Collection must wait for the merge.
-- Another origin's writes, and those that a member gives up with its log, need a way in.
-- The checker holds that a destroyed write is never shown again, and must learn when one may be.
-
-**Tests.** `TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks` is expected to fail. `TestDisksThatReturnDoNotUndoALaterRemoval` is the first run, which any merge must pass.
+**Tests.** `TestEveryWriteThatARecoveryWentOnWithoutReturnsWithItsDisks` and `TestAStrongWriteThatOnlyAStruckRegionHasReturnsWithIt` are expected to fail.
 
 ## What the fix brought: power cuts during a recovery (F10r)
 
@@ -68,6 +95,6 @@ has committed every entry on this disk, and no copy is made. After any other rep
 
 **Cost.** One more round trip and one more probe for such a member. Nothing on a request's path.
 
-**What stays (reasoned).** A needless copy is still made if the voter has trimmed its log past this one's end, or if this one ends in uncommitted entries that a founding dropped.
+A needless copy was still made if the voter had trimmed its log past this one's end, or if this one ended in uncommitted entries. [Splices](F10s-disks-overwritten-unsaved.md) end that.
 
 **Tests.** `TestPowerCutsDuringARecoverySetNothingAside`, and `TestADiskThatOnlyLaterRecoveriesHeardIsSetAside` for the guarantee.

@@ -13,4 +13,13 @@ That is just what they see when the old hosts have rebooted and lost their disks
 | Add the hardware to the identity | The default has the DMI UUID already. The case takes an equal `TIDEMARK_HOST_ID`, or a hypervisor that copies the UUID |
 | Have a restarted region refuse, in a cut, a token that is later than its own last write | One shard's leader cannot know every other shard's, and any new write there overtakes the token |
 
+**No fix keeps the other promises.** Take three runs.
+
+1. The hosts reboot on empty disks. They must recover unasked (P35), and then take a write.
+2. The hosts' processes stop, and start again in a cut. They must serve (P10).
+3. The processes stop, clones do as in the first run, and the processes start again as in the second.
+
+Until the old hosts return, nobody can tell the third run from the first, so the write is acknowledged. From then on the old hosts cannot tell it from the second, so they answer a bare read, which has no token, with the old value.
+A token could expose them only by naming every shard's epoch, and it must stay small. What tells the runs apart is the host's identity, which is why each must have its own.
+
 **Test.** `TestHostsThatClonesHaveReplacedAnswerNoLaterToken`, which is expected to fail.

@@ -84,8 +84,8 @@ A restart and a snapshot between two entries of a rewrite showed nothing wrong.
 ### What stays
 
 - **A purge needs a table to copy.** If both other regions have lost writes that this one has trimmed from its streams, its own table is the only one, and cannot be parted from the lost writes. The shard waits in all three, and `status` says so (`TestAPurgeWithNoTableToCopyWaitsAndSaysSo`).
-- **Both regions go back, and one goes forward.** A second purge, on the struck region's old disks, forgets the first one's ending. If the newer disks of the other region end before the second rewrite begins, and no stream has been trimmed beyond them, they keep the lost write (reasoned, not run).
-- **A spare `UNKNOWN`.** A weaker write that removed a lost one still names it. A strong request that offers it marks the key, and strong writes with new ids then get `UNKNOWN` for up to 20 minutes (read, not run).
+- **Both regions go back, and one goes forward.** That has since been shown and mended, as [K11](K11-second-purge-forgot-the-first.md).
+- **A spare `UNKNOWN`.** That is [K43](K43-spare-unknown-after-a-purge.md).
 
 ## With no strike: the wait for accounts
 

@@ -13,4 +13,4 @@ When the snapshot came back, `ap` alone showed the write, for good.
 
 **Cost.** Such disks add nothing, also where their strays were harmless. If they cannot start afresh they wait, as in [A6a](A6a-half-given-up.md).
 
-**What is left.** By reading, the counts can still be mistaken if the other disks claimed strays, had them copied, and were lost before they had ever resumed. No script reaches that.
+**What was left.** The counts could still be mistaken if the other disks claimed strays, had them copied, and were lost before they had ever resumed. That is [K20](K20-one-claim-for-another.md).

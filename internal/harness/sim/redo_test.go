@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 func (s scene) isRedoing() bool { return s.leaderIs(us, 0, (*regional.Machine).Redoing) }
@@ -217,4 +219,53 @@ func TestAKeyWithALostStrongWriteIsNotRedone(t *testing.T) {
 		s.settlesOn("GET other", "v")
 		s.settlesOn("HGETALL cart", "[hat 1]")
 	})
+}
+
+// Copies, spans and the strong log take a cell from before the horizon, of which a table has no trace, for one that was deleted.
+func TestNoHorizonPassesTheCellsThatARedoHasYetToWrite(t *testing.T) {
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.TombstoneGrace = 0
+	}, func(s scene) {
+		s.putBack(s.loseCounts())
+		var stamp hlc.Timestamp
+		passed := func() bool { return s.leaderIs(eu, 0, func(m *regional.Machine) bool { return m.Horizon() >= stamp }) }
+		s.atOnceWhen("us may redo", func() bool {
+			return s.leaderIs(us, 0, func(m *regional.Machine) bool {
+				stamp = m.RedoStamp()
+				return m.MayRedo()
+			})
+		})
+		s.visit(eu).gets(causal, "HSET cart hat 1 scarf 1", "2")
+		s.visit(eu).gets(causal, "HDEL cart hat", "0", "1")
+		s.atOnceWhen("the horizon passes", passed)
+		s.expect(s.counter(us, "keys redone") == lostCounts, "only %d keys had been redone", s.counter(us, "keys redone"))
+	})
+}
+
+func TestEveryWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
+	t.Parallel()
+	for name, bringBack := range map[string]func(scene, diskSupply){
+		"to a key that has been written since": func(s scene, own diskSupply) {
+			s.visit(eu).gets(causal, "HSET cart gloves 1", "1")
+			s.restartOn(us, own)
+		},
+		"one disk at a time": func(s scene, own diskSupply) {
+			for _, machine := range s.in(us) {
+				machine.ReplaceDisk(own(machine))
+				machine.Start()
+				s.awaitHealthy("stuck: a node does not become ready")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			known.Bug(t, "F10", `HGET cart scarf still gives "nil"`, `HGET cart scarf gave "nil"`)
+			stageWith(t, 1, fullSize, func(s scene) {
+				bringBack(s, s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("HGET cart scarf", "1")
+			})
+		})
+	}
 }

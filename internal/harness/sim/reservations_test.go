@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -199,6 +200,17 @@ func TestAReservationWhoseEndWasLostGivesNothingBack(t *testing.T) {
 		s.visit(us).gets(strong, "RELEASE confirmed a", "UNKNOWN")
 		s.visit(us).gets(strong, "RESERVE confirmed b 1 PX 30000", "[2 1]")
 		s.visit(us).gets(strong, "RELEASE confirmed b", "1")
+	})
+}
+
+func TestAReservationWhoseEndSurvivesOnlyInItsCountIsStillAnswered(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K15", `CONFIRM confirmed a gave "UNKNOWN"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.loseEnds()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET confirmed", "3")
+		s.visit(us).gets(strong, "CONFIRM confirmed a", "1")
 	})
 }
 
