@@ -89,6 +89,16 @@ func TestOnlyKeysThatNobodyHasWrittenSinceAreRedone(t *testing.T) {
 	})
 }
 
+func TestARedoUndoesNoRemovalThatFollowsTheCopy(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.visit(us).gets(causal, "HSET cart hat 1", "1")
+		s.putBack(s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
+		s.visit(ap).gets(causal, "DEL cart", "1")
+		s.awaitRedo()
+		s.settlesOn("EXISTS cart", "0")
+	})
+}
+
 func TestAFollowerGetsTheEntriesThatAreRedone(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).ask(causal, "XADD chat * text kept")
