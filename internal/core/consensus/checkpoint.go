@@ -219,7 +219,7 @@ func (g *Group) checkpoint() {
 	waiting := c.waiting
 	c.waiting, c.saving, c.unsavedBytes = nil, true, 0
 	g.scheduleCheckpoint()
-	c.writing = batch.Size()
+	c.writing = batch.Memory()
 	g.noteSaving()
 	g.State.Write(batch, func() {
 		c.writing = 0

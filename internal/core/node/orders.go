@@ -26,6 +26,7 @@ type orders struct {
 	retiringSince time.Duration
 
 	diskFull, diskExhausted, diskSpent, diskBare, diskCramped bool
+	diskBehind                                                bool
 }
 
 func newOrders() *orders {
@@ -80,6 +81,9 @@ func (o *orders) room() peers.Room {
 
 // SetDiskFull makes the node refuse new writes with OVERLOADED, or accept them again.
 func (n *Node) SetDiskFull(full bool) { n.amend(func(o *orders) { o.diskFull = full }) }
+
+// SetDiskBehind says whether a disk that counts as full has room, and is only far behind with its writes. That changes the refusal's text.
+func (n *Node) SetDiskBehind(behind bool) { n.amend(func(o *orders) { o.diskBehind = behind }) }
 
 // SetDiskExhausted makes the node sit out of the groups that can do without it, and the rest take no more writes, or ends that.
 func (n *Node) SetDiskExhausted(exhausted bool) {

@@ -15,6 +15,7 @@ import (
 
 var (
 	errTooManyRequests = command.Errorf(command.Overloaded, "this node has too many requests in progress; retry later")
+	errDiskBehind      = command.Errorf(command.Overloaded, "this node's disk is far behind with its writes; retry later or at another node")
 	errDiskFull        = command.Errorf(command.Overloaded, "this node is out of disk space; retry later or at another node")
 	errNotArrived      = command.Errorf(command.Behind, "this region does not yet have all that the token names; retry, or go back to the region that issued it")
 	errNoReplica       = command.Errorf(command.NoQuorum, "no replica of this key in the region can serve the request now; retry, or run tidemark status")
@@ -159,6 +160,8 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 	case n.load()+weight(request) > n.limits.Requests && n.load() > 0, n.strain.refuses(n.working(), n.Clock.Elapsed()):
 		n.Counters["requests shed"]++
 		return command.Response{Error: errTooManyRequests}, true
+	case writes && n.orders.diskFull && n.orders.diskBehind:
+		return command.Response{Error: errDiskBehind}, true
 	case writes && n.orders.diskFull:
 		return command.Response{Error: errDiskFull}, true
 	}

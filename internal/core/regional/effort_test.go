@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -110,6 +111,23 @@ func TestAnEntryOfExtremeCommandsAtColdKeysTakesBoundedMemory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An entry is one event, for which every other request in its lane waits.
+func TestEmptyingTheWidestKeyTakesNoMoreThanAnEntrysEffort(t *testing.T) {
+	known.Bug(t, "K28", "one entry changed")
+	m := servingMachine(t, us)
+	m.each(t, evaluate.MaxCollectionElements/1024, func(batch string) []string {
+		words := []string{"ZADD", "top"}
+		for member := range 1024 {
+			words = append(words, "1", fmt.Sprintf("%s.%-150d", batch, member))
+		}
+		return words
+	})
+	m.saveNow()
+	m.beginEntry()
+	m.do(t, "DEL", "top")
+	m.finishEntry(t)
 }
 
 // smallAgainstLarge returns two regions that have each written the same keys, the first with large values that win.

@@ -37,14 +37,19 @@ func (r *Replica) publish(c *Call, reply []byte) {
 		return (!r.Serving() || !r.strongLog.CaughtUp()) && r.regionalLog.Leaving() && c.Reroute != nil
 	}
 	await := r.waitlist.Await
-	if costlyToCompare(r.agreed.Table().Known(c.Key), r.regional.Table().Known(c.Key)) {
+	theirHead, ourHead := r.agreed.Table().Known(c.Key), r.regional.Table().Known(c.Key)
+	if costlyToCompare(theirHead, ourHead) {
 		await = r.waitlist.Park // until the entry's other commands have been applied, so that one comparison serves them all
 		r.fetches++             // and no longer
 	}
+	rested := r.restBefore(theirHead.EffortToCompare(ourHead))
 	r.enter(c, timeline.RegionalLog)
 	await(&c.Call, func() *command.Error {
 		if abandoned() {
 			return nil
+		}
+		if !rested() {
+			return errRationed
 		}
 		// A bootstrap's proposer applies entries that may yet be dropped. A client's call also needs a state that has its outcome.
 		if !r.strongLog.CaughtUp() && (c.Reroute != nil || !r.maySweepAlone()) {
@@ -68,12 +73,16 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			lacking.Receipts = r.agreed.Receipts(r.State, c.Key)
 		}
 		result, shown := outcome{c, reply, lacking.Vector}, ours.Vector()
+		rested := r.restBefore(table.EffortToMerge(lacking.Delta.Parts))
 		r.enter(c, timeline.OtherRegions)
 		r.waitlist.Await(&c.Call, func() *command.Error {
 			// The sweep is no client, and is not worth passing a stopped shard for.
 			included := r.Frontier.Includes(result.vector) || (c.Level == command.Strong && r.Frontier.Await(result.vector))
 			if !included || !r.Received(result.vector) {
 				return errDraining
+			}
+			if !rested() {
+				return errRationed
 			}
 			return nil
 		}, func() {

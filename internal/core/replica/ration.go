@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/timeline"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 var errRationed = command.Errorf(command.Overloaded, "this node has too many requests for large keys waiting; retry later, or send fewer at once")
@@ -184,5 +185,23 @@ func (r *Replica) mayLoad(c *Call, loadsLittle bool, use func()) {
 	use()
 	if cost := evaluate.LoadCost(r.Cache.Loaded() - before); cost >= evaluate.Negligible {
 		share.spend(cost)
+	}
+}
+
+// restBefore returns a test of whether a step of so much effort may begin. A strong write to a wide key takes three long
+// events, to agree, to compare and to publish. With a rest between them, no small request waits for more than one.
+func (r *Replica) restBefore(effort int) (rested func() bool) {
+	const rest = 25 * time.Millisecond
+	if effort < table.EntryEffort/2 {
+		return func() bool { return true }
+	}
+	// The clock stands still during the present event, so the rest begins at its next reading.
+	askedAt := r.Clock.Elapsed()
+	beganAt := askedAt
+	return func() bool {
+		if beganAt == askedAt {
+			beganAt = r.Clock.Elapsed()
+		}
+		return r.Clock.Since(beganAt) >= rest
 	}
 }

@@ -300,7 +300,7 @@ func (r *Replica) Serve(c *Call) bool {
 	return r.serveRead(c)
 }
 
-var errNoRoom = command.Errorf(command.Overloaded, "too many of this key's replicas are out of disk space; retry later, or run tidemark status")
+var errNoRoom = command.Errorf(command.Overloaded, "too many of this key's replicas have disks that are full or far behind; retry later, or run tidemark status")
 
 // lacksRoom reports whether a write would have to be stored by members that have no room for it.
 func (r *Replica) lacksRoom(c *Call) bool {

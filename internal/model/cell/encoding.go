@@ -113,7 +113,7 @@ func (c Cell) Fingerprint(key *keyed.Key, name string) keyed.Digest {
 	if c.IsZero() {
 		return keyed.Digest{}
 	}
-	var usual [128]byte
+	var usual [256]byte
 	input := appendVersion(usual[:0], c.stamp, c.origin)
 	input = append(input, c.flags())
 	if c.deadline.Phase != 0 {
@@ -158,6 +158,9 @@ func (d Delta) Encode(w *wire.Writer) {
 	w.Blob(d.Key)
 	w.Count(len(d.Parts))
 	for _, part := range d.Parts {
+		if len(w.Bytes) > 64<<10 && cap(w.Bytes)-len(w.Bytes) < 4<<10 {
+			w.Bytes = slices.Grow(w.Bytes, len(w.Bytes)) // append adds only a quarter, and so would copy a wide delta five times over
+		}
 		w.String(part.Name)
 		part.Cell.Encode(w)
 	}

@@ -56,13 +56,16 @@ func (h *host) watchMemento(ctx context.Context) {
 }
 
 func (h *host) watchDisk(ctx context.Context) {
-	var exhausted, spent, bare, cramped atomic.Bool
+	var exhausted, spent, bare, cramped, behind atomic.Bool
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
 		usage := h.measureDisk()
 		full := usage.full(h.diskFull.Load())
 		if full {
 			h.log.Reclaim()
 			h.state.Reclaim()
+		}
+		if now := full && !usage.lacksRoom(h.diskFull.Load()); behind.Swap(now) != now {
+			go h.loop.run(func() { h.core.SetDiskBehind(behind.Load()) })
 		}
 		if now := usage.cramped(); cramped.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskCramped(cramped.Load()) })
@@ -82,7 +85,10 @@ func (h *host) watchDisk(ctx context.Context) {
 		if h.diskFull.Swap(full) == full {
 			continue
 		}
-		go h.loop.run(func() { h.core.SetDiskFull(h.diskFull.Load()) }) // the core may be stalled
+		go h.loop.run(func() { // the core may be stalled
+			h.core.SetDiskBehind(behind.Load())
+			h.core.SetDiskFull(h.diskFull.Load())
+		})
 		if full {
 			h.Logger.Error("the disk is full or stuck; refusing writes", "free_mib", usage.freeBytes>>20, "unwritten_mib", usage.unwrittenBytes>>20)
 		} else {
@@ -137,11 +143,18 @@ func (u diskUsage) bare() bool { return u.freeBytes < u.reserve()/8 }
 
 // full asks for more room to resume than to go on, so that the answer does not flap.
 func (u diskUsage) full(wasFull bool) bool {
-	reserve, backlog := u.reserve(), int64(maxUnwrittenBytes)
-	sublevels := maxSublevels
+	backlog, sublevels := int64(maxUnwrittenBytes), maxSublevels
 	if wasFull {
-		reserve, backlog = reserve*5/4, backlog/2
+		backlog /= 2
 		sublevels -= sublevels / 8
 	}
-	return u.refusing || u.freeBytes < reserve || u.unwrittenBytes > backlog || u.sublevels > sublevels
+	return u.lacksRoom(wasFull) || u.unwrittenBytes > backlog || u.sublevels > sublevels
+}
+
+func (u diskUsage) lacksRoom(wasFull bool) bool {
+	reserve := u.reserve()
+	if wasFull {
+		reserve = reserve * 5 / 4
+	}
+	return u.refusing || u.freeBytes < reserve
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"time"
@@ -28,12 +29,16 @@ type Batch struct {
 	// Patience is how long a store may take over the batch on purpose, so as not to disturb other work.
 	Patience time.Duration
 
-	pieces      [][]byte
+	pieces      []piece
 	size, count int
+	spared      int // the part of size that stems have kept out of memory
 }
 
+// piece is some packed changes. Their keys all begin with the stem, and are packed without it.
+type piece struct{ stem, packed []byte }
+
 // Put stores value under key.
-func (b *Batch) Put(key, value []byte) { b.add(Put, key, value) }
+func (b *Batch) Put(key, value []byte) { b.add(Put, nil, key, value) }
 
 // Place is where a change is in its batch.
 type Place struct{ piece, offset uint32 }
@@ -42,12 +47,12 @@ type Place struct{ piece, offset uint32 }
 func (b *Batch) PutPlaced(key, value []byte) Place {
 	b.Put(key, value)
 	last := len(b.pieces) - 1
-	return Place{uint32(last), uint32(len(b.pieces[last]) - changeHeaderSize - len(key) - len(value))}
+	return Place{uint32(last), uint32(len(b.pieces[last].packed) - changeHeaderSize - len(key) - len(value))}
 }
 
 // At returns the change at a place.
 func (b *Batch) At(place Place) Change {
-	change, _ := changeAt(b.pieces[place.piece][place.offset:])
+	change, _ := changeAt(b.pieces[place.piece].packed[place.offset:])
 	return change
 }
 
@@ -62,50 +67,87 @@ func (b *Batch) Overwrite(place Place, key, value []byte) (size int) {
 }
 
 // Delete removes key.
-func (b *Batch) Delete(key []byte) { b.add(Delete, key, nil) }
+func (b *Batch) Delete(key []byte) { b.add(Delete, nil, key, nil) }
+
+// PutUnder is Put for a key in two parts. Consecutive changes with the same stem keep one copy of it.
+func (b *Batch) PutUnder(stem, rest, value []byte) { b.add(Put, stem, rest, value) }
+
+// DeleteUnder is the same for Delete.
+func (b *Batch) DeleteUnder(stem, rest []byte) { b.add(Delete, stem, rest, nil) }
 
 // DeleteSpan removes every key in span.
-func (b *Batch) DeleteSpan(span Span) { b.add(DeleteSpan, span.Start, span.End) }
+func (b *Batch) DeleteSpan(span Span) { b.add(DeleteSpan, nil, span.Start, span.End) }
 
 // Take moves all of other's changes to the end of the batch.
 func (b *Batch) Take(other *Batch) {
 	b.pieces, b.size, b.count = append(b.pieces, other.pieces...), b.size+other.size, b.count+other.count
+	b.spared += other.spared
 	*other = Batch{}
 }
 
 // Size returns about how many bytes the batch will write.
 func (b *Batch) Size() int { return b.size }
 
+// Memory returns about how many bytes the batch holds.
+func (b *Batch) Memory() int { return b.size - b.spared }
+
 const changeHeaderSize = 1 + 4 + 4
 
-func (b *Batch) add(action Action, key, value []byte) {
+func (b *Batch) add(action Action, stem, key, value []byte) {
 	size := changeHeaderSize + len(key) + len(value)
-	// A new piece is cheaper than copying a full one into a larger.
-	if last := len(b.pieces) - 1; last < 0 || len(b.pieces[last])+size > cap(b.pieces[last]) {
-		const largestPiece = 128 << 10
-		b.pieces = append(b.pieces, make([]byte, 0, max(size, min(b.size, largestPiece))))
-	}
-	piece := &b.pieces[len(b.pieces)-1]
-	*piece = append(*piece, byte(action))
-	*piece = binary.LittleEndian.AppendUint32(*piece, uint32(len(key)))
-	*piece = binary.LittleEndian.AppendUint32(*piece, uint32(len(value)))
-	*piece = append(append(*piece, key...), value...)
-	b.size, b.count = b.size+size, b.count+1
+	packed := &b.pieceFor(stem, size).packed
+	*packed = append(*packed, byte(action))
+	*packed = binary.LittleEndian.AppendUint32(*packed, uint32(len(key)))
+	*packed = binary.LittleEndian.AppendUint32(*packed, uint32(len(value)))
+	*packed = append(append(*packed, key...), value...)
+	b.size, b.count, b.spared = b.size+len(stem)+size, b.count+1, b.spared+len(stem)
 }
 
-// Changes yields the changes in the order in which they were added.
+// pieceFor makes the last piece one that has this stem and so much room.
+func (b *Batch) pieceFor(stem []byte, size int) *piece {
+	var next piece
+	if len(b.pieces) > 0 {
+		last := &b.pieces[len(b.pieces)-1]
+		if next = (piece{last.stem, last.packed[len(last.packed):]}); size <= cap(next.packed) && bytes.Equal(stem, last.stem) {
+			return last
+		}
+	}
+	if !bytes.Equal(stem, next.stem) {
+		next.stem = bytes.Clone(stem)
+		b.spared -= len(stem)
+	}
+	// A new buffer is cheaper than copying a full one into a larger.
+	if size > cap(next.packed) {
+		const largestBuffer = 128 << 10
+		next.packed = make([]byte, 0, max(size, min(b.Memory(), largestBuffer)))
+	}
+	b.pieces = append(b.pieces, next)
+	return &b.pieces[len(b.pieces)-1]
+}
+
+// Changes yields the changes in the order in which they were added. A key that has a stem is valid only until the next.
 func (b *Batch) Changes() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		for _, rest := range b.pieces {
-			for len(rest) > 0 {
+		var buffer []byte
+		for _, next := range b.pieces {
+			for rest := next.packed; len(rest) > 0; {
 				change, size := changeAt(rest)
-				if !yield(change) {
+				if change.Key = joined(&buffer, next.stem, change.Key); !yield(change) {
 					return
 				}
 				rest = rest[size:]
 			}
 		}
 	}
+}
+
+// joined returns a whole key, in the buffer if it must be put together.
+func joined(buffer *[]byte, stem, rest []byte) []byte {
+	if len(stem) == 0 {
+		return rest
+	}
+	*buffer = append(append((*buffer)[:0], stem...), rest...)
+	return *buffer
 }
 
 func changeAt(packed []byte) (change Change, size int) {

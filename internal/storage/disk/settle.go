@@ -14,14 +14,14 @@ const rowsBetweenRests = 32
 
 // Settle returns a batch's net effect: the spans that it deletes, in order and
 // apart, and then the last change to each row that outlives them, in order.
-// It calls mayRest after every few rows of work, and so do the rows as they are read.
+// It calls mayRest after every few rows of work, and so do the rows as they are read. Keys are lent as by Changes.
 func (b *Batch) Settle(mayRest func()) (spans []Span, rows iter.Seq[Change]) {
 	changes := make([]located, 0, b.count)
 	var deletions []located
 	for piece, content := range b.pieces {
 		mayRest()
-		for offset := 0; offset < len(content); {
-			change, size := changeAt(content[offset:])
+		for offset := 0; offset < len(content.packed); {
+			change, size := changeAt(content.packed[offset:])
 			if at := (located{piece: uint32(piece), offset: uint32(offset)}); change.Action != DeleteSpan {
 				changes = append(changes, at)
 			} else if bytes.Compare(change.Key, change.Value) < 0 {
@@ -32,13 +32,14 @@ func (b *Batch) Settle(mayRest func()) (spans []Span, rows iter.Seq[Change]) {
 	}
 	b.sort(changes, make([]located, len(changes)), 0, mayRest)
 	return Unite(spans), func(yield func(Change) bool) {
+		var own, following []byte
 		for index, at := range changes {
 			b.readAhead(changes, index)
 			if index%rowsBetweenRests == rowsBetweenRests-1 {
 				mayRest()
 			}
-			change := b.change(at)
-			replaced := index+1 < len(changes) && bytes.Equal(change.Key, b.change(changes[index+1]).Key)
+			change := b.whole(at, &own)
+			replaced := index+1 < len(changes) && bytes.Equal(change.Key, b.whole(changes[index+1], &following).Key)
 			deleted := slices.ContainsFunc(deletions, func(deletion located) bool {
 				span := b.change(deletion)
 				return compareOrder(at, deletion) < 0 && bytes.Compare(span.Key, change.Key) <= 0 && bytes.Compare(change.Key, span.Value) < 0
@@ -60,9 +61,32 @@ func compareOrder(a, b located) int {
 	return cmp.Or(cmp.Compare(a.piece, b.piece), cmp.Compare(a.offset, b.offset))
 }
 
+// change leaves the stem out of the key.
 func (b *Batch) change(at located) Change {
-	change, _ := changeAt(b.pieces[at.piece][at.offset:])
+	change, _ := changeAt(b.pieces[at.piece].packed[at.offset:])
 	return change
+}
+
+func (b *Batch) whole(at located, buffer *[]byte) Change {
+	change := b.change(at)
+	change.Key = joined(buffer, b.pieces[at.piece].stem, change.Key)
+	return change
+}
+
+// sharedStem returns how many bytes the stems of some changes all begin with.
+func (b *Batch) sharedStem(changes []located) int {
+	if len(changes) == 0 {
+		return 0
+	}
+	shared := b.pieces[changes[0].piece].stem
+	for index := 1; index < len(changes) && len(shared) > 0; index++ {
+		if piece := changes[index].piece; piece != changes[index-1].piece {
+			for !bytes.HasPrefix(b.pieces[piece].stem, shared) {
+				shared = shared[:len(shared)-1]
+			}
+		}
+	}
+	return len(shared)
 }
 
 // readAhead is for a walk through sorted changes, which are scattered over megabytes.
@@ -70,7 +94,7 @@ func (b *Batch) readAhead(changes []located, index int) {
 	const distance = 8
 	if index+distance < len(changes) {
 		at := changes[index+distance]
-		rest := b.pieces[at.piece][at.offset:]
+		rest := b.pieces[at.piece].packed[at.offset:]
 		prefetch.Bytes(rest[:min(len(rest), 2*prefetch.LineBytes)])
 	}
 }
@@ -79,13 +103,16 @@ func (b *Batch) readAhead(changes []located, index int) {
 // time, because keys share long prefixes and comparing them whole misses the cache.
 func (b *Batch) sort(changes, room []located, depth int, mayRest func()) {
 	const step = 7
+	depth = max(depth, b.sharedStem(changes))
 	for index := range changes {
 		b.readAhead(changes, index)
 		if index%rowsBetweenRests == rowsBetweenRests-1 {
 			mayRest()
 		}
 		var digits [step + 1]byte
-		digits[step] = byte(copy(digits[:step], b.change(changes[index]).Key[depth:]))
+		stem := b.pieces[changes[index].piece].stem
+		ofStem := copy(digits[:step], stem[min(depth, len(stem)):])
+		digits[step] = byte(ofStem + copy(digits[ofStem:step], b.change(changes[index]).Key[max(0, depth-len(stem)):]))
 		changes[index].digits = binary.BigEndian.Uint64(digits[:])
 	}
 	sortByDigits(changes, room, mayRest)

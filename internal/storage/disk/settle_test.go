@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,48 @@ func TestSettleGivesTheLastChangeToEachRowInOrder(t *testing.T) {
 		}
 		if !slices.Equal(keys, slices.Sorted(maps.Keys(last))) {
 			t.Fatalf("the rows of %d changes are not all there in order", count)
+		}
+	}
+}
+
+func TestStemsChangeNothingButTheMemoryOfABatch(t *testing.T) {
+	listed := func(changes iter.Seq[Change]) (list []string) {
+		for change := range changes {
+			list = append(list, fmt.Sprintf("%d %q %q", change.Action, change.Key, change.Value))
+		}
+		return list
+	}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var plain, stemmed, part Batch
+		var stem []byte
+		for index := range random.IntN(400) {
+			if random.IntN(10) == 0 {
+				stem = []byte("a stem that is longer than a step"[:random.IntN(34)] + "0011"[random.IntN(5):])
+			}
+			rest, value := []byte(fmt.Sprint(random.IntN(120))[1:]), fmt.Append(nil, index)
+			switch key := slices.Concat(stem, rest); random.IntN(30) {
+			case 0:
+				plain.DeleteSpan(Span{key, append(key, '5')})
+				part.DeleteSpan(Span{key, append(key, '5')})
+			case 1:
+				stemmed.Take(&part)
+			case 2, 3:
+				plain.Put(key, value)
+				part.Put(key, value)
+			case 4, 5, 6:
+				plain.Delete(key)
+				part.DeleteUnder(stem, rest)
+			default:
+				plain.Put(key, value)
+				part.PutUnder(stem, rest, value)
+			}
+		}
+		stemmed.Take(&part)
+		_, want := plain.Settle(func() {})
+		_, got := stemmed.Settle(func() {})
+		if !slices.Equal(listed(got), listed(want)) || !slices.Equal(listed(stemmed.Changes()), listed(plain.Changes())) || stemmed.Size() != plain.Size() {
+			t.Fatalf("seed %d: the batch settles to %v, and not %v", seed, listed(got), listed(want))
 		}
 	}
 }

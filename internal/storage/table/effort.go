@@ -1,5 +1,7 @@
 package table
 
+import "github.com/quayside/tidemark/internal/model/cell"
+
 // EntryEffort is how much an entry of a log may do before it begins nothing more. It is one event, with no
 // checkpoint inside it, and a command of a few bytes can read or rewrite a key of many megabytes.
 const EntryEffort = 16 << 20
@@ -43,6 +45,9 @@ func (e *Effort) AddRow(bytes int) { e.bytes += rowEffort + bytes }
 func (e *Effort) Spent() bool { return e.bytes >= EntryEffort }
 
 func (h *head) effortToScan() int { return rowEffort*h.elementCount + h.liveBytes + h.deadBytes }
+
+// EffortToMerge returns about what it takes to read and write some cells.
+func EffortToMerge(parts []cell.Part) int { return 2 * (rowEffort*len(parts) + SizeOf(parts...)) }
 
 // EffortToCompare returns what Beyond would read of two records, counted in the same way.
 func (r *Record) EffortToCompare(other *Record) int {

@@ -155,6 +155,9 @@ func (r *Record) makeRoom(parts []cell.Part) (grew bool) {
 		return false
 	}
 	r.LookAheadTo(parts)
+	if slices.ContainsFunc(parts, func(part cell.Part) bool { return strings.HasPrefix(part.Name, SortedMembers) }) {
+		r.rescored = make([]rescoredRow, 0, len(parts))
+	}
 	added := make([]element, 0, len(parts))
 	for _, part := range parts {
 		if part.Name != "" && !part.Cell.IsZero() && r.inMemory(part.Name) == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/model/keytype"
+	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // Record is the state of one key.
@@ -22,6 +23,8 @@ type Record struct {
 	// No element whose name is knownFrom or later is only on disk.
 	knownFrom string
 	searched  int
+	// rescored, unless nil, gathers the score rows of a wide change until it ends.
+	rescored []rescoredRow
 
 	savedBy         checkpoint // that has, or will have, the latest change
 	shedAt          checkpoint // that was durable at the last shed
@@ -115,6 +118,7 @@ func (r *Record) merge(parts []cell.Part, vector hlc.Vector, cancels bool) (chan
 			changed = true
 		}
 	}
+	r.cacheRescored()
 	if changed || !vector.Within(r.vector) {
 		r.vector = r.vector.Join(vector)
 		r.save()
@@ -152,6 +156,7 @@ func (r *Record) Drop(tombstones ...cell.Part) {
 			changed = true
 		}
 	}
+	r.cacheRescored()
 	if changed {
 		r.save()
 	} else if grew {
@@ -253,14 +258,20 @@ func (r *Record) Beyond(other *Record) []cell.Part {
 		return parts
 	}
 	theirs := other.allElements()
-	for _, ours := range r.allElements() {
+	visited := 0
+	r.Scan(firstName, scoreRows, disk.Ascending, func(ours cell.Part) bool {
 		for len(theirs) > 0 && theirs[0].Name < ours.Name {
 			theirs = theirs[1:]
 		}
 		if len(theirs) == 0 || theirs[0].Name != ours.Name || !theirs[0].Cell.Includes(ours.Cell) {
+			if len(parts) == manyNames {
+				parts = slices.Grow(parts, max(0, r.elementCount-visited))
+			}
 			keep(ours)
 		}
-	}
+		visited++
+		return true
+	})
 	return parts
 }
 

@@ -1,11 +1,11 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
-
-	"github.com/tidwall/btree"
+	"strings"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -120,19 +120,72 @@ func (r *Record) rescore(name string, old, updated cell.Cell) {
 		if !r.small() && isSample(from) {
 			t.vacancies.of(r.key).between.addSample(from)
 		}
-		mayBeStored := t.scores.note(t.keyOf(r.key, from), false)
-		if mayBeStored {
-			r.putElement(element{from, nil, t.begun + 1})
-		} else {
-			r.forgetElement(from)
-		}
+		mayBeStored := t.scores.note(r.key, from, false, cap(r.rescored))
+		r.cacheScoreRow(element{from, nil, t.begun + 1}, !mayBeStored)
 	}
 	if to != "" {
 		r.handled += rowEffort + len(r.key) + len(to)
-		t.scores.note(t.keyOf(r.key, to), true)
+		t.scores.note(r.key, to, true, cap(r.rescored))
 		t.vacancies.fill(r.key, to)
-		r.putElement(element{to, scoreRow, t.begun + 1})
+		r.cacheScoreRow(element{to, scoreRow, t.begun + 1}, false)
 	}
+}
+
+// rescoredRow is a change to a score row that has yet to be cached.
+type rescoredRow struct {
+	element
+	forgotten bool
+	// These sort it with few looks at its name.
+	score uint64
+	turn  int
+}
+
+func (r *Record) cacheScoreRow(row element, forgotten bool) {
+	switch {
+	case r.rescored != nil:
+		score := binary.BigEndian.Uint64([]byte(row.name[len(scoreRows):scoreNameBytes]))
+		r.rescored = append(r.rescored, rescoredRow{row, forgotten, score, len(r.rescored)})
+	case forgotten:
+		r.forgetElement(row.name)
+	default:
+		r.putElement(row)
+	}
+}
+
+// cacheRescored ends a wide change. Its members come in the order of their names, so to cache
+// each score row at once would take a search of the whole key, and move a thousand others.
+func (r *Record) cacheRescored() {
+	changes := r.rescored
+	if r.rescored = nil; len(changes) == 0 {
+		return
+	}
+	slices.SortFunc(changes, func(a, b rescoredRow) int {
+		if a.score != b.score {
+			return cmp.Compare(a.score, b.score)
+		}
+		return cmp.Or(strings.Compare(a.name, b.name), b.turn-a.turn)
+	})
+	changes = slices.CompactFunc(changes, func(a, b rescoredRow) bool { return a.score == b.score && a.name == b.name })
+	r.settle()
+	// This takes out the cached rows that have changed, and then weaves in what takes their places.
+	added := make([]element, 0, len(changes))
+	kept, passed := 0, 0
+	for _, change := range changes {
+		index, found := searchNear(r.elements[passed:], 0, change.name)
+		if kept != passed {
+			copy(r.elements[kept:], r.elements[passed:passed+index])
+		}
+		if kept, passed = kept+index, passed+index; found {
+			r.elementBytes -= r.elements[passed].size()
+			passed++
+		}
+		if !change.forgotten {
+			added = append(added, change.element)
+			r.elementBytes += change.size()
+		}
+	}
+	r.elements = slices.Delete(r.elements, kept, passed)
+	r.weaveIn(added)
 }
 
 // forgetElement takes out a cached row that the disk has never had, so that no scan has to pass over it.
@@ -155,46 +208,55 @@ func (r *Record) forgetElement(name string) {
 // scoreChanges is the score rows that a table has added and removed. Only the net change reaches the disk. A busy
 // member would otherwise leave a deleted row for each increment, which the store's scans would have to pass over.
 type scoreChanges struct {
-	// Each says, by row key, whether the row is to exist. Saving is of the checkpoint that is not yet durable.
-	unsaved, saving *btree.Map[string, bool]
+	// Saving is of the checkpoint that is not yet durable.
+	unsaved, saving map[string]*rescored
+	order           []*rescored // of unsaved
 	// bytes counts the changes that cancelled too, since they may have left empty rows in the cache.
 	bytes int
 }
 
+// rescored says of one key's changed score rows, by name, whether each is to exist.
+type rescored struct {
+	key     []byte
+	present map[string]bool
+}
+
 // note records that a row has come or gone, and reports whether the disk may say otherwise.
-func (s *scoreChanges) note(rowKey []byte, present bool) (differs bool) {
-	if s.unsaved == nil {
-		s.unsaved = new(btree.Map[string, bool])
+// Expected is about how many of the key's rows are changing together.
+func (s *scoreChanges) note(key []byte, name string, present bool, expected int) (differs bool) {
+	changed := s.unsaved[string(key)]
+	if changed == nil {
+		if s.unsaved == nil {
+			s.unsaved = map[string]*rescored{}
+		}
+		changed = &rescored{bytes.Clone(key), make(map[string]bool, expected)}
+		s.unsaved[text(changed.key)], s.order = changed, append(s.order, changed)
+		s.bytes += recordOverhead + len(key)
 	}
-	name := string(rowKey)
-	s.bytes += len(name) + len(scoreRow)
-	_, cancelled := s.unsaved.Delete(name)
-	if !cancelled {
-		s.unsaved.Set(name, present)
+	s.bytes += ElementFraming + min(len(key), longKeyBytes) + len(name)
+	if _, cancelled := changed.present[name]; !cancelled {
+		changed.present[name] = present
 		return true
 	}
-	if s.saving != nil {
-		_, differs = s.saving.Get(name)
+	delete(changed.present, name)
+	if earlier := s.saving[string(key)]; earlier != nil {
+		_, differs = earlier.present[name]
 	}
 	return differs
 }
 
-// checkpoint adds the changes to batch. Call saved once that is durable.
-func (s *scoreChanges) checkpoint(batch *disk.Batch) {
-	*s = scoreChanges{saving: s.unsaved}
-	if s.saving == nil {
-		return
-	}
-	var rowKey []byte
-	s.saving.Scan(func(name string, present bool) bool {
-		rowKey = append(rowKey[:0], name...)
-		if present {
-			batch.Put(rowKey, scoreRow)
-		} else {
-			batch.Delete(rowKey)
+// checkpoint writes the changes. Each row has one, so their order does not matter. Call saved once they are durable.
+func (s *scoreChanges) checkpoint(write func(key []byte, name string, row []byte)) {
+	for _, changed := range s.order {
+		for name, present := range changed.present {
+			if present {
+				write(changed.key, name, scoreRow)
+			} else {
+				write(changed.key, name, nil)
+			}
 		}
-		return true
-	})
+	}
+	*s = scoreChanges{saving: s.unsaved}
 }
 
 func (s *scoreChanges) saved() { s.saving = nil }

@@ -89,7 +89,7 @@ func (t *Table) Close() { t.cache.forget(t) }
 // Unsaved returns the size of what has changed since the last checkpoint. The cache cannot let go of any of a
 // key that has changed, however little, so the rest of such keys counts too, at a quarter of its size.
 func (t *Table) Unsaved() int {
-	return max(t.changes.Size()+t.overwritten+t.late.bytes+t.scores.bytes+t.deadlines.unsaved(), t.pinned/4)
+	return max(t.changes.Memory()+t.overwritten+t.late.bytes+t.scores.bytes+t.deadlines.unsaved(), t.pinned/4)
 }
 
 // Waits counts the times that the core has waited for any of the node's tables to be read.
@@ -99,7 +99,7 @@ func (t *Table) Waits() int { return t.cache.waits }
 // before the next checkpoint.
 func (t *Table) Checkpoint(batch *disk.Batch) (saved func()) {
 	t.writeLateRows()
-	t.scores.checkpoint(&t.changes)
+	t.scores.checkpoint(t.writeCold)
 	batch.Take(&t.changes)
 	t.begun++
 	t.pinned = 0
@@ -249,19 +249,33 @@ func ElementNameSize(rowName []byte) int {
 	return max(0, len(rowName)-2-int(binary.BigEndian.Uint16(rowName)))
 }
 
+// longKeyBytes is the length past which a key is kept once for a run of its rows. The widest
+// collection has 131,072 rows, and the longest key would otherwise make them ten times its size.
+const longKeyBytes = 96
+
 // write adds a row to the next checkpoint, or deletes it if it is empty.
 func (t *Table) write(key []byte, name string, row []byte) {
-	rowKey := t.keyOf(key, name)
 	if t.hot == nil && t.changes.Size() > hotRowsAfterBytes {
 		t.hot = new(hotRows)
 	}
-	switch {
-	case t.hot != nil:
-		t.overwritten += t.hot.write(&t.changes, t.cache.hash(rowKey), rowKey, row)
-	case len(row) == 0:
-		t.changes.Delete(rowKey)
-	default:
-		t.changes.Put(rowKey, row)
+	if t.hot == nil || len(key) > longKeyBytes {
+		t.writeCold(key, name, row)
+		return
+	}
+	rowKey := t.keyOf(key, name)
+	t.overwritten += t.hot.write(&t.changes, t.cache.hash(rowKey), rowKey, row)
+}
+
+// writeCold is write for a row that hotRows has never had.
+func (t *Table) writeCold(key []byte, name string, row []byte) {
+	rowKey, stem := t.keyOf(key, name), 0
+	if len(key) > longKeyBytes {
+		stem = len(rowKey) - len(name)
+	}
+	if len(row) == 0 {
+		t.changes.DeleteUnder(rowKey[:stem], rowKey[stem:])
+	} else {
+		t.changes.PutUnder(rowKey[:stem], rowKey[stem:], row)
 	}
 }
 

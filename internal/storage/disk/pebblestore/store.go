@@ -142,7 +142,7 @@ func (s *Store) fail(err error) {
 // Write implements disk.Store. It cannot refuse, so the queue is bounded by
 // the owner, who stops taking work when QueuedBytes is high.
 func (s *Store) Write(batch *disk.Batch, done func()) {
-	s.queued.Add(int64(batch.Size()))
+	s.queued.Add(int64(batch.Memory()))
 	s.mutex.Lock()
 	queued := write{batch: batch, done: done, slicer: s.newSlicer(batch)}
 	s.queue = append(s.queue, queued)
@@ -167,7 +167,7 @@ func (s *Store) Copy(folder string) error {
 	return s.db.Checkpoint(folder)
 }
 
-// QueuedBytes returns the size of the batches that are not yet durable.
+// QueuedBytes returns the memory of the batches that are not yet durable.
 func (s *Store) QueuedBytes() int64 { return s.queued.Load() }
 
 // OutOfSpace reports whether the store is waiting for room on its disk.
@@ -194,7 +194,7 @@ func (s *Store) commitQueued() {
 			s.adjustPace()
 		}
 		for _, write := range writes {
-			s.queued.Add(-int64(write.batch.Size()))
+			s.queued.Add(-int64(write.batch.Memory()))
 			s.pace.committed += write.batch.Size()
 			if write.done != nil {
 				callbacks = append(callbacks, write.done)
