@@ -25,3 +25,8 @@ After 130,000 removals every `HSET` got `ERR`, even after `DEL`, until about 10 
 **Tests.** `TestAKeyWithManyDeletionsTakesNewFieldsWhileARegionIsAway` shows what is open. `TestAWriteThatTombstonesCrowdOutCanBeRetriedWithItsID` and `TestAWriteIsJudgedByWhatTheKeyWouldThenHold` show what was mended.
 
 **Cost.** It changes what an entry of either log does. A client that retries `OVERLOADED` now spends its whole timeout on such a write.
+
+**Since version 4** a removal takes only what it saw, so the second option's objection is gone: one vector for each key could stand for its tombstones.
+That was reasoned through, and not built. A span, a continued copy of a table, a strong request's offer and a publication each carry a deletion only as its
+tombstone. All four would have to delete by what the other copy lacks, and so move whole keys, and the digests that spare comparing them would no longer agree.
+A mistake there loses writes, where this bug refuses them. [F30](F30-busy-queue.md) mended the same refusal in a healthy cluster.

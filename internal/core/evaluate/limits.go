@@ -36,6 +36,13 @@ func extentOf(record *table.Record) extent {
 	return extent{record.LiveElements(), record.LiveBytes(), record.Elements(), record.LiveBytes() + record.DeadBytes()}
 }
 
+// Crowding reports whether a key's tombstones have taken a quarter of the room that its live elements leave.
+// They should then be collected as soon as is safe, since a busy key would soon have none.
+func Crowding(record *table.Record) bool {
+	e := extentOf(record)
+	return 4*(e.kept-e.live) > max(0, maxKeptElements-e.live) || 4*(e.keptBytes-e.liveBytes) > max(0, command.MaxKeptBytes-e.liveBytes)
+}
+
 // count adds an element if sign is 1, or takes it out if -1.
 func (e *extent) count(name string, element cell.Cell, sign int) {
 	if element.IsZero() {

@@ -46,6 +46,8 @@ type data struct {
 
 	// expectedDeletion is the last whose key has been sent for. It is no part of the replicated state.
 	expectedDeletion hlc.Timestamp
+	// pressingDeletion is the last that may stand between a key and the room that it needs. Nor is this.
+	pressingDeletion hlc.Timestamp
 
 	// effort is what the present entry's commands have cost.
 	effort table.Effort
@@ -79,6 +81,7 @@ func (d *data) open(space disk.Space, h dataHeader) {
 	d.space = space
 	d.retired = nil
 	d.expectedDeletion = 0
+	d.pressingDeletion = 0
 	d.deletions = backlog.New(space.Sub(deletionsSpace))
 	d.ledger = d.openLedger(d.tableNumber)
 	d.table = d.openTable(d.tableNumber)

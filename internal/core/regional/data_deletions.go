@@ -3,6 +3,7 @@ package regional
 import (
 	"slices"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -40,7 +41,16 @@ func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written c
 		cell.Delta{Key: deletion.Key, Parts: tombstones}.Encode(w)
 		d.deletions.Append(d.deletions.Last()+1, w.Bytes)
 	}
+	if len(deletion.Parts) > 0 && evaluate.Crowding(record) {
+		d.PressForCollection()
+	}
 }
+
+// PressForCollection notes that a key needs the room of the deletions so far.
+func (d *data) PressForCollection() { d.pressingDeletion = d.deletions.Last() }
+
+// CollectionPresses reports whether any of those has yet to be collected.
+func (d *data) CollectionPresses() bool { return d.pressingDeletion > d.deletions.Trimmed() }
 
 // HasDeletionBy reports whether the oldest deletion was queued no later than a time.
 func (d *data) HasDeletionBy(horizon hlc.Timestamp) (has bool) {

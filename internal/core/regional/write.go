@@ -76,6 +76,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 		var parts []cell.Part
 		if parts, reply = m.writer.Write(record, c, author); evaluate.Crowded(reply) {
 			m.outcome = Outcome{Refused: true, Crowded: true}
+			m.data.PressForCollection()
 			return nil
 		}
 		answered := receiptOf(&m.attempt, reply)

@@ -18,8 +18,9 @@ import (
 //   - the agreed state, by dropping the value there, and then by a fence that
 //     refuses publications made from the state before the drop.
 type collector struct {
-	horizon delayed
-	search  deletionSearch
+	// Horizon is late by the whole grace, and pressed by a part of it.
+	horizon, pressed delayed
+	search           deletionSearch
 	// gaps is how many had been opened when horizon was last started afresh.
 	gaps uint64
 	// oldest looks at the deletions that are to be collected next, and scout at those behind them.
@@ -35,6 +36,13 @@ type collector struct {
 // mostScouted bounds how far drops run ahead of collection, in tombstones, and so how many are in flight.
 // It is far fewer than the agreed state remembers having dropped, so strong requests do not put them back meanwhile.
 const mostScouted = 4096
+
+// The grace is no part of safety. It spares strong requests that are under way a second attempt. So while a key
+// is running out of room, it is cut to this fraction, and a round takes this many tombstones.
+const (
+	pressedGraceShare = 16
+	pressedRound      = 1024
+)
 
 type deletionReader struct {
 	// fetched is the last deletion whose agreed state has been sent for. Up to there, a round waits for the disk if it must.
@@ -57,13 +65,18 @@ func (r *Replica) collect() {
 		return
 	}
 	if c.gaps != opened { // the horizon may rest on the word of a history that is lost
-		c.gaps, c.horizon = opened, delayed{}
+		c.gaps, c.horizon, c.pressed = opened, delayed{}, delayed{}
 	}
-	horizon := c.horizon.follow(r.exchange.Horizon(), r.Clock.Elapsed(), r.TombstoneGrace)
+	safe := r.exchange.Horizon()
+	horizon := c.horizon.follow(safe, r.Clock.Elapsed(), r.TombstoneGrace)
+	pressed := c.pressed.follow(safe, r.Clock.Elapsed(), r.TombstoneGrace/pressedGraceShare)
 	if !r.searchDeletions(opened) {
 		return
 	}
 	r.reclaim(horizon)
+	if r.regional.CollectionPresses() {
+		horizon = max(horizon, pressed)
+	}
 	mayScout, mayCollect := c.drops > 0 && c.scoutMay > 0, !c.collecting && !c.stalled
 	if !mayScout && !mayCollect || !r.regional.HasDeletionBy(horizon) { // which spares decoding it at every tick
 		return
@@ -125,6 +138,9 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 			return false
 		}
 		most := r.roundSize(horizon.Sub(deletion.QueuedAt), r.TombstoneGrace)
+		if r.regional.CollectionPresses() {
+			most = pressedRound
+		}
 		if keys := r.agreed.Table(); deletion.Place > reader.fetched && !keys.Cached(deletion.Delta.Key) {
 			keys.Fetch(r.State, deletion.Delta.Key, func() {})
 			fetching, reader.fetched = true, deletion.Place

@@ -139,13 +139,16 @@ func (t *tally) noteWaiting(count, size int) {
 	t.waiting, t.waitingBytes = t.waiting+count, t.waitingBytes+size
 }
 
+// lastStart returns when a call that has waited should be refused rather than started.
+func (c *Call) lastStart() time.Duration { return c.Deadline - min(c.Timeout/2, time.Second) }
+
 // putOff reports whether a call must wait for a ration. It is then served again from the start, or
 // refused while it still has time left: a write that started later might end in doubt.
 func (r *Replica) putOff(c *Call, share share) bool {
 	if share.affords() {
 		return false
 	}
-	now, giveUpAt := r.Clock.Elapsed(), c.Deadline-min(c.Timeout/2, time.Second)
+	now, giveUpAt := r.Clock.Elapsed(), c.lastStart()
 	all, own, size := share.ration, share.account(), c.Size()
 	if now >= giveUpAt || own.waiting+all.waiting >= 2*mostWaiting || own.waitingBytes+all.waitingBytes >= 2*mostWaitingBytes {
 		r.Counters["requests shed"]++

@@ -228,7 +228,7 @@ func (r *Replica) agree(c *Call, operation []byte, settled hlc.Timestamp) {
 		case outcome.TooLarge:
 			c.FailAt(errTooLarge, call.PastAfter(c.Request, command.Past{Vector: r.regional.Record(c.Key).Vector()}, r.region))
 		case outcome.Crowded:
-			c.Fail(evaluate.ErrCrowded)
+			r.awaitCollection(c)
 		case outcome.Refused:
 			c.Reroute(c, errDraining)
 		case c.Operation.Writes():

@@ -359,7 +359,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 		case outcome.Deferred:
 			r.sendAgain(c)
 		case outcome.Crowded:
-			c.Fail(evaluate.ErrCrowded)
+			r.awaitCollection(c)
 		case outcome.Refused:
 			c.Reroute(c, errRepairing)
 		default:
