@@ -218,6 +218,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		if watch != nil {
 			kind = watch.answered(response, kind)
 		}
+		response = response.FitForFrame(n.Peers.Version())
 		n.sendForwarding(from, shard, kind, id, func(w *wire.Writer) {
 			w.Fixed(boot)
 			response.Encode(w)

@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/command"
 )
 
 func TestADiskThatIsOnlyBehindIsNotSaidToBeOutOfSpace(t *testing.T) {
@@ -48,5 +53,30 @@ func TestALaneRestsBetweenTheStepsOfAStrongWriteToAWideKey(t *testing.T) {
 		narrow, wide := timeToPublish("SADD", "narrow", "1"), timeToPublish("DEL", "wide")
 		s.expect(wide > narrow+40*time.Millisecond, "a wide write was published after %v, and a narrow one after %v", wide, narrow)
 		s.settlesOn("SCARD wide", "0")
+	})
+}
+
+// Each word takes one byte in the stream, and six in the reply.
+func TestANodeThatLacksAStreamOfTinyWordsCanReadItWhole(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(50))
+	stageAlone(t, 1, sized(4, 1), func(s scene) {
+		const entriesEach = 132
+		entry := append([]string{"XADD", "log", "*"}, make([]string, command.MaxWords-4)...)
+		heal := s.cutOff(ap)
+		for range entriesEach {
+			s.raw(s.in(us)[0], causal, entry...)
+			s.raw(s.in(ap)[0], causal, entry...)
+		}
+		heal()
+		outsider := s.in(us)[slices.IndexFunc(s.in(us), func(machine *world.Machine) bool {
+			return !slices.Contains(s.Map.Shards[0].Rosters[us], machine.ID)
+		})]
+		s.Until(time.Minute, func() bool { return s.visitAt(outsider).ask(causal, "XLEN log") == fmt.Sprint(2*entriesEach) })
+		read := parse(causal, "XRANGE", "log", "-", "+")
+		read.Timeout = 3 * time.Second
+		response := outsider.Call(&read)
+		words := bytes.Count(response.Reply, []byte("$0\r\n\r\n"))
+		s.expect(len(response.Reply) > command.MaxFrameBytes && words == 2*entriesEach*(command.MaxWords-4), "got %d words, and %v", words, response.Error)
+		s.raw(outsider, causal, "DEL", "log")
 	})
 }

@@ -3,6 +3,8 @@ package command
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -107,11 +109,12 @@ const (
 	stepFlag  = 0x40
 )
 
-// The kinds of response. The last answers only a request with a Step.
+// The kinds of response. A covered one answers only a request with a Step. A packed one is of version.Fourth.
 const (
 	plainResponse byte = iota
 	errorResponse
 	coveredResponse
+	packedResponse
 )
 
 func (q *Request) encodeLevel(w *wire.Writer) {
@@ -146,6 +149,20 @@ func (q *Request) decodeLevel(r *wire.Reader) {
 	}
 }
 
+var errTooLargeToForward = Errorf(Invalid, "this reply is too large to pass between nodes; ask for less at once, as with COUNT")
+
+// FitForFrame returns the response in a form that a frame has room for, which is only to be encoded.
+// The bound on frames goes by what a key stores, and a stream of tiny words is six times that in a reply.
+func (p Response) FitForFrame(active version.Number) Response {
+	if len(p.Reply) > MaxLoggedBytes && active >= version.Fourth {
+		p.Reply, p.packed = resp.Pack(p.Reply), true
+	}
+	if len(p.Reply) > MaxLoggedBytes {
+		return Response{Error: errTooLargeToForward, Past: p.Past}
+	}
+	return p
+}
+
 // Encode writes the response for a peer.
 func (p *Response) Encode(w *wire.Writer) {
 	p.Past.encode(w)
@@ -159,6 +176,8 @@ func (p *Response) Encode(w *wire.Writer) {
 		w.Byte(coveredResponse)
 		w.Vector(p.Coverage.Covered)
 		p.Coverage.Pin.encode(w)
+	case p.packed:
+		w.Byte(packedResponse)
 	default:
 		w.Byte(plainResponse)
 	}
@@ -173,6 +192,12 @@ func (p *Response) Decode(r *wire.Reader) {
 	case plainResponse:
 	case errorResponse:
 		p.Error = &Error{Class(r.Blob()), string(r.Blob())}
+		return
+	case packedResponse:
+		var ok bool
+		if p.Reply, ok = resp.Unpack(r.Blob()); !ok {
+			r.Fail()
+		}
 		return
 	case coveredResponse:
 		p.Coverage = &Coverage{Covered: r.Vector(), Pin: decodePin(r)}

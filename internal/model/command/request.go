@@ -97,6 +97,7 @@ type Response struct {
 	WatchID uint64
 	// Coverage is set if a Look or a PinKey succeeds.
 	Coverage *Coverage
+	packed   bool // see FitForFrame
 }
 
 // HasPast reports whether the client should go on with the response's past, in place of the one that it sent.
