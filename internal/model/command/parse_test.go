@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 func split(line string) [][]byte { return bytes.Split([]byte(line), []byte(" ")) }
@@ -125,6 +127,16 @@ func FuzzParse(f *testing.F) {
 		}
 		if !sound || c.Lower > c.Upper || len(c.Key) > MaxKeyBytes {
 			t.Errorf("%q gave %+v", line, c)
+		}
+		// A command that its own decoder refused would stop every replica of its log.
+		var logged, again wire.Writer
+		var decoded Command
+		if c.Encode(&logged); !c.Several {
+			r := wire.NewReader(logged.Bytes)
+			decoded.Decode(r)
+			if decoded.Encode(&again); r.Err() != nil || r.More() || string(again.Bytes) != string(logged.Bytes) {
+				t.Errorf("%q was logged as %+v: %v", line, decoded, r.Err())
+			}
 		}
 	})
 }
