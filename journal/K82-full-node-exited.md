@@ -7,6 +7,6 @@
 **Cause.** A starting node takes its peers' later map, and failed if it could not save that. A running node only warns of the same failure.
 
 **Fix.** It goes on with the map in memory, waits for room to open its stores, and saves the map then. A map that raises the version's floor must still be saved first, or an earlier release could misread the stores.
-A full node that has missed that one change still exits, with a message that says why.
+A full node that had missed that one change at first still exited. It now waits for room to save it.
 
-**Test.** `TestANodeThatCannotSaveALaterMapStillStarts`.
+**Tests.** `TestANodeThatCannotSaveALaterMapStillStarts` and `TestAFullNodeThatMissedARiseOfTheFloorWaitsForRoom`.

@@ -60,7 +60,7 @@ func (h *host) has(name string) bool {
 func (h *host) hasStores() bool { return h.has(logStore) || h.has(stateStore) }
 
 func (h *host) openStores() (err error) {
-	if err := h.keeper.SaveFloor(); err != nil {
+	if err := h.keeper.SaveFloor(h.Logger); err != nil {
 		return err
 	}
 	h.budgetCaches()

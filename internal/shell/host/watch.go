@@ -130,9 +130,12 @@ func (u diskUsage) reserve() int64 {
 
 // exhausted means that other regions' writes must wait too. They get half of the reserve, since
 // two regions that are both full of backlog for each other can free it only by taking some in.
-func (u diskUsage) exhausted() bool { return u.freeBytes < u.reserve()/2 }
+// On a small disk they get less, so that it is exhausted before it is cramped, and can still go on in step.
+func (u diskUsage) exhausted() bool {
+	return u.freeBytes < max(u.reserve()/2, min(u.reserve()*3/4, min(u.stateBytes, compactionBytes)*3/2))
+}
 
-// cramped means that a compaction might not fit if other regions' writes took a little more. A small disk is so before it is exhausted.
+// cramped means that a compaction might not fit if other regions' writes took a little more.
 func (u diskUsage) cramped() bool { return u.freeBytes < min(u.stateBytes, compactionBytes)*5/4 }
 
 // spent means that the node must not even catch up for a shard that needs it.

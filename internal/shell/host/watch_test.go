@@ -50,12 +50,20 @@ func TestOtherRegionsWritesLeaveRoomForACompaction(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeDiskThatIsExhaustedHasRoomToGoOnInStep(t *testing.T) {
+func TestADiskOfAnySizeThatIsExhaustedHasRoomToGoOnInStep(t *testing.T) {
 	const mib = 1 << 20
-	for state, want := range map[int64]bool{300 * mib: true, 2000 * mib: true, 20_000 * mib: false} {
-		usage := diskUsage{totalBytes: 3 * state, storedBytes: state, stateBytes: state}
-		if usage.freeBytes = usage.reserve()/2 - 1; !usage.exhausted() || usage.cramped() != want {
-			t.Errorf("%+v: exhausted %v, cramped %v", usage, usage.exhausted(), usage.cramped())
+	for _, total := range [...]int64{900 * mib, 6000 * mib, 12_000 * mib, 60_000 * mib} {
+		usage := diskUsage{totalBytes: total, freeBytes: total}
+		fillUntil := func(reached func(diskUsage) bool) (taken int64) {
+			for ; !reached(usage); taken += mib {
+				usage.stateBytes, usage.storedBytes, usage.freeBytes = usage.stateBytes+mib, usage.storedBytes+mib, usage.freeBytes-mib
+			}
+			return taken
+		}
+		fillUntil(func(u diskUsage) bool { return u.full(false) })
+		forOthers, inStep := fillUntil(diskUsage.exhausted), fillUntil(diskUsage.cramped)
+		if forOthers < total/30 || inStep < total/30 || usage.freeBytes < min(usage.stateBytes, compactionBytes) {
+			t.Errorf("a disk of %d MiB takes %d of other regions' writes and %d in step, and then has %d", total/mib, forOthers/mib, inStep/mib, usage.freeBytes/mib)
 		}
 	}
 }

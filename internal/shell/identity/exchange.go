@@ -33,6 +33,9 @@ type question struct {
 
 // Keeper holds one node's identity, or the lack of one, and answers others' questions about it.
 type Keeper struct {
+	// write is Identity.Save, but for tests, which cannot fill a disk.
+	write func(saved *Identity, folder, owner string) error
+
 	// Host is the node's computer. It must be set before Await.
 	Host hostid.Host
 
@@ -51,7 +54,7 @@ type Keeper struct {
 
 // NewKeeper returns the keeper for a node, given what Load found in its folder.
 func NewKeeper(settings *config.Config, name, folder string, stored *Identity) *Keeper {
-	k := &Keeper{config: settings, name: name, folder: folder, current: stored}
+	k := &Keeper{config: settings, name: name, folder: folder, current: stored, write: (*Identity).Save}
 	if stored != nil {
 		k.savedFloor.Store(uint32(stored.loadedFloor()))
 	}

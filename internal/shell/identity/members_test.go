@@ -5,15 +5,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/security/certificate"
 	"github.com/quayside/tidemark/internal/shell/transport"
 )
@@ -227,6 +230,23 @@ func joinBesideOldMaps(t *testing.T, old int) {
 	}
 }
 
+func TestAFullNodeThatMissedARiseOfTheFloorWaitsForRoom(t *testing.T) {
+	folder := t.TempDir()
+	stored := New(&topology.Map{})
+	stored.savedFloor = version.Oldest
+	stored.Map.Gate.Floor = version.Newest
+	keeper, refusals := NewKeeper(nil, "us-1", folder, stored), 2
+	keeper.write = func(saved *Identity, folder, owner string) error {
+		if refusals--; refusals >= 0 {
+			return &os.PathError{Op: "write", Path: folder, Err: syscall.ENOSPC}
+		}
+		return saved.Save(folder, owner)
+	}
+	if err := keeper.SaveFloor(slog.New(slog.DiscardHandler)); err != nil || keeper.SavedFloor() != version.Newest {
+		t.Errorf("the folder's floor is %d: %v", keeper.SavedFloor(), err)
+	}
+}
+
 func TestANodeThatCannotSaveALaterMapStillStarts(t *testing.T) {
 	settings, keepers := startKeepers(t)
 	founded := New(settings.NewMap())
@@ -245,7 +265,7 @@ func TestANodeThatCannotSaveALaterMapStillStarts(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := errors.Join(starting.SaveFloor(), os.RemoveAll(obstacle), starting.Mirror(t.TempDir())); err != nil {
+	if err := errors.Join(starting.SaveFloor(slog.Default()), os.RemoveAll(obstacle), starting.Mirror(t.TempDir())); err != nil {
 		t.Fatal(err)
 	}
 	if saved, err := Load(starting.folder, starting.name); err != nil || saved.Map.Version != rotated.Map.Version {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 // Format numbers the identity file and the folder around it. A folder is in the version of its floor, which never goes
@@ -41,8 +43,10 @@ func floorOf(folder string, format int) (version.Number, error) {
 func (k *Keeper) SavedFloor() version.Number { return version.Number(k.savedFloor.Load()) }
 
 // SaveFloor must succeed before the stores are opened. An earlier release then refuses the folder, rather than misread
-// it.
-func (k *Keeper) SaveFloor() error {
+// it. On a full disk it waits for room, as the stores would.
+func (k *Keeper) SaveFloor(logger *slog.Logger) error { return patient.Retry(logger, k.saveFloor) }
+
+func (k *Keeper) saveFloor() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.SavedFloor() >= k.current.neededFloor() {
@@ -58,12 +62,12 @@ func (k *Keeper) SaveFloor() error {
 func (k *Keeper) save(next *Identity) error {
 	floored := *next
 	floored.savedFloor = max(next.neededFloor(), k.SavedFloor())
-	err := floored.Save(k.folder, k.name)
+	err := k.write(&floored, k.folder, k.name)
 	if err == nil {
 		k.savedFloor.Store(uint32(floored.savedFloor))
 	}
 	if k.mirror != "" {
-		err = errors.Join(err, floored.Save(k.mirror, k.name))
+		err = errors.Join(err, k.write(&floored, k.mirror, k.name))
 	}
 	return err
 }

@@ -107,7 +107,7 @@ func TestEveryFileOfTheRingIsMissed(t *testing.T) {
 	_, unlisted, _ := folder{sound, here}.loadManifest()
 	names, _ := sound.List(here)
 	for _, name := range names {
-		if slices.Contains(unlisted, name) {
+		if slices.Contains(unlisted, name) || name == ballastFile {
 			continue
 		}
 		files := sound.CrashClone(vfs.CrashCloneCfg{})

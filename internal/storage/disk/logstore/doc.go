@@ -10,6 +10,7 @@
 // The segments form a ring, which the manifest lists. In the background, segments are made ready ahead of the commits,
 // and the oldest is recycled once it has no live row (ring.go). Only the oldest ever goes, so a deletion outlasts the
 // rows that it deleted. If a quiet or lagging log keeps much garbage in the ring, its rows are written again (move.go).
+// Room for the manifest that frees a segment is kept back (ballast.go).
 //
 // # Damage and torn ends
 //

@@ -43,6 +43,8 @@ type keeper struct {
 	unlisted *segment   // it has a file, and is ready once a manifest lists it
 	retired  []*segment // they have left the ring, and are spare once a manifest omits them
 	spares   []spare    // oldest first
+
+	hasBallast bool
 }
 
 func (k *keeper) run() {
@@ -97,9 +99,12 @@ func (k *keeper) step(due, mayAdd bool) error {
 	if adding && err == nil {
 		err = k.prepare(least, size)
 	}
-	deleteErr := k.deleteSpares(frugal)
-	if deleteErr != nil {
-		return deleteErr
+	tidyErr := k.deleteSpares(frugal)
+	if tidyErr == nil {
+		tidyErr = k.keepBallast()
+	}
+	if tidyErr != nil {
+		return tidyErr
 	}
 	if err != nil || k.unlisted == nil {
 		return err
@@ -149,7 +154,7 @@ func (k *keeper) publish(due bool) error {
 	if k.unlisted == nil && len(k.retired) == 0 && !behind {
 		return nil
 	}
-	err := k.folder.saveManifest(m)
+	err := k.saveManifest(m)
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,11 @@ func (p *FS) persist(attempt func() error) error {
 	return err
 }
 
+// Retry repeats a step outside the stores for as long as it fails for lack of space.
+func Retry(logger *slog.Logger, attempt func() error) error {
+	return (&FS{logger: logger}).persist(attempt)
+}
+
 // giveUp is persist for an expendable file.
 func (p *FS) giveUp(attempt func() error) error {
 	err := attempt()
