@@ -1,19 +1,28 @@
-# K21: A log's newest segment goes back unnoticed (open)
+# K21: A log's newest segment goes back unnoticed (open if the whole disk does)
 
 **Found by** reasoning, and shown by an independent test of recoveries, on real processes.
 
-**How it shows.** Both copies of an unsent write lose power. One disk is emptied, and the other's newest segment has its bytes of a moment earlier. The region recovers without the write, and names no damage.
-A segment that is cut short, zeroed or garbled is noticed.
+**How it showed.** Both copies of an unsent write lost power. One disk was emptied, and the other's newest segment had its bytes of a moment earlier. The region recovered without the write, and named no damage.
+A segment that is cut short, zeroed or garbled was noticed already.
 
-**Cause.** The manifest hears of a commit up to 10 s late.
+**Cause.** Only the manifest said how far the commits go, and it hears of one up to 10 s late.
 
-**Why it is not mended.** The folder is, byte for byte, one that a power cut just before the write leaves, and that one must open. The other copy and the mementos are gone, so nothing knows of the write. No copy survives that could be kept.
-These options were weighed, and none was built.
+**Fix** (`logstore/mark.go`). A file of one block says so too. It is overwritten in the background after a commit, at most every 20 ms. A store whose commits end before its mark is damaged.
+An earlier release ignores the file, and a mark that it leaves behind is only too low. The first case now sets the disk aside and refuses the token, in two runs of two.
+
+**No fix is possible for the rest.** Take a disk that confirms writes and, in a power cut, loses all since some moment. Whatever a store had written, in however many files, its folder is then byte for byte
+what an honest disk holds after a power cut at that moment. The other copy and the mementos are gone in both histories, and no other region had the write. So every node starts in the same state in both,
+and must serve in the honest one. The client's token does not tell them apart either: its time could be that of a write to another shard.
+
+**What was tried.**
 
 | option | verdict |
 | --- | --- |
-| Write the manifest before each acknowledgement | A second synchronous write after every commit's first. A disk that drops its last writes drops that one too, so it catches only a file that is put back alone |
-| Write it more often | It narrows the gap, and does not close it |
-| Refuse tokens that name times which a recovery closed over | A token does not say which shard it wrote to, so sound ones would be refused for good after any power cut |
+| Write the mark before each acknowledgement | Built. It closed the 20 ms for a segment that goes back alone, and missed the loss when the mark went back too, as the block that such a disk was given last would. A commit of 8 KB took 474 to 573 µs at the median, against 255 to 386, in three alternating runs. Not kept |
+| Write the manifest more often | Reasoned. That takes three syncs and a renaming each time |
+| Refuse tokens that name times which a recovery closed over | Reasoned. Sound ones would be refused for good after any power cut |
 
-**Test.** `TestALastCommitThatTheDiskTookBackInALossOfPowerIsMissed`, which is expected to fail.
+**Tests.** `TestANewestSegmentThatGoesBackBeforeTheManifestHearsOfItIsDamage`. `TestALastCommitThatTheDiskTookBackInALossOfPowerIsMissed` shows what is open.
+It, and the tests of damage that must be found from the segments alone, now remove the mark first.
+
+**Cost.** Up to 50 synchronous writes of 4 KiB a second on each node. No request waits for them.

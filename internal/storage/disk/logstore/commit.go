@@ -199,6 +199,7 @@ func (c *committer) commit() {
 	c.index.apply(c.newest, c.payload)
 	c.nextCommit++
 	c.mutex.Unlock()
+	c.wakeMarker.send()
 	if size > mostCommitBytes {
 		c.payload = nil
 		c.sectors = nil

@@ -28,6 +28,7 @@ func afterPowerLoss(t *testing.T, seed uint64) (*vfs.MemFS, string) {
 	must(t, err)
 	m.nextCommit = 0
 	must(t, folder{left, here}.saveManifest(m))
+	must(t, left.RemoveAll(left.PathJoin(here, markFile)))
 	return left, digest(work.model)
 }
 
@@ -141,6 +142,7 @@ func TestACommitThatTheDiskTookBackIsMissed(t *testing.T) {
 				m, _, _ := folder{files, here}.loadManifest()
 				m.nextCommit = 0
 				must(t, folder{files, here}.saveManifest(m))
+				must(t, files.RemoveAll(files.PathJoin(here, markFile)))
 			}
 			unwrite(t, files, in, offset)
 			expectDamage(t, files, "a commit was taken back")
@@ -148,7 +150,27 @@ func TestACommitThatTheDiskTookBackIsMissed(t *testing.T) {
 	}
 }
 
-// The manifest is as a loss of power leaves it, soon after the last commit.
+func TestANewestSegmentThatGoesBackBeforeTheManifestHearsOfItIsDamage(t *testing.T) {
+	running := vfs.NewCrashableMem()
+	store := openOn(t, running)
+	defer store.Close()
+	commit(store, putting("old", 1))
+	commit(store, putting("new", 1))
+	var left folder
+	var m manifest
+	await(t, "the mark has both commits", func() bool {
+		left = folder{running.CrashClone(vfs.CrashCloneCfg{}), here}
+		m, _, _ = left.loadManifest()
+		marked, _ := left.readMark(m.first)
+		return marked == 2
+	})
+	m.nextCommit = 0
+	must(t, left.saveManifest(m))
+	unwrite(t, left.files, &segment{segmentID: m.first}, blockBytes)
+	expectDamage(t, left.files, "the last commit was taken back")
+}
+
+// The power fails just after the last commit, before the manifest or the mark has heard of it.
 func TestALastCommitThatTheDiskTookBackInALossOfPowerIsMissed(t *testing.T) {
 	known.Bug(t, "K21", "opening gave <nil>")
 	files := vfs.NewMem()
@@ -160,6 +182,7 @@ func TestALastCommitThatTheDiskTookBackInALossOfPowerIsMissed(t *testing.T) {
 	must(t, err)
 	lagging.nextCommit--
 	must(t, folder{files, here}.saveManifest(lagging))
+	must(t, files.RemoveAll(files.PathJoin(here, markFile)))
 	newest := store.ring[len(store.ring)-1]
 	unwrite(t, files, newest, newest.usedBytes-blockBytes)
 	expectDamage(t, files, "the last commit was taken back")

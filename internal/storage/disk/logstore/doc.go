@@ -25,6 +25,6 @@
 //     if it has such a sector. Any other flaw in it is damage.
 //
 // One case cannot be decided: a disk that puts back the very bytes which its last confirmed commits replaced. That is
-// found if the manifest is from after them, as it is after ten seconds or a clean stop. Otherwise the store has gone
-// back with no hole, as a restored disk does, which the protocol allows for.
+// found if the mark is from after them, as it is about 20 ms later (mark.go). If the mark has gone back too, so has
+// the whole store, with no hole, as a restored disk does, which the protocol allows for.
 package logstore

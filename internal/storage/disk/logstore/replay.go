@@ -61,10 +61,13 @@ func (f folder) checkUnused(name string, id segmentID) error {
 // replay reads every commit. It changes no file.
 func (f folder) replay(m manifest) (contents, error) {
 	c := contents{index: newIndex(), nextID: m.id(len(m.sizes)), nextCommit: m.firstCommit}
+	marked, err := f.readMark(m.first)
+	if err != nil {
+		return c, err
+	}
 	var content, payload []byte
 	for index, size := range m.sizes {
 		next := &segment{segmentID: m.id(index), size: size, firstCommit: c.nextCommit}
-		var err error
 		content, err = f.read(next.name(), 0, size, content)
 		if err != nil {
 			return c, err
@@ -90,8 +93,8 @@ func (f folder) replay(m manifest) (contents, error) {
 			c.ready = nil
 		}
 	}
-	if c.nextCommit < m.nextCommit {
-		return c, damaged("commits %d to %d are missing", c.nextCommit, m.nextCommit-1)
+	if confirmed := max(m.nextCommit, marked); c.nextCommit < confirmed {
+		return c, damaged("commits %d to %d are missing", c.nextCommit, confirmed-1)
 	}
 	return c, nil
 }

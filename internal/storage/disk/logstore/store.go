@@ -61,6 +61,7 @@ type Store struct {
 	failure    sync.Once
 
 	wakeKeeper, wakeMover signal
+	wakeMarker, closing   signal
 	stopKeeper, stopMover atomic.Bool
 	committer, keeper     sync.WaitGroup
 	users                 sync.WaitGroup // the mover, and background reads
@@ -84,6 +85,7 @@ func open(path string, options Options, limits limits) (*Store, error) {
 	s := &Store{
 		options: options, limits: limits,
 		wakeKeeper: make(signal, 1), wakeMover: make(signal, 1), reading: make(chan struct{}, mostReads),
+		wakeMarker: make(signal, 1), closing: make(signal, 1),
 	}
 	s.madeReady.L = &s.mutex
 	s.queue.changed.L = &s.queue.mutex
@@ -95,6 +97,7 @@ func open(path string, options Options, limits limits) (*Store, error) {
 	}
 	s.committer.Go((&committer{Store: s}).run)
 	s.keeper.Go((&keeper{Store: s, saved: saved}).run)
+	s.keeper.Go((&marker{Store: s}).run)
 	s.users.Go(s.moveRows)
 	return s, nil
 }
@@ -264,6 +267,8 @@ func (s *Store) Close() error {
 	s.committer.Wait()
 	s.stopKeeper.Store(true)
 	s.wakeKeeper.send()
+	s.wakeMarker.send()
+	s.closing.send()
 	s.keeper.Wait()
 	return nil
 }
