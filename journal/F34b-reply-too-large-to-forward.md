@@ -13,4 +13,4 @@ Ending `XFOLLOW` early was reasoned about, but would have left `XRANGE`.
 
 **The rest of F34.** The case of a far region's tries at a lock of 5 ms was run again, and all 198 were answered. Nothing was changed for it here.
 The log now goes by its leader's reading of the time ([F4](F4-lifetimes-ended-early.md)), which is the likely reason.
-connect-redis's `clear()` meets the stated limit of 1,000 keys in a command ([F20](F20-stock-libraries.md)).
+[F20](F20-stock-libraries.md) has connect-redis's `clear()`.
