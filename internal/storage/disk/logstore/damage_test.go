@@ -142,8 +142,8 @@ func TestACommitThatTheDiskTookBackIsMissed(t *testing.T) {
 				m, _, _ := folder{files, here}.loadManifest()
 				m.nextCommit = 0
 				must(t, folder{files, here}.saveManifest(m))
-				must(t, files.RemoveAll(files.PathJoin(here, markFile)))
 			}
+			must(t, files.RemoveAll(files.PathJoin(here, markFile)))
 			unwrite(t, files, in, offset)
 			expectDamage(t, files, "a commit was taken back")
 		}
@@ -201,6 +201,7 @@ func TestAnOldManifestOfSegmentsIsDamage(t *testing.T) {
 	}
 	must(t, store.Close())
 	rewrite(t, files, manifestFile, func([]byte) []byte { return old })
+	must(t, files.RemoveAll(files.PathJoin(here, markFile)))
 	expectDamage(t, files, "the manifest was put back")
 }
 
