@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/quayside/tidemark/internal/core/call"
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/timeline"
@@ -12,6 +13,23 @@ func (r *Replica) Prefetch(user string, c *command.Command) {
 	if r.Serving() {
 		r.regional.Table().Prefetch(r.State, user, c.Key, !c.Operation.Writes())
 	}
+}
+
+// awaitDisk runs next once a fetch has cleared the obstacle, unless an earlier attempt at another node answers first.
+// This attempt has submitted nothing yet, and so can be left.
+func awaitDisk(await func(*call.Call, call.Obstacle, func()), c *Call, obstacle **command.Error, next func()) {
+	await(&c.Call, func() *command.Error {
+		if c.LateAnswer != nil {
+			return nil
+		}
+		return *obstacle
+	}, func() {
+		if c.LateAnswer != nil {
+			c.Done(*c.LateAnswer)
+		} else {
+			next()
+		}
+	})
 }
 
 // readLarge takes on a read of a record that avoids the disk. It reports false if the core must do the reading.
@@ -36,7 +54,7 @@ func (r *Replica) readLarge(c *Call, record *table.Record) bool {
 		c.fetchRounds++
 		r.Counters["reads from disk"]++
 		r.enter(c, timeline.Disk)
-		r.waitlist.Park(&c.Call, func() *command.Error { return obstacle }, func() { r.readFetched(c) })
+		awaitDisk(r.waitlist.Park, c, &obstacle, func() { r.readFetched(c) })
 	}
 	return started
 }

@@ -204,7 +204,7 @@ func (r *Replica) fetch(c *Call, start func(disk.Store, string, []byte, func()),
 	r.enter(c, timeline.Disk)
 	obstacle := errSlowDisk
 	start(r.State, c.User, c.Key, func() { obstacle, r.fetches = nil, r.fetches+1 })
-	r.waitlist.Await(&c.Call, func() *command.Error { return obstacle }, next)
+	awaitDisk(r.waitlist.Await, c, &obstacle, next)
 }
 
 // whenCovered runs next when this replica covers the call's token.
