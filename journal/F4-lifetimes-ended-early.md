@@ -76,4 +76,4 @@ Many scripts of recovery used fast clocks to put one region's stamps ahead, whic
 
 **Backups.** An independent test of the tools restored a backup from a cluster that had started an hour slow, and lost every key with
 a deadline. Pages had dates by the cluster's time, which a restore took for the wall clocks'. Deadlines and reservations are now converted
-both ways (`TestLifetimesKeepTheirLengthInABackupAfterTheClocksAreSetRight`).
+both ways (`TestLifetimesKeepTheirLengthInABackupAfterTheClocksAreSetRight`), by the rule in [F4b](F4b-backup-by-slow-clocks.md).

@@ -59,7 +59,6 @@ func (m *Machine) ageReservations(term uint64, leaderClock hlc.Timestamp, elapse
 
 // noteReserving gives up any time that is still to be counted, if a command may make a row for which it has not passed.
 func (m *Machine) noteReserving(c *command.Command) {
-	m.book.Lead = m.reading.Lead
 	if !m.reading.Sure && (c.Operation == command.Reserve || c.Operation == command.ImportReservations) {
 		m.book.AgedTo = 0
 	}

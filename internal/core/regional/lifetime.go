@@ -14,6 +14,8 @@ func (m *Machine) timeLifetime(record *table.Record, c *command.Command) (ready 
 		return true
 	}
 	stamp := m.streams.author(record.Vector()).Stamp
-	c.Lifetime = c.Lifetime.By(m.reading, stamp)
+	if c.Operation != command.ImportDeadline { // whose date is by the cluster's time already
+		c.Lifetime = c.Lifetime.By(m.reading, stamp)
+	}
 	return evaluate.Premature(record, c.Lifetime, stamp, m.reading.Earliest) == 0
 }

@@ -35,6 +35,9 @@ func (c *Cluster) BeginLookup(ctx context.Context, options Options) (*Lookup, er
 	l := &Lookup{attempt: attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64()}}
 	l.frozen = make([]topology.NodeID, len(c.layout.Shards))
 	l.acknowledged, err = c.markFor(ctx, source, asked)
+	if err == nil {
+		l.delay, _, err = c.chooseDates(ctx, source)
+	}
 	return l, err
 }
 

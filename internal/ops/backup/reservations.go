@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,11 +46,12 @@ func (a *attempt) readReservations(ctx context.Context, folder string, shard top
 
 // restoreReservations must come after all else is written, since any of them may be released at once.
 func (c *Cluster) restoreReservations(ctx context.Context, folder string, parts []archive.Part,
-	request service.Message) error {
+	delay time.Duration, request service.Message) error {
 	nodes := c.layout.NodesIn(c.layout.Home)
 	importers, ctx := errgroup.WithContext(ctx)
 	importers.SetLimit(1 + reservationImports)
 	importItems := func(items []archive.Item) error {
+		items = postponeAll(items, postponeReservation, delay)
 		for len(items) > 0 && ctx.Err() == nil {
 			request := request
 			request.Data, items = nextImport(items)

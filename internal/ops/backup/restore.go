@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,14 +41,20 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 	if err := c.requireVersion(folder, manifest); err != nil {
 		return manifest, fmt.Errorf("%w\nNothing was restored", err)
 	}
+	clocks, err := c.readClocks(ctx, c.layout.Home)
+	if err != nil {
+		return manifest, fmt.Errorf("%w\nNothing was restored", err)
+	}
+	delay := clocks.inward(manifest)
+	c.reportClocks(delay)
 	session := rand.Uint64() | 1
 	earlier, before, err := c.claim(ctx, session)
 	if err != nil {
 		return manifest, fmt.Errorf("%w\nNothing was restored", err)
 	}
-	written, err := c.writePasses(ctx, pass{folder: folder, parts: manifest.Parts, above: manifest.Cut.Join(earlier)}, before)
+	written, err := c.writePasses(ctx, pass{folder: folder, parts: manifest.Parts, above: manifest.Cut.Join(earlier), delay: delay}, before)
 	if err == nil {
-		err = c.restoreReservations(ctx, folder, manifest.Reservations, service.Message{Session: session, Vector: written})
+		err = c.restoreReservations(ctx, folder, manifest.Reservations, delay, service.Message{Session: session, Vector: written})
 	}
 	if err == nil {
 		written, err = c.unclaimEverywhere(ctx, session, written)
@@ -79,6 +86,7 @@ type pass struct {
 	// above is what the writes are stamped above.
 	above       hlc.Vector
 	ofDeadlines bool
+	delay       time.Duration // of every deadline
 }
 
 // writePasses sets deadlines only once every region has all the cells. A cell that was imported after its key's deadline
@@ -89,7 +97,7 @@ func (c *Cluster) writePasses(ctx context.Context, cells pass, before []lineages
 		return written, err
 	}
 	c.Progress("setting the deadlines")
-	deadlines := pass{folder: cells.folder, parts: cells.parts, above: written, ofDeadlines: true}
+	deadlines := pass{folder: cells.folder, parts: cells.parts, above: written, ofDeadlines: true, delay: cells.delay}
 	set, err := c.writeEverywhere(ctx, deadlines, before)
 	return written.Join(set), err
 }
@@ -165,7 +173,8 @@ func (c *Cluster) itemsOf(p pass, items []archive.Item) []archive.Item {
 	if slices.ContainsFunc(items, archive.Item.IsDeadline) {
 		c.metDeadline.Store(true)
 	}
-	return slices.DeleteFunc(items, func(item archive.Item) bool { return item.IsDeadline() != p.ofDeadlines })
+	items = slices.DeleteFunc(items, func(item archive.Item) bool { return item.IsDeadline() != p.ofDeadlines })
+	return postponeAll(items, archive.Item.Postponed, p.delay)
 }
 
 // importItems moves a node that answers to the front of nodes, so that a dead one is not tried for every page.

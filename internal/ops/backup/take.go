@@ -36,13 +36,19 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 		return archive.Manifest{}, err
 	}
 	defer release()
-	manifest := archive.Manifest{Format: c.format(), Began: time.Now().UTC(), Region: c.layout.Regions[source], Absent: options.Without}
+	began := time.Now()
+	manifest := archive.Manifest{Format: c.format(), Region: c.layout.Regions[source], Absent: options.Without}
 	acknowledged, err := c.markFor(ctx, source, asked)
 	if err != nil {
 		return manifest, err
 	}
+	var delay time.Duration
+	if delay, manifest.Began, err = c.chooseDates(ctx, source); err != nil {
+		return manifest, err
+	}
+	manifest.Began = manifest.Began.Add(-time.Since(began))
 	for count := 1; ; count++ {
-		current := &attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64()}
+		current := &attempt{Cluster: c, source: source, asked: asked, session: rand.Uint64(), delay: delay}
 		err := current.run(ctx, folder, acknowledged, &manifest)
 		if err == nil {
 			return manifest, archive.Complete(folder, manifest)
@@ -116,6 +122,7 @@ type attempt struct {
 	asked   []hlc.Region
 	session uint64
 	frozen  []topology.NodeID // by shard
+	delay   time.Duration     // of every date
 }
 
 // run freezes the shards, which happens at different moments, and then brings
@@ -172,6 +179,9 @@ func (a *attempt) pages(ctx context.Context, verb service.Verb, shard topology.S
 	return func(yield func(archive.Page, error) bool) {
 		for place := from; ; {
 			reply, err := a.askFrozen(ctx, verb, service.Message{Shard: shard, Place: place})
+			if err == nil {
+				reply.Data, err = postponePage(reply.Data, verb, a.delay)
+			}
 			if place = reply.Place; !yield(reply.Data, err) || place == "" {
 				return
 			}

@@ -23,8 +23,6 @@ const (
 type Book struct {
 	// AgedTo is the cluster's time up to which the book has aged, or zero if that is unknown. Its owner sets and saves it.
 	AgedTo hlc.Timestamp
-	// Lead is how far that time is ahead of the wall clocks. The owner sets it before an Import.
-	Lead time.Duration
 
 	rows rowCache
 	// Every row is on one timeline: held, or else kept until it is forgotten.

@@ -62,7 +62,7 @@ func (b *Book) Import(key, id []byte, row Row, stamp hlc.Timestamp) {
 		b.Keep(key, id, row, row.State)
 		return
 	}
-	row.Due = b.held.now.Add(row.Due.Add(b.Lead).Sub(cmp.Or(b.AgedTo, stamp))) // a stamp may be ahead of the time
+	row.Due = b.held.now.Add(row.Due.Sub(cmp.Or(b.AgedTo, stamp))) // a stamp may be ahead of the time
 	b.Put(key, id, row)
 }
 

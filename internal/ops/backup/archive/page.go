@@ -2,6 +2,7 @@ package archive
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -25,6 +26,17 @@ func DeadlineItem(key []byte, at hlc.Timestamp) Item {
 
 // IsDeadline reports whether the item is from DeadlineItem.
 func (i Item) IsDeadline() bool { return string(i.Name) == deadlineName }
+
+// Postponed returns a deadline that is later by a delay, and any other item as it is.
+func (i Item) Postponed(delay time.Duration) Item {
+	if !i.IsDeadline() {
+		return i
+	}
+	if milliseconds, err := strconv.ParseUint(string(i.Value), 10, 63); err == nil { // a node refuses any other
+		i.Value = strconv.AppendUint(nil, milliseconds+uint64(delay.Milliseconds()), 10)
+	}
+	return i
+}
 
 // Page is a run of encoded items. It is the same on the wire and in a file.
 type Page []byte

@@ -16,7 +16,7 @@ const (
 	Limit    Verb = "LIMIT"    // Vector: of the restore so far → Until: for a step that is about to be sent
 	Leftover Verb = "LEFTOVER" // Shard → Data: its Leftovers, as JSON
 	Mark     Verb = "MARK"     // Shard → Vector, as in replica.Mark; Data: each region's status.Lineage, as JSON
-	Settle   Verb = "SETTLE"   // Shard, Vector → Vector, as in replica.Settle
+	Settle   Verb = "SETTLE"   // Shard, Vector → Vector, as in replica.Settle; Data: Clocks, as JSON
 	Freeze   Verb = "FREEZE"   // Shard, Session, Vector to include → Vector: what the image shows
 	Cut      Verb = "CUT"      // Shard, Session, Vector: the cut → Vector: as much of it as the shard has
 	Read     Verb = "READ"     // Shard, Session, Place → Data: a page; Place: of the next, or empty

@@ -131,9 +131,6 @@ func (s *Service) readReservations(request Message) (reply Message, err error) {
 				reply.Place = name
 				return false
 			}
-			if row.State == reservation.Held {
-				row.Due = row.Due.Add(-found.snapshot.lead)
-			}
 			key, id := reservation.SplitName([]byte(name))
 			reply.Data = reply.Data.Append(archive.Item{Key: key, Name: id, Value: row.Append(nil)})
 			return true

@@ -74,7 +74,9 @@ func (s *Service) Run(ctx context.Context, words []string) (string, error) {
 	case Mark:
 		reply, err = s.mark(ctx, request.Shard)
 	case Settle:
-		reply.Vector, err = s.settle(ctx, request)
+		if reply.Vector, err = s.settle(ctx, request); err == nil {
+			reply.Data, err = s.clocks()
+		}
 	case Freeze:
 		reply.Vector, err = s.freeze(ctx, request)
 	case Cut:

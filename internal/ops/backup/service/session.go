@@ -131,10 +131,8 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 				return err
 			}
 		}
-		var lead time.Duration
 		if err := s.withReplica(request.Shard, func(held *replica.Replica) {
 			held.CloseTap(found.tap)
-			lead = held.Clock.Reading().Lead
 			awaiting, kept := held.Agreed().Reservations().Counts()
 			found.unwatched = found.watch == nil && awaiting+kept > 0
 		}); err != nil {
@@ -145,7 +143,6 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 			return fmt.Errorf("%w: %w", ErrSessionLost, err)
 		}
 		found.tap, found.snapshot = nil, newSnapshot(found.image.Stored, later)
-		found.snapshot.lead = lead
 		if found.watch != nil {
 			found.watch.tap.Amend(found.watch.image, found.snapshot.count)
 		}

@@ -3,7 +3,6 @@ package service
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -18,8 +17,6 @@ const pageBytes = 1 << 20
 type snapshot struct {
 	stored table.Stored
 	later  []placed // in order, one for each place
-	// lead is how far the cluster's time is ahead of the wall clocks. A backup has dates by the latter.
-	lead time.Duration
 }
 
 type placed struct {
@@ -68,7 +65,7 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 			keyPlace = found.place
 			gone = deadline.Phase == cell.Lapsed
 			if !gone {
-				page = page.Append(archive.DeadlineItem(found.key, deadline.At.Add(-s.lead)))
+				page = page.Append(archive.DeadlineItem(found.key, deadline.At))
 			}
 		}
 		if found.Cell.Live() && !gone {
