@@ -41,7 +41,7 @@ func readTimeToLive(record *table.Record, c *command.Command, now hlc.Timestamp)
 }
 
 func (w *Writer) expireKey(c *command.Command) []byte {
-	if exists(w.record) || w.record.Gone() && w.over(c.Lifetime) {
+	if exists(w.record) || !w.beforeFourth() && w.record.Gone() && w.over(c.Lifetime) {
 		w.changeLifetime(c.Lifetime)
 	}
 	return booleanReply(exists(w.record))
