@@ -149,10 +149,20 @@ func (d *badDay) observe(sample report.Sample) {
 	}
 }
 
-func (d *badDay) print(to io.Writer, outcome *report.Report) {
+func printTimeline(to io.Writer, outcome *report.Report) {
 	for index := range outcome.Timeline {
 		fmt.Fprintln(to, report.Progress(outcome.Timeline[index:index+1], time.Second))
 	}
+}
+
+func printFailures(to io.Writer, outcome *report.Report) {
+	for _, failure := range outcome.Failures {
+		fmt.Fprintf(to, "%s, %s: %d, such as %s\n", failure.Region, failure.Request, failure.Count, failure.Example)
+	}
+}
+
+func (d *badDay) print(to io.Writer, outcome *report.Report) {
+	printTimeline(to, outcome)
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nPHASE\tLEVEL\tREGION\tANSWERED\tP50 MS\tP99 MS\tFAILED\tOF THOSE, OWED")
 	for at := range phaseCount {
@@ -165,9 +175,7 @@ func (d *badDay) print(to io.Writer, outcome *report.Report) {
 		}
 	}
 	table.Flush()
-	for _, failure := range outcome.Failures {
-		fmt.Fprintf(to, "%s, %s: %d, such as %s\n", failure.Region, failure.Request, failure.Count, failure.Example)
-	}
+	printFailures(to, outcome)
 	for _, example := range d.examples {
 		fmt.Fprintln(to, "owed:", example)
 	}

@@ -71,12 +71,16 @@ func TestBadDay(t *testing.T) {
 	s.note("wrong answers", fmt.Sprint(traffic.shop.Wrong().Total()), "0")
 }
 
-// openBadDayShop loads the data directly, and leaves the Go client to carry what follows.
 func openBadDayShop(s *stage) *shopTraffic {
 	options := shop.DefaultOptions()
 	options.Items = max(usualItems, int(*rate))
 	options.Users = options.Items
 	options.FlashRate = *flashRate
+	return openGoClientShop(s, options)
+}
+
+// openGoClientShop loads the data directly, and leaves the Go client to carry what follows.
+func openGoClientShop(s *stage, options shop.Options) *shopTraffic {
 	options.WorkerRate = 25_000 // a worker also starts a goroutine for each request
 	traffic := openShop(s, options)
 	clients := new(goclient.Clients)
