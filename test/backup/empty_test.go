@@ -44,7 +44,7 @@ func TestADeadlineWithNoKeyRefusesARestoreUntilItIsDeleted(t *testing.T) {
 	folder := backUp(t, cluster, "")
 	patiently(t, address, "CAUSAL", "EXPIRE", "cart", "3600")
 	patiently(t, address, "CAUSAL", "HDEL", "cart", "hat")
-	tidemark(t, false, "still has its deadline", "restore", "--dir", cluster.Dir(), folder)
+	tidemark(t, false, `"cart" has no elements left, but still has its deadline`, "restore", "--dir", cluster.Dir(), folder)
 	patiently(t, address, "CAUSAL", "DEL", "cart")
 	tidemark(t, true, "Restored 1 keys", "restore", "--dir", cluster.Dir(), folder)
 	if left := patiently(t, address, "STRONG", "TTL", "cart"); left != "-1" {

@@ -20,9 +20,7 @@ import (
 const reclaimPatience = 2 * time.Minute
 
 var (
-	errReserved = errors.New("the cluster is not empty: it has reservations, open or confirmed; restore into a new one")
-	errEmptied  = errors.New("the cluster is not empty: a key whose elements were all removed still has its deadline; " +
-		"delete that key, or restore into a new cluster")
+	errReserved    = errors.New("the cluster is not empty: it has reservations, open or confirmed; restore into a new one")
 	errUnreclaimed = errors.New("the cluster is not empty: it has yet to reclaim keys that have expired; try later, or restore into a new one")
 )
 
@@ -110,8 +108,9 @@ func (c *Cluster) lookForLeftovers(ctx context.Context, shard topology.ShardID, 
 	switch {
 	case found.Reservations > 0:
 		return errReserved
-	case found.FirstDueIn > reclaimPatience:
-		return errEmptied
+	case found.FirstDueIn > reclaimPatience && found.FirstKey != nil:
+		return fmt.Errorf("the cluster is not empty: the key %q has no elements left, but still has its deadline; "+
+			"delete it, or restore into a new cluster", found.FirstKey)
 	case found.Deadlines:
 		return errUnreclaimed
 	}

@@ -20,6 +20,8 @@ type Leftovers struct {
 	Deadlines bool `json:"deadlines"`
 	// FirstDueIn is at most the time until the first of those deadlines.
 	FirstDueIn time.Duration `json:"first_due_in"`
+	// FirstKey is that deadline's, or nil if this node has yet to read it from disk.
+	FirstKey []byte `json:"first_key"`
 }
 
 // leftovers looks after a mark, so that both logs are up to date here.
@@ -38,6 +40,12 @@ func (s *Service) leftovers(ctx context.Context, shard topology.ShardID) ([]byte
 			left := Leftovers{Reservations: open + kept, Deadlines: first != hlc.Never}
 			if now := held.Clock.Now(); left.Deadlines && first > now {
 				left.FirstDueIn = min(first, now.Add(time.Hour)).Sub(now) // a far one would overflow
+			}
+			for _, index := range deadlinesOf(held) {
+				index.Due(schedule.Row{}, first, func(row schedule.Row) bool {
+					left.FirstKey = []byte(row.Name)
+					return false
+				})
 			}
 			found <- left
 			done(response)
