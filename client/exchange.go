@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -50,16 +51,22 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 	e.session = c.Session(slices.Concat(e.inCookies, tokensIn(r.Header))...)
 	e.session.tidier = new(tidier)
 	e.brought = e.session.past.snapshot()
-	if len(e.inCookies) > maxRemovals { // they would pile up if the handler made no call
-		e.session.mergeDownTo(r.Context(), 1)
-		e.checked = true
-	}
-	if e.checked {
-		ctx, cancel := context.WithTimeout(r.Context(), checkTimeout)
-		defer cancel()
-		e.refused = c.badAmong(ctx, e.session.past.snapshot())
+	// Cookies would pile up, and outlast their signing key, if the handler made no call.
+	if e.checked = e.checked || len(e.inCookies) > maxRemovals; e.checked {
+		e.check(r.Context())
 	}
 	return e
+}
+
+// check has a node merge the request's tokens and sign them anew, or else finds the bad ones.
+func (e *exchange) check(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if merged, err := e.session.client.merge(ctx, e.brought); err == nil {
+		e.session.past.replace(e.brought, merged)
+	} else if errors.Is(err, ErrBadToken) {
+		e.refused = e.session.client.badAmong(ctx, e.brought)
+	}
 }
 
 func tokensIn(header http.Header) (tokens []string) {

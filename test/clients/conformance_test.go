@@ -40,6 +40,7 @@ var scriptedCases = cases{
 	"ranked":          ranksItsChoices,
 	"middleware":      inEachInterface(carriesTokensOverHTTP),
 	"cookies":         inEachInterface(keepsCookiesFew),
+	"silent check":    runsAHandlerThoughNoNodeMergesItsCookies,
 }
 
 func TestEveryClientConforms(t *testing.T) {
@@ -52,11 +53,13 @@ func TestEveryClientConforms(t *testing.T) {
 		}
 	}
 	t.Run("scripted", func(t *testing.T) { runAtOnce(t, drivers, scriptedCases) })
-	inEach(t, pythons, "stream", func(t *testing.T, d *driver) {
-		if output, err := d.command("test_stream").CombinedOutput(); err != nil {
-			t.Errorf("%v\n%s", err, output)
-		}
-	})
+	for _, name := range []string{"stream", "asgi"} {
+		inEach(t, pythons, name, func(t *testing.T, d *driver) {
+			if output, err := d.command("test_" + name).CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, output)
+			}
+		})
+	}
 	t.Run("real", func(t *testing.T) {
 		c := startCluster(t)
 		runAtOnce(t, drivers, cases{

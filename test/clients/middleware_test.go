@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // A site takes the steps in a request's path, and sets the cookie "own":
@@ -57,6 +58,8 @@ func startSite(t *testing.T, d *driver, settings options) site {
 	return site{t, valueOf[int](r.connect(t, d).with(order{Options: settings}).ask("serve")), d.extension != ".py"}
 }
 
+const visitTimeout = time.Minute
+
 // visit takes a star for the cookies' usual prefix.
 func (s site) visit(steps, cookies, header string) *http.Response {
 	request, err := http.NewRequestWithContext(s.t.Context(), "GET", fmt.Sprintf("http://127.0.0.1:%d/%s", s.port, steps), nil)
@@ -66,7 +69,7 @@ func (s site) visit(steps, cookies, header string) *http.Response {
 	if header != "" {
 		request.Header.Set("Tidemark-Token", header)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{Timeout: visitTimeout}).Do(request)
 	must(s.t, err)
 	response.Body.Close()
 	return response
@@ -150,6 +153,9 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 		{"1", "*1=2; *junk=1", "", "200 [1] +*1 -*junk"},
 		{"-", "*1=1; *2=1; *3=1; *4=1; *5=1; *6=1; *7=1; *9=1; *junk=1", "", "200 [1,2,3,4,5,6,7,9] -*junk"},
 		{"-", "", "junk", "200 [-]"},
+		// Its cookies are replaced by what the node has signed, so none outlasts a key that is then retired.
+		{"3", "*1=2; *2=2", "", "200 [3] +*3 -*1 -*2"},
+		{"1", "*01=2", "", "200 [1] +*1 -*01"},
 		// The service's word alone clears nothing.
 		{"-", "*1=2", "", "200 [-]"},
 		{"-", "*1=2", "junk", "200 [1]"},
@@ -248,4 +254,17 @@ func keepsCookiesFew(t *testing.T, start func(options) site) {
 	if len(j) > 60 {
 		t.Errorf("pages of 20 overlapping requests left %d cookies", len(j))
 	}
+}
+
+func runsAHandlerThoughNoNodeMergesItsCookies(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	r.setRest(func(q request) string {
+		if q.words[0] == "MERGETOKENS" {
+			<-t.Context().Done()
+		}
+		return r.asUsual(q)
+	})
+	c := d.connect(t, options{Addresses: []string{r.listeners[0].Addr().String()}, TimeoutMs: 5 * int(visitTimeout.Milliseconds())})
+	s := site{t: t, port: valueOf[int](c.with(order{Options: options{Interface: "wsgi"}}).ask("serve"))}
+	s.expect("start", "*1=1; *2=1; *3=1; *4=1; *5=1; *6=1; *7=1; *8=1; *9=1", "", "201 []")
 }

@@ -63,15 +63,13 @@ export class Exchange {
     const { sender } = this.session;
     sender.past.tidier = this.tidier;
     this.brought = new Set(sender.past.tokens);
-    const crowded = this.inCookies.size > MAX_REMOVALS;
-    if (crowded || relayed) this.ready = this.check(crowded);
+    // Cookies would pile up, and outlast their signing key, if the handler made no call.
+    if (relayed || this.inCookies.size > MAX_REMOVALS) this.ready = this.check();
   }
 
-  private async check(crowded: boolean): Promise<void> {
+  private async check(): Promise<void> {
     const { sender } = this.session;
-    // Cookies would pile up if the handler made no call.
-    if (crowded) await sender.mergeAll(sender.deadline());
-    this.refused = await sender.badTokens(Math.min(sender.deadline(), performance.now() + CHECK_MS));
+    this.refused = await sender.renew(Math.min(sender.deadline(), performance.now() + CHECK_MS));
   }
 
   /**

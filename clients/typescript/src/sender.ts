@@ -115,6 +115,13 @@ export class Sender {
     await codeOf(this.condense(deadline, 1));
   }
 
+  /** Has a node merge the session's tokens and sign them anew, or else returns the bad ones. */
+  async renew(deadline: number): Promise<string[]> {
+    const held = this.past.tokens;
+    const code = await codeOf(this.merge(held, deadline).then((merged) => this.past.replace(held, [merged])));
+    return code === "BADTOKEN" ? this.badTokens(deadline) : [];
+  }
+
   /** Halves the lists that a node refuses to merge, since its error names no token. */
   async badTokens(deadline: number): Promise<string[]> {
     const bad: string[] = [];

@@ -1,4 +1,3 @@
-import math
 import time
 from dataclasses import dataclass
 
@@ -49,14 +48,13 @@ class Exchange:
         self._tidier = self._sender.past.tidier = Tidier()
         self._brought = self._sender.past.tokens
         self._refused: set[str] = set()  # by the check; they stay in the session, so that what depends on them fails
-        self._crowded = len(self._in_cookies) > _MAX_REMOVALS
-        self.needs_check = self._crowded or any(value == _RELAYED_VALUE for _, value in ours)
+        # Cookies would pile up, and outlast their signing key, if the handler made no call.
+        self.needs_check = len(self._in_cookies) > _MAX_REMOVALS or any(value == _RELAYED_VALUE for _, value in ours)
+        self.check_deadline = time.monotonic() + _CHECK_TIMEOUT
 
     def check(self) -> None:
         """Comes before the handler, if the request needs it."""
-        if self._crowded:  # cookies would pile up if the handler made no call
-            self._sender.merge_all(math.inf)
-        self._refused = self._sender.bad_tokens(time.monotonic() + _CHECK_TIMEOUT)
+        self._refused = self._sender.renew(self.check_deadline)
 
     def with_tokens(self, headers: Headers) -> Headers:
         """Adds the session's tokens, and those that a service behind the handler has put in the header."""

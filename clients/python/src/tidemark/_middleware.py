@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -124,7 +126,7 @@ class ASGIMiddleware(_Middleware[Callable[[_Message, _Receive, _Send], Awaitable
         tokens = ",".join(value for name, value in headers if name == "tidemark-token")
         exchange = Exchange(self.client, self, cookies, tokens, scope.get("scheme") in ("https", "wss"))
         if exchange.needs_check:
-            await _off_the_loop(exchange.check)
+            await _off_the_loop(exchange.check, exchange.check_deadline)
         response = _ASGIResponse(exchange, send)
         try:
             await self.app({**scope, _SESSION_KEY: exchange.session}, receive, response.send)
@@ -164,13 +166,15 @@ class _ASGIResponse:
             await self._send({**self.started, "headers": _encoded(self._exchange.with_tokens(_decoded(self.started)))})
 
 
-async def _off_the_loop(work: Callable[[], None]) -> None:
+async def _off_the_loop(work: Callable[[], None], deadline: float) -> None:
+    """Waits only until the deadline, since the application may be using every thread."""
     try:
         loop = asyncio.get_running_loop()
     except RuntimeError:  # the server runs on another library, such as Trio
         work()
     else:
-        await loop.run_in_executor(None, work)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(loop.run_in_executor(None, work), deadline - time.monotonic())
 
 
 def _decoded(message: _Message) -> Headers:

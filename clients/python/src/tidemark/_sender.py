@@ -98,6 +98,16 @@ class Sender:
         with contextlib.suppress(TidemarkError):
             self._condense(deadline, 1)
 
+    def renew(self, deadline: float) -> set[str]:
+        """Has a node merge the session's tokens and sign them anew, or else returns the bad ones."""
+        held = self.past.tokens
+        with contextlib.suppress(TidemarkError):
+            try:
+                self.past.replace(held, self._merge(list(held), deadline))
+            except BadTokenError:
+                return self.bad_tokens(deadline)
+        return set()
+
     def _tidy(self, tidier: Tidier, deadline: float) -> None:
         """Ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs."""
         last = tidier.count_calls(-1) == 0
