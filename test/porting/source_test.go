@@ -104,10 +104,15 @@ func (c cluster) testASourceThatEvicts(t *testing.T) {
 func (c cluster) testASourceThatLimitsReplies(t *testing.T) {
 	address, source := startRedis(t, "")
 	fillWith(t, source, "limited:", 30, 50_000)
-	// Valkey does not count a large string against the limit, since it sends that without a copy.
 	do(t, source, "EVAL", "for i = 1, 2000 do redis.call('HSET', KEYS[1], i, string.rep('v', 500)) end", 1, "limited:large")
+	refused := "and 1 could not"
+	// Valkey does not count a large string against the limit, since it sends that without a copy.
+	if !strings.Contains(source.Info(t.Context(), "server").Val(), "valkey_version") {
+		fillWith(t, source, "limited:string", 1, 1<<20)
+		refused = "and 2 could not"
+	}
 	do(t, source, "CONFIG", "SET", "client-output-buffer-limit", "normal 512kb 0 0")
-	c.run(t, "", "import", "redis://"+address).failed(t, "imported 30 keys", "client-output-buffer-limit", "and 1 could not")
+	c.run(t, "", "import", "redis://"+address).failed(t, "imported 30 keys", "client-output-buffer-limit", refused)
 }
 
 // The scan's second step goes to another server, and its third back to the first.

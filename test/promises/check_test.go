@@ -229,6 +229,23 @@ func TestOneMissInACutFailsTheRun(t *testing.T) {
 	}
 }
 
+func TestAStallExcusesOnlyAFewMisses(t *testing.T) {
+	for misses, want := range map[int]bool{1: false, 10: true} {
+		steps := strings.Repeat("a C GET value:1 =; ", 50) + strings.Repeat("stall; a C GET value:1 = !BEHIND; ", misses)
+		owed := parse(steps + "wait")
+		debt := debts([]string{"us " + causal, "P40"})[0]
+		debt.To = forever
+		owed.Faults = append(owed.Faults, debt)
+		cut := parse(steps + "wait")
+		cut.Faults = append(cut.Faults, &Fault{Kind: "cut", On: "us", To: forever, Alone: true})
+		for name, h := range map[string]*History{"while service is owed": owed, "in a cut": cut} {
+			if found := Check(h); len(found) > 0 != want {
+				t.Errorf("%d misses %s gave %v", misses, name, found)
+			}
+		}
+	}
+}
+
 func TestLedger(t *testing.T) {
 	for _, tc := range []struct {
 		kind, writes string // + and - are acknowledged additions and deletions, and ? is an addition in doubt

@@ -77,16 +77,23 @@ func (o *Op) owedBy(kind string) bool {
 }
 
 // served checks that nodes which ran, and did not lag, answered all that was owed: the probes, and the
-// other clients that stayed in the region.
+// other clients that stayed in the region. Stalls excuse at most 5% of either, and half of one shard's probes.
 func (c *checker) served(f *Fault) {
 	var missed []*Op
-	owed, probes := 0, 0
+	owed := 0
+	all, bad := map[string]int{}, map[string][]*Op{}
 	for _, o := range c.Ops {
 		if !o.owedBy(f.Arg) || region(o.Node) != f.On || o.Call < f.From || o.Call+o.limit() > f.To || f.Keys != nil && !slices.Contains(f.Keys, o.key()) || c.excused(o) {
 			continue
 		}
+		groups := []string{"requests"}
 		if owed++; o.probe() != "" {
-			probes++
+			groups = []string{"probes", o.probe() + " probes of " + o.key()}
+		}
+		for _, g := range groups {
+			if all[g]++; !o.ok() {
+				bad[g] = append(bad[g], o)
+			}
 		}
 		if c.unserved(o) {
 			missed = append(missed, o)
@@ -101,11 +108,19 @@ func (c *checker) served(f *Fault) {
 	if f.Arg == bare {
 		longEnough = bareTimeout + timeout
 	}
-	if probes == 0 && c.Scenario != "" && f.To-f.From > longEnough && slices.ContainsFunc(c.Ops, func(o *Op) bool { return o.Call > f.To }) {
+	if all["probes"] == 0 && c.Scenario != "" && f.To-f.From > longEnough && slices.ContainsFunc(c.Ops, func(o *Op) bool { return o.Call > f.To }) {
 		c.fail("progress", "", fmt.Sprintf("no probe tested the %s service that %s owed, %.1f..%.1f", f.Arg, f.On, f.From.Seconds(), f.To.Seconds()))
 	}
 	if len(missed) > 0 {
 		report(fmt.Sprintf("%d of %d %s requests failed", len(missed), owed, f.Arg), slices.Compact([]*Op{missed[0], missed[len(missed)-1]})...)
+		return
+	}
+	for _, g := range slices.Sorted(maps.Keys(bad)) {
+		n := len(bad[g])
+		if strings.Contains(g, " of ") && n >= 3 && n*2 > all[g] || !strings.Contains(g, " of ") && n > 1 && n*20 > all[g] {
+			report(fmt.Sprintf("%d of %d %s %s failed while the checker stalled", n, all[g], f.Arg, g), bad[g][0], bad[g][n-1])
+			return
+		}
 	}
 }
 
@@ -149,9 +164,15 @@ func (c *checker) availability() {
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(groups)) {
-			all := groups[name]
-			bad := slices.DeleteFunc(slices.Clone(all), func(o *Op) bool { return !c.unserved(o) })
-			if len(bad) > 0 || !slices.ContainsFunc(all, (*Op).ok) {
+			all, waited := groups[name], time.Duration(0)
+			bad := slices.DeleteFunc(slices.Clone(all), (*Op).ok)
+			for _, o := range bad {
+				if o.Level == causal {
+					waited += o.Ret - o.Call
+				}
+			}
+			beyondExcuse := len(bad) == len(all) || len(bad) >= 5 && len(bad)*10 > len(all) || waited > max(2500*time.Millisecond, (f.To-f.From)/10)
+			if beyondExcuse || slices.ContainsFunc(bad, c.unserved) {
 				var ops []*Op
 				if len(bad) > 0 {
 					for _, id := range bad[0].After {

@@ -35,23 +35,28 @@ const (
 )
 
 func TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery(t *testing.T) {
-	for seed := range uint64(6000) {
-		for rule, story := range playKey(t, seed, version.Newest) {
-			t.Fatalf("seed %d: not so that %s:\n%s", seed, rule, story)
-		}
+	for name, extendsLate := range map[string]bool{"with more refills": false, "with extensions that come too late": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(6000) {
+				for rule, story := range playKey(t, seed, version.Newest, extendsLate) {
+					t.Fatalf("seed %d: not so that %s:\n%s", seed, rule, story)
+				}
+			}
+		})
 	}
 }
 
-// This shows that each rule can fail, and that the logs of that version still mean what they did.
+// This shows that these rules can fail, and that the logs of that version still mean what they did.
 func TestTheThirdVersionBreaksTheRulesOfDeletionAndExpiry(t *testing.T) {
 	broken := map[string]int{}
 	for seed := range uint64(3000) {
-		for rule := range playKey(t, seed, version.Third) {
+		for rule := range playKey(t, seed, version.Third, true) {
 			broken[rule]++
 		}
 	}
 	t.Log(broken)
-	for _, rule := range []string{ruleTakesSeen, ruleNextLife, ruleStaysGone, ruleCancelled} {
+	for _, rule := range []string{ruleTakesSeen, ruleNextLife, ruleStaysGone, ruleLatest, ruleCancelled} {
 		if broken[rule] == 0 {
 			t.Errorf("no seed breaks the rule that %s", rule)
 		}
@@ -107,7 +112,7 @@ type keyPlay struct {
 	broken map[string]string
 }
 
-func playKey(t *testing.T, seed uint64, in version.Number) (broken map[string]string) {
+func playKey(t *testing.T, seed uint64, in version.Number, extendsLate bool) (broken map[string]string) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := &keyPlay{T: t, kind: keyKinds[seed%uint64(len(keyKinds))], writer: evaluate.Writer{Version: in}, broken: map[string]string{}}
 	for origin := range p.copies {
@@ -133,7 +138,7 @@ func playKey(t *testing.T, seed uint64, in version.Number) (broken map[string]st
 			p.write(d, fmt.Sprint("PEXPIREAT k ", d.deadline/1000))
 		case roll == 4:
 			d.removesAll = p.write(d, "DEL k") == ":1" || d.foundGone
-		case roll == 3 && d.foundGone:
+		case roll == 3 && d.foundGone && extendsLate:
 			p.write(d, "EXPIRE k 1000")
 		case roll < 7 && roll > 4:
 			item := p.deeds[len(p.deeds)-1-random.IntN(min(len(p.deeds), 4))]

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/bench/report"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/resp"
 )
 
@@ -55,7 +56,11 @@ func TestTrafficFollowsTheMix(t *testing.T) {
 	// With a user for every page, a slow machine sheds none.
 	options.Shop.Items, options.Shop.Users, options.Rate, options.Duration = 2000, 15_000, 10_000, 12*time.Second
 	var viewsBeforeAudit int
+	viewed := map[string]bool{} // the audit reads each of these in every region
 	f.meddle = func(f *fake, q query) []byte {
+		if q.is("INCR", "views") {
+			viewed[q.key] = true
+		}
 		if q.is("GET", "price") {
 			viewsBeforeAudit = f.seen["EVENTUAL GET views"]
 		}
@@ -65,7 +70,7 @@ func TestTrafficFollowsTheMix(t *testing.T) {
 	mustBeRight(t, outcome)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	lastViews := f.seen["EVENTUAL GET views"] - viewsBeforeAudit // the audit's, and any that shoppers read after the last price
+	lastViews := f.seen["EVENTUAL GET views"] - viewsBeforeAudit - hlc.Regions*len(viewed) // that shoppers read after the last price
 	f.seen["EVENTUAL GET views"] = viewsBeforeAudit
 	f.seen["cart change"] = f.seen["CAUSAL HSET cart"] + f.seen["CAUSAL HDEL cart"]
 	percents := map[string]float64{

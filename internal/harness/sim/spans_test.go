@@ -16,6 +16,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -455,6 +456,25 @@ func TestABackupDuringAFoldHasTheSpansAndDoesNotWait(t *testing.T) {
 			s.expect(got == want, "the backup has %q for %s, and not %q", got, name, want)
 		}
 		frozen.release()
+		b.converge()
+	})
+}
+
+func TestImpatientScansDuringAFoldLeaveRoomForOthers(t *testing.T) {
+	stageWith(t, 1, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		s.fillShard(us, 0, "more", 1500)
+		b.heal()
+		s.atOnceWhen("the first shard switches", func() bool { return s.leaderIs(ap, 0, spanSwitched.reached) })
+		leader, _, _ := s.cast(ap)
+		scan := func(timeout time.Duration) *command.Error {
+			request := parse(causal, "SCAN", "0")
+			request.Timeout = timeout
+			return leader.Call(&request).Error
+		}
+		s.Together(100, func(int) { scan(50 * time.Millisecond) })
+		failure := scan(5 * time.Second)
+		s.expect(failure == nil, "a patient scan got %v", failure)
 		b.converge()
 	})
 }

@@ -8,6 +8,7 @@ package sim
 //   - An element that a client missed in spite of its token is lost for good, everywhere. So is a deletion that
 //     one missed. The only excuse is a return to old snapshots, after which no region has disks that have served since that read.
 //     Or the region that made the write has got its disks back, and has been seen to redo the key.
+//     That excuses no client that has read the element since.
 //   - An increment counts once or not at all.
 //   - A strong write is in every region at the end, unless a majority of its log went together.
 //   - The cluster recovers, and all copies agree.
@@ -75,6 +76,7 @@ type stormElement struct {
 	// These name the regions that were asked for a weaker write of it, or deletion, and say whether one has since redone its key.
 	writtenIn, deletedIn   [hlc.Regions]bool
 	redone, deletionRedone bool
+	redoneAt               time.Duration
 	// after is what its writer knew, and so what whoever reads it must see.
 	after knowledge
 }
@@ -334,7 +336,7 @@ func (s *storm) client(number int) (step func()) {
 	const mostElements = 24
 	var past command.Past
 	region, known := hlc.Region(number%hlc.Regions), knowledge{}
-	refusals := 0
+	refusals, readAt := 0, map[*stormElement]time.Duration{}
 	return func() {
 		s.Sleep(s.Between(0, 120*time.Millisecond))
 		if s.Chance(0.05) {
@@ -342,6 +344,7 @@ func (s *storm) client(number int) (step func()) {
 		}
 		if refusals > 3 {
 			past, known, refusals = command.Past{}, knowledge{}, 0
+			clear(readAt)
 		}
 		machine, level := pick(s.Random, s.in(region)...), pick(s.Random, causal, causal, causal, strong)
 		key := pick(s.Random, s.keys[max(0, len(s.keys)-pick(s.Random, 4, 8, 100)):]...)
@@ -400,6 +403,7 @@ func (s *storm) client(number int) (step func()) {
 				known.delete(key.elements...)
 			}
 		default:
+			began := s.Now()
 			response := send(key.read()...)
 			if response.Error != nil {
 				return
@@ -416,9 +420,13 @@ func (s *storm) client(number int) (step func()) {
 				switch deleted, isKnown := known[e]; {
 				case shown[e.index] && deleted:
 					e.deletionMissed.note(read)
-				case shown == nil || shown[e.index] || !isKnown:
+				case shown[e.index]:
+					readAt[e] = began
+				case shown == nil || !isKnown:
 				case e.mayBeDeleted():
 					known.delete(e)
+				case e.redone && readAt[e] > e.redoneAt:
+					e.redone, e.missed = false, read
 				default:
 					e.missed.note(read)
 				}
@@ -472,7 +480,9 @@ func (s *storm) noteRedo(region hlc.Region, name string) {
 	s.Tracef("redo", "of %s in %s", name, s.Map.Regions[region])
 	for _, key := range s.keys {
 		for _, e := range key.elements {
-			e.redone = e.redone || key.name == name && e.writtenIn[region]
+			if key.name == name && e.writtenIn[region] {
+				e.redone, e.redoneAt = true, s.Now()
+			}
 			e.deletionRedone = e.deletionRedone || key.name == name && e.mayBeDeleted() && e.deletedIn[region]
 		}
 	}

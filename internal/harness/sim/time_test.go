@@ -192,9 +192,17 @@ func TestAnOutageDoesNotCountTowardsLifetimesThatBeganAfterIt(t *testing.T) {
 }
 
 func TestLifetimesRunOnAfterAllHaveStartedOnFastClocks(t *testing.T) {
+	startAllOnFastClocks(t, scene.cutAllPower)
+}
+
+func TestLifetimesRunOnAfterAllProcessesHaveRestartedOnFastClocks(t *testing.T) {
+	startAllOnFastClocks(t, func(scene) {})
+}
+
+func startAllOnFastClocks(t *testing.T, beforeEachStart func(scene)) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		for _, skew := range []time.Duration{time.Hour, 0} {
-			s.cutAllPower()
+			beforeEachStart(s)
 			s.restartAfter(0, s.Machines, slices.Repeat([]time.Duration{skew}, len(s.Machines))...)
 			s.awaitHealthy("stuck: the cluster does not restart")
 			s.visit(us).gets(strong, "SET k v", "OK")
@@ -263,12 +271,20 @@ func TestAnOperatorsFastClockMovesNoTime(t *testing.T) {
 	})
 }
 
+func TestNoLifetimeEndsEarlyThoughAllRestartTogetherOnFastClocks(t *testing.T) {
+	keepAKeyThroughAJump(t, func(scene) {})
+}
+
 func TestNoLifetimeEndsEarlyThoughAllClocksJumpInAPowerCut(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F4r", `GET k gave "nil"`)
+	keepAKeyThroughAJump(t, scene.cutAllPower)
+}
+
+func keepAKeyThroughAJump(t *testing.T, beforeJump func(scene)) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
-		s.cutAllPower()
+		beforeJump(s)
 		s.restartAfter(time.Second, s.Machines, slices.Repeat([]time.Duration{2 * time.Hour}, len(s.Machines))...)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.Sleep(time.Second)
