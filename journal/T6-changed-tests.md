@@ -49,5 +49,96 @@ A second independent reading found no test or mutant deleted, and three changes 
 | `TestSpansLeaveTheRowsThatAReplayDoes` | Sharing collected tombstones also hid a difference between two replicas of one log | Those must be the same, and no listener may lack a withdrawal |
 | `TestSeedsWithUpgrades` | Starts at version 3 took half of those at version 2 | Twice the seeds |
 
-Since then, `TestASpanWithAChangedBlockIsDiscarded` picks a byte whose change leaves the part readable. `TestTrafficFollowsTheMix` failed once by one
-request, since its bound on the answers left out the views that were read after the last price. It now counts them. Neither change has had a second reading.
+## From f2e30e12 to cf416a65
+
+A third independent reading went through every change since 288c6e3, and ran mutations where it was in doubt. No file of tests was deleted.
+
+### Weaker, and mended
+
+The product passes each mended test.
+
+| file | how it was weaker | mend |
+| --- | --- | --- |
+| `bench/bench_test.go` | `TestTrafficFollowsTheMix` had failed by one request, as its bound left out the last views. The new bound also let in all of the audit's reads of views. | It subtracts those. |
+| `evaluate/removal_test.go` | A late `EXPIRE` took the place of some refills, under the same seeds. And it passed with the fix of [F5r](F5r-refill-revived-expired-field.md) taken out, which only a script caught. | It plays both workloads, and seed 23,701, which catches that. |
+| `sim/storm_test.go` | Once a key was redone, every miss of its region's elements was excused, for good. | Not one by a client that has read the element since. Seeds 11 to 70 pass with `returns,repeats,small`. |
+| `sim/time_test.go` | Two scripts got a power cut for their kill, so the bug that was mended lost its own test. | Each runs both ways. |
+| `sim/spans_test.go` | The test of 100 impatient scans went, with the wait that it demanded and its mutant `span-scan-places`. | It is back, without that demand. |
+| `regional/spans_test.go` | `TestASpanWithAChangedBlockIsDiscarded` searches for a byte, which need not be in a block. | It must be. The test fails without the checksum. |
+| `porting/source_test.go` | A hash took the place of the large string, for Valkey's sake. | Redis gets both. |
+| `promises/service.go` | One miss now fails, but the checker's stalls excused any number, even all. | The old limits bound that excuse. `TestAStallExcusesOnlyAFewMisses` |
+
+### Looser, because the old demand was wrong
+
+| file | what it now allows | why that is right |
+| --- | --- | --- |
+| `sim/followers.go`, `world/copies.go` | Repeats, once the shard's strong log has written a region off. | That is a recovery (P110). A test shows that a cut and reboots excuse none. |
+| `sim/storm_test.go` | A missed write or deletion may return by a redo. | P3 asks for it. Seeds 1 to 10 still pass without the excuse. The storm learns of a redo from the product, so only scripts judge which keys may be redone. |
+| `evaluate/removal_test.go` | An item may go if it was found expired beside a refill. | It must stay gone (P90). Without the excuse, 8 of 60,000 seeds fail, and in each the item's own log had found it expired. |
+| `sim/next_life_test.go` | `DEL` of an expired key is no longer harmless. | [F1d](F1d-deleted-after-expiry.md). Another script demands exactly what each removal takes. |
+
+### As strict, or stricter
+
+| file | change |
+| --- | --- |
+| `sim/abandoning_map_test.go` | The script is handed the map. A test on real processes demands that the region finds it. |
+| `sim/vetting_test.go`, `backup/program_test.go`, `backup/stopped_shard_test.go` | They reach their scenes in another way, and demand as much or more. |
+| `sim/survey_test.go` | It asks what a restore now asks, and then reads the key. |
+| `sim/aside_test.go`, `sim/lone_voter_test.go`, `sim/writeoff_test.go`, `identity/members_test.go`, `promises/lasting.go` | They demand what they had expected to fail. |
+| `check/service.go`, `faults/scenarios.go`, `promises/check_test.go` | They excuse fewer refusals. |
+| `interop/libraries.js` | Methods that had to throw must work, and none may hide an error. |
+| `host/watch_test.go` | It demanded that small disks lack room. Every size must now have it. |
+| `logstore/damage_test.go` | It removes the new mark, so that the older evidence must suffice. It skips the ballast, which holds no data. |
+| `mutants/table.go` | `expiry-mark-deletes`, `expiry-rebinds`, `struck-copy`, `missed-disk` and `span-freeze` follow the code, and were seen to be caught. `score-row-saving` and `segment-vouched` follow it too. |
+
+### Known bugs and promises
+
+The marked tests that are new since d1bce3a7 are those of F1, F10, F11, F29r, K5, K15, K27, K28, K30, K43 and A48. Each demands the right
+behaviour, and names its own symptom. Those of K59 (`client/middleware_test.go`), F4r and K21 were narrowed to what is still open.
+That of A64 (`sim/heldback_test.go`) now takes `BEHIND` for its symptom too, and still fails on a wrong value.
+
+Since d1bce3a7 only P56 has changed, back to its stronger wording of 288c6e3. P110 is still weaker than at 288c6e3: it allows repeats after a recovery or a restore.
+
+### The other changed files
+
+The reading agrees with the earlier verdicts on these. Those marked † have changed since f2e30e12, only to add demands, move code or follow the product's signatures and encodings.
+
+| folder | files |
+| --- | --- |
+| `client` | `connection_test.go`, `lane_test.go` |
+| `clients/python/tests` | `driver.py` |
+| `cmd/tidemark` | `version_test.go`† |
+| `deploy` | `alerts_test.yml`† |
+| `examples/shop` | `checkout_test.go`, `process_test.go`, `web_test.go`, `world_test.go` |
+| `internal/core/agreed` | `agreed_test.go`, `receipts_test.go`, `reservations_test.go`, `version_test.go`, `writeoff_test.go` |
+| `internal/core/evaluate` | `evaluate_test.go`, `follow_test.go` |
+| `internal/core/regional` | `bounds_test.go`, `chain_test.go`, `data_receipts_test.go`, `effort_test.go`†, `repair_copy_test.go`, `repair_outdated_test.go`†, `repair_rewrite_test.go`†, `streams_test.go`†, `version_test.go` |
+| `internal/core/replica` | `gap_test.go` |
+| `internal/core/scan` | `scan_test.go` |
+| `internal/harness/bench` | `fake_test.go` |
+| `internal/harness/dev` | `cluster.go`†, `options.go`† |
+| `internal/harness/dev/devtest` | `devtest.go` |
+| `internal/harness/known` | `known.go` |
+| `internal/harness/sim` | `after_recovery_test.go`, `bootstrap_test.go`, `chain_test.go`, `cold_clear_test.go`, `credible_test.go`, `destroy.go`, `destroyed.go`, `followers_loss_test.go`†, `followers_test.go`, `founding_test.go`, `fresh_test.go`, `given_up_map_test.go`, `given_up_test.go`, `latewrite_test.go`, `left_running_test.go`, `levels_test.go`, `limits_test.go`, `locks_test.go`, `lone_voter_loss_test.go`, `maroon.go`, `mget.go`, `mget_test.go`, `model_phases_test.go`, `model_test.go`, `moves_test.go`, `purge.go`, `purge_forward_test.go`†, `purge_test.go`†, `receipts_test.go`†, `repair_test.go`, `reservations_test.go`†, `rest_test.go`, `returns.go`, `rollback_test.go`, `scene_test.go`, `shape.go`, `sim.go`, `tombstone_test.go`, `upgrades_test.go`†, `visitor_test.go` |
+| `internal/harness/sim/world` | `call.go`, `clocks.go`, `drive.go`, `glance.go`, `grow.go`, `machine.go` |
+| `internal/harness/verify/check` | `index.go`, `linearizable.go`, `model.go`, `reservations.go`, `service_test.go`† |
+| `internal/harness/verify/history` | `history.go`† |
+| `internal/model/cell` | `cell_test.go` |
+| `internal/model/command` | `parse_test.go`†, `table_test.go` |
+| `internal/model/hlc` | `hlc_test.go` |
+| `internal/ops/aside` | `compare_test.go`, `copy_test.go` |
+| `internal/ops/backup` | `call_test.go`† |
+| `internal/ops/importer` | `importer_test.go`† |
+| `internal/shell/server` | `chain_test.go`, `login_test.go`, `overdue_test.go`, `server_test.go`, `several_test.go`† |
+| `internal/shell/transport` | `strangers_test.go`, `transport_test.go` |
+| `internal/storage/changelog` | `changelog_test.go`† |
+| `internal/storage/disk` | `settle_test.go`† |
+| `test/backup` | `empty_test.go`†, `late_test.go` |
+| `test/clients` | `conformance_test.go`, `driver_test.go`, `go_driver_test.go`, `middleware_test.go`†, `routing_test.go`, `scripted_nodes_test.go` |
+| `test/cluster` | `dev_test.go`, `feed_test.go`, `monitor_test.go`, `purge_test.go`, `security_test.go`, `stopped_shard_test.go`, `support_test.go` |
+| `test/documents` | `lists_test.go` |
+| `test/faults` | `full_cut_test.go` |
+| `test/fixtures` | `cluster.go`, `fixtures_test.go`, `logs.go`, `reservations.go`, `scenarios.go`, `writes.go` |
+| `test/interop` | `cluster_clients_test.go`, `expiry_test.go`† |
+| `test/outages` | `blast_test.go`, `stage_test.go` |
+| `test/porting` | `lines_test.go`†, `redis_test.go`, `resume_test.go`, `support_test.go`† |

@@ -35,10 +35,14 @@ const (
 )
 
 func TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery(t *testing.T) {
+	seeds := []uint64{23701} // one of the very few that put ruleRefilled to the test
+	for seed := range uint64(6000) {
+		seeds = append(seeds, seed)
+	}
 	for name, extendsLate := range map[string]bool{"with more refills": false, "with extensions that come too late": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(6000) {
+			for _, seed := range seeds {
 				for rule, story := range playKey(t, seed, version.Newest, extendsLate) {
 					t.Fatalf("seed %d: not so that %s:\n%s", seed, rule, story)
 				}
