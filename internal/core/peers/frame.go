@@ -22,7 +22,8 @@ const (
 	Forwarding
 	Frontier
 	Directory
-	Probes // from the third version on
+	Probes  // from the third version on
+	Strikes // from the fourth
 )
 
 // Address is a channel of one shard.
