@@ -49,7 +49,7 @@ A second independent reading found no test or mutant deleted, and three changes 
 | `TestSpansLeaveTheRowsThatAReplayDoes` | Sharing collected tombstones also hid a difference between two replicas of one log | Those must be the same, and no listener may lack a withdrawal |
 | `TestSeedsWithUpgrades` | Starts at version 3 took half of those at version 2 | Twice the seeds |
 
-## From f2e30e12 to cf416a65
+## From f2e30e12 to 18793f50
 
 A third independent reading went through every change since 288c6e3, and ran mutations where it was in doubt. No file of tests was deleted.
 
@@ -93,8 +93,9 @@ The product passes each mended test.
 
 ### Known bugs and promises
 
-The marked tests that are new since d1bce3a7 are those of F1, F10, F11, F29r, K5, K15, K27, K28, K30, K43 and A48. Each demands the right
-behaviour, and names its own symptom. Those of K59 (`client/middleware_test.go`), F4r and K21 were narrowed to what is still open.
+The marked tests that are new since d1bce3a7 are those of F1, F10, F11, F29r, K5, K15, K27, K28, K30, K41, K43 and A48. Each demands the right
+behaviour, and names its own symptom. All were seen to fail so, but for that of K41, which was only read, and depends on the speed of the machine.
+Those of K59 (`client/middleware_test.go`), F4r and K21 were narrowed to what is still open.
 That of A64 (`sim/heldback_test.go`) now takes `BEHIND` for its symptom too, and still fails on a wrong value.
 
 Since d1bce3a7 only P56 has changed, back to its stronger wording of 288c6e3. P110 is still weaker than at 288c6e3: it allows repeats after a recovery or a restore.
@@ -134,11 +135,11 @@ The reading agrees with the earlier verdicts on these. Those marked † have cha
 | `internal/storage/changelog` | `changelog_test.go`† |
 | `internal/storage/disk` | `settle_test.go`† |
 | `test/backup` | `empty_test.go`†, `late_test.go` |
-| `test/clients` | `conformance_test.go`, `driver_test.go`, `go_driver_test.go`, `middleware_test.go`†, `routing_test.go`, `scripted_nodes_test.go` |
+| `test/clients` | `conformance_test.go`†, `driver_test.go`, `go_driver_test.go`, `middleware_test.go`†, `routing_test.go`, `scripted_nodes_test.go` |
 | `test/cluster` | `dev_test.go`, `feed_test.go`, `monitor_test.go`, `purge_test.go`, `security_test.go`, `stopped_shard_test.go`, `support_test.go` |
 | `test/documents` | `lists_test.go` |
 | `test/faults` | `full_cut_test.go` |
 | `test/fixtures` | `cluster.go`, `fixtures_test.go`, `logs.go`, `reservations.go`, `scenarios.go`, `writes.go` |
 | `test/interop` | `cluster_clients_test.go`, `expiry_test.go`† |
-| `test/outages` | `blast_test.go`, `stage_test.go` |
+| `test/outages` | `bad_day_tally_test.go`†, `bad_day_test.go`†, `blast_test.go`, `stage_test.go` |
 | `test/porting` | `lines_test.go`†, `redis_test.go`, `resume_test.go`, `support_test.go`† |
