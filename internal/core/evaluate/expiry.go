@@ -181,7 +181,11 @@ func (w *Writer) bind() {
 	if deadline.Phase != cell.Running {
 		deadline.At = 0
 	}
-	switch binding := held.Binding(w.by, deadline.At); {
+	binding := held.Binding(w.by, deadline.At)
+	if !binding.IsZero() && heldType(w.record) != keytype.None {
+		binding = binding.Merge(held.Collected(w.Horizon))
+	}
+	switch {
 	case binding.IsZero():
 	case index >= 0:
 		w.parts[index].Cell = w.parts[index].Cell.Merge(binding)

@@ -599,3 +599,26 @@ func TestAKeyThatIsDeletedAndFilledAtAnotherLevelTakesWritesWithIDs(t *testing.T
 		}
 	})
 }
+
+// Each region collects the PERSIST that spares the hat at its own time.
+func TestAnExpireTakesNoFieldThatACollectedPersistHadSpared(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		adder, persister, far := s.visit(us), s.visit(eu), s.visit(ap)
+		adder.gets(causal, "SADD cart old", "1")
+		adder.gets(causal, "EXPIRE cart 7", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		adder.gets(causal, "SADD cart hat", "1")
+		persister.gets(causal, "PERSIST cart", "1")
+		s.Sleep(4 * time.Second)
+		far.gets(causal, "SADD cart scarf", "1")
+		heal()
+		s.Sleep(3 * time.Second)
+		heal = s.cutOff(ap)
+		s.Sleep(2 * collection)
+		persister.gets(causal, "EXPIRE cart 3600", "1")
+		heal()
+		s.Sleep(3 * time.Second)
+		s.staysAs("SMEMBERS cart", "[hat scarf]")
+	})
+}

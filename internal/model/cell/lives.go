@@ -136,6 +136,18 @@ func (c Cell) Unbound(horizon hlc.Timestamp) Cell {
 	return released.write()
 }
 
+// Collected returns the write that releases the bindings from up to horizon which this plain cell may have dropped. None of
+// them had ended. But in a copy that still has them, one would end as soon as a new binding replaced the one that spares it.
+func (c Cell) Collected(horizon hlc.Timestamp) Cell {
+	var released lives
+	for origin, held := range c.lives.orZero().bindings {
+		if held.stamp == 0 {
+			released.bindings[origin].stamp = horizon
+		}
+	}
+	return released.write()
+}
+
 // Beginning returns the write which says that a key was found gone, and started again, at a time.
 func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
 
