@@ -165,7 +165,7 @@ func TestAMergeUnderWayHasTheStraysOfItsSource(t *testing.T) {
 	m.Apply(BeginCopy(1, source.encoded(), Rewinds{}))
 	recovered := Position{Epoch: 300, Closed: 300}.History(m.Lineage(us).then(ending{closed: 200, final: true}))
 	for strays, givenUp := range []bool{true, false} {
-		if m.RowsGivenUp(us, recovered, [...]Position{eu: {Strays: int64(strays)}, ap: {Strays: 1}}) != givenUp {
+		if m.RowsGivenUp(us, recovered, [...]Position{eu: {Strays: int64(strays)}, ap: m.Position(ap)}) != givenUp {
 			t.Errorf("if us has %d of eu's strays, the rows should count as given up: %v", strays, givenUp)
 		}
 	}
