@@ -31,3 +31,6 @@ The cheaper generator collected garbage less often and shared no context between
 
 **Tests.** Without the fix, `TestANewcomerFetchesEachPageAboutOnceAndHoldsUpNoCore` sends two to three times what was missed, nearly all read on the cores.
 In `TestALogIsNotHandedToAMemberWithMuchToApply` the handover came at entry 188 of 1,219.
+
+**A rejoin that chased its target.** `TestNoMixOfRequestsStopsAReplica`, whose first seed has pages of 3 KiB, showed one that took 50 s. Each page named a later
+target, and more than a page was written in each round trip. A newcomer now joins on reaching the first target that it was given, as if that welcome had come late, and Raft sends the rest.

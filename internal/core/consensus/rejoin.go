@@ -32,6 +32,8 @@ type rejoin struct {
 	fetchAt  time.Duration
 	fetched  raftlog.Point // the end of the latest entries fetched
 	starting bool
+	// firstTarget is what the first welcome since any snapshot asked it to reach.
+	firstTarget raftlog.Point
 	// pagedAt is when fetched last moved on, and pageTook how long that was after the time before.
 	pagedAt, pageTook time.Duration
 	// undecidedAt is when it was last not this member's turn to bootstrap the group.

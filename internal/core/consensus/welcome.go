@@ -91,6 +91,12 @@ func (g *Group) onWelcome(from topology.NodeID, w welcome) {
 			m.rejoin.fetched = pointOf(w.entries[count-1])
 		}
 	}
+	// Any target for this ID will do. To chase the latest would never end while over a page is written in each round trip.
+	if first := &m.rejoin.firstTarget; first.Index == 0 || first.Index < g.applied.Index {
+		*first = w.target
+	} else if !g.reaches(w.target) {
+		w.target = *first
+	}
 	if !g.reaches(w.target) {
 		// A page that was asked for twice comes twice. If both copies asked for the next, so would every later page.
 		if m.rejoin.fetched != had {
