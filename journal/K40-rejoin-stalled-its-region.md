@@ -21,6 +21,7 @@ No message has changed.
 | before | 4 | 261,373; 79,066; 65,050; 35,134 | 8.3 to 9.9 s |
 | pages asked for once, and read in the background | 2 | 0 | 489 ms; 259 with a cheaper generator |
 | that, and the rule for handovers | 1 | 0 | 512 ms |
+| 8f851a16, with all else that was mended | 2 | 0 | 407 and 766 ms |
 
 The host kept the 32 cores waiting for 70 to 220 s in each run. Most of the latency that is left is the generator's, which takes nine cores.
 

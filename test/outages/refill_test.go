@@ -18,17 +18,19 @@ import (
 
 var refillMebibytes = flag.Int("refill-mib", 100, "the listings that each node holds before a refill")
 
-// TestRefillUnderLoad empties one machine under the shop's traffic, which goes through the Go client. The machine must
+func TestRefillUnderLoad(t *testing.T) { refillUnderLoad(t, *refillMebibytes, *rate) }
+
+// refillUnderLoad empties one machine under the shop's traffic, which goes through the Go client. The machine must
 // refill with the load still on, and no request may fail (P73, P74).
-func TestRefillUnderLoad(t *testing.T) {
+func refillUnderLoad(t *testing.T, mebibytes int, perSecond float64) {
 	const emptied, listingBytes = "us-3", 4 << 10
 	places <- struct{}{}
 	t.Cleanup(func() { <-places })
 	s := newStage(t, setup{})
 	defer s.expectNoPanic()
 	options := shop.DefaultOptions()
-	options.Items, options.Listing = *refillMebibytes<<20/listingBytes, shop.Size{Median: listingBytes, Largest: listingBytes}
-	options.Users = max(usualItems, int(*rate))
+	options.Items, options.Listing = mebibytes<<20/listingBytes, shop.Size{Median: listingBytes, Largest: listingBytes}
+	options.Users = max(usualItems, int(perSecond))
 	traffic := openGoClientShop(s, options)
 	s.awaitHealthy()
 
@@ -48,7 +50,7 @@ func TestRefillUnderLoad(t *testing.T) {
 	defer cancel()
 	traffic.stop = cancel
 	finished := make(chan error, 1)
-	go func() { finished <- traffic.shop.Run(ctx, *rate, time.Now().Add(2*healTimeout), recorder) }()
+	go func() { finished <- traffic.shop.Run(ctx, perSecond, time.Now().Add(2*healTimeout), recorder) }()
 
 	time.Sleep(3 * calmPeriod)
 	s.fault("crash", emptied)
