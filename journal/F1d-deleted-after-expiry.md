@@ -21,6 +21,8 @@ finds nothing live there writes nothing. `GETDEL` is not such a removal: its cal
 So a `DEL` that answers 0 can remove a key that was extended across a cut. That cannot be helped, and nobody loses by it:
 its caller asked for the key to be gone, and was told that it is.
 
+The first form also changed what `EXPIRE key 0` does in a log of version 3, which the fixtures caught.
+
 **Cost.** A removal from an expired key is a write again, once.
 
 **Tests.** `TestWhatIsDeletedAfterItHasExpiredStaysGone`, `TestARemovalFromAnExpiredKeyTakesWhatItNamesAndNoMore`, and a new rule in
