@@ -49,7 +49,7 @@ A second independent reading found no test or mutant deleted, and three changes 
 | `TestSpansLeaveTheRowsThatAReplayDoes` | Sharing collected tombstones also hid a difference between two replicas of one log | Those must be the same, and no listener may lack a withdrawal |
 | `TestSeedsWithUpgrades` | Starts at version 3 took half of those at version 2 | Twice the seeds |
 
-## From f2e30e12 to 18793f50
+## From f2e30e12 to 8f851a16
 
 A third independent reading went through every change since 288c6e3, and ran mutations where it was in doubt. No file of tests was deleted.
 
@@ -87,6 +87,7 @@ The product passes each mended test.
 | `sim/aside_test.go`, `sim/lone_voter_test.go`, `sim/writeoff_test.go`, `identity/members_test.go`, `promises/lasting.go` | They demand what they had expected to fail. |
 | `check/service.go`, `faults/scenarios.go`, `promises/check_test.go` | They excuse fewer refusals. |
 | `interop/libraries.js` | Methods that had to throw must work, and none may hide an error. |
+| `regional/repair_copy_test.go` | The source in `TestAMergeUnderWayHasTheStraysOfItsSource` now has the whole claim of `ap`, with its stamp. Only the strays of `eu` still tell its two verdicts apart. |
 | `host/watch_test.go` | It demanded that small disks lack room. Every size must now have it. |
 | `logstore/damage_test.go` | It removes the new mark, so that the older evidence must suffice. It skips the ballast, which holds no data. |
 | `mutants/table.go` | `expiry-mark-deletes`, `expiry-rebinds`, `struck-copy`, `missed-disk` and `span-freeze` follow the code, and were seen to be caught. `score-row-saving` and `segment-vouched` follow it too. |
@@ -113,7 +114,7 @@ The reading agrees with the earlier verdicts on these. Those marked † have cha
 | `examples/shop` | `checkout_test.go`, `process_test.go`, `web_test.go`, `world_test.go` |
 | `internal/core/agreed` | `agreed_test.go`, `receipts_test.go`, `reservations_test.go`, `version_test.go`, `writeoff_test.go` |
 | `internal/core/evaluate` | `evaluate_test.go`, `follow_test.go` |
-| `internal/core/regional` | `bounds_test.go`, `chain_test.go`, `data_receipts_test.go`, `effort_test.go`†, `repair_copy_test.go`, `repair_outdated_test.go`†, `repair_rewrite_test.go`†, `streams_test.go`†, `version_test.go` |
+| `internal/core/regional` | `bounds_test.go`, `chain_test.go`, `data_receipts_test.go`, `effort_test.go`†, `repair_outdated_test.go`†, `repair_rewrite_test.go`†, `streams_test.go`†, `version_test.go` |
 | `internal/core/replica` | `gap_test.go` |
 | `internal/core/scan` | `scan_test.go` |
 | `internal/harness/bench` | `fake_test.go` |
