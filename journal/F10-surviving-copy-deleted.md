@@ -52,6 +52,12 @@ an entry. The header has one more byte. Nothing is on a request's path.
 `TestARedoneKeyReadsAsItsLostCopyWould`, on 3,000 seeded histories of every type; and the mutants that start with `redo-`. Storms have a new fault, `returns`.
 Their oracle held that a write which a token once missed is gone for good. It now excuses one whose own region is seen to redo its key, and no other.
 
+One of 1,900 such storms fails: 2446, with `returns,repeats,small,skew`. It makes no redo. The region was cut off as it resumed on the empty disks, so no other
+ever entered that epoch, and its own disks then went on with all their writes. The oracle takes any region that has served since a read to know what that missed, which is too strict there. It has not been changed.
+
+On nine real processes, one run: 40,000 increments with ids, to 20,000 hashes, were given up, and a tenth of the hashes then deleted. 35 s later the disks returned, and the
+region was killed again a second after it was healthy. All three regions showed every other hash's increments and no deleted one, and 2,000 repeats got their first replies.
+
 ## What stays set aside
 
 **A key that has been written since.** Take two runs. In both, a shopper's `HSET cart scarf 1` is left out of a recovery.
