@@ -11,6 +11,9 @@ held a token that might name the stopped shard's last writes, which nobody else 
 **Somebody must be refused.** Any key of the shard may have been written on the dead machines alone, by a client who then checks out. If the checkout is accepted, and
 a reader in `eu` sees it, that reader must be refused the key. So either checkouts in the faulty region or clients in the healthy ones are refused. The promise is to the second.
 
+The third machine cannot help. Whether the two that died had just acknowledged a write without it, or had not, its disk is the same. Only [a vacant slot](lone-voter.md) rules the first out.
+A shorter wait for that than 15 s would narrow the bug, and not end it. It would also make each short pause cost a vote.
+
 **Fix.** A frontier passes a shard only if it has stopped in the frontier's own region. There is no exception for a region that is recovering, which had needed one twice:
 
 - The sweep after a recovery waited for a past that may name the held-back writes. After 5 s it now publishes the whole agreed table instead.

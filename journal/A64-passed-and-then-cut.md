@@ -8,6 +8,9 @@ Two of the six probed keys then refused causal requests of clients who had never
 **Cause.** A region's frontier [passes a shard that has stopped there](stopped-shards.md), as far as some request needs. Whoever then reads another shard gets a token that may name writes which the stopped one never received.
 It catches up within moments of resuming, unless a cut comes first. It must then refuse those tokens, since nothing in the region says which keys the missing writes were to.
 
+**Why it must refuse.** In one history the seller in `eu` writes only the price. In another it first writes a key of the stopped shard, and then the price. `us` has the same disks in both, and its shopper the same token.
+An answer for that key is right in the first, and in the second shows an effect without its cause.
+
 **Attempt.** With no shard ever passed, the test passes. But then one stopped shard keeps all new writes of the other regions from showing on every shard of its region, cut or no cut, and
 `TestAStoppedShardHoldsUpNoOther` fails. That is the commoner fault, so it was left out. Whether a cut will follow cannot be known when the shard is passed.
 To give both, some other machine of the region would have to keep the stopped shard's streams. That was not built.
@@ -15,3 +18,4 @@ To give both, some other machine of the region would have to keep the stopped sh
 **Test.** `TestAShardThatWasPassedServesItsOwnClientsIfItResumesInACut`, marked as known to fail.
 
 The refusal used to say that the shard had stopped in another region, which misled here. It now says that the shard lacks that region's writes.
+`status` says so too, and names the region.

@@ -16,4 +16,15 @@ Each asks for service in a harmless history. In each, the machines that run have
 | Write a silent region off after some time | That is a strike which nobody gave, and it destroys acknowledged strong writes |
 | Let a strike stand for an empty answer, as [a purge](A48-two-regions-struck.md) does without one | A purge has the silent region's own account of what it holds. Here there is none. The struck region would have to rewind while it serves, which nothing can yet do. This is the one row that a fix could end |
 
-`status` names whom each wait is for, and those commands.
+A struck region that still runs adds a second obstacle to that row. It may have closed times of `us`'s stream that nobody else has heard of, and `us` could stamp new writes within them. It would then answer their tokens without them.
+
+## What `status` said
+
+An independent test of the operator's tools followed its advice, and stayed blocked in two cases.
+
+| case | it said | it now says |
+| --- | --- | --- |
+| One region is empty, and a second is struck | A struck region is not waited for | That holds only if both others serve. Otherwise start the lost one on empty disks |
+| Two regions are struck | Strike them | No strike helps until most of the members run. `strike` says so too |
+
+**Tests.** `TestEmptyMachinesInAStruckRegionEndTheWaitOfOneThatWasEmptied`, `TestStatusSaysThatStrikingTwoRegionsEndsNothing` and `TestStatusAdvisesNoSecondStrikeWhereTooFewMembersRun`.

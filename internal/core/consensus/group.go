@@ -521,6 +521,8 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 	}
 	report.AwaitsRegions = decision.Action == recovery.AwaitRegions
 	report.Trustable, report.MayBeRunning = decision.Trustable, decision.MayBeRunning
+	report.TooFew = decision.TooFew
+	report.AllStruck = decision.TooFew && !slices.ContainsFunc(decision.Absent, func(absent topology.NodeID) bool { return !g.Struck[absent] })
 	if decision.Action == recovery.AwaitEmptying {
 		for _, machine := range append([]topology.NodeID{decision.Proposer}, decision.Unrelated...) {
 			report.Unrelated = append(report.Unrelated, cluster.Name(machine))

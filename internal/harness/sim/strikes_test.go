@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/status"
 )
 
 func hasStruck(machine, dead *world.Machine) (has bool) {
@@ -67,4 +68,38 @@ func TestAStrikeIsNotPassedOnByANodeThatMissedTheMachinesReturn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStatusSaysThatStrikingTwoRegionsEndsNothing(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		lost := s.except(s.in(us))
+		s.cutPower(lost...)
+		s.Sleep(7 * time.Second)
+		s.expectStatus(us, "says that too few run", func(r status.Replica) bool { return r.Strong.TooFew && !r.Strong.AllStruck })
+		for _, machine := range lost {
+			s.strikePoweredOff(machine)
+		}
+		s.expectStatus(us, "says that all are struck", func(r status.Replica) bool { return r.Strong.AllStruck })
+		startAll(lost)
+	})
+}
+
+// The remedy is the one that status gives.
+func TestEmptyMachinesInAStruckRegionEndTheWaitOfOneThatWasEmptied(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET k kept", "OK")
+		s.settlesOn("GET k", "kept")
+		s.cutPower(s.in(ap)...)
+		s.restartOn(us, emptyDisks)
+		s.Sleep(7 * time.Second)
+		for _, machine := range s.in(ap) {
+			s.strike(machine)
+		}
+		s.Sleep(15 * time.Second)
+		s.expectStatus(us, "says that it awaits the regions", func(r status.Replica) bool { return r.Regional.AwaitsRegions })
+		s.restartOn(ap, emptyDisks)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET k", "kept")
+	})
 }

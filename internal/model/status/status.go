@@ -139,6 +139,9 @@ type Group struct {
 	Trustable bool `json:"trustable,omitempty"`
 	// MayBeRunning means that a strike would end the wait only with the word that those in WaitingFor are powered off.
 	MayBeRunning bool `json:"may_be_running,omitempty"`
+	// TooFew means that no strike ends the wait until more members run, and AllStruck that those in WaitingFor have had one already.
+	TooFew    bool `json:"too_few,omitempty"`
+	AllStruck bool `json:"all_struck,omitempty"`
 	// Replaced lists those in WaitingFor that are running on other hosts than before. The word is wanted for the earlier ones.
 	Replaced []string `json:"replaced,omitempty"`
 	// Alone means that the member leads as the only voter, so that causal and eventual writes are refused until one of WaitingFor joins it.

@@ -21,11 +21,16 @@ type Blockage struct {
 	// MayBeRunning means that a strike would end the wait only with the word that the machines are powered off.
 	MayBeRunning bool `json:"may_be_running,omitempty"`
 	// These are as in status.Group.
+	TooFew    bool     `json:"too_few,omitempty"`
+	AllStruck bool     `json:"all_struck,omitempty"`
 	Unrelated []string `json:"unrelated,omitempty"`
 	Replaced  []string `json:"replaced,omitempty"`
 	Outsiders []string `json:"outsiders,omitempty"`
 	Removed   []string `json:"removed,omitempty"`
 }
+
+// noStrikeAnswers ends the remedy for a region that waits for the others to say what they hold.
+const noStrikeAnswers = " A strike does not stand in for a region's answer: if one is lost, start its machines on empty disks."
 
 // problem explains the wait, and gives the remedies from the safest down.
 func (b Blockage) problem() Problem {
@@ -81,7 +86,7 @@ func (b Blockage) problem() Problem {
 		what = fmt.Sprintf("BLOCKED, waiting for both other regions: %s. The disks in %s cannot prove that they "+
 			"have not gone back, so it serves nothing until the others have said what they hold.",
 			b.subject(), b.Region)
-		remedies = []string{"Mend the cut, or bring back the other regions. It then resumes by itself, once the strong log works."}
+		remedies = []string{"Mend the cut, or bring back the other regions. It then resumes by itself, once the strong log works." + noStrikeAnswers}
 	}
 	if len(b.Trustable) > 0 {
 		words := strings.Join(b.Trustable, " ")
@@ -91,7 +96,10 @@ func (b Blockage) problem() Problem {
 		remedies = append(remedies, fmt.Sprintf("If no running machine was restored from a snapshot or a copy, "+
 			"`tidemark trust-disks %s` ends the wait and loses nothing.", words))
 	}
-	if len(b.WaitingFor) > 0 {
+	if b.TooFew {
+		remedies = append(remedies, "No strike ends this until most of the members are running, on any disks.")
+	}
+	if len(b.WaitingFor) > 0 && !b.AllStruck {
 		first := ""
 		if b.MayBeRunning {
 			first = "make sure that it is powered off, and "

@@ -65,6 +65,8 @@ type groupState struct {
 	damaged       []string // the members that run, but count as absent
 	awaitsRegions bool
 	mayBeRunning  bool
+	tooFew        bool
+	allStruck     bool
 	unrelated     []string
 	replaced      []string
 	outsiders     []string
@@ -140,6 +142,7 @@ func (g groupState) with(node Member, member status.Group) groupState {
 	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor)) {
 		g.waitingFor = slices.Sorted(slices.Values(member.WaitingFor))
 		g.mayBeRunning = member.MayBeRunning
+		g.tooFew, g.allStruck = member.TooFew, member.AllStruck
 		g.replaced = member.Replaced
 		g.outsiders = member.Outsiders
 		g.removed = member.Removed
@@ -193,6 +196,7 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 		sameWait := slices.Equal(known.WaitingFor, group.waitingFor) && known.AwaitsRegions == group.awaitsRegions && slices.Equal(known.Damaged, damaged)
 		sameWait = sameWait && known.MayBeRunning == group.mayBeRunning && slices.Equal(known.Unrelated, group.unrelated)
 		sameWait = sameWait && slices.Equal(known.Replaced, group.replaced) && slices.Equal(known.Outsiders, group.outsiders)
+		sameWait = sameWait && known.TooFew == group.tooFew && known.AllStruck == group.allStruck
 		if known.Region == region && sameWait && slices.Equal(known.Trustable, group.trustable) {
 			o.Blocked[index].Shards = append(known.Shards, shard)
 			return
@@ -200,7 +204,7 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 	}
 	o.Blocked = append(o.Blocked, Blockage{
 		Region: region, Shards: []int{shard}, WaitingFor: group.waitingFor, Damaged: damaged, AwaitsRegions: group.awaitsRegions,
-		Trustable: group.trustable, MayBeRunning: group.mayBeRunning,
+		Trustable: group.trustable, MayBeRunning: group.mayBeRunning, TooFew: group.tooFew, AllStruck: group.allStruck,
 		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders, Removed: group.removed,
 	})
 }
@@ -327,7 +331,8 @@ func (o *Overview) findUnaccounted() {
 	const otherwise = " If no disk had been restored or replaced before that start, `tidemark trust-disks --" +
 		StrongLogsFlag + "` for the regions that had rebooted ends it too, unless they have rebooted again since, or the wait is left from an earlier start."
 	o.findWaitsWithIDs(func(replica status.Replica) []string { return replica.Unaccounted },
-		"may survive in", "This takes a moment once every region is in reach and serves the shard. A region that cannot return is not waited for once its machines are struck."+otherwise)
+		"may survive in", "This takes a moment once every region is in reach and serves the shard. A region that cannot return is not waited for once its machines are struck, "+
+			"if both others serve the shard. If one does not, start the lost region's machines on empty disks."+otherwise)
 	const untilShown = "This ends when those can be shown: bring back any shard that has stopped, and any region that is cut off." + otherwise
 	o.findWaitsWithIDs(func(replica status.Replica) []string { return replica.Unsearched },
 		"may be among many that have arrived but cannot be shown yet, from", "They are being searched, at thousands a second. "+untilShown)

@@ -18,7 +18,7 @@ var needs = []struct {
 	},
 	{
 		status.NeedsAnswers, "both other regions have said what they hold, since its disks cannot prove that they have not gone back",
-		"It needs the shard to have a leader in both of them, and its strong log to work. It then resumes by itself.",
+		"It needs the shard to have a leader in both of them, and its strong log to work. It then resumes by itself." + noStrikeAnswers,
 	},
 	{
 		status.NeedsTable, "it has copied another region's table",

@@ -76,6 +76,9 @@ func (s *Strike) Stakes() string {
 	}
 	for _, blockage := range s.blocked {
 		fmt.Fprintf(&text, "  %s, with %s at risk\n", blockage.subject(), blockage.writes())
+		if blockage.TooFew {
+			text.WriteString("    which will go on waiting until most of the members are running, on any disks\n")
+		}
 		if blockage.MayBeRunning && !s.PoweredOff {
 			fmt.Fprintf(&text, "    which will go on waiting without --%s: if only cut off, the absent could be taking writes too\n", PoweredOffFlag)
 		}

@@ -35,3 +35,14 @@ func TestStatusSaysWhomEachWaitAwaitsAndWhatEndsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusAdvisesNoSecondStrikeWhereTooFewMembersRun(t *testing.T) {
+	answers := healthy()
+	for _, answer := range answers {
+		answer.Report.Replicas[0].Strong = status.Group{WaitingFor: []string{"eu-8", "eu-9"}, TooFew: true, AllStruck: true}
+	}
+	var text strings.Builder
+	if Summarize(answers).Print(&text); !strings.Contains(text.String(), "No strike ends this") || strings.Contains(text.String(), "tidemark strike") {
+		t.Errorf("status says:\n%s", &text)
+	}
+}

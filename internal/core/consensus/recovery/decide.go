@@ -79,6 +79,8 @@ type Decision struct {
 	Trustable bool
 	// MayBeRunning means that a strike would end the wait only with the word that the machines in Absent are powered off.
 	MayBeRunning bool
+	// TooFew means that no strike would end the wait, since those that run are no majority. A struck machine keeps its slot.
+	TooFew bool
 	// Replaced lists those in Absent whose names are running on other hosts. It is their predecessors that are waited for.
 	Replaced []topology.NodeID
 	// Unrelated lists, for AwaitEmptying, the machines whose logs would give way to that of Proposer.
@@ -99,13 +101,14 @@ type Decision struct {
 	GivenUp []topology.NodeID
 }
 
-// Explain is Decide for an operator: it also works out Trustable and MayBeRunning, at three times the cost.
+// Explain is Decide for an operator: it also works out Trustable, MayBeRunning and TooFew, at three times the cost.
 func Explain(poll Poll) Decision {
 	decision := Decide(poll)
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
 		striking := poll.with(func(m *Member) { m.Struck = !m.Present })
 		decision.Trustable, decision.MayBeRunning = Decide(trusting).Action == Bootstrap, Decide(striking).MayBeRunning
+		decision.TooFew = count(poll.Members, func(m *Member) bool { return (m.Present || m.Damaged) && canWrite(m) }) <= poll.Slots/2
 	}
 	return decision
 }
