@@ -33,14 +33,17 @@ func startAndSetClocks(t *testing.T, founded, later time.Duration) *dev.Cluster 
 
 func TestNoWrongClocksShortenALifetimeInABackupOrAnExport(t *testing.T) {
 	t.Parallel()
-	for name, errors := range map[string]struct{ source, sourceLater, target, targetLater time.Duration }{
-		"most of the source's clocks go back": {sourceLater: -time.Hour},
-		"the source and the tool are slow":    {sourceLater: time.Hour, target: time.Hour, targetLater: time.Hour},
-		"the target began fast":               {target: time.Hour},
+	for name, test := range map[string]struct {
+		sourceLater, target, targetLater time.Duration
+		restoreSays                      string
+	}{
+		"most of the source's clocks go back": {sourceLater: -time.Hour, restoreSays: "Restored"},
+		"the source and the tool are slow":    {sourceLater: time.Hour, target: time.Hour, targetLater: time.Hour, restoreSays: "that much late"},
+		"the target began fast":               {target: time.Hour, restoreSays: "that much late"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			folder, lines := t.TempDir(), filepath.Join(t.TempDir(), "lines")
-			source := startAndSetClocks(t, errors.source, errors.sourceLater)
+			source := startAndSetClocks(t, 0, test.sourceLater)
 			address := members(t, source)[0].Address
 			patiently(t, address, "STRONG", "SET", "exported", "ann", "EX", "1800")
 			tidemark(t, true, "exported 1 keys", "export", "--dir", source.Dir(), lines)
@@ -53,9 +56,9 @@ func TestNoWrongClocksShortenALifetimeInABackupOrAnExport(t *testing.T) {
 			tidemark(t, true, "Backed up", "backup", "--dir", source.Dir(), folder)
 			source.Stop()
 
-			target := startAndSetClocks(t, errors.target, errors.targetLater)
+			target := startAndSetClocks(t, test.target, test.targetLater)
 			address = members(t, target)[0].Address
-			tidemark(t, true, "Restored", "restore", "--dir", target.Dir(), folder)
+			tidemark(t, true, test.restoreSays, "restore", "--dir", target.Dir(), folder)
 			tidemark(t, true, "imported 1 keys", "import", "--dir", target.Dir(), "--state", t.TempDir(), lines)
 			for _, key := range []string{"restored", "exported"} {
 				if left, _ := strconv.Atoi(patiently(t, address, "STRONG", "TTL", key)); left < 900 || left > 2700 {

@@ -36,7 +36,15 @@ func (c *Cluster) readClocks(ctx context.Context, region hlc.Region) (read clock
 		read.cluster, read.walls = told.Cluster, told.Walls
 		return err
 	})
+	if err == nil && read.spread() > 0 {
+		c.Progress("the cluster's time, its wall clocks and this machine's clock differ by %v, so deadlines may come that much late",
+			read.spread().Round(time.Second))
+	}
 	return read, err
+}
+
+func (c clocks) spread() time.Duration {
+	return beyondSlack(max(c.cluster, c.walls, c.before).Sub(min(c.cluster, c.walls, c.after)))
 }
 
 // outward returns how much later than the cluster's own deadlines the dates in a backup or an export must be.
@@ -62,16 +70,7 @@ func beyondSlack(difference time.Duration) time.Duration {
 func (c *Cluster) chooseDates(ctx context.Context, source hlc.Region) (delay time.Duration, present time.Time, _ error) {
 	read, err := c.readClocks(ctx, source)
 	delay = read.outward()
-	latest := read.cluster.Add(delay)
-	c.reportClocks(beyondSlack(latest.Sub(min(read.cluster, read.walls, read.after))))
-	return delay, time.UnixMicro(int64(latest)).UTC(), err
-}
-
-func (c *Cluster) reportClocks(difference time.Duration) {
-	if difference > 0 {
-		c.Progress("the cluster's time, its wall clocks and this machine's clock differ by %v, so deadlines may come that much late",
-			difference.Round(time.Second))
-	}
+	return delay, time.UnixMicro(int64(read.cluster.Add(delay))).UTC(), err
 }
 
 // A postponement puts off the date in an item, if it has one.

@@ -46,7 +46,6 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 		return manifest, fmt.Errorf("%w\nNothing was restored", err)
 	}
 	delay := clocks.inward(manifest)
-	c.reportClocks(delay)
 	session := rand.Uint64() | 1
 	earlier, before, err := c.claim(ctx, session)
 	if err != nil {
