@@ -7,6 +7,6 @@ and ids and cursors from earlier replies. It sends them at every level, with col
 Among them are steps of a restore with arbitrary names and values. It fails unless every command was evaluated.
 `FuzzParse` now also demands that whatever the parser accepts decodes from a log as it was written.
 
-**Result.** Twelve seeds of 4,800 requests stopped no replica.
+**Result.** Seventy seeds of 4,800 requests stopped no replica.
 
 The mix leaves out commands on several keys, which the server splits before they reach a log, and collections at their full size, which have scripts of their own.

@@ -92,18 +92,26 @@ func (h *History) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
 // noteIn records that a cursor which has been placed now rests on the writes in a vector too.
 func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector) {
 	cursor.Strays = byte(h.Strays)
-	for region, before := range cursor.Reach {
+	before := cursor.Reach
+	for region := range before {
 		cursor.RaiseReach(region, seen[region])
-		if _, known := h.find(cursor, region); known && cursor.Reach[region] > before {
+	}
+	cursor.FitText()
+	for region, reach := range cursor.Reach {
+		ages := len(h.Streams[region].Epochs) > recentEpochs && cursor.Epochs[region] != command.EpochTag{}
+		if _, known := h.find(cursor, region); known && (reach > before[region] || ages) {
 			h.tag(cursor, region)
 		}
 	}
 }
 
-// tag names the first epoch that was kept as far as the cursor reaches.
+// recentEpochs is half of what a stream remembers. A cursor that named the oldest would not outlast one more recovery.
+const recentEpochs = 16
+
+// tag names the first recent epoch that was kept as far as the cursor reaches.
 func (h *History) tag(cursor *command.FollowCursor, region int) {
 	stream := &h.Streams[region]
 	if index := slices.IndexFunc(stream.Epochs, func(e Epoch) bool { return e.Kept >= cursor.Reach[region] }); index >= 0 {
-		cursor.Epochs[region] = stream.tagAt(index, cursor)
+		cursor.Epochs[region] = stream.tagAt(max(index, len(stream.Epochs)-recentEpochs), cursor)
 	}
 }

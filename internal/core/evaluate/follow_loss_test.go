@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -205,4 +206,54 @@ func TestACursorFromARivalEpochWithAFastClockStartsAgain(t *testing.T) {
 		k.add(0)
 		k.expectAll(k.drain(&cursor, 1))
 	}
+}
+
+// pageThroughRecoveries ends each region's epoch at its very last write, after a follower's first page.
+func (k *thread) pageThroughRecoveries(count int) {
+	cursor := "0"
+	got := k.follow(&cursor, fmt.Sprint(" COUNT ", count))
+	for region := range hlc.Regions {
+		k.recover(region)
+	}
+	k.expectAll(append(got, k.drain(&cursor, count)...))
+}
+
+func TestAPagingFollowerRepeatsNothingAfterARecoveryThatLosesNothing(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		k := newCopy(t, version.Fourth, 1)
+		for range 12 {
+			k.clock += hlc.Timestamp(random.Int64N(1 << random.IntN(41)))
+			k.add(random.IntN(hlc.Regions))
+		}
+		k.pageThroughRecoveries(1 + random.IntN(6))
+	}
+}
+
+func TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery(t *testing.T) {
+	known.Bug(t, "F8r", ", want [")
+	const year = 365 * 24 * 60 * 60 * 1e6
+	k := newCopy(t, version.Fourth, 1)
+	agreed := k.entry(cell.Strong)
+	k.show(0, k.clock, agreed)
+	for _, region := range []int{0, 0, 1, 2} {
+		k.clock += year
+		k.add(region)
+	}
+	k.pageThroughRecoveries(2)
+}
+
+func TestACursorOfAQuietStreamOutlastsAnyNumberOfRecoveries(t *testing.T) {
+	const remembered = 33
+	k, cursor := newCopy(t, version.Fourth, 1), "0"
+	k.add(0)
+	var got []string
+	for range 300 {
+		got = append(got, k.follow(&cursor, "")...)
+		k.recover(0)
+		if stream := &k.history.Streams[0]; len(stream.Epochs) > remembered {
+			stream.Epochs, stream.Forgotten = stream.Epochs[1:], stream.Forgotten+1
+		}
+	}
+	k.expectAll(got)
 }

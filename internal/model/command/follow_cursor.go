@@ -51,24 +51,39 @@ func (c *FollowCursor) StampOf(origin int) hlc.Timestamp {
 	return hlc.Timestamp(c.Positions[origin] / cursorOrigins)
 }
 
-// The text has two bytes for a reach: a power of two, and how many steps of that size it is beyond its position.
+// The usual text has two bytes for a reach: a power of two, and how many steps of that size it is beyond its position.
 const stepBits = 10
 
 func (c *FollowCursor) stepOf(region int) (power int) {
 	return max(0, bits.Len64(uint64(c.Reach[region]-c.StampOf(region)))-(stepBits-1))
 }
 
-// RaiseReach takes a region's reach up to its position and to a time, and then to the next time that the text can hold.
-// That adds under 0.4% of its distance from the position.
+// RaiseReach takes a region's reach up to its position and to a time. FitText must follow.
 func (c *FollowCursor) RaiseReach(region int, to hlc.Timestamp) {
-	reach := &c.Reach[region]
-	if !c.Detailed {
-		*reach = c.StampOf(region)
-		return
+	if c.Detailed {
+		c.Reach[region] = max(c.Reach[region], to, c.StampOf(region))
+	} else {
+		c.Reach[region] = c.StampOf(region)
 	}
-	*reach = max(*reach, to, c.StampOf(region))
-	for step := hlc.Timestamp(1) << c.stepOf(region); *reach%step != 0; step = 1 << c.stepOf(region) {
-		*reach += step - *reach%step
+}
+
+// roundedReach returns the next times that two bytes can hold. That adds under 0.4% of a reach's distance from its position.
+func (c FollowCursor) roundedReach() hlc.Vector {
+	for region := range c.Reach {
+		c.RaiseReach(region, 0)
+		reach := &c.Reach[region]
+		for step := hlc.Timestamp(1) << c.stepOf(region); *reach%step != 0; step = 1 << c.stepOf(region) {
+			*reach += step - *reach%step
+		}
+	}
+	return c.Reach
+}
+
+// FitText rounds the reach up if no form of the text can hold it as it is. That is safe, but a reach
+// that then passes the end of its epoch looks like a lost write.
+func (c *FollowCursor) FitText() {
+	if rounded := c.roundedReach(); rounded != c.Reach && c.exactTimes() == nil {
+		c.Reach = rounded
 	}
 }
 
@@ -81,6 +96,7 @@ type cursorLayout struct {
 var (
 	plainLayout    = cursorLayout{first: 1, positionBytes: 8, checksumBytes: 4, size: 46}
 	detailedLayout = cursorLayout{first: 2, positionBytes: 7, checksumBytes: 3, size: 48}
+	exactLayout    = cursorLayout{first: 3, checksumBytes: 3, size: 48} // see exactTimes
 	cursorText     = base64.RawURLEncoding.Strict()
 )
 
@@ -89,6 +105,9 @@ func (c FollowCursor) AppendText(text, key []byte) []byte {
 	layout := plainLayout
 	if c.Detailed && slices.Max(c.Positions[:])>>(8*detailedLayout.positionBytes) == 0 {
 		layout = detailedLayout
+		if c.FitText(); c.Reach != c.roundedReach() {
+			layout = exactLayout
+		}
 	}
 	packed := append(make([]byte, 0, 48), layout.first)
 	for _, position := range c.Positions {
@@ -99,12 +118,13 @@ func (c FollowCursor) AppendText(text, key []byte) []byte {
 	}
 	if layout == detailedLayout {
 		for region := range c.Reach {
-			c.RaiseReach(region, 0)
 			power := c.stepOf(region)
 			steps := c.Reach[region]>>power - c.StampOf(region)>>power
 			packed = binary.BigEndian.AppendUint16(packed, uint16(power)<<stepBits|uint16(steps))
 		}
 		packed = append(packed, c.Strays)
+	} else if layout == exactLayout {
+		packed = append(append(packed, c.exactTimes()...), c.Strays)
 	}
 	return cursorText.AppendEncode(text, append(packed, layout.checksum(key, packed)...))
 }
@@ -119,6 +139,9 @@ func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
 		return c, string(text) == "0"
 	}
 	packed, err := cursorText.AppendDecode(nil, text)
+	if c.Detailed && len(packed) > 0 && packed[0] == exactLayout.first {
+		layout = exactLayout
+	}
 	if err != nil || len(packed) != layout.size || packed[0] != layout.first {
 		return c, false
 	}
@@ -137,12 +160,16 @@ func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
 		c.Epochs[region], c.Reach[region] = EpochTag(rest), c.StampOf(region)
 		rest = rest[len(EpochTag{}):]
 	}
-	if c.Detailed {
+	if layout == detailedLayout {
 		for region, reach := range c.Reach {
 			beyond := hlc.Timestamp(take(2))
 			power, steps := beyond>>stepBits, beyond%(1<<stepBits)
 			c.Reach[region] = min((reach>>power+steps)<<power, hlc.Max)
 		}
+		c.Strays = byte(take(1))
+	} else if layout == exactLayout {
+		c.setExactTimes(rest[:exactTimesBytes])
+		rest = rest[exactTimesBytes:]
 		c.Strays = byte(take(1))
 	}
 	return c, bytes.Equal(rest, layout.checksum(key, packed[:len(packed)-len(rest)]))

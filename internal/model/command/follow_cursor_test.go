@@ -3,6 +3,7 @@ package command
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -19,6 +20,11 @@ func TestACursorsTextHoldsItsReachWithLittleToSpare(t *testing.T) {
 			exact := cursor.StampOf(region) + beyond
 			cursor.RaiseReach(region, exact)
 			cursor.Epochs[region] = cursor.TagOf(exact, random.IntN(300))
+		}
+		unrounded := cursor.Reach
+		cursor.FitText()
+		for region, exact := range unrounded {
+			beyond := exact - cursor.StampOf(region)
 			if reach := cursor.Reach[region]; reach < exact || reach > exact+beyond/250 {
 				t.Fatalf("%d, which is %d beyond its position, became %d", exact, beyond, reach)
 			}
@@ -30,6 +36,29 @@ func TestACursorsTextHoldsItsReachWithLittleToSpare(t *testing.T) {
 		text[random.IntN(len(text))] ^= 1
 		if _, ok := ParseFollowCursor(text, key); ok {
 			t.Fatalf("the damaged cursor %s was taken", text)
+		}
+	}
+}
+
+// A follower that pages has one position for all regions, unless entries have arrived behind it.
+func TestACursorsTextHoldsAnyUsualReachExactly(t *testing.T) {
+	random, key := rand.New(rand.NewPCG(1, 2)), []byte("k")
+	start := hlc.At(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+	for stops, span := range []time.Duration{30 * 24 * time.Hour, 4 * time.Hour, 5 * time.Minute} {
+		for range 5000 {
+			var times [2*cursorOrigins - 1]hlc.Timestamp
+			for index := range times {
+				times[index] = start.Add(time.Duration(random.Int64N(int64(span))))
+			}
+			cursor := FollowCursor{Detailed: true}
+			cursor.Positions[hlc.Regions] = uint64(times[hlc.Regions])*cursorOrigins + hlc.Regions
+			for region := range cursor.Reach {
+				cursor.Positions[region] = uint64(times[min(region, stops)])*cursorOrigins + 1
+				cursor.RaiseReach(region, times[cursorOrigins+region])
+			}
+			if parsed, ok := ParseFollowCursor(cursor.AppendText(nil, key), key); !ok || parsed != cursor {
+				t.Fatalf("within %v, %+v came back as %+v", span, cursor, parsed)
+			}
 		}
 	}
 }
