@@ -24,5 +24,6 @@ Each call moves its tags on to the latest 16 epochs. The rule for starting again
 
 **Tests.** `TestAPagingFollowerRepeatsNothingAfterARecoveryThatLosesNothing` and `TestACursorOfAQuietStreamOutlastsAnyNumberOfRecoveries` failed before. `TestACursorsTextHoldsAnyUsualReachExactly` has those spans.
 `TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery` shows the first open case.
+The first case passed in two runs of four power cuts. So did 300 fresh seeds, with an oracle that allowed repeats only after a loss. The standing oracle still allows them once an epoch has ended, for the third case.
 
 **Cost.** A paging follower's call does some arithmetic on large numbers. One at a stream's end does none.
