@@ -1,25 +1,27 @@
-# P38: A node that started after a strike never learned of it
+# P38: A node that starts after a strike does not learn of it (open)
 
 **Found by** an independent test of the operator's tools, on real processes.
 
 **How it showed.** `eu-1` and `eu-2` lost power, `eu-1` was struck, and `eu-2` then started. Three shards of four still waited for `eu-1` 45 s later. A second strike ended that.
 
-**Cause.** The tool told only the processes that answered, and each kept the order in memory. The member that must propose a bootstrap may be none of those.
+**Cause.** The tool tells only the processes that answer, and each keeps the order in memory. The member that must propose a bootstrap may be none of those.
 
 | option | verdict |
 | --- | --- |
-| Tell the operator to repeat it | A strike is promised to last until the machine is heard from |
 | Keep it on disk, or in the map | A snapshot would bring back a strike that had ended. The map needs a strong log, which may be what waits |
-| Every node that has a strike passes it on | One that was cut off while the machine returned would revive it, and later writes could be given up with nobody's word |
-| Only a witness passes it on (chosen) | |
+| Every node that has a strike passes it on | One that was cut off while the machine returned would revive it |
+| Only a witness passes it on | Built, and taken out again: it lost a write |
 
-**Fix.** A node tells each neighbour that has just started of its strikes, and of their ages. It stops for good if it loses touch with a region or with most of its own, or if a peer hears the struck machine.
-The receiver takes none whose machine it has heard since the order. `core/node/strikes.go` has the rules.
+**The attempt.** A node told each neighbour that had just started of its strikes. It stopped for good if it lost touch with a region, or if a peer heard the struck machine.
+That ended the wait, and passed 200 seeds with strikes and a script with three ways to miss a return.
 
-A wrong guess: that any peer's list of links could be believed. A process that has just started lists everyone, so one restart ended every witness.
+An independent test of it then lost a write on real processes. `ap` was cut off, killed and struck. It started again behind the cut, acknowledged a write, and lost power.
+After the heal two of its machines started on empty disks. They took the old strike from abroad, and went on without the third, which had the write.
+The wrong guess was that a node which has lost touch with nobody would have noticed a return. A struck region is out of touch from the first.
 
-**What stays.** A strike must be given again if every node that has it has restarted at once, or has been through a cut. `status` then asks for it.
+**Why a narrower rule does not do.** Take the first case. `eu-2` was as silent as `eu-1`. In another history both were only stopped, ran together behind a cut, and took a write, and `eu-2` then went back to a snapshot.
+Nobody who runs can tell the two apart. So only a new word from the operator may let `eu-2` give up `eu-1`'s copy.
 
-**Tests.** `TestAStrikeReachesAMachineThatStartsAfterIt` and `TestAStrikeIsNotPassedOnByANodeThatMissedTheMachinesReturn`. The mutants are `strike-untold` and `strike-revived`.
+`strike` and its help now say to give it again.
 
-**Cost.** A new message, from version 4. Nothing is sent while nobody is struck.
+**Tests.** `TestAStrikeReachesAMachineThatStartsAfterIt` is expected to fail. Any fix must pass `TestAStrikeGivesUpNoWriteOfARegionThatReturnedBehindACut`, which failed with the attempt.

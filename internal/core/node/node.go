@@ -156,7 +156,6 @@ type Node struct {
 	blocking     blocking
 	lulls        [hlc.Regions]lull
 	catchUp      catchUp
-	witness      witness
 
 	running     bool          // it has been told the time since New, which may itself take long
 	toldAt      time.Duration // when it last was; its clock may since have caught up with another lane's
@@ -244,8 +243,6 @@ func (n *Node) deliver(from topology.NodeID, address peers.Address, body []byte)
 		return n.Frontier.Receive(from, body)
 	case address.Channel == peers.Directory:
 		return n.shared.directory.Receive(from, body)
-	case address.Channel == peers.Strikes:
-		return n.receiveStrike(from, body)
 	case int(address.Shard) >= len(n.shared.replicas):
 		return wire.ErrMalformed
 	case address.Channel == peers.Forwarding:
@@ -355,7 +352,6 @@ func (n *Node) tick() {
 	n.tickCatchUp()
 	if n.Owns(directory.Shard) {
 		n.shared.directory.Tick()
-		n.tickStrikes()
 	}
 	n.tickLeftovers()
 	n.tickLanes()

@@ -22,9 +22,6 @@ type orders struct {
 	trustedUntil        [2]time.Duration
 	retiring            bool
 
-	// witnessed has the time of each strike that this node may pass on, and liftedAt that of each machine's return.
-	witnessed, liftedAt map[topology.NodeID]time.Duration
-
 	operatorClock hlc.Timestamp
 	retiringSince time.Duration
 
@@ -36,7 +33,6 @@ func newOrders() *orders {
 	return &orders{
 		struck: map[topology.NodeID]bool{}, poweredOff: map[topology.NodeID]bool{},
 		predecessorOffUntil: map[recovery.Hosting]time.Duration{},
-		witnessed:           map[topology.NodeID]time.Duration{}, liftedAt: map[topology.NodeID]time.Duration{},
 	}
 }
 
@@ -46,8 +42,6 @@ func (n *Node) amend(change func(*orders)) {
 	next.struck = maps.Clone(next.struck)
 	next.poweredOff = maps.Clone(next.poweredOff)
 	next.predecessorOffUntil = maps.Clone(next.predecessorOffUntil)
-	next.witnessed = maps.Clone(next.witnessed)
-	next.liftedAt = maps.Clone(next.liftedAt)
 	change(&next)
 	n.shared.orders.Store(&next)
 	n.shared.amending.Unlock()
@@ -107,18 +101,14 @@ func (n *Node) SetDiskCramped(cramped bool) { n.amend(func(o *orders) { o.diskCr
 
 // Strike lets blocked groups go on without a silent machine, accepting the
 // loss of writes that only it still holds. It lasts until that machine is heard from.
-func (n *Node) Strike(dead topology.NodeID) { n.strike(dead, false, n.Clock.Elapsed()) }
+func (n *Node) Strike(dead topology.NodeID) { n.amend(func(o *orders) { o.struck[dead] = true }) }
 
 // StrikePoweredOff is Strike with the operator's word that the machine is not running. A group needs
 // that to go on without machines that, if they were only cut off, could go on without it too.
-func (n *Node) StrikePoweredOff(dead topology.NodeID) { n.strike(dead, true, n.Clock.Elapsed()) }
-
-func (n *Node) strike(dead topology.NodeID, poweredOff bool, orderedAt time.Duration) {
+func (n *Node) StrikePoweredOff(dead topology.NodeID) {
 	n.amend(func(o *orders) {
-		o.struck[dead], o.witnessed[dead] = true, orderedAt
-		if poweredOff {
-			o.poweredOff[dead] = true
-		}
+		o.struck[dead] = true
+		o.poweredOff[dead] = true
 	})
 }
 
@@ -126,8 +116,6 @@ func (n *Node) liftStrike(heard topology.NodeID) {
 	n.amend(func(o *orders) {
 		delete(o.struck, heard)
 		delete(o.poweredOff, heard)
-		delete(o.witnessed, heard)
-		o.liftedAt[heard] = n.Clock.Elapsed()
 	})
 }
 

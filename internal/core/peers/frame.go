@@ -22,8 +22,7 @@ const (
 	Forwarding
 	Frontier
 	Directory
-	Probes  // from the third version on
-	Strikes // from the fourth
+	Probes // from the third version on
 )
 
 // Address is a channel of one shard.

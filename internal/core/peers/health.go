@@ -283,18 +283,6 @@ func (p *knowledge) Health(id topology.NodeID) Health {
 // RoundTrip returns the latest round trip measured to a node.
 func (p *knowledge) RoundTrip(id topology.NodeID) time.Duration { return p.all[id].roundTrip }
 
-// HeardSince reports whether this process has had a frame from a node at or after a time, which may be before it started.
-func (p *knowledge) HeardSince(id topology.NodeID, at time.Duration) bool {
-	return p.all[id].boot != 0 && p.all[id].spokeAt >= at
-}
-
-// HeardByOthers reports whether some neighbour says that it is linked with a node. A process that has just started says so of all.
-func (p *knowledge) HeardByOthers(id topology.NodeID) bool {
-	return slices.ContainsFunc(p.neighbours, func(other topology.NodeID) bool {
-		return p.Alive(other) && p.all[other].links.has(id) && p.KnownBy(other, p.clock.Elapsed()-time.Second)
-	})
-}
-
 // Silence returns how long it is since any of these nodes was heard from, or since this one started.
 func (p *knowledge) Silence(ids ...topology.NodeID) time.Duration {
 	latest := p.vitals.startedAt

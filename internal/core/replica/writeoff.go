@@ -84,7 +84,7 @@ func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()
 }
 
 // owesSecondhand reports whether strong requests wait for a region in which most of the shard's machines are struck.
-// A strike may not have reached this process, so it is enough that the third region knows of it.
+// A strike reaches only the processes that are running, so it is enough that the third region knows of it.
 func (r *Replica) owesSecondhand(origin hlc.Region) bool {
 	given := r.agreed.Secondhand(origin)
 	if given[r.region].Given || !r.awaitsAccount(origin) || r.mustNoteFounding() || !r.regional.HasOnlyStreamed(origin) {

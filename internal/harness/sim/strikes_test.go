@@ -1,73 +1,65 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/node"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/status"
 )
 
-func hasStruck(machine, dead *world.Machine) (has bool) {
-	machine.Visit(func(n *node.Node) { has = n.Struck[dead.ID] })
-	return has
-}
-
 func TestAStrikeReachesAMachineThatStartsAfterIt(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
+	t.Parallel()
+	known.Bug(t, "P38", owedRefusal)
+	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		stayer, late, dead := s.cast(eu)
-		s.visitAt(stayer).gets(causal, "INCR n", "1")
+		s.visitAt(stayer).gets(causal, "SET k v", "OK")
 		s.cutPower(late, dead)
 		s.Sleep(7 * time.Second)
 		s.strike(dead)
-		s.Sleep(30 * time.Second)
-		for _, machine := range s.except([]*world.Machine{late, dead}) { // so that no process which was told is left
-			restart(machine)
-			s.Sleep(2 * time.Second)
-		}
+		restart(stayer) // so that it does not matter which of the two would propose
 		late.Start()
 		s.Sleep(15 * time.Second)
-		s.visitAt(stayer).gets(causal, "INCR n", "2")
+		s.visitAt(stayer).isOwed(causal, "GET k", "v")
+		s.strike(dead)
+		s.comesToGet(func() *visitor { return s.visitAt(stayer) }, "GET k", "v")
 		dead.Start()
 	})
 }
 
-func TestAStrikeIsNotPassedOnByANodeThatMissedTheMachinesReturn(t *testing.T) {
-	t.Parallel()
-	for name, miss := range map[string]func(s scene, absent, dead *world.Machine) (comeBack func()){
-		"it was cut off":         func(s scene, absent, _ *world.Machine) func() { return s.isolate(absent) },
-		"its region was cut off": func(s scene, _, _ *world.Machine) func() { return s.isolate(s.in(ap)...) },
-		"it could not hear that one": func(s scene, absent, dead *world.Machine) func() {
-			return s.Network.Sever([]*world.Machine{absent}, []*world.Machine{dead})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			stageWith(t, 1, fullSize, func(s scene) {
-				s.Sleep(4 * time.Second)
-				_, late, dead := s.cast(eu)
-				absent := s.in(ap)[0]
-				s.cutPower(dead)
-				s.Sleep(7 * time.Second)
-				s.strike(dead)
-				s.Sleep(2 * time.Second)
-				comeBack := miss(s, absent, dead)
-				dead.Start()
-				s.Sleep(6 * time.Second)
-				s.cutPower(dead, late)
-				s.Sleep(time.Second)
-				comeBack()
-				late.Start()
-				s.Sleep(5 * time.Second)
-				s.expect(hasStruck(absent, dead), "%v did not miss the return", absent)
-				spread := func(m *world.Machine) bool { return m.Region != ap && hasStruck(m, dead) }
-				s.expect(!slices.ContainsFunc(s.Machines, spread), "a strike that had ended is back")
-				dead.Start()
-			})
-		})
-	}
+// The other regions never hear of ap's return, and so keep their strikes.
+func TestAStrikeGivesUpNoWriteOfARegionThatReturnedBehindACut(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		s.visit(ap).gets(causal, "SET k old", "OK")
+		s.settlesOn("GET k", "old")
+		heal := s.isolate(s.in(ap)...)
+		s.kill(s.in(ap)...)
+		s.Sleep(7 * time.Second)
+		for _, machine := range s.in(ap) {
+			s.strike(machine)
+		}
+		restart(s.in(ap)...)
+		s.Sleep(10 * time.Second)
+		holder, second, third := s.cast(ap)
+		writer := s.visitAt(holder)
+		writer.gets(causal, "SET k new", "OK")
+		s.awaitDurable(holder)
+		s.cutPower(s.in(ap)...)
+		heal()
+		for _, machine := range []*world.Machine{second, third} {
+			machine.ReplaceDisk(world.EmptyImage())
+			machine.Start()
+		}
+		s.Sleep(20 * time.Second)
+		writer.machine = second
+		writer.gets(causal, "GET k", "NOQUORUM")
+		holder.Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("GET k", "new")
+	})
 }
 
 func TestStatusSaysThatStrikingTwoRegionsEndsNothing(t *testing.T) {
