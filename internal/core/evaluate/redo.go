@@ -18,6 +18,10 @@ func MayRedo(record, lost *table.Record, origin cell.Origin, now Moment) (may, f
 	if deadline := record.Deadline(); deadline.Pending() && reached(deadline, now.Stamp) {
 		return false, false
 	}
+	// A PERSIST that has found no deadline has left no trace.
+	if exists(record) && !expires(record) && expires(lost) {
+		return false, false
+	}
 	if record.LeftoversThrough() != 0 || lost.LeftoversThrough() != 0 || Premature(lost, command.Lifetime{}, now.Stamp, now.Passed) != 0 {
 		return false, false
 	}

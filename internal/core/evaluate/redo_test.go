@@ -63,7 +63,8 @@ func loseWrites(t *testing.T, seed uint64) lostKey {
 func (k lostKey) redo(t *testing.T) bool {
 	now := evaluate.Moment{Stamp: redoTime, Passed: redoTime, Heard: redoTime}
 	may, fills := evaluate.MayRedo(k.kept, k.lost, 0, now)
-	if may == evaluate.Overdue(k.kept, redoTime) {
+	endless := !evaluate.Overdue(k.kept, redoTime) && run(t, k.kept, cell.Author{Stamp: redoTime}, "PTTL k") == "-1"
+	if may == (evaluate.Overdue(k.kept, redoTime) || endless && k.lost.Deadline().Pending()) {
 		t.Fatalf("MayRedo is %v after %q", may, k.lines)
 	}
 	var writer evaluate.Writer

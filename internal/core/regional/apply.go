@@ -136,7 +136,7 @@ func (m *Machine) Apply(encoded []byte) error {
 	case reclaimCommand:
 		m.applyReclaim(r)
 	case redoCommand:
-		m.applyRedo()
+		m.applyRedo(redoStep(r.Byte()), r.Stamp(), r.Rest())
 	case resumeCommand:
 		m.repair.applyResume(r.Fixed(), r.Stamp(), DecodeHistory(r))
 	case fenceCommand:

@@ -16,7 +16,22 @@ import (
 const RedoRound = 96
 
 // Redo encodes the command that takes a redo some records further. The region must show every strong outcome up to RedoStamp.
-func Redo() []byte { return []byte{redoCommand} }
+// It leaves aside each key that may not now take a weaker write, which only the leader's node knows.
+func (m *Machine) Redo(mayWrite func(key []byte) bool) []byte {
+	h, size := &m.repair.redo, 0
+	w := wire.Writer{Bytes: []byte{redoCommand, byte(h.step)}}
+	w.Stamp(h.after)
+	m.repair.lost.stream.Read(h.after, func(_ hlc.Timestamp, record []byte) bool {
+		if mayWrite(cell.KeyOf(wire.NewReader(cellsIn(record)))) {
+			w.Byte(byte(undecided))
+		} else {
+			w.Byte(byte(leftAside))
+		}
+		size += 1 + len(record)/largeRecordBytes
+		return size < RedoRound
+	})
+	return w.Bytes
+}
 
 // RedoStamp returns the stamp that a redo gives to its cells.
 func (m *Machine) RedoStamp() hlc.Timestamp { return m.streams.positions[m.region].Epoch }
@@ -35,26 +50,30 @@ func (m *Machine) MayRedo() bool {
 	return m.repair.Redoing() && m.repair.Serving() && !anyOpen && m.Settled() >= m.RedoStamp()
 }
 
-func (m *Machine) applyRedo() {
-	if !m.MayRedo() {
+func (m *Machine) applyRedo(step redoStep, after hlc.Timestamp, verdicts []byte) {
+	h, lost := &m.repair.redo, &m.repair.lost
+	if !m.MayRedo() || step != h.step || after != h.after {
 		m.outcome = refused
 		return
 	}
-	h := &m.repair.redo
-	for taken := 0; m.repair.Redoing() && taken < RedoRound && !m.data.effort.Spent(); taken++ {
-		m.repair.lost.stream.Read(h.after, func(stamp hlc.Timestamp, record []byte) bool {
+	for ; len(verdicts) > 0 && !m.data.effort.Spent(); verdicts = verdicts[1:] {
+		lost.stream.Read(h.after, func(stamp hlc.Timestamp, record []byte) bool {
 			h.after = stamp
 			m.data.effort.AddRow(len(record))
-			m.takeLost(m.streams.decodeRecord(m.region, record))
+			write := m.streams.decodeRecord(m.region, record)
+			if verdict(verdicts[0]) == leftAside && lost.verdictOn(write.delta.Key) == undecided {
+				lost.decide(write.delta.Key, leftAside)
+			}
+			m.takeLost(write)
 			return false
 		})
-		switch {
-		case h.after < m.repair.lost.stream.Last():
-		case h.step == redoingKeys:
-			m.repair.endRedo()
-		default:
-			h.step, h.after, m.repair.lost.fetched = h.step+1, 0, 0
-		}
+	}
+	switch {
+	case h.after < lost.stream.Last():
+	case h.step == redoingKeys:
+		m.repair.endRedo()
+	default:
+		h.step, h.after, lost.fetched = h.step+1, 0, 0
 	}
 }
 
@@ -166,5 +185,5 @@ func (m *Machine) readAheadOfRedo(store disk.Store) {
 	})
 }
 
-// largeRecordBytes is how much of a record counts as one more, so that reading ahead goes through few of a queue's chunks.
+// largeRecordBytes is how much of a record counts as one more, so that a round goes through few of a queue's chunks.
 const largeRecordBytes = 1024

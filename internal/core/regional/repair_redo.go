@@ -21,7 +21,7 @@ import (
 //     overwritten, removed or repeated anything there. The key's vector shows that, whatever has been collected. A copy
 //     raises every vector, so the source's are judged as they come. A missing key goes by all that were dropped whole.
 //  2. Nor is it redone if the lost stream has a publication for it, if one of its ids has been used since, or if it
-//     depends on another region's writes that were given up.
+//     depends on another region's writes that were given up. Nor if it has become strong-only, or evaluate.MayRedo objects.
 //  3. A write that is still on its way must win. So the new cells bear the start of the present epoch as their stamp, and
 //     the redo waits until the region shows all that was written by then. Until it ends, the region claims to have
 //     settled only what came before, so no horizon passes those cells. A removal on its way is concurrent with them.

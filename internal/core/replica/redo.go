@@ -6,6 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -39,9 +40,14 @@ func (r *Replica) redo() {
 	}
 	d.pace.awaited++
 	r.restAfter(&d.pace, dueRound{cost: evaluate.MergeCost(regional.RedoRound, 0)}, 0)
-	r.regionalLog.Submit(regional.Redo(), r.housekeepingDeadline(), func(result consensus.ProposalResult) {
+	r.regionalLog.Submit(r.regional.Redo(r.takesWeakerWrites), r.housekeepingDeadline(), func(result consensus.ProposalResult) {
 		if d.pace.awaited--; result == consensus.Applied {
 			r.Counters["keys redone"] += uint64(r.regional.Outcome().Keys)
 		}
 	})
+}
+
+func (r *Replica) takesWeakerWrites(key []byte) bool {
+	write := command.Request{Level: command.Causal, Command: command.Command{Operation: command.Delete, Key: key}}
+	return r.CheckWrite == nil || r.CheckWrite(&write) == nil
 }

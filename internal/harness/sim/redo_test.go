@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
@@ -32,7 +34,7 @@ func (s scene) awaitRedo() {
 func TestEveryKindOfWeakerWriteIsRedone(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		shopper := s.visit(us)
-		for _, line := range []string{"SET gone v", "INCRBY n 5", "HSET cart hat 1 scarf 1", "ZADD rank 1 a", "SET session v EX 1000", "SET brief v"} {
+		for _, line := range []string{"SET gone v", "INCRBY n 5", "HSET cart hat 1 scarf 1", "ZADD rank 1 a", "SET session v EX 1000", "SET brief v EX 1000"} {
 			shopper.handTo(eu).ask(strong, line)
 		}
 		var thread string
@@ -96,6 +98,40 @@ func TestARedoUndoesNoRemovalThatFollowsTheCopy(t *testing.T) {
 		s.visit(ap).gets(causal, "DEL cart", "1")
 		s.awaitRedo()
 		s.settlesOn("EXISTS cart", "0")
+	})
+}
+
+func TestARedoUndoesNoPersistThatFoundNoDeadline(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		shopper := s.visit(us)
+		shopper.gets(strong, "SET order kept", "OK")
+		own := s.recoverWithout(shopper, "EXPIRE order 30", "1")
+		shopper.gets(strong, "PERSIST order", "0")
+		s.putBack(own)
+		s.awaitRedo()
+		s.settlesOn("TTL order", "-1")
+	})
+}
+
+func TestAKeyThatHasBecomeStrongOnlyIsNotRedone(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.putBack(s.recoverWithoutAll(func() {
+			s.visit(us).gets(causal, "DECR stock", "-1")
+			s.visit(us).gets(causal, "INCR views", "1")
+		}))
+		for _, machine := range s.in(us) {
+			machine.Visit(func(n *node.Node) {
+				n.Replica(0).CheckWrite = func(write *command.Request) *command.Error {
+					if string(write.Key) == "stock" {
+						return command.Errorf(command.WrongLevel, "this key is strong-only")
+					}
+					return nil
+				}
+			})
+		}
+		s.awaitRedo()
+		s.settlesOn("GET views", "1")
+		s.settlesOn("GET stock", "nil")
 	})
 }
 
