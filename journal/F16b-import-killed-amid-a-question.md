@@ -13,3 +13,7 @@ Until then a reader can see that string, as it can see half of any other key.
 **Test.** `AKillAmidAQuestionAboutADeadline` in `TestImportAndExport`.
 
 **Cost.** One small file for each batch that has deadlines. [F16r](F16r-import-kept-deleted-keys.md) has the time for both changes.
+
+**What the fix brought.** An independent test found two faults. A client's own empty string was overwritten, whatever its deadline. That must now be the source's
+(`TestAClientsEmptyStringIsNotTakenForTheImportsOwn`). And a run with another `--prefix` said that every key with an intent had left the source.
+It now leaves those to a run that selects them (`AHalfWrittenKeyThatHasGoneIsNamed`).

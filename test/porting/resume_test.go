@@ -130,6 +130,7 @@ func (c cluster) testAHalfWrittenKeyThatHasGoneIsNamed(t *testing.T) {
 	folder := t.TempDir()
 	c.runIn(t, folder, "", "import", "redis://"+address).
 		killWhen(t, func() bool { return do(t, c.direct, "EXISTS", key) == int64(1) })
+	c.runIn(t, folder, "", "import", "redis://"+address, "--prefix", "another").succeeded(t, "under other prefixes")
 	do(t, source, "DEL", key)
 	c.runIn(t, folder, "", "import", "redis://"+address).failed(t, key+`": an interrupted run may have written only part`)
 }

@@ -41,6 +41,7 @@ func (j *job) hasExpired(ctx context.Context, w *writer, step string) (bool, err
 }
 
 // isProbe reports whether a key holds what hasExpired leaves if it is interrupted.
-func isProbe(key *fetched) bool {
-	return key.readable() && key.Type == record.String && key.Elements[0][0] == "" && key.Deadline != 0
+func (j *job) isProbe(key *fetched) bool {
+	return key.readable() && key.Type == record.String && key.Elements[0][0] == "" &&
+		key.Deadline != 0 && sameDeadline(key.Deadline, j.Deadline)
 }

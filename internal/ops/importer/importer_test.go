@@ -43,6 +43,17 @@ func TestOnlyTheImportsOwnHalfOfAKeyIsCompleted(t *testing.T) {
 	}
 }
 
+func TestAClientsEmptyStringIsNotTakenForTheImportsOwn(t *testing.T) {
+	const deadline = 1_900_000_000_000
+	for theirs, want := range map[int64]error{deadline: nil, deadline - 60_000: errConflict, 0: errConflict} {
+		j := job{Record: record.Record{Type: record.String, Elements: []record.Element{{"ann"}}, Deadline: deadline}, resumed: true}
+		empty := fetched{Record: record.Record{Type: record.String, Elements: []record.Element{{""}}, Deadline: theirs}}
+		if got := j.judge(&empty, false); got != want {
+			t.Errorf("with the deadline %d it gave %v, want %v", theirs, got, want)
+		}
+	}
+}
+
 // These are Redis 7's figures for 1,000 entries that share 1,400 bytes of names.
 func TestTheEstimateForAStreamCoversTheNamesInEachEntry(t *testing.T) {
 	const memory, reply = 32_792, 1_456_956

@@ -63,7 +63,7 @@ func (j *job) judge(theirs *fetched, replace bool) error {
 			j.present = len(theirs.Elements)
 		}
 		return nil
-	case replace || (j.resumed && isProbe(theirs)):
+	case replace || (j.resumed && j.isProbe(theirs)):
 		j.overwrite, j.overwritesCount = true, theirs.readable() && isCount(&theirs.Record)
 		return nil
 	}

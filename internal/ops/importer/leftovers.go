@@ -18,10 +18,7 @@ var (
 func (r *run) nameLeftovers(ctx context.Context) (remain bool, _ error) {
 	named := false
 	isLeftOver := func(key string, at sighting) bool {
-		if _, begun := r.state.inheritedNonce(key); begun {
-			return true
-		}
-		if r.state.isCurrent(at) {
+		if _, begun := r.state.inheritedNonce(key); !begun && r.state.isCurrent(at) {
 			return false
 		}
 		remain = remain || !r.Selection.Includes(key)
