@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"strconv"
 )
 
 // TokenHeader carries a session in requests and responses, as Session.Token gives it.
@@ -98,15 +99,25 @@ func (w *tokenWriter) begin() (err error) {
 		w.held = nil
 	}
 	for name, values := range withTrailers {
-		if _, sent := header[name]; !sent {
+		if name != "Set-Cookie" && name != TokenHeader {
 			header[name] = values
 		}
 	}
 	return err
 }
 
+// mayHold keeps within a declared length, since net/http refuses the whole of a write that passes it.
+func (w *tokenWriter) mayHold(bytes int) bool {
+	header := w.header
+	if header == nil {
+		header = w.Header()
+	}
+	declared, err := strconv.Atoi(header.Get("Content-Length"))
+	return bytes <= mostHeldBytes && (err != nil || bytes <= declared)
+}
+
 func (w *tokenWriter) Write(body []byte) (int, error) {
-	if !w.begun && len(w.held)+len(body) <= mostHeldBytes {
+	if !w.begun && w.mayHold(len(w.held)+len(body)) {
 		w.implied = w.implied || w.status == 0
 		w.WriteHeader(http.StatusOK)
 		w.held = append(w.held, body...)

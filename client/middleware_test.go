@@ -123,3 +123,31 @@ func TestVeryManyOverlappingResponsesLeaveCookiesThatAProxyPasses(t *testing.T) 
 		t.Errorf("the next request has %d bytes of cookies", size)
 	}
 }
+
+func TestAHeldBodyKeepsItsLengthAndItsLastTrailer(t *testing.T) {
+	t.Parallel()
+	c := startRegion(t, succeed).dial(t)
+	for outcome, handler := range map[string]http.HandlerFunc{
+		"failed": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(http.TrailerPrefix+"Outcome", "ok")
+			io.WriteString(w, "rows")
+			w.Header().Set(http.TrailerPrefix+"Outcome", "failed")
+		},
+		"": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", "4")
+			io.WriteString(w, "rows")
+			io.WriteString(w, "too long")
+		},
+	} {
+		site := httptest.NewServer(c.Middleware(handler, client.MiddlewareOptions{}))
+		defer site.Close()
+		response, err := site.Client().Get(site.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if body, err := io.ReadAll(response.Body); string(body) != "rows" || response.Trailer.Get("Outcome") != outcome {
+			t.Errorf("got %q with the trailers %v, and %v", body, response.Trailer, err)
+		}
+	}
+}

@@ -20,4 +20,7 @@ Its next request is then the same, byte for byte, whether or not the handler wen
 
 **Tests.** `TestAWriteBeforeTheBodyIsSentReachesACookie`. `TestAWriteAfterTheBodyHasBegunReachesACookie` now flushes first, and is still marked as known to fail.
 
-**Cost.** In Go, a copy of each response's headers and of its first 64 KiB. A `Write` that is held reports no error, so one past a declared length fails only later.
+**Cost.** In Go, a copy of each response's headers and of its first 64 KiB.
+
+**What the fix brought.** An independent test found that a trailer kept its first value, and that a write past a declared length lost the whole body.
+Trailers now take their last value, and no such write is held (`TestAHeldBodyKeepsItsLengthAndItsLastTrailer`).
