@@ -16,6 +16,7 @@ Running that `SCAN` as causal would give a weaker level than was asked.
 
 The manual's code also has Keyv send a command for each key where it would use `MULTI`, and connect-redis split its lists. Those methods then work: they were tried with 12,000 keys.
 The test has a node refuse everything, and demands that each of Keyv's methods throws.
+A further independent test found that the manual's `clear()` threw if a key expired meanwhile, since Keyv's iterator parses the missing value. It now uses the store's.
 
 **What stays.** A library's defaults are still unsafe, and no reply from a node can mend them.
 

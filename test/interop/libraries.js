@@ -66,7 +66,14 @@ const listed = async () => {
   return found.size;
 };
 assert.equal(await listed(), keys.length + 1);
+// A key goes between the scan that lists it and the read of its value.
+const readValues = cache.store.mget.bind(cache.store);
+cache.store.mget = async (names) => {
+  await (await cache.store.getClient()).unlink(names[0]);
+  return readValues(names);
+};
 await cache.clear();
+cache.store.mget = readValues;
 assert.equal(await listed(), 0);
 assert.equal(await cache.get("kept"), undefined);
 assert.deepEqual(errors, []);
