@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quayside/tidemark/internal/core/transfer"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
@@ -59,5 +61,30 @@ func TestAnImageOfAFoldHasTheRowsThatTheFoldLeaves(t *testing.T) {
 		}
 		expectSame(t, which+", searched", found, want)
 		expectSame(t, which+", scanned from each row", begunAt, want)
+	}
+}
+
+func TestAnImageOfAFoldHasKeysOfEveryLength(t *testing.T) {
+	speakers, listener := []*Machine{servingMachine(t, us), servingMachine(t, eu)}, servingMachine(t, ap)
+	applyAll(append(speakers, listener), Cover(1.8e15, hlc.Vector{}))
+	_, _, after := keepingTombstones(t, rand.New(rand.NewPCG(1, 3)), speakers, []*Machine{listener})
+	for length := 1; length <= command.MaxKeyBytes; length++ {
+		speakers[0].beginEntry()
+		speakers[0].do(t, "ZADD", strings.Repeat("k", length), "2", "a", "1", "b")
+	}
+	target := speakers[0].clock + 1
+	applyAll(speakers, Cover(target, hlc.Vector{}))
+	for _, speaker := range speakers {
+		applyAll([]*Machine{listener}, speaker.spansOf(after, target, 64<<10)...)
+	}
+	listener.Apply(Cover(target, hlc.Vector{target, target}))
+	image := listener.imageNow()
+	for listener.Folding() {
+		listener.beginEntry()
+		listener.Apply(Fold(600))
+	}
+	got, want := rowsIn(image.Space), rowsIn(listener.imageNow().Space)
+	if !image.Folds() || len(want) < command.MaxKeyBytes || !maps.Equal(got, want) {
+		t.Errorf("the image has %d rows, and the fold leaves %d; it was taken during the fold: %v", len(got), len(want), image.Folds())
 	}
 }

@@ -144,6 +144,7 @@ func (f *foldedRows) fold(rows disk.Span, blocks [][]byte) (changes []disk.Chang
 	_, settled := batch.Settle(func() {}) // a table deletes its rows one by one
 	for change := range settled {
 		if hasRow(rows, change.Key) {
+			change.Key = bytes.Clone(change.Key) // it is only lent
 			changes = append(changes, change)
 		}
 	}
