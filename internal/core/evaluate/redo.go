@@ -14,19 +14,20 @@ import (
 
 // MayRedo reports whether only an origin's writes part two copies of a key, and whether it is clear what each deadline has
 // done. Fills says that the redo will leave something in the key, so that BeforeWrite must come first, as for an INCR.
+//
+// A redo only adds. A removal, an overwrite or an earlier deadline may rest on a write that stays aside, in any shard.
 func MayRedo(record, lost *table.Record, origin cell.Origin, now Moment) (may, fills bool) {
 	if deadline := record.Deadline(); deadline.Pending() && reached(deadline, now.Stamp) {
 		return false, false
 	}
-	// A PERSIST that has found no deadline has left no trace.
-	if exists(record) && !expires(record) && expires(lost) {
+	if exists(record) && expires(lost) && (!expires(record) || lost.Deadline().At < record.Deadline().At) {
 		return false, false
 	}
 	if record.LeftoversThrough() != 0 || lost.LeftoversThrough() != 0 || Premature(lost, command.Lifetime{}, now.Stamp, now.Passed) != 0 {
 		return false, false
 	}
 	for _, part := range lost.Beyond(record) {
-		if part.Cell.Undeleted().Unseen(record.Cell(part.Name), 0).Without(origin) != 0 {
+		if held := record.Cell(part.Name); !held.Survives(part.Cell) || part.Cell.Undeleted().Unseen(held, 0).Without(origin) != 0 {
 			return false, false
 		}
 	}
@@ -47,12 +48,9 @@ func lasts(record *table.Record, until hlc.Timestamp) bool {
 // Its cells bear the author's stamp, which may be earlier than the write's own.
 func (w *Writer) Redo(record, lost *table.Record, by cell.Author, stamp hlc.Timestamp) (parts []cell.Part, fits bool) {
 	w.record, w.by, w.parts = record, by, nil
-	switch {
-	case lasts(lost, stamp):
+	if lasts(lost, stamp) {
 		w.redoPlain(lost)
 		w.redoElements(lost, stamp)
-	case exists(record):
-		w.delete()
 	}
 	if len(w.parts) > 0 {
 		w.bind()

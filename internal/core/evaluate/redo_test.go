@@ -63,10 +63,6 @@ func loseWrites(t *testing.T, seed uint64) lostKey {
 func (k lostKey) redo(t *testing.T) bool {
 	now := evaluate.Moment{Stamp: redoTime, Passed: redoTime, Heard: redoTime}
 	may, fills := evaluate.MayRedo(k.kept, k.lost, 0, now)
-	endless := !evaluate.Overdue(k.kept, redoTime) && run(t, k.kept, cell.Author{Stamp: redoTime}, "PTTL k") == "-1"
-	if may == (evaluate.Overdue(k.kept, redoTime) || endless && k.lost.Deadline().Pending()) {
-		t.Fatalf("MayRedo is %v after %q", may, k.lines)
-	}
 	var writer evaluate.Writer
 	for fills {
 		before, _ := writer.BeforeWrite(k.kept, &command.Command{Operation: command.Increment}, now)
@@ -89,9 +85,38 @@ func describe(t *testing.T, record *table.Record) (all string) {
 }
 
 func TestARedoneKeyReadsAsItsLostCopyWould(t *testing.T) {
+	changed := 0
 	for seed := range uint64(3000) {
-		if k := loseWrites(t, seed); k.redo(t) && describe(t, k.kept) != describe(t, k.lost) {
+		k, twin := loseWrites(t, seed), loseWrites(t, seed)
+		if !k.redo(t) {
+			continue
+		}
+		if describe(t, k.kept) != describe(t, twin.kept) {
+			changed++
+		}
+		if describe(t, k.kept) != describe(t, k.lost) {
 			t.Fatalf("seed %d: the key has %s, want %s, after %q", seed, describe(t, k.kept), describe(t, k.lost), k.lines)
+		}
+	}
+	if changed < 500 {
+		t.Errorf("only %d keys were changed by a redo", changed)
+	}
+}
+
+func TestARedoOnlyAdds(t *testing.T) {
+	for writes, want := range map[[2]string]bool{
+		{"SET k 1", "INCR k"}: true, {"HSET k a 1", "HSET k b 1"}: true, {"ZADD k 1 m", "ZINCRBY k 1 m"}: true,
+		{"SET k 1 EX 100", "EXPIRE k 200"}: true, {"SET k 1 EX 100", "PERSIST k"}: true, {"SADD k m", "SADD k m n"}: true,
+		{"SET k 1", "DEL k"}: false, {"SET k 1", "SET k 2"}: false, {"INCR k", "SET k 2"}: false, {"HSET k a 1", "HDEL k a"}: false,
+		{"SADD k m", "SREM k m"}: false, {"ZADD k 1 m", "ZADD k 2 m"}: false, {"XADD k * a 1", "XTRIM k MAXLEN 0"}: false,
+		{"SET k 1", "EXPIRE k 100"}: false, {"SET k 1 EX 100", "EXPIRE k 50"}: false,
+	} {
+		k := lostKey{kept: newRecord(), lost: newRecord()}
+		run(t, k.lost, cell.Author{Stamp: 1000}, writes[0])
+		k.kept.Merge(k.lost.Beyond(k.kept), hlc.Vector{})
+		run(t, k.lost, cell.Author{Stamp: 2000}, writes[1])
+		if k.redo(t) != want {
+			t.Errorf("after %q, whether the second is redone should be %v", writes, want)
 		}
 	}
 }

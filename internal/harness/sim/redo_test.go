@@ -31,7 +31,7 @@ func (s scene) awaitRedo() {
 	s.Sleep(time.Second)
 }
 
-func TestEveryKindOfWeakerWriteIsRedone(t *testing.T) {
+func TestEveryKindOfAdditionIsRedoneAndNoRemoval(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
 		shopper := s.visit(us)
 		for _, line := range []string{"SET gone v", "INCRBY n 5", "HSET cart hat 1 scarf 1", "ZADD rank 1 a", "SET session v EX 1000", "SET brief v EX 1000"} {
@@ -40,7 +40,7 @@ func TestEveryKindOfWeakerWriteIsRedone(t *testing.T) {
 		var thread string
 		own := s.recoverWithoutAll(func() {
 			for _, line := range []string{
-				"DEL gone", "ONCE first INCR n", "ONCE second INCR n", "HDEL cart hat", "HINCRBY cart scarf 2", "ZINCRBY rank 2 a", "SADD tags new",
+				"DEL gone", "ONCE first INCR n", "ONCE second INCR n", "HSET cart tie 1", "HINCRBY cart scarf 2", "ZINCRBY rank 2 a", "SADD tags new",
 				"PERSIST session", "XADD chat * text lost", "SET lock mine EX 60", "INCR limiter", "EXPIRE limiter 2", "EXPIRE brief 2",
 			} {
 				shopper.ask(causal, line)
@@ -53,8 +53,8 @@ func TestEveryKindOfWeakerWriteIsRedone(t *testing.T) {
 			s.awaitRedo()
 			shopper.gets(causal, "ONCE first INCR n", "6")
 			for _, read := range [][2]string{
-				{"GET gone", "nil"}, {"GET n", "7"}, {"HGETALL cart", "[scarf 3]"}, {"ZSCORE rank a", "3"}, {"SMEMBERS tags", "[new]"},
-				{"TTL session", "-1"}, {"XRANGE chat - +", thread}, {"GET lock", "mine"}, {"GET limiter", "nil"}, {"GET brief", "nil"},
+				{"GET gone", "v"}, {"GET n", "7"}, {"HGETALL cart", "[hat 1 scarf 3 tie 1]"}, {"ZSCORE rank a", "3"}, {"SMEMBERS tags", "[new]"},
+				{"TTL session", "-1"}, {"XRANGE chat - +", thread}, {"GET lock", "mine"}, {"GET limiter", "nil"}, {"GET brief", "v"},
 			} {
 				s.settlesOn(read[0], read[1])
 			}
@@ -251,8 +251,9 @@ func TestAKeyWithALostStrongWriteIsNotRedone(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		shopper := s.visit(us)
 		shopper.gets(causal, "HSET cart hat 1", "1")
+		shopper.gets(causal, "EXPIRE cart 1000", "1")
 		heal := s.loseWith(us, true, func() {
-			shopper.gets(strong, "HDEL cart hat", "1")
+			shopper.gets(strong, "PERSIST cart", "1")
 			shopper.gets(causal, "HSET cart scarf 1", "1")
 			shopper.gets(causal, "SET other v", "OK")
 		})

@@ -2,26 +2,26 @@ package cell
 
 import "slices"
 
-// Redo returns a new write after which the cell reads as it would if lost were merged into it. It bears none of the
-// stamps that only lost has, and is zero if lost has nothing that a reader could see. The author must be later than the cell.
+// Survives reports whether merging lost into the cell would remove or overwrite none of its live writes.
+func (c Cell) Survives(lost Cell) bool {
+	goal := c.Merge(lost)
+	_, resets := goal.talliesBeyond(c)
+	return !resets && !(c.present && goal.supersedes(c))
+}
+
+// Redo returns a new write after which the cell reads as it would if lost were merged into it, which it must survive. The write bears
+// none of the stamps that only lost has, and is zero if lost has nothing that a reader could see. The author must be later than the cell.
 //
 // Increments stay increments, so that a concurrent removal takes all that came before them.
 func (c Cell) Redo(by Author, lost Cell) Cell {
 	goal := c.Merge(lost)
-	replacesValue := goal.present != c.present || goal.present && goal.supersedes(c)
-	adds, resets := goal.talliesBeyond(c)
-	switch {
-	case !goal.Live() && c.Live():
-		return c.Remove(by)
-	case !goal.Live() || !replacesValue && !adds && !resets:
-		return Cell{}
-	case !replacesValue && !resets:
-		return c.addUpTo(by, goal)
-	case goal.present:
+	if goal.present && !c.present {
 		return c.Set(by, goal.Value())
 	}
-	removal := c.Retract()
-	return removal.Merge(c.Merge(removal).addUpTo(by, goal))
+	if adds, _ := goal.talliesBeyond(c); adds {
+		return c.addUpTo(by, goal)
+	}
+	return Cell{}
 }
 
 // talliesBeyond reports whether the cell has a live increment that an earlier state of it lacks, and whether it has
