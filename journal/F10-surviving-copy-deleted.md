@@ -25,7 +25,7 @@ and each remedy that has one moved says to keep and compare it. That includes th
 ## Serving the writes again: the redo
 
 From version 4, a region that rewinds its own stream keeps the old table and stream. Once it serves, it makes one new write for each of their keys that
-nobody has written since. `regional/repair_redo.go` has the rules.
+nobody has written since, if that [only adds](F10e-redo-deleted-without-its-cause.md). `regional/repair_redo.go` has the rules.
 
 | how the writes return | verdict |
 | --- | --- |
