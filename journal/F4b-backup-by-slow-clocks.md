@@ -23,4 +23,7 @@ and no lifetime is short if one of the three is right at each end. Differences o
 
 **Tests.** `TestNoWrongClocksShortenALifetimeInABackupOrAnExport`, and the property `TestNoRestoredLifetimeIsShortIfOneClockIsRightAtEachEnd`.
 
+**Files.** A further independent test imported an export into a cluster whose wall clocks were an hour fast, and lost its live keys. An import now puts a file's deadlines off
+by the lead of those clocks over its own (`TestFastWallClocksShortenNoLifetimeInAFile`). A slow tool looks just the same, so the first test above now lets that import be late by the difference.
+
 **Cost.** Where the clocks differ, a key can live that much longer. That includes every export of a cluster that was founded on fast clocks, and any backup by a tool whose clock is fast.

@@ -60,8 +60,9 @@ func TestNoWrongClocksShortenALifetimeInABackupOrAnExport(t *testing.T) {
 			address = members(t, target)[0].Address
 			tidemark(t, true, test.restoreSays, "restore", "--dir", target.Dir(), folder)
 			tidemark(t, true, "imported 1 keys", "import", "--dir", target.Dir(), "--state", t.TempDir(), lines)
-			for _, key := range []string{"restored", "exported"} {
-				if left, _ := strconv.Atoi(patiently(t, address, "STRONG", "TTL", key)); left < 900 || left > 2700 {
+			// A file does not say when it was made, so an import must allow that its own clock is the right one.
+			for key, doubt := range map[string]time.Duration{"restored": 0, "exported": test.targetLater} {
+				if left, _ := strconv.Atoi(patiently(t, address, "STRONG", "TTL", key)); left < 900 || left > 2700+int(doubt.Seconds()) {
 					t.Errorf("the %s key had 1800 s to live, and has %d", key, left)
 				}
 			}

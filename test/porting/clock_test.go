@@ -21,3 +21,17 @@ func TestANodesFastClockDropsNoKey(t *testing.T) {
 	expect(t, node, "ann", "GET", "login")
 	expect(t, node, "[hat 1]", "HGETALL", "cart")
 }
+
+func TestFastWallClocksShortenNoLifetimeInAFile(t *testing.T) {
+	c := cluster{Cluster: devtest.Start(t, dev.Options{NodesPerRegion: 1, Skew: time.Hour})}
+	members, err := c.Members()
+	must(t, err)
+	deadline := time.Now().Add(30 * time.Minute).UnixMilli()
+	c.run(t, stringLine("endless", "v")+fmt.Sprintf(`{"key":"login","type":"string","deadline":%d,"value":"ann"}`, deadline), "import", "-").
+		succeeded(t, "imported 2 keys", "deadlines are put off")
+	node := c.connect(t, members[0].Address)
+	if left := do(t, node, "TTL", "login").(int64); left < 900 || left > 2700 {
+		t.Errorf("a key that had 1800 s to live has %d", left)
+	}
+	expect(t, node, "-1", "TTL", "endless")
+}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,6 +35,7 @@ type Lines struct {
 	// digest is of all the lines so far. A pipe has no name, and a file can change, so only this shows
 	// that the input is the one that was interrupted.
 	digest *xxhash.Digest
+	delay  time.Duration // of every deadline
 }
 
 // NewLines returns a source that reads input once, from its start.
@@ -46,7 +49,14 @@ func NewLines(name string, input io.Reader) *Lines {
 func (l *Lines) Name() string { return l.name }
 
 // prepare leaves it to read to compare the lines, which it can go through only once.
-func (l *Lines) prepare(context.Context, *Target, string) (goesOn bool, _ error) { return true, nil }
+// The cluster reads a date by its wall clocks, so if those are ahead of this machine's, it could end a key early.
+func (l *Lines) prepare(_ context.Context, target *Target, _ string) (goesOn bool, _ error) {
+	if lead := target.reads.clock.lead; lead > mostReadingTime {
+		l.delay = lead
+		target.report.Log("the cluster's wall clocks are %v ahead of this machine's, so deadlines are put off by as much", lead.Round(time.Second))
+	}
+	return true, nil
+}
 
 func (l *Lines) position() string { return fmt.Sprintf("%d %x", l.number, l.digest.Sum64()) }
 
@@ -129,6 +139,9 @@ func (l *Lines) parseInto(b *batch, selection record.Selection) {
 	switch {
 	case keyIsKnown && !selection.Includes(parsed.Key):
 	case err == nil:
+		if parsed.Deadline != 0 {
+			parsed.Deadline += min(l.delay.Milliseconds(), math.MaxInt64-parsed.Deadline)
+		}
 		b.records = append(b.records, parsed)
 	case keyIsKnown:
 		b.failures = append(b.failures, record.KeyFailure(parsed.Key, fmt.Errorf("line %d: %w", l.number, err)))
