@@ -95,3 +95,30 @@ func TestEmptyMachinesInAStruckRegionEndTheWaitOfOneThatWasEmptied(t *testing.T)
 		s.settlesOn("GET k", "kept")
 	})
 }
+
+// The third machine never hears of the pair's return, and so keeps its strike.
+func TestAStrikeGivesUpNoWriteOfAPairThatReturnedBehindACut(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "P38a", `GET k gave "old"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		s.visit(ap).gets(causal, "SET k old", "OK")
+		stayer, struck, partner := s.cast(ap)
+		heal := s.isolate(struck, partner)
+		s.kill(struck, partner)
+		s.Sleep(7 * time.Second)
+		s.strike(struck)
+		restart(struck, partner)
+		s.Sleep(10 * time.Second)
+		writer := s.visitAt(struck)
+		writer.gets(causal, "SET k new", "OK")
+		s.cutPower(struck, partner)
+		heal()
+		partner.ReplaceDisk(world.EmptyImage())
+		partner.Start()
+		s.Sleep(20 * time.Second)
+		writer.machine = stayer
+		writer.gets(causal, "GET k", "NOQUORUM", "new")
+		struck.Start()
+	})
+}
