@@ -28,3 +28,6 @@ The first form also changed what `EXPIRE key 0` does in a log of version 3, whic
 **Tests.** `TestWhatIsDeletedAfterItHasExpiredStaysGone`, `TestARemovalFromAnExpiredKeyTakesWhatItNamesAndNoMore`, and a new rule in
 `TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery`. `TestAWriteThatChangesNothingSparesAKeyThatWasExtendedAcrossACut` demanded the bug
 of `DEL`. It has `GETDEL` in that place, and the second test above demands the opposite of `DEL`.
+
+**A gap in the fix,** found by an independent test of it. A key that was made after such a `DEL` got the deleted key's extension, and went by it. The `DEL` now
+counts as removing the deadline, as an earlier one does (`TestAKeyThatIsMadeAfterTheDeletionOfAnExpiredOneIgnoresAnEarlierExtension`).

@@ -21,3 +21,7 @@ To count no such outage at all would make every key late after every power cut, 
 **Tests.** Two cases of `TestNoLifetimeEndsEarlyAcrossRestarts`. `TestNoLifetimeEndsEarlyThoughAllClocksJumpInAPowerCut` shows the rest.
 `TestLifetimesRunOnAfterAllHaveStartedOnFastClocks` and `startOnFastClocks` in `test/backup` used a plain restart to put a cluster ahead. The first now uses a power cut,
 and the second founds its cluster on the fast clocks.
+
+**A gap in the fix,** found by an independent test of it. A region with new disks had saved nothing, believed the wall clocks, and led the others ahead.
+Such a node now waits twice as long for a peer that is sure (`TestARegionWithNewDisksTakesTheTimeFromThoseThatSavedIt`). It still does not wait once it has
+heard all nine clocks, or a new cluster would start late. The others then decide at the same moment, and outvote it if they are more.

@@ -97,6 +97,7 @@ type timekeeping struct {
 	wallLag      offset        // how far this machine's wall clock was behind the time that its last process kept
 	wallsLead    offset        // how far most wall clocks were surely ahead of the time, when that was last kept
 	unbroken     bounds        // the time by this machine's uptime, if an earlier process of this boot kept it
+	recalled     bool          // an earlier process has saved the time
 	walls, times poll          // reused from one tick to the next
 }
 
@@ -195,7 +196,11 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 	if told := p.pollTimes(bounds{}); told.known {
 		return told
 	}
-	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Since(t.tooFewAt) >= surePeerPatience) {
+	patience := surePeerPatience
+	if !t.recalled && active >= version.Fourth {
+		patience *= 2 // one that has saved the time knows better what the wall clocks are worth, and so goes first
+	}
+	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Since(t.tooFewAt) >= patience) {
 		return t.afterOutage(walls)
 	}
 	heard := p.wallsHeard()
@@ -270,7 +275,7 @@ func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error
 	node.clock.Observe(then)
 	node.time.wallLag = offset(r.Int())
 	sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int())
-	node.time.wallsLead = offset(r.Int())
+	node.time.wallsLead, node.time.recalled = offset(r.Int()), true
 	if wasKept := r.Bool(); sameBoot && outage >= 0 {
 		drift := outage / slewDivisor
 		now := then.Add(outage - drift)

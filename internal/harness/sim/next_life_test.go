@@ -622,3 +622,20 @@ func TestAnExpireTakesNoFieldThatACollectedPersistHadSpared(t *testing.T) {
 		s.staysAs("SMEMBERS cart", "[hat scarf]")
 	})
 }
+
+func TestAKeyThatIsMadeAfterTheDeletionOfAnExpiredOneIgnoresAnEarlierExtension(t *testing.T) {
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "HSET cart old 1", "1")
+		near.gets(causal, "EXPIRE cart 7", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		near.gets(causal, "EXPIRE cart 16", "1")
+		s.Sleep(4 * time.Second)
+		far.gets(causal, "DEL cart", "0")
+		far.gets(causal, "HSET cart new 1", "1")
+		heal()
+		s.Sleep(16 * time.Second)
+		s.staysAs("HKEYS cart", "[new]")
+	})
+}

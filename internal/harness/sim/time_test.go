@@ -110,6 +110,29 @@ func TestNoLifetimeEndsEarlyAcrossRestarts(t *testing.T) {
 	}
 }
 
+func TestARegionWithNewDisksTakesTheTimeFromThoseThatSavedIt(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
+		setSkew(2*time.Hour, s.Machines...)
+		s.Sleep(15 * time.Second)
+		for _, machine := range s.Machines {
+			machine.Kill()
+		}
+		for _, machine := range s.in(eu) {
+			machine.ReplaceDisk(world.EmptyImage())
+		}
+		late := s.in(ap)[2:]
+		for _, machine := range slices.Concat(s.in(eu), s.in(us), s.in(ap)[:2]) {
+			machine.Start()
+		}
+		s.Sleep(4 * time.Second)
+		late[0].Start()
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(time.Second)
+		s.visit(us).gets(strong, "GET k", "v")
+	})
+}
+
 func TestRunningNodesKeepTheTimeWhateverTheirWallClocksSay(t *testing.T) {
 	t.Parallel()
 	for _, wrong := range []int{5, 9} {

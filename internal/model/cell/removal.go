@@ -42,7 +42,8 @@ func (c *Cell) mergeRemoval(other *Cell) {
 // Restarted returns what a write must add to this plain cell when it fills a key whose deadline a DEL has withdrawn.
 // That DEL then counts as a PERSIST, so that no earlier extension takes the new key.
 func (c Cell) Restarted() Cell {
-	if c.removedAt == 0 || c.Deadline().Phase != Withdrawn {
+	deletedThoughLapsed := c.deadline.Phase == Lapsed && c.removedAt > c.deadline.At // which outranks the withdrawal
+	if c.removedAt == 0 || c.Deadline().Phase != Withdrawn && !deletedThoughLapsed {
 		return Cell{}
 	}
 	return Persisting(Author{Stamp: c.removedAt, Origin: c.removedBy})
