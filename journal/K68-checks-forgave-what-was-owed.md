@@ -11,6 +11,9 @@
 
 **What that showed.** In `last-copy`, three writes to an expired key failed in the two sound regions. That is [F1r](../docs/known-issues.md#f1r), so `verify` names that refusal, and gives it the 3 s.
 
+Thirteen scenarios of the standing check ran under the new rule. `backlog` showed [K41](K41-refused-after-a-leap.md). `flap` (seed 17701) failed with 17 refusals in the round in which one node flaps.
+Those that its report shows were at that node, just after its isolation ended, probably before it had heard a neighbour. Neither the node nor the check has been changed for that.
+
 **What stays.** No promise gives a time for a failover, so the checks keep their own: 3 s in `verify`, and 5 s for strong requests in the standing check.
 The 15 s of `TestBadDay` are those of P45. A reply may be 1.5 s late, because the client times it: on four saturated cores the latest was 1.25 s late.
 The audits that are off where disks are destroyed, and the missing scenarios (K69), were not worked on.
