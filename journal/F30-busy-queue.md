@@ -16,5 +16,6 @@ A write that found no room was refused, however soon there would be some.
 Not counting the tombstones that every region has was reasoned about. It needs a version, and would let a key grow past what a record can carry.
 
 **Tests.** `TestABusyQueueIsServedInAHealthyCluster` failed before, in all three forms. `TestACrowdedWriteDoesNotWaitForARegionThatIsAway` is for the fix's own danger.
+On nine processes that shared four cores, the first case reached only 3,000 jobs a second, and none was refused. With 500 jobs in a command it reached its rate, also with none refused.
 
 **Cost.** While a shard has such a key, a strong request there that is held up for over half a second may need a second attempt. A write that waits is logged again every 120 ms.

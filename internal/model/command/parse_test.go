@@ -112,7 +112,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		count := len(c.Arguments)
-		sound := count == 0
+		sound := table[c.Operation].arguments.allows(count)
 		switch c.Operation {
 		case Set, SetIfAbsent, SetIfPresent, DeleteIfEqual, HashGet, HashExists, HashIncrement:
 			sound = count == 1
@@ -125,7 +125,8 @@ func FuzzParse(f *testing.F) {
 		case HashSet, ThreadAdd:
 			sound = count > 0 && count%2 == 0
 		}
-		if !sound || c.Lower > c.Upper || len(c.Key) > MaxKeyBytes {
+		isRange := c.Operation == RangeByRank || c.Operation == RangeByScore || c.Operation == RemoveByScore // which may be empty, or end at -1
+		if !sound || c.Lower > c.Upper && !isRange || len(c.Key) > MaxKeyBytes {
 			t.Errorf("%q gave %+v", line, c)
 		}
 		// A command that its own decoder refused would stop every replica of its log.
