@@ -40,6 +40,6 @@ An independent test of the core lost such a field with no later write at all. Re
 release writes that it never saw. So a binding also says when its origin first moved a deadline, and that spares every binding which had
 not run out by then (`TestAHealTakesNoFieldThatAConcurrentExtensionKept`). [F5s](F5s-rival-deadlines.md) has two gaps in that.
 
-**Two leads from independent tests, neither mended.** A write that saw only a long deadline cancels a shorter one from across a cut, and the key is
-then endless, though both sides meant it to expire. Its binding has the longer deadline, which could be put back. And by reading, a second cut in a heal
+**Two leads from independent tests, neither traced.** In one history a write cancelled a deadline and was then swept itself, and expired members came back.
+And by reading, a second cut in a heal
 can come between a field and the extension that spares it, so that the field is swept, as in [F1](F1-extended-key-destroyed.md).

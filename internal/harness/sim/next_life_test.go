@@ -639,3 +639,21 @@ func TestAKeyThatIsMadeAfterTheDeletionOfAnExpiredOneIgnoresAnEarlierExtension(t
 		s.staysAs("HKEYS cart", "[new]")
 	})
 }
+
+func TestAKeyThatBothSidesOfACutLeftToExpireDoes(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F5v", `EXISTS session gave "1"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		near := s.visit(us)
+		near.gets(causal, "HSET session user ann", "1")
+		near.gets(causal, "EXPIRE session 15", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		near.gets(causal, "EXPIRE session 1", "1")
+		s.Sleep(2 * time.Second)
+		s.visit(ap).gets(causal, "HINCRBY session views 1", "1")
+		heal()
+		s.Sleep(20 * time.Second)
+		near.gets(strong, "EXISTS session", "0")
+	})
+}
