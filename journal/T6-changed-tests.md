@@ -144,3 +144,44 @@ The reading agrees with the earlier verdicts on these. Those marked † have cha
 | `test/interop` | `cluster_clients_test.go`, `expiry_test.go`† |
 | `test/outages` | `bad_day_tally_test.go`†, `bad_day_test.go`†, `blast_test.go`, `stage_test.go` |
 | `test/porting` | `lines_test.go`†, `redis_test.go`, `resume_test.go`, `support_test.go`† |
+
+## From 8f851a16 to b58e0bf0
+
+Another independent reading judged these changes, and the third reading's own mends, by reading only. It ran and mended nothing.
+
+### Weaker at b58e0bf0
+
+| file | how it is weaker | proposed mend |
+| --- | --- | --- |
+| `evaluate/redo_test.go` | It judged `MayRedo` exactly on 3,000 histories. That rule was wrong ([F10e](F10e-redo-deleted-without-its-cause.md)), but only 15 pairs of writes and a floor of 500 changed keys replace it. A wrong verdict on a longer history can pass. | Judge each history by the new rule. |
+| `interop/libraries.js` | It adds a race, in which the test itself unlinks the first key of each read. So a `clear` that skips that key passes. | Also clear with no race. |
+| `sim/strikes_test.go` | `TestAStrikeReachesAMachineThatStartsAfterIt` is rightly expected to fail, as [P38](P38-strike-missed-a-starting-node.md) is open again. But it also has seed 1 for 2, a read for a write, no wait of 30 s, and one restart for seven. | Keep the old scene too. |
+
+### Looser, for a reason
+
+| file | verdict |
+| --- | --- |
+| `sim/redo_test.go` | Given-up removals and nearer deadlines must now stay aside (F10e), which F10 lists. It is still exact. The lost strong write is now a `PERSIST`, as the new rule would hide `redo-published` behind an `HDEL`. |
+| `backup/clocks_test.go` | One of six upper bounds grew from 2,700 to 6,300 s, a [recorded cost](F4b-backup-by-slow-clocks.md) of a fix. The lower bounds stand, and two restores must now warn. |
+| `command/parse_test.go` | `FuzzParse` refused valid commands. Three ranges may now be reversed. Operations that it does not list take their count of arguments from the product's table, so it cannot find a mistake there. |
+| `mutants/table.go` | `strike-untold`, `strike-revived` and the latter's test went with their code. A new script demands that an old strike lose no write of a region that returned. |
+
+### As strict, or stricter
+
+| files | verdict |
+| --- | --- |
+| `tidemark/version_test.go` | Only the summary of version 4 changed, which is unreleased. |
+| `command/follow_cursor_test.go`, `outages/refill_test.go` | They follow or move code, with the same bounds and load. |
+| `porting/resume_test.go` | The same demand must now outlast an import of another prefix. |
+| `client/middleware_test.go`, `evaluate/follow_loss_test.go`, `regional/image_test.go`, `sim/next_life_test.go`, `sim/time_test.go`, `admin/waits_test.go`, `importer/importer_test.go`, `porting/clock_test.go` | They only add tests. |
+
+### The mends of 6b952908
+
+None weakens anything.
+
+| files | verdict |
+| --- | --- |
+| `evaluate/removal_test.go`, `regional/spans_test.go`, `bench/bench_test.go`, `sim/time_test.go`, `porting/source_test.go`, `promises/check_test.go` | Stricter, and every earlier case stays. |
+| `sim/spans_test.go` | Stricter. The test is back, though its mutant is not. |
+| `sim/storm_test.go` | Stricter for elements. The excuse for a missed deletion after a redo was not narrowed. |
+| `promises/service.go` | Stricter. Its README's "at most 5%" is not exact: stalls can excuse one miss among fewer than 20, and in a cut four, or 10%. |
