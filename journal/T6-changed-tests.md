@@ -157,6 +157,8 @@ Another independent reading judged these changes, and the third reading's own me
 | `interop/libraries.js` | It adds a race, in which the test itself unlinks the first key of each read. So a `clear` that skips that key passes. | Also clear with no race. |
 | `sim/strikes_test.go` | `TestAStrikeReachesAMachineThatStartsAfterIt` is rightly expected to fail, as [P38](P38-strike-missed-a-starting-node.md) is open again. But it also has seed 1 for 2, a read for a write, no wait of 30 s, and one restart for seven. | Keep the old scene too. |
 
+The last two were then mended as proposed. The first now demands of every history that its redo removes and overwrites nothing, but still not that each possible redo is made.
+
 ### Looser, for a reason
 
 | file | verdict |

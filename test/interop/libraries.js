@@ -75,6 +75,9 @@ cache.store.mget = async (names) => {
 await cache.clear();
 cache.store.mget = readValues;
 assert.equal(await listed(), 0);
+for (const key of keys) await cache.set(key, "again");
+await cache.clear();
+assert.equal(await listed(), 0);
 assert.equal(await cache.get("kept"), undefined);
 assert.deepEqual(errors, []);
 

@@ -91,6 +91,11 @@ func TestARedoneKeyReadsAsItsLostCopyWould(t *testing.T) {
 		if !k.redo(t) {
 			continue
 		}
+		for _, part := range twin.kept.Beyond(newRecord()) {
+			if now := k.kept.Cell(part.Name); part.Cell.Live() && (!now.Live() || now.Stamp() != part.Cell.Stamp()) {
+				t.Fatalf("seed %d: the redo removed or overwrote %q, after %q", seed, part.Name, k.lines)
+			}
+		}
 		if describe(t, k.kept) != describe(t, twin.kept) {
 			changed++
 		}

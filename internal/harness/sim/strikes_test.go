@@ -29,6 +29,28 @@ func TestAStrikeReachesAMachineThatStartsAfterIt(t *testing.T) {
 	})
 }
 
+func TestAStrikeOutlastsTheRestartOfEveryNodeThatWasTold(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "P38", `INCR n gave "NOQUORUM"`)
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		stayer, late, dead := s.cast(eu)
+		s.visitAt(stayer).gets(causal, "INCR n", "1")
+		s.cutPower(late, dead)
+		s.Sleep(7 * time.Second)
+		s.strike(dead)
+		s.Sleep(30 * time.Second)
+		for _, machine := range s.except([]*world.Machine{late, dead}) { // so that no process which was told is left
+			restart(machine)
+			s.Sleep(2 * time.Second)
+		}
+		late.Start()
+		s.Sleep(15 * time.Second)
+		s.visitAt(stayer).gets(causal, "INCR n", "2")
+		dead.Start()
+	})
+}
+
 // The other regions never hear of ap's return, and so keep their strikes.
 func TestAStrikeGivesUpNoWriteOfARegionThatReturnedBehindACut(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
