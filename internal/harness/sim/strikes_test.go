@@ -144,3 +144,32 @@ func TestAStrikeGivesUpNoWriteOfAPairThatReturnedBehindACut(t *testing.T) {
 		struck.Start()
 	})
 }
+
+// eu has the only copy of the end of ap's stream, as well as of its own.
+func TestAStruckRegionBringsBackNoStrongWriteWithoutTheOneBefore(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K89", `HKEYS order gave "[shipped]"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(us)...)
+		s.Sleep(4 * time.Second)
+		payer := s.visit(eu)
+		payer.gets(strong, "HSET order paid 1", "1")
+		shipper := payer.handTo(ap)
+		shipper.gets(strong, "HSET order shipped 1", "1")
+		shipper.handTo(eu).gets(causal, "HLEN order", "2")
+		s.Sleep(time.Second)
+		s.cutPower(s.except(s.in(us))...)
+		s.restartOn(ap, emptyDisks)
+		heal()
+		s.Sleep(7 * time.Second)
+		for _, machine := range s.in(eu) {
+			s.strikePoweredOff(machine)
+		}
+		s.Sleep(8 * time.Second)
+		startAll(s.in(eu))
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(5 * time.Second)
+		s.visit(us).gets(strong, "HKEYS order", "[]", "[paid]", "[paid shipped]")
+	})
+}
