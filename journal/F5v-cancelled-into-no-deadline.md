@@ -6,6 +6,19 @@
 
 **Cause.** The later deadline replaced the longer one, and the write then cancelled it, as it must.
 
-**Not tried.** The write's [binding](F5-lives-of-a-key.md) has the longer deadline. Whoever clears the cancelled one could put that back.
+**Tried, and undone.** The write's [binding](F5-lives-of-a-key.md) has the longer deadline, so whoever cleared the cancelled one put that back.
+The session then expired, but the change loses writes:
+
+- Let `us` set 30 s, then `PERSIST`, then set 1 s. `ap` has only the first, and `eu` the first two. Both write after that second. A log that has
+  all but `eu`'s write cannot tell this from the history above, since only the latest deadline is kept. It puts back the 30 s, which then take
+  a write that `eu` made to a key with no lifetime (`TestACancelledDeadlineDoesNotBringBackOneThatWasRemoved`).
+- In 98 of 100,000 seeds of the property test, copies disagreed. In the one that was read, every region showed the key with no lifetime,
+  and it vanished when its keeper put back a deadline that had passed.
+
+**Not built.** Only the keeper knows of every write that outlived the deadline. But any write that comes before it must choose without knowing,
+so a key in use would still last for ever. To work the deadline out in each merge would make copies differ, since a span may skip a binding.
+
+**Why it stays.** The result follows from two documented rules: the later deadline wins, and a write after it cancels it. Programs may rely on
+those, and a key that lasts too long is a smaller harm than a lost write.
 
 **Test.** `TestAKeyThatBothSidesOfACutLeftToExpireDoes` is expected to fail.

@@ -127,7 +127,7 @@ func (w *Writer) BeforeWrite(record *table.Record, c *command.Command, now Momen
 	case fills && heldType(record) == keytype.None:
 		return startAgain(record, now), 0
 	case deadline.Over() || fills:
-		return []cell.Part{{Cell: record.Cell("").AfterCancelling()}}, 0
+		return advance(record, cell.Cleared), 0
 	}
 	return nil, 0
 }
@@ -209,7 +209,7 @@ func Reclaim(record *table.Record) []cell.Part {
 	case record.Gone():
 		return retractAll(record, cell.Cleared)
 	case record.Deadline().Over():
-		return []cell.Part{{Cell: record.Cell("").AfterCancelling()}}
+		return advance(record, cell.Cleared)
 	}
 	return Sweep(record, hlc.Never)
 }

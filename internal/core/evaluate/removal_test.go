@@ -116,14 +116,19 @@ type keyPlay struct {
 	broken map[string]string
 }
 
-func playKey(t *testing.T, seed uint64, in version.Number, extendsLate bool) (broken map[string]string) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	p := &keyPlay{T: t, kind: keyKinds[seed%uint64(len(keyKinds))], writer: evaluate.Writer{Version: in}, broken: map[string]string{}}
+func newKeyPlay(t *testing.T, kind keyKind, in version.Number) *keyPlay {
+	p := &keyPlay{T: t, kind: kind, writer: evaluate.Writer{Version: in}, broken: map[string]string{}}
 	for origin := range p.copies {
 		keys := table.Open(disk.Space{Reader: memory.New(), Prefix: []byte("t")}, table.NewCache(0, table.Secrets{}, nil))
 		keys.FollowRulesOf(&in)
 		p.copies[origin] = keys.Record([]byte("k"))
 	}
+	return p
+}
+
+func playKey(t *testing.T, seed uint64, in version.Number, extendsLate bool) (broken map[string]string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	p := newKeyPlay(t, keyKinds[seed%uint64(len(keyKinds))], in)
 	lifetimes, chatty := 1+random.IntN(2)*random.IntN(4), random.Float64()/2
 	for range 4 + random.IntN(16) {
 		origin := cell.Origin(random.IntN(len(p.copies)))

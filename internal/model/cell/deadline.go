@@ -59,7 +59,7 @@ func (d Deadline) compareWrite(stamp hlc.Timestamp, origin Origin) int {
 
 // Later returns whichever of two deadlines wins.
 func (d Deadline) Later(other Deadline) Deadline {
-	if cmp.Or(d.compareWrite(other.stamp, other.origin), cmp.Compare(rank[d.Phase]/5, rank[other.Phase]/5), cmp.Compare(d.At, other.At), cmp.Compare(rank[d.Phase], rank[other.Phase])) < 0 {
+	if cmp.Or(d.compareWrite(other.stamp, other.origin), cmp.Compare(rank[d.Phase], rank[other.Phase])) < 0 {
 		return other
 	}
 	return d

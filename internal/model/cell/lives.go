@@ -236,22 +236,3 @@ func decodeLives(r *wire.Reader) *lives {
 	}
 	return l
 }
-
-// AfterCancelling returns the write that ends a cancelled deadline. It puts back the latest one that the writes
-// which outlived it were bound to, if all were bound.
-func (c Cell) AfterCancelling() Cell {
-	var until hlc.Timestamp
-	for _, held := range c.lives.orZero().bindings {
-		if held.stamp > c.deadline.At {
-			if held.until == 0 {
-				return c.deadline.Advanced(Cleared)
-			}
-			until = max(until, held.until)
-		}
-	}
-	if c.deadline.Phase != Cancelled || until <= c.deadline.At {
-		return c.deadline.Advanced(Cleared)
-	}
-	c.deadline.At = until
-	return c.deadline.Advanced(Running)
-}
