@@ -11,19 +11,27 @@ ahead of a reader who never got there.
 does. So an entry is put off ever more rarely, and a reader of any speed reaches it. Replicas already compact at different times,
 and the rows keep their form, so this needs no version.
 
-A slow reader must still pass the other keys that changed first. Of 10,000 keys that all keep changing, one who takes 100 a second
-can get each only about every 100 s, if it is to get them all. So the script that first showed the bug, which allows 60 s, still
-fails. With 2,000 keys and a reader of 60 a second, the longest wait in 150 s was 47 s, over 2,674 other keys. On 288c6e3 it was 109 s, over 6,294.
+That did not pass the script that first showed the bug, which allows 60 s: a reader of 100 keys a second needs 100 s for one period of 10,000 keys.
+Two more rules followed.
 
-**Considered.** With periods of one length, or a bound on the entries between two of one key, the log would grow with the writes of a whole
-day and not with the keys. A listing for a reader who stays behind would walk the whole table.
+- **The busiest keys are spared** (`changelog/busy.go`). Whenever a stretch is thinned, in memory or on disk, its 32 most frequent keys keep a change in every 512 entries.
+  A change goes only if its neighbours are that close, so thinning again widens no gap.
+- **A period in which a reader is behind is not merged with the next** (`changelog/readers.go`). Each merge had put off the rest of its keys until the reader had had the others again.
+  A leader remembers 16 such periods, in memory. Forgetting one only brings back the longer wait.
 
-To pass that script, a feed would have to favour one key over 10,000 that each change every 3 s, and all of those would then wait longer. Keeping one in sixteen of
-all superseded changes should do that (it was not built), but a key with 5,000 writes a second would then cost every reader who is behind 300 entries a second.
-What could still be gained is a constant: a reader may get every other key several times before the busy one, where once would do.
-`TestASlowReaderGetsABusyKeyBeforeItGetsAllOthersTwice` shows that, and is marked as known to fail.
+Both only keep entries that were dropped before, so neither can lose a change. The script's longest wait is now 8 s, over 760 other keys.
+The changes since the last thinning in memory have none spared, so a reader who is among those can wait for the next checkpoint.
 
-**Cost.** A key that changes all day keeps about 16 entries on disk, where it had one or two. A compaction's memory is at most about 30 MB,
-where it was 20. Nothing on a write's path changes.
+| option | verdict |
+| --- | --- |
+| Periods of one length, or a bound on the entries between two of every key | The log would grow with a day's writes, and not with the keys |
+| A listing for a reader who stays behind | It walks the whole table |
+| Keep one in sixteen superseded changes | A key with 5,000 writes a second would cost every reader who is behind 300 entries a second |
+| Add the latest change to each reply that leaves its reader behind | It stores nothing, but gives no bound, and repeats one key once writes stop |
 
-**Tests.** `TestAReaderWhoNeverCatchesUpStillGetsABusyKey`, and for the cost `TestADayOfChangesTakesAFewDozenEntriesForEachKey`.
+**Cost.** A key that changes all day keeps about 16 entries on disk, where it had one or two, and one more for each period that is being read.
+Spared changes add at most a quarter. A compaction's memory is at most about 30 MB, where it was 20.
+With the feed on, thinning in memory is on a write's path. It now makes four passes over the list where it made one, and also runs at each checkpoint.
+
+**Tests.** `TestAReaderWhoNeverCatchesUpStillGetsABusyKey`, `TestASlowReaderGetsABusyKeyBeforeItGetsAllOthersTwice` and `TestABusyKeyComesAllAlongALogOfManyOthers`, one for each rule.
+For the cost, `TestADayOfChangesTakesAFewDozenEntriesForEachKey` and `TestSparingBusyKeysDropsNoNeededChangeAndAddsAtMostAQuarter`.

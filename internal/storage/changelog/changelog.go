@@ -2,7 +2,7 @@
 //
 // Each change has a position, and positions only grow. A change may be left out once its key has a later one, since a
 // reader who has yet to pass the first will come to the second. That is done in memory between checkpoints, and on
-// disk by a Compactor, within limits (see samePeriod).
+// disk by a Compactor, within limits (see samePeriod, periodRead and spareBusiest).
 // Replicas do both at different times, and so their rows differ. But after any position they all
 // have the same keys, each with the same last position.
 //
@@ -42,6 +42,8 @@ type Log struct {
 	rewrites                   []rewrite // for the next checkpoint
 	rewrittenBytes             int
 	savingRewrites             bool
+
+	periodsRead []periodRead
 }
 
 // Open returns the log stored in space, as of a checkpoint at some position. It reads nothing.
@@ -70,6 +72,7 @@ func (l *Log) Checkpoint(batch *disk.Batch, present, unwanted Position) (saved f
 	l.saveRewrites(batch, unwanted)
 	l.addedBytes += sizeOf(l.recent)
 	l.recent = nil
+	l.unsaved.thin()
 	for after := l.unsavedAfter; after < l.unsaved.last(); {
 		next := l.unsaved.pack(after, rowBytes)
 		batch.Put(rowKey(l.space, next.last), next.packed)
@@ -122,6 +125,7 @@ func (l *Log) FromMemory(after Position, wanted int) Excerpt {
 
 // FromDisk returns the changes after a position that are not InMemory, given a view that has just been taken.
 func (l *Log) FromDisk(after Position, view disk.View) Excerpt {
+	l.noteReader(after)
 	return Excerpt{Through: l.recentAfter, after: after, stored: disk.Space{Reader: view, Prefix: l.space.Prefix}}
 }
 

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/keyed"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
@@ -184,10 +184,13 @@ func (r *rig) busyRound(random *rand.Rand, keys int) {
 
 const slowReadersKeys = 200
 
-func TestAReaderWhoNeverCatchesUpStillGetsABusyKey(t *testing.T) { followSlowly(t, 8*slowReadersKeys) }
+// This holds even at a replica that knows of no reader, as after each failover.
+func TestAReaderWhoNeverCatchesUpStillGetsABusyKey(t *testing.T) {
+	followSlowly(t, 8*slowReadersKeys, func(r *rig) { r.periodsRead = nil })
+}
 
 // followSlowly fails if a reader who is slower than the writers gets too many changes between two of a busy key.
-func followSlowly(t *testing.T, mostBetween int) {
+func followSlowly(t *testing.T, mostBetween int, afterPage func(*rig)) {
 	const keys = slowReadersKeys
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -199,6 +202,7 @@ func followSlowly(t *testing.T, mostBetween int) {
 			r.busyRound(random, keys)
 			had := map[string]Position{}
 			reader = r.page(t, reader, perRound, had)
+			afterPage(r)
 			if between += perRound; had["busy"] != 0 {
 				between = 0
 			}
@@ -211,8 +215,63 @@ func followSlowly(t *testing.T, mostBetween int) {
 
 // A feed that gave the keys in turn would bring the busy one after each of the others had come once.
 func TestASlowReaderGetsABusyKeyBeforeItGetsAllOthersTwice(t *testing.T) {
-	known.Bug(t, "F11", "since the busy one")
-	followSlowly(t, 2*slowReadersKeys)
+	followSlowly(t, 2*slowReadersKeys, func(*rig) {})
+}
+
+// The reader may be anywhere, so the whole log is checked at each checkpoint, as it is compacted again and again.
+func TestABusyKeyComesAllAlongALogOfManyOthers(t *testing.T) {
+	const keys = 5000
+	for seed := range uint64(2) {
+		random, r := rand.New(rand.NewPCG(seed, 3)), newRig()
+		for round := range 40 {
+			for index := range 3 * keys {
+				if r.change(fmt.Sprint("key", random.IntN(keys))); index%50 == 0 {
+					r.change("busy")
+					r.compactor.Tend(r.Log, r.store, (3+random.IntN(3))*rowBytes, 0)
+					r.sync()
+				}
+			}
+			r.save()
+			entries, gap := r.longestGap("busy")
+			if gap > 2*mostPutOff || entries > 16*keys {
+				t.Fatalf("seed %d, round %d: %d of %d entries lie between two of the busy key's", seed, round, gap, entries)
+			}
+			r.present += Position(10 * time.Second)
+		}
+	}
+}
+
+func (r *rig) longestGap(key string) (entries, longest int) {
+	gap := 0
+	count := func(_ Position, name []byte) bool {
+		entries++
+		if gap++; string(name) == key {
+			gap = 0
+		}
+		longest = max(longest, gap)
+		return true
+	}
+	for changes := r.FromDisk(0, r.store.Freeze()); ; changes = r.FromMemory(changes.Through, rowBytes) {
+		if changes.Read(count); changes.Through == r.present {
+			return entries, longest
+		}
+	}
+}
+
+func TestSparingBusyKeysDropsNoNeededChangeAndAddsAtMostAQuarter(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		zipf := rand.NewZipf(random, 1.01+random.Float64(), float64(1+random.IntN(100)), 1<<random.IntN(14))
+		var u unsaved
+		for at := range Position(random.IntN(10_000)) {
+			u.add(at+1, fmt.Append(nil, zipf.Uint64()))
+		}
+		u.thin()
+		all := len(u.changes)
+		if needed := len(slices.DeleteFunc(u.changes, u.hasLater)); needed != len(u.keys) || all > needed+needed/4 {
+			t.Fatalf("seed %d: %d keys have %d entries, of which %d are their last", seed, len(u.keys), all, needed)
+		}
+	}
 }
 
 func TestADayOfChangesTakesAFewDozenEntriesForEachKey(t *testing.T) {

@@ -35,10 +35,11 @@ type pass struct {
 	// reading means that a step is under way in the background, and owns the fields below.
 	reading bool
 
-	seen      map[keyed.Digest]Position // of each key, the earliest change that has been kept
-	before    Position                  // the rows that end before this have yet to be read
-	newest    Position
-	keptBytes int
+	seen        map[keyed.Digest]Position // of each key, the earliest change that has been kept
+	before      Position                  // the rows that end before this have yet to be read
+	newest      Position
+	keptBytes   int
+	readersEnds []Position
 }
 
 // rewrite replaces the rows that end from first up to, but not at, before.
@@ -81,7 +82,7 @@ func (c *Compactor) startStep(store disk.Store, stepBytes int) {
 	p := c.pass
 	var made rewrite
 	var changed bool
-	p.reading = true
+	p.reading, p.readersEnds = true, p.log.readersEnds()
 	disk.ScanLater(store, func() { made, changed = p.step(stepBytes) }, func() {
 		p.reading = false
 		if changed && c.pass == p { // or another pass may have read the same rows
@@ -94,22 +95,33 @@ func (c *Compactor) startStep(store disk.Store, stepBytes int) {
 // step reads only the store, so it may run in the background. Changed means that it dropped something.
 func (p *pass) step(stepBytes int) (made rewrite, changed bool) {
 	made.before = p.before
-	changes := p.readBack(stepBytes)
+	stored := p.readBack(stepBytes)
 	made.first = p.before
-	kept := changes[:0]
-	for _, c := range changes {
-		if p.keeps(c) {
-			kept = append(kept, c)
-		}
-	}
-	for _, c := range slices.Backward(kept) {
+	kept, names := p.thin(stored)
+	for _, c := range kept {
 		if len(made.rows) == 0 || len(made.rows[len(made.rows)-1].packed) >= rowBytes {
 			made.rows = append(made.rows, row{})
 		}
-		made.rows[len(made.rows)-1].add(c.at, c.key)
+		made.rows[len(made.rows)-1].add(c.at, names[c.key])
 	}
 	p.keptBytes += sizeOf(made.rows)
-	return made, len(kept) < len(changes)
+	return made, len(kept) < len(stored)
+}
+
+// thin takes changes from the newest back, and returns those that stay, in order, with the names of their keys.
+func (p *pass) thin(stored []storedChange) (kept []change, names [][]byte) {
+	changes, numbers := make([]change, 0, len(stored)), map[keyed.Digest]int32{}
+	for _, c := range stored {
+		digest := p.log.hashKey.Digest(c.key)
+		number, met := numbers[digest]
+		if !met {
+			number = int32(len(names))
+			numbers[digest], names = number, append(names, c.key)
+		}
+		changes = append(changes, change{at: c.at, key: number, superseded: !p.needs(c.at, digest)})
+	}
+	slices.Reverse(changes)
+	return thin(changes, len(names)), names
 }
 
 type storedChange struct {
@@ -136,15 +148,15 @@ func (p *pass) readBack(stepBytes int) (changes []storedChange) {
 	return changes
 }
 
-// keeps reports whether a change is its key's last in a period, as far as the pass remembers.
-func (p *pass) keeps(c storedChange) bool {
-	digest := p.log.hashKey.Digest(c.key)
-	later, seen := p.seen[digest]
-	if seen && samePeriod(c.at, later, p.newest) {
+// needs reports whether a change is its key's last in a period, as far as the pass remembers.
+func (p *pass) needs(at Position, key keyed.Digest) bool {
+	later, seen := p.seen[key]
+	parts := func(end Position) bool { return at <= end && end < later }
+	if seen && samePeriod(at, later, p.newest) && !slices.ContainsFunc(p.readersEnds, parts) {
 		return false
 	}
 	if seen || len(p.seen) < mostSeen {
-		p.seen[digest] = c.at
+		p.seen[key] = at
 	}
 	return true
 }
@@ -153,9 +165,14 @@ func (p *pass) keeps(c storedChange) bool {
 // reader who never catches up. Periods are aligned, and double in length as their age does. So a change is put off ever
 // more rarely, which lets any reader reach it, and a key's entries grow only with the logarithm of the log's age.
 func samePeriod(earlier, later, newest Position) bool {
-	const leastBits = 34 // about 17 s, since a position counts nanoseconds
-	lengthBits := max(leastBits, bits.Len64(uint64(newest-later)))
+	lengthBits := periodBits(later, newest)
 	return earlier>>lengthBits == later>>lengthBits
+}
+
+// periodBits returns the logarithm of the length of a position's period.
+func periodBits(at, newest Position) int {
+	const leastBits = 34 // about 17 s, since a position counts nanoseconds
+	return max(leastBits, bits.Len64(uint64(newest-at)))
 }
 
 // saveRewrites leaves out the rows that end by unwanted, which may have been deleted since they were read.

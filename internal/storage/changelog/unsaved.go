@@ -23,7 +23,7 @@ type unsaved struct {
 	keys  []changedKey
 	// byHash gives an index in keys. If two have one hash, the first is forgotten here, and may be listed again.
 	byHash map[uint64]int
-	// changes is in order. Up to half are superseded, which means that their keys have later ones.
+	// changes is in order. Up to half have later ones of the same key.
 	changes []change
 }
 
@@ -32,14 +32,7 @@ type changedKey struct {
 	latest     Position
 }
 
-type change struct {
-	at  Position
-	key int
-}
-
 func (u *unsaved) name(key int) []byte { return u.names[u.keys[key].start:u.keys[key].end] }
-
-func (u *unsaved) superseded(c change) bool { return u.keys[c.key].latest != c.at }
 
 func (u *unsaved) size() int { return len(u.names) + len(u.keys)*keyOverheadBytes }
 
@@ -54,10 +47,20 @@ func (u *unsaved) last() Position {
 func (u *unsaved) add(at Position, name []byte) {
 	key := u.keyNamed(name)
 	u.keys[key].latest = at
-	u.changes = append(u.changes, change{at, key})
+	u.changes = append(u.changes, change{at: at, key: int32(key)})
 	if len(u.changes) > 2*len(u.keys)+spareChanges {
-		u.changes = slices.DeleteFunc(u.changes, u.superseded)
+		u.thin()
 	}
+}
+
+func (u *unsaved) hasLater(c change) bool { return u.keys[c.key].latest != c.at }
+
+// thin drops the changes for which later ones may stand.
+func (u *unsaved) thin() {
+	for index, c := range u.changes {
+		u.changes[index].superseded = u.hasLater(c)
+	}
+	u.changes = thin(u.changes, len(u.keys))
 }
 
 func (u *unsaved) keyNamed(name []byte) int {
@@ -75,7 +78,7 @@ func (u *unsaved) keyNamed(name []byte) int {
 	return len(u.keys) - 1
 }
 
-// pack returns a row of the first changes after a position that are not superseded, up to so many.
+// pack returns a row of the first changes after a position that are spared or not superseded, up to so many.
 // It is the zero row if there are none.
 func (u *unsaved) pack(after Position, most int) (packed row) {
 	first, _ := slices.BinarySearchFunc(u.changes, after+1, func(c change, at Position) int {
@@ -85,8 +88,8 @@ func (u *unsaved) pack(after Position, most int) (packed row) {
 		if most == 0 || len(packed.packed) >= rowBytes {
 			break
 		}
-		if !u.superseded(c) {
-			packed.add(c.at, u.name(c.key))
+		if c.spared || !u.hasLater(c) {
+			packed.add(c.at, u.name(int(c.key)))
 			most--
 		}
 	}
