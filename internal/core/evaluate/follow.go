@@ -90,11 +90,14 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Hi
 	s := newScan(record, cursor)
 	entries, stoppedAt := s.newEntries(record, c.Number)
 	var seen hlc.Vector
+	var givenThrough uint64
 	if *s.trails != (table.Trails{}) {
 		seen = record.Vector()
-		s.advance(stoppedAt, history, seen)
+		if s.advance(stoppedAt, history, seen); stoppedAt > s.restored.Last {
+			givenThrough = stoppedAt
+		}
 	}
-	history.noteIn(&s.cursor, seen)
+	history.noteIn(&s.cursor, seen, givenThrough)
 	reply := resp.AppendBulk(resp.AppendArray(buffer, 2), s.cursor.AppendText(make([]byte, 0, 64), c.Key))
 	return appendEntries(reply, entries)
 }

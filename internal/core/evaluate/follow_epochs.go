@@ -5,6 +5,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // A cursor's positions rest on every write to its key that its copies had: the entries, the publications that brought
@@ -90,18 +91,39 @@ func (h *History) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
 }
 
 // noteIn records that a cursor which has been placed now rests on the writes in a vector too.
-func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector) {
+// It has been given every entry that the copy has up to a position.
+func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThrough uint64) {
 	cursor.Strays = byte(h.Strays)
 	before := cursor.Reach
 	for region := range before {
 		cursor.RaiseReach(region, seen[region])
 	}
-	cursor.FitText()
+	if !cursor.Fits() {
+		h.gather(cursor, givenThrough)
+		cursor.FitText()
+	}
 	for region, reach := range cursor.Reach {
 		ages := len(h.Streams[region].Epochs) > recentEpochs && cursor.Epochs[region] != command.EpochTag{}
 		if _, known := h.find(cursor, region); known && (reach > before[region] || ages) {
 			h.tag(cursor, region)
 		}
+	}
+}
+
+// gather raises a cursor's times towards each other, if its text can then hold them. None is raised beyond what the copy
+// shows of its stream, so no entry is passed, and only a recovery that loses part of a log can end an epoch short of it.
+// Rounding is worse, since it can take a reach into the future.
+func (h *History) gather(cursor *command.FollowCursor, givenThrough uint64) {
+	gathered, latest := *cursor, cursor.Reach.Latest()
+	for region, reach := range cursor.Reach {
+		if _, known := h.find(cursor, region); known && reach > 0 {
+			shown, position := min(latest, h.Streams[region].Shown), &gathered.Positions[region]
+			*position = max(*position, min(givenThrough, uint64(shown)*table.Origins))
+			gathered.RaiseReach(region, shown)
+		}
+	}
+	if gathered.Fits() {
+		*cursor = gathered
 	}
 }
 

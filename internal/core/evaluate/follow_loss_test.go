@@ -230,6 +230,53 @@ func TestAPagingFollowerRepeatsNothingAfterARecoveryThatLosesNothing(t *testing.
 	}
 }
 
+// addOverYears ends with every stream shown nearly up to the present, as when all regions are in touch.
+func (k *thread) addOverYears(random *rand.Rand) {
+	for range 12 {
+		k.clock += hlc.Timestamp(random.Int64N(1 << 46))
+		if origin := random.IntN(hlc.Regions + 1); origin < hlc.Regions {
+			k.add(origin)
+		} else {
+			agreed := k.entry(cell.Strong)
+			k.show(0, k.clock, agreed)
+		}
+	}
+	for region := range k.history.Streams {
+		stream := &k.history.Streams[region]
+		stream.Shown = max(stream.Shown, k.clock-hlc.Timestamp(random.IntN(1e6)))
+	}
+}
+
+func TestAFollowerThatPagesYearsBehindRepeatsNothingAfterARecovery(t *testing.T) {
+	for seed := range uint64(300) {
+		random, k := rand.New(rand.NewPCG(seed, 1)), newCopy(t, version.Fourth, 1)
+		k.addOverYears(random)
+		k.pageThroughRecoveries(1 + random.IntN(12))
+	}
+}
+
+// One region's entries arrive years late, behind positions that have been raised to fit the text.
+func TestAFollowerThatPagesYearsBehindGetsLateEntries(t *testing.T) {
+	for seed := range uint64(300) {
+		random, k, cursor := rand.New(rand.NewPCG(seed, 2)), newCopy(t, version.Fourth, 1), "0"
+		k.addOverYears(random)
+		k.clock += hlc.Timestamp(random.Int64N(1 << random.IntN(46)))
+		late := k.entry(2)
+		lateAt := k.clock
+		for range 6 {
+			k.clock += hlc.Timestamp(random.Int64N(1 << 46))
+			k.add(random.IntN(2))
+		}
+		got := k.follow(&cursor, fmt.Sprint(" COUNT ", 10+random.IntN(8)))
+		k.show(2, lateAt, late)
+		got = append(got, k.drain(&cursor, 1+random.IntN(3))...)
+		all := idsIn(k.read("XRANGE k - +"))
+		slices.SortFunc(got, func(a, b string) int { return slices.Index(all, a) - slices.Index(all, b) })
+		k.expectAll(got)
+	}
+}
+
+// Two of the regions have been out of touch for as long.
 func TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery(t *testing.T) {
 	known.Bug(t, "F8r", ", want [")
 	const year = 365 * 24 * 60 * 60 * 1e6

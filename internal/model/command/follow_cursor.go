@@ -82,10 +82,13 @@ func (c FollowCursor) roundedReach() hlc.Vector {
 // FitText rounds the reach up if no form of the text can hold it as it is. That is safe, but a reach
 // that then passes the end of its epoch looks like a lost write.
 func (c *FollowCursor) FitText() {
-	if rounded := c.roundedReach(); rounded != c.Reach && c.exactTimes() == nil {
-		c.Reach = rounded
+	if !c.Fits() {
+		c.Reach = c.roundedReach()
 	}
 }
+
+// Fits reports whether some form of the text can hold the reach as it is.
+func (c *FollowCursor) Fits() bool { return c.roundedReach() == c.Reach || c.exactTimes() != nil }
 
 // cursorLayout is a form of the text. Clients keep cursors, so another form needs another first byte.
 type cursorLayout struct {
