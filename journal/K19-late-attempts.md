@@ -1,6 +1,6 @@
 # K19: what was left of attempts that outlast their ids
 
-**Found by** reasoning, in [L4](L4-late-attempt.md) and the pages that follow it. Two of the five ways were then shown in the simulator, and are mended.
+**Found by** reasoning, in [L4](L4-late-attempt.md) and the pages that follow it. Three of the five ways were then shown, and are mended.
 
 **Witnesses that keep restarting.** A member was suspended with its clock, and all its peers restarted every nine seconds. A `DECR` counted twice.
 Each restart forgot the time since the reckonings were saved, which was every ten seconds, while the id went on ageing. Ids age only by entries, so the
@@ -12,10 +12,25 @@ restart about once a second while still committing. It costs one small row a sec
 time pass before its command ran. It now lets time pass only up to the first piece, and the next entry counts the rest. A bound on the whole
 time would have kept the largest commands out of a slow log. `TestARepeatWhosePiecesEachTookLongIsNotApplied`.
 
-**Not mended,** and not reproduced.
+**A socket that nobody reads.** A request had no age until it was read. That was thought to need ten stalls of the whole process in a row. But the clients' loops have threads of their own,
+so one stall of such a loop will do, and the process does not lapse. A test of the reactor showed it: input that had waited out a stall had an age of zero. So had input that waited to be accepted or first served.
 
-| way | why |
+A reactor now notes when it last polled, and polls at least every 5 s. Input that wakes a connection is as old as the poll before, less those 5 s. On Linux a new connection takes its age from the kernel.
+That costs one reading of the clock when a reactor wakes, one system call for each connection, and an idle round every 5 s. After a stall of over a minute, new writes with ids on that loop get `OVERLOADED` once too.
+`TestInputThatWaitsForAStalledReactorCountsAsOld`, `TestInputThatWaitsToBeAcceptedOrServedCountsAsOld`, and `TestAWaitForTheSenderIsNoStall` for the other side.
+
+**A snapshot of memory that is resumed within two minutes** cannot do it. Ids last twenty, so an attempt in it is still recognized.
+
+## Open: a client that is paused as it sends
+
+`TestAnAttemptWhoseClientIsPausedAsItSendsIsNotSent` shows it, and is expected to fail. Neither side can mend it alone.
+
+- A client's last look at the clock and its last system call are two steps, and it can be stopped between them.
+- A node sees a connection that is silent for an hour, and then a write with an id that it does not know. A client that was only idle sends the same bytes at the same times, and must be served.
+
+So the protocol and all three clients would have to change. Neither of these was built.
+
+| addition | cost |
 | --- | --- |
-| A client that stops between its last look at the clock and its send | To a node the request is new. It could tell only if requests carried a time that it had given out, and the protocol has no place for one. |
-| A snapshot of memory that is resumed within two minutes | Ids last twenty, so an attempt in it is still recognized. A resumed snapshot voids the promises for another reason: it brings back a voter. |
-| A process that stalls again and again while one request waits in its socket | Each stall must be under two minutes, or the process lapses. So it takes ten in a row, between which it reads its clock and never that socket. A request has no age until it is read. |
+| Each write carries a time that a node gave out | A new option on every write, and a round trip after each idle spell |
+| A client asks the node to close its connection after some minutes of silence | A new command, and a new login after each idle spell. This is the smaller one |

@@ -49,7 +49,9 @@ func (l Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Connection{Conn: accepted, socket: &portableSocket{Conn: accepted}}, nil
+	c := &Connection{Conn: accepted, socket: &portableSocket{Conn: accepted}}
+	c.WaitedSince(time.Now().Add(-ageOfNew(accepted)))
+	return c, nil
 }
 
 // Beneath returns the Connection that another is, or is built on. It must have come from a Listener.
@@ -124,10 +126,12 @@ func (c *Connection) read(buffer []byte) (int, error) {
 	c.task.slept = false
 	count, err := c.socket.read(buffer)
 	ended := time.Now()
-	if c.task.slept {
-		c.unemptied = inputAge{}
-	}
 	c.input.noteRead(began, ended, count, count < min(len(buffer), mostReadBytes))
+	if c.task.slept {
+		// The reactor alone may have stalled, so that the process has not lapsed, and with this input waiting.
+		stalled := max(0, min(ended.Sub(began), ended.Sub(c.task.quietAt))-c.task.reactor.longestPark)
+		c.unemptied, c.input.queued = inputAge{queued: stalled}, max(c.input.queued, stalled)
+	}
 	c.unemptied.noteRead(ended, ended, count, false)
 	return count, err
 }

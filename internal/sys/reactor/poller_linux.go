@@ -67,16 +67,38 @@ func (p *epoll) adopt(connection net.Conn, reader *task) socket {
 	return s
 }
 
-func duplicate(connection net.Conn) (descriptor int, ok bool) {
+// control reports whether a connection has a descriptor, and a call on that succeeded.
+func control(connection net.Conn, call func(descriptor uintptr) error) bool {
 	system, isSystem := connection.(syscall.Conn)
 	if !isSystem {
-		return 0, false
+		return false
 	}
 	raw, err := system.SyscallConn()
-	if err != nil || raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }) != nil {
-		return 0, false
+	if err != nil || raw.Control(func(descriptor uintptr) { err = call(descriptor) }) != nil {
+		return false
 	}
-	return descriptor, err == nil
+	return err == nil
+}
+
+func duplicate(connection net.Conn) (descriptor int, ok bool) {
+	ok = control(connection, func(original uintptr) (err error) {
+		descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	return descriptor, ok
+}
+
+// ageOfNew returns how long a connection has waited to be accepted, or zero if the system does not say.
+// Until something is sent, the time since the last send counts from the handshake.
+func ageOfNew(connection net.Conn) (age time.Duration) {
+	control(connection, func(descriptor uintptr) error {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			age = time.Duration(info.Last_data_sent) * time.Millisecond
+		}
+		return err
+	})
+	return age
 }
 
 func (p *epoll) forget(descriptor int) {

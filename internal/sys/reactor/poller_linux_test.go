@@ -2,6 +2,7 @@ package reactor
 
 import (
 	"io"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -51,6 +52,89 @@ func TestInputThatWaitsForRoundsCountsAsOld(t *testing.T) {
 	}), io.EOF)
 	if oldest < shares/2*round {
 		t.Errorf("input that waited for %d rounds of %v seems to have waited for %v", shares-1, round, oldest)
+	}
+}
+
+// The rest of the process runs meanwhile, so it does not lapse however long that takes.
+func TestInputThatWaitsForAStalledReactorCountsAsOld(t *testing.T) {
+	const stall = 100 * time.Millisecond
+	r := New()
+	r.longestPark = stall / 10
+	drive(t, r)
+	c, far := connect(t)
+	var ages [2]time.Duration
+	expectEnd(t, serve(r, c, func() (err error) {
+		r.Post(func() {
+			far.Write([]byte("ab"))
+			time.Sleep(stall)
+		})
+		for index := range ages {
+			err = readByte(c)
+			ages[index] = c.Queued()
+		}
+		return err
+	}), nil)
+	if min(ages[0], ages[1]) < stall/2 {
+		t.Errorf("input that waited for %v seems to have waited for %v", stall, ages)
+	}
+}
+
+func TestAWaitForTheSenderIsNoStall(t *testing.T) {
+	r := New()
+	defer r.Close()
+	r.longestPark = time.Millisecond
+	c, far := connect(t)
+	var age time.Duration
+	began, ended := false, false
+	outcome := serve(r, c, func() error {
+		began = true
+		err := readByte(c)
+		age, ended = c.Queued(), true
+		return err
+	})
+	runUntil := func(done func() bool) {
+		for !done() {
+			r.Wait(Forever)
+			r.Run(0)
+		}
+	}
+	runUntil(func() bool { return began })
+	c.input = inputAge{} // without the time that it took to be served
+	quietFrom := time.Now()
+	runUntil(func() bool { return time.Since(quietFrom) > 100*time.Millisecond })
+	quietUntil := r.lastPoll()
+	far.Write([]byte("a"))
+	runUntil(func() bool { return ended })
+	if most := time.Since(quietUntil); age > most {
+		t.Errorf("input from the last %v seems to have waited for %v", most, age)
+	}
+	expectEnd(t, outcome, nil)
+}
+
+func TestInputThatWaitsToBeAcceptedOrServedCountsAsOld(t *testing.T) {
+	const stall = 100 * time.Millisecond
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	far, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	far.Write([]byte("a"))
+	time.Sleep(stall)
+	accepted, err := Listener{listener}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	time.Sleep(stall)
+	c := Beneath(accepted)
+	expectEnd(t, serve(drive(t, New()).Reactor, c, func() error { return readByte(c) }), nil)
+	if age := c.Queued(); age < stall*3/2 {
+		t.Errorf("input that waited twice for %v seems to have waited for %v", stall, age)
 	}
 }
 

@@ -69,7 +69,9 @@ func (s *portableSocket) read(buffer []byte) (int, error) {
 	s.reader.slept = true
 	s.reader.stepAside()
 	defer s.reader.stepBack()
-	return s.Read(buffer)
+	count, err := s.Read(buffer)
+	s.reader.quietAt = time.Now()
+	return count, err
 }
 
 func (s *portableSocket) empty() bool { return false }

@@ -21,9 +21,16 @@ import (
 // Forever is a limit that never passes.
 const Forever = time.Duration(math.MaxInt64)
 
+// longestPark makes a quiet reactor look at its sockets now and then. Nothing else could tell a long sleep from a stall.
+const longestPark = 5 * time.Second
+
 // Reactor has jobs to run. One goroutine calls Wait and Run in turn, and any may Post.
 type Reactor struct {
 	poller poller
+	// Whatever input had come by polledAt, which counts from started, has woken its task.
+	started     time.Time
+	polledAt    atomic.Int64
+	longestPark time.Duration
 
 	mutex   sync.Mutex
 	jobs    []func() // each connection bounds its own
@@ -40,13 +47,15 @@ type Reactor struct {
 // New returns a reactor that uses the best that the system offers.
 func New() *Reactor {
 	if native := newNativePoller(); native != nil {
-		return &Reactor{poller: native, naps: true}
+		return &Reactor{poller: native, started: time.Now(), longestPark: longestPark, naps: true}
 	}
 	return NewPortable()
 }
 
 // NewPortable returns one that leaves all waiting to Go's runtime, and so saves nothing.
-func NewPortable() *Reactor { return &Reactor{poller: make(portablePoller, 1)} }
+func NewPortable() *Reactor {
+	return &Reactor{poller: make(portablePoller, 1), started: time.Now(), longestPark: longestPark}
+}
 
 // Close frees what the reactor holds. Nothing may be waiting, and connections are their owners' to close.
 func (r *Reactor) Close() { r.poller.close() }
@@ -74,10 +83,10 @@ func (r *Reactor) Wait(limit time.Duration) {
 	if pause = min(pause, limit); pause > 0 && !hurried {
 		r.poller.nap(pause)
 	}
-	if r.poller.poll(); !napping && limit > 0 && r.mayPark() {
-		r.poller.park(limit)
+	if r.poll(now); !napping && limit > 0 && r.mayPark() {
+		r.poller.park(min(limit, r.longestPark))
 		r.unpark()
-		r.poller.poll()
+		r.poll(time.Now())
 		r.yieldedAt = now
 	}
 	// Go takes a goroutine that runs for 10 ms for a hog, and watches closely for a while, at some cost.
@@ -86,6 +95,14 @@ func (r *Reactor) Wait(limit time.Duration) {
 		runtime.Gosched()
 	}
 }
+
+// poll takes a time that has already come.
+func (r *Reactor) poll(now time.Time) {
+	r.poller.poll()
+	r.polledAt.Store(int64(now.Sub(r.started)))
+}
+
+func (r *Reactor) lastPoll() time.Time { return r.started.Add(time.Duration(r.polledAt.Load())) }
 
 func (r *Reactor) mayPark() bool {
 	r.mutex.Lock()

@@ -29,6 +29,8 @@ type task struct {
 	resumedAt time.Time
 	// slept means that its latest read may have waited for input, and not only for its turn.
 	slept bool
+	// quietAt is a time by which no input had come to end its latest sleep. Whoever wakes it sets this.
+	quietAt time.Time
 }
 
 // The states of a task.
@@ -80,6 +82,7 @@ func (t *task) drive() {
 // wake ends the task's sleep, or its next one. Any goroutine may call it.
 func (t *task) wake() {
 	if t.state.Swap(woken) == asleep {
+		t.quietAt = t.reactor.lastPoll()
 		t.reactor.Post(t.resume)
 	}
 }
