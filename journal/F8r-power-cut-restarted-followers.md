@@ -26,7 +26,7 @@ A higher reach can only start a cursor again, and a position passes only times a
 - The cursor was not used during 17 recoveries of one region.
 - By reading: the recovery met a copy of a table that was ahead of its stream, and so claimed strays.
 
-No rule for a cursor of 64 characters ends the first two, short of a gap.
+While a cursor has 64 characters and no node keeps anything for it, the first two can be ended only by risking a gap.
 
 - Late entries make all four positions independent, and absent regions all three reaches. Seven times within ten years take 338 of the 384 bits, and the three epochs' tags have 72.
   So two reaches must share a text. Let an epoch end between them: the higher must start again, or it may skip an entry whose removal was lost, and the lower cannot be told from it.

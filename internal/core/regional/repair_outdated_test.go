@@ -3,11 +3,22 @@ package regional
 import (
 	"testing"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
-// The source has the first of two deletions. A count that went on from that one would meet the second in eu.
 func TestACopyBringsBackNoTallyThatWasCollected(t *testing.T) {
+	countAfterOutdatedCopy(t, version.Newest)
+}
+
+func TestAnUpgradeMendsACountThatAnEarlierVersionsCopyMadeWrong(t *testing.T) {
+	known.Bug(t, "K23", `counts "-4"`)
+	countAfterOutdatedCopy(t, version.Purges)
+}
+
+// The source has the first of two deletions. A count that went on from that one would meet the second in eu.
+func countAfterOutdatedCopy(t *testing.T, copiedIn version.Number) {
 	source, witness, receiver := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
 	receiver.do(t, "INCR", "count")
 	receiver.do(t, "DEL", "count")
@@ -18,8 +29,10 @@ func TestACopyBringsBackNoTallyThatWasCollected(t *testing.T) {
 	receiver.streams.queues[ap].Trim(receiver.clock) // so that it merges
 	receiver.data.collect(hlc.Max, receiver.clock, 0)
 
+	receiver.UseVersion(copiedIn)
 	receiver.copyFrom(t, source)
 	receiver.do(t, "INCR", "count")
+	receiver.UseVersion(version.Newest)
 	witness.hear(receiver)
 	for _, m := range []*Machine{witness, receiver} {
 		if count := m.Record([]byte("count")).Cell("").Value(); string(count) != "1" {
