@@ -16,6 +16,7 @@ time would have kept the largest commands out of a slow log. `TestARepeatWhosePi
 so one stall of such a loop will do, and the process does not lapse. A test of the reactor showed it: input that had waited out a stall had an age of zero. So had input that waited to be accepted or first served.
 
 A reactor now notes when it last polled, and polls at least every 5 s. Input that wakes a connection is as old as the poll before, less those 5 s. On Linux a new connection takes its age from the kernel.
+That also covers a listener that fails, so the mutant `late-in-queue` takes the place of `late-accept`, whose mechanism now matters only on other systems.
 That costs one reading of the clock when a reactor wakes, one system call for each connection, and an idle round every 5 s. After a stall of over a minute, new writes with ids on that loop get `OVERLOADED` once too.
 `TestInputThatWaitsForAStalledReactorCountsAsOld`, `TestInputThatWaitsToBeAcceptedOrServedCountsAsOld`, and `TestAWaitForTheSenderIsNoStall` for the other side.
 

@@ -140,7 +140,11 @@ func (c *Connection) read(buffer []byte) (int, error) {
 func (c *Connection) Queued() time.Duration { return max(c.input.queued, c.unemptied.queued) }
 
 // WaitedSince says that input may have been in the socket from before it was accepted. Call it before Serve.
-func (c *Connection) WaitedSince(since time.Time) { c.input.readAt = since }
+func (c *Connection) WaitedSince(since time.Time) {
+	if c.input.readAt.IsZero() || since.Before(c.input.readAt) {
+		c.input.readAt = since
+	}
+}
 
 // Write keeps what the system has no room for, and sends it in the background.
 // The writer must then Drain before it writes much more.
