@@ -18,7 +18,20 @@ Another shard may have all of its backlog still to *reveal*, and a write with su
 **Tried.** A copy was the one kind of catching up that never gave way to clients, so we had it rest after each command, for up to three times as long as that took.
 That is the run with the three failures. A slower copy leaves more to reveal, so it was not kept.
 
-**Not built.** Revealing before the leap gives out tokens that neither of the copied shard's tables can answer. Two ways are left, and both change what a log's entry does.
-A write could reveal only its own key's hidden writes, as a read needs only those. Or each backlog could come as a span that ends at the leap, which shows at once.
+| option | verdict |
+| --- | --- |
+| Reveal before the leap | That gives out tokens which neither of the copied shard's tables can answer. |
+| Have a write reveal only its own key's hidden writes | It needs an index of the whole backlog, and changes what a log's entry does. |
+| Send each long backlog as a [span](spans.md) that ends at the leap | Built. A span shows at once, and only what leaders choose to send has changed. |
 
-**Test.** `TestAClientThatStaysIsServedWhileALeapIsRevealed` (build tag `outages`) is expected to fail. The simulator cannot show it, since revealing takes no time there.
+**Fix.** Spans had been of no use beside a copy. A backlog of few, wide writes raised no target. A longer one raised it at the heal, short of the copy's past, where the frontier
+could not stop, and batches then overtook the spans. Now a region that copies a table raises the target to that copy's past (`aimPastCopies`). A sender whose spans have arrived rests
+its batches for as long as the region gets nearer to its leap (`restsForCopy`). If it gets no nearer for five seconds they go on, so batches alone still end every leap.
+
+**Cost.** Each origin merges its long backlogs once more for a copy, and the region folds them. A shard that must copy a table later waits for its own fold.
+
+**What is left.** Where no span can go, the backlog is still revealed after the leap, and tokens wait for that. That is so before version 4, while the third region is away,
+on a disk that is short of room, and in a stream that has had a recovery. It is reasoned, and was not run.
+
+**Tests.** `TestAClientThatStaysIsServedWhileALeapIsRevealed` (build tag `outages`) now passes. Revealing takes no time in the simulator, so `TestALongBacklogBesideACopyShowsAtOnce`
+counts what is hidden: all 300 writes without the fix. `TestTheLeapAfterACopyOutlastsFaultsWhileItsSpansWait` restarts and cuts regions while the batches rest.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/client"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -40,7 +39,6 @@ func (s *stage) tagOf(shard topology.ShardID) string {
 // One shard's backlog is dropped, so ap copies it, and its frontier must then leap. Another's is kept, and has two million
 // cells to reveal after that leap. A client that has read the first carries a token which is ahead of the second.
 func TestAClientThatStaysIsServedWhileALeapIsRevealed(t *testing.T) {
-	known.Bug(t, "K41", "a client that stayed was refused")
 	const writers, writesEach, fieldsEach = 20, 500, 200
 	places <- struct{}{}
 	t.Cleanup(func() { <-places })

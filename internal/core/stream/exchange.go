@@ -254,6 +254,7 @@ func (e *Exchange) ships(region hlc.Region) bool {
 func (e *Exchange) tickSpans() {
 	if e.usesSpans() {
 		e.aim()
+		e.aimPastCopies()
 		e.tickMerge()
 		for _, origin := range e.region.Others() {
 			e.tickRelay(origin)

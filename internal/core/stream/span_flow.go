@@ -30,6 +30,8 @@ type spanFlow struct {
 	// hopefulAt is when the region last took more, or had nothing ready for it yet.
 	hopefulAt time.Duration
 	setbacks  int
+	// impatient means that batches have stopped resting for a copy, until the goal changes.
+	impatient bool
 
 	id          uint64
 	sent, taken int // blocks
@@ -54,6 +56,7 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 	if f.goal != theirs.goal {
 		f.goal = theirs.goal
 		f.setbacks = 0
+		f.impatient = false
 		f.hopefulAt = now
 	}
 	if theirs.reached >= theirs.goal {
@@ -64,7 +67,7 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 			f.hopefulAt = now
 			r.flows[origin].revealedAt = now
 		}
-		return now-f.hopefulAt < leapGrace
+		return e.restsForCopy(r, origin) || now-f.hopefulAt < leapGrace
 	}
 	if now-f.hopefulAt > spanPatience+e.stalledAfter(region) || f.setbacks > mostSetbacks {
 		e.Counters["spans given up"]++
@@ -78,6 +81,17 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 		e.relaySpan(r, origin)
 	}
 	return true
+}
+
+// restsForCopy reports whether batches would overtake a stream's whole spans, while their region gets nearer to the leap
+// that follows a copy. Batches count as getting nearer too, so once they have gone on they do not rest for that again.
+func (e *Exchange) restsForCopy(r *remote, origin hlc.Region) bool {
+	theirs, f := &r.streams[origin], &r.flows[origin].spans
+	if theirs.needed <= theirs.Closed { // the window holds them back
+		return false
+	}
+	f.impatient = f.impatient || !r.wantsCopy
+	return !f.impatient
 }
 
 // expectsTarget reports whether a region has just come back, so far behind that it is about to ask for spans.

@@ -184,6 +184,22 @@ func (e *Exchange) aim() {
 	}
 }
 
+// aimPastCopies raises the target to the past of any table that the region is copying. The frontier must go there in one
+// move (frontier/copied.go), and the copy then gives out tokens from there. A long backlog that had come in batches would
+// have yet to be revealed, and would keep those tokens waiting. As a span it shows at once.
+//
+// An earlier target is not waited for, since the copied shard cannot stop there.
+func (e *Exchange) aimPastCopies() {
+	past := e.Frontier.Leap()
+	if e.Machine.Copying() && e.Machine.Serving() {
+		past = past.Join(e.Machine.CopyAwaits())
+	}
+	if past.Latest() > e.Frontier.Target() && !e.Frontier.Includes(past) {
+		e.Counters["span targets"]++
+		e.Frontier.AimAt(past.Latest())
+	}
+}
+
 // furthestTarget returns the time at which some copy of a stream first lacks so many writes, or Never. It looks at all
 // the copies of all the streams, since the latest target that anybody names is everybody's.
 func (e *Exchange) furthestTarget(writes int) hlc.Timestamp {
@@ -252,7 +268,7 @@ func (e *Exchange) onSpanPart(from *remote, part *regional.SpanPart) {
 		return
 	}
 	e.Clock.Observe(part.End)
-	if e.relays[part.Origin].goal != 0 {
+	if e.relays[part.Origin].goal != 0 || !e.Frontier.Includes(e.Frontier.Leap()) {
 		e.Frontier.Stride()
 	}
 	in.dropBatches()
