@@ -208,6 +208,8 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 			decodeStreamed(record)
 			m.data.table.Foresee(store, cell.KeyOf(record))
 		}
+	case foldCommand:
+		m.spans.expectFold(store, decodeSize(r))
 	case collectCommand:
 		m.data.expectCollection(store, r.Stamp())
 	}

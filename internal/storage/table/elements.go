@@ -234,15 +234,22 @@ func (r *Record) Scan(start, end string, order disk.Order, visit func(cell.Part)
 
 // scan is Scan for a caller that counts its own effort.
 func (r *Record) scan(start, end string, order disk.Order, visit func(cell.Part) bool) {
-	if start < r.knownFrom && r.small() && r.mayWait() {
-		r.adopt(readElements(r.table.space, r.key, &r.head))
-		r.store()
+	if start < r.knownFrom {
+		r.loadIfSmall()
 	}
 	known := min(max(start, r.knownFrom), end)
 	if order == disk.Ascending {
 		_ = r.scanUnknown(start, known, order, visit) && r.cachedBetween(known, end, order).finish(visit)
 	} else {
 		_ = r.cachedBetween(known, end, order).finish(visit) && r.scanUnknown(start, known, order, visit)
+	}
+}
+
+// loadIfSmall reads in one pass what the cache lacks of a collection that is worth having whole.
+func (r *Record) loadIfSmall() {
+	if r.lacksElements() && r.mayWait() {
+		r.adopt(readElements(r.table.space, r.key, &r.head))
+		r.store()
 	}
 }
 

@@ -83,7 +83,8 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 		record.AvoidDisk()
 		return false, record
 	}
-	return record.lacksElements() && !record.hasEntries(), nil // a thread's new entry needs none of the old
+	// A thread's new entry needs none of the old, but those of a span fall among them.
+	return record.lacksElements() && (!record.hasEntries() || t.unfolded(record)), nil
 }
 
 // awaiting gathers the fetches that one call of Await depends on.

@@ -136,6 +136,7 @@ func (t *Table) join(store disk.Store, whose turn, key []byte, threadsToo bool, 
 	case f == nil && !t.mayFetchMore(ahead):
 		return false
 	case f == nil:
+		threadsToo = threadsToo || t.folding.shared.Load().mayAddTo(key, 0) // as in lacksForWrite
 		f = &pendingFetch{table: t, store: store, key: string(key), threadsToo: threadsToo, room: usualFetchBytes}
 		if ahead {
 			f.ahead = true

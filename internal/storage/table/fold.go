@@ -134,6 +134,9 @@ func (t *Table) fold(record *Record) {
 			written, err := fragment.DecodeCells(&f.decoded)
 			invariant.Check(32, err == nil, "a stored span does not decode")
 			vector = vector.Join(written)
+			if len(f.decoded.Parts) > 1 { // each would otherwise be a search of the disk
+				record.loadIfSmall()
+			}
 			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts, record)
 		}
 		if !layer.Cancels {
