@@ -150,7 +150,7 @@ func (e *Exchange) feed(origin hlc.Region) {
 		command, term := in.waiting[0].command, e.term
 		took := in.waiting[0].took
 		if in.waiting[0].closed == 0 {
-			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), took, now)
+			in.pausedUntil = now + e.Pace.afterSpanPart(len(command), took, e.Peers.DurableTrip(e.Peers.Self()), now)
 		} else if took > 0 {
 			in.pausedUntil = now + e.Pace.after(took, now)
 			if e.awaitsNextLeap(origin) { // the core's time is better spent on the fold

@@ -75,9 +75,14 @@ func (p *Pace) after(took, now time.Duration) time.Duration {
 // nothing, and folding it costs about a third of what replaying as many bytes does.
 const storedPerPause, foldedPerPause = 2 << 20, 768 << 10
 
-// afterSpanPart is after for a part of a span.
-func (p *Pace) afterSpanPart(size int, took, now time.Duration) time.Duration {
-	return min(p.share(size, storedPerPause, now), took/leastSpeed)
+// afterSpanPart is after for a part of a span. DiskDelay is how long a write to the node's log now takes.
+//
+// Storing gives way to that too, even with no clients. Leaders whose disks it swamped would hand over their logs, and
+// their successors would have to merge their spans again.
+func (p *Pace) afterSpanPart(size int, took, diskDelay, now time.Duration) time.Duration {
+	const storedPerDelay = 128 << 10
+	forDisk := min(diskDelay*time.Duration(size)/storedPerDelay, longestPause)
+	return min(max(p.share(size, storedPerPause, now), forDisk), took/leastSpeed)
 }
 
 // foldStep returns how much the cursor's next command should fold, and how long the one after it must wait.

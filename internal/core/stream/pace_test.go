@@ -84,11 +84,11 @@ func TestEveryKindOfCatchingUpGivesWayAsFarAsBatchesDo(t *testing.T) {
 	const chunkBytes = 256 << 10
 	p := calm(3 * time.Millisecond)
 	p.run(5*time.Second, true, false, always(time.Second))
-	if pause := p.afterSpanPart(chunkBytes, time.Minute, p.now); pause != longestPause {
+	if pause := p.afterSpanPart(chunkBytes, time.Minute, 0, p.now); pause != longestPause {
 		t.Errorf("a part of a span waits for %v", pause)
 	}
 	const took = 30 * time.Millisecond
-	if pause := p.afterSpanPart(chunkBytes, took, p.now); pause > took/leastSpeed {
+	if pause := p.afterSpanPart(chunkBytes, took, 0, p.now); pause > took/leastSpeed {
 		t.Errorf("a part that took %v to write waits for %v", took, pause)
 	}
 	if _, pause := p.foldStep(chunkBytes, p.now); pause < longestPause/2 {
@@ -100,5 +100,19 @@ func TestEveryKindOfCatchingUpGivesWayAsFarAsBatchesDo(t *testing.T) {
 	p.run(10*time.Second, true, false, always(3*time.Millisecond))
 	if divisor := p.ReplayDivisor(p.now); divisor != 1 {
 		t.Errorf("beside quick writes, the replay is still divided by %d", divisor)
+	}
+}
+
+func TestStoringASpanGivesWayToTheLogWithNoClients(t *testing.T) {
+	const chunkBytes, diskDelay = 256 << 10, 50 * time.Millisecond
+	var p Pace
+	if pause := p.afterSpanPart(chunkBytes, time.Minute, 0, time.Hour); pause != 0 {
+		t.Errorf("on an idle disk a part waits for %v", pause)
+	}
+	if pause := p.afterSpanPart(chunkBytes, time.Minute, diskDelay, time.Hour); pause < diskDelay {
+		t.Errorf("on a disk that takes %v a part waits for only %v", diskDelay, pause)
+	}
+	if pause := p.afterSpanPart(chunkBytes, time.Minute, time.Minute, time.Hour); pause > longestPause {
+		t.Errorf("after a stall a part waits for %v", pause)
 	}
 }
