@@ -13,6 +13,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
@@ -82,12 +83,16 @@ func (h *host) openStores() (err error) {
 }
 
 func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, files int) (*pebblestore.Store, error) {
-	return pebblestore.Open(h.inStores(name), pebblestore.Options{
+	options := pebblestore.Options{
 		Use: use, Family: family, Complete: h.complete, Logger: h.Logger.With("store", name), FS: h.Surroundings.Files(),
 		CacheBytes: h.caches.blockBytes,
 		OpenFiles:  files,
 		Fail:       func(err error) { h.fail(storeFailure{name, err}) },
-	})
+	}
+	if segments, isOpen := h.log.(*logstore.Store); isOpen {
+		options.LateCommits = segments.LateCommits
+	}
+	return pebblestore.Open(h.inStores(name), options)
 }
 
 func (h *host) noteLogLost() error {

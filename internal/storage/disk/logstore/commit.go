@@ -4,12 +4,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
 // mostCommitBytes ends a commit, so that a long queue is acknowledged in steps. A single batch is never split.
 const mostCommitBytes = 4 << 20
+
+// lateAfter is many times what a commit takes on a disk with time to spare, and far short of what fails a request.
+const lateAfter = 20 * time.Millisecond
 
 type write struct {
 	batch *disk.Batch
@@ -97,6 +101,7 @@ func (c *committer) run() {
 			return
 		}
 		c.committing.Store(true)
+		began := time.Now()
 		needed := framedBytes(commitHeaderBytes + size)
 		for size > 0 && c.room() < needed {
 			c.advance(needed)
@@ -105,6 +110,9 @@ func (c *committer) run() {
 		c.encode()
 		if len(c.payload) > commitHeaderBytes {
 			c.commit()
+		}
+		if time.Since(began) > lateAfter {
+			c.late.Add(1)
 		}
 		c.committing.Store(false)
 		c.acknowledge()

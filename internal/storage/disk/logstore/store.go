@@ -56,6 +56,7 @@ type Store struct {
 	frugalUntil time.Time // see Reclaim
 
 	bytes      atomic.Int64 // of all the segments' files
+	late       atomic.Uint64
 	committing atomic.Bool
 	starved    atomic.Bool // there was no room for the next segment
 	failure    sync.Once
@@ -243,6 +244,9 @@ func (s *Store) OutOfSpace() bool { return s.starved.Load() || s.patient.Waiting
 func (s *Store) Progress() (waiting bool, answers uint64) {
 	return s.committing.Load(), s.patient.Answers()
 }
+
+// LateCommits counts the commits that the disk has kept waiting.
+func (s *Store) LateCommits() uint64 { return s.late.Load() }
 
 // Reclaim is for a disk that is short of room. For some seconds, the store keeps no spare files and little garbage.
 func (s *Store) Reclaim() {

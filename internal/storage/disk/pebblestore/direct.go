@@ -158,7 +158,7 @@ func (r *directReader) ReadAt(into []byte, offset int64) (count int, err error) 
 			if r.window = r.window[:filled]; offset >= r.start+int64(filled) {
 				return count, io.EOF
 			}
-			r.pace.keep(&r.pace.compaction, len(r.window), began)
+			r.pace.keepCompaction(len(r.window), began)
 		}
 		copied := copy(into[count:], r.window[offset-r.start:])
 		count, offset = count+copied, offset+int64(copied)

@@ -16,7 +16,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
-// Options is what a store is handed. Only Family, FS, OpenFiles and CacheBytes may be left out.
+// Options is what a store is handed. Only Family, FS, OpenFiles, CacheBytes and LateCommits may be left out.
 type Options struct {
 	Use Use
 	// Complete is given the callbacks of writes that have become durable, to call
@@ -34,6 +34,8 @@ type Options struct {
 	// CacheBytes is the memory for blocks, or zero for DefaultCacheBytes. A search costs one read of the disk only
 	// if the tables' indexes and filters fit, and those are about a hundredth of the store.
 	CacheBytes int
+	// LateCommits is that of the node's log, to which compactions then give way. Any goroutine may call it.
+	LateCommits func() uint64
 }
 
 // LeastOpenFiles is what Pebble uses however few it is given.

@@ -36,6 +36,9 @@ type pace struct {
 	sharers atomic.Int32
 	// There is no limit while compactions are far behind, while Pebble has stopped writes, or while writes wait for room to be freed.
 	urgent, stalled, freeing atomic.Bool
+	// The ceiling holds even while they are far behind, but not once the store is closing.
+	ceiling ceiling
+	closing atomic.Bool
 
 	// These belong to the goroutine that commits.
 	committed int
@@ -73,6 +76,7 @@ func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool)
 	sharers := min(1+total/bytesPerSecondPerCompaction, int64(backgroundCores))
 	p.sharers.Store(int32(sharers))
 	p.compaction.Store(total / sharers)
+	p.ceiling.noteSublevels(shape.Sublevels)
 	p.urgent.Store(shape.Sublevels > urgentSublevels)
 	crowded := shape.Sublevels >= manySublevels || shape.TopTables >= manyTopTables
 	return searched || crowded || shape.DeletedBytes >= muchDeletedBytes || p.stalled.Load()
@@ -95,5 +99,13 @@ func (p *pace) compactions() int {
 func (p *pace) keep(rate *atomic.Int64, bytes int, start time.Time) {
 	if limit := rate.Load(); limit > 0 && !p.urgent.Load() && !p.stalled.Load() && !p.freeing.Load() {
 		time.Sleep(time.Duration(bytes)*time.Second/time.Duration(limit) - time.Since(start))
+	}
+}
+
+// keepCompaction is keep for what a compaction has read.
+func (p *pace) keepCompaction(bytes int, start time.Time) {
+	p.keep(&p.compaction, bytes, start)
+	if !p.closing.Load() && !p.stalled.Load() && !p.freeing.Load() {
+		time.Sleep(p.ceiling.after(bytes, start, time.Now()))
 	}
 }

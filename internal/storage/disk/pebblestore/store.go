@@ -85,6 +85,7 @@ type write struct {
 func Open(folder string, options Options) (*Store, error) {
 	s := &Store{folder: folder, options: options, finished: make(chan struct{}), views: map[*pebble.Snapshot]struct{}{}}
 	s.compactions = newScheduler()
+	s.pace.ceiling.lateCommits = options.LateCommits
 	s.changed.L = &s.mutex
 	s.reads = readPool{most: MostReads, complete: options.Complete}
 	s.scans = readPool{most: backgroundCores, complete: options.Complete}
@@ -315,6 +316,7 @@ func (s *Store) Close() error {
 	s.scans.close()
 	s.readers.Wait()
 	s.pace.urgent.Store(true) // closing waits for compactions
+	s.pace.closing.Store(true)
 	for snapshot := range s.views {
 		snapshot.Close()
 	}

@@ -1,0 +1,39 @@
+package pebblestore
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind(t *testing.T) {
+	const readTime = 100 * time.Microsecond
+	var lateCommits uint64
+	p, now := pace{since: time.Now()}, time.Now()
+	p.ceiling.lateCommits = func() uint64 { return lateCommits }
+	for _, step := range []struct {
+		name              string
+		idle, length      time.Duration
+		sublevels         int
+		late              bool
+		leastMiB, mostMiB time.Duration // a second, at its end
+	}{
+		{"at first", 0, time.Second, 20, false, 12, 24},
+		{"beside a prompt log", 0, 10 * time.Second, 20, false, 1000, 10_000},
+		{"beside a late log", 0, 3 * time.Second, 20, true, 11, 12},
+		{"far behind", 0, time.Second, 60, true, 1000, 10_000},
+		{"after a lull", time.Minute, time.Second, 20, false, 12, 24},
+	} {
+		now = now.Add(step.idle)
+		p.adjust(Shape{Sublevels: step.sublevels}, p.searches+1e6, now)
+		var cycle time.Duration
+		for end := now.Add(step.length); now.Before(end); now = now.Add(cycle) {
+			if step.late {
+				lateCommits++
+			}
+			cycle = readTime + p.ceiling.after(1<<20, now, now.Add(readTime))
+		}
+		if speed := time.Second / cycle; speed < step.leastMiB || speed > step.mostMiB {
+			t.Errorf("%s, compactions read %d MiB a second", step.name, int64(speed))
+		}
+	}
+}
