@@ -1,4 +1,4 @@
-# P38: A node that starts after a strike does not learn of it (open)
+# P38: A node that starts after a strike does not learn of it (partly open)
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -24,4 +24,10 @@ Nobody who runs can tell the two apart. So only a new word from the operator may
 
 `strike` and its help now say to give it again.
 
-**Tests.** `TestAStrikeReachesAMachineThatStartsAfterIt` is expected to fail. Any fix must pass `TestAStrikeGivesUpNoWriteOfARegionThatReturnedBehindACut`, which failed with the attempt.
+**The part that is mended.** Since [P38a](P38a-strike-outlives-a-return.md), answers list their strikes, and a strike holds only while it has enough witnesses.
+So a proposer can safely act on another member's. It never takes that for its own, which is how the first attempt went wrong.
+That covers a process that restarts with its proof, and in a strong log a machine that reboots, if it makes no quorum with the silent ones.
+
+**The part that cannot be.** The first case stays. `TestAStrikeGivesUpNoWriteOfAPairThatReturnedBehindACut/the_partner_goes_back` now plays the other history, in which to go on loses a later write.
+
+**Tests.** `TestAStrikeReachesAProposerThatRestartsAfterIt` passes. `TestAStrikeReachesAMachineThatStartsAfterIt` is expected to fail. Any fix must pass `TestAStrikeGivesUpNoWriteOfARegionThatReturnedBehindACut`, which failed with the attempt.

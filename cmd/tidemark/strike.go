@@ -18,7 +18,8 @@ func newStrikeCommand() *cobra.Command {
 		Long: `Let blocked groups go on without a dead machine. Acknowledged writes that only
 that machine still holds are lost. Without --accept-loss this changes nothing,
 and tells what is at stake. A strike lasts until the machine is heard from,
-but only in the nodes that run now: give it again after any other starts.
+and gives up nothing that it writes later. So give it again if a group
+still waits after another machine has started.
 For a running machine whose data is damaged, it gives up only that data.
 For a name that now runs on another host, it is of the host that had it before,
 and lasts two minutes.
@@ -48,7 +49,7 @@ A machine that was removed can be struck while a group waits for it.`,
 			others := slices.DeleteFunc(members, func(member admin.Member) bool { return member.Name == arguments[0] })
 			fmt.Fprintf(command.OutOrStdout(), "%d of the %d other nodes have struck %s.\n", min(told, len(others)), len(others), arguments[0])
 			if told < len(others) {
-				fmt.Fprintln(command.OutOrStdout(), "The rest will not learn of it. If a group still waits once one has started, run this again.")
+				fmt.Fprintln(command.OutOrStdout(), "If a group still waits once one of the rest has started, run this again.")
 			}
 			return err
 		},

@@ -48,6 +48,7 @@ const (
 func (g *Group) poll() recovery.Poll {
 	poll := recovery.Poll{Slots: g.config.Seats, Isolated: g.regional() && !g.Peers.HearsEveryRegion()}
 	poll.HasOutsiders = len(g.config.Outsiders) > 0
+	poll.ListsStrikes = g.listsStrikes()
 	poll.Members = make([]*recovery.Member, 0, len(g.config.Roster))
 	for _, machine := range g.config.Roster {
 		answer, answered := g.member.rejoin.answers[machine]
@@ -62,7 +63,7 @@ func (g *Group) poll() recovery.Poll {
 			Degraded: g.Peers.Health(machine) == peers.Unwell || answer.Copying,
 			Hung:     g.Peers.Hung(machine),
 			Full:     g.Peers.Room(machine) != peers.Ample,
-			Struck:   g.Struck[machine] && !g.Peers.Alive(machine),
+			Struck:   !g.Peers.Alive(machine) && g.struckByAnyMember(machine),
 
 			PoweredOff:     g.PoweredOff[machine] && !g.Peers.Alive(machine),
 			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[hosting],

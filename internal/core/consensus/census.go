@@ -130,7 +130,9 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 			Struck: g.Struck[outsider.Machine] && !running, Dead: outsider.Dead,
 		})
 	}
-	return decision.Among(outsiders, recovery.Place{Slots: g.config.Seats, Moved: g.config.Version != 0, Strong: !g.regional()})
+	return decision.Among(outsiders, recovery.Place{
+		Slots: g.config.Seats, Moved: g.config.Version != 0, Strong: !g.regional(), ListsStrikes: g.listsStrikes(),
+	})
 }
 
 func (g *Group) onCopy(from topology.NodeID, theirs recovery.Copy) {

@@ -100,7 +100,7 @@ func (s *Leftover) Receive(from topology.NodeID, body []byte) error {
 	r := wire.NewReader(body)
 	switch kind := messageKind(r.Byte()); {
 	case kind == censusMessage:
-		s.host.sendAt(s.address, from, copyMessage, s.copy.Encode)
+		s.host.answerCensus(s.address, from, s.copy)
 	case kind == answerMessage:
 		return handle(r, from, recovery.DecodeAnswer, s.onAnswer)
 	case kind == leftoverFetchMessage && s.stored != nil:
@@ -133,6 +133,11 @@ func (s *Leftover) Close() {
 // Closing means that it has just had a member, whose last writes are still under way.
 func (h *Host) ReceiveAsOutsider(from topology.NodeID, address peers.Address, body []byte, closing bool) {
 	if len(body) > 0 && messageKind(body[0]) == censusMessage {
-		h.sendAt(address, from, copyMessage, recovery.Copy{InUse: closing, Last: raftlog.Genesis}.Encode)
+		h.answerCensus(address, from, recovery.Copy{InUse: closing, Last: raftlog.Genesis})
 	}
+}
+
+func (h *Host) answerCensus(address peers.Address, asker topology.NodeID, own recovery.Copy) {
+	own.Strikes = h.strikes()
+	h.sendAt(address, asker, copyMessage, own.Encode)
 }

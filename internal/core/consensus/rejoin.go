@@ -100,6 +100,7 @@ func (g *Group) answer() recovery.Answer {
 	}
 	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
 	a.Host = g.HostID
+	a.Strikes = g.strikes()
 	a.Register, a.Registers = g.register()
 	a.Registers = a.Registers && g.registersForOthers()
 	if g.config.SeenFounding != nil {

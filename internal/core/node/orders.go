@@ -100,8 +100,14 @@ func (n *Node) SetDiskBare(bare bool) { n.amend(func(o *orders) { o.diskBare = b
 func (n *Node) SetDiskCramped(cramped bool) { n.amend(func(o *orders) { o.diskCramped = cramped }) }
 
 // Strike lets blocked groups go on without a silent machine, accepting the
-// loss of writes that only it still holds. It lasts until that machine is heard from.
-func (n *Node) Strike(dead topology.NodeID) { n.amend(func(o *orders) { o.struck[dead] = true }) }
+// loss of writes that only it still holds. It lasts until that machine is heard from, and covers nothing that the machine
+// commits later (see recovery/strikes.go).
+func (n *Node) Strike(dead topology.NodeID) {
+	n.amend(func(o *orders) {
+		o.struck[dead] = true
+		delete(o.poweredOff, dead) // it may have been started since an earlier word, which this order must not renew
+	})
+}
 
 // StrikePoweredOff is Strike with the operator's word that the machine is not running. A group needs
 // that to go on without machines that, if they were only cut off, could go on without it too.

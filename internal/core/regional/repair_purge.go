@@ -29,6 +29,10 @@ import (
 // From version.Fourth on, a purge may have a bound: the region's own log is in no doubt, and the two accounts that were given in its
 // place still say how much of its stream can have left. One region that holds that much then answers for a silent one too.
 // The silent one takes nothing of the new epoch until it has fenced the stream, as if the question had reached it late.
+//
+// From that version on, a purge also spares the publications that another region's writes depend on, if it keeps those writes.
+// They had left, though whoever had them may since have lost its disks. That region cannot serve, and so gives no account, before it
+// has taken back its writes and their past. So no strong request has been answered without them.
 type purge struct {
 	step purgeStep
 	// number is the write-off that is being vetted.
@@ -39,6 +43,9 @@ type purge struct {
 	lost uint64
 	// bound, unless zero, is a time from which no write of this region's had left it. It stays until the log is next in doubt.
 	bound hlc.Timestamp
+	// followed is, for each other origin, how much of this region's stream its writes here depended on when the purge began.
+	// Those that come later do not count: they may follow an earlier purge, which these disks are too old to know of.
+	followed hlc.Vector
 }
 
 type purgeStep uint8
@@ -50,15 +57,26 @@ const (
 	awaitingEpoch
 )
 
-// bounded is added to the step, as that is encoded, if a bound follows.
-const bounded purgeStep = 0x80
+// These are added to the step, as that is encoded, for the fields that are not zero.
+const (
+	bounded     purgeStep = 0x80
+	hasFollowed purgeStep = 0x40
+)
 
 func (p *purge) encode(w *wire.Writer) {
-	if p.bound == 0 {
-		w.Byte(byte(p.step))
-	} else {
-		w.Byte(byte(p.step | bounded))
+	step := p.step
+	if p.bound != 0 {
+		step |= bounded
+	}
+	if p.followed != (hlc.Vector{}) {
+		step |= hasFollowed
+	}
+	w.Byte(byte(step))
+	if step&bounded != 0 {
 		w.Stamp(p.bound)
+	}
+	if step&hasFollowed != 0 {
+		w.Vector(p.followed)
 	}
 	w.Uint(p.number)
 	w.Uint(uint64(p.sent))
@@ -68,6 +86,9 @@ func (p *purge) encode(w *wire.Writer) {
 func decodePurge(r *wire.Reader) (p purge) {
 	if p.step = purgeStep(r.Byte()); p.step&bounded != 0 {
 		p.step, p.bound = p.step&^bounded, r.Stamp()
+	}
+	if p.step&hasFollowed != 0 {
+		p.step, p.followed = p.step&^hasFollowed, r.Vector()
 	}
 	p.number, p.sent, p.lost = r.Uint(), r.ShortStamp(), r.Uint()
 	return p
@@ -190,8 +211,32 @@ func (r *repair) applyPurge(command *wire.Reader) Outcome {
 	}
 	r.Bootstrap(r.streams.term, recovery.Doubt{Needed: 1})
 	r.abandonCopy()
-	r.purge = purge{step: awaitingAnswers, number: number, lost: lost, bound: bound}
+	r.purge = purge{step: awaitingAnswers, number: number, lost: lost, bound: bound, followed: r.followed()}
 	return Outcome{}
+}
+
+// followed returns that field for a purge that is about to begin, perhaps in place of one that is under way.
+func (r *repair) followed() (through hlc.Vector) {
+	if r.Tainted() || *r.data.logVersion < version.Fourth {
+		return r.purge.followed
+	}
+	for _, origin := range r.region.Others() {
+		// Vectors grow along a stream. If the last record is trimmed, any table that may be copied shows its past.
+		queue := r.streams.queues[origin]
+		queue.Read(max(queue.Last(), 1)-1, func(_ hlc.Timestamp, record []byte) bool {
+			through[origin] = decodeStreamed(wire.NewReader(record)).vector[r.region]
+			return false
+		})
+	}
+	return through
+}
+
+// spares reports whether a write of this region's is in the past of one that the copy under way keeps of another's.
+func (r *repair) spares(stamp hlc.Timestamp) bool {
+	others := r.region.Others()
+	return slices.ContainsFunc(others[:], func(origin hlc.Region) bool {
+		return stamp <= r.purge.followed[origin] && !r.copy.rewinds[origin]
+	})
 }
 
 // Void encodes the command that ends the first step. Sent is the last write of this region's that either answer has.

@@ -18,7 +18,8 @@ import (
 // It does so once the staged table has all of the source's rows, and replays each record before it looks at the next.
 // That table then shows what each write would have found, so no list is kept of what the publications did:
 //
-//   - A publication becomes void. It keeps its place, stamp and vector, and has no cells.
+//   - Whatever another region's write depends on stays as it is.
+//   - Any other publication becomes void. It keeps its place, stamp and vector, and has no cells.
 //   - An increment carries the last reset of its tally, which may be half of a lost SET or DEL. It loses one that the
 //     staged table lacks.
 //   - A mark carries the deadline that has lapsed. It loses a strong write's that the staged table lacks.
@@ -74,6 +75,9 @@ func (r *repair) nextToRewrite() (next *queuedWrite) {
 
 func (r *repair) rewrite(write *queuedWrite) []byte {
 	delta, answered := write.delta, write.receipt
+	if r.spares(write.stamp()) {
+		return write.encodeWith(delta, answered)
+	}
 	record := r.staged.Record(delta.Key)
 	if r.streams.isPublication(write.stamp(), delta, answered) {
 		delta.Parts = nil
@@ -95,12 +99,16 @@ func (r *repair) rewrite(write *queuedWrite) []byte {
 		delta.Parts = mergeParts(delta.Parts, r.endedDeadline(write, delta.Parts, deadline))
 	}
 	r.data.effort.Add(record)
+	return write.encodeWith(delta, answered)
+}
 
-	var w wire.Writer
-	write.streamed.encode(&w)
-	delta.Encode(&w)
-	answered.encode(&w)
-	return w.Bytes
+// encodeWith returns a record with the write's place in its stream.
+func (w *queuedWrite) encodeWith(delta cell.Delta, answered receipt) []byte {
+	var record wire.Writer
+	w.streamed.encode(&record)
+	delta.Encode(&record)
+	answered.encode(&record)
+	return record.Bytes
 }
 
 // typeWritten returns the type that the cells of a weaker write with this stamp give to its key. A DEL counts as

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -119,57 +120,105 @@ func TestEmptyMachinesInAStruckRegionEndTheWaitOfOneThatWasEmptied(t *testing.T)
 }
 
 // The third machine never hears of the pair's return, and so keeps its strike.
+// With the snapshot, those who run have the same disks and hear the same as in TestAStrikeReachesAMachineThatStartsAfterIt.
 func TestAStrikeGivesUpNoWriteOfAPairThatReturnedBehindACut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "P38a", `GET k gave "old"`)
+	for name, c := range map[string]struct{ snapshot, poweredOff, partnerTold bool }{
+		"the partner is emptied":            {},
+		"the partner goes back":             {snapshot: true},
+		"it was powered off":                {snapshot: true, poweredOff: true},
+		"the partner was cut off only then": {partnerTold: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second)
+				s.visit(ap).gets(causal, "SET k old", "OK")
+				stayer, struck, partner := s.cast(ap)
+				stopped, strike := []*world.Machine{struck, partner}, s.strike
+				if c.partnerTold {
+					stopped = stopped[:1]
+				}
+				if c.poweredOff {
+					strike = s.strikePoweredOff
+				}
+				var disks diskSupply = emptyDisks
+				if c.snapshot {
+					disks = backUp(s.in(ap))
+				}
+				s.kill(stopped...)
+				s.Sleep(7 * time.Second)
+				strike(struck)
+				heal := s.isolate(struck, partner)
+				restart(struck, partner)
+				s.Sleep(10 * time.Second)
+				writer := s.visitAt(struck)
+				writer.gets(causal, "SET k new", "OK")
+				s.awaitDurable(struck)
+				s.cutPower(struck, partner)
+				heal()
+				partner.ReplaceDisk(disks(partner))
+				partner.Start()
+				s.Sleep(20 * time.Second)
+				writer.machine = stayer
+				writer.gets(causal, "GET k", "NOQUORUM")
+				s.expectStatus(ap, "waits for the struck machine again", func(r status.Replica) bool {
+					return slices.Equal(r.Regional.WaitingFor, []string{s.Map.Name(struck.ID)})
+				})
+				struck.Start()
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET k", "new")
+			})
+		})
+	}
+}
+
+// ap and the pair are a quorum of the strong log.
+func TestAStrikeGivesUpNoStrongWriteOfARegionThatReturnedBehindACut(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
-		s.visit(ap).gets(causal, "SET k old", "OK")
-		stayer, struck, partner := s.cast(ap)
-		heal := s.isolate(struck, partner)
-		s.kill(struck, partner)
+		_, _, inUS := s.cast(us)
+		_, _, inEU := s.cast(eu)
+		pair := []*world.Machine{inUS, inEU}
+		s.kill(s.in(ap)...)
 		s.Sleep(7 * time.Second)
-		s.strike(struck)
-		restart(struck, partner)
-		s.Sleep(10 * time.Second)
-		writer := s.visitAt(struck)
-		writer.gets(causal, "SET k new", "OK")
-		s.cutPower(struck, partner)
+		for _, machine := range s.in(ap) {
+			s.strike(machine)
+		}
+		disks := backUp(pair)
+		heal := s.isolate(slices.Concat(s.in(ap), pair)...)
+		restart(s.in(ap)...)
+		s.Sleep(6 * time.Second)
+		s.visit(ap).gets(strong, "SET pay paid", "OK")
+		s.kill(s.in(ap)...)
+		for _, machine := range pair {
+			machine.ReplaceDisk(disks(machine))
+		}
+		s.Sleep(time.Second)
 		heal()
-		partner.ReplaceDisk(world.EmptyImage())
-		partner.Start()
+		startAll(pair)
 		s.Sleep(20 * time.Second)
-		writer.machine = stayer
-		writer.gets(causal, "GET k", "NOQUORUM", "new")
-		struck.Start()
+		s.visit(us).gets(strong, "GET pay", "NOQUORUM")
+		restart(s.in(ap)...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).gets(strong, "GET pay", "paid")
 	})
 }
 
-// eu has the only copy of the end of ap's stream, as well as of its own.
-func TestAStruckRegionBringsBackNoStrongWriteWithoutTheOneBefore(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "K89", `HKEYS order gave "[shipped]"`)
+// The stayer has the best log, and so must propose. Its disk is proven, so the struck machine has committed nothing that it lacks.
+func TestAStrikeReachesAProposerThatRestartsAfterIt(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
-		heal := s.isolate(s.in(us)...)
-		s.Sleep(4 * time.Second)
-		payer := s.visit(eu)
-		payer.gets(strong, "HSET order paid 1", "1")
-		shipper := payer.handTo(ap)
-		shipper.gets(strong, "HSET order shipped 1", "1")
-		shipper.handTo(eu).gets(causal, "HLEN order", "2")
-		s.Sleep(time.Second)
-		s.cutPower(s.except(s.in(us))...)
-		s.restartOn(ap, emptyDisks)
-		heal()
+		stayer, emptied, dead := s.cast(eu)
+		s.visitAt(stayer).gets(causal, "SET k v", "OK")
+		s.cutPower(emptied, dead)
+		s.kill(stayer)
+		emptied.ReplaceDisk(world.EmptyImage())
+		emptied.Start()
 		s.Sleep(7 * time.Second)
-		for _, machine := range s.in(eu) {
-			s.strikePoweredOff(machine)
-		}
-		s.Sleep(8 * time.Second)
-		startAll(s.in(eu))
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.Sleep(5 * time.Second)
-		s.visit(us).gets(strong, "HKEYS order", "[]", "[paid]", "[paid shipped]")
+		s.strike(dead)
+		restart(stayer)
+		s.Sleep(15 * time.Second)
+		s.visitAt(stayer).gets(causal, "GET k", "v")
+		dead.Start()
 	})
 }

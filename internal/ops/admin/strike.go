@@ -70,7 +70,8 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 func (s *Strike) Stakes() string {
 	var text strings.Builder
 	if len(s.blocked) == 0 {
-		fmt.Fprintf(&text, "No group is waiting for %s now. A strike would apply to any that come to wait for it.\n", s.dead)
+		fmt.Fprintf(&text, "No group is waiting for %s now. "+
+			"One that comes to wait for it after another machine has rebooted needs a new strike.\n", s.dead)
 	} else {
 		fmt.Fprintf(&text, "Waiting for %s:\n", s.dead)
 	}

@@ -76,6 +76,8 @@ type Answer struct {
 	// Register is as the member's machine has it, and Registers means that the machine could change it now.
 	Register  Register
 	Registers bool
+
+	Strikes Strikes
 }
 
 // Votes reports whether the member runs Raft as a voter.
@@ -133,6 +135,7 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Uint(a.UnlistedThrough)
 	a.Register.Encode(w)
 	w.Bool(a.Registers)
+	a.Strikes.encode(w)
 }
 
 // DecodeAnswer reads what Encode wrote.
@@ -145,6 +148,6 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
 		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenFounding: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
-		Register: DecodeRegister(r), Registers: r.Bool(),
+		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r),
 	}
 }

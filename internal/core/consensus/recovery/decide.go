@@ -44,6 +44,8 @@ type Poll struct {
 	// A strong log has no register, and so leaves both zero.
 	Register       Register
 	RegisterClosed bool
+	// ListsStrikes means that the version in use has answers list their Strikes.
+	ListsStrikes bool
 }
 
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
@@ -106,7 +108,8 @@ func Explain(poll Poll) Decision {
 	decision := Decide(poll)
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
-		striking := poll.with(func(m *Member) { m.Struck = !m.Present })
+		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
+		striking.ListsStrikes = false // all would be told
 		decision.Trustable, decision.MayBeRunning = Decide(trusting).Action == Bootstrap, Decide(striking).MayBeRunning
 		decision.TooFew = count(poll.Members, func(m *Member) bool { return (m.Present || m.Damaged) && canWrite(m) }) <= poll.Slots/2
 	}
@@ -127,6 +130,7 @@ func (p Poll) with(change func(*Member)) Poll {
 // participant checks its own again when it promises.
 func Decide(poll Poll) Decision {
 	poll = poll.withoutStaleProofs()
+	poll = poll.withoutOutdatedStrikes()
 	present := poll.those(func(m *Member) bool { return m.Present })
 	working := poll.those(func(m *Member) bool { return m.Present && !m.Hung })
 	prompt := poll.those(func(m *Member) bool { return m.Present && !m.Hung && !m.Degraded })

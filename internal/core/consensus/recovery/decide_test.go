@@ -49,6 +49,7 @@ var traits = map[string]func(*Member){
 	"absent":    func(m *Member) { *m = Member{Machine: m.Machine} },
 	"struck":    func(m *Member) { *m = Member{Machine: m.Machine, Struck: true} },
 	"off":       func(m *Member) { *m = Member{Machine: m.Machine, Struck: true, PoweredOff: true} },
+	"told":      func(m *Member) { m.Strikes = Strikes{0, 1, 2, 3, 4, 5, 6, 7, 8} },
 	"later":     func(m *Member) { m.Last.Term = 9 },
 	"heir":      func(m *Member) { m.Last.Term, m.History.Foundings = 9, []uint64{7} },
 	"filled":    func(m *Member) { m.Filled = VacantID(2, 0) },

@@ -48,6 +48,7 @@
 // A strike does not say that the machine has stopped, so those that are struck must be too few to form a quorum,
 // or the operator must also say that they are powered off. A host whose name is now on another counts among them: it could be
 // put back with its proof, and could not tell that from a restart. A name that is back on the same host has no such predecessor.
+// Nor does a strike cover what the machine may have committed since the order (see strikes.go).
 //
 // # Foundings
 //

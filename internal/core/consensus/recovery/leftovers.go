@@ -15,6 +15,7 @@ type Copy struct {
 	// Last and History are as in an Answer. A machine that has nothing says that its log ends at Genesis.
 	Last    raftlog.Point
 	History History
+	Strikes Strikes `json:"-"` // a removed machine has none
 }
 
 // Encode writes the copy.
@@ -22,10 +23,13 @@ func (c Copy) Encode(w *wire.Writer) {
 	w.Bool(c.InUse)
 	c.Last.Encode(w)
 	c.History.Encode(w)
+	c.Strikes.encode(w)
 }
 
 // DecodeCopy reads what Encode wrote.
-func DecodeCopy(r *wire.Reader) Copy { return Copy{r.Bool(), raftlog.DecodePoint(r), DecodeHistory(r)} }
+func DecodeCopy(r *wire.Reader) Copy {
+	return Copy{r.Bool(), raftlog.DecodePoint(r), DecodeHistory(r), decodeStrikes(r)}
+}
 
 // Outsider is a machine that another map may have made a member, as the proposer sees it.
 type Outsider struct {
@@ -60,6 +64,8 @@ type Place struct {
 	Moved bool
 	// Strong means that the group is a strong log, and so has no register.
 	Strong bool
+	// ListsStrikes is as in Poll.
+	ListsStrikes bool
 }
 
 // mayHaveServed reports whether an outsider may have had the log since the map was made, whatever the participants' disks say.
@@ -72,7 +78,8 @@ func (d Decision) mayHaveServed(outsider topology.NodeID, place Place) bool {
 
 // Among returns what becomes of a bootstrap that MayLose, once the copies outside its roster are ranked with those in it.
 func (d Decision) Among(outsiders []Outsider, place Place) Decision {
-	var awaited, silent, away []topology.NodeID
+	awaited := d.outdatedStrikes(outsiders, place)
+	var silent, away []topology.NodeID
 	var removed []Outsider
 	all := Decision{Participants: slices.Clone(d.Participants)}
 	for _, o := range outsiders {
