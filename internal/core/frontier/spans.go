@@ -113,15 +113,14 @@ func (t *Tracker) findLeap() {
 }
 
 // allReach reports whether every shard can reach a time.
-// As in least, one that has stopped counts as having what is needed.
+// As in least, one that has stopped may be passed.
 func (t *Tracker) allReach(end hlc.Timestamp) bool {
-	for shard, closed := range t.shards {
+	for shard := range t.shards {
 		if slices.Contains(t.leaps.reaches[shard].ends[:], end) {
 			continue
 		}
 		for _, origin := range t.region.Others() {
-			passed := t.flows[origin].shards[shard].stopped && t.needed[origin] >= end
-			if closed[origin] < end && !passed {
+			if t.allows(shard, origin) < end {
 				return false
 			}
 		}

@@ -16,7 +16,7 @@ import (
 //
 // A shard that has stopped only in the origin is left out only on an operator's word (topology.Release). Any of its keys may have a write that only the stopped
 // machines hold, so it would have to refuse here everyone who had seen the origin's later writes, and it
-// would go on refusing for as long as the origin stayed away.
+// would go on refusing for as long as the origin stayed away. The word accepts that price, so it is then left out whether or not a request needs it.
 const (
 	// stoppedAfter outlasts a change of leader, and the differences between shards when a cut begins or ends.
 	stoppedAfter = 1500 * time.Millisecond
@@ -96,8 +96,7 @@ func (t *Tracker) findStopped(aggregating bool) {
 			silent := f.flowing.outlasts(one.at)
 			closed := t.shards[shard][origin]
 			trailing := closed.Add(rejoinWithin) < t.frontier[origin]
-			released := closed < t.cluster.ReleasedAt(topology.ShardID(shard), origin)
-			stopped := aggregating && (silent || released || (one.stopped && trailing))
+			stopped := aggregating && (silent || t.released(shard, origin) || (one.stopped && trailing))
 			t.stale = t.stale || stopped != one.stopped
 			one.stopped = stopped
 		}
@@ -124,22 +123,33 @@ func (t *Tracker) Await(past hlc.Vector) (included bool) {
 	return false
 }
 
-// least returns, for each origin, the least time that the shards have received. Those that have stopped count
-// as having all that is needed.
+func (t *Tracker) released(shard int, origin hlc.Region) bool {
+	return t.shards[shard][origin] < t.cluster.ReleasedAt(topology.ShardID(shard), origin)
+}
+
+// allows returns how far a shard lets the frontier go in an origin's writes.
+func (t *Tracker) allows(shard int, origin hlc.Region) hlc.Timestamp {
+	closed := t.shards[shard][origin]
+	switch {
+	case !t.flows[origin].shards[shard].stopped:
+		return closed
+	// The map keeps a release that has ended, and a node that has not heard of the shard since it started cannot tell that it has.
+	case closed != 0 && t.released(shard, origin):
+		return hlc.Never
+	}
+	return max(closed, t.needed[origin])
+}
+
+// least returns, for each origin, the least time that the shards allow. If all have stopped, none is passed.
 func (t *Tracker) least() (least hlc.Vector) {
 	for _, origin := range t.region.Others() {
-		flowing, stopped := hlc.Never, hlc.Never
+		received, allowed, anyFlows := hlc.Never, hlc.Never, false
 		for shard, closed := range t.shards {
-			if t.flows[origin].shards[shard].stopped {
-				stopped = min(stopped, closed[origin])
-			} else {
-				flowing = min(flowing, closed[origin])
-			}
+			received, allowed = min(received, closed[origin]), min(allowed, t.allows(shard, origin))
+			anyFlows = anyFlows || !t.flows[origin].shards[shard].stopped
 		}
-		if flowing == hlc.Never {
-			least[origin] = stopped
-		} else {
-			least[origin] = min(flowing, max(stopped, t.needed[origin]))
+		if least[origin] = received; anyFlows {
+			least[origin] = allowed
 		}
 	}
 	return least

@@ -566,6 +566,9 @@ func (r *Replica) Status() (report status.Replica, ready bool) {
 			if report.Serving && r.streamStopped(origin) {
 				report.Lacks = append(report.Lacks, r.Cluster.Regions[origin])
 			}
+			if r.regional.Closed()[origin] < r.Cluster.ReleasedAt(r.shard, origin) {
+				report.Released = append(report.Released, r.Cluster.Regions[origin])
+			}
 		}
 		if r.regional.Reconciling() && !r.regional.Copying() {
 			report.Regional.AwaitsRegions = true

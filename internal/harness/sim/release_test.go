@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -58,6 +59,38 @@ func TestAReleasedShardHoldsUpNoCheckoutAndShowsNoEffectWithoutItsCause(t *testi
 		})
 		s.switchOnLater(dead...)
 		s.comesToGet(func() *visitor { return reader }, "GET "+cause, "cause")
+	})
+}
+
+// reportsRelease reports whether a replica in eu says that a shard's stream from us is released.
+func (s scene) reportsRelease(shard topology.ShardID) bool {
+	return slices.ContainsFunc(s.roster(shard, eu)[0].Status().Replicas, func(replica status.Replica) bool {
+		return replica.Shard == int(shard) && slices.Contains(replica.Released, s.Map.Regions[us])
+	})
+}
+
+func TestWritesShowAbroadAfterAReleaseThoughNoTokenNeedsThem(t *testing.T) {
+	const stopped = 5
+	stageWith(t, 1, sized(6, 12), func(s scene) {
+		s.Sleep(4 * time.Second)
+		dead, healthy := s.stopShard(stopped)
+		s.Sleep(3 * time.Second)
+		writer, key := s.visitAt(s.except(dead)[0]), s.keyIn(healthy[0], "k")
+		showsAbroad := func(value string) {
+			s.Sleep(time.Second)
+			for _, other := range us.Others() {
+				s.visit(other).gets(eventual, "GET "+key, value)
+			}
+		}
+		writer.gets(causal, "SET "+key+" before", "OK")
+		showsAbroad("nil")
+		s.releaseAllBut(healthy, us)
+		showsAbroad("before")
+		writer.gets(eventual, "SET "+key+" after", "OK")
+		showsAbroad("after")
+		s.expect(s.reportsRelease(stopped), "status does not know of the release")
+		restart(dead...)
+		s.expect(s.Until(recoveryBound, func() bool { return !s.reportsRelease(stopped) }), "status does not know that the release has ended")
 	})
 }
 

@@ -80,6 +80,8 @@ type Replica struct {
 	Resweeping bool `json:"resweeping,omitempty"`
 	// Lacks names the regions whose later writes this one shows in other shards, and cannot get in this one. Tokens that may name them are refused.
 	Lacks []string `json:"lacks,omitempty"`
+	// Released names the regions for whose writes to this shard an operator has said not to wait, until they have come as far as that word.
+	Released []string `json:"released,omitempty"`
 	// Forked means that the region went on, by an operator's word, from disks that had in fact gone back, and
 	// reused timestamps that the others had passed. Its copy of the shard has stopped for good, and must be emptied.
 	Forked bool `json:"forked,omitempty"`

@@ -20,6 +20,8 @@ type Blockage struct {
 	Trustable []string `json:"trustable,omitempty"`
 	// MayBeRunning means that a strike would end the wait only with the word that the machines are powered off.
 	MayBeRunning bool `json:"may_be_running,omitempty"`
+	// Released lists those of Shards for which the other regions no longer wait.
+	Released []int `json:"released,omitempty"`
 	// These are as in status.Group.
 	TooFew    bool     `json:"too_few,omitempty"`
 	AllStruck bool     `json:"all_struck,omitempty"`
@@ -107,9 +109,13 @@ func (b Blockage) problem() Problem {
 		remedies = append(remedies, fmt.Sprintf("To go on without what cannot return, %srun %s. "+
 			"That could lose %s, if they are only on %s.", first, b.strikes(), b.writes(), absent))
 	}
-	if b.Region != "" && len(b.WaitingFor) > 0 {
+	if len(b.Released) > 0 {
+		remedies = append(remedies, fmt.Sprintf("A release is in force for %s, whose keys refuse fresh tokens everywhere meanwhile.", describeShards(b.Released)))
+	}
+	awaited := slices.DeleteFunc(slices.Clone(b.Shards), func(shard int) bool { return slices.Contains(b.Released, shard) })
+	if b.Region != "" && len(b.WaitingFor) > 0 && len(awaited) > 0 {
 		remedies = append(remedies, fmt.Sprintf("Meanwhile %s's new writes show in no other region, and its checkouts fail on every shard. "+
-			"`tidemark release SHARD %[1]s` ends that and loses nothing, but that shard's keys then refuse fresh tokens everywhere.", b.Region))
+			"`tidemark release SHARD %[1]s`, for %s, ends that and loses nothing, but a released shard's keys refuse fresh tokens everywhere.", b.Region, describeShards(awaited)))
 	}
 	return Problem{what, strings.Join(remedies, "\n")}
 }

@@ -181,6 +181,7 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 			leaderless[region] = append(leaderless[region], name.shard)
 		}
 	}
+	o.findReleases()
 	for _, blockage := range o.Blocked {
 		o.Problems = append(o.Problems, blockage.problem())
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"github.com/quayside/tidemark/internal/model/status"
 )
 
 // Release has the other regions go on without a shard that has stopped in one. It refuses a shard that has a leader there.
@@ -19,4 +21,32 @@ func (m *Mover) Release(ctx context.Context, shard int, region string) error {
 	}
 	fmt.Fprintf(m.Progress, "No region waits for shard %d of %s now. Its keys refuse fresh tokens everywhere until it serves there again.\n", shard, region)
 	return nil
+}
+
+// findReleases notes which of the shards that are blocked have been released.
+func (o *Overview) findReleases() {
+	for index := range o.Blocked {
+		b := &o.Blocked[index]
+		for _, shard := range o.Shards {
+			if slices.Contains(b.Shards, shard.Shard) && o.released(shard, b.Region) {
+				b.Released = append(b.Released, shard.Shard)
+			}
+		}
+	}
+}
+
+// released goes by the shard's leaders in the other regions. The map keeps a release that has ended, and only they know that it has.
+func (o *Overview) released(shard Shard, region string) (released bool) {
+	for _, answer := range o.Nodes {
+		if !answer.takesPart() || answer.Name != shard.RegionalLeaders[answer.Region] {
+			continue
+		}
+		released = slices.ContainsFunc(answer.Report.Replicas, func(replica status.Replica) bool {
+			return replica.Shard == shard.Shard && slices.Contains(replica.Released, region)
+		})
+		if !released {
+			break
+		}
+	}
+	return released
 }

@@ -46,3 +46,23 @@ func TestStatusAdvisesNoSecondStrikeWhereTooFewMembersRun(t *testing.T) {
 		t.Errorf("status says:\n%s", &text)
 	}
 }
+
+func TestStatusAdvisesAReleaseOnlyForShardsThatAreStillAwaited(t *testing.T) {
+	const eu, ap = 2, 3
+	answers := blocked()
+	for _, step := range []struct {
+		node, shard   int
+		wanted, wrong string
+	}{
+		{eu, 0, "`tidemark release SHARD us`, for " + describeShards([]int{0, 1}), "in force"},
+		{ap, 0, "`tidemark release SHARD us`, for shard 1,", "in force for shards"},
+		{eu, 1, "in force for shard 0,", "in force for shards"},
+		{ap, 1, "in force for " + describeShards([]int{0, 1}), "tidemark release"},
+	} {
+		answers[step.node].Report.Replicas[step.shard].Released = []string{"us"}
+		remedy := Summarize(answers).Problems[0].Remedy
+		if !strings.Contains(remedy, step.wanted) || strings.Contains(remedy, step.wrong) {
+			t.Errorf("want %q and not %q in:\n%s", step.wanted, step.wrong, remedy)
+		}
+	}
+}
