@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/scan"
 	"github.com/quayside/tidemark/internal/core/transfer"
@@ -36,8 +35,7 @@ func (r *Replica) tickFeed() {
 		return
 	}
 	r.settingFeed = true
-	r.regionalLog.Submit(regional.SetFeed(r.Random.Uint64()|1, r.Cluster.Feed), r.housekeepingDeadline(),
-		func(consensus.ProposalResult) { r.settingFeed = false })
+	r.submitInBackground("settings of the feed", r.regionalLog, regional.SetFeed(r.Random.Uint64()|1, r.Cluster.Feed), func(bool) { r.settingFeed = false })
 }
 
 // wakeFeedReaders ends the waits of those in BLOCK, if the feed has news.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -104,7 +103,7 @@ func (r *Replica) collectOldest(horizon hlc.Timestamp) {
 		c.collecting = true
 		// The least horizon that is true, so that earlier deletions do not stop a restore.
 		collection := regional.Collect(round.through, round.lastQueuedAt, r.agreed.Clock())
-		r.regionalLog.Submit(collection, r.housekeepingDeadline(), func(consensus.ProposalResult) { c.collecting = false })
+		r.submitInBackground(collectionWork, r.regionalLog, collection, func(bool) { c.collecting = false })
 	}
 }
 
@@ -123,7 +122,7 @@ func (r *Replica) dropDeleted(horizon hlc.Timestamp, stillHeld []agreed.Offer) {
 	c := &r.collector
 	r.Counters["graves buried"] += uint64(len(stillHeld))
 	c.drops++
-	r.strongLog.Submit(agreed.DropDeleted(horizon, r.regional.Settled(), stillHeld), r.housekeepingDeadline(), func(consensus.ProposalResult) {
+	r.submitInBackground(collectionWork, r.strongLog, agreed.DropDeleted(horizon, r.regional.Settled(), stillHeld), func(bool) {
 		c.drops, c.stalled = c.drops-1, false
 	})
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/quayside/tidemark/internal/core/agreed"
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -66,6 +65,6 @@ func (r *Replica) noteFounding() {
 	}
 	if r.regionalLog.Leads() && r.mustNoteFounding() && !r.notingFounding {
 		r.notingFounding = true
-		r.regionalLog.Submit(regional.NoteFounding(r.strongFounding()), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.notingFounding = false })
+		r.submitInBackground(recoveryWork, r.regionalLog, regional.NoteFounding(r.strongFounding()), func(bool) { r.notingFounding = false })
 	}
 }

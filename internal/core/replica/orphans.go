@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -74,7 +73,7 @@ func (r *Replica) trustFounding() {
 		return
 	}
 	r.trustingFounding = true
-	r.strongLog.Submit(agreed.Trust(life), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.trustingFounding = false })
+	r.submitInBackground(recoveryWork, r.strongLog, agreed.Trust(life), func(bool) { r.trustingFounding = false })
 }
 
 // accounted returns how far the accounts of each region's stream go.
@@ -123,13 +122,13 @@ func (r *Replica) giveAccount() {
 	}
 	r.accounting = true
 	founding, _ := r.agreed.Accounts()
-	r.regionalLog.Submit(regional.Cover(0, hlc.Vector{}), r.housekeepingDeadline(), func(result consensus.ProposalResult) {
-		if r.accounting = result == consensus.Applied && r.Serving(); !r.accounting {
+	r.submitInBackground(recoveryWork, r.regionalLog, regional.Cover(0, hlc.Vector{}), func(applied bool) {
+		if r.accounting = applied && r.Serving(); !r.accounting {
 			return
 		}
 		// Every region's copy of the stream reaches both of these times, even if nothing more is written.
 		epoch := r.regional.Position(r.region).Epoch
 		account := agreed.Account{Epoch: epoch, Through: max(epoch, r.regional.LastWrite(r.region))}
-		r.strongLog.Submit(agreed.GiveAccount(founding, r.region, account), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.accounting = false })
+		r.submitInBackground(recoveryWork, r.strongLog, agreed.GiveAccount(founding, r.region, account), func(bool) { r.accounting = false })
 	})
 }

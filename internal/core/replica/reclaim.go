@@ -89,7 +89,11 @@ func (r *Replica) readStrongly(key []byte) {
 	pace.awaited++
 	c := &Call{Call: call.Call{Request: strongRead(key), Deadline: r.housekeepingDeadline()}}
 	c.BeganAt = r.Clock.Elapsed()
-	c.Done = func(command.Response) { pace.awaited-- }
+	c.Done = func(response command.Response) {
+		if pace.awaited--; response.Error != nil {
+			r.noteFailure("merges of expired keys", response.Error)
+		}
+	}
 	c.Reroute = func(c *Call, reason *command.Error) { c.Fail(reason) }
 	if !r.Serve(c) {
 		c.Fail(errNoStrongQuorum)

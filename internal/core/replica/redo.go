@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
@@ -40,8 +39,8 @@ func (r *Replica) redo() {
 	}
 	d.pace.awaited++
 	r.restAfter(&d.pace, dueRound{cost: evaluate.MergeCost(regional.RedoRound, 0)}, 0)
-	r.regionalLog.Submit(r.regional.Redo(r.takesWeakerWrites), r.housekeepingDeadline(), func(result consensus.ProposalResult) {
-		if d.pace.awaited--; result == consensus.Applied {
+	r.submitInBackground(recoveryWork, r.regionalLog, r.regional.Redo(r.takesWeakerWrites), func(applied bool) {
+		if d.pace.awaited--; applied {
 			r.Counters["keys redone"] += uint64(r.regional.Outcome().Keys)
 		}
 	})

@@ -34,7 +34,7 @@ func (r *registry) Enter(after uint64, next recovery.Register) {
 		return
 	}
 	r.entering = true
-	r.strongLog.Submit(agreed.Register(r.region, after, next), r.housekeepingDeadline(), func(consensus.ProposalResult) { r.entering = false })
+	r.submitInBackground(recoveryWork, r.strongLog, agreed.Register(r.region, after, next), func(bool) { r.entering = false })
 }
 
 // answersFor reports whether no write in a past can have been stamped behind this copy's back. A member without standing may have been struck.

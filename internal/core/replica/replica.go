@@ -501,8 +501,7 @@ func (r *Replica) passOnTrust() {
 	}
 	r.trusting = true
 	// The clock has passed the operator's.
-	r.regionalLog.Submit(regional.Trust(self, r.Clock.Now()), r.housekeepingDeadline(),
-		func(consensus.ProposalResult) { r.trusting = false })
+	r.submitInBackground(recoveryWork, r.regionalLog, regional.Trust(self, r.Clock.Now()), func(bool) { r.trusting = false })
 }
 
 // tidy proposes an entry now and then in a quiet log that has something to forget.

@@ -61,8 +61,7 @@ func (r *Replica) resweep() {
 		r.republishTable()
 	case r.Frontier.Await(s.dropped) && r.Received(s.dropped):
 		s.busy = true
-		deadline := r.housekeepingDeadline()
-		r.regionalLog.Submit(regional.CloseGaps(s.gaps, s.dropped), deadline, func(consensus.ProposalResult) { s.busy = false })
+		r.submitInBackground(sweepWork, r.regionalLog, regional.CloseGaps(s.gaps, s.dropped), func(bool) { s.busy = false })
 	case r.Clock.Since(s.publishedAt) > droppedPatience:
 		r.republishTable()
 	}
@@ -81,6 +80,8 @@ func (r *Replica) fenceStrongLog(gaps uint64) {
 		s.busy = false
 		if result == consensus.Applied {
 			*s = resweeper{term: term, gaps: gaps, through: r.agreed.Clock()}
+		} else {
+			r.noteFailure(sweepWork, errNoStrongQuorum)
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/call"
-	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -120,7 +119,10 @@ func (r *Replica) effortToCompare(key []byte) int {
 func (r *Replica) publishAll(keys [][]byte, level command.Level, finished func(ok bool)) {
 	remaining, ok := len(keys), true
 	done := func(response command.Response) {
-		ok = ok && response.Error == nil
+		if ok && response.Error != nil {
+			ok = false
+			r.noteFailure(sweepWork, response.Error)
+		}
 		if remaining--; remaining == 0 {
 			finished(ok)
 		}
@@ -141,8 +143,8 @@ func (r *Replica) confirmSweep() {
 		awaited = s.skipped
 	}
 	swept := agreed.Swept(r.region, r.regional.Position(r.region).Epoch, through, r.regional.Visible(), awaited)
-	r.strongLog.Submit(swept, r.housekeepingDeadline(), func(result consensus.ProposalResult) {
-		if result == consensus.Applied && !r.agreed.Outcome().Refused {
+	r.submitInBackground(sweepWork, r.strongLog, swept, func(applied bool) {
+		if applied && !r.agreed.Outcome().Refused {
 			s.confirmed = max(s.confirmed, through)
 		}
 	})

@@ -76,8 +76,8 @@ func (r *Replica) tickWriteOffs() {
 // writeOffStep runs next, unless that is nil, if the command is applied. Otherwise a later tick tries again.
 func (r *Replica) writeOffStep(log *consensus.Group, encoded []byte, next func()) {
 	r.writingOff = true
-	log.Submit(encoded, r.housekeepingDeadline()+consensus.TimeToCarry(len(encoded)), func(result consensus.ProposalResult) {
-		if r.writingOff = false; result == consensus.Applied && next != nil {
+	r.submitInBackground(recoveryWork, log, encoded, func(applied bool) {
+		if r.writingOff = false; applied && next != nil {
 			next()
 		}
 	})
