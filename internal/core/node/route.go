@@ -258,7 +258,7 @@ func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.No
 	}
 	shard := n.Cluster.ShardOf(c.Key)
 	leader, parkedAt := n.leader(shard), n.Clock.Elapsed()
-	if n.leaderless(shard) && n.breakers[shard].refuses(parkedAt) {
+	if n.seemsStopped(shard) && n.breakers[shard].refuses(parkedAt) {
 		n.Counters["requests refused for a stopped shard"]++
 		c.Fail(reason)
 		return
@@ -268,7 +268,7 @@ func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.No
 	c.Timeline.Enter(timeline.Retry, n.Clock.Elapsed())
 	n.parked.Park(&c.Call, func() *command.Error {
 		now := n.Clock.Elapsed()
-		if now >= c.Deadline && n.leaderless(shard) {
+		if now >= c.Deadline && n.seemsStopped(shard) {
 			n.breakers[shard].noteExpiry(c.Timeout, now)
 		}
 		if now >= lastChance || (now-parkedAt < pause && n.leader(shard) == leader) {
@@ -281,4 +281,9 @@ func (n *Node) park(c *replica.Call, reason *command.Error, declined topology.No
 func (n *Node) leaderless(shard topology.ShardID) bool {
 	leader := n.leader(shard)
 	return leader == topology.Nobody || !n.Peers.Alive(leader)
+}
+
+// seemsStopped reports whether the want of a leader is the shard's own. A node that was itself cut off may hear of one at any moment.
+func (n *Node) seemsStopped(shard topology.ShardID) bool {
+	return n.leaderless(shard) && !n.Peers.BrieflyIsolatedWithin(failoverTime)
 }

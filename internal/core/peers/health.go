@@ -33,6 +33,7 @@ type vitals struct {
 	unwellAt   time.Duration
 	abroad     bool          // it is linked with another region
 	inTouchAt  time.Duration // when last it was, or no neighbour was either
+	isolatedAt time.Duration // when last it seemed cut off from its region, or zero
 	castAway   bool
 	complaint  string
 	hung       bool

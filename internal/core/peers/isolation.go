@@ -6,7 +6,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// This file judges which nodes clients should be steered away from. It is only advice: the core does not act on it.
+// This file judges which nodes clients should be steered away from. It is only advice: safety does not depend on it.
 
 // lostAfter outlasts an election, and the silence with which a lag of a second or two begins.
 const lostAfter = 3 * time.Second
@@ -25,21 +25,17 @@ func (p *Peers) Elsewhere() []topology.NodeID {
 	return nil
 }
 
-// noteIsolation finds this node isolated if it hears no majority of its region, unless the silent ones seem dead.
-// They do if another region can be heard and has lost them too. The survivor is then the best that clients can get.
+// BrieflyIsolatedWithin reports whether this node has lately seemed isolated, though clients are not being steered away from it.
+func (p *Peers) BrieflyIsolatedWithin(span time.Duration) bool {
+	return p.vitals.isolatedAt != 0 && p.clock.Since(p.vitals.isolatedAt) < span && p.Elsewhere() == nil
+}
+
 func (p *knowledge) noteIsolation() {
-	var silent []topology.NodeID
-	heard := 1
-	for _, id := range p.neighbours {
-		switch {
-		case !p.Near(id):
-		case p.Silence(id) < lostAfter:
-			heard++
-		case !p.cluster.Nodes[id].Dead:
-			silent = append(silent, id)
-		}
+	if p.isolatedFrom(p.Alive) != nil {
+		p.vitals.isolatedAt = p.clock.Elapsed()
 	}
-	if heard > len(silent) || p.lostAbroadToo(silent) {
+	silent := p.isolatedFrom(func(id topology.NodeID) bool { return p.Silence(id) < lostAfter })
+	if silent == nil {
 		p.elsewhere.Store(nil)
 		return
 	}
@@ -47,11 +43,30 @@ func (p *knowledge) noteIsolation() {
 	p.elsewhere.Store(&published)
 }
 
+// isolatedFrom lists the silent nodes of this region if this one hears no majority of it, unless they seem dead.
+// They do if another region can be heard and has lost them too. The survivor is then the best that clients can get.
+func (p *knowledge) isolatedFrom(hears func(topology.NodeID) bool) (silent []topology.NodeID) {
+	heard := 1
+	for _, id := range p.neighbours {
+		switch {
+		case !p.Near(id):
+		case hears(id):
+			heard++
+		case !p.cluster.Nodes[id].Dead:
+			silent = append(silent, id)
+		}
+	}
+	if heard > len(silent) || p.lostAbroadToo(silent, hears) {
+		return nil
+	}
+	return silent
+}
+
 // lostAbroadToo reports whether this node hears another region, and nobody there is linked with these nodes.
-func (p *knowledge) lostAbroadToo(ids []topology.NodeID) bool {
+func (p *knowledge) lostAbroadToo(ids []topology.NodeID, hears func(topology.NodeID) bool) bool {
 	hearsAbroad := false
 	for _, witness := range p.neighbours {
-		if p.Near(witness) || p.Silence(witness) >= lostAfter {
+		if p.Near(witness) || !hears(witness) {
 			continue
 		}
 		hearsAbroad = true
