@@ -2,7 +2,9 @@ package exporter
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/keytype"
@@ -59,13 +61,32 @@ func (a *assembly) record() (record.Record, error) {
 	if a.unreadable {
 		return record.Record{}, errUnreadable
 	}
+	shown := a.shown()
+	return record.Record{
+		Key: a.key, Type: record.Type(shown.String()), Elements: a.elements[shown], IDs: a.ids, Deadline: a.deadline,
+	}, nil
+}
+
+func (a *assembly) shown() keytype.Type {
 	shown := keytype.Value
 	for _, collection := range keytype.Collections {
 		if len(a.elements[collection]) > 0 {
 			shown = collection
 		}
 	}
-	return record.Record{
-		Key: a.key, Type: record.Type(shown.String()), Elements: a.elements[shown], IDs: a.ids, Deadline: a.deadline,
-	}, nil
+	return shown
+}
+
+// hidden says what the key's record leaves out, if anything. The cluster shows that again once the collection over it is emptied.
+func (a *assembly) hidden() error {
+	var types []string
+	for index, elements := range a.elements {
+		if of := keytype.Type(index); len(elements) > 0 && of != a.shown() {
+			types = append(types, of.String())
+		}
+	}
+	if len(types) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the %s that concurrent writes have left hidden in it; its line has only the %s", strings.Join(types, " and "), a.shown())
 }

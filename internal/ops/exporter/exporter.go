@@ -136,6 +136,9 @@ func (r *run) writeCurrent() error {
 	} else if len(whole.Elements) > 0 {
 		_, r.outputErr = r.out.Write(whole.AppendLine(r.out.AvailableBuffer()))
 		r.Report.Carried.Add(1)
+		if hidden := r.current.hidden(); hidden != nil {
+			r.Report.Name(record.KeyFailure(r.current.key, hidden))
+		}
 	}
 	return r.outputErr
 }
