@@ -78,16 +78,34 @@ func goRedis(t *testing.T, address string, protocol int) driver {
 func driveGoRedis(t *testing.T, client redis.UniversalClient) driver {
 	t.Cleanup(func() { client.Close() })
 	return func(line string) string {
-		var words []any
-		for word := range strings.SplitSeq(line, " ") {
-			words = append(words, word)
-		}
-		value, err := client.Do(t.Context(), words...).Result()
+		value, err := sendByGoRedis(t, client, line).Result()
 		if err != nil && !errors.Is(err, redis.Nil) {
 			return "(error) " + err.Error()
 		}
 		return render(value)
 	}
+}
+
+// sendByGoRedis takes a command, or "PIPELINE first;second", of which it returns the last.
+func sendByGoRedis(t *testing.T, client redis.UniversalClient, line string) (last *redis.Cmd) {
+	wordsOf := func(command string) (words []any) {
+		for word := range strings.SplitSeq(command, " ") {
+			words = append(words, word)
+		}
+		return words
+	}
+	commands, pipelined := strings.CutPrefix(line, "PIPELINE ")
+	if !pipelined {
+		return client.Do(t.Context(), wordsOf(line)...)
+	}
+	pipeline := client.Pipeline()
+	for command := range strings.SplitSeq(commands, ";") {
+		last = pipeline.Do(t.Context(), wordsOf(command)...)
+	}
+	if _, err := pipeline.Exec(t.Context()); err != nil {
+		last.SetErr(err)
+	}
+	return last
 }
 
 func render(value any) string {

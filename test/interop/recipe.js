@@ -10,7 +10,18 @@ const client = new Function(...Object.keys(names), `return ${code}`)(...Object.v
 client.on("error", () => {}); // a command that fails says so itself
 if (code.startsWith("create")) await client.connect();
 
+// sendPipeline gives the last command's reply.
+async function sendPipeline(commands) {
+  const pipeline = code.startsWith("new") ? client.pipeline() : client.multi();
+  for (const [name, ...rest] of commands) pipeline[name.toLowerCase()](...rest);
+  if (code.startsWith("create")) return (await pipeline.execAsPipeline()).at(-1);
+  const [error, reply] = (await pipeline.exec()).at(-1);
+  if (error) throw error;
+  return reply;
+}
+
 async function send(words) {
+  if (words[0] === "PIPELINE") return sendPipeline(words.slice(1).join(" ").split(";").map((command) => command.split(" ")));
   if (code.startsWith("new")) return client.call(words[0].toLowerCase(), ...words.slice(1));
   if (code.startsWith("createClient")) return client.sendCommand(words);
   const key = words[words[0] === "CAUSAL" ? 3 : 1];

@@ -16,11 +16,21 @@ logging.disable()  # it logs every redirection with a traceback
 code, host, port, username, password = sys.argv[1:]
 client = eval(code)
 
+
+def send(line):
+    words = line.split()
+    if words[0] == "PIPELINE":
+        pipeline = client.pipeline(transaction=False)
+        for command in line.removeprefix("PIPELINE").split(";"):
+            pipeline.execute_command(*command.split())
+        return pipeline.execute()[-1]
+    routing = {"target_nodes": client.get_node_from_key(words[3])} if words[0] == "CAUSAL" else {}
+    return client.execute_command(*words, **routing)
+
+
 for line in sys.stdin:
     try:
-        words = line.split()
-        routing = {"target_nodes": client.get_node_from_key(words[3])} if words[0] == "CAUSAL" else {}
-        reply = client.execute_command(*words, **routing)
+        reply = send(line)
         print(json.dumps("OK" if reply is True else reply, default=bytes.decode), flush=True)
     except (RedisError, RedisClusterException) as error:
         print("error:" + json.dumps(str(error)), flush=True)

@@ -52,17 +52,20 @@ func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
 	const login = "default+strong"
 	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
 	for number, library := range append([]string{"go-redis", "ioredis", "node-redis", "redis-py"}, clusterRecipes...) {
-		t.Run(library, func(t *testing.T) {
+		sendsOnce := func(t *testing.T, format string) {
 			link := startLossyLink(t, node)
 			send, key := openByRecipe(t, library, link.seed, login), fmt.Sprint("count:", number)
 			eventually(t, "a strong write", func() bool { return send("SET "+key+" 0") == "OK" })
-			expectError(t, send, "INCR "+key, "")
+			expectError(t, send, fmt.Sprintf(format, key), "")
 			// What a library resends on a new connection goes ahead of this.
 			eventually(t, "a read", func() bool { return !strings.HasPrefix(send("GET "+key), "(error)") })
 			if logins := link.loginsOfIncrements(); !slices.Equal(logins, []string{login}) {
 				t.Errorf("the node got the INCR with the logins %q", logins)
 			}
-		})
+		}
+		t.Run(library, func(t *testing.T) { sendsOnce(t, "INCR %s") })
+		t.Run(library+", in a pipeline", func(t *testing.T) { sendsOnce(t, "PIPELINE INCR %[1]s;GET %[1]s") })
+		t.Run(library+", in a pipeline that is half answered", func(t *testing.T) { sendsOnce(t, "PIPELINE GET %[1]s;INCR %[1]s") })
 	}
 }
 
