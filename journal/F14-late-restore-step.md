@@ -8,7 +8,7 @@ deleted and restarted 60 counts. The held step then arrived, and 21 of those key
 **Cause.** The step looked at the key's cells for a later write. A `PERSIST` leaves a tombstone, which is collected, and an increment has no stamp where it looked.
 By reading, the claim and the import of reservations had the same kind of fault. Only a `ONCE` id stopped their repeats, and ids are forgotten after 20 minutes.
 
-**Fix.** From version 4, the regional log does not evaluate a deadline step if the key's vector is later than the start of that pass. The first delivery makes it so, and a vector never goes back.
+**Fix.** From version 4, the regional log does not evaluate a deadline step if the key's vector is later than the start of that pass. The first delivery makes it so, and a vector never goes back. [F14e](F14e-restore-dropped-deadlines.md) has since narrowed that.
 A step with an id also carries a limit, ten minutes ahead on the hybrid clock. The node checks it, and for reservations from version 4 so does the strong log. Cells were already safe: a tombstone stops them, and after its collection the horizon does.
 
 | option, not built | against |

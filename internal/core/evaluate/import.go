@@ -20,8 +20,11 @@ var replyBadName = errorReply(command.Invalid, "this is not the name of a value,
 // ReplyLateImport is for an import that could bring back a key whose tombstone is gone.
 var ReplyLateImport = errorReply(command.Invalid, "keys have been deleted since the restore began; keep clients away until it ends")
 
-// ReplyRepeatedImport is for an import whose work has been done.
-var ReplyRepeatedImport = replyOK
+// ErrOvertakenImport is for a deadline whose key may have been written since the step was made.
+var ErrOvertakenImport = command.Errorf(command.Invalid, "the key has been written or its table copied since this step of a restore was made")
+
+// ReplyOvertakenImport is that error as a reply.
+var ReplyOvertakenImport = errorReply(ErrOvertakenImport.Class, ErrOvertakenImport.Message)
 
 var replyOverdueImport = errorReply(command.Invalid, "this step of a restore was held up for too long")
 
@@ -76,11 +79,16 @@ func (w *Writer) importMember(name string, value []byte, began hlc.Timestamp) bo
 // importDeadline gives a restored key its deadline, unless the key has been written since its cells were imported.
 // That misses increments, and whatever has been collected. From version 4, the log keeps a late repeat from coming here.
 func (w *Writer) importDeadline(c *command.Command) []byte {
-	imported := hlc.Timestamp(c.Number)
-	if exists(w.record) && !w.record.Cell("").WrittenAfter(imported) && w.record.ElementsLiveAfter(imported) == 0 {
+	if TakesImportedDeadline(w.record, c) {
 		w.changeLifetime(c.Lifetime)
 	}
 	return replyOK
+}
+
+// TakesImportedDeadline reports whether a key exists, and its cells show no write since they were imported.
+func TakesImportedDeadline(record *table.Record, c *command.Command) bool {
+	imported := hlc.Timestamp(c.Number)
+	return exists(record) && !record.Cell("").WrittenAfter(imported) && record.ElementsLiveAfter(imported) == 0
 }
 
 func namesCell(name string) bool {

@@ -9,23 +9,23 @@ import (
 
 // fenceImport reports whether a command is a step of a restore that comes too late, and if so sets its outcome.
 //
-// A deadline is the first write to its key after the time in its command, and a restore ends only once each has been
-// set. So any later write shows that the step is a repeat. The key's vector tells of that write whatever it was, and
-// whatever has been collected since. It is copied with the key, so the fence also outlasts a loss of disks.
-func (m *Machine) fenceImport(c *command.Command) (fenced bool) {
-	passBegan := hlc.Timestamp(c.Number)
-	if c.Operation.ImportsCells() && m.data.horizon > passBegan {
+// A key's cells show any later write until tombstones from after the pass began are collected. From then on a deadline goes
+// by the key's vector. But a copy of a table raises that too, so a later one proves no repeat. Such a step is refused, and
+// a restore that is still running sends it again, stamped above all that the region then shows.
+func (m *Machine) fenceImport(c *command.Command, above hlc.Timestamp) (fenced bool) {
+	if c.Operation.ImportsCells() && m.data.horizon > hlc.Timestamp(c.Number) {
 		m.outcome.Reply = evaluate.ReplyLateImport
 		return true
 	}
-	if c.Operation != command.ImportDeadline || m.version < version.Fourth {
+	passBegan := hlc.Timestamp(c.Number)
+	if c.Operation != command.ImportDeadline || m.version < version.Fourth || m.data.horizon <= passBegan {
 		return false
 	}
 	record := m.Record(c.Key)
-	if record.Vector().Latest() <= passBegan {
+	if record.Vector().Latest() <= max(above, passBegan) || !evaluate.TakesImportedDeadline(record, c) {
 		return false
 	}
 	m.data.effort.Add(record)
-	m.outcome = Outcome{Reply: evaluate.ReplyRepeatedImport, Vector: record.Vector()}
+	m.outcome.Reply = evaluate.ReplyOvertakenImport
 	return true
 }

@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -68,6 +70,35 @@ func TestNoStepOfARestoreTakesEffectTwice(t *testing.T) {
 			if m.Apply(step); m.shownOf(kind.cell) != before {
 				t.Fatalf("seed %d: after %q, step %d changed %s to %s", seed, history, index, before, m.shownOf(kind.cell))
 			}
+		}
+	}
+}
+
+// The copy gives the key the past of a later write to another.
+func TestADeadlineIsRestoredOrRefusedAfterACopyOfTheTable(t *testing.T) {
+	for _, collects := range []bool{false, true} {
+		source, m := servingMachine(t, us), servingMachine(t, eu)
+		source.restoreStep(command.Command{Operation: command.Import, Arguments: [][]byte{nil, []byte("1")}})
+		step := command.Request{Level: command.Eventual, Command: command.Command{
+			Operation: command.ImportDeadline, Key: []byte("k"), Number: int64(source.LastWrite(us)),
+			Lifetime: command.Lifetime{Kind: command.Absolute, Milliseconds: 1 << 40},
+		}}
+		source.do(t, "SET", "other", "v")
+		source.do(t, "DEL", "other")
+		if collects {
+			source.data.collect(source.data.deletions.Last(), source.LastWrite(us), 0)
+		}
+		m.copyFrom(t, source)
+		m.Apply(Cover(0, source.Visible()))
+		if m.Apply(Write(&step, version.Newest)); collects {
+			if reply := m.Outcome().Reply; !bytes.Equal(reply, evaluate.ReplyOvertakenImport) {
+				t.Errorf("a step that may be a repeat got %q", reply)
+			}
+			step.Past.Vector = hlc.Vector{eu: m.Visible().Latest()}
+			m.Apply(Write(&step, version.Newest))
+		}
+		if !m.Record([]byte("k")).Deadline().Pending() {
+			t.Errorf("collects is %t: the step's outcome is %+v, and the key has no deadline", collects, m.Outcome())
 		}
 	}
 }

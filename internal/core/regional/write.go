@@ -58,7 +58,7 @@ func (m *Machine) applyWrite(r *wire.Reader, encoded []byte, acrossGaps bool) er
 		m.outcome = refused
 		return nil
 	}
-	if m.fenceImport(c) {
+	if m.fenceImport(c, above) {
 		return nil
 	}
 	record := m.Record(c.Key)

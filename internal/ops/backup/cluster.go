@@ -81,7 +81,7 @@ func (c *Cluster) persist(ctx context.Context, nodes []topology.NodeID, attempt 
 		switch {
 		case err == nil:
 			return node, nil
-		case time.Since(began) > patience && turn+1 >= len(nodes) || sessionLost(err) || otherCluster(err):
+		case time.Since(began) > patience && turn+1 >= len(nodes) || sessionLost(err) || otherCluster(err) || overtaken(err):
 			return node, fmt.Errorf("%s: %w", c.layout.Name(node), err)
 		}
 		select {

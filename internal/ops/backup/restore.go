@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
@@ -86,6 +88,8 @@ type pass struct {
 	above       hlc.Vector
 	ofDeadlines bool
 	delay       time.Duration // of every deadline
+	// renewed is what the home region showed when the pass was last begun again.
+	renewed hlc.Vector
 }
 
 // writePasses sets deadlines only once every region has all the cells. A cell that was imported after its key's deadline
@@ -113,6 +117,12 @@ func (c *Cluster) writeEverywhere(ctx context.Context, p pass, before []lineages
 	}
 	for range mostAttempts {
 		written, err := c.importAll(ctx, p)
+		if overtaken(err) {
+			c.Progress("%s has copied a table meanwhile, so the deadlines are set again", c.layout.Regions[home])
+			if p.renewed, before, err = c.markHome(ctx); err == nil {
+				continue
+			}
+		}
 		if err != nil {
 			return written, err
 		}
@@ -122,22 +132,27 @@ func (c *Cluster) writeEverywhere(ctx context.Context, p pass, before []lineages
 		if err := c.spread(ctx, service.Trimmed, written); err != nil {
 			return written, err
 		}
-		after, err := c.homeLineages(ctx)
+		shown, after, err := c.markHome(ctx)
 		if err != nil || slices.EqualFunc(before, after, sameEpoch) {
 			return written, err
 		}
 		c.Progress("%s has recovered meanwhile, and may have lost some of it", c.layout.Regions[home])
-		before = after
+		p.renewed, before = shown, after
 	}
 	return hlc.Vector{}, fmt.Errorf("%s had to recover during each of %d attempts; see tidemark status", c.layout.Regions[home], mostAttempts)
 }
 
-// homeLineages waits for the home region for as long as it takes.
-func (c *Cluster) homeLineages(ctx context.Context) ([]lineages, error) {
+// overtaken reports whether an error, which may be nil, refuses a deadline that could be a late repeat.
+func overtaken(err error) bool {
+	return err != nil && strings.Contains(err.Error(), evaluate.ErrOvertakenImport.Message)
+}
+
+// markHome waits for the home region for as long as it takes.
+func (c *Cluster) markHome(ctx context.Context) (hlc.Vector, []lineages, error) {
 	for {
-		_, byShard, err := c.mark(ctx, []hlc.Region{c.layout.Home})
+		shown, byShard, err := c.mark(ctx, []hlc.Region{c.layout.Home})
 		if err == nil || ctx.Err() != nil || otherCluster(err) {
-			return byShard, cmp.Or(ctx.Err(), err)
+			return shown, byShard, cmp.Or(ctx.Err(), err)
 		}
 		c.Progress("still waiting: %v", err)
 	}
@@ -155,7 +170,7 @@ func (c *Cluster) importAll(ctx context.Context, p pass) (hlc.Vector, error) {
 		nodes := slices.Concat(nodes[first:], nodes[:first])
 		importers.Go(func() error {
 			err := part.Read(p.folder, func(items []archive.Item) error {
-				return c.importItems(ctx, nodes, c.itemsOf(p, items), p.above, &written)
+				return c.importItems(ctx, nodes, c.itemsOf(p, items), p, &written)
 			})
 			if err == nil {
 				c.Progress("wrote %d of %d parts", finished.Add(1), len(p.parts))
@@ -164,7 +179,7 @@ func (c *Cluster) importAll(ctx context.Context, p pass) (hlc.Vector, error) {
 		})
 	}
 	err := importers.Wait()
-	return written.vector, err
+	return written.vector.Join(p.renewed), err
 }
 
 // itemsOf keeps the items that belong to a pass.
@@ -177,12 +192,12 @@ func (c *Cluster) itemsOf(p pass, items []archive.Item) []archive.Item {
 }
 
 // importItems moves a node that answers to the front of nodes, so that a dead one is not tried for every page.
-func (c *Cluster) importItems(ctx context.Context, nodes []topology.NodeID, items []archive.Item, above hlc.Vector, written *joiner) error {
+func (c *Cluster) importItems(ctx context.Context, nodes []topology.NodeID, items []archive.Item, p pass, written *joiner) error {
 	if slices.ContainsFunc(items, func(item archive.Item) bool { return string(item.Key) == service.ClaimKey }) {
 		c.metClaimKey.Store(true)
 	}
 	for len(items) > 0 {
-		request := service.Message{Vector: above}
+		request := service.Message{Vector: p.above, Renewed: p.renewed.Latest()}
 		request.Data, items = nextImport(items)
 		reply, by, err := c.ask(ctx, nodes, service.Import, request)
 		if err != nil {

@@ -21,7 +21,7 @@ const MostImported = 1000
 // stamped above its token and does not wait for it, so the backup's cut serves
 // as the token: whatever is added to a restored thread then comes after its entries.
 func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, error) {
-	if request.Vector.Latest() > hlc.Horizon {
+	if max(request.Vector.Latest(), request.Renewed) > hlc.Horizon {
 		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
 	}
 	items, _, _ := request.Data.Cut(MostImported) // importItems refuses a page that is malformed or longer
@@ -29,7 +29,7 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		return hlc.Vector{}, err
 	}
 	var above command.Past
-	above.Vector[s.region] = request.Vector.Latest()
+	above.Vector[s.region] = max(request.Vector.Latest(), request.Renewed)
 	return s.importItems(ctx, request.Data, command.Request{Level: command.Eventual, Past: above},
 		func(item archive.Item) (command.Command, error) { return importOf(item, request.Vector.Latest()) })
 }

@@ -50,6 +50,8 @@ type Message struct {
 	Enough hlc.Vector
 	// MayAbstain makes a Settle as in replica.SettleOrAbstain.
 	MayAbstain bool
+	// Renewed is when an import of deadlines was begun again. Its writes are stamped above that, as well as above Vector.
+	Renewed hlc.Timestamp
 }
 
 // Encode returns the message as one word of a command, or as a reply.
@@ -64,15 +66,16 @@ func (m Message) Encode() string {
 	w.Stamp(m.Until)
 	w.Vector(m.Enough)
 	w.Bool(m.MayAbstain)
+	w.Stamp(m.Renewed)
 	return string(w.Bytes)
 }
 
 // Decode reads what Encode wrote. The message shares its memory.
 func Decode(encoded []byte) (Message, error) {
 	r := wire.NewReader(encoded)
-	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false}
+	m := Message{topology.ShardID(r.Uint()), r.Fixed(), r.Vector(), string(r.Blob()), r.Blob(), string(r.Blob()), 0, hlc.Vector{}, false, 0}
 	if r.More() { // earlier releases send no more, and ignore the rest
-		m.Until, m.Enough, m.MayAbstain = r.Stamp(), r.Vector(), r.Bool()
+		m.Until, m.Enough, m.MayAbstain, m.Renewed = r.Stamp(), r.Vector(), r.Bool(), r.Stamp()
 	}
 	return m, r.Err()
 }
