@@ -236,7 +236,7 @@ func (h *host) live(ctx context.Context) error {
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
 		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept, Prefetch: h.prefetch,
 		Reactors: server.ReactorsFor(h.cores),
-		Now:      func() time.Time { return h.loop.now().Wall },
+		Now:      h.loop.date,
 	})
 	h.measureDisk()
 	h.started.Store(true)

@@ -15,6 +15,7 @@ import (
 // driven is what the loop needs of a core. It is node.Node outside tests.
 type driven interface {
 	SetTime(node.Time)
+	Date() time.Time
 	Lapse() error
 	NeedsFlush() bool
 	Flush() (next time.Duration)
@@ -40,6 +41,8 @@ type loop struct {
 	// lapsed is told why the core may run no more.
 	lapsed func(reason error)
 	sleep  sleepMeter
+	// originDate is the core's date as of origin, in microseconds.
+	originDate atomic.Int64
 
 	mutex   sync.Mutex
 	turned  sync.Cond
@@ -79,9 +82,13 @@ func (l *loop) now() node.Time {
 func (l *loop) setTime() time.Duration {
 	now := l.now()
 	l.core.SetTime(node.Time{Monotonic: now.Monotonic + l.sleep.measure(now), Wall: now.Wall})
+	l.originDate.Store(l.core.Date().Add(-now.Monotonic).UnixMicro())
 	l.stopIfLapsed()
 	return now.Monotonic
 }
+
+// date is the core's Date, for any goroutine.
+func (l *loop) date() time.Time { return time.UnixMicro(l.originDate.Load()).Add(time.Since(l.origin)) }
 
 // stopIfLapsed, like a failed store, never lets its caller go on to anything that was waiting.
 func (l *loop) stopIfLapsed() {

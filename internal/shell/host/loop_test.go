@@ -27,6 +27,8 @@ func (c *tally) SetTime(now node.Time) {
 	c.now = now
 }
 
+func (c *tally) Date() time.Time { return c.now.Wall }
+
 func (c *tally) Lapse() error { return nil }
 
 func (c *tally) NeedsFlush() bool { return c.queued > c.flushed }

@@ -35,7 +35,7 @@ func init() {
 		{"AUTH", -2, "Log in: [user[+level]] password", (*connection).auth},
 		{"PING", -1, "Check the connection", (*connection).ping},
 		{"ECHO", 2, "Repeat a message", (*connection).ping},
-		{"TIME", 1, "Show this node's clock, in seconds and microseconds", (*connection).time},
+		{"TIME", 1, "Show the time by which dates are read, in seconds and microseconds", (*connection).time},
 		{"QUIT", -1, "Close the connection after earlier replies", (*connection).quit},
 		{"RESET", 1, "Forget the connection's user, session, level and protocol", (*connection).reset},
 		{"SELECT", 2, "Choose database 0, the only one", (*connection).selectDatabase},

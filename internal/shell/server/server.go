@@ -95,7 +95,7 @@ type Config struct {
 	Prefetch func(user string, commands []command.Command)
 	// Reactors is how many share the connections. The default is one; see ReactorsFor.
 	Reactors int
-	// Now is the wall clock that TIME shows. The default is time.Now.
+	// Now is the clock that TIME shows. The default is time.Now.
 	Now func() time.Time
 	// Started is when the server's clock reads zero. The default is now.
 	Started time.Time
