@@ -73,7 +73,7 @@ func (l *lives) ended(origin Origin) hlc.Timestamp {
 	own := l.bindings[origin]
 	for _, other := range l.bindings {
 		outlasts := other.extended != 0 && other.extended <= own.until && (other.until == 0 || other.until > own.until)
-		if outlasts && !l.ranOut(other) && !own.lapsedBefore(other.life) {
+		if outlasts && !l.ranOut(other) && !other.lapsedBefore(l.began) && !own.lapsedBefore(other.life) {
 			return 0
 		}
 	}
@@ -89,11 +89,12 @@ func (l *lives) ranOut(b binding) bool {
 }
 
 // Lapse returns the write that marks this plain cell's deadline as lapsed, and the writes that expire with it.
+// A PERSIST that lost to that deadline still keeps its own origin's writes, but no longer spares another's.
 func (c Cell) Lapse() Cell {
 	var lapsed lives
 	all := c.lives.orZero()
 	for origin, held := range all.bindings {
-		if held.until != 0 && !all.ranOut(held) {
+		if (held.until != 0 || held.extended != 0) && !all.ranOut(held) && !held.lapsedBefore(all.began) {
 			// Another copy may still have a beginning that this one has collected, but none as late as the deadline's write.
 			held.until, held.lapsedIn = min(held.until, c.deadline.At), max(all.began, c.deadline.stamp)
 			lapsed.bindings[origin] = held

@@ -1,0 +1,62 @@
+package evaluate_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+const inUS, inEU, inAP cell.Origin = 0, 1, 2
+
+func (p *keyPlay) tell(from, to cell.Origin) {
+	p.deliver(rand.New(rand.NewPCG(0, 0)), from, to, len(p.deeds))
+}
+
+func (p *keyPlay) do(origin cell.Origin, line string) *deed {
+	d := p.look(origin)
+	p.write(d, withItem(line, d.number))
+	return d
+}
+
+// A log that clears a cancelled deadline cannot tell this history from one with no PERSIST, so it must not put back the first.
+func TestACancelledDeadlineDoesNotBringBackOneThatWasRemoved(t *testing.T) {
+	p := newKeyPlay(t, keyKinds[0], version.Newest)
+	p.do(inUS, p.kind.add)
+	p.do(inUS, "PEXPIREAT k 30")
+	p.tell(inUS, inAP)
+	p.do(inUS, "PERSIST k")
+	p.tell(inUS, inEU)
+	p.do(inUS, "PEXPIREAT k 5")
+	lasting := p.do(inEU, p.kind.add)
+	p.do(inAP, p.kind.add)
+	p.tell(inUS, inAP)
+	p.do(inAP, p.kind.add)
+	p.tell(inAP, inEU)
+	p.now += 60_000
+	if lasting.timed || p.look(inEU).shown&(1<<lasting.number) == 0 {
+		t.Fatalf("a write to a key with no lifetime has expired:\n%s", &p.story)
+	}
+}
+
+func TestAPersistThatLostKeepsNothingForTheKeysNextLife(t *testing.T) {
+	p := newKeyPlay(t, keyKinds[0], version.Newest)
+	p.do(inAP, p.kind.add)
+	p.do(inAP, "PEXPIREAT k 8")
+	p.tell(inAP, inUS)
+	p.tell(inAP, inEU)
+	p.do(inEU, "PERSIST k")
+	p.do(inUS, "PEXPIREAT k 10")
+	p.tell(inEU, inUS)
+	p.do(inUS, p.kind.add)
+	p.now += 10_000
+	if !p.look(inUS).foundGone {
+		t.Fatalf("the later deadline did not win:\n%s", &p.story)
+	}
+	refill := p.do(inAP, p.kind.add)
+	p.tell(inAP, inUS)
+	if p.look(inUS).shown != 1<<refill.number {
+		t.Fatalf("the key's next life has more than its own write:\n%s", &p.story)
+	}
+}
