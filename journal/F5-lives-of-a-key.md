@@ -40,6 +40,6 @@ An independent test of the core lost such a field with no later write at all. Re
 release writes that it never saw. So a binding also says when its origin first moved a deadline, and that spares every binding which had
 not run out by then (`TestAHealTakesNoFieldThatAConcurrentExtensionKept`). [F5s](F5s-rival-deadlines.md) has two gaps in that.
 
-**Two leads from independent tests, neither traced.** In one history a write cancelled a deadline and was then swept itself, and expired members came back.
-And by reading, a second cut in a heal
-can come between a field and the extension that spares it, so that the field is swept, as in [F1](F1-extended-key-destroyed.md).
+**Two leads from independent tests.** In one history a write cancelled a deadline and was then swept itself, and expired members came back.
+A rule for that in the property test found only [F5y](F5y-persist-that-lost.md). And a cut can come between a field and the extension that spares it,
+so that the field is swept, as in [F1](F1-extended-key-destroyed.md). Two seeds of 750,000 show that, since the test's logs never wait to hear each other.

@@ -27,11 +27,13 @@ import (
 //     gone key changes nothing (writeToGone). A write that fills a key also clears a deadline that was withdrawn, or
 //     whose key was emptied. Stamps can be ahead of real time, which must not end a key early. So a write whose stamp
 //     has reached a deadline waits until that has surely come (Premature).
-//  5. Each write binds its origin's cells to the deadline that it leaves (cell.Binding). Those whose deadline had come
+//  5. Each write binds its origin's cells to the deadline that it leaves, and one that sets a deadline binds all that it
+//     saw (cell.Binding). Those whose deadline had come
 //     when the key was started again are leftovers, unless another origin had extended it. So are those that a region
 //     marked without knowing of the new life, even if that began first. Leftovers are retracted as they arrive (Sweep).
 //  6. No write finds a key gone, and nothing is swept, until the region has all that the regions in reach wrote before the
 //     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
+//     While a backlog is arriving, the mark of a Contested key waits too: a DEL that came in time would not undo it.
 //  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
 //     first, or is refused.
 //  8. One region, the deadline's keeper, reclaims a key whose deadline is over: it clears that, and retracts every live
@@ -60,6 +62,12 @@ func Mark(record *table.Record, stamp hlc.Timestamp) []cell.Part {
 		return nil
 	}
 	return []cell.Part{{Cell: record.Cell("").Lapse()}}
+}
+
+// Contested reports whether a key may hold writes that nobody who saw them left to expire by its deadline.
+// It does not go through a large key to rule that out.
+func Contested(record *table.Record) bool {
+	return !record.Small() || !record.Cell("").AllBound(record.LatestLive())
 }
 
 func advance(record *table.Record, to cell.Phase) []cell.Part {
@@ -181,7 +189,11 @@ func (w *Writer) bind() {
 	if deadline.Phase != cell.Running {
 		deadline.At = 0
 	}
-	binding := held.Binding(w.by, deadline.At)
+	var seen cell.Latest
+	if deadline.At != 0 && !held.Deadline().Pending() && w.parts[index].Cell.Stamp() != w.by.Stamp { // a SET leaves none
+		seen = w.record.LatestLive()
+	}
+	binding := held.Binding(w.by, deadline.At, seen)
 	if !binding.IsZero() && heldType(w.record) != keytype.None {
 		binding = binding.Merge(held.Collected(w.Horizon))
 	}

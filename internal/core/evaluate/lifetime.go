@@ -78,10 +78,13 @@ func (w *Writer) over(lifetime command.Lifetime) bool {
 	return lifetime.Ends() && lifetime.End(w.by.Stamp) <= w.by.Stamp
 }
 
-// endingCost is that of a DEL, unless the deadline is sure to be ahead.
+// endingCost is that of a DEL, unless the deadline is sure to be ahead. A first one then only looks for what it binds.
 func endingCost(record *table.Record, c *command.Command) time.Duration {
-	if c.Lifetime.Kind == command.Relative && c.Lifetime.Milliseconds > 0 {
+	switch {
+	case c.Lifetime.Kind != command.Relative || c.Lifetime.Milliseconds <= 0:
+		return clearingCost(record, c)
+	case expires(record) || record.LiveElements() == 0:
 		return 0
 	}
-	return clearingCost(record, c)
+	return ScanCost(record)
 }

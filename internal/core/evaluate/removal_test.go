@@ -100,6 +100,8 @@ type deed struct {
 	lapsed    hlc.Timestamp // by which deadline
 	// timed says that its key had a lifetime just after it.
 	timed bool
+	// first says that it set a deadline where there was none.
+	first bool
 }
 
 func (d *deed) knows(other *deed) bool { return d.had&(1<<other.number) != 0 }
@@ -144,6 +146,7 @@ func playKey(t *testing.T, seed uint64, in version.Number, extendsLate bool) (br
 				break
 			}
 			d.deadline = (p.now/1000 + 2 + hlc.Timestamp(random.IntN(8))) * 1000
+			d.first = !p.hasLifetime(origin)
 			p.write(d, fmt.Sprint("PEXPIREAT k ", d.deadline/1000))
 		case roll == 4:
 			d.removesAll = p.write(d, "DEL k") == ":1" || d.foundGone
@@ -228,9 +231,13 @@ func (p *keyPlay) write(d *deed, line string) (reply string) {
 	}
 	parts, encoded := p.writer.Write(record, c, d.by)
 	p.commit(d, parts)
-	d.timed = evaluate.ReadAt(p.now, record, p.parse("PTTL k"))[1] != '-'
+	d.timed = p.hasLifetime(d.by.Origin)
 	fmt.Fprintf(&p.story, "    %s gives %q\n", line, encoded)
 	return strings.TrimSpace(string(encoded))
+}
+
+func (p *keyPlay) hasLifetime(origin cell.Origin) bool {
+	return evaluate.ReadAt(p.now, p.copies[origin], p.parse("PTTL k"))[1] != '-'
 }
 
 // end delivers everything, lets every deadline pass, and has one log reclaim the key.
@@ -278,6 +285,7 @@ func (p *keyPlay) judge(read *deed) {
 		if !item.adds {
 			continue
 		}
+		timed := item.timed || some(func(d *deed) bool { return d.first && d.knows(item) })
 		due := item.by.Stamp <= last.deadline && last.deadline <= read.by.Stamp
 		if read.shown&(1<<item.number) != 0 {
 			p.expect(ruleRemoved, !some(func(d *deed) bool { return d.knows(item) && (d.removesAll || d.removes == item) }))
@@ -289,7 +297,7 @@ func (p *keyPlay) judge(read *deed) {
 				})
 			}))
 			surelyExpired := due && len(lifetimes) == 1 && !ended
-			p.expect(ruleNextLife, !surelyExpired || !item.timed || cancelled || !some(startsAgain))
+			p.expect(ruleNextLife, !surelyExpired || !timed || cancelled || !some(startsAgain))
 			p.expect(ruleStaysGone, !surelyExpired || cancelled || some(startsAgain) || !some(func(d *deed) bool { return d.foundGone }))
 			continue
 		}
@@ -299,8 +307,8 @@ func (p *keyPlay) judge(read *deed) {
 			return d.deadline != 0 && d.deadline <= last.by.Stamp || endsLife && (d.knows(last) || last.knows(d))
 		})
 		p.expect(ruleLatest, taken || !replacedInTime)
-		// Its own log has left it to expire, and the key has been started again since.
-		leftOver := some(func(d *deed) bool { return d.by.Origin == item.by.Origin && d.number >= item.number && d.timed }) &&
+		// Its own log, or one that saw it, has left it to expire, and the key has been started again since.
+		leftOver := (timed || some(func(d *deed) bool { return d.by.Origin == item.by.Origin && d.number >= item.number && d.timed })) &&
 			some(func(d *deed) bool {
 				refills := d.adds && d.shown == 0 &&
 					some(func(l *deed) bool { return l.deadline != 0 && d.knows(l) }) &&

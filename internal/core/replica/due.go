@@ -36,8 +36,10 @@ type dueReader struct {
 
 // dueRound is the keys of one command.
 type dueRound struct {
-	// clearing means that the command goes through the keys' elements.
+	// clearing means that the command retracts the keys' elements.
 	clearing bool
+	// waits, if set, leaves a key to a later round.
+	waits func(key []byte) bool
 
 	keys [][]byte
 	last schedule.Row
@@ -104,6 +106,9 @@ func (d *dueReader) gather(round *dueRound, through hlc.Timestamp, tables ...*ta
 		round.cost += evaluate.MergeCost(1, head.Size()-head.LiveBytes()) // the value is saved again with its deadline
 		if round.clearing {
 			round.cost += evaluate.ScanCost(head) + evaluate.MergeCost(head.LiveElements(), 0)
+		}
+		if round.waits != nil && round.waits(key) {
+			return true
 		}
 		round.keys = append(round.keys, key)
 		round.last = row

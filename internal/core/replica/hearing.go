@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
@@ -79,6 +81,18 @@ func (r *Replica) markTime() hlc.Timestamp {
 	return min(now, r.heard())
 }
 
+// backlogAfter is how far a region's writes must be behind to count as a backlog. It is more than a trip.
+const backlogAfter = time.Second
+
+func (r *Replica) inBacklog() bool {
+	return r.heard() < r.expiryTime().Add(-backlogAfter) && r.Peers.Version() >= version.Fourth
+}
+
+// awaitsBacklog reports whether a key's mark must wait, since the rest of a backlog may remove its deadline in time.
+func (r *Replica) awaitsBacklog(record *table.Record) bool {
+	return r.inBacklog() && r.heard() < record.Deadline().At && evaluate.Contested(record)
+}
+
 // unheard says why a key with a deadline may not be destroyed yet, if so, and asks the other regions for their word.
 func (r *Replica) unheard(deadline hlc.Timestamp) *command.Error {
 	if r.heard() >= deadline {
@@ -108,7 +122,10 @@ func (r *Replica) heardForWrite(c *Call, held *table.Record) hlc.Timestamp {
 func (r *Replica) agreedExtends(key []byte) bool {
 	ours := r.regional.Table().Known(key).Cell("")
 	deadline := ours.Deadline()
-	return deadline.Pending() && ours.DeadlineAfter(r.agreed.Table().Known(key).Cell("")).At != deadline.At
+	agreed := ours.DeadlineAfter(r.agreed.Table().Known(key).Cell(""))
+	// In a cut it may not be published for as long as that lasts. Once it has run out, the key is gone either way.
+	ranOut := (agreed.Phase == cell.Running || agreed.Phase == cell.Lapsed) && agreed.At.Add(publishedWithin) <= min(r.expiryTime(), r.heard())
+	return deadline.Pending() && agreed.At != deadline.At && !ranOut
 }
 
 // serveWhenHeard takes up a call again once a key with a deadline may be destroyed. For a weaker write, a read of the

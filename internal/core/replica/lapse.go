@@ -55,13 +55,16 @@ func (r *Replica) tickDeadlines() {
 	}
 	// Each region begins with its own third, so three that are behind do not all mark the same keys.
 	var round dueRound
+	if r.inBacklog() {
+		round.waits = func(key []byte) bool { return !keys.Cached(key) || r.awaitsBacklog(r.regional.Record(key)) }
+	}
 	now = r.markTime()
 	m.own.gather(&round, now, keys)
 	m.others.gather(&round, now, keys)
 	if len(round.keys) > 0 {
 		r.submitRound(&m.pace, regional.Lapse(now, round.keys...), "keys expired")
-		r.restAfter(&m.pace, round, now.Sub(earliest))
 	}
+	r.restAfter(&m.pace, round, now.Sub(earliest))
 }
 
 // awaitDeadline has a strong write sent again once a deadline has come.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus"
@@ -50,14 +51,15 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 			submitAt = r.Clock.Elapsed() + pause
 		})
 	}
+	waits := func(key []byte) bool { return r.inBacklog() && r.awaitsBacklog(r.regional.Record(key)) }
 	r.when(c, next, func() *command.Error {
 		overdue := r.overdueAt(c.BeganAt)
 		for ; len(keys) > 0; keys = keys[1:] {
 			record := r.regional.Record(keys[0])
 			maySubmit := r.mayMark() && r.Clock.Elapsed() >= submitAt
 			if evaluate.Overdue(record, overdue) {
-				if maySubmit && evaluate.Overdue(record, r.markTime()) {
-					submit(regional.Lapse(r.markTime(), keys...), "keys expired")
+				if maySubmit && evaluate.Overdue(record, r.markTime()) && !waits(keys[0]) {
+					submit(regional.Lapse(r.markTime(), slices.DeleteFunc(slices.Clone(keys), waits)...), "keys expired")
 				}
 				return errUnsettled
 			}
@@ -80,7 +82,7 @@ var errUnsettled = command.Errorf(command.NoQuorum,
 func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Part) {
 	// Either copy's deadline may be one that the other has ended.
 	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
-	if merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime() {
+	if merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime() && !r.awaitsBacklog(ours) {
 		parts = append(parts, cell.Part{Cell: merged.Advanced(cell.Lapsed)})
 	}
 	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil && theirs.Cell("").Includes(ours.Cell("")) {

@@ -80,12 +80,43 @@ func (l *lives) ended(origin Origin) hlc.Timestamp {
 	return own.until
 }
 
+// leftOver reports whether a write belongs to an earlier life. A binding does not speak for writes after its own stamp.
+func (l *lives) leftOver(origin Origin, stamp hlc.Timestamp) bool {
+	ended := l.ended(origin)
+	return ended != 0 && stamp <= min(ended, l.bindings[origin].stamp)
+}
+
 // lapsedBefore reports whether a mark has found the binding expired, with no knowledge of a life that began at a time.
 func (b binding) lapsedBefore(began hlc.Timestamp) bool { return b.lapsedIn != 0 && b.lapsedIn < began }
 
 // ranOut reports whether a binding expired in an earlier life of the key.
 func (l *lives) ranOut(b binding) bool {
 	return b.until != 0 && (b.until <= l.began || b.lapsedBefore(l.began))
+}
+
+// Latest has the stamp of each origin's latest live write to a key, or zero.
+type Latest [Strong + 1]hlc.Timestamp
+
+// Add takes in one of the key's cells.
+func (l *Latest) Add(c Cell) {
+	if c.present && c.origin <= Strong {
+		l[c.origin] = max(l[c.origin], c.stamp)
+	}
+	for _, t := range c.tallies {
+		if t.live() && t.origin <= Strong {
+			l[t.origin] = max(l[t.origin], t.total.stamp)
+		}
+	}
+}
+
+// AllBound reports whether the origins of these writes left them to expire by this plain cell's deadline.
+func (c Cell) AllBound(live Latest) bool {
+	for origin, held := range c.lives.orZero().bindings {
+		if live[origin] != 0 && (held.until == 0 || held.until > c.deadline.At || held.stamp < live[origin]) {
+			return false
+		}
+	}
+	return true
 }
 
 // Lapse returns the write that marks this plain cell's deadline as lapsed, and the writes that expire with it.
@@ -154,7 +185,8 @@ func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
 
 // Binding returns what a write must add to this plain cell, given when it leaves the key to expire, or zero for never.
 // One that changes the deadline speaks for the other origins in this life too, but only for the writes that it saw.
-func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
+// Seen names those for a first deadline, since no binding does.
+func (c Cell) Binding(by Author, until hlc.Timestamp, seen Latest) Cell {
 	var bound lives
 	var before hlc.Timestamp
 	if c.Deadline().Pending() {
@@ -174,8 +206,8 @@ func (c Cell) Binding(by Author, until hlc.Timestamp) Cell {
 				held.extended, held.life = by.Stamp, all.began
 			}
 			bound.bindings[origin] = binding{stamp: by.Stamp, until: until, extended: held.extended, life: held.life}
-		case inThisLife && (before != until || all.ranOut(held)):
-			bound.bindings[origin] = binding{stamp: held.stamp + 1, until: until, extended: held.extended, life: held.life}
+		case seen[origin] != 0 || inThisLife && (before != until || all.ranOut(held)):
+			bound.bindings[origin] = binding{stamp: max(held.stamp+1, seen[origin]), until: until, extended: held.extended, life: held.life}
 		}
 	}
 	return bound.write()
@@ -196,11 +228,11 @@ func (c Cell) LeftoversThrough() (through hlc.Timestamp) {
 // Leftover returns the write that retracts what the cell holds of an earlier life, given its key's plain cell.
 // It is zero if there is nothing such.
 func (c Cell) Leftover(plain Cell) (tombstone Cell) {
-	if c.present && c.stamp <= plain.lives.ended(c.origin) {
+	if c.present && plain.lives.leftOver(c.origin, c.stamp) {
 		tombstone = Cell{stamp: c.stamp, origin: c.origin}
 	}
 	for _, t := range c.tallies {
-		if t.live() && t.total.stamp <= plain.lives.ended(t.origin) {
+		if t.live() && plain.lives.leftOver(t.origin, t.total.stamp) {
 			t.reset = t.total
 			tombstone.tallies = append(tombstone.tallies, t)
 		}

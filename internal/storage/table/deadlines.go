@@ -174,3 +174,14 @@ func (r *Record) elementsAfter(at hlc.Timestamp, tombstonesMatter bool) (live in
 	})
 	return live, written
 }
+
+// LatestLive goes through all of the key's cells.
+func (r *Record) LatestLive() (live cell.Latest) {
+	if live.Add(r.value); r.LiveElements() > 0 {
+		r.Scan(firstName, scoreRows, disk.Ascending, func(part cell.Part) bool {
+			live.Add(part.Cell)
+			return true
+		})
+	}
+	return live
+}

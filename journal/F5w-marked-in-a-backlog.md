@@ -1,0 +1,25 @@
+# F5w: A heal took writes by a deadline that never came
+
+**Found by** an independent test of the core. The fix of [F5r](F5r-refill-revived-expired-field.md) caused it.
+
+**How it showed.** In a cut, `us` added boots to carts that had an hour. `ap` gave them 5 s, then an hour again, and then deleted and refilled them.
+The heal took the boots from 500 carts of 500. A `PEXPIRE` and a timely `DEL` likewise took a member that had no lifetime.
+
+**Cause.** A backlog shows in steps. Between two, `us` had the short deadline and not its end, and marked it. A mark loses to an extension, but
+outranks a `DEL`, and it had ended the [binding](F5-lives-of-a-key.md) of writes that `ap` never saw.
+
+| option | verdict |
+| --- | --- |
+| A mark shortens no binding | Brings back half of [F5s](F5s-rival-deadlines.md), and leaves the `DEL` |
+| A timely `DEL` beats the mark | A removal would bring back what a reader had found gone |
+| No marks until the backlog is in | Every key that expires in a heal would refuse its readers |
+| Hold back only where a mark can do harm | Built |
+
+**Fix** (at version 4). While a region in reach is over a second behind, a key is not marked until that has been heard up to the deadline,
+if it may hold a write that nobody who saw it left to expire by then. A key too large to be cached whole is taken to.
+
+**Cost.** A reader of such a key waits for the backlog, or gets `NOQUORUM`.
+
+**What stays.** If a second cut falls between the deadline and its end, the mark is made, as in [F1](F1-extended-key-destroyed.md).
+
+**Test.** `TestADeadlineThatWasRemovedInTimeTakesNothingThoughItArrivesLate`.
