@@ -131,8 +131,10 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 				return err
 			}
 		}
+		var cancels bool
 		if err := s.withReplica(request.Shard, func(held *replica.Replica) {
 			held.CloseTap(found.tap)
+			cancels = held.Regional().Table().Cancels()
 			awaiting, kept := held.Agreed().Reservations().Counts()
 			found.unwatched = found.watch == nil && awaiting+kept > 0
 		}); err != nil {
@@ -142,7 +144,7 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrSessionLost, err)
 		}
-		found.tap, found.snapshot = nil, newSnapshot(found.image.Stored, later)
+		found.tap, found.snapshot = nil, newSnapshot(found.image.Stored, later, cancels)
 		if found.watch != nil {
 			found.watch.tap.Amend(found.watch.image, found.snapshot.count)
 		}

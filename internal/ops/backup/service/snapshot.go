@@ -17,23 +17,27 @@ const pageBytes = 1 << 20
 type snapshot struct {
 	stored table.Stored
 	later  []placed // in order, one for each place
+	// cancels is as in table.Table, for the later writes.
+	cancels bool
 }
 
 type placed struct {
 	place string
 	key   []byte
 	cell.Part
+	// stored is what the table has there.
+	stored cell.Cell
 }
 
-func newSnapshot(stored table.Stored, writes []cell.Delta) *snapshot {
-	s, indexes := &snapshot{stored: stored}, map[string]int{}
+func newSnapshot(stored table.Stored, writes []cell.Delta, cancels bool) *snapshot {
+	s, indexes := &snapshot{stored: stored, cancels: cancels}, map[string]int{}
 	for _, write := range writes {
 		for _, part := range write.Parts {
 			place := table.Place(write.Key, part.Name)
 			if index, seen := indexes[place]; seen {
 				s.later[index].Cell = s.later[index].Cell.Merge(part.Cell)
 			} else {
-				indexes[place], s.later = len(s.later), append(s.later, placed{place, write.Key, part})
+				indexes[place], s.later = len(s.later), append(s.later, placed{place: place, key: write.Key, Part: part})
 			}
 		}
 	}
@@ -100,7 +104,9 @@ func (s *snapshot) expires(plain placed, at hlc.Timestamp) bool {
 			return false
 		}
 		live = live || found.Cell.Live()
-		outlived = found.Cell.LastWrite() > at
+		// The table has judged what it holds, by the rules of the version at which that came.
+		judged := plain.stored.Deadline().At == at && found.stored.LastWrite() == found.Cell.LastWrite()
+		outlived = found.Cell.LiveAfter(at) || s.cancels && !judged && found.Cell.LastWrite() > at
 		return !outlived
 	})
 	return live && !outlived
@@ -111,7 +117,7 @@ func (s *snapshot) cells(from string, visit func(placed) bool) {
 	first, _ := slices.BinarySearchFunc(s.later, from, func(p placed, from string) int { return strings.Compare(p.place, from) })
 	later, more := s.later[first:], true
 	s.stored.Cells(from, func(key []byte, part cell.Part) bool {
-		stored := placed{table.Place(key, part.Name), key, part}
+		stored := placed{table.Place(key, part.Name), key, part, part.Cell}
 		for ; more && len(later) > 0 && later[0].place <= stored.place; later = later[1:] {
 			if later[0].place == stored.place {
 				stored.Cell = stored.Cell.Merge(later[0].Cell)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/memory"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -38,8 +39,35 @@ func TestPagesHoldTheImageAndTheLaterWrites(t *testing.T) {
 				save(live, store)
 			}
 		}
-		if got := readAll(t, newSnapshot(table.Stored{Space: space}, later), 1+random.IntN(100)); !maps.Equal(got, want) {
+		if got := readAll(t, newSnapshot(table.Stored{Space: space}, later, true), 1+random.IntN(100)); !maps.Equal(got, want) {
 			t.Fatalf("seed %d: got %q, want %q", seed, got, want)
+		}
+	}
+}
+
+// Before the fourth version, an HDEL left a tombstone with its own stamp, which cancelled no deadline.
+func TestPagesLeaveOutAKeyThatExpiredBeforeAnOlderVersionsRemoval(t *testing.T) {
+	key, first := []byte("session"), cell.Author{Stamp: 1}
+	writes := []cell.Delta{
+		{Key: key, Parts: []cell.Part{{Name: "frole", Cell: cell.Cell{}.Set(first, []byte("admin"))}}},
+		{Key: key, Parts: []cell.Part{{Cell: cell.Cell{}.Expiring(first, 5).Lapse()}}},
+		{Key: key, Parts: []cell.Part{{Name: "fother", Cell: cell.Cell{}.Delete(cell.Author{Stamp: 9, Origin: 1})}}},
+	}
+	for _, upgraded := range []bool{false, true} {
+		for saved := range len(writes) + 1 {
+			if upgraded && saved < len(writes) {
+				continue
+			}
+			store := memory.New()
+			live := table.Open(disk.Space{Reader: store, Prefix: []byte("t")}, table.NewCache(1<<20, table.Secrets{}, nil))
+			live.FollowRulesOf(new(version.Third))
+			for _, write := range writes[:saved] {
+				live.Record(key).Merge(write.Parts, hlc.Vector{9})
+			}
+			save(live, store)
+			if got := readAll(t, newSnapshot(live.Stored(), writes[saved:], upgraded), 100); len(got) != 0 {
+				t.Errorf("with %d writes saved, and upgraded %v, the pages have %q", saved, upgraded, got)
+			}
 		}
 	}
 }
