@@ -2,7 +2,9 @@ package evaluate_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -29,6 +31,8 @@ var (
 type lostKey struct {
 	kept, lost *table.Record
 	lines      []string
+	// overwrites says that a lost write removed or replaced something that the kept key has.
+	overwrites bool
 }
 
 // The writes are made within the first 50 ms, and so the shorter lifetimes end before the recovery.
@@ -37,7 +41,7 @@ const redoEpoch, redoTime hlc.Timestamp = 2e6, 3e6
 func loseWrites(t *testing.T, seed uint64) lostKey {
 	random := rand.New(rand.NewPCG(seed, 0))
 	k, writes := lostKey{kept: newRecord(), lost: newRecord()}, writesByType[random.IntN(len(writesByType))]
-	write := func(origin cell.Origin) {
+	write := func(origin cell.Origin) (words []string, reply string) {
 		line := writes[random.IntN(len(writes))]
 		if random.IntN(4) == 0 {
 			line = writesToAnyType[random.IntN(len(writesToAnyType))]
@@ -46,7 +50,7 @@ func loseWrites(t *testing.T, seed uint64) lostKey {
 			line = strings.Replace(line, "#", fmt.Sprint(1+random.IntN(3)), 1)
 		}
 		k.lines = append(k.lines, line)
-		run(t, k.lost, cell.Author{Origin: origin, Stamp: hlc.Timestamp(1000 * len(k.lines))}, line)
+		return strings.Fields(line), run(t, k.lost, cell.Author{Origin: origin, Stamp: hlc.Timestamp(1000 * len(k.lines))}, line)
 	}
 	for range random.IntN(8) {
 		write(cell.Origin(random.IntN(4)))
@@ -54,9 +58,52 @@ func loseWrites(t *testing.T, seed uint64) lostKey {
 	k.kept.Merge(k.lost.Beyond(k.kept), hlc.Vector{})
 	k.lines = append(k.lines, "and then, lost:")
 	for range 1 + random.IntN(8) {
-		write(0)
+		words, reply := write(0)
+		k.overwrites = k.overwrites || takesFrom(t, k.kept, words, reply)
 	}
 	return k
+}
+
+// takesFrom goes only by a write's words, its reply, and what reads of the kept key give.
+func takesFrom(t *testing.T, kept *table.Record, words []string, reply string) bool {
+	if strings.HasPrefix(reply, "(error)") {
+		return false
+	}
+	finds := func(read string) bool {
+		found := run(t, kept, cell.Author{}, read)
+		return !strings.HasPrefix(found, "(error)") && found != run(t, newRecord(), cell.Author{}, read)
+	}
+	switch words[0] {
+	case "SET", "GETDEL", "DEL":
+		return finds("EXISTS k")
+	case "HSET", "HDEL":
+		return finds("HGET k " + words[2])
+	case "SREM":
+		return finds("SISMEMBER k " + words[2])
+	case "ZADD", "ZREM":
+		return finds("ZSCORE k " + words[len(words)-1])
+	case "XTRIM":
+		return reply != "0" && finds("XLEN k")
+	}
+	return false
+}
+
+// owesRedo states the rule a second time: the kept key has not expired, and loses neither content nor lifetime.
+func (k lostKey) owesRedo(t *testing.T) bool {
+	const endless = math.MaxInt
+	lifetime := func(record *table.Record) int {
+		left, err := strconv.Atoi(run(t, record, cell.Author{}, "PTTL k"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if left < 0 {
+			return endless
+		}
+		return left
+	}
+	existed, shortened := run(t, k.kept, cell.Author{}, "EXISTS k") == "1", lifetime(k.lost) < lifetime(k.kept)
+	expired := len(evaluate.Mark(k.kept, redoTime)) > 0 // no read shows the deadline of a key that was emptied
+	return !k.overwrites && !expired && !(existed && shortened)
 }
 
 // redo reports false if the key is left as it is.
@@ -88,7 +135,11 @@ func TestARedoneKeyReadsAsItsLostCopyWould(t *testing.T) {
 	changed := 0
 	for seed := range uint64(3000) {
 		k, twin := loseWrites(t, seed), loseWrites(t, seed)
-		if !k.redo(t) {
+		redone := k.redo(t)
+		if owed := loseWrites(t, seed).owesRedo(t); redone != owed {
+			t.Fatalf("seed %d: whether the key is redone should be %v, after %q", seed, owed, k.lines)
+		}
+		if !redone {
 			continue
 		}
 		for _, part := range twin.kept.Beyond(newRecord()) {
