@@ -2,12 +2,16 @@ package documents
 
 import (
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 )
 
-const markedBug = `known\.Bug\(t, "(\w+)"`
+const (
+	markedBug = `known\.Bug\(t, "(\w+)"`
+	listedBug = `(?m)^- \*\*([A-Z]\d\w*)\*\* \S`
+)
 
 func TestTheKnownIssuesAreThoseThatTestsAreMarkedWith(t *testing.T) {
 	t.Chdir("../..")
@@ -25,7 +29,7 @@ func TestTheREADMEHasALineForEachKnownIssue(t *testing.T) {
 	open, lines := map[string]bool{}, map[string]bool{}
 	eachMatch(t, ".", "_test.go", markedBug, func(_, id string) { open[id] = true })
 	eachMatch(t, "docs", "known-issues.md", `(?m)^\| ([A-Z]\w+) \|`, func(_, id string) { open[id] = true })
-	eachMatch(t, "README.md", ".md", `(?m)^- \*\*([A-Z]\d\w*)\*\* \S`, func(_, id string) { lines[id] = true })
+	eachMatch(t, "README.md", ".md", listedBug, func(_, id string) { lines[id] = true })
 	for id := range open {
 		if !lines[id] {
 			t.Errorf("README.md's known issues lack the line `- **%s** What happens.`", id)
@@ -36,6 +40,15 @@ func TestTheREADMEHasALineForEachKnownIssue(t *testing.T) {
 			t.Errorf("README.md lists %s, which has no marked test and no row in docs/known-issues.md", id)
 		}
 	}
+}
+
+func TestTheJournalHasAPageForEachKnownIssue(t *testing.T) {
+	t.Chdir("../..")
+	eachMatch(t, "README.md", ".md", listedBug, func(_, id string) {
+		if pages, _ := filepath.Glob("journal/" + id + "-*.md"); len(pages) == 0 {
+			t.Errorf("README.md lists %s, and there is no journal/%[1]s-….md", id)
+		}
+	})
 }
 
 // An operator searches the table for what status has printed, so its quotations must stay exact.
