@@ -10,13 +10,15 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/harness/known"
 )
 
-func TestAPasswordIsNotSentInTheClearUnlessTold(t *testing.T) {
+// statusOfAListener returns a command that logs in to a listener with no TLS, and the first bytes of each call to that.
+func statusOfAListener(t *testing.T) (status []string, heard chan string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	defer listener.Close()
-	heard := make(chan string, 64)
+	t.Cleanup(func() { listener.Close() })
+	heard = make(chan string, 64)
 	go func() {
 		for {
 			caller, err := listener.Accept()
@@ -31,7 +33,20 @@ func TestAPasswordIsNotSentInTheClearUnlessTold(t *testing.T) {
 		}
 	}()
 	t.Setenv("TIDEMARK_PASSWORD", "swordfish")
-	status := []string{"status", "--addr", listener.Addr().String(), "--user", "ann"}
+	return []string{"status", "--addr", listener.Addr().String(), "--user", "ann"}, heard
+}
+
+func TestNoFlagSendsAPasswordInTheClear(t *testing.T) {
+	known.Bug(t, "P61", "the listener heard the password")
+	status, heard := statusOfAListener(t)
+	fails(t, "", append(status, "--insecure")...)
+	if len(heard) > 0 && strings.Contains(<-heard, "swordfish") {
+		t.Error("the listener heard the password")
+	}
+}
+
+func TestAPasswordIsNotSentInTheClearUnlessTold(t *testing.T) {
+	status, heard := statusOfAListener(t)
 	fails(t, "--ca", status...)
 	if len(heard) > 0 {
 		t.Fatalf("the listener heard %q", <-heard)

@@ -246,6 +246,35 @@ func TestAStallExcusesOnlyAFewMisses(t *testing.T) {
 	}
 }
 
+func TestAFaultExcusesOnlyWhatItMayRefuse(t *testing.T) {
+	for _, tc := range []struct {
+		kind    string
+		until   time.Duration // the request comes at 8 s
+		request string
+		excused bool
+	}{
+		{"kill", 7 * second, "C GET value:1 = !NOCONN", true},
+		{"kill", 5 * second, "C GET value:1 = !NOCONN", false},
+		{"kill", 7 * second, "C GET value:1 = !NOQUORUM", false},
+		{"skew", forever, "C GET value:1 = !NOCONN", false},
+		{"full", forever, "C SET value:1 x = !OVERLOADED", true},
+		{"full", forever, "C GET value:1 = !OVERLOADED", false},
+	} {
+		h := parse("wait; a " + tc.request)
+		if h.Faults = []*Fault{{Kind: tc.kind, On: "us-1", To: tc.until}}; h.excused(h.Ops[0]) != tc.excused {
+			t.Errorf("%+v was judged otherwise", tc)
+		}
+	}
+}
+
+func TestOneMissFailsACalmRun(t *testing.T) {
+	h := parse(strings.Repeat("a C GET value:1 =; ", 200) + "a C GET value:1 = !OVERLOADED")
+	h.Scenario = "calm"
+	if !slices.ContainsFunc(Check(h), func(v Violation) bool { return strings.Contains(v.Text, "with no fault in force") }) {
+		t.Error("the refusal passed")
+	}
+}
+
 func TestLedger(t *testing.T) {
 	for _, tc := range []struct {
 		kind, writes string // + and - are acknowledged additions and deletions, and ? is an addition in doubt

@@ -10,6 +10,7 @@ import (
 func init() {
 	watch(map[string]scenario{
 		"stopped-shard":            {play: (*run).stoppedShard, nodes: 5},
+		"release":                  {play: (*run).releases, nodes: 5},
 		"lone-voter":               {play: (*run).loneVoter, nodes: 5},
 		"dead-and-lagging":         {play: (*run).deadAndLagging, dur: 100 * second},
 		"hung-disk":                {play: (*run).hungDisks, dur: 80 * second},
@@ -29,9 +30,7 @@ func (r *run) stoppedShard() {
 	for i, reg := range shuffled(r, regions)[:2] {
 		r.round(fmt.Sprintf("%d of a shard die in %s", 2+i, reg), func() {
 			down, rest := r.shard(reg)[:2+i], others(reg)
-			sound := slices.DeleteFunc(r.keysOf("hot"), func(key string) bool {
-				return len(slices.DeleteFunc(r.holders(key, reg), func(n string) bool { return slices.Contains(down, n) })) < 2
-			})
+			sound, _ := r.withoutMachines(down)
 			r.all("crash", down...)
 			r.sleep(grace)
 			begun := r.now()
@@ -45,6 +44,38 @@ func (r *run) stoppedShard() {
 				r.regain(grace, both(rest[0], rest[1])...)
 			}
 		})
+	}
+}
+
+// withoutMachines gives the probes' keys that keep a majority if some machines of one region die, and the shards that do not.
+func (r *run) withoutMachines(down []string) (sound []string, stopped map[int]bool) {
+	stopped = map[int]bool{}
+	for _, key := range r.keysOf("hot") {
+		if left := slices.DeleteFunc(r.holders(key, region(down[0])), func(n string) bool { return slices.Contains(down, n) }); len(left) < 2 {
+			stopped[r.locate(key).Shard] = true
+		} else {
+			sound = append(sound, key)
+		}
+	}
+	return sound, stopped
+}
+
+// releases demands all that stoppedShard may refuse, once the operator has released the stopped shards. When their
+// machines are back, those must take fresh tokens again with no further word.
+func (r *run) releases() {
+	for _, reg := range shuffled(r, regions)[:2] {
+		r.round("two of a shard die in "+reg+", and their shards are released", func() {
+			down := r.shard(reg)[:2]
+			sound, stopped := r.withoutMachines(down)
+			r.all("crash", down...)
+			r.sleep(2 * grace)
+			for shard := range stopped {
+				r.operate("release", fmt.Sprint(shard), reg)
+			}
+			r.sleep(grace)
+			r.owe(6*second, append(sound, causal, strong, "visitors", "P87")...)
+		})
+		r.regain(remedy, causal, strong, "visitors", "P87")
 	}
 }
 

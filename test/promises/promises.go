@@ -48,7 +48,7 @@ var checkPromises = map[string]string{
 var commandPromises = map[string]string{
 	"trust-disks": "P37", "strike": "P38", "reload": "P66", "strong-only": "P68", "rolling-restart": "P72",
 	"add": "P73", "drain": "P73", "remove": "P73", "replace": "P73", "token-key rotate": "P67", "token-key retire": "P67",
-	"feed add": "P130",
+	"feed add": "P130", "release": "P87",
 }
 
 // broken lists, in order, the promises that some violations break.

@@ -12,6 +12,7 @@ import (
 const (
 	timeout  = time.Second             // the TIMEOUT on every request
 	slack    = 1500 * time.Millisecond // how much later than that an answer may come
+	redial   = 2 * time.Second         // the client waits a second before it dials a dead node again, and a dial may take one
 	minEach  = 5                       // answered requests with each outcome; a command on the menu needs its weight
 	minLevel = 50                      // answered requests at each level in each region
 )
@@ -77,7 +78,8 @@ func (o *Op) owedBy(kind string) bool {
 }
 
 // served checks that nodes which ran, and did not lag, answered all that was owed: the probes, and the
-// other clients that stayed in the region. Stalls excuse at most 5% of either, and half of one shard's probes.
+// other clients that stayed in the region. Stalls excuse one of either, or 5% if that is more,
+// and two of one kind of probe to one shard, or half.
 func (c *checker) served(f *Fault) {
 	var missed []*Op
 	owed := 0
@@ -129,11 +131,20 @@ func (c *checker) unserved(o *Op) bool {
 	return !o.ok() && !slices.ContainsFunc(c.Faults, func(f *Fault) bool { return f.Kind == "stall" && o.Ret > f.From && o.Call < f.To })
 }
 
-// excused: the request went to a node that had a fault of its own, or was never sent, as the client
-// waits a second before it dials a dead node again.
+// excused: the request went to a node with a fault of its own that lets it refuse. A full disk lets it refuse only
+// what must be written down (P44), as a strong read may have to be.
 func (h *History) excused(o *Op) bool {
-	return o.Err == "NOCONN" || slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		return f.On == o.Node && o.Ret > f.From && o.Call < f.To && slices.Contains([]string{"kill", "pause", "isolate", "hang", "lag", "full", "slow", "one-way"}, f.Kind)
+	return slices.ContainsFunc(h.Faults, func(f *Fault) bool {
+		if f.On != o.Node || o.Ret <= f.From {
+			return false
+		}
+		switch f.Kind {
+		case "kill", "pause":
+			return o.Call < f.To || o.Err == "NOCONN" && o.Call-redial < f.To
+		case "full":
+			return o.Call < f.To && (!o.isRead() || o.Level == strong)
+		}
+		return o.Call < f.To && slices.Contains([]string{"isolate", "hang", "lag", "slow", "one-way"}, f.Kind)
 	})
 }
 
@@ -194,7 +205,7 @@ func (c *checker) progress() {
 	if c.Scenario == "" || c.Aborted { // hand-made, or failed already
 		return
 	}
-	need, got, failed, asked := map[string]int{}, map[string]int{}, 0, 0
+	need, got, failed, asked, unexcused := map[string]int{}, map[string]int{}, 0, 0, false
 	for _, m := range menu {
 		for _, l := range m.levels {
 			need[levels[l]+" "+m.family+" "+(&Op{Cmd: strings.Fields(m.cmd)}).verb()] = m.weight
@@ -217,6 +228,7 @@ func (c *checker) progress() {
 			continue
 		} else if asked++; !o.ok() {
 			failed++
+			unexcused = unexcused || c.unserved(o)
 			continue
 		}
 		e, outcome := c.byID[o.ID], map[bool]string{false: " applied", true: " declined"}[o.declined()]
@@ -242,7 +254,7 @@ func (c *checker) progress() {
 			c.fail("progress", "", fmt.Sprintf("only %d answered of the kind %q; %d needed", got[kind], kind, need[kind]))
 		}
 	}
-	if c.Scenario == "calm" && failed*100 > asked {
+	if c.Scenario == "calm" && (unexcused || failed*100 > asked) {
 		c.fail("progress", "", fmt.Sprintf("%d of %d requests failed with no fault in force", failed, asked))
 	}
 }
