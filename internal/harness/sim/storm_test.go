@@ -8,7 +8,7 @@ package sim
 //   - An element that a client missed in spite of its token is lost for good, everywhere. So is a deletion that
 //     one missed. The only excuse is a return to old snapshots, after which no region has disks that have served since that read.
 //     Or the region that made the write has got its disks back, and has been seen to redo the key.
-//     That excuses no client that has read the element since.
+//     That excuses no client that has read the element since, and no deletion, since a redo only adds.
 //   - An increment counts once or not at all.
 //   - A strong write is in every region at the end, unless a majority of its log went together.
 //   - The cluster recovers, and all copies agree.
@@ -55,8 +55,6 @@ type stormKey struct {
 	elements []*stormElement
 	// deleting counts the deletions of the whole key that may yet take effect.
 	deleting int
-	// deletedIn names the regions that have been asked for a weaker one.
-	deletedIn [hlc.Regions]bool
 	// The clients of some regions only read it for a time.
 	restsIn    [hlc.Regions]bool
 	restsUntil time.Duration
@@ -73,10 +71,10 @@ type stormElement struct {
 	missed, deletionMissed miss
 	// A repeat may bring back an element that was lost, and was rightly missed.
 	repeated bool
-	// These name the regions that were asked for a weaker write of it, or deletion, and say whether one has since redone its key.
-	writtenIn, deletedIn   [hlc.Regions]bool
-	redone, deletionRedone bool
-	redoneAt               time.Duration
+	// These name the regions that were asked for a weaker write of it, and say whether one has since redone its key.
+	writtenIn [hlc.Regions]bool
+	redone    bool
+	redoneAt  time.Duration
 	// after is what its writer knew, and so what whoever reads it must see.
 	after knowledge
 }
@@ -369,7 +367,7 @@ func (s *storm) client(number int) (step func()) {
 		case choice < 45:
 			e := &stormElement{key: key, index: len(key.elements), deletions: key.deleting, origin: fmt.Sprintf("%v at %v, %v", level, machine, s.Now())}
 			key.elements, e.after = append(key.elements, e), maps.Clone(known)
-			e.writtenIn[machine.Region], e.deletedIn = level != strong, key.deletedIn
+			e.writtenIn[machine.Region] = level != strong
 			words, losses := []string{"HSET", key.name, fmt.Sprint(e.index), "v"}, s.losses
 			if key.counts {
 				words = []string{"INCRBY", key.name, fmt.Sprint(int64(1) << (2 * e.index))}
@@ -384,16 +382,13 @@ func (s *storm) client(number int) (step func()) {
 		case choice < 52 && !key.counts && len(key.elements) > 0:
 			e := pick(s.Random, key.elements...)
 			e.deletions++
-			e.deletedIn[machine.Region] = e.deletedIn[machine.Region] || level != strong
 			if send("HDEL", key.name, fmt.Sprint(e.index)).Error == nil {
 				known.delete(e)
 			}
 		case choice < 52:
 			key.deleting++
-			key.deletedIn[machine.Region] = key.deletedIn[machine.Region] || level != strong
 			for _, e := range key.elements {
 				e.deletions++
-				e.deletedIn[machine.Region] = e.deletedIn[machine.Region] || level != strong
 			}
 			response := send("DEL", key.name)
 			if response.Error == nil || response.Error.Class != command.Unknown {
@@ -483,7 +478,6 @@ func (s *storm) noteRedo(region hlc.Region, name string) {
 			if key.name == name && e.writtenIn[region] {
 				e.redone, e.redoneAt = true, s.Now()
 			}
-			e.deletionRedone = e.deletionRedone || key.name == name && e.mayBeDeleted() && e.deletedIn[region]
 		}
 	}
 }
@@ -501,7 +495,7 @@ func (s *storm) follow(key *stormKey, machine *world.Machine, reply []byte) {
 			e.shown[region] = true
 		case e.shown[region] && !e.mayBeDeleted():
 			s.Failf("an element vanished", "%v at %v", e, machine)
-		case e.shown[region] && e.deletionMissed.by != "" && e.deletions == 1 && !e.repeated && !e.deletionRedone:
+		case e.shown[region] && e.deletionMissed.by != "" && e.deletions == 1 && !e.repeated:
 			s.Failf("a read missed a deletion that was not lost", "%v has gone at %v, and was shown to %s", e, machine, e.deletionMissed.by)
 		case e.shown[region]:
 			e.gone[region] = true
