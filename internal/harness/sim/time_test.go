@@ -87,6 +87,15 @@ func TestNoLifetimeEndsEarlyAcrossRestarts(t *testing.T) {
 		"of two regions on fast clocks": func(s scene) {
 			s.restartAfter(time.Second, s.except(s.in(ap)), slices.Repeat([]time.Duration{fast}, 6)...)
 		},
+		"of two regions in a power cut, on fast clocks": func(s scene) {
+			rebooted := s.except(s.in(ap))
+			for _, machine := range rebooted {
+				machine.Crash() // so that no uptime tells how long it was
+			}
+			defer s.isolate(rebooted...)() // so that they hear each other first
+			s.restartAfter(time.Second, rebooted, slices.Repeat([]time.Duration{fast}, 6)...)
+			s.Sleep(time.Second)
+		},
 		"of all, with four fast clocks": func(s scene) { s.restartAfter(5*time.Second, s.Machines, fast, fast, fast, fast) },
 		"of all, on clocks that turn fast meanwhile": func(s scene) {
 			s.restartAfter(5*time.Second, s.Machines, slices.Repeat([]time.Duration{fast}, len(s.Machines))...)
