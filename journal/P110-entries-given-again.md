@@ -9,4 +9,7 @@ A cursor of 64 characters cannot list what it has given.
 
 **What was tried.** To go on from the old place, as before F8, skips entries, which is worse. F8 has the other options.
 
+**One loss can cause many repeats.** A follower that goes to and fro between a struck region that still serves and the others starts again at each return.
+An oracle that excused one repeat for each step of a recovery showed that, in 1 of 40 seeds with only the faults that lose writes. So the seeds' oracle does not count repeats.
+
 **Test.** `TestAFollowerGetsNoEntryTwiceAfterALoss` is marked as a known bug.

@@ -180,6 +180,7 @@ func TestARecoveryThatLosesNothingRepeatsNoEntry(t *testing.T) {
 		s.restartOn(ap, (*world.Machine).Backup)
 		s.awaitHealthy("stuck: a node does not become ready")
 		addAndFollow("rebooted")
+		s.expect(s.AnyEpochEnded(0) && !s.cursorsMayRestart(&inbox{key: "chat"}), "a power cut ends no epoch, or excuses a repeat")
 		s.Sleep(time.Second)
 		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
 		s.trust(ap)

@@ -51,6 +51,8 @@ type stream struct {
 	held   hlc.Vector
 	epochs []hlc.Timestamp // that the origin has had
 	losses []loss
+	// strayed says whether any region has ever claimed strays of it.
+	strayed bool
 }
 
 // A loss is some of a stream's writes that were destroyed together.
@@ -115,6 +117,7 @@ func (l *lane) noteCopies() {
 			if !slices.Contains(s.epochs, position.Epoch) {
 				s.epochs = append(s.epochs, position.Epoch)
 			}
+			s.strayed = s.strayed || position.Strays != 0
 			s.noteSurvivors(position)
 		}
 	}
@@ -219,6 +222,11 @@ func (w *World) logsLeft(region hlc.Region, shard topology.ShardID, struck []*Ma
 // AnyRegionWrittenOff reports whether a shard's strong log has recovered without a struck region. That ends no epoch
 // until the region returns, and none at all if it then proves to have lost nothing.
 func (w *World) AnyRegionWrittenOff(shard topology.ShardID) bool { return w.copies.writtenOff[shard] }
+
+// AnyStraysClaimed reports whether a region has ever had writes of a shard that its streams do not count.
+func (w *World) AnyStraysClaimed(shard topology.ShardID) bool {
+	return slices.ContainsFunc(w.copies.streams[shard][:], func(s stream) bool { return s.strayed })
+}
 
 // AnyEpochEnded reports whether any region has had to recover its stream of a shard.
 func (w *World) AnyEpochEnded(shard topology.ShardID) bool {
