@@ -187,3 +187,27 @@ None weakens anything.
 | `sim/spans_test.go` | Stricter. The test is back, though its mutant is not. |
 | `sim/storm_test.go` | Stricter for elements. The excuse for a missed deletion after a redo was not narrowed. |
 | `promises/service.go` | Stricter. Its README's "at most 5%" is not exact: stalls can excuse one miss among fewer than 20, and in a cut four, or 10%. |
+
+## From b58e0bf0 to 189b9ccb
+
+A further independent reading went through these four commits, and ran the mutant that they changed. Only 2ad67318 changes existing tests. None is weaker, and none was deleted.
+
+| file | verdict |
+| --- | --- |
+| `sim/strikes_test.go` | The old scene of P38 is back, line for line, with its two seeds. K89's test is new. |
+| `interop/libraries.js` | Stricter. The second `clear` has no race, so one that skips a key fails. |
+| `sim/next_life_test.go` | It only adds F5v's test. |
+| `evaluate/redo_test.go` | Stricter, but a redo that was never made still passed. |
+| `mutants/table.go` | `time-awaits-sure-peer` applied again, but **its test no longer caught it**. Since [F4r](F4r-restart-on-fast-clocks.md), a restarted process goes by its machine's uptime, and needs no sure peer. CI does not run the mutants, so others may have gone the same way. |
+
+### The gaps that were left, and their mends
+
+| gap | mend | evidence |
+| --- | --- | --- |
+| `evaluate/redo_test.go` | It works out each history's verdict from the commands, their replies and the lifetimes. | All 3,000 agree. Six did not at first: a key that was emptied keeps its deadline, and is rightly not redone once that has passed. |
+| `time-awaits-sure-peer` | Its test also has two regions lose power, on fast clocks. | The mutant is caught. |
+| The storm excused a missed deletion after a redo. | The excuse is gone, since a redo only adds. | Seeds 11 to 50 pass with `returns,repeats,small`. |
+| `span-scan-places` was missing. | It is back, as a scan that keeps its place. The wait that it first took out no longer exists. | It is caught. To take out the second look for room in `startScan` is not, by that test. |
+| "At most 5%" in the standing check's README | It has the exact bounds. | |
+| The seeds excused a follower's repeats after any recovery, or any loss of disks. | It takes both, or a write-off, or a claim of strays. P110 has its old words, and [those repeats](P110-entries-given-again.md) are a known issue. | A script shows that a power cut excuses none. |
+| `TestANodesFastClockDropsNoKey` no longer reached `hasExpired`, since the importer puts its deadlines off. | It stays, and `TestTheImportersFastClockDropsNoKey` is new. | The two no longer pass if `hasExpired` always says yes. |
