@@ -183,7 +183,9 @@ func (g *Group) handOver() {
 		}
 	}
 	underWay := m.raft.BasicStatus().LeadTransferee != raft.None
-	if underWay || g.Clock.Since(m.leading.handedOverAt) < patience || len(g.voters.VotersOutgoing) > 0 {
+	// A successor does not stand while it has a change of voters to apply, and the change may take its vote.
+	changing := len(g.voters.VotersOutgoing) > 0 || m.leading.swappedAt > g.applied.Index
+	if underWay || changing || g.Clock.Since(m.leading.handedOverAt) < patience {
 		return
 	}
 	successor := g.successor(candidates, needed)

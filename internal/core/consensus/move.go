@@ -132,16 +132,12 @@ func (g *Group) allows(j join) bool {
 	return mayLeave && mayEnter && g.config.Version >= g.placedBy && g.majorityOfVoters(informed)
 }
 
-// longestMovingTrip is the round trip to a laggard with which a move still goes on beside an absent member.
-// All of its steps, and an election before them, then take under 15 s.
-const longestMovingTrip = time.Second
-
-// wouldStall reports whether moving a vote now would stop the group for seconds. If the voters that stay are no majority
+// wouldStall reports whether moving a vote now would stop the group for longer than a failover. If the voters that stay are no majority
 // without the newcomer, nothing commits until that has heard of the swap, fetched the log and been probed, which is four round trips.
 // A leader that lags would then hand over to it, for three more. The move could not end without the absent member, so it loses nothing by waiting.
 func (g *Group) wouldStall(j join) bool {
 	stays := func(id uint64) bool { return id != j.old && g.mayAcknowledge(id) }
-	return !g.majorityOfVoters(stays) && g.Peers.RoundTrip(machineOf(j.new)) > longestMovingTrip
+	return !g.majorityOfVoters(stays) && g.answersLate(machineOf(j.new))
 }
 
 // moveWaitsFor returns the absent machines that hold up a move in this region. One that has a seat must see the leaver
@@ -165,7 +161,7 @@ func (g *Group) MoveWaits() bool { return len(g.moveWaitsFor()) > 0 }
 // waits, a laggard that led would do nothing for it, and every request would wait for that laggard at each of its steps.
 // The leaver must be able to serve strong requests too, since the laggard takes none as a follower.
 func (g *Group) leadsInPlaceOf(leaver, other topology.NodeID) bool {
-	lags := max(g.Peers.RoundTrip(leaver), g.Peers.RoundTrip(other)) > longestMovingTrip
+	lags := g.answersLate(leaver) || g.answersLate(other)
 	return lags && g.MoveWaits() && g.Peers.Health(leaver) != peers.Unwell && g.config.VotesInStrongLog(leaver)
 }
 

@@ -208,7 +208,7 @@ func TestANodeWithNoReplicaTriesAnUnwellLeaderWhenOthersDecline(t *testing.T) {
 		roster := s.roster(0, us)
 		leaver, laggard, dead := roster[0], roster[1], roster[2]
 		outsiders := slices.DeleteFunc(s.in(us), func(machine *world.Machine) bool { return slices.Contains(roster, machine) })
-		laggard.Lag = 300 * time.Millisecond
+		laggard.Lag = 120 * time.Millisecond // enough to be unwell, and too little for the leaver to lead in its place
 		s.Sleep(3 * time.Second)
 		dead.Crash()
 		heal := s.Network.Sever(outsiders[:1], []*world.Machine{laggard})

@@ -40,11 +40,11 @@ func TestTwoSlowCandidatesDoNotDeferToEachOther(t *testing.T) {
 	stageWith(t, 3, sized(4, 1), func(s scene) {
 		s.Sleep(3 * time.Second)
 		laggard, leaver, dead, newcomer := s.in(us)[0], s.in(us)[1], s.in(us)[2], s.in(us)[3]
-		laggard.Lag = 700 * time.Millisecond
+		laggard.Lag, dead.Lag = 700*time.Millisecond, 700*time.Millisecond
 		s.Sleep(3 * time.Second)
 		stop := s.keepWriting(leaver)
 		s.drain(leaver)
-		dead.Crash()
+		s.killBeforeTheSwap(laggard, dead)
 		s.expect(s.Until(recoveryBound, func() bool { return newcomer.Status().Counters["rejoins"] == 2 }), "%v never joins", newcomer)
 		defer s.Network.SetAside(laggard, newcomer, func() {
 			s.expect(s.Until(recoveryBound, func() bool { return laggard.Status().Replicas[0].Regional.Role != "leader" }), "%v leads on", laggard)
@@ -57,20 +57,30 @@ func TestTwoSlowCandidatesDoNotDeferToEachOther(t *testing.T) {
 	})
 }
 
+func leadsFirstShard(m *world.Machine) bool { return m.Status().Replicas[0].Regional.Leader == m.Name }
+
+// killBeforeTheSwap kills a voter too late for the laggard that leads to miss it before it lets a newcomer in. It would otherwise let the move wait.
+func (s scene) killBeforeTheSwap(laggard, voter *world.Machine) {
+	s.expect(s.Until(recoveryBound, func() bool { return leadsFirstShard(laggard) }), "%v never leads", laggard)
+	s.Sleep(laggard.Lag / 2)
+	voter.Crash()
+	voter.Lag = 0
+}
+
 // The leader lags, so it hears late from the newcomer that it has just let in, and without which it has no majority.
 func TestASlowLeaderOutlastsTheSwapThatItMade(t *testing.T) {
 	stageWith(t, 3, sized(4, 1), func(s scene) {
 		s.Sleep(3 * time.Second)
 		laggard, leaver, dead, newcomer := s.in(us)[0], s.in(us)[1], s.in(us)[2], s.in(us)[3]
-		laggard.Lag = 800 * time.Millisecond
+		laggard.Lag, dead.Lag = 800*time.Millisecond, 800*time.Millisecond
 		s.Sleep(3 * time.Second)
 		s.drain(leaver)
-		dead.Crash()
-		leads := func(m *world.Machine) bool { return m.Status().Replicas[0].Regional.Leader == m.Name }
-		s.expect(s.Until(recoveryBound, func() bool { return leads(laggard) }), "%v never leads", laggard)
-		s.Until(recoveryBound, func() bool { return !leads(laggard) })
+		s.killBeforeTheSwap(laggard, dead)
+		before := laggard.Status().Counters["handovers"]
+		s.Until(recoveryBound, func() bool { return !leadsFirstShard(laggard) })
 		s.Sleep(100 * time.Millisecond)
-		s.expect(leads(newcomer), "%v stepped down, and did not hand over", laggard)
+		s.expect(leadsFirstShard(newcomer), "%v stepped down, and did not hand over", laggard)
+		s.expect(laggard.Status().Counters["handovers"] == before+1, "%v began a handover amid the swap", laggard)
 		laggard.Lag = 0
 		dead.Start()
 	})
