@@ -52,5 +52,7 @@ Before the purge has begun, `trust-disks` ends the first.
 For the first, take this history. `ap` ended its purge, wrote more, sent that to `eu` alone, and was then put on snapshots from the middle of the purge. `us` and `ap` see the same as after a plain reboot.
 A purge on the old bound would give up acknowledged writes that `eu` goes on showing.
 
+To let a strike of `eu` stand for its answer was [built, and left out](K44-silent-machines.md#an-attempt-at-the-last-row). It ended this wait. But a region in doubt may have lost writes that only the struck one has, and one such write then counted twice.
+
 **Tests.** `TestAStrikeEndsTheWaitsBesideARegionThatAwaitsItsVetting` was expected to fail, and now also demands a checkout. The others are in `sim/purge_absent_test.go`, where
 `TestAStrikeEndsTheWaitsBesideAPurgeThatARebootHasInterrupted` is expected to fail. The mutants are `purge-missed-in-a-stream`, `purge-missed-in-a-table` and `purge-bound-in-doubt`.

@@ -18,6 +18,17 @@ Each asks for service in a harmless history. In each, the machines that run have
 
 A struck region that still runs adds a second obstacle to that row. It may have closed times of `us`'s stream that nobody else has heard of, and `us` could stamp new writes within them. It would then answer their tokens without them.
 
+## An attempt at the last row
+
+A region whose machines were all struck counted as heard in `Poll.Isolated`, and as answered in `reconciled`, `heldAbroad` and `vouches`.
+`TestAStrongReadIsServedWithoutARegionThatIsStruck` then passed, and so did [A48](A48-two-regions-struck.md)'s test.
+
+But it gave a wrong answer. `ONCE id INCR n` at `us` had reached only `ap`. `us` was emptied, `ap` was stopped and struck, and the client repeated the write.
+`ap` returned with its proofs, and the count settled on 2. `TestAWriteThatOnlyAStruckRegionHasOfAnEmptiedOneCountsOnce` keeps that history. The change was left out.
+
+To allow it only after `--powered-off` would have `ap` return in doubt, and so compare. That was not built: `trust-disks` would skip the comparison, and is the advice for a struck region that returns while another is away.
+A fix needs a record in the other two regions, like a write-off, that makes the struck one reconcile whatever its disks, and a lease for the times that it has closed.
+
 ## What `status` said
 
 An independent test of the operator's tools followed its advice, and stayed blocked in two cases.
