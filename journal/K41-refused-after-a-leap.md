@@ -30,8 +30,7 @@ its batches for as long as the region gets nearer to its leap (`restsForCopy`). 
 
 **Cost.** Each origin merges its long backlogs once more for a copy, and the region folds them. A shard that must copy a table later waits for its own fold.
 
-**What is left.** Where no span can go, the backlog is still revealed after the leap, and tokens wait for that. That is so before version 4, while the third region is away,
-on a disk that is short of room, and in a stream that has had a recovery. It is reasoned, and was not run.
+**What is left.** Where no span can go, the backlog is still revealed after the leap: see [K41r](K41r-copied-shards-reveal-late.md).
 
 **Tests.** `TestAClientThatStaysIsServedWhileALeapIsRevealed` (build tag `outages`) now passes. Revealing takes no time in the simulator, so `TestALongBacklogBesideACopyShowsAtOnce`
 counts what is hidden: all 300 writes without the fix. `TestTheLeapAfterACopyOutlastsFaultsWhileItsSpansWait` restarts and cuts regions while the batches rest.

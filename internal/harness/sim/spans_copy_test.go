@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // besideCopy is a backlog of many windows, in writes.
@@ -30,8 +32,6 @@ func (s scene) healWithACopyAndABacklog() {
 	heal()
 }
 
-// Revealing takes no time here, so the script counts what shard 1 ever holds hidden. After the leap, a token from the
-// copy waits for all of that.
 func TestALongBacklogBesideACopyShowsAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, spanWrites := range map[string]int{"after an earlier target": 100, "too few writes for a target": 1000} {
@@ -48,15 +48,8 @@ func TestALongBacklogBesideACopyShowsAtOnce(t *testing.T) {
 						shown = copied
 					}
 				})
-				var mostHidden uint64
-				s.atOnceWhen("the copy shows", func() bool {
-					return s.leaderIs(ap, 1, func(m *regional.Machine) bool {
-						mostHidden = max(mostHidden, m.Position(us).Number-m.Position(us).RevealedNumber)
-						return shown
-					})
-				})
+				s.expectLittleHidden(1, func(*regional.Machine) bool { return shown })
 				s.expect(s.counter(ap, "table copies") == 1, "%d tables were copied", s.counter(ap, "table copies"))
-				s.expect(mostHidden < besideCopy/2, "%d writes of %d were left to reveal after the leap", mostHidden, besideCopy)
 				s.Until(time.Minute, s.allHealthy)
 				s.settlesOn("EXISTS "+s.keyIn(1, fmt.Sprint("a", besideCopy-1)), "1")
 				s.settlesOn("GET "+s.keyIn(1, "cart"), fmt.Sprint(rounds))
@@ -102,4 +95,37 @@ func (s scene) expectLeapPastCopy() {
 			reader.ask(causal, "EXISTS "+s.keyIn(1, fmt.Sprint("a", besideCopy-1))) == "1"
 	}
 	s.expect(s.Until(recoveryBound, shows), "ap never leaps")
+}
+
+// Shard 0 has finished its copy when the cut returns, and so takes no spans. Shard 1's then goes on from a later past.
+func TestAShardThatHasCopiedHasLittleToRevealAfterALaterCopy(t *testing.T) {
+	known.Bug(t, "K41r", "were left to reveal after the leap")
+	stageWith(t, 1, withSpansAndACopy(1000), func(s scene) {
+		s.Sleep(4 * time.Second)
+		heal := s.isolate(s.in(ap)...)
+		s.fillShard(us, 0, "a", 1000)
+		s.fillShard(us, 1, "a", 2000)
+		s.Sleep(4 * time.Second)
+		heal()
+		s.atOnceWhen("the small copy ends", func() bool { return s.leaderIs(ap, 0, (*regional.Machine).StandsIn) })
+		heal = s.isolate(s.in(ap)...)
+		s.fillShard(us, 0, "b", besideCopy)
+		s.visit(us).gets(causal, "SET "+s.keyIn(1, "news")+" new", "OK")
+		s.Sleep(8 * time.Second)
+		heal()
+		s.expectLittleHidden(0, func(m *regional.Machine) bool { return !m.StandsIn() })
+	})
+}
+
+// expectLittleHidden watches what a shard of ap holds hidden of us's stream, until it has leapt. A token from a copy then
+// waits for all of that, though here revealing takes no time.
+func (s scene) expectLittleHidden(shard topology.ShardID, leapt func(*regional.Machine) bool) {
+	var mostHidden uint64
+	s.atOnceWhen("the region leaps", func() bool {
+		return s.leaderIs(ap, shard, func(m *regional.Machine) bool {
+			mostHidden = max(mostHidden, m.Position(us).Number-m.Position(us).RevealedNumber)
+			return leapt(m)
+		})
+	})
+	s.expect(mostHidden < besideCopy/2, "%d writes of %d were left to reveal after the leap", mostHidden, besideCopy)
 }
