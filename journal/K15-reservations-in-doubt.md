@@ -1,4 +1,4 @@
-# K15: Reservations stay in doubt after two regions lose their disks (open)
+# K15: Reservations stay in doubt after two regions lose their disks (open for busy keys)
 
 **Found by** the developer of [reservations](reservations.md), and shown by an independent test on real processes. Its part about clocks is mended in [F4](F4-lifetimes-ended-early.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** A row is only in the strong log, and every copy of its entry is gone. A publication has only the count.
 
-**Why no rule can mend it.** Let `a` and `b` each hold one item. In one run the lost entry confirms `a`, and in another `b`. Each adds zero to the count at the same stamp, so
+**Why no rule alone can mend it.** Let `a` and `b` each hold one item. In one run the lost entry confirms `a`, and in another `b`. Each adds zero to the count at the same stamp, so
 all surviving disks are alike. To release `a` oversells in the first, and to keep it withholds stock in the second. Undoing the lost writes is the first choice for both.
 Only storing more can help, and these ways were reasoned through. None was built.
 
@@ -19,4 +19,20 @@ Only storing more can help, and these ways were reasoned through. None was built
 
 Even the third would leave reservations unanswered after such a loss, since an entry whose publication had not left is lost whole.
 
-**Test.** `TestAReservationWhoseEndSurvivesOnlyInItsCountIsStillAnswered`, which is expected to fail.
+## The fix for keys that are not busy: notes
+
+From version 4, a command that changes rows also writes a tombstone in the key. Its name has the changed rows, and the stamp of the count's strong increment before its own.
+A tombstone needs no new way to travel. It is published, streamed and offered with the count, and no reader sees it. After a loss, a region already offers every lost strong tombstone before it collects any.
+
+The log replays an offer's notes only if they form one chain from its own last increment to the offer's, and the two counts differ in nothing but increments. Each strong tally
+that has grown must end at a note, or a second lost history could hide behind the first. Anything else is put in doubt as before.
+
+**What is open.** Every strong request compares all of a key's cells, and none is collected while a region is away. At 5,000 reservations a second that would be 30,000 cells, and
+three million after ten minutes of a cut. So a key keeps at most 32 notes, each of at most 8 rows. A lost `INCR` leaves none either, and looks like a command that had no room.
+
+**Cost.** It is on the path of `RESERVE`, `CONFIRM` and `RELEASE`: each streams one small tombstone, which both logs then drop. Three nodes on three shared cores took 3,000 reservations a second of one key,
+in one run of 12 s each: 1.96 cores before and 2.00 after, and 90 ms at p99 in both. Many keys with few reservations each pay more for each, which was not measured.
+
+**Tests.** `TestAReservationWhoseEndSurvivesOnlyInItsCountIsStillAnswered`, which was expected to fail, and `agreed/reservations_notes_test.go`, with the mutants `reserve-note…`.
+On real processes a lost `CONFIRM`, `RELEASE` and `RESERVE` all came back. The earlier tests of doubt now fill their keys with notes first.
+`TestABusyKeysReservationIsStillAnsweredThoughItsEndWasLost` is expected to fail.

@@ -255,6 +255,7 @@ func (m *Machine) Expect(store disk.Store, encoded []byte) {
 // expectWrite starts to fetch an operation's id and reservations, given its encoding from the offer's cells on.
 func (m *Machine) expectWrite(store disk.Store, r *wire.Reader) {
 	m.expected.delta.Decode(r)
+	m.expectNotes(store, m.expected.delta)
 	if !r.More() || m.inFirstVersion() {
 		return
 	}

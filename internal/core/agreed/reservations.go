@@ -66,6 +66,9 @@ func (m *Machine) noteReserving(c *command.Command) {
 
 // doubtReservations must come before the cells are merged.
 func (m *Machine) doubtReservations(record *table.Record, cells cell.Delta) {
+	if m.doubtedAt != 0 && m.replayNotes(record, cells) {
+		return
+	}
 	if held, _ := m.book.Counts(); held == 0 || m.doubtedAt == 0 {
 		return
 	}

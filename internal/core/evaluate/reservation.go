@@ -3,10 +3,12 @@ package evaluate
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/storage/reservation"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // This file has the operations on a count's reservations, whose rules are in package reservation.
@@ -51,6 +53,22 @@ type stock struct {
 	count   int64
 	// changed means that the count must be written, even if it is what it was.
 	changed bool
+	// ids has those that have been reserved, confirmed or released.
+	ids [][]byte
+}
+
+// A command leaves no note if its key already has mostNotes, since every strong request compares them all.
+// Nor does one with more than mostNoted rows, whose note would be longer than any field's name.
+const mostNotes, mostNoted = 32, 8
+
+// note writes a tombstone, whose name is all that it says. So it goes wherever the count goes, and is collected
+// only when every region has it, and has offered it to a log that may have lost it.
+func (s *stock) note(count cell.Cell) {
+	if s.beforeFourth() || len(s.ids) == 0 || len(s.ids) > mostNoted || s.record.Elements() >= mostNotes {
+		return
+	}
+	name := s.Reservations.AppendNote([]byte(table.Notes), s.key, s.ids, s.by.Stamp, count.LastStrongIncrement())
+	s.put(string(name), cell.Cell{}.Delete(s.by))
 }
 
 // onStock makes one write of all that a command adds and takes, since each would have the same stamp.
@@ -68,6 +86,7 @@ func onStock(apply func(*stock, *command.Command) []byte) func(*Writer, *command
 		reply := apply(&s, c)
 		if s.changed && s.isCount {
 			w.put("", plain.Add(w.by, s.count-before))
+			s.note(plain)
 		}
 		return reply
 	}
@@ -94,7 +113,7 @@ func (s *stock) remove(id []byte, row reservation.Row) {
 	if row.State != reservation.Held {
 		return
 	}
-	s.changed = true
+	s.changed, s.ids = true, append(s.ids, id)
 	sum, fits := add(s.count, row.Amount)
 	if s.isCount && fits {
 		s.count = sum
@@ -112,7 +131,7 @@ func (s *stock) reserve(c *command.Command) []byte {
 		row = reservation.Row{State: reservation.Held, Amount: c.Number, Due: due, MadeAt: s.by.Stamp}
 		s.Reservations.Put(s.key, id, row)
 		s.count -= row.Amount
-		s.changed = true
+		s.changed, s.ids = true, append(s.ids, id)
 	}
 	reply := resp.AppendArray(make([]byte, 0, 32), 2)
 	return resp.AppendInteger(resp.AppendInteger(reply, s.count), row.Amount)
@@ -127,6 +146,7 @@ func (s *stock) confirm(c *command.Command) []byte {
 	case reservation.Held:
 		s.Reservations.Keep(s.key, id, row, reservation.Confirmed)
 		s.changed = true // which leaves a trace in the regions, should the log lose this entry
+		s.ids = append(s.ids, id)
 	}
 	return booleanReply(row.State != reservation.Absent)
 }

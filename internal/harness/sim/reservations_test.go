@@ -168,8 +168,9 @@ func TestAReservationKeepsItsTimeThoughARegionsClocksRunAhead(t *testing.T) {
 	})
 }
 
-// loseEnds has the strong log lose a release and a confirmation, whose publications survive in ap.
-func (s scene) loseEnds() {
+// loseEnds has the strong log lose a release and a confirmation, and any more writes, whose publications survive in ap.
+// The busy keys have too many notes by then for those to leave any.
+func (s scene) loseEnds(busy []string, more ...string) {
 	for _, key := range []string{"released", "confirmed", "untouched"} {
 		s.visit(us).gets(strong, "SET "+key+" 5", "OK")
 		s.visit(us).gets(strong, "RESERVE "+key+" a 2 PX 30000", "[3 2]")
@@ -178,9 +179,21 @@ func (s scene) loseEnds() {
 	leader, coordinator, third := s.cast(ap)
 	heal := s.Network.Sever([]*world.Machine{leader, third}, s.except(s.in(ap)))
 	s.Sleep(2 * time.Second)
+	s.Together(len(busy), func(index int) {
+		const buyers = 16
+		s.visit(eu).ask(strong, fmt.Sprint("INCRBY ", busy[index], " ", buyers))
+		s.Together(buyers, func(id int) {
+			s.visit(eu).ask(strong, fmt.Sprintf("RESERVE %s %d 1 PX 30000", busy[index], id))
+			s.visit(eu).gets(strong, fmt.Sprintf("RELEASE %s %d", busy[index], id), "1")
+		})
+		s.visit(eu).gets(strong, fmt.Sprint("DECRBY ", busy[index], " ", buyers), "3")
+	})
 	oldUS, oldEU, old := backUp(s.in(us)), backUp(s.in(eu)), coordinator.Backup()
 	s.visitAt(coordinator).gets(strong, "RELEASE released a", "1")
 	s.visitAt(coordinator).gets(strong, "CONFIRM confirmed a", "1")
+	for _, line := range more {
+		s.visitAt(coordinator).ask(strong, line)
+	}
 	coordinator.ReplaceDisk(old)
 	s.restartOn(us, oldUS)
 	s.restartOn(eu, oldEU)
@@ -188,9 +201,11 @@ func (s scene) loseEnds() {
 	heal()
 }
 
+func (s scene) loseUnnotedEnds() { s.loseEnds([]string{"released", "confirmed"}) }
+
 func TestAReservationWhoseEndWasLostGivesNothingBack(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		s.loseEnds()
+		s.loseUnnotedEnds()
 		s.Sleep(30 * time.Second)
 		s.expect(s.holdsNoReservation(), "a reservation is left")
 		s.settlesOn("GET released", "5")
@@ -205,9 +220,28 @@ func TestAReservationWhoseEndWasLostGivesNothingBack(t *testing.T) {
 
 func TestAReservationWhoseEndSurvivesOnlyInItsCountIsStillAnswered(t *testing.T) {
 	t.Parallel()
+	for name, unasked := range map[string]time.Duration{"at once": 0, "once its note has been collected": 40 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				s.loseEnds(nil, "RESERVE confirmed b 1 PX 20000", "RESERVE released c 1 PX 999000")
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.Sleep(unasked)
+				s.visit(us).gets(strong, "CONFIRM confirmed a", "1")
+				s.visit(eu).gets(strong, "CONFIRM released a", "0")
+				s.visit(ap).gets(strong, "CONFIRM released c", "1")
+				s.Sleep(40*time.Second - unasked)
+				s.showsEverywhere("GET confirmed", "3")
+				s.showsEverywhere("GET released", "4")
+			})
+		})
+	}
+}
+
+func TestABusyKeysReservationIsStillAnsweredThoughItsEndWasLost(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "K15", `CONFIRM confirmed a gave "UNKNOWN"`)
 	stageWith(t, 1, fullSize, func(s scene) {
-		s.loseEnds()
+		s.loseUnnotedEnds()
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("GET confirmed", "3")
 		s.visit(us).gets(strong, "CONFIRM confirmed a", "1")
@@ -219,7 +253,7 @@ func TestALostEndIsFoundThoughAWeakerWriteHasResetItsTrace(t *testing.T) {
 		fullSize(shape)
 		shape.Limits.TombstoneGrace = time.Second
 	}, func(s scene) {
-		s.loseEnds()
+		s.loseUnnotedEnds()
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.Sleep(2 * time.Second)
 		seller := s.visit(ap)
@@ -237,7 +271,7 @@ func TestALostEndIsFoundThoughAWeakerWriteHasResetItsTrace(t *testing.T) {
 
 func TestABackupDoubtsAReservationWhoseEndWasLost(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
-		s.loseEnds()
+		s.loseUnnotedEnds()
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.Sleep(2 * time.Second)
 		var image *agreed.ReservationImage

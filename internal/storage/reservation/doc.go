@@ -4,7 +4,7 @@
 //
 //  1. Rows live only in the agreed state, beside the keys. A row and its key's count change in one command of the
 //     strong log, so stock is taken once, and is then either kept or given back, once (evaluate/reservation.go).
-//     Only the count is published. Checkpoints, snapshots and moves carry the rows with the rest of that state.
+//     No row is published. Checkpoints, snapshots and moves carry the rows with the rest of that state.
 //
 //  2. No other command touches a row. A key that is deleted, expires, or is dropped from the agreed state leaves its
 //     rows behind. A release then finds no count, and adds nothing.
@@ -20,8 +20,9 @@
 //
 //  5. A log that has lost entries gets a count's writes back from the regions, but not the changes to its rows. A row
 //     that it takes to be held may have been confirmed or released. So every change to a row also writes the count, a
-//     confirmation by adding zero. When an offer brings back a lost write, the key's rows from before the loss are
-//     put in doubt: they give nothing back, and their commands get UNKNOWN (agreed/reservations.go). No strong write
+//     confirmation by adding zero. It also leaves a Note in the key, if there is room. When an offer brings back lost
+//     writes, their notes are replayed if they account for all (agreed/reservations_notes.go). Otherwise the key's rows
+//     from before the loss are put in doubt: they give nothing back, and their commands get UNKNOWN. No strong write
 //     overtakes a lost one (invariant 23). If none comes back, as after a purge, count and rows went back together.
 //
 //  6. A backup has a key's rows as they were when its count was what the backup holds (agreed/reservations_tap.go).

@@ -19,6 +19,9 @@ const (
 	SortedMembers = "n" // the same for a sorted set
 )
 
+// Notes begins the name of a tombstone that is of no collection, and is followed by a reservation.Note.
+const Notes = "r"
+
 var prefixes = [keytype.Count]string{
 	keytype.Cart: Fields, keytype.Thread: Entries, keytype.Set: Members, keytype.SortedSet: SortedMembers,
 }
