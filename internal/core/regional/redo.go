@@ -36,6 +36,23 @@ func (m *Machine) Redo(mayWrite func(key []byte) bool) []byte {
 // RedoStamp returns the stamp that a redo gives to its cells.
 func (m *Machine) RedoStamp() hlc.Timestamp { return m.streams.positions[m.region].Epoch }
 
+// RedoneFrom returns the earliest stamp with which this history may have redone writes that it gave up of another, or hlc.Never.
+// The recovery that gave them up began one epoch, and the return of their disks must have begun a later one.
+func (h History) RedoneFrom(lost History) hlc.Timestamp {
+	depth, known := h.shared(lost)
+	returned := 0
+	if known {
+		returned = depth - h.forgotten + 2
+	}
+	switch {
+	case !h.GaveUp(lost) || returned > len(h.endings):
+		return hlc.Never
+	case returned == len(h.endings):
+		return h.epoch
+	}
+	return h.endings[returned].epoch
+}
+
 // SettledForGood is Settled, but short of any stamp that a redo has yet to use. Horizons go by this.
 func (m *Machine) SettledForGood() hlc.Timestamp {
 	if settled := m.Settled(); !m.repair.Redoing() || settled < m.RedoStamp() || settled == 0 {

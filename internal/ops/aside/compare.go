@@ -98,6 +98,7 @@ func (c *comparison) compareBatch(ctx context.Context, batch []heldCell) error {
 	for index, held := range batch {
 		c.Cells++
 		found := judgeInKey(held, theirs[index], extent.Horizon, func(of heldCell) arrivalTest { return c.copy.arrivals(of, &extent) })
+		found = allowForRedo(found, theirs[index], extent.Horizon, c.copy.redoneFrom(held.Cell, &extent))
 		switch found {
 		case nothingLacking:
 			continue
@@ -120,8 +121,10 @@ type finding uint8
 const (
 	nothingLacking finding = iota
 	expiredOrDeleted
+	outlivingOrExtended
 	lackingOrCollected
 	lackingOrSuperseded
+	lackingOrRedone
 	lacking
 )
 
@@ -129,8 +132,15 @@ const (
 type arrivalTest func(cell.Origin, hlc.Timestamp) bool
 
 // judgeInKey is judge, but also finds what the cluster once had, and may have let expire for lack of the key's last change of deadline.
+// Of a key that has expired in the copy, it finds only what the cluster still shows.
 func judgeInKey(held heldCell, theirs cell.Cell, horizon hlc.Timestamp, arrivals func(heldCell) arrivalTest) finding {
 	found := judge(held.Cell, theirs, horizon, arrivals(held))
+	switch {
+	case held.expired && !theirs.Live():
+		return nothingLacking
+	case held.expired && !arrivals(*held.lifetime)(held.lifetime.Cell.Deadline().Author()):
+		return max(found, outlivingOrExtended)
+	}
 	if held.lifetime == nil || !held.Cell.Live() || theirs.Live() {
 		return found
 	}
@@ -158,6 +168,25 @@ func judge(ours, theirs cell.Cell, horizon hlc.Timestamp, arrived arrivalTest) (
 		}
 	})
 	return found
+}
+
+// allowForRedo withdraws a certainty if the cluster's cell may have been written since a redo, which gives a write a new stamp.
+func allowForRedo(found finding, theirs cell.Cell, horizon, redoneFrom hlc.Timestamp) finding {
+	if found == lacking && (theirs.LastWrite() >= redoneFrom || !theirs.Live() && horizon >= redoneFrom) {
+		return lackingOrRedone
+	}
+	return found
+}
+
+// redoneFrom returns the earliest stamp with which the cluster may have redone one of a cell's writes, or hlc.Never.
+func (s *shardCopy) redoneFrom(ours cell.Cell, cluster *regional.Extent) hlc.Timestamp {
+	from := hlc.Never
+	ours.TraceIn(cell.Cell{}, func(origin cell.Origin, stamp hlc.Timestamp, _ cell.Trace) {
+		if origin != cell.Strong {
+			from = min(from, cluster.Histories[origin].RedoneFrom(s.regional.HistoryAt(hlc.Region(origin), stamp)))
+		}
+	})
+	return from
 }
 
 // arrivals returns a test of whether a write in a cell has reached the cluster.

@@ -103,3 +103,31 @@ func TestWhatExpiredForLackOfALaterDeadlineIsListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatMayHaveBeenRedoneIsNotCertainlyLacking(t *testing.T) {
+	const redoneAt = 50
+	by := func(stamp hlc.Timestamp) cell.Author {
+		return cell.Author{Stamp: stamp, Epoch: stamp / redoneAt * redoneAt}
+	}
+	kept := cell.Cell{}.Add(by(10), 1)
+	lost := kept.Add(by(20), 100)
+	redone := kept.Merge(kept.Redo(by(redoneAt), lost))
+	for name, test := range map[string]struct {
+		theirs  cell.Cell
+		horizon hlc.Timestamp
+		want    finding
+	}{
+		"left aside":    {kept, 99, lacking},
+		"never had":     {cell.Cell{}, 0, lacking},
+		"spent in part": {redone.Merge(redone.Add(by(60), -70)), 0, lackingOrRedone},
+		"removed":       {redone.Retract(), 0, lackingOrRedone},
+	} {
+		found := judge(lost, test.theirs, test.horizon, func(cell.Origin, hlc.Timestamp) bool { return false })
+		if got := allowForRedo(found, test.theirs, test.horizon, redoneAt); got != test.want {
+			t.Errorf("a count that was %s: got %d, want %d", name, got, test.want)
+		}
+		if got := allowForRedo(found, test.theirs, test.horizon, hlc.Never); got != lacking {
+			t.Errorf("a count that was %s, with no redo: got %d", name, got)
+		}
+	}
+}

@@ -197,6 +197,8 @@ type heldCell struct {
 	cell.Part
 	// mayBeUnsent means that the cell may have a strong write which no other region's table ever had.
 	mayBeUnsent bool
+	// expired means that the copy no longer shows the key.
+	expired bool
 	// lifetime is the key's plain cell with the last write that set or removed a deadline, or nil.
 	lifetime *heldCell
 }
@@ -207,11 +209,12 @@ func (s *shardCopy) cells(key []byte) (cells []heldCell) {
 	key = slices.Clone(key)
 	published := s.regional.Record(key)
 	for _, part := range partsOf(published) {
-		cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: s.unconfirmed[table.Place(key, part.Name)]})
+		cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: s.unconfirmed[table.Place(key, part.Name)], expired: published.Gone()})
 	}
-	for _, part := range partsOf(s.agreed.Record(key)) {
+	agreedOn := s.agreed.Record(key)
+	for _, part := range partsOf(agreedOn) {
 		if !published.Cell(part.Name).Includes(part.Cell) {
-			cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: true})
+			cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: true, expired: agreedOn.Gone()})
 		}
 	}
 	return withLifetime(cells)
@@ -232,9 +235,6 @@ func withLifetime(cells []heldCell) []heldCell {
 }
 
 func partsOf(record *table.Record) (parts []cell.Part) {
-	if record.Gone() {
-		return nil
-	}
 	value := record.Cell("")
 	if !value.IsZero() {
 		parts = append(parts, cell.Part{Cell: value.Clone()})

@@ -1,12 +1,14 @@
 package aside
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/agreed"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -73,5 +75,46 @@ func TestACopyThatWasFoldingListsTheKeysInItsSpans(t *testing.T) {
 	}
 	if !slices.Equal(listed, []string{"first", "second"}) {
 		t.Errorf("the copy lists %q", listed)
+	}
+}
+
+func write(t *testing.T, m *regional.Machine, lines ...string) {
+	for _, line := range lines {
+		parsed, err := command.Parse(bytes.Fields([]byte(line)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.Apply(regional.Write(&command.Request{Command: parsed, Level: command.Eventual}, version.Newest))
+	}
+}
+
+func TestWhatHasExpiredOnlyInTheCopyIsListed(t *testing.T) {
+	for _, history := range [][]string{
+		{"SET k old", "SET k new EX 1"}, {"SET k old", "EXPIRE k 1"},
+		{"HSET k role admin", "HSET k role guest", "EXPIRE k 1"}, {"SADD k ann", "EXPIRE k 1"},
+	} {
+		cache, key := newCache(), []byte("k")
+		s := &shardCopy{agreed: agreed.New(cache, time.Minute), regional: resumed(t, 0, cache, memory.New())}
+		must(t, s.agreed.Restore(disk.Space{Reader: memory.New()}, nil))
+		write(t, s.regional, history[0])
+		kept, through := partsOf(s.regional.Record(key))[0], s.regional.LastWrite(0)
+		write(t, s.regional, history[1:]...)
+		record := s.regional.Record(key)
+		record.Merge([]cell.Part{{Cell: record.Deadline().Advanced(cell.Lapsed)}}, hlc.Vector{})
+		arrivals := func(heldCell) arrivalTest {
+			return func(_ cell.Origin, stamp hlc.Timestamp) bool { return stamp <= through }
+		}
+		listed := false
+		for _, held := range s.cells(key) {
+			if found := judgeInKey(held, kept.Cell, 0, arrivals); held.Name == kept.Name {
+				listed = found != nothingLacking && newLine(held, kept.Cell, found).Copy == nil
+			}
+			if judgeInKey(held, cell.Cell{}, 0, arrivals) != nothingLacking {
+				t.Errorf("after %q, a key that neither side shows is listed", history)
+			}
+		}
+		if !listed {
+			t.Errorf("after %q, the key is not listed as gone", history)
+		}
 	}
 }

@@ -32,6 +32,8 @@ type line struct {
 var notes = map[finding]string{
 	lackingOrSuperseded: "the cluster has a later write here, and may or may not have had the copy's before that",
 	lackingOrCollected:  "the cluster either never had the copy's write, or has deleted it and kept no trace",
+	lackingOrRedone:     "the cluster may have redone the copy's write, and changed it since",
+	outlivingOrExtended: "this has expired in the copy, by a deadline that the cluster never had, or has replaced",
 	expiredOrDeleted:    "the cluster has deleted this, or has let it expire for lack of the copy's last change to the key's deadline",
 }
 
@@ -61,13 +63,15 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 	}
 	l.CopyDeadline = deadlineOf(held.Cell)
 	l.ClusterDeadline = deadlineOf(theirs)
-	if held.Cell.Live() {
+	if held.expired {
+		l.CopyDeadline = deadlineOf(held.lifetime.Cell)
+	} else if held.Cell.Live() {
 		l.Copy = content(held.Cell)
 	}
 	if theirs.Live() {
 		l.Cluster = content(theirs)
 	}
-	sameValue := held.Cell.Live() && theirs.Live() && bytes.Equal(held.Cell.Value(), theirs.Value())
+	sameValue := l.Copy != nil && theirs.Live() && bytes.Equal(held.Cell.Value(), theirs.Value())
 	if l.Certain && sameValue && l.CopyDeadline == l.ClusterDeadline {
 		l.Note = noteOfEqualValues
 	}
