@@ -329,7 +329,7 @@ func (c *connection) readReplies() error {
 	}
 }
 
-// errLoggedOut ends a connection whose user was removed. The node refuses all that follows on it, even if the user is
+// errLoggedOut ends a connection whose user was removed. The node refuses all that it then reads, even if the user is
 // put back. A new connection finds out whether that has happened.
 var errLoggedOut = errors.New("the node has logged this connection out")
 
@@ -361,9 +361,11 @@ func (c *connection) match(reply resp.Value) (*attempt, error) {
 func (c *connection) failWaiting() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, w := range c.waiting {
+	for index, w := range c.waiting {
 		w.err = c.failure()
-		w.lost = w.taken && !w.err.loggedOut
+		// NOAUTH speaks only for the oldest. A read gets it as it ends, when those behind it may have run.
+		refused := index == 0 && w.err.loggedOut
+		w.lost = w.taken && !refused
 		w.done <- w.attempt
 	}
 	c.setWaiting(nil)

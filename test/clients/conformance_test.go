@@ -25,6 +25,7 @@ var scriptedCases = cases{
 	"endless reply":   waitsForNoEndlessReply,
 	"one timeout":     countsTheMergingOfTokensInItsTimeout,
 	"logged out":      leavesConnectionsThatWereLoggedOut,
+	"behind NOAUTH":   leavesAWriteBehindALogoutInDoubt,
 	"routes":          routesByShard,
 	"region":          staysInItsRegion,
 	"addresses":       asksItsAddressesOnceAllThatItLearntAreGone,

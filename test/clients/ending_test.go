@@ -106,3 +106,33 @@ func leavesConnectionsThatWereLoggedOut(t *testing.T, d *driver) {
 	logOut()
 	s.call(causal, "set", "key", "value").fails("NOAUTH")
 }
+
+// A node refuses a read that ends after its user was removed, though a write behind it has run.
+func leavesAWriteBehindALogoutInDoubt(t *testing.T, d *driver) {
+	r := startRegion(t, succeed)
+	r.setHolders([]int{0})
+	c := d.connect(t, options{Addresses: []string{r.listeners[0].Addr().String()}, Password: "secret"})
+	written := make(chan struct{})
+	removeUser := sync.OnceFunc(func() {
+		r.setRest(func(request) string { return refusal("WRONGPASS there is no such user") })
+		r.setData(func(request) string { return refusal("NOAUTH Authentication required") })
+		close(written)
+	})
+	defer removeUser()
+	r.setData(func(q request) string {
+		if q.words[0] == "GET" {
+			<-written
+			return refusal("NOAUTH Authentication required")
+		}
+		removeUser()
+		return succeed(q)
+	})
+	const readers = 16 // so that every shared connection has one
+	reading := together(readers, func(int) { c.session().call(strong, "get", "key") })
+	await(t, "the reads", func() bool { return len(r.requests()) >= readers })
+	// A client that gives each attempt a connection gets the write's own reply.
+	if write := c.session().call(strong, "set", "key", "value"); write.Code != "" {
+		write.fails("UNKNOWN")
+	}
+	reading.Wait()
+}

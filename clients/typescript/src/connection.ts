@@ -130,14 +130,13 @@ export class Connection {
     return true;
   }
 
-  /** Gives the connection up, and fails all that wait on it. */
-  end(cause: unknown): void {
+  /** Gives the connection up, and fails all that wait on it. Any that was sent may have run, but for `refused`. */
+  end(cause: unknown, refused?: Attempt): void {
     if (this.failure) return;
     const detail = `${this.node.address}: ${cause instanceof Error ? cause.message : String(cause)}`;
     let failure = isReplyError(cause) ? parseError(cause.message) : new TidemarkError("UNAVAILABLE", detail);
     if (failure.code === "WRONGPASS" && this.dialer.region !== undefined) failure = removedUserError();
-    const refused = cause instanceof LoggedOutError; // the node runs none of those that wait
-    if (refused) failure = cause;
+    if (cause instanceof LoggedOutError) failure = cause;
     this.failure = failure;
     clearInterval(this.watchdog);
     this.dialer.open.delete(this);
@@ -145,7 +144,7 @@ export class Connection {
     const { unanswered, unsent } = this;
     this.unanswered = [];
     this.unsent = [];
-    for (const attempt of unanswered) attempt.call.onFailure(attempt, failure, !refused);
+    for (const attempt of unanswered) attempt.call.onFailure(attempt, failure, attempt !== refused);
     for (const attempt of unsent) attempt.call.onFailure(attempt, failure, false);
   }
 
@@ -201,7 +200,7 @@ export class Connection {
         if (!isReplyError(error)) return this.end(error);
         const failure = parseError(error.message);
         // That lasts even if the user is put back. A new connection finds out whether it has been.
-        if (failure.code === "NOAUTH") return this.end(new LoggedOutError());
+        if (failure.code === "NOAUTH") return this.end(new LoggedOutError(), attempt);
         const awaited = this.settle(attempt);
         if (awaited) call.onFailure(attempt, failure, false);
       },
