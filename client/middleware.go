@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 )
 
@@ -98,12 +99,24 @@ func (w *tokenWriter) begin() (err error) {
 		_, err = w.ResponseWriter.Write(w.held)
 		w.held = nil
 	}
-	for name, values := range withTrailers {
-		if name != "Set-Cookie" && name != TokenHeader {
-			header[name] = values
+	redoChanges(header, w.header, withTrailers)
+	return err
+}
+
+// redoChanges repeats in header what the handler has changed since it gave its status, as for a trailer.
+// The rest is left alone, since an outer writer may have changed it.
+func redoChanges(header, before, after http.Header) {
+	for _, names := range [...]http.Header{before, after} {
+		for name := range names {
+			switch values, kept := after[name]; {
+			case name == "Set-Cookie" || name == TokenHeader || slices.Equal(values, before[name]):
+			case kept:
+				header[name] = values
+			default:
+				delete(header, name)
+			}
 		}
 	}
-	return err
 }
 
 // mayHold keeps within a declared length, since net/http refuses the whole of a write that passes it.

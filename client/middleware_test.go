@@ -151,3 +151,30 @@ func TestAHeldBodyKeepsItsLengthAndItsLastTrailer(t *testing.T) {
 		}
 	}
 }
+
+// A lengthDropper changes the headers as a compressor does.
+type lengthDropper struct{ http.ResponseWriter }
+
+func (w lengthDropper) Write(body []byte) (int, error) {
+	w.Header().Del("Content-Length")
+	w.Header().Set("Etag", "packed")
+	return w.ResponseWriter.Write(body)
+}
+
+// http.TimeoutHandler sends the headers as they are when the handler has returned.
+func TestMiddlewareUndoesNoChangeThatAnOuterWriterMakesToTheHeaders(t *testing.T) {
+	t.Parallel()
+	page := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "4")
+		w.Header().Set("Etag", "plain")
+		w.Header().Set(http.TrailerPrefix+"Failure", "unfinished")
+		io.WriteString(w, "rows")
+		w.Header().Del(http.TrailerPrefix + "Failure")
+	})
+	outer := lengthDropper{httptest.NewRecorder()}
+	startRegion(t, succeed).dial(t).Middleware(page, client.MiddlewareOptions{}).ServeHTTP(outer, httptest.NewRequest("GET", "/", nil))
+	outer.Header().Del("Content-Type")
+	if want := (http.Header{"Etag": {"packed"}}); !reflect.DeepEqual(outer.Header(), want) {
+		t.Errorf("the headers are %v; want %v", outer.Header(), want)
+	}
+}
