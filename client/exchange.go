@@ -42,7 +42,7 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 	e := &exchange{options: options}
 	for _, cookie := range r.Cookies() {
 		single, ours := strings.CutPrefix(cookie.Name, options.CookiePrefix)
-		if ours && !options.HeaderOnly && wellFormed(single) {
+		if ours && !options.HeaderOnly && wellFormed(single) && !endsInAnotherToken(cookie.Name, single) {
 			e.inCookies = append(e.inCookies, single)
 			e.checked = e.checked || cookie.Value == relayedValue
 		}
@@ -56,6 +56,12 @@ func (c *Client) beginExchange(r *http.Request, options MiddlewareOptions) *exch
 		e.check(r.Context())
 	}
 	return e
+}
+
+// endsInAnotherToken reports whether a cookie is that of a middleware whose prefix starts with this one's, or is the start of it.
+func endsInAnotherToken(name, afterPrefix string) bool {
+	const tokenStart = "Ag" // of every token of version 2
+	return len(afterPrefix) != token.Length && len(name) > token.Length && strings.HasPrefix(name[len(name)-token.Length:], tokenStart)
 }
 
 // check has a node merge the request's tokens and sign them anew, or else finds the bad ones.

@@ -178,6 +178,12 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 		}
 	}
 
+	// Another middleware's prefix may start with this one's, or be the start of it.
+	theirs := "Ag" + strings.Repeat("A", 50)
+	s.expect("set", "*1=1; *chat-"+theirs+"=1", "", "200 [11] +*11 -*1")
+	start(options{CookiePrefix: "tidemark-token-A"}).expect("get", "*A1=1; *"+theirs+"=1", "", "200 []")
+	s.expect("get", "*"+theirs+"=1", "", "500 [-] -*"+theirs)
+
 	start(options{HeaderOnly: true}).expect("set/20", "*1=1", "2", "200 [12,20]")
 
 	s = start(options{CookiePrefix: "eu-", Domain: "shop.test", Secure: true})

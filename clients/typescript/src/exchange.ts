@@ -55,7 +55,7 @@ export class Exchange {
     for (const cookie of cookies) {
       const [name = "", value] = cookie.trim().split("=", 2);
       const token = name.slice(this.prefix.length);
-      if (!name.startsWith(this.prefix) || !wellFormed(token)) continue;
+      if (!name.startsWith(this.prefix) || !wellFormed(token) || endsInAnotherToken(name, token)) continue;
       this.inCookies.add(token);
       relayed ||= value === RELAYED_VALUE;
     }
@@ -123,6 +123,12 @@ export class Exchange {
     const secure = this.options.secure ? "; Secure" : "";
     return `${this.prefix}${token}=${value}; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax${scope}${secure}`;
   }
+}
+
+/** Whether a cookie is that of a middleware whose prefix starts with this one's, or is the start of it. */
+function endsInAnotherToken(name: string, afterPrefix: string): boolean {
+  const token = /.(Ag.{50})$/.exec(name)?.[1]; // of version 2
+  return token !== undefined && token !== afterPrefix;
 }
 
 function tokensIn(header: string | null | undefined): string[] {

@@ -1,3 +1,4 @@
+import re
 import time
 from dataclasses import dataclass
 
@@ -40,7 +41,7 @@ class Exchange:
         self._by_tls = by_tls
         prefix = options.cookie_prefix
         parts = [] if options.header_only else [cookie.strip().partition("=") for cookie in cookies.split(";")]
-        ours = [(name.removeprefix(prefix), value) for name, _, value in parts if name.startswith(prefix)]
+        ours = [(name.removeprefix(prefix), value) for name, _, value in parts if _has_prefix(name, prefix)]
         ours = [(token, value) for token, value in ours if well_formed(token)]
         self._in_cookies = frozenset(token for token, _ in ours)
         self.session = client.session(*self._in_cookies, *_tokens_in(header))
@@ -108,3 +109,9 @@ class Exchange:
 def _tokens_in(header: str) -> set[str]:
     tokens = {token.strip() for token in header.split(",")} - {"", "-"}
     return {token if well_formed(token) else _MALFORMED for token in tokens}
+
+
+def _has_prefix(name: str, prefix: str) -> bool:
+    """False for the cookie of a middleware whose prefix starts with this one's, or is the start of it."""
+    before_token = re.fullmatch(r"(.+)Ag.{50}", name)  # of version 2
+    return before_token[1] == prefix if before_token else name.startswith(prefix)
