@@ -24,3 +24,7 @@ Its next request is then the same, byte for byte, whether or not the handler wen
 
 **What the fix brought.** An independent test found that a trailer kept its first value, and that a write past a declared length lost the whole body.
 Trailers now take their last value, and no such write is held (`TestAHeldBodyKeepsItsLengthAndItsLastTrailer`).
+
+**Event streams in ASGI.** An independent test of the clients found that their headers left at once, so a write before the first event reached no cookie.
+They now wait for the first piece, for at most 1 s. With no limit, a page that waits for the stream to open before it causes an event would wait for ever, since ASGI has no flush.
+A quiet stream opens 1 s later for that. A write after that second is still missed, and so is any on a server without asyncio, which has the timer. `clients/python/tests/test_asgi.py` tests both ends of the wait.

@@ -4,9 +4,13 @@ import asyncio
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import AsyncMock, MagicMock
+from typing import Any
+from unittest.mock import AsyncMock, MagicMock, patch
 
 import tidemark
+
+EVENTS = {"type": "http.response.start", "status": 200, "headers": [(b"content-type", b"text/event-stream")]}
+EVENT = {"type": "http.response.body", "body": b"data: saved"}
 
 
 class ASGITest(unittest.IsolatedAsyncioTestCase):
@@ -23,6 +27,39 @@ class ASGITest(unittest.IsolatedAsyncioTestCase):
             ended.set()
             await busy
         app.assert_awaited_once()
+
+    async def test_an_event_stream_carries_what_its_session_saw_before_the_first_event(self) -> None:
+        client, server = MagicMock(), AsyncMock()
+
+        async def app(_scope: Any, _receive: Any, send: Any) -> None:
+            await send(EVENTS)
+            await asyncio.sleep(0)
+            tokens.return_value = [("Set-Cookie", "later")]
+            await send(EVENT)
+
+        with patch("tidemark._exchange.Exchange.with_tokens", return_value=[]) as tokens:
+            await tidemark.ASGIMiddleware(app, client)({"type": "http"}, AsyncMock(), server)
+        sent = [call.args[0] for call in server.await_args_list]
+        self.assertEqual(sent, [{**EVENTS, "headers": [(b"set-cookie", b"later")]}, EVENT])
+
+    async def test_a_quiet_event_stream_opens_and_its_first_event_does_not_overtake_that(self) -> None:
+        opening = asyncio.Event()
+        sent = []
+
+        async def server(message: Any) -> None:
+            if not opening.is_set():
+                opening.set()
+                await asyncio.sleep(0.01)
+            sent.append(message["type"])
+
+        async def app(_scope: Any, _receive: Any, send: Any) -> None:
+            await send(EVENTS)
+            await asyncio.wait_for(opening.wait(), 60)
+            await send(EVENT)
+
+        with patch("tidemark._exchange.Exchange.with_tokens", return_value=[]):
+            await tidemark.ASGIMiddleware(app, MagicMock())({"type": "http"}, AsyncMock(), server)
+        self.assertEqual(sent, [EVENTS["type"], EVENT["type"]])
 
 
 if __name__ == "__main__":

@@ -13,6 +13,8 @@ from ._session import Session
 _SESSION_KEY = "tidemark.session"
 _FAILURE = b"Internal Server Error"
 _FAILURE_HEADERS = [("Content-Type", "text/plain"), ("Content-Length", str(len(_FAILURE)))]
+# A browser waits for the start of an event stream, whose first event may be long in coming.
+_MOST_HELD_SECONDS = 1.0
 
 _Message = MutableMapping[str, Any]
 _Receive = Callable[[], Awaitable[_Message]]
@@ -136,7 +138,10 @@ class ASGIMiddleware(_Middleware[Callable[[_Message, _Receive, _Send], Awaitable
                 response.started = {"type": "http.response.start", "status": 500, "headers": _encoded(_FAILURE_HEADERS)}
                 await response.send({"type": "http.response.body", "body": _FAILURE})
             raise
-        await response.begin()
+        else:
+            await response.begin()
+        finally:
+            response.close()
 
 
 class _ASGIResponse:
@@ -147,6 +152,8 @@ class _ASGIResponse:
         self.begun = False
         self._exchange = exchange
         self._send = send
+        self._timer: asyncio.TimerHandle | None = None
+        self._starting: asyncio.Task[None] | None = None  # by the timer
 
     async def send(self, message: _Message) -> None:
         starts = message["type"] in ("http.response.start", "websocket.accept", "websocket.http.response.start")
@@ -155,12 +162,33 @@ class _ASGIResponse:
             await self._send(message)
             return
         message = self.started = {**message, "headers": list(message.get("headers", ()))}
-        # A browser waits for the start of these, and their first message may be long in coming.
         events = dict(_decoded(message)).get("content-type", "").startswith("text/event-stream")
-        if events or message["type"] == "websocket.accept":
+        if message["type"] == "websocket.accept" or (events and not self._set_timer()):
             await self.begin()
 
     async def begin(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        await (self._starting or self._send_start())
+
+    def close(self) -> None:
+        for pending in (self._timer, self._starting):
+            if pending:
+                pending.cancel()
+
+    def _set_timer(self) -> bool:
+        try:
+            loop = asyncio.get_running_loop()
+        except RuntimeError:  # the server runs on another library, such as Trio
+            return False
+
+        def start() -> None:
+            self._starting = loop.create_task(self._send_start())
+
+        self._timer = loop.call_later(_MOST_HELD_SECONDS, start)
+        return True
+
+    async def _send_start(self) -> None:
         if self.started and not self.begun:
             self.begun = True
             await self._send({**self.started, "headers": _encoded(self._exchange.with_tokens(_decoded(self.started)))})
