@@ -11,7 +11,8 @@ After the heal, the new session had the role.
 does not speak for writes after its own stamp, so those that the deadline never saw stay.
 
 **What failed.** The first try had the mark bind all that it hid. The property test then lost a write at seed 585: its origin had never
-heard of the deadline, which a third log had cancelled.
+heard of the deadline, which a third log had cancelled. The second made replicas differ, since a fold took a new binding with an old stamp for
+one that had been collected. Such a binding now also says when it was made.
 
 **Cost.** A collection's first `EXPIRE` reads all of it, and is charged for that.
 

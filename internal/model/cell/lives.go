@@ -26,14 +26,16 @@ type binding struct {
 	life hlc.Timestamp
 	// lapsedIn is zero until a mark has found these writes expired. That knew of no life which began after this time.
 	lapsedIn hlc.Timestamp
+	// adopted is when another origin bound these writes, if it was the first to. Until then no copy had this binding to collect.
+	adopted hlc.Timestamp
 }
 
-const livesBytes = 9 * (1 + 5*len(lives{}.bindings))
+const livesBytes = 9 * (1 + 6*len(lives{}.bindings))
 
 // follows orders bindings. Releasing one keeps its stamp, so that a later write binds its origin again.
 func (b binding) follows(other binding) bool {
 	return cmp.Or(cmp.Compare(other.stamp, b.stamp), cmp.Compare(b.until, other.until), cmp.Compare(b.extended, other.extended),
-		cmp.Compare(b.life, other.life), cmp.Compare(other.lapsedIn, b.lapsedIn)) < 0
+		cmp.Compare(b.life, other.life), cmp.Compare(other.lapsedIn, b.lapsedIn), cmp.Compare(other.adopted, b.adopted)) < 0
 }
 
 func (l *lives) orZero() lives {
@@ -138,7 +140,7 @@ func (c Cell) Lapse() Cell {
 func (l *lives) after(through hlc.Timestamp, held *lives) *lives {
 	kept, has := l.orZero(), held.orZero()
 	for origin, b := range kept.bindings {
-		if b.stamp <= through && has.bindings[origin].stamp == 0 {
+		if max(b.stamp, b.adopted) <= through && has.bindings[origin].stamp == 0 {
 			kept.bindings[origin] = binding{}
 		}
 	}
@@ -163,7 +165,7 @@ func (c Cell) Withdrawal(horizon hlc.Timestamp) Cell {
 func (c Cell) Unbound(horizon hlc.Timestamp) Cell {
 	var released lives
 	for origin, held := range c.lives.orZero().bindings {
-		released.bindings[origin].stamp = max(held.stamp, horizon)
+		released.bindings[origin] = binding{stamp: max(held.stamp, horizon), adopted: held.adopted}
 	}
 	return released.write()
 }
@@ -207,7 +209,10 @@ func (c Cell) Binding(by Author, until hlc.Timestamp, seen Latest) Cell {
 			}
 			bound.bindings[origin] = binding{stamp: by.Stamp, until: until, extended: held.extended, life: held.life}
 		case seen[origin] != 0 || inThisLife && (before != until || all.ranOut(held)):
-			bound.bindings[origin] = binding{stamp: max(held.stamp+1, seen[origin]), until: until, extended: held.extended, life: held.life}
+			if held.stamp, held.until, held.lapsedIn = max(held.stamp+1, seen[origin]), until, 0; seen[origin] != 0 {
+				held.adopted = by.Stamp
+			}
+			bound.bindings[origin] = held
 		}
 	}
 	return bound.write()
@@ -245,7 +250,8 @@ func (c Cell) Released() Cell {
 	var released lives
 	for origin := range Strong + 1 {
 		if c.lives.ended(origin) != 0 {
-			released.bindings[origin].stamp = c.lives.bindings[origin].stamp
+			held := c.lives.bindings[origin]
+			released.bindings[origin] = binding{stamp: held.stamp, adopted: held.adopted}
 		}
 	}
 	return released.write()
@@ -259,13 +265,14 @@ func (l *lives) encode(w *wire.Writer) {
 		w.Uint(uint64(b.extended))
 		w.Uint(uint64(b.life))
 		w.Uint(uint64(b.lapsedIn))
+		w.Uint(uint64(b.adopted))
 	}
 }
 
 func decodeLives(r *wire.Reader) *lives {
 	l := &lives{began: r.ShortStamp()}
 	for origin := range l.bindings {
-		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp(), r.ShortStamp(), r.ShortStamp()}
+		l.bindings[origin] = binding{r.ShortStamp(), hlc.Timestamp(r.Uint()), r.ShortStamp(), r.ShortStamp(), r.ShortStamp(), r.ShortStamp()}
 	}
 	return l
 }
