@@ -73,9 +73,15 @@ nothing, could be told apart. That was not built, since only an idle shard would
 **A strong write.** A strong read that finds nothing leaves nothing on any disk. So the runs with and without one look alike, and in the first the write would take effect
 after a read that began later than its reply. That is the case of the nine machines that go back to before a tenth was added. Nor can they wait for it: their disks and
 their network are just as if it had never existed, and then they must recover by themselves. A struck region's strong writes (K5) are given up for the same reason.
+So the script that first showed this still fails, since it wants the value served. In a run of it, the tenth machine kept its folder, `status` named the machine and said to keep that, and `compare` listed the write as `certain`.
 
 **Disks that return one at a time.** Each then joins a log that has gone on, and replaces its state by Raft. To redo from there, one member would have to feed its set-aside stores
 to the log. That was not built. Nor is anything redone if a purge or strays part the two histories, or a second copy comes first, since vectors then prove nothing.
+
+A prototype had each such member refuse the later log instead, so that the disks would in the end return together. In the simulator the write then came back with the third disk.
+But from the second on the shard got `NOQUORUM`, and a disk that returned alone would never have served again. That trades a copy which is kept and listed for an outage with no end, so it was dropped.
+A redo from one member's stores has two further obstacles. The region's own table is a copy, whose vectors are raised, so another region would have to judge each key.
+And the horizon has passed the present epoch, so the region would have to recover once more to get a stamp that every later write beats.
 
 **What a redo cannot know.** A removal that found nothing may leave no trace, as `XDEL` and `GETDEL` do, and one from the last two seconds may be on its way. Either took only what it saw,
 so the write returns. Keys return one by one, so a write can show without another key's on which it depended, as after any loss.
