@@ -63,12 +63,16 @@ func (m *Mover) takeStep(ctx context.Context, step UpgradeStep, patience time.Du
 			return err
 		}
 		step.Said = map[string]topology.Support{}
-		for _, answer := range Survey(ctx, MembersOf(m.layout)) {
+		answers := Survey(ctx, MembersOf(m.layout))
+		for _, answer := range answers {
 			if answer.Report != nil {
 				step.Said[answer.Name] = answer.Report.Support
 			}
 		}
 		obstacle := step.Apply(m.layout.Clone())
+		if obstacle == nil && step.Activate {
+			obstacle = checkInStep(answers)
+		}
 		if obstacle == nil {
 			break
 		}
@@ -82,6 +86,19 @@ func (m *Mover) takeStep(ctx context.Context, step UpgradeStep, patience time.Du
 		_, err = m.change(ctx, "UPGRADE", string(encoded))
 	}
 	return err
+}
+
+// checkInStep refuses while there is a backlog, which one region would merge by other rules than the rest did.
+func checkInStep(answers []Answer) error {
+	o := Summarize(answers)
+	for _, region := range o.Regions {
+		for _, origin := range o.Regions {
+			if behind := o.BehindMilliseconds[region][origin]; behind > WorryingLagMilliseconds {
+				return fmt.Errorf("%s is %s behind %s, and must first catch up", region, duration(behind), origin)
+			}
+		}
+	}
+	return nil
 }
 
 // findVersions reports an upgrade that is due, unfinished, or has left a machine behind.

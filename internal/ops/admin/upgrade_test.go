@@ -33,3 +33,14 @@ func TestStatusSaysWhereAnUpgradeStands(t *testing.T) {
 		}
 	}
 }
+
+func TestNoVersionBecomesActiveBesideABacklog(t *testing.T) {
+	for behind, want := range map[int64]string{200: "<nil>", 2 * WorryingLagMilliseconds: "must first catch up"} {
+		trailing := &Report{}
+		trailing.Ready, trailing.BehindMilliseconds = true, map[string]int64{"us": behind}
+		err := checkInStep([]Answer{{Member: Member{Region: "us"}, Report: &Report{}}, {Member: Member{Region: "eu"}, Report: trailing}})
+		if !strings.HasSuffix(fmt.Sprint(err), want) {
+			t.Errorf("%d ms behind gave %v", behind, err)
+		}
+	}
+}
