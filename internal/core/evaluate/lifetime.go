@@ -51,7 +51,7 @@ func (w *Writer) persistKey(*command.Command) []byte {
 	if exists(w.record) {
 		w.changeLifetime(command.Lifetime{Kind: command.Endless})
 	}
-	return booleanReply(len(w.parts) > 0)
+	return booleanReply(exists(w.record) && expires(w.record))
 }
 
 func (w *Writer) getAndExpire(c *command.Command) []byte {
@@ -70,6 +70,8 @@ func (w *Writer) changeLifetime(lifetime command.Lifetime) {
 		w.put("", cell.Cell{}.Expiring(w.by, lifetime.End(w.by.Stamp)))
 	case lifetime.Kind == command.Endless && expires(w.record):
 		w.put("", cell.Persisting(w.by))
+	case lifetime.Kind == command.Endless && w.record.Cell("").Binds(): // to a deadline that a region across a cut may still mark
+		w.put("", w.record.Cell("").Lasting())
 	}
 }
 

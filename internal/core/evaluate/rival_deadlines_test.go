@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/version"
 )
@@ -58,5 +59,54 @@ func TestAPersistThatLostKeepsNothingForTheKeysNextLife(t *testing.T) {
 	p.tell(inAP, inUS)
 	if p.look(inUS).shown != 1<<refill.number {
 		t.Fatalf("the key's next life has more than its own write:\n%s", &p.story)
+	}
+}
+
+// bootsOutlastTwoCuts has us learn of a refill that eu does not, and then send a command.
+func bootsOutlastTwoCuts(t *testing.T, line string) {
+	p := newKeyPlay(t, keyKinds[0], version.Newest)
+	p.do(inAP, p.kind.add)
+	p.do(inAP, "PEXPIREAT k 1000")
+	p.tell(inAP, inEU)
+	boots := p.do(inEU, p.kind.add)
+	p.do(inEU, "PEXPIREAT k 12")
+	p.do(inAP, "DEL k")
+	p.do(inAP, p.kind.add)
+	p.tell(inEU, inUS)
+	p.tell(inAP, inUS)
+	if d := p.do(inUS, line); d.timed || d.shown&(1<<boots.number) == 0 {
+		t.Fatalf("us does not show the boots in a key with no lifetime:\n%s", &p.story)
+	}
+	p.now += 20_000
+	p.look(inEU)
+	p.tell(inEU, inUS)
+	if p.look(inUS).shown&(1<<boots.number) == 0 {
+		t.Errorf("a key with no lifetime has lost a field:\n%s", &p.story)
+	}
+}
+
+func TestAPersistSavesAFieldThoughItsKeyShowsNoLifetime(t *testing.T) {
+	bootsOutlastTwoCuts(t, "PERSIST k")
+}
+
+func TestAKeyThatShowsNoLifetimeLosesNoField(t *testing.T) {
+	known.Bug(t, "F5q", "has lost a field")
+	bootsOutlastTwoCuts(t, "HDEL k other")
+}
+
+func TestAKeyThatExpiredAtTheThirdVersionIsGoneToTheFourth(t *testing.T) {
+	known.Bug(t, "F5m", "shows the key")
+	p := newKeyPlay(t, keyKinds[0], version.Third)
+	p.copies[inEU] = newKeyPlay(t, p.kind, version.Fourth).copies[inEU]
+	p.do(inUS, "HSET k <#> v flash v")
+	p.tell(inUS, inAP)
+	p.do(inUS, "PEXPIREAT k 3")
+	p.do(inAP, "HDEL k flash")
+	p.tell(inAP, inUS)
+	if p.look(inUS).shown != 0 {
+		t.Fatalf("the key has not expired:\n%s", &p.story)
+	}
+	if p.tell(inUS, inEU); p.look(inEU).shown != 0 {
+		t.Errorf("a region that got its writes after the upgrade shows the key:\n%s", &p.story)
 	}
 }

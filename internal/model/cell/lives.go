@@ -151,6 +151,21 @@ func (l *lives) bindsAny() bool {
 	return l != nil && slices.ContainsFunc(l.bindings[:], func(b binding) bool { return b.until != 0 })
 }
 
+// Binds reports whether some of the key's writes were left to expire, even if that deadline has since lost.
+func (c Cell) Binds() bool { return c.lives.bindsAny() }
+
+// Lasting returns the write that binds all of those for good, as the removal of a deadline would.
+func (c Cell) Lasting() Cell {
+	var lasting lives
+	for origin, held := range c.lives.orZero().bindings {
+		if held.until != 0 {
+			held.stamp, held.until, held.lapsedIn = held.stamp+1, 0, 0
+			lasting.bindings[origin] = held
+		}
+	}
+	return lasting.write()
+}
+
 // Withdrawal returns the write that withdraws this plain cell's deadline, and releases the bindings that it has had.
 // Those up to horizon may have been collected here, and not in another copy. If the deadline has ended already, it
 // repeats that, in case the write that ended it is lost with its disks.

@@ -1,0 +1,17 @@
+# F5m: An upgrade in a cut brought expired hashes back (open if the cut begins just then)
+
+**Found by** an independent test of the operator's tools. The fix of [F5](F5-lives-of-a-key.md) caused it.
+
+**How it showed.** At version 3, 60 hashes expired on one side of a cut, and the other then sent each an `HDEL`. `upgrade` was finished before
+the third region had those writes. About 20 of the hashes came back, for good.
+
+**Cause.** A merge follows the version of its own log. Version 4 lets any later write cancel a deadline, and version 3 only a live one.
+
+**Fix.** `upgrade` makes no version active while a region is behind.
+
+**What stays.** A cut can begin in the seconds that the check cannot see. To go by the version of each write would need that in its cells, and version 3's
+`HDEL` leaves just the tombstone that a write and its removal do.
+
+**Cost.** An upgrade waits for a cut to heal.
+
+**Tests.** `TestNoVersionBecomesActiveBesideABacklog`. `TestAKeyThatExpiredAtTheThirdVersionIsGoneToTheFourth` is expected to fail.
