@@ -118,21 +118,33 @@ func leavesAWriteBehindALogoutInDoubt(t *testing.T, d *driver) {
 		r.setData(func(request) string { return refusal("NOAUTH Authentication required") })
 		close(written)
 	})
-	defer removeUser()
 	r.setData(func(q request) string {
 		if q.words[0] == "GET" {
 			<-written
 			return refusal("NOAUTH Authentication required")
 		}
-		removeUser()
+		if slices.ContainsFunc(r.requests(), func(read request) bool { return read.connection == q.connection && read.words[0] == "GET" }) {
+			removeUser()
+		}
 		return succeed(q)
 	})
-	const readers = 16 // so that every shared connection has one
-	reading := together(readers, func(int) { c.session().call(strong, "get", "key") })
-	await(t, "the reads", func() bool { return len(r.requests()) >= readers })
-	// A client that gives each attempt a connection gets the write's own reply.
-	if write := c.session().call(strong, "set", "key", "value"); write.Code != "" {
-		write.fails("UNKNOWN")
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer removeUser()
+	// A write avoids a connection that has stalled, until all that a client may share have. One that shares none gets every reply.
+	for round := range 16 {
+		key := strconv.Itoa(round)
+		reading.Go(func() { c.session().call(strong, "get", key) })
+		await(t, "the read", func() bool {
+			return slices.ContainsFunc(r.requests(), func(q request) bool { return q.words[1] == key })
+		})
+		write := c.session().call(strong, "set", key, "value")
+		select {
+		case <-written:
+			write.fails("UNKNOWN")
+			return
+		default:
+			write.is("null")
+		}
 	}
-	reading.Wait()
 }
