@@ -34,6 +34,9 @@ While a cursor has 64 characters and no node keeps anything for it, the first tw
 
 In the third, a claim of strays means that the table may have writes which no stream has. A cursor has only their count, and they may lie anywhere behind it.
 
+A stricter oracle then showed a fourth, at seed 6 of `TestMaroonedRegionsUnderLoad`. After `trust-disks` in a cut, an epoch ends where its own log does, but a cursor's
+reach had gone 52 ms further. To keep such a cursor would skip entries if the operator's word was false, so it starts again.
+
 **Tests.** `TestAFollowerThatPagesYearsBehindRepeatsNothingAfterARecovery` shows the second fix, and `TestAFollowerThatPagesYearsBehindGetsLateEntries` guards its other side.
 `TestAPagingFollowerRepeatsNothingAfterARecoveryThatLosesNothing` and `TestACursorOfAQuietStreamOutlastsAnyNumberOfRecoveries` failed before. `TestACursorsTextHoldsAnyUsualReachExactly` has those spans.
 `TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery` shows the first open case.

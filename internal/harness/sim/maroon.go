@@ -47,6 +47,7 @@ func (r *run) trustDisks(region hlc.Region) {
 		return
 	}
 	r.note("trust the disks of %s", r.Map.Regions[region])
+	r.everTrusted = true
 	for _, machine := range r.in(region) {
 		machine.TrustDisk()
 	}
