@@ -36,4 +36,7 @@ and `TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere`.
 **What stays (F1r).** An independent test showed that a region whose links lag by 2.5 s holds up these writes in the other two by as much.
 To take it for out of reach would destroy keys that it has extended, so the wait stays.
 
+A region that returned from a cut with a stopped shard was given the whole 4 s again. That is the likely cause of one miss in `TestPromisesHoldUnderFaults`,
+by a strong `PEXPIRE` 3.5 s after a heal. It now gets 2 s to send something (`TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite`).
+
 Removals are an exception to the first rule: see [F1d](F1d-deleted-after-expiry.md).

@@ -16,7 +16,10 @@ outranks a `DEL`, and it had ended the [binding](F5-lives-of-a-key.md) of writes
 | Hold back only where a mark can do harm | Built |
 
 **Fix** (at version 4). While a region in reach is over a second behind, a key is not marked until that has been heard up to the deadline,
-if it may hold a write that nobody who saw it left to expire by then. A key too large to be cached whole is taken to.
+if that deadline came in the backlog, and the key may hold a write that nobody who saw it left to expire by then. A key too large to be cached whole is taken to.
+
+**What failed.** The first form did not ask how the deadline had come. A stopped shard then passed for a backlog, and `verify --scenario last-copy` refused
+reads in 2 runs of 10 (`TestAKeyWhoseDeadlineRacedAWriteExpiresThoughNoStreamMoves`).
 
 **Cost.** A reader of such a key waits for the backlog, or gets `NOQUORUM`.
 

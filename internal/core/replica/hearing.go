@@ -22,20 +22,46 @@ var errUnheard = command.Errorf(command.NoQuorum,
 // It outlasts a change of leader, and the start of a heal.
 const stalledAfter = 4 * time.Second
 
+// returnsWithin takes the place of that for a region that has been silent, until more of its stream comes.
+const returnsWithin = 2 * time.Second
+
 // hearing follows how much of one origin's stream is visible.
 type hearing struct {
 	through hlc.Timestamp
 	// hopefulAt is when that last moved, or had a reason not to.
 	hopefulAt time.Duration
+	// timely is how far it had come when it last moved with no backlog.
+	timely hlc.Timestamp
+	// returning means that the origin has been silent, and that no more of its stream has come since. Closed is how much had.
+	returning bool
+	closed    hlc.Timestamp
+}
+
+func (h *hearing) patience() time.Duration {
+	if h.returning {
+		return returnsWithin
+	}
+	return stalledAfter
 }
 
 func (r *Replica) watchHearing() {
 	shown := r.regional.ShownThrough()
 	catchingUp := !r.inTouch() || r.Frontier.Aiming() || r.regional.NeedsTable()
 	for _, origin := range r.region.Others() {
-		moved := shown[origin] != r.hearing[origin].through
-		if moved || catchingUp || shown[origin] >= r.Frontier.WantedOf(origin) || r.silent(origin) {
-			r.hearing[origin] = hearing{shown[origin], r.Clock.Elapsed()}
+		h := &r.hearing[origin]
+		moved, silent := shown[origin] != h.through, r.silent(origin)
+		if moved && shown[origin] >= r.expiryTime().Add(-backlogAfter) {
+			h.timely = shown[origin]
+		}
+		closed := r.regional.Position(origin).Closed
+		resumed := h.returning && closed != h.closed
+		h.returning, h.closed = silent || h.returning && !resumed, closed
+		if h.returning && !silent {
+			r.Frontier.Want(origin, closed+1) // so that an idle stream shows that it works
+		}
+		idle := !h.returning && shown[origin] >= r.Frontier.WantedOf(origin)
+		if moved || resumed || catchingUp || idle || silent {
+			h.through, h.hopefulAt = shown[origin], r.Clock.Elapsed()
 		}
 	}
 }
@@ -54,7 +80,7 @@ func (r *Replica) silent(region hlc.Region) bool {
 func (r *Replica) heard() hlc.Timestamp {
 	through, shown := hlc.Max, r.regional.ShownThrough()
 	for _, origin := range r.region.Others() {
-		if !r.silent(origin) && r.Clock.Since(r.hearing[origin].hopefulAt) < stalledAfter {
+		if !r.silent(origin) && r.Clock.Since(r.hearing[origin].hopefulAt) < r.hearing[origin].patience() {
 			through = min(through, shown[origin])
 		}
 	}
@@ -90,7 +116,19 @@ func (r *Replica) inBacklog() bool {
 
 // awaitsBacklog reports whether a key's mark must wait, since the rest of a backlog may remove its deadline in time.
 func (r *Replica) awaitsBacklog(record *table.Record) bool {
-	return r.inBacklog() && r.heard() < record.Deadline().At && evaluate.Contested(record)
+	deadline := record.Deadline()
+	return r.inBacklog() && deadline.At <= r.expiryTime() && r.cameLate(deadline) && evaluate.Contested(record) && r.unheard(deadline.At) != nil
+}
+
+// cameLate reports whether a deadline arrived in a backlog. If not, this region's writes have known of it, and are bound to it.
+func (r *Replica) cameLate(deadline cell.Deadline) bool {
+	author, stamp := deadline.Author()
+	for _, origin := range r.region.Others() {
+		if (author == cell.Strong || author == cell.Origin(origin)) && stamp <= r.hearing[origin].timely {
+			return false
+		}
+	}
+	return deadline.Pending() && author != cell.Origin(r.region)
 }
 
 // unheard says why a key with a deadline may not be destroyed yet, if so, and asks the other regions for their word.

@@ -76,3 +76,39 @@ func TestAStrongExtensionThatHasRunOutHoldsUpNoWriteInACut(t *testing.T) {
 		s.staysAs("GET "+count, "1")
 	})
 }
+
+// With no writes, a stream is as far behind as one with a backlog. So is that of a region whose shard has stopped.
+func TestAKeyWhoseDeadlineRacedAWriteExpiresThoughNoStreamMoves(t *testing.T) {
+	t.Parallel()
+	for _, stopped := range []int{0, 2} {
+		stageWith(t, 1, fullSize, func(s scene) {
+			near := s.visit(us)
+			near.gets(causal, "HSET login user ann", "1")
+			near.gets(causal, "EXPIRE login 3", "1")
+			s.visit(eu).gets(causal, "HSET login seen 1", "1")
+			s.Sleep(time.Second)
+			s.cutPower(s.in(ap)[:stopped]...)
+			s.Sleep(2100 * time.Millisecond)
+			began := s.Now()
+			s.visit(eu).gets(eventual, "HKEYS login", "[]")
+			s.expect(s.Now()-began < 100*time.Millisecond, "the read waited for another region")
+			s.switchOnLater(s.in(ap)[:stopped]...)
+		})
+	}
+}
+
+func TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSize, func(s scene) {
+		rejoin := s.isolate(s.in(ap)...)
+		s.Sleep(2 * time.Second)
+		s.cutPower(s.in(ap)[:2]...)
+		s.visit(us).gets(eventual, "SET tries 5 PX 100", "OK")
+		rejoin()
+		s.Sleep(2500 * time.Millisecond)
+		began := s.Now()
+		s.visit(us).gets(eventual, "INCR tries", "1")
+		s.expect(s.Now()-began < time.Second, "the write waited for a shard with no leader")
+		s.switchOnLater(s.in(ap)[:2]...)
+	})
+}
