@@ -2,7 +2,7 @@
 
 **Found by** the review of 0b1e928.
 
-**Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. That left the 30 s missed by a factor of three. This page ends there, and [merged spans](spans.md) go on from it.
+**Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. That left the 30 s missed by a factor of three. [Merged spans](spans.md) went on from there, and [the last section](#with-spans) from those.
 
 ## How it shows
 
@@ -82,3 +82,32 @@ So it made the drain longer, and did not end the failures. Those seem to follow 
 
 **Test.** `TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad` is the full run, and is marked as a known bug. It takes 13 minutes and the whole machine, so it is behind the build tag `fullcut`.
 The simulator charges no time for revealing, so a quick test there would prove nothing. The failures with the load left on have no test; `scripts/benchmarks --peak 400000 catch-up` prints them.
+
+## With spans
+
+Each row is one run of `scripts/benchmarks --peak 400000 --stop-writes catch-up`, with the disk and every node's metrics sampled every two seconds. The changes were not timed singly.
+
+| code | `us` and `eu` leapt | every node showed the last writes | the audit ended | spans merged, of which 18 early |
+| --- | ---: | ---: | ---: | ---: |
+| before | 22 s | 24.1 s | **41.5 s** | 29 |
+| with the three changes below | 8 s | 19.1 s | **37.2 s** | 24 |
+
+So the writes arrive in time, and the rest is nodes that answer the audit's reads at a few thousand a second.
+
+| cause | change | test |
+| --- | --- | --- |
+| The stores had put off 20 sublevels. Once searched, they compacted with no limit, while the disk was full of spans. | [Compactions give way to the log](K49-refill-under-load.md) | `TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind` |
+| With no clients, nothing slowed the storing of spans. Leaders found their logs stuck and handed over 24 times, and successors merged their spans again. | A part waits for twice as long as a write to the log takes | `TestStoringASpanGivesWayToTheLogWithNoClients` |
+| A step of a fold did not await its keys, and searched the disk for each element. `us-3` fell behind, and its core read the disk 115,000 times in 16 s. | A step awaits its keys, and a small collection is read in one pass | `TestAStepOfAFoldAwaitsItsKeysAndReadsNoneInTheCore`, `TestAColdCollectionIsFoldedWithoutASearchForEachElement` |
+
+The third costs a second look at each key, which was 8% of a core's work during a fold.
+
+**A fourth cause showed in the second run.** An entry stops waiting for its keys if none has come for a heartbeat, which is meant for a disk that hangs. But a node's logs share one queue of fetches.
+A log that waits behind another gives up, and reads its keys in the core. That holds up the queue, and the next log gives up too. `eu-3` did not get out of that in 28 s, and `us-3` took 12.
+`us-3` also lost its logs, and their spans were merged again, which is probably why `ap` leapt 11 s after the others.
+
+**Not explained.** In both runs, from about 23 s after the heal, the disk did only 500 to 600 MiB a second, where it had done 1,500. We suspect a limit of its host. In the second run two nodes then gave no counters, or proposed
+next to nothing, for three seconds. No profile covers that.
+
+**Not run again** is the cut with the load left on. A small copy of it, nine nodes on five cores at 7,000 requests a second, showed eight times fewer reads in the core with the changes, and 4 handovers for a slow log against 30.
+It was short of processors, and failed requests of clients who stayed both before and after: 662 and 2,106, in one run each.

@@ -11,11 +11,17 @@
 
 All were `OVERLOADED`, in that machine's region, from 13 to 23 s after its crash.
 
-**Cause.** It is not traced, since no profile was taken. There are two suspects.
+**Cause.** It was not the refill. In a run with the disk sampled every two seconds, requests began to fail five seconds *before* the crash, and had stopped failing when the refill began.
+The load had left each store with 12 to 14 sublevels, since a store that nobody searches puts its compactions off. The shop's first reads missed the cache, and all nine stores began to compact
+at a pace meant for a store that has fallen behind: 460 MiB a second or more each. The one disk read and wrote up to 700 MiB a second each way, and took 10 to 30 ms over a request.
 
-- The cluster was near its limit already. Just after loading, and before the crash, the write p99 had risen from 24 to 279 ms. Two machines then had to carry the region.
-- A refill never slows below 64 MiB a second, and that is for each log. With six logs, its pace cannot have given way: the whole node took about 30.
+**A wrong guess** was that a refill's least speed, 64 MiB a second for each log, was too high. It is unchanged.
 
-**Not tried.** To share one lower floor among a node's downloads. That leaves a shard short of a copy for longer, so it should first be shown to help, beside a run in which the machine only dies.
+**Fix.** A store's compactions share a ceiling (`pebblestore/ceiling.go`). It starts at 12 MiB a second and rises by a twentieth every 100 ms, but falls by three tenths if a commit of the log took over 20 ms.
+Its floor is the pace of a store that nobody searches, which passes 400 MiB a second at 50 sublevels. Pebble stops writes at 96.
 
-**Test.** `TestALargeRefillUnderHeavyLoadFailsNoRequest` (build tags `outages` and `fullload`) is the second row, and is expected to fail. One run cannot show that it always does.
+**Cost.** Compactions need about eight seconds to reach 500 MiB a second, so searches try more files for longer. On a disk whose commits always take over 20 ms, a busy store keeps 24 sublevels or more.
+The figures for data far beyond memory were not measured again.
+
+**Tests.** `TestALargeRefillUnderHeavyLoadFailsNoRequest` (build tags `outages` and `fullload`) is the second row. It failed in one run before the fix. In one run after it, none of 2.7 million requests failed,
+and the cluster was healthy after 6.7 s. It has passed by luck before, so one run is weak evidence. `TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind` has the rule.
