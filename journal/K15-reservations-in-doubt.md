@@ -27,6 +27,9 @@ A tombstone needs no new way to travel. It is published, streamed and offered wi
 The log replays an offer's notes only if they form one chain from its own last increment to the offer's, and the two counts differ in nothing but increments. Each strong tally
 that has grown must end at a note, or a second lost history could hide behind the first. Anything else is put in doubt as before.
 
+An independent reading of the fix found two faults, and `TestAReservationThatANoteBringsBackKeepsItsDeadline` has both. A leader that was unsure of the time replayed a row, which then aged by the snapshot's whole age.
+And each increment of a key with a deadline renews its binding, which counted as a difference, so such a key's notes were never replayed.
+
 **What is open.** Every strong request compares all of a key's cells, and none is collected while a region is away. At 5,000 reservations a second that would be 30,000 cells, and
 three million after ten minutes of a cut. So a key keeps at most 32 notes, each of at most 8 rows. A lost `INCR` leaves none either, and looks like a command that had no room.
 

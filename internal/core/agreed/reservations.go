@@ -57,9 +57,15 @@ func (m *Machine) ageReservations(term uint64, leaderClock hlc.Timestamp, elapse
 	m.book.Age(elapsed, max(0, betweenLeaders))
 }
 
-// noteReserving gives up any time that is still to be counted, if a command may make a row for which it has not passed.
 func (m *Machine) noteReserving(c *command.Command) {
-	if !m.reading.Sure && (c.Operation == command.Reserve || c.Operation == command.ImportReservations) {
+	if c.Operation == command.Reserve || c.Operation == command.ImportReservations {
+		m.forgoUncountedTime()
+	}
+}
+
+// forgoUncountedTime comes before a row is made, since any time that is still to be counted has not passed for that.
+func (m *Machine) forgoUncountedTime() {
+	if !m.reading.Sure {
 		m.book.AgedTo = 0
 	}
 }

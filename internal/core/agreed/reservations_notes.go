@@ -38,6 +38,7 @@ func (m *Machine) replayNotes(record *table.Record, cells cell.Delta) bool {
 	if count := rest[0].Cell; count.LastStrongIncrement() != last || !count.OnlyAddsTo(held, noted) {
 		return false
 	}
+	m.forgoUncountedTime()
 	for _, note := range notes {
 		m.book.Replay(cells.Key, note)
 	}

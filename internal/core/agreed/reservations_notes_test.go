@@ -132,24 +132,30 @@ func TestOneHistorysNotesDoNotAccountForAnothers(t *testing.T) {
 	s.gets("RELEASE k a", "-UNKNOWN")
 }
 
+func (s *shop) begin(term uint64, elapsed, sinceStart time.Duration, sure bool) {
+	var w wire.Writer
+	now := hlc.Timestamp(1e15).Add(sinceStart)
+	Preamble(&w, now, elapsed, hlc.Reading{Earliest: now, Latest: now, Sure: sure})
+	s.Begin(term, w.Bytes)
+}
+
 func TestAReservationThatANoteBringsBackKeepsItsDeadline(t *testing.T) {
-	for outage, want := range map[time.Duration]string{9 * time.Second: ":1", 11 * time.Second: ":0"} {
+	for _, test := range []struct {
+		outage time.Duration
+		sure   bool // the leader, as the note comes back
+		want   string
+	}{{9 * time.Second, true, ":1"}, {11 * time.Second, true, ":0"}, {9 * time.Second, false, ":1"}} {
 		lost, s := openShop(t), openShop(t)
-		begin := func(s *shop, term uint64, elapsed, sinceStart time.Duration) {
-			var w wire.Writer
-			now := hlc.Timestamp(1e15).Add(sinceStart)
-			Preamble(&w, now, elapsed, hlc.Reading{Earliest: now, Latest: now, Sure: true})
-			s.Begin(term, w.Bytes)
-		}
 		for _, each := range []*shop{lost, s} {
-			begin(each, 1, 0, 0)
-			each.gets("SET k 5", "+OK")
+			each.begin(1, 0, 0, true)
+			each.gets("SET k 5 EX 86400", "+OK")
 		}
-		begin(lost, 1, time.Hour, time.Hour)
+		lost.begin(1, time.Hour, time.Hour, true)
 		lost.gets("RESERVE k a 2 PX 10000", "*2 :3 :2")
 		s.resume(0)
-		begin(s, 2, 0, time.Hour+outage)
+		s.begin(2, 0, time.Hour+test.outage, test.sure)
 		s.takeBack(lost)
-		s.gets("CONFIRM k a", want)
+		s.begin(2, 0, time.Hour+test.outage, true)
+		s.gets("CONFIRM k a", test.want)
 	}
 }

@@ -26,7 +26,7 @@ func (c Cell) LastStrongIncrement() hlc.Timestamp {
 // each strong tally that has any of those ends at one of the stamps given.
 func (c Cell) OnlyAddsTo(held Cell, strongEnds []hlc.Timestamp) bool {
 	rest := c
-	rest.tallies = nil
+	rest.tallies, rest.lives = nil, nil // each increment of a key with a deadline renews its binding
 	for _, t := range c.tallies {
 		if t.origin == Strong && t.total.stamp > held.countedThrough(t) && !slices.Contains(strongEnds, t.total.stamp) {
 			return false

@@ -122,6 +122,7 @@ const (
 	nothingLacking finding = iota
 	expiredOrDeleted
 	outlivingOrExtended
+	lackingOrExpired
 	lackingOrCollected
 	lackingOrSuperseded
 	lackingOrRedone
@@ -132,10 +133,12 @@ const (
 type arrivalTest func(cell.Origin, hlc.Timestamp) bool
 
 // judgeInKey is judge, but also finds what the cluster once had, and may have let expire for lack of the key's last change of deadline.
-// Of a key that has expired in the copy, it finds only what the cluster still shows.
+// Of a key that has expired in the copy, it finds what the cluster still shows, or would if it has extended the key.
 func judgeInKey(held heldCell, theirs cell.Cell, horizon hlc.Timestamp, arrivals func(heldCell) arrivalTest) finding {
 	found := judge(held.Cell, theirs, horizon, arrivals(held))
 	switch {
+	case held.expired && !theirs.Live() && held.Cell.Live() && found != nothingLacking:
+		return lackingOrExpired
 	case held.expired && !theirs.Live():
 		return nothingLacking
 	case held.expired && !arrivals(*held.lifetime)(held.lifetime.Cell.Deadline().Author()):

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -239,5 +240,6 @@ func partsOf(record *table.Record) (parts []cell.Part) {
 	if !value.IsZero() {
 		parts = append(parts, cell.Part{Cell: value.Clone()})
 	}
-	return append(parts, record.CopyElements()...)
+	isNote := func(part cell.Part) bool { return strings.HasPrefix(part.Name, table.Notes) }
+	return append(parts, slices.DeleteFunc(record.CopyElements(), isNote)...)
 }

@@ -109,8 +109,12 @@ func TestWhatHasExpiredOnlyInTheCopyIsListed(t *testing.T) {
 			if found := judgeInKey(held, kept.Cell, 0, arrivals); held.Name == kept.Name {
 				listed = found != nothingLacking && newLine(held, kept.Cell, found).Copy == nil
 			}
-			if judgeInKey(held, cell.Cell{}, 0, arrivals) != nothingLacking {
-				t.Errorf("after %q, a key that neither side shows is listed", history)
+			want := nothingLacking
+			if held.Cell.LiveAfter(through) {
+				want = lackingOrExpired
+			}
+			if found := judgeInKey(held, cell.Cell{}, through, arrivals); found != want && (want != nothingLacking || held.Name != "") {
+				t.Errorf("after %q, a cell that neither side shows gets %d, want %d", history, found, want)
 			}
 		}
 		if !listed {

@@ -32,6 +32,7 @@ type line struct {
 var notes = map[finding]string{
 	lackingOrSuperseded: "the cluster has a later write here, and may or may not have had the copy's before that",
 	lackingOrCollected:  "the cluster either never had the copy's write, or has deleted it and kept no trace",
+	lackingOrExpired:    "this has expired in the copy, so the cluster lacks it only if it has extended the key",
 	lackingOrRedone:     "the cluster may have redone the copy's write, and changed it since",
 	outlivingOrExtended: "this has expired in the copy, by a deadline that the cluster never had, or has replaced",
 	expiredOrDeleted:    "the cluster has deleted this, or has let it expire for lack of the copy's last change to the key's deadline",
@@ -65,7 +66,8 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 	l.ClusterDeadline = deadlineOf(theirs)
 	if held.expired {
 		l.CopyDeadline = deadlineOf(held.lifetime.Cell)
-	} else if held.Cell.Live() {
+	}
+	if held.Cell.Live() && (!held.expired || found == lackingOrExpired) {
 		l.Copy = content(held.Cell)
 	}
 	if theirs.Live() {
