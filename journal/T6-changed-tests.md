@@ -210,4 +210,26 @@ A further independent reading went through these four commits, and ran the mutan
 | `span-scan-places` was missing. | It is back, as a scan that keeps its place. The wait that it first took out no longer exists. | It is caught. To take out the second look for room in `startScan` is not, by that test. |
 | "At most 5%" in the standing check's README | It has the exact bounds. | |
 | The seeds excused a follower's repeats after any recovery, or any loss of disks. | It takes both, or a write-off, or a claim of strays. P110 has its old words, and [those repeats](P110-entries-given-again.md) are a known issue. | A script shows that a power cut excuses none. |
-| `TestANodesFastClockDropsNoKey` no longer reached `hasExpired`, since the importer puts its deadlines off. | It stays, and `TestTheImportersFastClockDropsNoKey` is new. | The two no longer pass if `hasExpired` always says yes. |
+| `TestANodesFastClockDropsNoKey` no longer reached `hasExpired`, since the importer puts its deadlines off. | It stays, and `TestTheImportersFastClockDropsNoKey` is new. | If `hasExpired` always says yes, the old one passes and the new one fails. |
+
+## From 189b9ccb to 2d38d8f0
+
+The same reading judged the changes that others made meanwhile. No test was deleted, and no promise changed.
+
+| file | verdict |
+| --- | --- |
+| `evaluate/removal_test.go` | Looser in one rule, and rightly: an item that a first deadline saw may go when its key starts again ([F5x](F5x-first-deadline-bound-one-origin.md)). The old rule demanded that it stay, against P90. Another rule now demands that it go. |
+| `sim/strikes_test.go` | The tests of P38a and K89 are no longer marked, and allow one answer where they allowed several. That of P38a has four scenes for one, and waits for the struck machine's sync before the power cut. |
+| `sim/reservations_test.go` | Three tests first give their keys many notes, to reach what is left of K15. Their demands are the same. The old scene now must be answered. |
+| `sim/slow_election_test.go`, `sim/moves_test.go` | Three scripts reach their scenes in another way, one with a lag of 120 ms for 300, since the old way needed [K90](K90-late-move.md). No demand went, and one was added. |
+| `changelog/changelog_test.go`, `outages/leap_test.go` | The marks of F11 and K41 went, with the same bounds and load. |
+| `interop/recipes_test.go`, `regional/repair_outdated_test.go` | They add cases. |
+| `mutants/table.go` | `late-accept` went, and `late-in-queue` and `late-reactor` came. Its test stays. Three others follow the code. |
+| `tidemark/version_test.go`, `stream/pace_test.go`, `cell/cell_test.go`, `service/snapshot_test.go` | They follow the product's signatures, and the encodings of version 4. |
+
+A separate reading, up to 6da8b849, agreed, and found the mends above as strict or stricter. It named four gaps, which stay:
+
+- With two or more deadlines, the rules of expiry let an item that the first one saw either stay or go.
+- Two tests of lost reservations are not played on a key that has notes, which is now the usual case.
+- No script drains a machine beside a laggard at the very moment of a death.
+- Nothing on Linux covers the server's call of `WaitedSince`, which other systems need.
