@@ -105,6 +105,8 @@ The third costs a second look at each key, which was 8% of a core's work during 
 **A fourth cause showed in the second run.** An entry stops waiting for its keys if none has come for a heartbeat, which is meant for a disk that hangs. But a node's logs share one queue of fetches.
 A log that waits behind another gives up, and reads its keys in the core. That holds up the queue, and the next log gives up too. `eu-3` did not get out of that in 28 s, and `us-3` took 12.
 `us-3` also lost its logs, and their spans were merged again, which is probably why `ap` leapt 11 s after the others.
+An entry now goes on waiting while that queue moves, for up to 2 s. In `TestAnEntryWaitsForKeysThatQueueBehindAnotherLogs` the cores read 312 keys, where they had read 5,595.
+The cost is that one read which hangs, among others that end, can hold its log for those 2 s. The table above is from before this change.
 
 **Not explained.** In both runs, from about 23 s after the heal, the disk did only 500 to 600 MiB a second, where it had done 1,500. We suspect a limit of its host. In the second run two nodes then gave no counters, or proposed
 next to nothing, for three seconds. No profile covers that.

@@ -18,6 +18,9 @@ type keyWait struct {
 	rounds  int
 	fetches *int          // that this round still waits for
 	heardAt time.Duration // when the round began, or one of those last ended
+	// movedAt is when the count of Host.Foreseen was last seen to have grown.
+	foreseen int
+	movedAt  time.Duration
 	// expected is the last entry whose keys were sent for during a wait.
 	expected uint64
 }
@@ -75,9 +78,20 @@ func (g *Group) awaitsKeys(entry *raftpb.Entry) bool {
 		wait.index = entry.GetIndex()
 		wait.rounds = 0
 	} else if *wait.fetches > 0 {
-		return g.Clock.Since(wait.heardAt) < g.config.Heartbeat
+		return g.Clock.Since(wait.heardAt) < g.config.Heartbeat || g.keysMayBeQueued()
 	}
 	return wait.rounds < mostKeyRounds && g.sendForKeys(entry)
+}
+
+// keysMayBeQueued reports whether the queue of fetches that all the logs share is moving. A log that gave up behind
+// another's would read its keys in the core, which holds up the queue, so that the next gave up too.
+func (g *Group) keysMayBeQueued() bool {
+	const longestInQueue = 2 * time.Second
+	wait := &g.member.keys
+	if count := g.Foreseen(); count != wait.foreseen {
+		wait.foreseen, wait.movedAt = count, g.Clock.Elapsed()
+	}
+	return g.Clock.Since(wait.movedAt) < g.config.Heartbeat && g.Clock.Since(wait.heardAt) < longestInQueue
 }
 
 // sendForKeys starts a round, and reports whether it has anything to wait for.
@@ -86,6 +100,7 @@ func (g *Group) sendForKeys(entry *raftpb.Entry) bool {
 	fetches := new(int)
 	wait.fetches = fetches
 	wait.rounds++
+	wait.foreseen = g.Foreseen()
 	wait.heardAt = g.Clock.Elapsed()
 	preamble, commands, found := commandsOf(entry)
 	if !found {

@@ -100,6 +100,8 @@ type Host struct {
 	// TrustedUntil is when an operator's word that this machine's disk was not restored runs out, for regional logs and
 	// for strong ones. A false word in a strong log harms every region, so each kind needs a word of its own.
 	TrustedUntil [2]time.Duration
+	// Foreseen is as in table.Cache.
+	Foreseen func() int
 	// CopyStores keeps a copy of both stores for an operator, and then calls done as an event of the core.
 	CopyStores func(done func())
 	// AskRemoved asks a machine that the map has removed what it has of a log. It calls done once, as a later event of the core,

@@ -118,6 +118,7 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
 	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }
+	n.Foreseen = n.Cache.Foreseen
 	n.forwarder = newForwarder(len(own.Map.Shards))
 	n.blocking = newBlocking()
 	n.Cache.OnShown = n.Watches.KeyChanged

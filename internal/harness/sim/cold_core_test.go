@@ -58,3 +58,32 @@ func TestColdKeysAreNotReadInTheCore(t *testing.T) {
 		})
 	}
 }
+
+// Each read takes less than a heartbeat, but a log's reads queue behind the others' for longer.
+func TestAnEntryWaitsForKeysThatQueueBehindAnotherLogs(t *testing.T) {
+	const keys, writers = 3000, 20
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Shards, shape.SyncTime = 6, 8*time.Millisecond
+		shape.Limits.CacheBytes = 2 << 20
+		shape.Limits.CheckpointInterval = time.Second
+	}, func(s scene) {
+		setAll := func(value string) {
+			s.Together(writers, func(first int) {
+				for key, writer := first, s.visit(ap); key < keys; key += writers {
+					writer.gets(causal, fmt.Sprintf("SET k%d %s", key, value), "OK")
+				}
+			})
+		}
+		setAll(strings.Repeat("x", 2000))
+		s.Sleep(3 * time.Second)
+		heal := s.cutOff(ap)
+		setAll("new")
+		before := s.counter(us, "keys read by the core")
+		heal()
+		s.settlesOn(fmt.Sprint("GET k", keys-1), "new")
+		read, fetched := s.counter(us, "keys read by the core")-before, s.counter(us, "keys fetched")
+		// A fetch that a checkpoint overtakes brings nothing, so a few are left to the cores.
+		s.expect(fetched > keys && read <= fetched/10, "the cores read %d keys, and %d were fetched", read, fetched)
+	})
+}

@@ -51,6 +51,7 @@ type Cache struct {
 	warming   bool     // a page of one of those is being read
 	waits     int
 	fetched   int
+	foreseen  int
 	loaded    int
 	ahead     lookahead
 	scratch   wire.Writer
@@ -87,6 +88,9 @@ func (c *Cache) Waits() int { return c.waits }
 
 // Fetched counts the keys that have been read in the background.
 func (c *Cache) Fetched() int { return c.fetched }
+
+// Foreseen counts the fetches that have ended, of those that all tables' logs queue and that go a few at a time.
+func (c *Cache) Foreseen() int { return c.foreseen }
 
 // MemoryKey returns the key of the process's tables and filters in memory.
 func (c *Cache) MemoryKey() keyed.Key { return c.secrets.Memory }

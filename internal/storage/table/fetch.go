@@ -208,6 +208,9 @@ func (f *pendingFetch) start(own *fetcher) {
 	}, func() {
 		const smoothing = 8
 		own.started--
+		if own.foreseen {
+			c.foreseen++
+		}
 		own.fetchingBytes -= f.room
 		c.fetchingBytes -= f.room
 		own.typical += (size - own.typical) / smoothing
