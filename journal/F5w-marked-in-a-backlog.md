@@ -24,5 +24,6 @@ reads in 2 runs of 10 (`TestAKeyWhoseDeadlineRacedAWriteExpiresThoughNoStreamMov
 **Cost.** A reader of such a key waits for the backlog, or gets `NOQUORUM`.
 
 **What stays.** If a second cut falls between the deadline and its end, the mark is made, as in [F1](F1-extended-key-destroyed.md).
+So it is by a third region that was cut off from both, and has the deadline before the contested write.
 
 **Test.** `TestADeadlineThatWasRemovedInTimeTakesNothingThoughItArrivesLate`.

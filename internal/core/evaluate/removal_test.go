@@ -289,7 +289,7 @@ func (p *keyPlay) judge(read *deed) {
 		due := item.by.Stamp <= last.deadline && last.deadline <= read.by.Stamp
 		if read.shown&(1<<item.number) != 0 {
 			p.expect(ruleRemoved, !some(func(d *deed) bool { return d.knows(item) && (d.removesAll || d.removes == item) }))
-			p.expect(ruleRefilled, !item.timed || !some(func(finder *deed) bool {
+			p.expect(ruleRefilled, !timed || !some(func(finder *deed) bool {
 				return finder.foundGone && finder.knows(item) && !some(func(d *deed) bool {
 					// These may bring it back: an extension, a write that outlives the deadline, or a later one that binds its log.
 					outlives := d.adds && d.by.Stamp > finder.lapsed && !d.foundGone

@@ -115,8 +115,10 @@ func (r *Replica) inBacklog() bool {
 }
 
 // awaitsBacklog reports whether a key's mark must wait, since the rest of a backlog may remove its deadline in time.
-func (r *Replica) awaitsBacklog(record *table.Record) bool {
-	deadline := record.Deadline()
+func (r *Replica) awaitsBacklog(record *table.Record) bool { return r.markAwaitsBacklog(record, record.Deadline()) }
+
+// markAwaitsBacklog is that for a deadline which the region's copy may not have yet.
+func (r *Replica) markAwaitsBacklog(record *table.Record, deadline cell.Deadline) bool {
 	return r.inBacklog() && deadline.At <= r.expiryTime() && r.cameLate(deadline) && evaluate.Contested(record) && r.unheard(deadline.At) != nil
 }
 
