@@ -37,6 +37,6 @@ and `TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere`.
 To take it for out of reach would destroy keys that it has extended, so the wait stays.
 
 A region that returned from a cut with a stopped shard was given the whole 4 s again. That is the likely cause of one miss in `TestPromisesHoldUnderFaults`,
-by a strong `PEXPIRE` 3.5 s after a heal. It now gets 2 s to send something (`TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite`).
+by a strong `PEXPIRE` 3.5 s after a heal. It now gets 1.5 s to send something (`TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite`).
 
 Removals are an exception to the first rule: see [F1d](F1d-deleted-after-expiry.md).

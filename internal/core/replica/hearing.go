@@ -23,7 +23,7 @@ var errUnheard = command.Errorf(command.NoQuorum,
 const stalledAfter = 4 * time.Second
 
 // returnsWithin takes the place of that for a region that has been silent, until more of its stream comes.
-const returnsWithin = 2 * time.Second
+const returnsWithin = 1500 * time.Millisecond
 
 // hearing follows how much of one origin's stream is visible.
 type hearing struct {
@@ -56,11 +56,7 @@ func (r *Replica) watchHearing() {
 		closed := r.regional.Position(origin).Closed
 		resumed := h.returning && closed != h.closed
 		h.returning, h.closed = silent || h.returning && !resumed, closed
-		if h.returning && !silent {
-			r.Frontier.Want(origin, closed+1) // so that an idle stream shows that it works
-		}
-		idle := !h.returning && shown[origin] >= r.Frontier.WantedOf(origin)
-		if moved || resumed || catchingUp || idle || silent {
+		if moved || resumed || catchingUp || shown[origin] >= r.Frontier.WantedOf(origin) || silent {
 			h.through, h.hopefulAt = shown[origin], r.Clock.Elapsed()
 		}
 	}
@@ -115,7 +111,9 @@ func (r *Replica) inBacklog() bool {
 }
 
 // awaitsBacklog reports whether a key's mark must wait, since the rest of a backlog may remove its deadline in time.
-func (r *Replica) awaitsBacklog(record *table.Record) bool { return r.markAwaitsBacklog(record, record.Deadline()) }
+func (r *Replica) awaitsBacklog(record *table.Record) bool {
+	return r.markAwaitsBacklog(record, record.Deadline())
+}
 
 // markAwaitsBacklog is that for a deadline which the region's copy may not have yet.
 func (r *Replica) markAwaitsBacklog(record *table.Record, deadline cell.Deadline) bool {

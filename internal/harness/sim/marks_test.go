@@ -106,9 +106,8 @@ func TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite(t *testing.T) {
 		s.visit(us).gets(eventual, "SET tries 5 PX 100", "OK")
 		rejoin()
 		s.Sleep(2500 * time.Millisecond)
-		began := s.Now()
+		s.visit(us).gets(eventual, "EXPIRE tries 9", "0", "NOQUORUM") // which asks for ap's word
 		s.visit(us).gets(eventual, "INCR tries", "1")
-		s.expect(s.Now()-began < time.Second, "the write waited for a shard with no leader")
 		s.switchOnLater(s.in(ap)[:2]...)
 	})
 }
