@@ -32,8 +32,9 @@ type hearing struct {
 	hopefulAt time.Duration
 	// timely is how far it had come when it last moved with no backlog.
 	timely hlc.Timestamp
-	// returning means that the origin has been silent, and that no more of its stream has come since. Closed is how much had.
+	// returning means that the origin was silent a moment ago, at silentAt, and that no more of its stream has come since. Closed is how much had.
 	returning bool
+	silentAt  time.Duration
 	closed    hlc.Timestamp
 }
 
@@ -55,7 +56,11 @@ func (r *Replica) watchHearing() {
 		}
 		closed := r.regional.Position(origin).Closed
 		resumed := h.returning && closed != h.closed
-		h.returning, h.closed = silent || h.returning && !resumed, closed
+		if h.closed = closed; silent {
+			h.returning, h.silentAt = true, r.Clock.Elapsed()
+		} else if resumed || r.Clock.Since(h.silentAt) > stalledAfter+returnsWithin {
+			h.returning = false
+		}
 		if moved || resumed || catchingUp || shown[origin] >= r.Frontier.WantedOf(origin) || silent {
 			h.through, h.hopefulAt = shown[origin], r.Clock.Elapsed()
 		}
