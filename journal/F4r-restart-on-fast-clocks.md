@@ -24,4 +24,4 @@ and the second founds its cluster on the fast clocks.
 
 **A gap in the fix,** found by an independent test of it. A region with new disks had saved nothing, believed the wall clocks, and led the others ahead.
 Such a node now waits twice as long for a peer that is sure (`TestARegionWithNewDisksTakesTheTimeFromThoseThatSavedIt`). It still does not wait once it has
-heard all nine clocks, or a new cluster would start late. The others then decide at the same moment, and outvote it if they are more.
+heard all nine clocks, or a new cluster would start late. The guess that the others would then outvote it was wrong ([F4s](F4s-empty-node-leaps-time.md)).

@@ -46,8 +46,8 @@ func (n *Node) saveReckonings(batch *disk.Batch) {
 	if n.reckoningsDue(saveWithWritesEvery) {
 		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
-		if n.Peers.Version() >= version.Fourth {
-			batch.Put(timeRow, n.Peers.KeptTime(n.shared.config.Boot, n.uptime()))
+		if kept := n.Peers.KeptTime(n.shared.config.Boot, n.uptime()); kept != nil && n.Peers.Version() >= version.Fourth {
+			batch.Put(timeRow, kept)
 		}
 	}
 }

@@ -51,7 +51,8 @@ type header struct {
 	sentAt               time.Duration // on the sender's monotonic clock
 	echo                 time.Duration // the receiver's latest sentAt, plus the time since it arrived
 	wall, clock          hlc.Timestamp
-	time                 hlc.Timestamp // the cluster's, from the fourth version on; zero unless the sender is sure of it
+	time                 hlc.Timestamp // the cluster's, from the fourth version on; zero if the sender knows nothing of it
+	unsure               bool          // the sender only recalls that time
 	diskDelay            time.Duration // of the sender's log, in whole milliseconds
 	hearsay              hearsay
 	links                nodeSet // those with which the sender is linked
@@ -63,6 +64,9 @@ const activityBits = 2
 const headerSize = 1 + 4*2 + 5*8 + 9 + 4*8 + 2 + 2*8
 
 const timeSize = 8
+
+// unsureBit shares the time's bytes, beyond any timestamp.
+const unsureBit = 1 << 63
 
 // seal writes the header over the start of frame, and returns that with the time and the links added.
 func (h *header) seal(frame []byte) []byte {
@@ -95,7 +99,11 @@ func (h *header) seal(frame []byte) []byte {
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(h.hearsay.of))
 	if h.version >= version.Fourth {
 		w.Bytes = frame
-		w.Stamp(h.time)
+		told := uint64(h.time)
+		if h.unsure {
+			told |= unsureBit
+		}
+		w.Fixed(told)
 		frame = w.Bytes
 	}
 	return append(frame, h.links...)
@@ -132,7 +140,9 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 	if number >= version.Fourth {
 		end -= timeSize
 		r = wire.NewReader(frame[end:])
-		if h.time = r.Stamp(); r.Err() != nil || end < headerSize {
+		told := r.Fixed()
+		h.time, h.unsure = hlc.Timestamp(told&^unsureBit), told&unsureBit != 0
+		if r.Err() != nil || h.time > hlc.Max || end < headerSize {
 			return header{}, nil, wire.ErrMalformed
 		}
 	}

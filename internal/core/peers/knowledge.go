@@ -64,7 +64,8 @@ type peer struct {
 	hungAt     time.Duration // when it first said so
 	tethered   bool
 	tetheredAt time.Duration
-	wall, time bounds // of its wall clock, and of the cluster's time if it is sure of that
+	wall, time bounds // of its wall clock, and of the cluster's time
+	unsure     bool   // it only recalls that time
 	roundTrip  time.Duration
 	diskDelay  time.Duration
 

@@ -237,9 +237,7 @@ func (p *knowledge) describe(h *header, madeAt time.Duration) {
 	h.sentAt = now
 	h.wall = p.wall
 	h.clock = p.clock.Now()
-	if reading := p.clock.Reading(); reading.Sure {
-		h.time = reading.Earliest
-	}
+	p.tellTime(h)
 	h.hearsay = p.hearsayIn(other.sequence)
 	if known := other.window(h.toBoot); known != nil {
 		h.heard = known.latest

@@ -17,6 +17,7 @@ import (
 //  2. A process starts unsure, with a lower bound from its disk. It takes the time from any peer that is sure.
 //  3. Only if there is none do wall clocks say how long the cluster was down, and only a majority of a shard's holders.
 //     What they had gained before the outage does not count, nor what a machine that has not rebooted knows to be too much.
+//     A node whose disk is empty or old cannot tell that. So all say what they recall, and none goes beyond most of those.
 //  4. Until then timestamps follow the lower bound, and lifetimes count from an upper one (hlc.Reading).
 //  5. If timestamps get far ahead all the same, it follows them. Otherwise nothing would expire until it caught up.
 
@@ -94,11 +95,25 @@ type timekeeping struct {
 	electors     []topology.NodeID
 	calibratedAt time.Duration
 	tooFewAt     time.Duration // when last no majority of them had been heard
-	wallLag      offset        // how far this machine's wall clock was behind the time that its last process kept
 	wallsLead    offset        // how far most wall clocks were surely ahead of the time, when that was last kept
-	unbroken     bounds        // the time by this machine's uptime, if an earlier process of this boot kept it
-	recalled     bool          // an earlier process has saved the time
-	walls, times poll          // reused from one tick to the next
+	recalled     recollection
+	walls, times poll // reused from one tick to the next
+}
+
+// recollection is what an earlier process has saved of the time, if any was ever sure of it.
+type recollection struct {
+	saved    bool
+	wallLag  offset // how far this machine's wall clock was behind the time
+	unbroken bounds // the time by this machine's uptime, if a process of this boot kept it
+}
+
+// timeBy returns the time as this machine alone would judge it, given its wall clock.
+func (r *recollection) timeBy(wall offset) offset {
+	wall += min(0, r.wallLag) // a reboot may have set a slow clock right
+	if r.unbroken.known {
+		return r.unbroken.clamp(wall)
+	}
+	return wall
 }
 
 func (p *knowledge) chooseElectors() {
@@ -110,9 +125,18 @@ func (p *knowledge) chooseElectors() {
 	p.time.electors = slices.DeleteFunc(slices.Clone(p.cluster.Holders(shard)), dead)
 }
 
+// tellTime fills in the time, or failing that what this node recalls of it.
+func (p *knowledge) tellTime(h *header) {
+	if reading := p.clock.Reading(); reading.Sure {
+		h.time = reading.Earliest
+	} else if recalled := &p.time.recalled; recalled.saved {
+		h.time, h.unsure = recalled.timeBy(offsetOf(h.wall, h.sentAt)).at(h.sentAt), true
+	}
+}
+
 // hearClocks takes a frame that has given a round trip.
 func (o *peer) hearClocks(h *header, now time.Duration) {
-	o.wall, o.time = boundsOf(h.wall, now, o.roundTrip), bounds{}
+	o.wall, o.time, o.unsure = boundsOf(h.wall, now, o.roundTrip), bounds{}, h.unsure
 	if h.time != 0 {
 		o.time = boundsOf(h.time, now, o.roundTrip)
 	}
@@ -174,7 +198,7 @@ func (p *knowledge) pollTimes(own bounds) bounds {
 	times.reset()
 	times.add(own)
 	for _, id := range p.neighbours {
-		if other := &p.all[id]; p.clock.Since(other.spokeAt) <= silentAfter {
+		if other := &p.all[id]; !other.unsure && p.clock.Since(other.spokeAt) <= silentAfter {
 			times.add(other.time)
 		}
 	}
@@ -197,14 +221,14 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 		return told
 	}
 	patience := surePeerPatience
-	if !t.recalled && active >= version.Fourth {
+	if !t.recalled.saved && active >= version.Fourth {
 		patience *= 2 // one that has saved the time knows better what the wall clocks are worth, and so goes first
 	}
 	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Since(t.tooFewAt) >= patience) {
-		return t.afterOutage(walls)
+		return p.withinRecalled(p.afterOutage(walls))
 	}
 	heard := p.wallsHeard()
-	guess := bounds{low: kept, high: max(slices.Max(heard.highs), p.vitals.wall.high+t.wallLag)}
+	guess := bounds{low: kept, high: max(slices.Max(heard.highs), p.vitals.wall.high+t.recalled.wallLag)}
 	if walls.known {
 		guess.high = walls.high
 	}
@@ -217,12 +241,38 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 }
 
 // afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
-func (t *timekeeping) afterOutage(walls bounds) bounds {
-	walls.low, walls.high = walls.low-t.wallsLead, walls.high-t.wallsLead
-	if t.unbroken.known && walls.low > t.unbroken.high {
-		walls.low, walls.high = t.unbroken.high, t.unbroken.high
+func (p *knowledge) afterOutage(walls bounds) bounds {
+	walls.low, walls.high = walls.low-p.time.wallsLead, walls.high-p.time.wallsLead
+	if unbroken := p.time.recalled.unbroken; unbroken.known && walls.low > unbroken.high {
+		walls.low, walls.high = unbroken.high, unbroken.high
 	}
 	return walls
+}
+
+// withinRecalled lowers bounds to the median of the times that the electors recall, or the earlier of the middle two.
+// Each comes in the same frame as its wall clock, so nobody waits for it, and in a new cluster there is none.
+// An elector that has not been heard may recall any time.
+func (p *knowledge) withinRecalled(told bounds) bounds {
+	t := &p.time
+	t.times.reset()
+	for _, id := range t.electors {
+		if id != p.self {
+			t.times.add(p.all[id].time)
+		} else if t.recalled.saved {
+			own := t.recalled.timeBy(p.vitals.wall.low)
+			t.times.add(bounds{own, own, true})
+		}
+	}
+	heard, unheard := len(t.times.lows), len(t.electors)-len(t.walls.lows)
+	if heard == 0 {
+		return told
+	}
+	middle := (heard + unheard - 1) / 2
+	told.low = min(told.low, t.times.lows[max(0, middle-unheard)])
+	if middle < heard {
+		told.high = min(told.high, t.times.highs[middle])
+	}
+	return told
 }
 
 // wallsHeard polls this node's wall clock and all its neighbours'.
@@ -248,12 +298,15 @@ func (p *knowledge) date(latest offset, walls bounds, sure bool) offset {
 }
 
 // KeptTime returns what this process knows of the time, for its successor to give RecallTime.
+// That is nothing until some process on this disk has been sure, or it would vouch for any wall clock.
 func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
 	node := p.lock()
 	defer p.unlock()
-	lag := node.time.wallLag
+	lag := node.time.recalled.wallLag
 	if now := node.clock.Reading(); now.Sure {
 		lag = offset(now.Earliest) - offset(node.wall)
+	} else if !node.time.recalled.saved {
+		return nil
 	}
 	var w wire.Writer
 	w.Stamp(node.clock.Physical())
@@ -261,7 +314,7 @@ func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
 	w.Fixed(boot)
 	w.Int(int64(uptime))
 	w.Int(int64(node.time.wallsLead))
-	w.Bool(node.clock.Reading().Sure || node.time.unbroken.known)
+	w.Bool(node.clock.Reading().Sure || node.time.recalled.unbroken.known)
 	return w.Bytes
 }
 
@@ -273,14 +326,14 @@ func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error
 	r := wire.NewReader(kept)
 	then := r.Stamp()
 	node.clock.Observe(then)
-	node.time.wallLag = offset(r.Int())
+	node.time.recalled = recollection{saved: true, wallLag: offset(r.Int())}
 	sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int())
-	node.time.wallsLead, node.time.recalled = offset(r.Int()), true
+	node.time.wallsLead = offset(r.Int())
 	if wasKept := r.Bool(); sameBoot && outage >= 0 {
 		drift := outage / slewDivisor
 		now := then.Add(outage - drift)
 		if wasKept {
-			node.time.unbroken = boundsOf(now, node.clock.Elapsed(), 2*drift)
+			node.time.recalled.unbroken = boundsOf(now, node.clock.Elapsed(), 2*drift)
 		}
 		node.clock.Calibrate(hlc.Reading{Earliest: now, Latest: now})
 		node.time.calibratedAt = node.clock.Elapsed()

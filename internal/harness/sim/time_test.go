@@ -142,6 +142,94 @@ func TestARegionWithNewDisksTakesTheTimeFromThoseThatSavedIt(t *testing.T) {
 	})
 }
 
+// Those that do not know what the wall clocks have gained hear all of them before any other node is sure.
+func TestNodesThatMissedAStepOfTheClocksMakeNoLeapInTime(t *testing.T) {
+	t.Parallel()
+	empty := func(machines ...*world.Machine) {
+		for _, machine := range machines {
+			machine.ReplaceDisk(world.EmptyImage())
+		}
+	}
+	type machines = []*world.Machine
+	for name, script := range map[string]struct {
+		unaware          int
+		before, inOutage func(s scene, unaware machines)
+	}{
+		"one empty disk":  {unaware: 1, inOutage: func(_ scene, unaware machines) { empty(unaware...) }},
+		"six empty disks": {unaware: 6, inOutage: func(_ scene, unaware machines) { empty(unaware...) }},
+		"empty disks after a power cut": {unaware: 3, inOutage: func(s scene, unaware machines) {
+			s.cutAllPower()
+			empty(unaware...)
+		}},
+		"disks that have only run alone": {unaware: 6, inOutage: func(s scene, unaware machines) {
+			empty(unaware...)
+			for region := range slices.Chunk(unaware, 3) {
+				s.restartAfter(0, region)
+				s.Sleep(5 * time.Second)
+				for _, machine := range region {
+					machine.Kill()
+				}
+			}
+		}},
+		"a machine that was off": {unaware: 1, before: func(_ scene, unaware machines) { unaware[0].Crash() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				unaware := s.except(s.in(us))[:script.unaware]
+				s.visit(us).gets(strong, "SET lock ann NX EX 3600", "OK")
+				s.Sleep(15 * time.Second) // by when each node has saved the time
+				if script.before != nil {
+					script.before(s, unaware)
+				}
+				setSkew(2*time.Hour, s.Machines...)
+				s.Sleep(15 * time.Second)
+				for _, machine := range s.Machines {
+					machine.Kill()
+				}
+				if script.inOutage != nil {
+					script.inOutage(s, unaware)
+				}
+				s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+					if slices.Contains(unaware, from) || slices.Contains(unaware, to) {
+						return 0
+					}
+					return time.Second
+				}
+				s.restartAfter(time.Second, s.Machines)
+				s.Sleep(time.Second)
+				s.Network.LinkLag = nil
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.Sleep(time.Second)
+				s.visit(us).gets(strong, "SET lock bo NX", "nil")
+				setSkew(0, s.Machines...) // since dates go by the wall clocks
+				s.Sleep(time.Second)
+				s.beginLifetimes("after", 3*time.Second)()
+			})
+		})
+	}
+}
+
+// They cannot tell that they are not a new cluster.
+func TestTwoEmptyRegionsThatStartFirstMakeNoLeapInTime(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F4r", `GET k gave "nil"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
+		setSkew(2*time.Hour, s.Machines...)
+		s.Sleep(15 * time.Second)
+		for _, machine := range s.Machines {
+			if machine.Kill(); machine.Region != us {
+				machine.ReplaceDisk(world.EmptyImage())
+			}
+		}
+		s.restartAfter(0, s.except(s.in(us)))
+		s.restartAfter(6*time.Second, s.in(us))
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(time.Second)
+		s.visit(us).gets(strong, "GET k", "v")
+	})
+}
+
 func TestRunningNodesKeepTheTimeWhateverTheirWallClocksSay(t *testing.T) {
 	t.Parallel()
 	for _, wrong := range []int{5, 9} {
