@@ -35,7 +35,7 @@ import (
 //     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
 //     While a backlog is arriving, the mark of a Contested key waits too: a DEL that came in time would not undo it.
 //  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
-//     first, or is refused.
+//     first, or is refused. An MGET may read an earlier state, which nothing can mend, as if it had been (AsIfMarked).
 //  8. One region, the deadline's keeper, reclaims a key whose deadline is over: it clears that, and retracts every live
 //     cell if the key is gone (Reclaim, replica/reclaim.go). That must change nothing that any reader could see.
 //     So the horizon and the strong log's floor must first pass all of the key's vector, and not only its mark.
@@ -62,6 +62,22 @@ func Mark(record *table.Record, stamp hlc.Timestamp) []cell.Part {
 		return nil
 	}
 	return []cell.Part{{Cell: record.Cell("").Lapse()}}
+}
+
+// AsIfMarked returns an earlier state of a key, which is overdue and has no elements, with the mark that its region
+// could have made. Current is settled, and stands in for that mark in the reader's token. So it must show nothing of
+// the earlier state, unless by a write that beats a mark. Otherwise, or if stamp is too early to mark, it returns nil.
+func AsIfMarked(earlier, current *table.Record, stamp hlc.Timestamp) *table.Record {
+	value := earlier.Cell("")
+	if !value.Live() || earlier.Outlived() {
+		return earlier
+	}
+	survives := exists(current) && !current.Cell("").Includes(value.Retract())
+	beaten := current.Outlived() || !current.Deadline().SameWrite(earlier.Deadline())
+	if survives && !beaten || !Overdue(earlier, stamp) {
+		return nil
+	}
+	return table.RecordOf(value.Merge(value.Lapse()))
 }
 
 // Contested reports whether a key may hold writes that nobody who saw them left to expire by its deadline.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/storage/table"
@@ -38,6 +39,9 @@ type pin struct {
 	// from is how many changes its key had had, since it was first pinned.
 	from  int
 	until time.Duration
+	// overdue is the time up to which deadlines were, when it was made. A later one would end a value whose deadline
+	// has since been put off in time.
+	overdue hlc.Timestamp
 }
 
 type pinnedKey struct {
@@ -83,7 +87,7 @@ func (m *Machine) ShownThrough() hlc.Vector {
 }
 
 // Pin pins a key as it is now, until a monotonic time. It does nothing if there is no room, as if the pin were lost.
-func (m *Machine) Pin(key []byte, number uint64, until time.Duration, held *PinnedBytes) {
+func (m *Machine) Pin(key []byte, number uint64, overdue hlc.Timestamp, until time.Duration, held *PinnedBytes) {
 	p := &m.data.pins
 	if held.Load() >= mostPinnedBytes {
 		return
@@ -98,14 +102,15 @@ func (m *Machine) Pin(key []byte, number uint64, until time.Duration, held *Pinn
 	}
 	last := len(pinned.changes) - 1
 	pinned.changes[last].pins++
-	p.byNumber[number] = pin{key: pinned, from: pinned.trimmed + last, until: until}
+	p.byNumber[number] = pin{key: pinned, from: pinned.trimmed + last, until: until, overdue: overdue}
 	held.Add(int64(pinOverhead + len(key)))
 }
 
 // Unpin ends a pin, and returns its key as it was then, with the later writes that are within past. Current is the key
 // as it is now. It returns nil if the pin was lost, or if such a write may have made the key a collection or left it
-// leftovers.
-func (d *data) Unpin(number uint64, past hlc.Vector, current *table.Record) *table.Record {
+// leftovers. The key is gone if it was then overdue, which takes a time up to which deadlines may be marked.
+// Only current bears that out, so its vector must go into the reader's token.
+func (d *data) Unpin(number uint64, past hlc.Vector, markTime hlc.Timestamp, current *table.Record) *table.Record {
 	ending, found := d.pins.byNumber[number]
 	if !found {
 		return nil
@@ -128,11 +133,19 @@ func (d *data) Unpin(number uint64, past hlc.Vector, current *table.Record) *tab
 			return nil
 		}
 		value = value.Merge(next.plain)
+		// The table records this as it merges, and no write says it.
+		if deadline := value.Deadline(); deadline.Pending() && value.LastWrite() > deadline.At && d.pins.table.Cancels() {
+			value = value.Merge(deadline.Advanced(cell.Cancelled))
+		}
 	}
-	if value.LeftoversThrough() != 0 {
+	pinned := table.RecordOf(value)
+	switch {
+	case value.LeftoversThrough() != 0:
 		return nil
+	case evaluate.Overdue(pinned, ending.overdue):
+		return evaluate.AsIfMarked(pinned, current, markTime)
 	}
-	return table.RecordOf(value)
+	return pinned
 }
 
 // ExpirePins ends those whose readers have not come back in time.

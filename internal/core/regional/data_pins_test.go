@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -42,7 +43,7 @@ func TestAPinReadsAsARegionThatRevealedOnlyItsPast(t *testing.T) {
 			vectors = append(vectors, writers[index].do(t, strings.Fields(line)...).Vector)
 			reader.hear(writers[index])
 			if turn < pinCount && reader.Record(pinnedName).LiveElements() == 0 {
-				reader.Pin(pinnedName, uint64(turn), time.Second, &held)
+				reader.Pin(pinnedName, uint64(turn), 0, time.Second, &held)
 			}
 		}
 		past := vectors[0].Join(vectors[1]).Join(vectors[2]).Join(vectors[3])
@@ -51,7 +52,7 @@ func TestAPinReadsAsARegionThatRevealedOnlyItsPast(t *testing.T) {
 			past = past.Join(vectors[random.IntN(len(vectors))])
 			twin.Apply(Cover(0, past))
 			want := valueIn(twin.Record(pinnedName))
-			got := reader.Unpin(uint64(number), past, reader.Record(pinnedName))
+			got := reader.Unpin(uint64(number), past, 0, reader.Record(pinnedName))
 			if got == nil && !changesType {
 				t.Fatalf("seed %d: pin %d was lost", seed, number)
 			}
@@ -68,7 +69,7 @@ func TestAPinReadsAsARegionThatRevealedOnlyItsPast(t *testing.T) {
 func TestPinsAreBoundedAndEndWithTheView(t *testing.T) {
 	m := servingMachine(t, us)
 	var held PinnedBytes
-	m.Pin(pinnedName, 1, time.Second, &held)
+	m.Pin(pinnedName, 1, 0, time.Second, &held)
 	for range 2 * mostPinnedBytesPerKey / command.MaxValueBytes {
 		m.beginEntry()
 		m.do(t, "SET", "k", strings.Repeat("v", command.MaxValueBytes))
@@ -76,12 +77,57 @@ func TestPinsAreBoundedAndEndWithTheView(t *testing.T) {
 			t.Fatalf("one key's pin holds %d bytes", held.Load())
 		}
 	}
-	m.Pin(pinnedName, 2, time.Second, &held)
-	if m.Unpin(1, m.Closed(), m.Record(pinnedName)) != nil {
+	m.Pin(pinnedName, 2, 0, time.Second, &held)
+	if m.Unpin(1, m.Closed(), 0, m.Record(pinnedName)) != nil {
 		t.Error("a pin that missed writes was read")
 	}
 	m.RevokeView()
-	if m.Unpin(2, m.Closed(), m.Record(pinnedName)) != nil || held.Load() != 0 {
+	if m.Unpin(2, m.Closed(), 0, m.Record(pinnedName)) != nil || held.Load() != 0 {
 		t.Errorf("a pin outlived the view, or %d bytes did", held.Load())
+	}
+}
+
+// The pinned key comes to have a deadline from us, which is overdue, and a count from eu that knows nothing of it.
+func TestAPinFindsAKeyGoneOnlyIfItsTokenBearsThatOut(t *testing.T) {
+	const late, gone, lost = hlc.Timestamp(3600e6), "$-1\r\n", "lost"
+	for name, script := range map[string]struct {
+		inPast, after func(us, eu *Machine)
+		markTime      hlc.Timestamp
+		want          string
+	}{
+		"an extension beats a mark": {markTime: late, want: gone, after: func(us, _ *Machine) { us.do(t, "PERSIST", "k") }},
+		"a removal does not":        {markTime: late, want: lost, after: func(us, _ *Machine) { us.do(t, "DEL", "k") }},
+		"it is too early to mark":   {want: lost, after: func(us, _ *Machine) { us.do(t, "PERSIST", "k") }},
+		"a removed write has cancelled the deadline": {markTime: late, want: "$1\r\n1\r\n", inPast: func(_, eu *Machine) {
+			eu.Apply(Cover(late, hlc.Vector{}))
+			eu.do(t, "INCR", "k")
+			eu.do(t, "DEL", "k")
+		}},
+	} {
+		first, second, reader := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+		play := func(writes func(us, eu *Machine)) hlc.Vector {
+			if writes != nil {
+				writes(first, second)
+			}
+			reader.hear(first)
+			reader.hear(second)
+			return reader.Record(pinnedName).Vector()
+		}
+		for _, m := range []*Machine{first, second, reader} {
+			m.UseVersion(version.Newest)
+		}
+		reader.Pin(pinnedName, 1, late, time.Second, new(PinnedBytes))
+		first.do(t, "INCR", "k")
+		first.do(t, "EXPIRE", "k", "9")
+		second.do(t, "INCRBY", "k", "5")
+		past := play(script.inPast)
+		play(script.after)
+		got := lost
+		if pinned := reader.Unpin(1, past, script.markTime, reader.Record(pinnedName)); pinned != nil {
+			got = valueIn(pinned)
+		}
+		if got != script.want {
+			t.Errorf("%s: the pin reads %q, want %q", name, got, script.want)
+		}
 	}
 }

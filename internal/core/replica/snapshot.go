@@ -38,7 +38,8 @@ func (r *Replica) answerStep(share share, request *command.Request, record *tabl
 	if request.Step == command.PinKey {
 		// The number is random, so that a later process or replica does not take the pin for one of its own.
 		pin := command.Pin{Holder: r.Peers.Self(), Number: r.Random.Uint64()}
-		r.regional.Pin(request.Key, pin.Number, r.Clock.Elapsed()+min(request.Timeout, longestPin), &r.PinnedBytes)
+		now := r.Clock.Elapsed()
+		r.regional.Pin(request.Key, pin.Number, r.overdueAt(now), now+min(request.Timeout, longestPin), &r.PinnedBytes)
 		r.Counters["keys pinned"]++
 		response.Coverage.Pin = pin
 	}
@@ -56,12 +57,16 @@ func (r *Replica) coveredBeside(token hlc.Vector) hlc.Vector {
 }
 
 func (r *Replica) readPinned(share share, request *command.Request, current *table.Record) command.Response {
-	pinned := r.regional.Unpin(request.Pin.Number, request.Past.Vector, current)
+	pinned := r.regional.Unpin(request.Pin.Number, request.Past.Vector, r.markTime(), current)
 	if pinned == nil {
 		r.Counters["pins lost"]++
 		return command.Response{Error: command.ErrPinLost}
 	}
-	return r.answer(request, r.evaluateOn(share, request, pinned), hlc.Vector{})
+	var seen hlc.Vector
+	if pinned.Gone() {
+		seen = current.Vector() // the mark, or what stands in for it, may be outside the request's past
+	}
+	return r.answer(request, r.evaluateOn(share, request, pinned), seen)
 }
 
 func (r *Replica) sweepPins() {

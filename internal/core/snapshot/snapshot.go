@@ -7,6 +7,7 @@
 //  2. Look again at the keys that fall short, with the joined past. One busy key among quiet ones ends here.
 //  3. Pin every key, and join the pasts again. Two busy keys could otherwise outdate each other for ever.
 //  4. Read each pinned key as of that past. It shows no write outside it and misses none inside, so this always ends.
+//     A value that was overdue when its key was pinned reads as expired. That depends on nothing but the value itself.
 //
 // A pin lives in one replica's memory. If any is lost, the rounds go back to 3.
 //

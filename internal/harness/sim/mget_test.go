@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -261,4 +262,57 @@ func TestAnMGETIsASnapshotAtTheSecondVersion(t *testing.T) {
 			counts.expectSnapshot(s.mget(reader, slices.Concat(busy.keys, counts.keys), busy.outdate)[1:])
 		}
 	})
+}
+
+// A write reaches ap after its deadline and its key's pin, and is within the past that another key shows. Whatever then
+// settles it is outside that past. With busy keys that can happen in every round, so it must not cost the pin.
+func TestAnMGETShowsNoValueThatArrivedAfterItsDeadline(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]struct{ late, next, want, wantAfter string }{
+		"marked":      {late: "SET lease late PX 5", want: "nil", wantAfter: "nil"},
+		"given later": {late: "PEXPIRE lease 5", want: "nil", wantAfter: "nil"},
+		"replaced":    {late: "SET lease late PX 5", next: "SET lease new", want: "nil", wantAfter: "new"},
+		"deleted":     {late: "SET lease late PX 5", next: "DEL lease", want: "nil", wantAfter: "nil"},
+		"refilled":    {late: "SET lease late PX 5", next: "INCR lease", want: "nil", wantAfter: "1"},
+		"not yet due": {late: "SET lease late PX 1900", next: "PERSIST lease", want: "late", wantAfter: "late"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				s.Sleep(4 * time.Second) // for leaders to stop moving
+				s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+					if from.Region != ap && to.Region == ap {
+						return 300 * time.Millisecond
+					}
+					return 0
+				}
+				writer, reader := s.visit(us), s.visit(ap)
+				step := func(step command.SnapshotStep, pin command.Pin) command.Response {
+					request := parse(causal, "GET", "lease")
+					request.Step, request.Pin, request.Past, request.Timeout = step, pin, reader.past, 5*time.Second
+					response := reader.machine.Call(&request)
+					s.expect(response.Error == nil, "step %d got %v", step, response.Error)
+					reader.past = response.Past
+					return response
+				}
+				writer.gets(causal, "SET lease old", "OK")
+				s.Sleep(time.Second)
+				writer.ask(causal, script.late)
+				writer.gets(causal, "SET other v", "OK")
+				s.Sleep(200 * time.Millisecond)
+				pin := step(command.PinKey, command.Pin{}).Coverage.Pin
+				s.Sleep(800 * time.Millisecond)
+				reader.gets(causal, "GET other", "v")
+				if script.next != "" {
+					writer.ask(causal, script.next)
+				}
+				s.Sleep(1500 * time.Millisecond)
+				reply, _ := history.ParseReply(string(step(command.ReadPinned, pin).Reply))
+				s.expect(cmp.Or(reply.Text, "nil") == script.want, "the pin reads %q, want %s", reply.Text, script.want)
+				token := reader.past.Vector
+				reader.gets(causal, "GET lease", script.wantAfter)
+				s.expect(script.want != "nil" || reader.past.Vector.Within(token), "the token lacks what ended the value")
+				s.Network.LinkLag = nil
+			})
+		})
+	}
 }

@@ -49,6 +49,11 @@ func (d Deadline) Over() bool { return d.Phase == Lapsed || d.Phase == Cancelled
 // Author names the write that set the deadline.
 func (d Deadline) Author() (Origin, hlc.Timestamp) { return d.origin, d.stamp }
 
+// SameWrite reports whether one write set both deadlines, whatever their phases.
+func (d Deadline) SameWrite(other Deadline) bool {
+	return d.compareWrite(other.stamp, other.origin) == 0
+}
+
 // Keeper returns the region that reclaims the key. Each region has a third of all deadlines.
 func (d Deadline) Keeper() hlc.Region { return hlc.Region(d.stamp % hlc.Regions) }
 
