@@ -1,4 +1,4 @@
-# F5m: An upgrade in a cut brought expired hashes back (open if the cut begins just then)
+# F5m: An upgrade in a cut brought expired hashes back (open for writes in flight)
 
 **Found by** an independent test of the operator's tools. The fix of [F5](F5-lives-of-a-key.md) caused it.
 
@@ -9,7 +9,7 @@ the third region had those writes. About 20 of the hashes came back, for good.
 
 **Fix.** `upgrade` makes no version active while a region is behind.
 
-**What stays.** A cut can begin in the seconds that the check cannot see. To go by the version of each write would need that in its cells, and version 3's
+**What stays.** Some writes are always in flight. An independent test of the fix showed it with no fault, and lifetimes of 5 ms. To go by the version of each write would need that in its cells, and version 3's
 `HDEL` leaves just the tombstone that a write and its removal do.
 
 **Cost.** An upgrade waits for a cut to heal.

@@ -43,3 +43,5 @@ reach had gone 52 ms further. To keep such a cursor would skip entries if the op
 The first case passed in two runs of four power cuts. So did 300 fresh seeds, with an oracle that allowed repeats only after a loss. The standing oracle still allows them once an epoch has ended, for the third case.
 
 **Cost.** A paging follower's call does some arithmetic on large numbers. One at a stream's end does none. A gathered cursor also starts again if a region loses recent writes to other keys.
+
+**A lead.** At 6da8b849, seed 9300107 with `--lasting` gave an entry twice. It was not traced, and later commits schedule it differently.

@@ -39,3 +39,6 @@ in one run of 12 s each: 1.96 cores before and 2.00 after, and 90 ms at p99 in b
 **Tests.** `TestAReservationWhoseEndSurvivesOnlyInItsCountIsStillAnswered`, which was expected to fail, and `agreed/reservations_notes_test.go`, with the mutants `reserve-note…`.
 On real processes a lost `CONFIRM`, `RELEASE` and `RESERVE` all came back. The earlier tests of doubt now fill their keys with notes first.
 `TestABusyKeysReservationIsStillAnsweredThoughItsEndWasLost` is expected to fail.
+
+**Cost on many keys.** An independent test sent 4,000 checkout requests a second to four nearly full cores, twice. Notes took 6 to 12% more CPU a request, so 3 to 7% were shed or failed,
+against none without them.

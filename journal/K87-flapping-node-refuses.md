@@ -20,3 +20,5 @@ So a node that has told clients to leave, and fails `/readyz`, still refuses at 
 **Test.** `TestANodeRefusesNothingOnceItsIsolationHasEnded`. `flap` passed at seed 17701 with the fix, and the check is unchanged.
 
 **Cost.** In the first 3 s of an isolation, each request that needs a leader waits out its timeout.
+
+**A lead.** An independent test of the fix saw strong requests refused for up to 56 ms after an isolation of 1.2 s or more.

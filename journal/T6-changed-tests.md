@@ -227,9 +227,17 @@ The same reading judged the changes that others made meanwhile. No test was dele
 | `mutants/table.go` | `late-accept` went, and `late-in-queue` and `late-reactor` came. Its test stays. Three others follow the code. |
 | `tidemark/version_test.go`, `stream/pace_test.go`, `cell/cell_test.go`, `service/snapshot_test.go` | They follow the product's signatures, and the encodings of version 4. |
 
-A separate reading, up to 6da8b849, agreed, and found the mends above as strict or stricter. It named four gaps, which stay:
+A separate reading, up to 6da8b849, agreed, and found the mends above as strict or stricter. It named three gaps that stay:
 
-- With two or more deadlines, the rules of expiry let an item that the first one saw either stay or go.
 - Two tests of lost reservations are not played on a key that has notes, which is now the usual case.
 - No script drains a machine beside a laggard at the very moment of a death.
 - Nothing on Linux covers the server's call of `WaitedSince`, which other systems need.
+
+## From 6da8b849 to 7dc9cfd8
+
+| file | verdict of the separate reading |
+| --- | --- |
+| `sim/marks_test.go` | Weaker: a new test lost its bound on the first write when its fix was made smaller. That demand is back, as a marked test of F1r. |
+| `aside/copy_test.go` | The old demand hid a lost write. The new one accepts any finding for a plain cell with no later write, and should name one. |
+| `sim/followers.go` | It also excuses repeats after `trust-disks`, and is still stricter than at 189b9ccb. |
+| `evaluate/removal_test.go`, `clients/ending_test.go`, `agreed/reservations_notes_test.go`, `outages/full_refill_test.go` | Stricter. |

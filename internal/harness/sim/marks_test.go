@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -97,8 +98,7 @@ func TestAKeyWhoseDeadlineRacedAWriteExpiresThoughNoStreamMoves(t *testing.T) {
 	}
 }
 
-func TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite(t *testing.T) {
-	t.Parallel()
+func writeAfterAReturnWithAStoppedShard(t *testing.T, before func(s scene)) {
 	stageWith(t, 1, fullSize, func(s scene) {
 		rejoin := s.isolate(s.in(ap)...)
 		s.Sleep(2 * time.Second)
@@ -106,8 +106,25 @@ func TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite(t *testing.T) {
 		s.visit(us).gets(eventual, "SET tries 5 PX 100", "OK")
 		rejoin()
 		s.Sleep(2500 * time.Millisecond)
-		s.visit(us).gets(eventual, "EXPIRE tries 9", "0", "NOQUORUM") // which asks for ap's word
+		before(s)
 		s.visit(us).gets(eventual, "INCR tries", "1")
 		s.switchOnLater(s.in(ap)[:2]...)
+	})
+}
+
+func TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite(t *testing.T) {
+	t.Parallel()
+	writeAfterAReturnWithAStoppedShard(t, func(s scene) {
+		s.visit(us).gets(eventual, "EXPIRE tries 9", "0", "NOQUORUM") // which asks for ap's word
+	})
+}
+
+func TestARegionThatReturnsWithAStoppedShardHoldsUpNoFirstWrite(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F1r", "the write waited for a shard with no leader")
+	writeAfterAReturnWithAStoppedShard(t, func(s scene) {
+		began := s.Now()
+		s.visit(us).ask(eventual, "EXPIRE tries 9")
+		s.expect(s.Now()-began < time.Second/2, "the write waited for a shard with no leader")
 	})
 }
