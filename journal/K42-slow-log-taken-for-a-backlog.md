@@ -14,8 +14,7 @@ behind at the end than at the start, and asked again. The two seeds had 13 and 2
 
 **What is left.** The simulator also draws spans of a few hundred bytes. A chain goes one link for each commit, so into a slow
 log such links can go slower than the writes come, and after a real cut the region then stays behind. One run of four did so
-with links of 2,000 bytes, and none with 200,000; real ones have 128 MiB. Giving up a chain that loses ground would mend that,
-but at real sizes batches would lose it faster.
+with links of 2,000 bytes, and none with 200,000; real ones have 128 MiB. [K91](K91-chain-into-a-slow-log.md) has since mended that.
 
 **Cost.** A region with a slow log takes the backlog of a cut of a few seconds by batches.
 

@@ -27,7 +27,7 @@ const (
 type spanFlow struct {
 	// goal is the region's, if the stream is going there by spans, and forgone one for which that has been given up.
 	goal, forgone hlc.Timestamp
-	// hopefulAt is when the region last took more, or had nothing ready for it yet.
+	// hopefulAt is when the region last took more, or had nothing ready for it yet and was not heldUpByThird.
 	hopefulAt time.Duration
 	setbacks  int
 	// impatient means that batches have stopped resting for a copy, until the goal changes.
@@ -63,20 +63,21 @@ func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
 		// By batches the quicker of two regions would show what the slower lacks, and stop the strong requests there.
 		// A region whose machines lag is not waited for, since the sender's own strong requests would wait as long.
 		third := e.region.Third(region)
-		if origin == e.region && e.awaitsOwnSpan(third) && e.stalledAfter(third) == usualStall {
+		if origin == e.region && e.awaitsOwnSpan(third) && !e.lags(third) {
 			f.hopefulAt = now
 			r.flows[origin].revealedAt = now
 		}
 		return e.restsForCopy(r, origin) || now-f.hopefulAt < leapGrace
 	}
-	if now-f.hopefulAt > spanPatience+e.stalledAfter(region) || f.setbacks > mostSetbacks {
+	hopeless := now-f.hopefulAt > spanPatience+e.stalledAfter(region) || f.setbacks > mostSetbacks
+	if hopeless || origin == e.region && e.chainCrawls(region) {
 		e.Counters["spans given up"]++
 		f.forgone = f.goal
 		return false
 	}
 	r.flows[origin].revealedAt = now // it has not stalled, and so must not lose its backlog
 	if origin == e.region {
-		e.shipOwnSpan(r)
+		e.shipOwnSpan(region)
 	} else {
 		e.relaySpan(r, origin)
 	}
@@ -173,9 +174,28 @@ func (e *Exchange) sendSpanPart(r *remote, offered regional.Span, blocks [][]byt
 	e.send(r.node, spanMessage, part.Encode)
 }
 
-func (e *Exchange) shipOwnSpan(r *remote) {
+// chainCrawls reports whether batches would be quicker than the chain that a region is being sent. Each link is merged only
+// once the last has been committed there, which a log that lags can afford only if a link brings as much as a window of batches.
+func (e *Exchange) chainCrawls(region hlc.Region) bool {
+	if !e.own.continues(e.remotes[region].spans.streams[e.region].reached) || e.own.Span.AtTarget {
+		return false
+	}
+	return e.own.Span.Bytes < windowChunks*e.ChunkBytes && e.lags(region)
+}
+
+// heldUpByThird reports whether a region's next span cannot be merged, while the memory for that is kept for a third that lags.
+func (e *Exchange) heldUpByThird(region hlc.Region) bool {
+	third := e.region.Third(region)
+	noMemory := e.own == nil && !e.mayMerge() || e.own != nil && e.own.finished()
+	return noMemory && e.awaitsOwnSpan(third) && e.lags(third) && !e.lags(region)
+}
+
+func (e *Exchange) shipOwnSpan(region hlc.Region) {
+	r := &e.remotes[region]
 	if !e.own.continues(r.spans.streams[e.region].reached) {
-		r.flows[e.region].spans.hopefulAt = e.Clock.Elapsed()
+		if !e.heldUpByThird(region) {
+			r.flows[e.region].spans.hopefulAt = e.Clock.Elapsed()
+		}
 		return
 	}
 	const mostParts = 4 // since a busy core's ticks may be tens of milliseconds apart

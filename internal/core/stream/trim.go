@@ -81,6 +81,9 @@ func (e *Exchange) stalledAfter(region hlc.Region) time.Duration {
 	return usualStall + trips*min(slowest, longestTrip)
 }
 
+// lags reports whether a region has a machine that lags, and so may need as long for each commit.
+func (e *Exchange) lags(region hlc.Region) bool { return e.stalledAfter(region) > usualStall }
+
 // exported returns how far some other region has revealed this one's stream.
 func (e *Exchange) exported() (through hlc.Timestamp) {
 	if e.Machine.Reconciling() {

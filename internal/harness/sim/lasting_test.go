@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -29,9 +28,6 @@ func TestSeedsWithLastingFaults(t *testing.T) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == 1 {
-				known.Bug(t, "K91", "unavailable: tokens from another region (death, lag)")
-			}
 			expectPass(t, Run(seed, Options{Lasting: true}))
 		})
 	}
