@@ -6,6 +6,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/timeline"
+	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/security/token"
 )
@@ -42,6 +43,8 @@ type call struct {
 	borrowed bool
 	// followsMoved is the connection's, when a prefixed call began.
 	followsMoved bool
+	// movedTo, unless nil, has the refusal sent as a MOVED to one of these nodes.
+	movedTo []topology.NodeID
 	// abandoned means that the client has its answer, and the backend still has the request.
 	abandoned bool
 	// repeated means that the call was dropped, and has had its turn.

@@ -75,15 +75,21 @@ func TestEverySlotHasAPrimaryWhenNoLeaderIsKnown(t *testing.T) {
 }
 
 func TestAnIsolatedNodeRedirectsOnlyWhatWasNotApplied(t *testing.T) {
-	startOn(t, Limits{}, troubled{backend: failAsNamed, elsewhere: []topology.NodeID{us2}}).dial().script(
-		"GET k", "CAUSAL k…",
-		"SET NOQUORUM v", "(error) MOVED 7786 host:2",
-		"GET BEHIND", "(error) MOVED …",
-		"GET OVERLOADED", "(error) MOVED …",
-		"MGET NOQUORUM k", "(error) MOVED 7786 host:2",
-		"INCR UNKNOWN", "(error) UNKNOWN as asked",
-		"DEL NOQUORUM k", "(error) UNKNOWN DEL was applied to 1 of 2 keys…",
-		"GET WRONGTYPE", "(error) WRONGTYPE as asked",
+	h := startOn(t, Limits{}, troubled{backend: failAsNamed, elsewhere: []topology.NodeID{us2}})
+	// Each has its own connection, since whatever follows a MOVED gets one too.
+	for line, want := range map[string]string{
+		"GET k":           "CAUSAL k…",
+		"SET NOQUORUM v":  "(error) MOVED 7786 host:2",
+		"GET BEHIND":      "(error) MOVED …",
+		"GET OVERLOADED":  "(error) MOVED …",
+		"MGET NOQUORUM k": "(error) MOVED 7786 host:2",
+		"INCR UNKNOWN":    "(error) UNKNOWN as asked",
+		"DEL NOQUORUM k":  "(error) UNKNOWN DEL was applied to 1 of 2 keys…",
+		"GET WRONGTYPE":   "(error) WRONGTYPE as asked",
+	} {
+		h.dial().script(line, want)
+	}
+	h.dial().script(
 		"CAUSAL - GET NOQUORUM", "(error) NOQUORUM as asked",
 		"READONLY", "OK",
 		"CAUSAL - GET NOQUORUM", "(error) MOVED 7786 host:2",

@@ -320,6 +320,7 @@ func (p *pipeline) conclude(c *call, response command.Response) {
 	}
 	if !c.prefixed {
 		p.session.noteOutcome(c)
+		p.session.detour.consider(c)
 		p.concludeBare(&c.response)
 	}
 	if p.pending >= p.server.config.Limits.Pending && p.hasPlace() {
@@ -375,6 +376,7 @@ func (p *pipeline) sendFinished() (sent bool) {
 	for ; p.head != nil && p.head.progress == finished; p.head = p.head.next {
 		last, count, bytes = p.head, count+1, bytes+p.head.charged
 		wireBytes += len(p.head.response.Reply) + framingBytes
+		p.session.detour.noteLeaving(p.head)
 	}
 	last.next = nil
 	p.answered -= count
@@ -412,6 +414,7 @@ func (p *pipeline) releaseSent(count, bytes int, err error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.session.detour.noteSent(p.server.started)
 	p.pending -= count
 	p.memory.refund(bytes)
 }

@@ -94,8 +94,11 @@ func (w patientWriter) Write(content []byte) (written int, err error) {
 func (o *output) writeReply(writer *bufio.Writer, c *call) {
 	if err := c.response.Error; err != nil {
 		// A request that names a level keeps its class of error, which the Go client and others go by.
-		if c.readAt != 0 && (!c.prefixed || c.followsMoved) {
-			err = c.pipeline.server.redirect(&c.request, err)
+		if c.followsMoved {
+			c.movedTo = c.pipeline.server.insteadOf(err)
+		}
+		if c.movedTo != nil {
+			err = c.pipeline.server.redirect(&c.request, c.movedTo)
 		}
 		message := err.Message
 		// RESP has no room beside an error. A bare command's stays as Redis words it, since the session has its past.

@@ -75,18 +75,22 @@ func (r routes) ranked(shard topology.ShardID) []topology.NodeID {
 	return ranked
 }
 
-// redirect turns a refusal into MOVED, if clients should leave this node. No other reply makes
-// every cluster client look for new routes. What the node can still answer, it does.
+// insteadOf returns the nodes to name in a MOVED that replaces an error, or nil if the error stands. No other reply
+// makes every cluster client look for new routes.
 //
-// Clients send the command again by themselves, so only an error that means "not applied" may become this one.
-func (s *Server) redirect(request *command.Request, err *command.Error) *command.Error {
+// Clients send the command again by themselves, so only an error that means "not applied" may be replaced.
+func (s *Server) insteadOf(err *command.Error) []topology.NodeID {
 	if err.Class != command.NoQuorum && err.Class != command.Behind && err.Class != command.Overloaded {
-		return err
+		return nil
 	}
-	elsewhere := s.config.Backend.Elsewhere()
-	if len(elsewhere) == 0 {
-		return err
+	if elsewhere := s.config.Backend.Elsewhere(); len(elsewhere) > 0 {
+		return elsewhere
 	}
+	return nil
+}
+
+// redirect returns the MOVED that sends a request to one of some nodes.
+func (s *Server) redirect(request *command.Request, elsewhere []topology.NodeID) *command.Error {
 	key := request.Key
 	if request.Several {
 		key = request.Arguments[0]

@@ -11,7 +11,7 @@ import (
 // Those whose turn has not come are held here, so that the reader can go on to requests that need not wait for them,
 // and so that writes can gather into a chain (see command/chain.go).
 //
-// The pipeline's mutex guards it. While it is idle, the reader may use past and origin without that.
+// The pipeline's mutex guards it. While it is idle, the reader may use past and origin, and read detour.active, without that.
 type session struct {
 	past   command.Past
 	origin token.Origin // of the tokens that were merged into past
@@ -29,6 +29,7 @@ type session struct {
 	// behind is the latest refusal of a call that had long waited for the session's token, and behindAt its time.
 	behind   *command.Error
 	behindAt time.Duration
+	detour   detour
 }
 
 func (s *session) idle() bool { return !s.busy && !s.advancing && len(s.held) == 0 }
@@ -58,6 +59,9 @@ func (p *pipeline) addBare(c *call) *command.Error {
 		// Held calls could use up the connection's allowance, and leave none for the reply that they wait for.
 		p.awaitSession()
 	} else if (c.request.Pipelined && c.request.Chainable()) || !p.sessionIdle() {
+		return p.hold(c)
+	}
+	if p.session.detour.active {
 		return p.hold(c)
 	}
 	if err := p.session.renew(p.server.config.Tokens); err != nil {
@@ -155,6 +159,9 @@ func (p *pipeline) startHeld(c *call) {
 	refusal := c.reauthorize(config.Guard.Policy())
 	if refusal == nil {
 		refusal = p.session.renew(config.Tokens)
+	}
+	if refusal == nil {
+		refusal = p.session.detour.divert(c)
 	}
 	if refusal == nil {
 		refusal = p.session.shareWait(c)
