@@ -13,8 +13,8 @@ import (
 	"github.com/quayside/tidemark/internal/harness/known"
 )
 
-// statusOfAListener returns a command that logs in to a listener with no TLS, and the first bytes of each call to that.
-func statusOfAListener(t *testing.T) (status []string, heard chan string) {
+// plainListener returns the address of a listener with no TLS, and the first bytes of each call to that.
+func plainListener(t *testing.T) (address string, heard chan string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -32,28 +32,29 @@ func statusOfAListener(t *testing.T) (status []string, heard chan string) {
 			caller.Close()
 		}
 	}()
-	t.Setenv("TIDEMARK_PASSWORD", "swordfish")
-	return []string{"status", "--addr", listener.Addr().String(), "--user", "ann"}, heard
+	return listener.Addr().String(), heard
 }
 
 func TestNoFlagSendsAPasswordInTheClear(t *testing.T) {
-	known.Bug(t, "P61", "the listener heard the password")
-	status, heard := statusOfAListener(t)
-	fails(t, "", append(status, "--insecure")...)
-	if len(heard) > 0 && strings.Contains(<-heard, "swordfish") {
-		t.Error("the listener heard the password")
-	}
-}
-
-func TestAPasswordIsNotSentInTheClearUnlessTold(t *testing.T) {
-	status, heard := statusOfAListener(t)
+	address, heard := plainListener(t)
+	t.Setenv("TIDEMARK_PASSWORD", "swordfish")
+	status := []string{"status", "--addr", address, "--user", "ann"}
 	fails(t, "--ca", status...)
+	fails(t, "--ca", append(status, "--insecure")...)
 	if len(heard) > 0 {
 		t.Fatalf("the listener heard %q", <-heard)
 	}
-	fails(t, "WRONGPASS", append(status, "--insecure")...)
-	if sent := <-heard; !strings.Contains(sent, "swordfish") {
-		t.Errorf("with --insecure the listener heard %q", sent)
+}
+
+func TestAnImportSendsItsSourceNoPasswordInTheClear(t *testing.T) {
+	known.Bug(t, "P61r", "the listener heard the password")
+	address, heard := plainListener(t)
+	t.Setenv("TIDEMARK_SOURCE_PASSWORD", "swordfish")
+	fails(t, "", "import", "--addr", address, "--state", t.TempDir(), "redis://"+address)
+	for len(heard) > 0 {
+		if strings.Contains(<-heard, "swordfish") {
+			t.Fatal("the listener heard the password")
+		}
 	}
 }
 
