@@ -35,3 +35,12 @@ So the protocol and all three clients would have to change. Neither of these was
 | --- | --- |
 | Each write carries a time that a node gave out | A new option on every write, and a round trip after each idle spell |
 | A client asks the node to close its connection after some minutes of silence | A new command, and a new login after each idle spell. This is the smaller one |
+
+A later attempt looked for a way that adds nothing to the protocol, and found none that is sound.
+
+| option | why not |
+| --- | --- |
+| The node refuses a write with an id that ends a long silence | Any idle client of a stock library would get `OVERLOADED` from a healthy node. And a late batch can come in several reads, so the node would have to hang up |
+| The node holds such a write briefly, and a client that finds itself late resets the connection | The client can be paused again before it does |
+| The client sends all but the last byte, looks at the clock, and sends that. The node ages a command from its first byte | Sound, but a batch can then have only one write with an id, since the next one's first byte must also leave before the look. It doubles the system calls and packets of every write |
+| A timer in the client's kernel closes the socket | `TCP_USER_TIMEOUT` and keep-alives act only if the node stops answering |
