@@ -2,7 +2,7 @@
 
 **Found by** reasoning about the fix for [F36](F36-moved-reordered-a-pipeline.md).
 
-A client that pauses for over a second within a pipeline, while the node heals, has the first part resent and the second run.
+A client that takes over a second to send a pipeline, while the node heals, has the first part resent and the last run. If it has not paused, it gets `NOQUORUM` for the part between.
 `TestThePartOfAPipelineThatComesLateOvertakesNothing` shows it, and is expected to fail. It has not been seen with a library.
 
 No rule without a timer closes it. Two clients send `SET k first`, and some time after its `MOVED` send `SET k second`. One is a client of one node, which has read the reply and must be served.
