@@ -107,7 +107,9 @@ func writeAfterAReturnWithAStoppedShard(t *testing.T, before func(s scene)) {
 		rejoin()
 		s.Sleep(2500 * time.Millisecond)
 		before(s)
+		began := s.Now()
 		s.visit(us).gets(eventual, "INCR tries", "1")
+		s.expect(s.Now()-began < time.Second, "a later write still waited")
 		s.switchOnLater(s.in(ap)[:2]...)
 	})
 }

@@ -110,10 +110,11 @@ func TestWhatHasExpiredOnlyInTheCopyIsListed(t *testing.T) {
 				listed = found != nothingLacking && newLine(held, kept.Cell, found).Copy == nil
 			}
 			want := nothingLacking
-			if held.Cell.LiveAfter(through) {
+			_, timedAt := held.Cell.Deadline().Author() // a plain cell's deadline is a write to it too
+			if held.Cell.LiveAfter(through) || held.Cell.Live() && timedAt > through {
 				want = lackingOrExpired
 			}
-			if found := judgeInKey(held, cell.Cell{}, through, arrivals); found != want && (want != nothingLacking || held.Name != "") {
+			if found := judgeInKey(held, cell.Cell{}, through, arrivals); found != want {
 				t.Errorf("after %q, a cell that neither side shows gets %d, want %d", history, found, want)
 			}
 		}
