@@ -34,13 +34,12 @@ While a cursor has 64 characters and no node keeps anything for it, the first tw
 
 In the third, a claim of strays means that the table may have writes which no stream has. A cursor has only their count, and they may lie anywhere behind it.
 
-A stricter oracle then showed a fourth, at seed 6 of `TestMaroonedRegionsUnderLoad`. After `trust-disks` in a cut, an epoch ends where its own log does, but a cursor's
-reach had gone 52 ms further. To keep such a cursor would skip entries if the operator's word was false, so it starts again.
+A fourth, after `trust-disks` in a cut, is [mended](K100-true-word-restarted-followers.md).
 
 **Tests.** `TestAFollowerThatPagesYearsBehindRepeatsNothingAfterARecovery` shows the second fix, and `TestAFollowerThatPagesYearsBehindGetsLateEntries` guards its other side.
 `TestAPagingFollowerRepeatsNothingAfterARecoveryThatLosesNothing` and `TestACursorOfAQuietStreamOutlastsAnyNumberOfRecoveries` failed before. `TestACursorsTextHoldsAnyUsualReachExactly` has those spans.
 `TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery` shows the first open case.
-The first case passed in two runs of four power cuts. So did 300 fresh seeds, with an oracle that allowed repeats only after a loss. The standing oracle still allows them once an epoch has ended, for the third case.
+The first case passed in two runs of four power cuts. So did 300 fresh seeds, with an oracle that allowed repeats only after a loss. The standing oracle also allows them once strays have been claimed, for the third case.
 
 **Cost.** A paging follower's call does some arithmetic on large numbers. One at a stream's end does none. A gathered cursor also starts again if a region loses recent writes to other keys.
 

@@ -241,3 +241,19 @@ A separate reading, up to 6da8b849, agreed, and found the mends above as strict 
 | `aside/copy_test.go` | The old demand hid a lost write. The new one accepts any finding for a plain cell with no later write, and should name one. |
 | `sim/followers.go` | It also excuses repeats after `trust-disks`, and is still stricter than at 189b9ccb. |
 | `evaluate/removal_test.go`, `clients/ending_test.go`, `agreed/reservations_notes_test.go`, `outages/full_refill_test.go` | Stricter. |
+
+## From 7dc9cfd8 to 2f40ae29
+
+A new independent reading judged these, the excuse of e41060ff, and the two gaps in the table above. No test was deleted.
+
+| file | verdict |
+| --- | --- |
+| `sim/followers.go` | **Weaker, and restored.** No promise allows repeats after a true `trust-disks`, and one word for any region excused every shard for the rest of the run. Without the excuse, seed 6 of `TestMaroonedRegionsUnderLoad` failed. That was [K100](K100-true-word-restarted-followers.md), which is mended. |
+| `sim/marks_test.go` | **Still weaker, and restored.** The marked test bounds the first write, but nothing bounded the `INCR` that follows. Its bound of a second is back, and holds. |
+| `aside/copy_test.go` | It now names the finding for a plain cell too, and passes. |
+| `sim/lasting_test.go` | **Weaker.** The mark on seed 1 covers any refusal of tokens from abroad beside a death and a lag. It has since gone, with the fix of [K91](K91-chain-into-a-slow-log.md). |
+| `regional/data_pins_test.go` | As strict. The old tests pass zero for the two new times, at which nothing is overdue, and a new one gives real ones. |
+| `tidemark/version_test.go` | As strict. Only the summary of version 4 changed, which is unreleased, and the changelog names the frames' new field. |
+| `sim/mget_test.go`, `sim/time_test.go`, `sim/cold_core_test.go`, `mutants/table.go` | They only add tests and mutants. |
+
+The same reading compared the promises with those of 288c6e3. None in the list is weaker. The manual stated three open bugs as if they were the design (A17, P110 and F20), and now calls them known issues.

@@ -25,14 +25,26 @@ func (m *Machine) TellHistory(history *evaluate.History) {
 
 // listEpochs takes what a purge rewrote for lost, in the epoch that it ended and in those before.
 func (l Lineage) listEpochs(room []evaluate.Epoch, present hlc.Timestamp) []evaluate.Epoch {
-	kept := hlc.Never
+	kept, next := hlc.Never, present
 	epochs := append(room[:0], evaluate.Epoch{Name: present, Kept: kept})
 	for _, e := range slices.Backward(l.endings) {
-		if kept = min(kept, e.closed); e.rewrittenFrom != 0 {
+		if kept = min(kept, e.keptThrough(next)); e.rewrittenFrom != 0 {
 			kept = min(kept, e.rewrittenFrom-1)
 		}
 		epochs = append(epochs, evaluate.Epoch{Name: e.epoch, Kept: kept})
+		next = e.epoch
 	}
 	slices.Reverse(epochs)
 	return epochs
+}
+
+// keptThrough returns how far a key's vector may reach into the epoch without naming a lost write.
+//
+// An ending that is not final says that nothing was lost. But it is where the log was closed, and a lease may have closed
+// more, on which writes in other regions then depend. No more than that is allowed for, since an operator's word can be false.
+func (e ending) keptThrough(next hlc.Timestamp) hlc.Timestamp {
+	if e.final {
+		return e.closed
+	}
+	return max(e.closed, min(e.closed.Add(LeaseLength), next-1))
 }

@@ -149,11 +149,12 @@ func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 	}
 }
 
-// cursorsMayRestart excuses the known issues P110 and F8r: a recovery that may have lost writes or rests on an operator's word, and a claim of strays.
-// A power cut alone excuses nothing. Nor does a loss from which the shard need not recover.
+// cursorsMayRestart excuses the known issues P110 and F8r: a recovery that may have lost writes, and a claim of strays.
+// One that follows no loss of disks, as after a power cut or a true trust-disks, excuses nothing.
+// Nor does a loss from which the shard need not recover.
 func (r *run) cursorsMayRestart(box *inbox) bool {
 	shard := r.Map.ShardOf([]byte(box.key))
-	return (r.everAbandoned || r.everTrusted) && r.AnyEpochEnded(shard) || r.AnyRegionWrittenOff(shard) || r.AnyStraysClaimed(shard)
+	return r.everAbandoned && r.AnyEpochEnded(shard) || r.AnyRegionWrittenOff(shard) || r.AnyStraysClaimed(shard)
 }
 
 // noteFollowedAfter is for a response with no COUNT, to a request with the token of a read.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -161,6 +162,59 @@ func TestAFollowerGetsAnEntryThatComesBackFromTheStrongLog(t *testing.T) {
 			got := s.visitAt(writer.machine).ask(eventual, "XFOLLOW chat 0")
 			s.expect(strings.Contains(got, "first"), "an eventual follower got %s", got)
 		})
+	})
+}
+
+// An entry depends on a write to another shard of ap, at a time that the chat's shard there has closed only by its lease.
+func TestATrueWordRepeatsNoEntryThatDependsOnLeasedTime(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 3, sized(3, 2), func(s scene) {
+		f, writer := s.subscribe(), s.visit(ap)
+		other := s.probeKeys[1-s.Map.ShardOf([]byte("chat"))]
+		writer.ask(causal, "XADD chat * text first")
+		s.Sleep(4 * time.Second)
+		writer.ask(causal, "XADD chat * text second") // which renews the lease
+		writer.gets(causal, "SET "+other+" v", "OK")
+		var hangs []func()
+		for _, machine := range s.in(ap) {
+			hangs = append(hangs, machine.HangDisk())
+		}
+		abroad := writer.handTo(us)
+		abroad.ask(causal, "XADD chat * text third")
+		f.gets(abroad.machine, "first second third")
+		heal := s.isolate(s.in(ap)...)
+		s.cutPower(s.in(ap)...)
+		for _, free := range hangs {
+			free()
+		}
+		s.switchOnLater(s.in(ap)...)
+		s.Sleep(4 * time.Second)
+		s.trust(ap)
+		f.gets(writer.machine, "")
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+		for _, machine := range s.Machines {
+			f.gets(machine, "")
+		}
+	})
+}
+
+func TestAFollowerGetsAnEntryWhoseRemovalAFalseWordGaveUp(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, sized(3, 1), func(s scene) {
+		f, moderator := s.subscribe(), s.visit(ap)
+		question := moderator.ask(causal, "XADD chat * text question")
+		s.Sleep(time.Second)
+		backups := backUp(s.in(ap))
+		heal := s.isolate(s.in(ap)...)
+		s.Sleep(regional.LeaseLength)
+		moderator.gets(causal, "XDEL chat "+question, "1")
+		f.gets(moderator.machine, "")
+		s.destroy(ap, backups)
+		s.Sleep(4 * time.Second)
+		s.trust(ap)
+		f.gets(moderator.machine, "question")
+		heal()
 	})
 }
 

@@ -47,7 +47,6 @@ func (r *run) trustDisks(region hlc.Region) {
 		return
 	}
 	r.note("trust the disks of %s", r.Map.Regions[region])
-	r.everTrusted = true
 	for _, machine := range r.in(region) {
 		machine.TrustDisk()
 	}

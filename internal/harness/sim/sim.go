@@ -147,7 +147,6 @@ type run struct {
 	// abandonedHistory means that a whole group has been lost since the cluster was last known to be healthy.
 	abandonedHistory bool
 	everAbandoned    bool
-	everTrusted      bool                     // some region's disks, on an operator's word
 	restored         map[topology.NodeID]bool // the machine's disk was replaced, and the cluster has not been healthy since
 
 	// strongClosed keeps the recorded clients from sending strong requests, of which strongRequests are in progress.
