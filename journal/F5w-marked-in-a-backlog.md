@@ -17,13 +17,18 @@ outranks a `DEL`, and it had ended the [binding](F5-lives-of-a-key.md) of writes
 
 **Fix** (at version 4). While a region in reach is over a second behind, a key is not marked until that has been heard up to the deadline,
 if that deadline came in the backlog, and the key may hold a write that nobody who saw it left to expire by then. A key too large to be cached whole is taken to.
+So is any key, until each region but the deadline's author has been heard up to it, since that write may be yet to come.
 
 **What failed.** The first form did not ask how the deadline had come. A stopped shard then passed for a backlog, and `verify --scenario last-copy` refused
 reads in 2 runs of 10 (`TestAKeyWhoseDeadlineRacedAWriteExpiresThoughNoStreamMoves`).
 
-**Cost.** A reader of such a key waits for the backlog, or gets `NOQUORUM`.
+The second looked only at the marking region's copy. An independent test of the fix cut all three regions apart: `eu` got the deadline before
+the boots, marked it, and 200 carts of 200 lost them. None does now. To hold back every deadline that came late would be simpler, but one
+lagging region would then hold up each `SCAN` in the other two.
+
+**Cost.** A reader of such a key waits for the backlog, or gets `NOQUORUM`. In a region that has been cut off from both others, that is any key whose
+deadline has arrived and passed, until their backlogs reach it.
 
 **What stays.** If a second cut falls between the deadline and its end, the mark is made, as in [F1](F1-extended-key-destroyed.md).
-So it is by a third region that was cut off from both, and has the deadline before the contested write.
 
-**Test.** `TestADeadlineThatWasRemovedInTimeTakesNothingThoughItArrivesLate`.
+**Tests.** `TestADeadlineThatWasRemovedInTimeTakesNothingThoughItArrivesLate`, `TestADeadlineThatWasRemovedInTimeTakesNothingInARegionThatLacksItsRival`.

@@ -1,4 +1,4 @@
-# F5x: An expired field returned if another log had set its deadline
+# F5x: An expired field returned if another log had set its deadline (open for large keys)
 
 **Found by** an independent test of the core.
 
@@ -14,7 +14,14 @@ does not speak for writes after its own stamp, so those that the deadline never 
 heard of the deadline, which a third log had cancelled. The second made replicas differ, since a fold took a new binding with an old stamp for
 one that had been collected. Such a binding now also says when it was made.
 
-**Cost.** A collection's first `EXPIRE` reads all of it, and is charged for that.
+An independent test of the fix then raced a write with the first deadline. That write has no binding, and the next `EXPIRE`, which saw it, made none.
+So every deadline now goes through a key that is cached whole.
+
+**What stays.** A larger key is gone through only for its first deadline. A sliding window renews its deadline with every write, and would cost the square of its size.
+The key's vector cannot stand in for the scan: it names causes as well as writes, and no strong write. To keep each origin's latest write in the head would
+enlarge every collection's row, and a copy would have to agree on it with one that has collected its tombstones.
+
+**Cost.** A collection's first `EXPIRE` reads all of it, and so do later ones up to 1,024 elements. They are charged for that. `shop` sets no deadlines.
 
 **Tests.** `TestAFieldThatAnotherLogLeftToExpireStaysOutOfTheKeysNextLife`. `TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery` had demanded
-that such a field stay. It now demands that it go.
+that such a field stay. It now demands that it go. `TestAFieldThatRacedTheFirstDeadlineIsBoundByTheNext`; its twin for a large key is expected to fail.

@@ -33,7 +33,7 @@ import (
 //     marked without knowing of the new life, even if that began first. Leftovers are retracted as they arrive (Sweep).
 //  6. No write finds a key gone, and nothing is swept, until the region has all that the regions in reach wrote before the
 //     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
-//     While a backlog is arriving, the mark of a Contested key waits too: a DEL that came in time would not undo it.
+//     While a backlog is arriving, the mark of a key that may be Contested waits too: a DEL that came in time would not undo it.
 //  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
 //     first, or is refused. An MGET may read an earlier state, which nothing can mend, as if it had been (AsIfMarked).
 //  8. One region, the deadline's keeper, reclaims a key whose deadline is over: it clears that, and retracts every live
@@ -206,7 +206,8 @@ func (w *Writer) bind() {
 		deadline.At = 0
 	}
 	var seen cell.Latest
-	if deadline.At != 0 && !held.Deadline().Pending() && w.parts[index].Cell.Stamp() != w.by.Stamp { // a SET leaves none
+	sets := deadline.At != 0 && !deadline.SameWrite(held.Deadline()) && w.parts[index].Cell.Stamp() != w.by.Stamp // a SET leaves none
+	if sets && looksForUnbound(w.record) {
 		seen = w.record.LatestLive()
 	}
 	binding := held.Binding(w.by, deadline.At, seen)
@@ -220,6 +221,12 @@ func (w *Writer) bind() {
 	default:
 		w.put("", binding)
 	}
+}
+
+// looksForUnbound reports whether a write that sets a key's deadline goes through its cells. After the first, only writes that
+// raced that one are unbound, and to look for those in a large key would make each renewal cost as much as reading it.
+func looksForUnbound(record *table.Record) bool {
+	return !record.Deadline().Pending() || record.Small()
 }
 
 // Sweep returns the write that retracts a key's leftovers, or nothing unless heard has reached their deadlines.

@@ -80,12 +80,12 @@ func (w *Writer) over(lifetime command.Lifetime) bool {
 	return lifetime.Ends() && lifetime.End(w.by.Stamp) <= w.by.Stamp
 }
 
-// endingCost is that of a DEL, unless the deadline is sure to be ahead. A first one then only looks for what it binds.
+// endingCost is that of a DEL, unless the deadline is sure to be ahead. It then only looks for what it binds.
 func endingCost(record *table.Record, c *command.Command) time.Duration {
 	switch {
 	case c.Lifetime.Kind != command.Relative || c.Lifetime.Milliseconds <= 0:
 		return clearingCost(record, c)
-	case expires(record) || record.LiveElements() == 0:
+	case expires(record) && !record.Small() || record.LiveElements() == 0:
 		return 0
 	}
 	return ScanCost(record)

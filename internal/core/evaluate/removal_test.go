@@ -35,7 +35,7 @@ const (
 )
 
 func TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery(t *testing.T) {
-	seeds := []uint64{23701} // one of the very few that put ruleRefilled to the test
+	seeds := []uint64{8769, 23701} // two of the very few that put ruleRefilled to the test
 	for seed := range uint64(6000) {
 		seeds = append(seeds, seed)
 	}
@@ -100,8 +100,6 @@ type deed struct {
 	lapsed    hlc.Timestamp // by which deadline
 	// timed says that its key had a lifetime just after it.
 	timed bool
-	// first says that it set a deadline where there was none.
-	first bool
 }
 
 func (d *deed) knows(other *deed) bool { return d.had&(1<<other.number) != 0 }
@@ -146,7 +144,6 @@ func playKey(t *testing.T, seed uint64, in version.Number, extendsLate bool) (br
 				break
 			}
 			d.deadline = (p.now/1000 + 2 + hlc.Timestamp(random.IntN(8))) * 1000
-			d.first = !p.hasLifetime(origin)
 			p.write(d, fmt.Sprint("PEXPIREAT k ", d.deadline/1000))
 		case roll == 4:
 			d.removesAll = p.write(d, "DEL k") == ":1" || d.foundGone
@@ -285,7 +282,7 @@ func (p *keyPlay) judge(read *deed) {
 		if !item.adds {
 			continue
 		}
-		timed := item.timed || some(func(d *deed) bool { return d.first && d.knows(item) })
+		timed := item.timed || some(func(d *deed) bool { return d.deadline != 0 && d.knows(item) })
 		due := item.by.Stamp <= last.deadline && last.deadline <= read.by.Stamp
 		if read.shown&(1<<item.number) != 0 {
 			p.expect(ruleRemoved, !some(func(d *deed) bool { return d.knows(item) && (d.removesAll || d.removes == item) }))

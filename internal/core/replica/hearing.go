@@ -122,7 +122,20 @@ func (r *Replica) awaitsBacklog(record *table.Record) bool {
 
 // markAwaitsBacklog is that for a deadline which the region's copy may not have yet.
 func (r *Replica) markAwaitsBacklog(record *table.Record, deadline cell.Deadline) bool {
-	return r.inBacklog() && deadline.At <= r.expiryTime() && r.cameLate(deadline) && evaluate.Contested(record) && r.unheard(deadline.At) != nil
+	return r.inBacklog() && deadline.At <= r.expiryTime() && r.cameLate(deadline) &&
+		(r.mayLackRival(deadline) || evaluate.Contested(record)) && r.unheard(deadline.At) != nil
+}
+
+// mayLackRival reports whether a write that contests a deadline may be yet to come, from a region other than its author's.
+func (r *Replica) mayLackRival(deadline cell.Deadline) bool {
+	author, _ := deadline.Author()
+	shown := r.regional.ShownThrough()
+	for _, origin := range r.region.Others() {
+		if author != cell.Origin(origin) && shown[origin] < deadline.At {
+			return true
+		}
+	}
+	return false
 }
 
 // cameLate reports whether a deadline arrived in a backlog. If not, this region's writes have known of it, and are bound to it.

@@ -202,7 +202,7 @@ func Beginning(at hlc.Timestamp) Cell { return lives{began: at}.write() }
 
 // Binding returns what a write must add to this plain cell, given when it leaves the key to expire, or zero for never.
 // One that changes the deadline speaks for the other origins in this life too, but only for the writes that it saw.
-// Seen names those for a first deadline, since no binding does.
+// Seen names those that no binding may: all for a first deadline, and any that raced it.
 func (c Cell) Binding(by Author, until hlc.Timestamp, seen Latest) Cell {
 	var bound lives
 	var before hlc.Timestamp

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/known"
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+)
+
+// Eu gets ap's deadline when it has passed, then the DEL, and the write of us only after both.
+func TestADeadlineThatWasRemovedInTimeTakesNothingInARegionThatLacksItsRival(t *testing.T) {
+	t.Parallel()
+	for _, usReturnsLater := range []bool{false, true} {
+		stageWith(t, 1, fullSize, func(s scene) {
+			near, far := s.visit(us), s.visit(ap)
+			near.gets(causal, "HSET cart hat 1", "1")
+			s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+				switch {
+				case from.Region == to.Region:
+					return 0
+				case from.Region == us || to.Region == us:
+					return 6 * time.Second
+				}
+				return 3 * time.Second
+			}
+			s.Sleep(20 * time.Second)
+			heal := func() {}
+			if usReturnsLater {
+				heal = s.cutOff(us)
+				s.Sleep(10 * time.Second)
+			}
+			near.gets(causal, "HSET cart boots 1", "1")
+			far.gets(causal, "PEXPIRE cart 1500", "1")
+			s.Sleep(time.Second)
+			far.gets(causal, "DEL cart", "1")
+			s.Sleep(10 * time.Second)
+			s.Network.LinkLag = nil
+			heal()
+			s.Sleep(15 * time.Second)
+			s.staysAs("HKEYS cart", "[boots]")
+		})
+	}
+}
+
+// Us adds the role before it hears of eu's first deadline, and eu sees that before it sets another.
+func refillBesideAFieldThatRacedADeadline(t *testing.T, otherFields int) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		near, other := s.visit(us), s.visit(eu)
+		near.gets(causal, "HSET session user old", "1")
+		near.gets(causal, "PEXPIRE session 500", "1")
+		s.Sleep(1200 * time.Millisecond)
+		heal := s.cutOff(ap)
+		s.Sleep(2 * time.Second)
+		s.visit(eu).gets(causal, "HLEN session", "0")
+		other.gets(causal, "HSET session user ann", "1")
+		for field := range otherFields / 100 {
+			line := "HSET session"
+			for part := range 100 {
+				line += fmt.Sprintf(" f%d.%d 1", field, part)
+			}
+			other.gets(causal, line, "100")
+		}
+		s.Sleep(time.Second)
+		other.gets(causal, "PEXPIRE session 2000", "1")
+		near.gets(causal, "HSET session role admin", "1")
+		s.Sleep(time.Second)
+		other.gets(causal, "HGET session role", "admin")
+		other.gets(causal, "PEXPIRE session 2000", "1")
+		s.Sleep(3 * time.Second)
+		near.gets(strong, "HLEN session", "0")
+		s.visit(ap).gets(causal, "HSET session user bob", "1")
+		heal()
+		s.Sleep(10 * time.Second)
+		s.expect(s.visit(us).ask(strong, "HEXISTS session role") == "0", "the expired role is in the new session")
+		s.staysAs("HKEYS session", "[user]")
+	})
+}
+
+func TestAFieldThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T) {
+	t.Parallel()
+	refillBesideAFieldThatRacedADeadline(t, 0)
+}
+
+func TestAFieldOfALargeKeyThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F5x", "the expired role is in the new session")
+	refillBesideAFieldThatRacedADeadline(t, 1100)
+}
