@@ -21,7 +21,7 @@ So every deadline now goes through a key that is cached whole.
 The key's vector cannot stand in for the scan: it names causes as well as writes, and no strong write. To keep each origin's latest write in the head would
 enlarge every collection's row, and a copy would have to agree on it with one that has collected its tombstones.
 
-**Cost.** A collection's first `EXPIRE` reads all of it, and so do later ones up to 1,024 elements. They are charged for that. `shop` sets no deadlines.
+**Cost.** A collection's first `EXPIRE` reads all of it, and so do later ones up to 1,024 elements. They are charged for that. `shop` sets none on a collection.
 
 **Tests.** `TestAFieldThatAnotherLogLeftToExpireStaysOutOfTheKeysNextLife`. `TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery` had demanded
 that such a field stay. It now demands that it go. `TestAFieldThatRacedTheFirstDeadlineIsBoundByTheNext`; its twin for a large key is expected to fail.

@@ -12,7 +12,7 @@ import (
 
 // NewFeedStep is NewStep for CHANGES, on a feed of some keys. Its COUNT limits what it finds, and not what it examines.
 func NewFeedStep(c *command.Command, feed prefixes.Set) *Step {
-	s := &Step{pattern: bytes.Clone(c.Pattern()), budget: mostExamined}
+	s := &Step{pattern: bytes.Clone(c.Pattern()), budget: mostExamined, hints: true}
 	s.mostFound = int(min(max(c.Number, 1), mostExamined))
 	s.starts = feed.Within(prefixes.OfPattern(s.pattern))
 	return s

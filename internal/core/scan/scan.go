@@ -43,6 +43,8 @@ type Step struct {
 	Overdue   hlc.Timestamp
 	Unsettled [][]byte
 
+	// hints says that the caller will read each key, so that one which may turn out to be missing is found at once.
+	hints     bool
 	pattern   []byte
 	starts    [][]byte // every key that is wanted begins with one of these
 	typeName  string
@@ -129,7 +131,7 @@ func (s *Step) examine(key []byte, record *table.Record) {
 		s.cost += seekCost
 	}
 	switch {
-	case evaluate.Unsettled(record, s.Overdue):
+	case !s.hints && evaluate.Unsettled(record, s.Overdue):
 		if s.matches(key) {
 			s.Unsettled = append(s.Unsettled, bytes.Clone(key))
 		}

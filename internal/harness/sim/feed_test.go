@@ -134,6 +134,24 @@ func TestAFeedGivesTheChangesThatNoClientMade(t *testing.T) {
 	})
 }
 
+// The increment from ap is left over from the key's last life, and only a reader would have it swept.
+func TestAFeedListsAKeyThatHasLeftovers(t *testing.T) {
+	stageWith(t, 1, withFeed(sized(3, 1)), func(s scene) {
+		s.Sleep(2 * time.Second)
+		seller := s.visit(us)
+		seller.gets(causal, "SET offer 1 PX 4000", "OK")
+		s.Sleep(500 * time.Millisecond)
+		heal := s.cutOff(ap)
+		s.visit(ap).gets(causal, "INCR offer", "2")
+		s.Sleep(4500 * time.Millisecond)
+		seller.gets(causal, "SET offer 100 EX 3600", "OK")
+		heal()
+		s.Sleep(10 * time.Second)
+		m := s.newMirror(eu, 0, "*")
+		s.expect(m.audit(nil) && fmt.Sprintf("%q", m.values) == `map["offer":"$3\r\n100\r\n"]`, "the copy has %q", m.values)
+	})
+}
+
 func TestAFeedsTokenFindsTheChangeAtALaggingReplica(t *testing.T) {
 	stageWith(t, 1, withFeed(sized(3, 1)), func(s scene) {
 		s.Sleep(2 * time.Second)
