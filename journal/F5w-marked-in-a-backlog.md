@@ -17,7 +17,7 @@ outranks a `DEL`, and it had ended the [binding](F5-lives-of-a-key.md) of writes
 
 **Fix** (at version 4). While a region in reach is over a second behind, a key is not marked until that has been heard up to the deadline,
 if that deadline came in the backlog, and the key may hold a write that nobody who saw it left to expire by then. A key too large to be cached whole is taken to.
-So is any key, until each region but the deadline's author has been heard up to it, since that write may be yet to come.
+So is any key while neither other region has been heard up to the deadline, since that write may be yet to come from one, and the `DEL` from the other.
 
 **What failed.** The first form did not ask how the deadline had come. A stopped shard then passed for a backlog, and `verify --scenario last-copy` refused
 reads in 2 runs of 10 (`TestAKeyWhoseDeadlineRacedAWriteExpiresThoughNoStreamMoves`).

@@ -32,7 +32,8 @@ import (
 //     when the key was started again are leftovers, unless another origin had extended it. So are those that a region
 //     marked without knowing of the new life, even if that began first. Leftovers are retracted as they arrive (Sweep).
 //  6. No write finds a key gone, and nothing is swept, until the region has all that the regions in reach wrote before the
-//     deadline, which may be an extension (replica/hearing.go). A SET need not wait, since it replaces the key either way.
+//     deadline, which may be an extension (replica/hearing.go). Nor does a write while one that has arrived is hidden.
+//     A SET need not wait, since it replaces the key either way.
 //     While a backlog is arriving, the mark of a key that may be Contested waits too: a DEL that came in time would not undo it.
 //  7. Nobody is shown a key that is overdue and not marked, or that has leftovers (Unsettled). The reader has that mended
 //     first, or is refused. An MGET may read an earlier state, which nothing can mend, as if it had been (AsIfMarked).

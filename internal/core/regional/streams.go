@@ -18,7 +18,9 @@ type streams struct {
 	space  disk.Space
 	queues [hlc.Regions]*backlog.Queue // each origin's writes that some region still needs
 	hidden [hlc.Regions]hiddenIndex
-	taps   taps
+	// extensions is a second such index, for MayHideExtension.
+	extensions [hlc.Regions]hiddenIndex
+	taps       taps
 
 	promised promises
 

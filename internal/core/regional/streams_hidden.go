@@ -87,8 +87,11 @@ const (
 
 // hiddenIn returns the index of an origin's stream, which is begun again if it says nothing of the first hidden write.
 func (s *streams) hiddenIn(origin hlc.Region) *hiddenIndex {
-	index, revealed := &s.hidden[origin], s.positions[origin].Revealed
-	if index.queue != s.queues[origin] || revealed < index.from || revealed >= index.through {
+	return s.renewed(&s.hidden[origin], origin)
+}
+
+func (s *streams) renewed(index *hiddenIndex, origin hlc.Region) *hiddenIndex {
+	if revealed := s.positions[origin].Revealed; index.queue != s.queues[origin] || revealed < index.from || revealed >= index.through {
 		*index = hiddenIndex{queue: s.queues[origin], from: revealed, through: revealed}
 	}
 	return index
@@ -102,19 +105,23 @@ func (s *streams) IndexHidden(through hlc.Vector, couldMatter func(cell.Delta) b
 			s.hidden[origin] = hiddenIndex{}
 			continue
 		}
-		index, examined, readBytes := s.hiddenIn(origin), 0, 0
-		if !index.lists(through[origin]) || index.queue.Fetching(index.through, mostIndexedBytes) {
-			continue
-		}
-		index.queue.Read(index.through, func(stamp hlc.Timestamp, record []byte) bool {
-			var written cell.Delta
-			if written.Decode(wire.NewReader(cellsIn(record))); couldMatter(written) {
-				index.list(written.Key, stamp)
-			}
-			index.through, examined, readBytes = stamp, examined+1, readBytes+len(record)
-			return index.lists(through[origin]) && examined < mostExamined && readBytes < mostIndexedBytes
-		})
+		s.hiddenIn(origin).listMore(through[origin], couldMatter)
 	}
+}
+
+func (h *hiddenIndex) listMore(through hlc.Timestamp, couldMatter func(cell.Delta) bool) {
+	if !h.lists(through) || h.queue.Fetching(h.through, mostIndexedBytes) {
+		return
+	}
+	examined, readBytes := 0, 0
+	h.queue.Read(h.through, func(stamp hlc.Timestamp, record []byte) bool {
+		var written cell.Delta
+		if written.Decode(wire.NewReader(cellsIn(record))); couldMatter(written) {
+			h.list(written.Key, stamp)
+		}
+		h.through, examined, readBytes = stamp, examined+1, readBytes+len(record)
+		return h.lists(through) && examined < mostExamined && readBytes < mostIndexedBytes
+	})
 }
 
 // lists reports whether the quick pass has work to do.
@@ -187,7 +194,7 @@ func (s *streams) HidesWhatMatters(origin hlc.Region) bool {
 }
 
 // mayHide is Machine.MayHide for the writes that wait in a queue.
-func (s *streams) mayHide(origin hlc.Region, through hlc.Timestamp, key []byte, matters func(cell.Delta) bool) bool {
+func (s *streams) mayHide(index *hiddenIndex, origin hlc.Region, through hlc.Timestamp, key []byte, matters func(cell.Delta) bool) bool {
 	const mostDecodedBytes = 16 << 10
 	hides := false
 	examined, decodedBytes := 0, 0
@@ -215,8 +222,8 @@ func (s *streams) mayHide(origin hlc.Region, through hlc.Timestamp, key []byte, 
 			return stamp < last && !hides
 		})
 	}
-	index, hash := s.hiddenIn(origin), xxhash.Sum64(key)
-	hides = s.HidesWhatMatters(origin) && index.surplus.MayHold(hash)
+	hash := xxhash.Sum64(key)
+	hides = index.lastThatMatters > s.positions[origin].Revealed && index.surplus.MayHold(hash)
 	for _, stamps := range [...][]hlc.Timestamp{index.kept[hash], index.unsifted[hash]} {
 		for _, stamp := range stamps {
 			search(stamp-1, min(stamp, through))

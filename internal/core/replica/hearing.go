@@ -36,6 +36,8 @@ type hearing struct {
 	returning bool
 	silentAt  time.Duration
 	closed    hlc.Timestamp
+	// arrivedAt is when that last moved.
+	arrivedAt time.Duration
 }
 
 func (h *hearing) patience() time.Duration {
@@ -56,6 +58,9 @@ func (r *Replica) watchHearing() {
 		}
 		closed := r.regional.Position(origin).Closed
 		resumed := h.returning && closed != h.closed
+		if closed != h.closed {
+			h.arrivedAt = r.Clock.Elapsed()
+		}
 		if h.closed = closed; silent {
 			h.returning, h.silentAt = true, r.Clock.Elapsed()
 		} else if resumed || r.Clock.Since(h.silentAt) > stalledAfter+returnsWithin {
@@ -64,6 +69,7 @@ func (r *Replica) watchHearing() {
 		if moved || resumed || catchingUp || shown[origin] >= r.Frontier.WantedOf(origin) || silent {
 			h.through, h.hopefulAt = shown[origin], r.Clock.Elapsed()
 		}
+		r.regional.IndexExtensions(origin, !r.awaited(origin))
 	}
 }
 
@@ -77,23 +83,45 @@ func (r *Replica) silent(region hlc.Region) bool {
 	return true
 }
 
+// awaited reports whether more of an origin's stream can be expected to show.
+func (r *Replica) awaited(origin hlc.Region) bool {
+	return !r.silent(origin) && r.Clock.Since(r.hearing[origin].hopefulAt) < r.hearing[origin].patience()
+}
+
 // heard returns the time up to which this replica shows every write of the other regions in reach.
+// A stream that arrives and does not show counts as far as it has arrived, so hidesExtension must be asked too.
 func (r *Replica) heard() hlc.Timestamp {
 	through, shown := hlc.Max, r.regional.ShownThrough()
 	for _, origin := range r.region.Others() {
-		if !r.silent(origin) && r.Clock.Since(r.hearing[origin].hopefulAt) < r.hearing[origin].patience() {
+		if h := &r.hearing[origin]; r.awaited(origin) {
 			through = min(through, shown[origin])
+		} else if !r.silent(origin) && r.Clock.Since(h.arrivedAt) < backlogAfter {
+			through = min(through, h.closed)
 		}
 	}
 	return through
 }
 
-// heardForLog is zero while a log could not be told of it.
-func (r *Replica) heardForLog() hlc.Timestamp {
-	if r.Peers.Version() < version.Fourth {
+// hidesExtension reports whether a key that seems to have expired may be alive by a write that has arrived and does not show.
+func (r *Replica) hidesExtension(key []byte, deadline hlc.Timestamp) bool {
+	return r.regional.MayHideExtension(key, deadline, max(deadline, min(r.expiryTime(), r.heard())))
+}
+
+// heardForLog is heard for a write to a key with a deadline, or zero if a log could not be told of it or must not destroy the key.
+// A deadline that has yet to come is not looked into, and so is not vouched for.
+func (r *Replica) heardForLog(key []byte, deadline cell.Deadline) hlc.Timestamp {
+	switch heard := r.heard(); {
+	case r.Peers.Version() < version.Fourth:
 		return 0
+	case !deadline.Pending() || heard < deadline.At:
+		return heard
+	case r.Clock.Latest() < deadline.At:
+		return deadline.At - 1
+	case r.hidesExtension(key, deadline.At):
+		return 0
+	default:
+		return heard
 	}
-	return r.heard()
 }
 
 // markTime returns the time up to which deadlines may be marked. A replica that has just started first hears what was
@@ -126,16 +154,13 @@ func (r *Replica) markAwaitsBacklog(record *table.Record, deadline cell.Deadline
 		(r.mayLackRival(deadline) || evaluate.Contested(record)) && r.unheard(deadline.At) != nil
 }
 
-// mayLackRival reports whether a write that contests a deadline may be yet to come, from a region other than its author's.
+// mayLackRival reports whether a write that contests a deadline may be yet to come from one region, and its removal from the other.
+// A deadline from beyond both their streams came by the strong log, and in no backlog.
 func (r *Replica) mayLackRival(deadline cell.Deadline) bool {
-	author, _ := deadline.Author()
-	shown := r.regional.ShownThrough()
-	for _, origin := range r.region.Others() {
-		if author != cell.Origin(origin) && shown[origin] < deadline.At {
-			return true
-		}
-	}
-	return false
+	_, stamp := deadline.Author()
+	shown, others := r.regional.ShownThrough(), r.region.Others()
+	furthest := max(shown[others[0]], shown[others[1]])
+	return stamp <= furthest && furthest < deadline.At
 }
 
 // cameLate reports whether a deadline arrived in a backlog. If not, this region's writes have known of it, and are bound to it.
@@ -166,7 +191,7 @@ const publishedWithin = 200 * time.Millisecond
 
 // heardForWrite is heardForLog for a weaker write. A strong extension is in no stream until it has been published.
 func (r *Replica) heardForWrite(c *Call, held *table.Record) hlc.Timestamp {
-	heard := max(c.heard, r.heardForLog().Add(-publishedWithin))
+	heard := max(c.heard, r.heardForLog(c.Key, held.Deadline()).Add(-publishedWithin))
 	if at := held.Deadline().At; at <= min(heard, r.Clock.Latest()) && r.agreedExtends(c.Key) {
 		return 0
 	}
@@ -195,8 +220,14 @@ func (r *Replica) serveWhenHeard(c *Call, deadline hlc.Timestamp) {
 			c.Reroute(c, errUnheard)
 		}
 	}, func() *command.Error {
-		if obstacle := r.unheard(deadline); obstacle != nil || c.Level == command.Strong {
+		if obstacle := r.unheard(deadline); obstacle != nil {
 			return obstacle
+		}
+		if r.hidesExtension(c.Key, deadline) {
+			return errUnheard
+		}
+		if c.Level == command.Strong {
+			return nil
 		}
 		if !asked && r.strongLog.Current() {
 			asked = true

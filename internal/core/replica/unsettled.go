@@ -83,7 +83,7 @@ func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Pa
 	// Either copy's deadline may be one that the other has ended.
 	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
 	if merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime() && !r.markAwaitsBacklog(ours, merged) {
-		parts = append(parts, cell.Part{Cell: merged.Advanced(cell.Lapsed)})
+		parts = append(parts, cell.Part{Cell: theirs.Cell("").Merge(ours.Cell("")).Lapse()})
 	}
 	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil && theirs.Cell("").Includes(ours.Cell("")) {
 		parts = append(parts, evaluate.Sweep(theirs, leftovers)...)

@@ -88,3 +88,35 @@ func TestAFieldOfALargeKeyThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T
 	known.Bug(t, "F5x", "the expired role is in the new session")
 	refillBesideAFieldThatRacedADeadline(t, 1100)
 }
+
+// So many keys are due just before the session that the regions mark it late, and a strong read comes first.
+func TestAFieldThatAStrongReadFoundExpiredStaysOutOfTheKeysNextLife(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSize, func(s scene) {
+		near, far := s.visit(us), s.visit(ap)
+		near.gets(causal, "HSET session user ann", "1")
+		near.gets(causal, "EXPIRE session 60", "1")
+		s.Sleep(time.Second)
+		heal := s.cutOff(ap)
+		s.Sleep(3 * time.Second)
+		due := s.Now() + 8*time.Second
+		left := func(early time.Duration) int64 { return (due - early - s.Now()).Milliseconds() }
+		s.Together(50, func(writer int) {
+			seller := s.visit(us)
+			for offer := range 200 {
+				seller.gets(causal, fmt.Sprintf("SET offer%d.%d 1 PX %d", writer, offer, left(20*time.Millisecond)), "OK")
+			}
+		})
+		near.gets(causal, "HSET session role admin", "1")
+		near.gets(causal, fmt.Sprint("PEXPIRE session ", left(0)), "1")
+		s.Sleep(500 * time.Millisecond)
+		far.gets(causal, "DEL session", "1")
+		far.gets(causal, "HSET session user bob", "1")
+		s.Sleep(due + 60*time.Millisecond - s.Now())
+		near.gets(strong, "EXISTS session", "0")
+		s.Sleep(4 * time.Second)
+		heal()
+		s.Sleep(5 * time.Second)
+		s.staysAs("HKEYS session", "[user]")
+	})
+}

@@ -90,6 +90,12 @@ func Persisting(by Author) Cell {
 	return Cell{deadline: Deadline{stamp: by.Stamp, origin: by.Origin, Phase: Cleared}}
 }
 
+// ExtendsBeyond reports whether a write makes what its key already held last beyond a time. A SET replaces that instead.
+func (c Cell) ExtendsBeyond(at hlc.Timestamp) bool {
+	d := c.deadline
+	return d.stamp != c.stamp && (d.Phase == Running && d.At > at || d.Phase == Cleared && d.At == 0)
+}
+
 // Advanced returns the write that brings this very deadline to a phase.
 func (d Deadline) Advanced(to Phase) Cell {
 	d.Phase = to

@@ -1,0 +1,14 @@
+# F5j: A strong read's mark let an expired field return
+
+**Found by** an independent test of the core.
+
+**How it showed.** [F5r](F5r-refill-revived-expired-field.md)'s history, with 25,000 other keys due at the same moment, so that a strong read found the sessions
+expired before any region had marked them. After the heal, 20 of 20 new sessions had the old `role admin`.
+
+**Cause.** A strong request built its own mark, which had the deadline and did not tag the [bindings](F5-lives-of-a-key.md). Once that was published, no region made another.
+
+**Fix** (version 4). It offers the mark that a region would make, of both copies of the key together.
+
+**Cost.** None but that merge, for a key that is overdue.
+
+**Test.** `TestAFieldThatAStrongReadFoundExpiredStaysOutOfTheKeysNextLife`.
