@@ -96,6 +96,12 @@ func (e *Error) blamesKey() bool {
 	return e.Is(ErrOverloaded) && (strings.Contains(e.Message, "large key") || strings.Contains(e.Message, "this key has too many"))
 }
 
+// saysOtherUserSent reports whether a write was refused because another user has sent it under the same id.
+// That may have been its own first attempt, before a change of login.
+func (e *Error) saysOtherUserSent() bool {
+	return e.Is(ErrInvalid) && strings.HasPrefix(e.Message, "another user has already sent this command")
+}
+
 // passing reports whether another attempt might succeed.
 func (e *Error) passing() bool {
 	return e.Is(ErrUnknown) || e.Is(ErrNoQuorum) || e.Is(ErrBehind) || e.Is(ErrOverloaded) || e.Is(ErrUnavailable)

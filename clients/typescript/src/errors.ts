@@ -58,6 +58,11 @@ export function blamesKey(error: TidemarkError): boolean {
   return error.code === "OVERLOADED" && /large key|this key has too many/.test(error.message);
 }
 
+/** Whether another user has sent a refused write under its id. That may have been its own attempt, by an old login. */
+export function saysOtherUserSent(error: TidemarkError): boolean {
+  return error.message.startsWith("ERR another user has already sent this command");
+}
+
 export function cutOffError(): TidemarkError {
   return new TidemarkError(
     "NOQUORUM",

@@ -1,5 +1,5 @@
 import { newOnceId } from "./doubts.js";
-import { TidemarkError, type ErrorCode } from "./errors.js";
+import { saysOtherUserSent, TidemarkError, type ErrorCode } from "./errors.js";
 import type { Region } from "./region.js";
 import { asList, asText } from "./replies.js";
 import { owned, type Bytes, type Level, type Reply, type Request } from "./request.js";
@@ -56,7 +56,8 @@ export class Sender {
       return error;
     }
     const answered = error.code === "WRONGTYPE" || error.code === "ERR";
-    if (answered || !this.region.doubts.include(once)) return error;
+    const inDoubt = saysOtherUserSent(error) || (!answered && this.region.doubts.include(once));
+    if (!inDoubt) return error;
     const detail = `the write is still in doubt, and its repeat failed: ${error.message}`;
     return new TidemarkError("UNKNOWN", detail, { once, cause: error });
   }

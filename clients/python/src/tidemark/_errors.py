@@ -130,6 +130,11 @@ def blames_key(error: TidemarkError) -> bool:
     return isinstance(error, OverloadedError) and ("large key" in str(error) or "this key has too many" in str(error))
 
 
+def says_other_user_sent(error: TidemarkError) -> bool:
+    """Whether another user has sent a refused write under its id. That may have been its own earlier login."""
+    return str(error).startswith("ERR another user has already sent this command")
+
+
 def cut_off_error() -> TidemarkError:
     return NoQuorumError(
         "this region is cut off from the majority, and the call did nothing; retry later, or use a weaker level"

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from ._doubts import new_once_id
-from ._errors import BadTokenError, InvalidError, TidemarkError, UnknownError, WrongTypeError
+from ._errors import BadTokenError, InvalidError, TidemarkError, UnknownError, WrongTypeError, says_other_user_sent
 from ._region import Region
 from ._replies import decode, encode
 from ._request import Level, Request, Word
@@ -40,16 +40,18 @@ class Sender:
             return self.send(level, words, new_once_id())
         try:
             return self.send(level, words, self.once)
-        except (WrongTypeError, InvalidError):
-            raise
         except BaseException as error:
             # Another exception, such as a signal handler's, can come at any point of a write.
             if isinstance(error, UnknownError) or not isinstance(error, TidemarkError):
                 self.region.doubts.add(self.once)
-            elif self.once in self.region.doubts:
+            elif self._stays_in_doubt(self.once, error):
                 # A refusal speaks only for its own call, so it cannot lift the doubt that led to this one.
                 raise UnknownError(f"the write is still in doubt, and its repeat failed: {error}", self.once) from error
             raise
+
+    def _stays_in_doubt(self, once: str, refusal: TidemarkError) -> bool:
+        answered = isinstance(refusal, (WrongTypeError, InvalidError))
+        return says_other_user_sent(refusal) or (not answered and once in self.region.doubts)
 
     def send(
         self,
