@@ -107,7 +107,13 @@ func (e *exchange) addTokens(header http.Header) {
 			named = e.inCookies
 		}
 	}
-	if slices.Equal(held, e.brought) && len(named) == 0 && rejected == nil {
+	// What a call has read may be covered only by a token from the header, which a browser's next page will not bring.
+	known := union(e.brought, e.inCookies)
+	if e.session.tidier.answered.Load() {
+		known = e.inCookies
+	}
+	unchanged := slices.Equal(held, e.brought) && len(named) == 0 && rejected == nil
+	if unchanged && len(without(held, known)) == 0 {
 		return
 	}
 	bad := []string{malformedToken}
@@ -133,7 +139,6 @@ func (e *exchange) addTokens(header http.Header) {
 	// Each token is a cookie of its own, and a response removes only those that its request brought. With one cookie,
 	// the slower of two requests would undo what the quicker had seen. A token that was brought is set again if it
 	// has replaced others, since another response may have removed it meanwhile.
-	known := union(e.brought, e.inCookies)
 	for _, single := range good {
 		if replaced || !includes(known, single) || includes(named, single) {
 			header.Add("Set-Cookie", e.cookie(single, value, e.options.Domain, cookieSeconds))

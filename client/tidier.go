@@ -14,6 +14,7 @@ const maxBadTokens = 16
 // A tidier keeps an HTTP request's session ready for its response, which must not wait for a node.
 type tidier struct {
 	underWay atomic.Int32
+	answered atomic.Bool              // a call has brought back a token
 	forked   atomic.Bool              // concurrent calls have left several tokens
 	bad      atomic.Pointer[[]string] // sorted; nil until a call has failed with ErrBadToken
 }

@@ -131,6 +131,11 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 		{"set", "theme=dark; *1=1; *%0d=1", "2, 4", "200 [17] +*17 -*1"},
 		// A response that could be cached carries no token unless it has a new one.
 		{"get", "*1=1", "", "200 []"},
+		// What was read under a token from the header must reach the cookies. One that no node has seen may be bad.
+		{"get", "", "3", "200 [3] +*3"},
+		{"get", "*3=1", "3", "200 []"},
+		{"get/20", "", "3", "200 [20,3] +*20 +*3"},
+		{"start", "", "3", "201 []"},
 		// Another response may have removed the token that is kept, so it is set again.
 		{"get", "*1=1; *3=1", "", "200 [3] +*3 -*1"},
 		{"get", "*8=1", "", "500 [c] +*c -*8"},
@@ -184,7 +189,9 @@ func carriesTokensOverHTTP(t *testing.T, start func(options) site) {
 	start(options{CookiePrefix: "tidemark-token-A"}).expect("get", "*A1=1; *"+theirs+"=1", "", "200 []")
 	s.expect("get", "*"+theirs+"=1", "", "500 [-] -*"+theirs)
 
-	start(options{HeaderOnly: true}).expect("set/20", "*1=1", "2", "200 [12,20]")
+	s = start(options{HeaderOnly: true})
+	s.expect("set/20", "*1=1", "2", "200 [12,20]")
+	s.expect("get", "", "2", "200 [2]") // for a gateway's cookies
 
 	s = start(options{CookiePrefix: "eu-", Domain: "shop.test", Secure: true})
 	s.expect("set", "*1=1; eu-2=1", "", "200 [12] +eu-12 -eu-2")

@@ -85,7 +85,10 @@ export class Exchange {
     const refused = alreadyNamed ? this.refused : [];
     // The service may have rejected every token, or been sent none. Setting them again has the next request find out.
     if (alreadyNamed && named.length === 0 && !this.ready && unchanged) named.push(...this.inCookies);
-    if (unchanged && named.length === 0 && !rejected && refused.length === 0) return [];
+    // What a call has read may be covered only by a token from the header, which a browser's next page will not bring.
+    const known = (token: string) => this.inCookies.has(token) || (this.brought.has(token) && !this.tidier.answered);
+    const nothingNew = unchanged && named.length === 0 && !rejected && refused.length === 0;
+    if (nothingNew && tokens.every(known)) return [];
     const bad = [MALFORMED, ...(this.tidier.bad ?? refused)];
     const good = new Set([...(overflowed ? this.inCookies : tokens), ...named].sort());
     for (const token of bad) good.delete(token);
@@ -96,7 +99,7 @@ export class Exchange {
     // the slower of two requests would undo what the quicker had seen. A token that was brought is set again if it
     // has replaced others, since another response may have removed it meanwhile.
     const cookies = [...good]
-      .filter((token) => replaced || !(this.brought.has(token) || this.inCookies.has(token)) || named.includes(token))
+      .filter((token) => replaced || !known(token) || named.includes(token))
       .map((token) => this.cookie(token, this.options.domain, COOKIE_SECONDS, alreadyNamed ? RELAYED_VALUE : PLAIN_VALUE))
       .concat(this.removals(good, bad));
     return [header, ...cookies.map((cookie): [string, string] => ["set-cookie", cookie])];

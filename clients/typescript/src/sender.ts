@@ -102,6 +102,7 @@ export class Sender {
   /** Ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs. */
   private async tidy(tidier: Tidier, answered: boolean, deadline: number): Promise<void> {
     tidier.underWay--;
+    tidier.answered ||= answered;
     tidier.forked ||= answered && this.past.tokens.length > 1;
     if (this.past.rejected) {
       tidier.bad ??= await this.badTokens(deadline);

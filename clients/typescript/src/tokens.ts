@@ -46,6 +46,8 @@ export function atHomeIn(joined: string): number {
 /** Keeps an HTTP request's session ready for its response, which cannot wait for a node. */
 export class Tidier {
   underWay = 0;
+  /** Whether a call has brought back a token. */
+  answered = false;
   /** Whether concurrent calls have left several tokens. */
   forked = false;
   /** Set once a call has failed with BADTOKEN. */

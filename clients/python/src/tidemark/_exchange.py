@@ -67,7 +67,11 @@ class Exchange:
         # find out.
         if relayed and not named and not self.needs_check and held == self._brought:
             named = set(self._in_cookies)
-        if held == self._brought and not named and not self.session.rejected and not refused:
+        # What a call has read may be covered only by a token from the header, which a browser's next page will not
+        # bring.
+        known = self._in_cookies if self._tidier.answered else self._brought | self._in_cookies
+        unchanged = held == self._brought and not named and not self.session.rejected and not refused
+        if unchanged and held <= known:
             return headers
         replaced = not self._brought <= held
         if OVERFLOW in held:
@@ -82,7 +86,7 @@ class Exchange:
         # Each token is a cookie of its own, and a response removes only those that its request brought. With one
         # cookie, the slower of two requests would undo what the quicker had seen. A token that was brought is set
         # again if it has replaced others, since another response may have removed it meanwhile.
-        to_set = good if replaced else good - ((self._brought | self._in_cookies) - named)
+        to_set = good if replaced else good - (known - named)
         value = _RELAYED_VALUE if relayed else _PLAIN_VALUE
         headers += [self._cookie(token, value, self._options.domain, _COOKIE_SECONDS) for token in to_set]
         return headers + self._removals(good, bad)

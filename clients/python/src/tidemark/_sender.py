@@ -143,8 +143,10 @@ class Sender:
     def _advance(self, sent: frozenset[str], received: str, deadline: float) -> None:
         """Takes the token that came back in place of those that were sent."""
         self.past.replace(sent, received)
-        if self.past.tidier and len(self.past.tokens) > 1:
-            self.past.tidier.forked = True
+        if tidier := self.past.tidier:
+            tidier.answered = True
+            if len(self.past.tokens) > 1:
+                tidier.forked = True
         if len(self.past.tokens) > MAX_MERGED:
             self._shorten(min(deadline, time.monotonic() + _SHORTEN_TIMEOUT))
 

@@ -46,6 +46,7 @@ class Tidier:
 
     def __init__(self) -> None:
         self.bad: set[str] | None = None  # set once a call has failed with BADTOKEN
+        self.answered = False  # a call has brought back a token
         self.forked = False  # concurrent calls have left several tokens
         self._under_way = 0
         self._lock = threading.Lock()
