@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -173,6 +174,9 @@ func holdUpALeap(t *testing.T, refills bool) {
 	stageWith(t, 1, func(shape *Shape) {
 		smallBacklog(6)(shape)
 		shape.NodesPerRegion = 6
+		if refills { // A page takes a round trip to either region. The copy must outlast the wait below, and end within recoveryBound more.
+			shape.RoundTrips = [hlc.Regions]time.Duration{40 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}
+		}
 	}, func(s scene) {
 		s.Sleep(4 * time.Second)
 		const stopped = 5
@@ -184,7 +188,7 @@ func holdUpALeap(t *testing.T, refills bool) {
 		}
 		copied, streamed := healthy[1], healthy[0] // so that no shard stops in both us and eu
 		if refills {
-			s.fillShard(us, stopped, "a", 16000)
+			s.fillShard(us, stopped, "a", 14000)
 			s.Sleep(90 * time.Second) // for any copies that this causes
 		}
 		heal := s.isolate(s.in(ap)...)
