@@ -153,6 +153,8 @@ type Config struct {
 	Awaited func() bool
 	// Occupied, if not nil, reports whether the leader is in the middle of work that another would have to begin again.
 	Occupied func() bool
+	// Unsuited, if not nil, reports whether the leader must refuse requests that another member might serve.
+	Unsuited func() bool
 }
 
 // Group is one member of a group.
@@ -202,7 +204,8 @@ type Group struct {
 	downloadAt   time.Duration // the earliest at which one may start
 	room         peers.Room
 	sitsOutUntil time.Duration
-	stranded     bool // its disk is spent and it lags, so that it could not catch up however much it is needed
+	stepsAsideAt time.Duration // the earliest at which it may
+	stranded     bool          // its disk is spent and it lags, so that it could not catch up however much it is needed
 	budget       budget
 	foresight    budget // likewise for expecting entries before their turn
 	replaying    bool   // it counts among replayingGroups
@@ -431,6 +434,7 @@ func (g *Group) Tick() {
 	case m.raft == nil:
 	case m.leader == g.self:
 		g.tickLeader()
+		g.stepAside()
 	default:
 		g.tickFollower()
 	}

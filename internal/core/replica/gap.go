@@ -129,8 +129,16 @@ func (r *Replica) noteGapCheck(key string, check gapCheck) {
 // Each is ahead of its history's fence in the strong log. So this holds even if the log has since been lost to a cut.
 // But fences are times, and a disk from a history that was given up may have later ones without any of those writes.
 func (r *Replica) agreedHasAllIn(request *command.Request) bool {
-	ofThisHistory := r.strongLog.Proven() || r.wasTrusted
-	return ofThisHistory && r.regional.FencesFor(r.pastAtStake(request)).Within(r.agreed.Fenced())
+	return r.agreedIsOfThisHistory() && r.regional.FencesFor(r.pastAtStake(request)).Within(r.agreed.Fenced())
+}
+
+func (r *Replica) agreedIsOfThisHistory() bool { return r.strongLog.Proven() || r.wasTrusted }
+
+// bridgesGapsAlone reports whether a gap is open while the strong log is out of reach. Whatever a follower cannot answer
+// then depends on the leader's own agreed state, so the lead must not go to a machine that has rebooted, or stay with one.
+func (r *Replica) bridgesGapsAlone() bool {
+	_, anyOpen := r.regional.Gaps()
+	return anyOpen && r.regional.Serving() && r.strongLog.Leaderless(refuseAfter)
 }
 
 // maySweepAlone reports whether gaps may be swept from the agreed state here, though the strong log has not been heard since a restart.

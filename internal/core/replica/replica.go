@@ -222,7 +222,8 @@ func Open(host *Host, shard topology.ShardID) (*Replica, error) {
 		Address: peers.Address{Channel: peers.RegionalLog, Shard: shard}, Placement: regionalPlacement,
 		Heartbeat: regionalHeartbeat, Machine: r.regional, Preamble: r.regionalPreamble, Registry: &registry{Replica: r}, Backlog: r.backlogBytes,
 		VotesInStrongLog: func(machine topology.NodeID) bool { return r.strongLog.HasVoter(machine) },
-		Occupied:         func() bool { return r.exchange.SendsOwnSpan() },
+		Occupied:         func() bool { return r.exchange.SendsOwnSpan() || r.bridgesGapsAlone() },
+		Unsuited:         func() bool { return r.bridgesGapsAlone() && !r.agreedIsOfThisHistory() },
 	}); err != nil {
 		return nil, err
 	}

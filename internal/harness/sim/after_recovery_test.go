@@ -166,30 +166,98 @@ func TestASweepEndsThroughACutAndARestart(t *testing.T) {
 	})
 }
 
-// ap's checkouts depend on its carts, which reach us more slowly than the strong log does. journal/waits-that-stay.md says why this must wait.
+// A machine that has rebooted cannot tell whether a key lacks a strong write, and what a follower cannot answer goes to the leader.
+func TestAMachineThatRebootsInACutDoesNotLeadAShardThatHasAGap(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(s scene, roster []*world.Machine){
+		"the leader reboots": func(s scene, roster []*world.Machine) { s.powerCycle(roster[0]) },
+		"the next reboots, and the leader dies": func(s scene, roster []*world.Machine) {
+			s.powerCycle(roster[1])
+			s.Sleep(3 * time.Second)
+			s.kill(roster[0])
+			s.Sleep(time.Second)
+			s.switchOn(roster[0])
+		},
+		"two reboot in turn": func(s scene, roster []*world.Machine) {
+			s.powerCycle(roster[1])
+			s.Sleep(3 * time.Second)
+			s.powerCycle(roster[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, sized(3, 1), func(s scene) {
+				heal := s.cutOffUSWithAKeyThatCannotBeSwept()
+				shopper := s.visit(us)
+				shopper.gets(causal, "SET cart mine", "OK")
+				fault(s, s.roster(0, us))
+				s.Sleep(10 * time.Second)
+				for range 10 {
+					for _, shopper.machine = range s.in(us) {
+						shopper.gets(causal, "SET cart mine", "OK")
+						shopper.gets(causal, "GET cart", "mine")
+					}
+					s.Sleep(time.Second)
+				}
+				s.expect(s.leaderIs(us, 0, func(m *regional.Machine) bool { return m.HasGap(us) }), "the sweep has ended")
+				heal()
+			})
+		})
+	}
+}
+
+func TestMachinesThatHaveAllRebootedInACutSeldomPassTheLeadRound(t *testing.T) {
+	stageWith(t, 2, sized(3, 1), func(s scene) {
+		heal := s.cutOffUSWithAKeyThatCannotBeSwept()
+		for _, machine := range s.in(us) {
+			s.powerCycle(machine)
+			s.Sleep(3 * time.Second)
+		}
+		before := s.counter(us, "handovers")
+		for count := range 600 {
+			s.visit(us).gets(eventual, "INCR views", fmt.Sprint(count+1))
+			s.Sleep(100 * time.Millisecond)
+		}
+		handovers := s.counter(us, "handovers") - before
+		s.expect(handovers <= 9, "the lead was handed over %d times in a minute", handovers)
+		s.trust(us)
+		s.Sleep(time.Second)
+		shopper := s.visit(us)
+		shopper.gets(causal, "SET cart mine", "OK")
+		shopper.gets(causal, "GET cart", "mine")
+		heal()
+	})
+}
+
+// cutOffUSWithAKeyThatCannotBeSwept is cutOffUSAsItResumes while ap's checkouts depend on its carts, which reach us more slowly than the strong log does.
+func (s scene) cutOffUSWithAKeyThatCannotBeSwept() (heal func()) {
+	s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
+		if from.Region == ap && to.Region == us {
+			return 300 * time.Millisecond
+		}
+		return 0
+	}
+	selling := true
+	s.Go(func() {
+		for s.Sleep(3 * time.Second); selling; s.Sleep(20 * time.Millisecond) {
+			s.Go(func() {
+				buyer := s.visit(ap)
+				buyer.ask(causal, "INCR basket")
+				buyer.ask(strong, "INCR sold")
+			})
+		}
+	})
+	heal = s.cutOffUSAsItResumes(0)
+	selling, s.Network.LinkLag = false, nil
+	s.Sleep(3 * time.Second)
+	return heal
+}
+
+// journal/waits-that-stay.md says why this must wait.
 func TestAKeyWhoseStrongWriteDependsOnWritesBeyondACutIsServedAfterARecovery(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A7a", `EXISTS sold gave "NOQUORUM"`)
 	stageWith(t, 3, sized(3, 1), func(s scene) {
-		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
-			if from.Region == ap && to.Region == us {
-				return 300 * time.Millisecond
-			}
-			return 0
-		}
-		selling := true
-		s.Go(func() {
-			for s.Sleep(3 * time.Second); selling; s.Sleep(20 * time.Millisecond) {
-				s.Go(func() {
-					buyer := s.visit(ap)
-					buyer.ask(causal, "INCR basket")
-					buyer.ask(strong, "INCR sold")
-				})
-			}
-		})
-		heal := s.cutOffUSAsItResumes(0)
-		selling, s.Network.LinkLag = false, nil
-		s.Sleep(3 * time.Second)
+		heal := s.cutOffUSWithAKeyThatCannotBeSwept()
 		shopper := s.visit(us)
 		shopper.gets(causal, "SET cart mine", "OK")
 		shopper.gets(causal, "EXISTS sold", "0", "1")
