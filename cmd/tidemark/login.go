@@ -21,10 +21,11 @@ const passwordVariable = "TIDEMARK_PASSWORD"
 // loginFlags say how to get in to a secure cluster.
 type loginFlags struct {
 	trustPath, user, passwordPath string
+	insecure                      bool
 }
 
 var errClearPassword = errors.New(
-	"the password would cross the network unencrypted; add --ca, and if the cluster has no certificates, see `tidemark certs --help`")
+	"the password would cross the network unencrypted; add --ca, or --insecure if the cluster has no certificates")
 
 // addLoginFlags puts a login in the command's context before it runs. What the
 // flags do not say comes from usual.
@@ -34,8 +35,10 @@ func addLoginFlags(command *cobra.Command, usual func() (login.Login, error)) {
 	flags.StringVar(&f.trustPath, "ca", "", "use TLS, and trust the authorities in this `file`")
 	flags.StringVar(&f.user, "user", "", `log in as this user (default "default")`)
 	flags.StringVar(&f.passwordPath, "password-file", "", "read the password from this `file` (default $"+passwordVariable+")")
-	// A script that gives this flag, with TLS or with no password, must keep working.
-	flags.Bool("insecure", false, "does nothing: no password is sent without TLS")
+	// --insecure lets a tool log in to nodes that have users but no certificates; no gain in speed was measured. It is off
+	// because anyone on the path can then read the password. Turn it on only on loopback or a closed network. See
+	// journal/security.md.
+	flags.BoolVar(&f.insecure, "insecure", false, "send the password even without TLS")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		entry, err := usual()
 		if err == nil {
@@ -66,7 +69,7 @@ func (f *loginFlags) amend(entry *login.Login) (err error) {
 	if entry.Password == "" && (entry.TLS != nil || f.user != "") {
 		entry.Password = os.Getenv(passwordVariable)
 	}
-	if entry.Password != "" && entry.TLS == nil {
+	if entry.Password != "" && entry.TLS == nil && !f.insecure {
 		return errClearPassword
 	}
 	return nil
