@@ -72,3 +72,15 @@ func TestAColdCollectionIsFoldedWithoutASearchForEachElement(t *testing.T) {
 		t.Errorf("the core waited for the disk %d times, for %d keys", waits, 2*coldPairs)
 	}
 }
+
+func TestAThreadIsFoldedWithoutReadingItsEntries(t *testing.T) {
+	m := foldingColdCollections(t)
+	before := m.Waits()
+	for key := range coldPairs {
+		m.Record(fmt.Append(nil, "thread", key))
+	}
+	if waits := m.Waits() - before; waits != coldPairs {
+		t.Errorf("the core waited for the disk %d times, for %d heads", waits, coldPairs)
+	}
+	expectColdCollectionsWhole(t, m)
+}

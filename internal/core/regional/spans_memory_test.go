@@ -35,7 +35,7 @@ func switchedOver(t *testing.T, keys int) *Machine {
 }
 
 func TestAFoldReadsTheDiskOnlyPastItsShareOfMemory(t *testing.T) {
-	for keys, fits := range map[int]bool{100: true, 10000: false} {
+	for keys, fits := range map[int]bool{100: true, 15000: false} {
 		m := switchedOver(t, keys)
 		if m.spans.keptBytes() > m.data.cache.SpanBytes() {
 			t.Errorf("%d keys: %d bytes are kept, of %d allowed", keys, m.spans.keptBytes(), m.data.cache.SpanBytes())

@@ -162,6 +162,17 @@ func (r *Rows) AppendCells(found []Fragment, key []byte, block int) []Fragment {
 	return found
 }
 
+// AtHand reports whether AppendCells would look at only a few blocks, all of which are in memory.
+func (r *Rows) AtHand(key []byte, block int) bool {
+	const few = 8
+	for end := block + few; block < end && r.InMemory(block); block++ {
+		if block == r.Len()-1 || Compare(r.lastKeys[block], key) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // inMemory returns a block, or nil if only the disk has it.
 func (r *Rows) inMemory(block int) []byte {
 	if content := r.kept[block]; content != nil {

@@ -77,8 +77,8 @@ func NewCache(budget int, secrets Secrets, supply func(size int) []byte) *Cache 
 }
 
 // SpanBytes returns how much memory one shard's spans may keep until they are folded. A shard has two tables, so all
-// shards together add half to the budget.
-func (c *Cache) SpanBytes() int { return c.budget / max(2, len(c.tables)) }
+// shards together add three quarters to the budget.
+func (c *Cache) SpanBytes() int { return c.budget / 2 * 3 / max(2, len(c.tables)) }
 
 // Loaded counts the bytes of values that the core has itself read from the disk.
 func (c *Cache) Loaded() int { return c.loaded }

@@ -136,7 +136,14 @@ func (r *Record) stored(name string) (row []byte) {
 
 // mayStore reports whether an element that is not in memory may be on disk.
 func (r *Record) mayStore(name string) bool {
-	return name < r.knownFrom && entryRank(name) <= r.latestEntry
+	return name < r.knownFrom && entryRank(name) <= r.latestEntry && !r.beyondTrail(name)
+}
+
+// mayStoreAny reports whether only the disk can tell what some parts would meet.
+func (r *Record) mayStoreAny(parts []cell.Part) bool {
+	return slices.ContainsFunc(parts, func(part cell.Part) bool {
+		return part.Name != "" && r.mayStore(part.Name) && r.inMemory(part.Name) == nil
+	})
 }
 
 // mayWait reports whether the record may use the disk, and notes a miss if not.

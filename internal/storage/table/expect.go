@@ -64,7 +64,7 @@ func (t *Table) Foresees() bool {
 func (t *Table) ExpectForeseen(store disk.Store, key []byte) (large *Record) {
 	t.expectBlocks(store, key)
 	lacks, large := t.lacksForWrite(key)
-	if lacks && t.join(store, turn{foreseen: true}, key, false, t.awaiting.done) {
+	if lacks && t.join(store, turn{foreseen: true, due: true}, key, false, t.awaiting.done) {
 		t.awaiting.fetches++
 	}
 	return large
@@ -83,8 +83,8 @@ func (t *Table) lacksForWrite(key []byte) (lacks bool, large *Record) {
 		record.AvoidDisk()
 		return false, record
 	}
-	// A thread's new entry needs none of the old, but those of a span fall among them.
-	return record.lacksElements() && (!record.hasEntries() || t.unfolded(record)), nil
+	// A thread's new entry needs none of the old, but a span may also repeat or remove some.
+	return record.lacksElements() && (!record.hasEntries() || t.unfolded(record) && t.foldLacksElements(record)), nil
 }
 
 // awaiting gathers the fetches that one call of Await depends on.

@@ -10,8 +10,8 @@ import (
 // mostFetches bounds a table's reads in the background. Past it, readers go to the disk themselves.
 const mostFetches = 1024
 
-// Besides those, a table may have mostLookedAhead for its log. Of the ones that are only foreseen, a node has
-// mostForeseenAtOnce under way, which is as many as a request's fetch can find ahead of it in the store.
+// Besides those, a table may have mostLookedAhead for its log. Of the foreseen ones, a node has mostForeseenAtOnce
+// under way, and as many that have come due. A request's fetch finds no more ahead of it in the store.
 const mostLookedAhead, mostForeseenAtOnce = 8192, 64
 
 // What a fetch has read waits for the core, so each is given room before it starts. The rest wait their turn. One user
@@ -33,10 +33,16 @@ type pendingFetch struct {
 }
 
 // turn says whose a fetch is. Those of keys that are known to be light have a turn of their own,
-// as if they were another user's, so as not to wait behind the rest.
+// as if they were another user's, so as not to wait behind the rest. So have the foreseen ones that have come due:
+// a log waits for those, and its clients with it.
 type turn struct {
-	user            string
-	light, foreseen bool
+	user                 string
+	light, foreseen, due bool
+}
+
+// precedes reports whether a fetch that is queued in another turn should move to this one.
+func (t turn) precedes(other turn) bool {
+	return other.foreseen && (!t.foreseen || t.due && !other.due)
 }
 
 // fetcher is the fetches of one turn, for as long as there are any.
@@ -144,7 +150,7 @@ func (t *Table) join(store disk.Store, whose turn, key []byte, threadsToo bool, 
 		}
 		t.fetches[f.key] = f
 		t.cache.queue(f, whose)
-	case f.queuedIn != nil && f.queuedIn.foreseen && !whose.foreseen:
+	case f.queuedIn != nil && whose.precedes(f.queuedIn.turn):
 		t.cache.queue(f, whose)
 	}
 	if done != nil {

@@ -134,7 +134,7 @@ func (t *Table) fold(record *Record) {
 			written, err := fragment.DecodeCells(&f.decoded)
 			invariant.Check(32, err == nil, "a stored span does not decode")
 			vector = vector.Join(written)
-			if len(f.decoded.Parts) > 1 { // each would otherwise be a search of the disk
+			if len(f.decoded.Parts) > 1 && record.mayStoreAny(f.decoded.Parts) { // each would otherwise be a search of the disk
 				record.loadIfSmall()
 			}
 			f.parts = layer.appendUncollected(f.parts, f.decoded.Parts, record)
@@ -182,11 +182,35 @@ func (l *Layer) appendUncollected(kept, parts []cell.Part, record *Record) []cel
 // tryFold folds a key whose head is known, unless that would probably wait for the disk.
 func (t *Table) tryFold(record *Record) (folded bool) {
 	pending, onDisk := t.pending(record.key, record.mark)
-	if onDisk || (pending && record.lacksElements()) {
+	if onDisk || (pending && t.foldLacksElements(record)) {
 		return false
 	}
 	t.fold(record)
 	return true
+}
+
+// foldLacksElements reports whether folding a small collection would probably read its elements from the disk.
+func (t *Table) foldLacksElements(record *Record) bool {
+	if !record.lacksElements() {
+		return false
+	}
+	f := &t.folding
+	for _, layer := range f.layers {
+		block, pending := layer.find(record.key, record.mark)
+		if !pending {
+			continue
+		}
+		if !layer.Rows.AtHand(record.key, block) {
+			return true
+		}
+		f.fragments = layer.Rows.AppendCells(f.fragments[:0], record.key, block)
+		for _, fragment := range f.fragments {
+			if _, err := fragment.DecodeCells(&f.decoded); err != nil || record.mayStoreAny(f.decoded.Parts) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mayReadDisk reports whether any block that has yet to be passed is not kept in memory.

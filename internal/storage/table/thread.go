@@ -203,6 +203,16 @@ func (r *Record) indexEntry(name string, entry cell.Cell) {
 	}
 }
 
+// beyondTrail reports whether an entry is later than all that the thread has had from its origin, tombstones included.
+// Those of a backlog are, though they fall among the other origins'. Entries of rank zero may be on no trail.
+func (h *head) beyondTrail(name string) bool {
+	if h.thread.state != trailsStored || entryRank(name) == 0 {
+		return false
+	}
+	position := PositionOf(name)
+	return position > h.thread.trails[position%Origins].Latest
+}
+
 // Restored returns where the thread's restored entries are.
 func (r *Record) Restored() Restored { return r.thread.restored }
 

@@ -132,3 +132,23 @@ func TestARequestsFetchDoesNotQueueBehindThoseThatAreOnlyForeseen(t *testing.T) 
 		t.Errorf("%d requests were served, by %d fetches", served, r.cache.Fetched())
 	}
 }
+
+func TestAFetchThatALogWaitsForDoesNotQueueBehindThoseThatAreOnlyForeseen(t *testing.T) {
+	const foreseen = 3000
+	r := restart(64 << 20)
+	for number := range foreseen {
+		r.Foresee(r.store, keyNumber(number))
+	}
+	ahead, served := len(r.store.finished), 0
+	awaited := r.Await(func() {
+		r.ExpectForeseen(r.store, keyNumber(foreseen-1))
+		r.ExpectForeseen(r.store, keyNumber(foreseen))
+	}, func() { served++ })
+	if awaited != 2 || len(r.store.finished) != ahead+2 {
+		t.Fatalf("the log waits for %d fetches, of which %d have started", awaited, len(r.store.finished)-ahead)
+	}
+	r.endReads()
+	if served != 2 || r.cache.Fetched() != foreseen+1 {
+		t.Errorf("%d keys came for the log, of %d fetches", served, r.cache.Fetched())
+	}
+}
