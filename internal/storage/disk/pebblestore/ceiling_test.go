@@ -8,7 +8,7 @@ import (
 func TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind(t *testing.T) {
 	const readTime = 100 * time.Microsecond
 	var lateCommits uint64
-	p, now := pace{since: time.Now()}, time.Now()
+	p, now := pace{since: time.Now(), searchedFor: lastingSearches}, time.Now()
 	p.ceiling.lateCommits = func() uint64 { return lateCommits }
 	for _, step := range []struct {
 		name              string
@@ -34,6 +34,23 @@ func TestCompactionsTakeWhatTheLogLeavesUntilTheyAreFarBehind(t *testing.T) {
 		}
 		if speed := time.Second / cycle; speed < step.leastMiB || speed > step.mostMiB {
 			t.Errorf("%s, compactions read %d MiB a second", step.name, int64(speed))
+		}
+	}
+}
+
+func TestABurstOfSearchesStartsNoCompaction(t *testing.T) {
+	p := pace{since: time.Now()}
+	for _, step := range []struct {
+		seconds  int
+		searches uint64 // in each
+		wanted   bool   // at its end
+	}{{20, 5000, false}, {60, 0, false}, {20, 5000, false}, {60, 5000, true}, {5, 0, true}, {60, 0, false}} {
+		wanted := false
+		for range step.seconds {
+			wanted = p.adjust(Shape{Sublevels: 20}, p.searches+step.searches, p.since.Add(time.Second))
+		}
+		if wanted != step.wanted {
+			t.Errorf("after %+v, wanted is %v", step, wanted)
 		}
 	}
 }

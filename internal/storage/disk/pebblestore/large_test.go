@@ -141,7 +141,7 @@ func TestCompactionsWaitWhileNothingIsSearchedAndHurryAsTheyFallBehind(t *testin
 		{Shape{Sublevels: 500}, 5000, true, true, 10_000, 1 << 40},
 	} {
 		p := pace{since: time.Now()}
-		wanted := p.adjust(each.shape, each.searches, p.since.Add(time.Second))
+		wanted := p.adjust(each.shape, each.searches*uint64(lastingSearches/time.Second), p.since.Add(lastingSearches))
 		total := p.compaction.Load() * int64(p.compactions()) >> 20
 		if wanted != each.wanted || p.hurried() != each.several || total < each.leastMiB || total > each.mostMiB {
 			t.Errorf("%+v: wanted %v, %d at once, %d MiB/s", each, wanted, p.compactions(), total)

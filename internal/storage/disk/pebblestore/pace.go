@@ -15,6 +15,9 @@ const (
 	// answers nearly all reads it waits for many, and rewrites less: the disk's bandwidth keeps the log's syncs short.
 	fewSublevels, manySublevels = 3, 24
 	manySearchesPerSecond       = 500
+	// Searches count only once they have gone on for this long, by when they have cost about as much as to rewrite the
+	// sublevels would. A heal's come in a burst, and just when the disk has least to spare.
+	lastingSearches = 30 * time.Second
 	// Nor does it wait with this many files in the sublevels, or this much room to be freed.
 	manyTopTables, muchDeletedBytes = 500, 4 * maxTableBytes
 	// Compactions read this many times as fast for each sublevel past the number that starts them,
@@ -44,6 +47,8 @@ type pace struct {
 	committed int
 	searches  uint64 // the store's count, at since
 	since     time.Time
+	// searchedFor grows while searches are many, and otherwise wears off.
+	searchedFor time.Duration
 }
 
 // due reports whether it is time to adjust.
@@ -62,7 +67,12 @@ func (s *Store) adjustPace() {
 func (p *pace) adjust(shape Shape, searches uint64, now time.Time) (wanted bool) {
 	seconds := now.Sub(p.since).Seconds()
 	p.flush.Store(max(leastBytesPerSecond, int64(flushLead*float64(p.committed)/seconds)))
-	searched := float64(searches-p.searches) > manySearchesPerSecond*seconds
+	if float64(searches-p.searches) > manySearchesPerSecond*seconds {
+		p.searchedFor = min(p.searchedFor+now.Sub(p.since), 2*lastingSearches)
+	} else {
+		p.searchedFor = max(p.searchedFor-now.Sub(p.since), 0)
+	}
+	searched := p.searchedFor >= lastingSearches
 	p.committed = 0
 	p.searches = searches
 	p.since = now
