@@ -16,9 +16,9 @@ const (
 	collectorPercent = 400
 	// workingBytes is the heap allowed besides the cache: requests, logs and queues.
 	workingBytes = 350 << 20
-	// headroomBytes is the least room left for garbage.
-	headroomBytes    = 256 << 20
-	headroomInterval = 250 * time.Millisecond
+	// The room left for garbage is half of what is live, within these bounds.
+	leastHeadroomBytes, mostHeadroomBytes = 256 << 20, 512 << 20
+	headroomInterval                      = 250 * time.Millisecond
 )
 
 // setMemoryPolicy spends memory to save CPU, up to a limit. The cache is outside
@@ -36,13 +36,21 @@ func setMemoryPolicy() {
 // keepHeadroom raises the limit for as long as what is live comes near it, as
 // when a disk falls behind in a drain. The queues have their own bounds; the
 // limit could only make the collector run without pause, and the node fall further behind.
-func keepHeadroom(limit int64) {
+func keepHeadroom(least int64) {
 	// Stacks count towards the limit too, and with thousands of connections would take all the headroom.
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	for ; ; time.Sleep(headroomInterval) {
+	for limit := least; ; time.Sleep(headroomInterval) {
 		metrics.Read(live)
-		debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64()+live[1].Value.Uint64())+headroomBytes))
+		limit = max(least, nextLimit(limit, int64(live[0].Value.Uint64()+live[1].Value.Uint64())))
+		debug.SetMemoryLimit(limit)
 	}
+}
+
+// nextLimit rises at once, and falls slowly. Under a lower limit, whoever allocates first gives memory back to
+// the kernel, and then waits to get it again.
+func nextLimit(limit, liveBytes int64) int64 {
+	const mostFall = 4 << 20 // in an interval
+	return max(limit-mostFall, liveBytes+min(max(liveBytes/2, leastHeadroomBytes), mostHeadroomBytes))
 }
 
 // ensureThreads gives Go enough threads to run on, however few the cores. The
