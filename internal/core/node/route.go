@@ -148,6 +148,9 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		n.learnFrontier(request.Past.Vector)
 	}
 	held, writes := n.Replica(shard), request.Operation.Writes()
+	if !writes {
+		n.Pace.NoteRead(n.Clock.Elapsed())
+	}
 	if held != nil && !writes && n.mayReadAtOnce(held, request) {
 		if response, answered = held.Read(request); answered {
 			return response, true

@@ -30,8 +30,11 @@ type Pace struct {
 	answered, slow int           // in this interval
 	adjustedAt     time.Duration
 
-	drainingUntil, writingUntil time.Duration
+	drainingUntil, writingUntil, readingUntil time.Duration
 }
+
+// NoteRead says that a read has needed the core, as the first of each key does during a fold.
+func (p *Pace) NoteRead(now time.Duration) { p.readingUntil = now + paceMemory }
 
 // Note takes the time that a causal or eventual write needed, and whether the node has a crowd of requests.
 func (p *Pace) Note(took time.Duration, crowded bool, now time.Duration) {
@@ -89,7 +92,7 @@ func (p *Pace) afterSpanPart(size int, took, diskDelay, now time.Duration) time.
 // Steps are small while there are clients to hold up.
 func (p *Pace) foldStep(chunkBytes int, now time.Duration) (size int, pause time.Duration) {
 	size = chunkBytes / 4
-	if now >= p.writingUntil {
+	if now >= max(p.writingUntil, p.readingUntil) {
 		size = 2 * chunkBytes
 	}
 	return size, p.share(size, foldedPerPause, now)

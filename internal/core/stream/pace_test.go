@@ -116,3 +116,13 @@ func TestStoringASpanGivesWayToTheLogWithNoClients(t *testing.T) {
 		t.Errorf("after a stall a part waits for %v", pause)
 	}
 }
+
+func TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead(t *testing.T) {
+	const chunkBytes = 256 << 10
+	var p Pace
+	alone, _ := p.foldStep(chunkBytes, time.Hour)
+	p.NoteRead(time.Hour)
+	if size, pause := p.foldStep(chunkBytes, time.Hour); size > alone/8 || pause != 0 {
+		t.Errorf("a step has %d bytes, against %d with no clients, and the next waits for %v", size, alone, pause)
+	}
+}
