@@ -108,8 +108,40 @@ A log that waits behind another gives up, and reads its keys in the core. That h
 An entry now goes on waiting while that queue moves, for up to 2 s. In `TestAnEntryWaitsForKeysThatQueueBehindAnotherLogs` the cores read 312 keys, where they had read 5,595.
 The cost is that one read which hangs, among others that end, can hold its log for those 2 s. The table above is from before this change.
 
-**Not explained.** In both runs, from about 23 s after the heal, the disk did only 500 to 600 MiB a second, where it had done 1,500. We suspect a limit of its host. In the second run two nodes then gave no counters, or proposed
-next to nothing, for three seconds. No profile covers that.
+**The disk has a limit.** In both runs, from about 23 s after the heal, it did only 500 to 600 MiB a second, where it had done 1,500. Four threads that wrote new files directly, on the idle machine,
+got 1,150 to 1,370 MiB a second for 8 s, or 10 GiB. Then they got 140 to 440 for 16 s, and then the first speed again. So it takes a burst, as a host's cache would, and then has about 320 MiB a second for all nine nodes.
+The load alone writes 150 to 260. The second run wrote about 19 GiB in its heal.
 
-**Not run again** is the cut with the load left on. A small copy of it, nine nodes on five cores at 7,000 requests a second, showed eight times fewer reads in the core with the changes, and 4 handovers for a slow log against 30.
+A small copy of the cut with the load left on, nine nodes on five cores at 7,000 requests a second, showed eight times fewer reads in the core with the changes, and 4 handovers for a slow log against 30.
 It was short of processors, and failed requests of clients who stayed both before and after: 662 and 2,106, in one run each.
+
+## With the load on, the heal fed on itself
+
+`scripts/benchmarks --peak 400000 catch-up` ran once on 2f40ae29, which has the four changes above. It was far worse than the run of earlier code, in which 57,868 requests were refused.
+
+| | |
+| --- | --- |
+| `us` and `eu` leapt; `ap` did | 36 s; 61 s |
+| every level worked | **125 s**; the load stopped at 120 |
+| failed, of weaker requests that stayed in their region | **453,498** `OVERLOADED`, 397,000 of them in `ap`, and 293 others. The generator shed 542,000 more |
+| changes of leader; spans merged, of which 18 early | 352; 149 |
+
+Each of these causes was read from that run's logs, counters and profiles.
+
+| cause | change | test |
+| --- | --- | --- |
+| Within two seconds of the heal, all six of `ap`'s regional logs and two of `eu`'s had changed leaders, for hiccups. That threw away what had been merged during the cut. To merge again took 10 s and more under load, and caused the next hiccup. | A leader whose span is awaited hands over only once it has been unwell for a second. | `TestALeaderThatSendsASpanHandsOverOnlyIfItsDiskStaysSlow` |
+| `ap`'s spans had about 590 MiB, and 513 could stay in memory. After its leap its logs waited for the rest, block by block, and its cores read some themselves. | Spans may keep three quarters as much as the keys, and not half. | `TestAFoldReadsTheDiskOnlyPastItsShareOfMemory` has the bound |
+| To fold a thread, the table read all its entries, from up to 30 sublevels, to learn that the span's were new. | The thread's head already says where each origin's last entry is. One that is later needs no search. | `TestAThreadIsFoldedWithoutReadingItsEntries`, `TestAColdThreadMergesAsAWarmOneDoes` |
+| The keys that an entry waited for queued behind all that were only foreseen, and local writes waited behind that entry. | They have a queue of their own. | `TestAFetchThatALogWaitsForDoesNotQueueBehindThoseThatAreOnlyForeseen` |
+| A fold's searches had each store rewrite its sublevels, at up to 700 MiB a second in all. | Searches start compactions only once they have gone on for 30 s. | `TestABurstOfSearchesStartsNoCompaction` |
+| With 1 GiB live and a fixed 256 MiB of room, a node in `ap` collected garbage up to eight times a second. | The room is half of what is live, up to 512 MiB, and the limit falls slowly. | `TestTheMemoryLimitRisesAtOnceAndFallsSlowly` |
+| With writes stopped, a fold took steps of 512 KiB, though each key's first read needs the core too. | Steps are small beside readers as well. | `TestAFoldTakesSmallStepsBesideClientsWhoOnlyRead` |
+
+**Cost.** During a heal a node may take a quarter of its cache more, and 256 MiB. A leader whose disk fails just then holds up its clients for a second longer.
+A store whose reads begin to miss the cache searches up to 24 sublevels for 30 s longer. Nothing that is stored or sent has changed.
+
+**A check of the third.** A build that also asked the disk, whenever the head had ruled an entry out, did so 8,477 times in 40 seeds with `--spans`, and never found one.
+
+**A small copy** had a two-hundredth of the writes and of the cache, on two cores beside other work, and ran once each way with writes stopped. The changes halved the keys that were fetched, from 6,769 to 3,365.
+Copies agreed after 3.9 s without them and 6.3 s with them. That run had twelve handovers for a slow disk, which others were using, so the times say little.

@@ -45,6 +45,7 @@ type leading struct {
 	answersDueAt   time.Duration // when a slow quorum can have answered the first heartbeat
 	beatAt         time.Duration
 	handedOverAt   time.Duration
+	wellAt         time.Duration                 // the latest beat at which it was not Unwell
 	staysUntil     time.Duration                 // a leaver that has led in a laggard's place does not hand over before then
 	slowWrites     map[topology.NodeID]slowWrite // of the members whose last write was one
 	catchUp        catchUp
@@ -67,7 +68,7 @@ func (g *Group) noteLeader() {
 		m.election.hear(g.Clock.Elapsed())
 		g.logger.Info("no longer leading", "term", m.term)
 	}
-	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{handedOverAt: g.Clock.Elapsed()}
+	m.leader, m.term, m.leading = leader, current.GetTerm(), leading{handedOverAt: g.Clock.Elapsed(), wellAt: g.Clock.Elapsed()}
 	if leader == g.self {
 		g.logger.Info("leading", "term", m.term)
 		g.Counters["elections won"]++
@@ -160,18 +161,26 @@ func (g *Group) tickLeader() {
 // Hiccup is how long a leaver may be unwell before a laggard takes over from it, which costs two slow elections if it recovers.
 const Hiccup = 5 * time.Second
 
+// occupiedPatience is how long a leader that is occupied may be unwell before it hands over. The work itself may make
+// it so for a moment, and would do the same to a successor.
+const occupiedPatience = time.Second
+
+func (g *Group) occupied() bool { return g.config.Occupied != nil && g.config.Occupied() }
+
 // handOver passes leadership to a member that is preferred and well, or, if
 // this one is unwell or leaving, to any that is neither.
 func (g *Group) handOver() {
 	m := g.member
 	candidates, needed, patience := g.config.Roster[:g.config.Seats], peers.Convalescent, g.config.Heartbeat*quorumCheckBeats
 	if g.Peers.Health(g.self) != peers.Unwell && !g.Leaving() {
-		if g.slowQuorumTrip() > 0 || (g.config.Occupied != nil && g.config.Occupied()) {
+		if m.leading.wellAt = g.Clock.Elapsed(); g.slowQuorumTrip() > 0 || g.occupied() {
 			return // a mere preference is not worth a slow election, or lost work
 		}
 		candidates = slices.DeleteFunc(slices.Clone(candidates[:slices.Index(candidates, g.self)]), g.answersLate)
 		candidates = slices.DeleteFunc(slices.DeleteFunc(candidates, g.busyCatchingUp), g.lastWroteSlowly)
 		needed, patience = peers.Well, 3*patience
+	} else if !g.Leaving() && !g.Retiring && g.Clock.Since(m.leading.wellAt) < occupiedPatience && g.occupied() {
+		return
 	} else if !g.Leaving() && g.lastWroteSlowly(g.self) && !g.Peers.Hung(g.self) {
 		// A follower's disk may seem sound only because it has less to write, and every commit needs a slow member whoever leads.
 		// So a term must last long enough for much work to end in it, such as another region's recovery.
