@@ -17,6 +17,7 @@ nodes, the outage is not counted. A restart also no longer ends a lag in stream 
 
 **What stays.** If most clocks jump while every machine reboots, no disk or clock differs from what a longer outage would leave.
 To count no such outage at all would make every key late after every power cut, with all clocks right (F7).
+A machine that has not rebooted [helps only if it is heard](F4t-uptime-outvoted.md).
 
 **Tests.** Two cases of `TestNoLifetimeEndsEarlyAcrossRestarts`. `TestNoLifetimeEndsEarlyThoughAllClocksJumpInAPowerCut` shows the rest.
 `TestLifetimesRunOnAfterAllHaveStartedOnFastClocks` and `startOnFastClocks` in `test/backup` used a plain restart to put a cluster ahead. The first now uses a power cut,

@@ -29,6 +29,6 @@ are missing, a node stays unsure until it hears more, as it does when wall clock
 
 **What stays,** under F4r. Five or more empty nodes that hear no other for 4 s believe their clocks (`TestTwoEmptyRegionsThatStartFirstMakeNoLeapInTime`).
 Nothing tells them from a new cluster with machines missing, which would have no time at all if it waited for those. Old disks
-likewise win if they are most of those that saved a time.
+likewise won if they were most of those that saved a time. [F4t](F4t-uptime-outvoted.md) mends that, and takes up the uptime of one machine after all.
 
 **Test.** `TestNodesThatMissedAStepOfTheClocksMakeNoLeapInTime` delays the links among the nodes that know, so that the race is always lost.

@@ -53,6 +53,7 @@ type header struct {
 	wall, clock          hlc.Timestamp
 	time                 hlc.Timestamp // the cluster's, from the fourth version on; zero if the sender knows nothing of it
 	unsure               bool          // the sender only recalls that time
+	evidence             evidence      // only if unsure, and then just before the time
 	diskDelay            time.Duration // of the sender's log, in whole milliseconds
 	hearsay              hearsay
 	links                nodeSet // those with which the sender is linked
@@ -101,6 +102,7 @@ func (h *header) seal(frame []byte) []byte {
 		w.Bytes = frame
 		told := uint64(h.time)
 		if h.unsure {
+			h.evidence.encode(&w)
 			told |= unsureBit
 		}
 		w.Fixed(told)
@@ -142,6 +144,11 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 		r = wire.NewReader(frame[end:])
 		told := r.Fixed()
 		h.time, h.unsure = hlc.Timestamp(told&^unsureBit), told&unsureBit != 0
+		if h.unsure && r.Err() == nil {
+			end -= evidenceSize
+			r = wire.NewReader(frame[end:])
+			h.evidence = decodeEvidence(r)
+		}
 		if r.Err() != nil || h.time > hlc.Max || end < headerSize {
 			return header{}, nil, wire.ErrMalformed
 		}

@@ -66,6 +66,8 @@ type peer struct {
 	tetheredAt time.Duration
 	wall, time bounds // of its wall clock, and of the cluster's time
 	unsure     bool   // it only recalls that time
+	latest     bounds // this and lead are its evidence meanwhile
+	lead       wallsLead
 	roundTrip  time.Duration
 	diskDelay  time.Duration
 

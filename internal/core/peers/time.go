@@ -7,7 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
-	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // This file keeps the cluster's time, which timestamps follow and by which lifetimes run. A leap in it would end
@@ -16,8 +15,8 @@ import (
 //  1. It runs by the monotonic clock. A node that is sure of it lets no wall clock move it, but for a slow slew.
 //  2. A process starts unsure, with a lower bound from its disk. It takes the time from any peer that is sure.
 //  3. Only if there is none do wall clocks say how long the cluster was down, and only a majority of a shard's holders.
-//     What they had gained before the outage does not count, nor what a machine that has not rebooted knows to be too much.
-//     A node whose disk is empty or old cannot tell that. So all say what they recall, and none goes beyond most of those.
+//     What they had gained before the outage does not count, nor what any machine that has not rebooted knows to be too much.
+//     A node whose disk is empty or old cannot tell that. So all say what they recall (outage.go).
 //  4. Until then timestamps follow the lower bound, and lifetimes count from an upper one (hlc.Reading).
 //  5. If timestamps get far ahead all the same, it follows them. Otherwise nothing would expire until it caught up.
 
@@ -89,31 +88,21 @@ func (p *poll) majorityOf(clocks int) bounds {
 
 func (p *poll) median() bounds { return p.majorityOf(len(p.lows)) }
 
+// wallsLead is how far most wall clocks were surely ahead of the time, when a sure process last saw them.
+type wallsLead struct {
+	by     offset
+	seenAt hlc.Timestamp
+}
+
 // timekeeping is the state of calibrate.
 type timekeeping struct {
 	// electors are those whose wall clocks count. Unlike a node's neighbours, they are spread evenly over the regions.
 	electors     []topology.NodeID
 	calibratedAt time.Duration
 	tooFewAt     time.Duration // when last no majority of them had been heard
-	wallsLead    offset        // how far most wall clocks were surely ahead of the time, when that was last kept
+	lead         wallsLead
 	recalled     recollection
 	walls, times poll // reused from one tick to the next
-}
-
-// recollection is what an earlier process has saved of the time, if any was ever sure of it.
-type recollection struct {
-	saved    bool
-	wallLag  offset // how far this machine's wall clock was behind the time
-	unbroken bounds // the time by this machine's uptime, if a process of this boot kept it
-}
-
-// timeBy returns the time as this machine alone would judge it, given its wall clock.
-func (r *recollection) timeBy(wall offset) offset {
-	wall += min(0, r.wallLag) // a reboot may have set a slow clock right
-	if r.unbroken.known {
-		return r.unbroken.clamp(wall)
-	}
-	return wall
 }
 
 func (p *knowledge) chooseElectors() {
@@ -131,6 +120,7 @@ func (p *knowledge) tellTime(h *header) {
 		h.time = reading.Earliest
 	} else if recalled := &p.time.recalled; recalled.saved {
 		h.time, h.unsure = recalled.timeBy(offsetOf(h.wall, h.sentAt)).at(h.sentAt), true
+		h.evidence = p.time.evidenceAt(h.sentAt)
 	}
 }
 
@@ -139,6 +129,10 @@ func (o *peer) hearClocks(h *header, now time.Duration) {
 	o.wall, o.time, o.unsure = boundsOf(h.wall, now, o.roundTrip), bounds{}, h.unsure
 	if h.time != 0 {
 		o.time = boundsOf(h.time, now, o.roundTrip)
+	}
+	o.latest, o.lead = bounds{}, h.evidence.lead
+	if h.evidence.latest != 0 {
+		o.latest = boundsOf(h.evidence.latest, now, o.roundTrip)
 	}
 }
 
@@ -158,7 +152,7 @@ func (p *knowledge) calibrate(active version.Number) {
 	var told bounds
 	if sure {
 		if kept = p.steer(kept, walls); walls.known {
-			t.wallsLead = max(0, walls.low-kept)
+			t.lead = wallsLead{max(0, walls.low-kept), kept.at(now)}
 		}
 	} else {
 		told = p.askTime(kept, walls, active)
@@ -225,7 +219,7 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 		patience *= 2 // one that has saved the time knows better what the wall clocks are worth, and so goes first
 	}
 	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Since(t.tooFewAt) >= patience) {
-		return p.withinRecalled(p.afterOutage(walls))
+		return p.afterOutage(walls)
 	}
 	heard := p.wallsHeard()
 	guess := bounds{low: kept, high: max(slices.Max(heard.highs), p.vitals.wall.high+t.recalled.wallLag)}
@@ -238,41 +232,6 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 		guess.low = heard.lows[slowest]
 	}
 	return guess
-}
-
-// afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
-func (p *knowledge) afterOutage(walls bounds) bounds {
-	walls.low, walls.high = walls.low-p.time.wallsLead, walls.high-p.time.wallsLead
-	if unbroken := p.time.recalled.unbroken; unbroken.known && walls.low > unbroken.high {
-		walls.low, walls.high = unbroken.high, unbroken.high
-	}
-	return walls
-}
-
-// withinRecalled lowers bounds to the median of the times that the electors recall, or the earlier of the middle two.
-// Each comes in the same frame as its wall clock, so nobody waits for it, and in a new cluster there is none.
-// An elector that has not been heard may recall any time.
-func (p *knowledge) withinRecalled(told bounds) bounds {
-	t := &p.time
-	t.times.reset()
-	for _, id := range t.electors {
-		if id != p.self {
-			t.times.add(p.all[id].time)
-		} else if t.recalled.saved {
-			own := t.recalled.timeBy(p.vitals.wall.low)
-			t.times.add(bounds{own, own, true})
-		}
-	}
-	heard, unheard := len(t.times.lows), len(t.electors)-len(t.walls.lows)
-	if heard == 0 {
-		return told
-	}
-	middle := (heard + unheard - 1) / 2
-	told.low = min(told.low, t.times.lows[max(0, middle-unheard)])
-	if middle < heard {
-		told.high = min(told.high, t.times.highs[middle])
-	}
-	return told
 }
 
 // wallsHeard polls this node's wall clock and all its neighbours'.
@@ -295,50 +254,6 @@ func (p *knowledge) date(latest offset, walls bounds, sure bool) offset {
 		return walls.estimate(p.vitals.wall.low)
 	}
 	return latest
-}
-
-// KeptTime returns what this process knows of the time, for its successor to give RecallTime.
-// That is nothing until some process on this disk has been sure, or it would vouch for any wall clock.
-func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
-	node := p.lock()
-	defer p.unlock()
-	lag := node.time.recalled.wallLag
-	if now := node.clock.Reading(); now.Sure {
-		lag = offset(now.Earliest) - offset(node.wall)
-	} else if !node.time.recalled.saved {
-		return nil
-	}
-	var w wire.Writer
-	w.Stamp(node.clock.Physical())
-	w.Int(int64(lag))
-	w.Fixed(boot)
-	w.Int(int64(uptime))
-	w.Int(int64(node.time.wallsLead))
-	w.Bool(node.clock.Reading().Sure || node.time.recalled.unbroken.known)
-	return w.Bytes
-}
-
-// RecallTime takes a lower bound from an earlier process. It also lets a wall clock that was already slow
-// show how long the outage may have been. If the machine has not rebooted, its uptime says how long that was.
-func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error {
-	node := p.lock()
-	defer p.unlock()
-	r := wire.NewReader(kept)
-	then := r.Stamp()
-	node.clock.Observe(then)
-	node.time.recalled = recollection{saved: true, wallLag: offset(r.Int())}
-	sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int())
-	node.time.wallsLead = offset(r.Int())
-	if wasKept := r.Bool(); sameBoot && outage >= 0 {
-		drift := outage / slewDivisor
-		now := then.Add(outage - drift)
-		if wasKept {
-			node.time.recalled.unbroken = boundsOf(now, node.clock.Elapsed(), 2*drift)
-		}
-		node.clock.Calibrate(hlc.Reading{Earliest: now, Latest: now})
-		node.time.calibratedAt = node.clock.Elapsed()
-	}
-	return r.Err()
 }
 
 // ClockError returns how far this machine's wall clock is surely ahead of the median, or behind it.

@@ -151,6 +151,7 @@ func TestNodesThatMissedAStepOfTheClocksMakeNoLeapInTime(t *testing.T) {
 		}
 	}
 	type machines = []*world.Machine
+	var old diskSupply
 	for name, script := range map[string]struct {
 		unaware          int
 		before, inOutage func(s scene, unaware machines)
@@ -172,6 +173,14 @@ func TestNodesThatMissedAStepOfTheClocksMakeNoLeapInTime(t *testing.T) {
 			}
 		}},
 		"a machine that was off": {unaware: 1, before: func(_ scene, unaware machines) { unaware[0].Crash() }},
+		"six old disks after a power cut": {unaware: 6,
+			before: func(_ scene, unaware machines) { old = backUp(unaware) },
+			inOutage: func(s scene, unaware machines) {
+				s.cutAllPower()
+				for _, machine := range unaware {
+					machine.ReplaceDisk(old(machine))
+				}
+			}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 1, fullSize, func(s scene) {

@@ -28,6 +28,8 @@ type Machine struct {
 	Region hlc.Region
 	// Skew is how far the wall clock is ahead. Changing it makes the clock jump.
 	Skew time.Duration
+	// UptimeMissed is how much its uptime has not counted, as in a suspension that a hypervisor hides.
+	UptimeMissed time.Duration
 	// Lag delays all that the machine hears from other nodes.
 	Lag time.Duration
 	// CopyLag is added to the time that it takes to set a copy of its stores aside.
@@ -112,7 +114,7 @@ func (m *Machine) Start() {
 	config := node.Config{
 		Self: m.ID, Map: cmp.Or(m.image.besideIdentity, w.founded), OnMap: b.noteMap, Log: b.log, State: b.state, Limits: w.Limits, Logger: m.logger(), Mementos: m.mementos,
 		AskRemoved: b.askRemoved, HostID: recovery.HostID(m.host),
-		Boot: uint64(m.host)<<32 + uint64(m.history.PowerLosses) + 1, Uptime: w.now,
+		Boot: uint64(m.host)<<32 + uint64(m.history.PowerLosses) + 1, Uptime: w.now - m.UptimeMissed,
 		LogLost: m.image.logLost, Newest: m.installed(),
 		Send:      m.send,
 		DigestKey: w.digestKey, CopyStores: b.copyStores,

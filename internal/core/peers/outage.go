@@ -1,0 +1,163 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// This file has rule 3 of time.go: what the nodes recall can only lower the time that the wall clocks give after an outage.
+//
+//   - A machine that has not rebooted has measured the outage by a monotonic clock, as a running node would have. One is enough.
+//   - What most wall clocks had gained is best known to the node that saw them last. The others wait for it to decide.
+//   - What one machine's wall clock says now counts only as a vote.
+
+// recollection is what an earlier process has saved of the time, if any was ever sure of it.
+type recollection struct {
+	saved    bool
+	wallLag  offset // how far this machine's wall clock was behind the time
+	unbroken bounds // the time by this machine's uptime, if a process of this boot kept it
+}
+
+// timeBy returns the time as this machine alone would judge it, given its wall clock.
+func (r *recollection) timeBy(wall offset) offset {
+	wall += min(0, r.wallLag) // a reboot may have set a slow clock right
+	if r.unbroken.known {
+		return r.unbroken.clamp(wall)
+	}
+	return wall
+}
+
+// evidence is what an unsure node knows of an outage without looking at any wall clock.
+type evidence struct {
+	// latest is the latest that the time can be by its uptime, or zero if it has rebooted.
+	latest hlc.Timestamp
+	lead   wallsLead
+}
+
+const evidenceSize = 3 * 8
+
+func (e evidence) encode(w *wire.Writer) {
+	w.Stamp(e.latest)
+	w.Stamp(hlc.Timestamp(e.lead.by))
+	w.Stamp(e.lead.seenAt)
+}
+
+func decodeEvidence(r *wire.Reader) evidence {
+	return evidence{latest: r.Stamp(), lead: wallsLead{by: offset(r.Stamp()), seenAt: r.Stamp()}}
+}
+
+func (t *timekeeping) evidenceAt(now time.Duration) evidence {
+	e := evidence{lead: t.lead}
+	if unbroken := t.recalled.unbroken; unbroken.known {
+		e.latest = unbroken.high.at(now)
+	}
+	return e
+}
+
+// afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
+func (p *knowledge) afterOutage(walls bounds) bounds {
+	own, last := p.time.lead, p.time.lead
+	for _, id := range p.time.electors {
+		if theirs := p.all[id].lead; theirs.seenAt > last.seenAt {
+			last = theirs
+		}
+	}
+	// Another's figure may be for other electors, so it only widens the bounds.
+	walls.low, walls.high = walls.low-max(own.by, last.by), walls.high-own.by
+	return p.withinUptimes(p.withinRecalled(walls))
+}
+
+// withinUptimes lowers bounds that go beyond what any machine that has not rebooted allows.
+func (p *knowledge) withinUptimes(told bounds) bounds {
+	least := p.time.recalled.unbroken
+	least.low = least.high
+	for _, id := range p.neighbours {
+		if theirs := p.all[id].latest; theirs.known && (!least.known || theirs.high < least.high) {
+			least = theirs
+		}
+	}
+	if !least.known {
+		return told
+	}
+	if told.low > least.high {
+		return least
+	}
+	told.high = min(told.high, least.high)
+	return told
+}
+
+// withinRecalled lowers bounds to the median of the times that the electors recall, or the earlier of the middle two.
+// Each comes in the same frame as its wall clock, so nobody waits for it, and in a new cluster there is none.
+// An elector that has not been heard may recall any time.
+func (p *knowledge) withinRecalled(told bounds) bounds {
+	t := &p.time
+	t.times.reset()
+	for _, id := range t.electors {
+		if id != p.self {
+			t.times.add(p.all[id].time)
+		} else if t.recalled.saved {
+			own := t.recalled.timeBy(p.vitals.wall.low)
+			t.times.add(bounds{own, own, true})
+		}
+	}
+	heard, unheard := len(t.times.lows), len(t.electors)-len(t.walls.lows)
+	if heard == 0 {
+		return told
+	}
+	middle := (heard + unheard - 1) / 2
+	told.low = min(told.low, t.times.lows[max(0, middle-unheard)])
+	if middle < heard {
+		told.high = min(told.high, t.times.highs[middle])
+	}
+	return told
+}
+
+// KeptTime returns what this process knows of the time, for its successor to give RecallTime.
+// That is nothing until some process on this disk has been sure, or it would vouch for any wall clock.
+func (p *Peers) KeptTime(boot uint64, uptime time.Duration) []byte {
+	node := p.lock()
+	defer p.unlock()
+	lag := node.time.recalled.wallLag
+	if now := node.clock.Reading(); now.Sure {
+		lag = offset(now.Earliest) - offset(node.wall)
+	} else if !node.time.recalled.saved {
+		return nil
+	}
+	var w wire.Writer
+	w.Stamp(node.clock.Physical())
+	w.Int(int64(lag))
+	w.Fixed(boot)
+	w.Int(int64(uptime))
+	w.Int(int64(node.time.lead.by))
+	w.Bool(node.clock.Reading().Sure || node.time.recalled.unbroken.known)
+	w.Stamp(node.time.lead.seenAt)
+	return w.Bytes
+}
+
+// RecallTime takes a lower bound from an earlier process. It also lets a wall clock that was already slow
+// show how long the outage may have been. If the machine has not rebooted, its uptime says how long that was.
+func (p *Peers) RecallTime(kept []byte, boot uint64, uptime time.Duration) error {
+	node := p.lock()
+	defer p.unlock()
+	r := wire.NewReader(kept)
+	then := r.Stamp()
+	node.clock.Observe(then)
+	node.time.recalled = recollection{saved: true, wallLag: offset(r.Int())}
+	sameBoot, outage := r.Fixed() == boot && boot != 0, uptime-time.Duration(r.Int())
+	node.time.lead.by = offset(r.Int())
+	if wasKept := r.Bool(); sameBoot && outage >= 0 {
+		drift := outage / slewDivisor
+		now := then.Add(outage - drift)
+		if wasKept {
+			node.time.recalled.unbroken = boundsOf(now, node.clock.Elapsed(), 2*drift)
+		}
+		node.clock.Calibrate(hlc.Reading{Earliest: now, Latest: now})
+		node.time.calibratedAt = node.clock.Elapsed()
+	}
+	if r.More() {
+		node.time.lead.seenAt = r.Stamp()
+	}
+	return r.Err()
+}
