@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -136,9 +137,13 @@ type process struct {
 }
 
 func start(t *testing.T, folder, input string, arguments ...string) *process {
+	return startReading(t, folder, strings.NewReader(input), arguments...)
+}
+
+func startReading(t *testing.T, folder string, input io.Reader, arguments ...string) *process {
 	p := &process{Cmd: exec.CommandContext(t.Context(), devtest.Binary(t), arguments...), ended: make(chan struct{})}
 	p.Dir = folder
-	p.Stdin = strings.NewReader(input)
+	p.Stdin = input
 	p.Stdout = &p.output
 	p.Stderr = &p.log
 	must(t, p.Start())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -38,6 +39,17 @@ func (c clock) now() (time.Time, error) {
 
 func (c clock) agreesWith(other clock) bool { return (c.lead - other.lead).Abs() <= mostReadingTime }
 
+// stepSince returns what a clock has gained on this machine's monotonic one, unless slow replies and drift can explain that.
+func (c clock) stepSince(earlier clock) time.Duration {
+	const driftDivisor = 2000 // NTP's greatest rate
+	elapsed := c.readAt.Sub(earlier.readAt)
+	step := c.readAt.Round(0).Sub(earlier.readAt.Round(0)) + c.lead - earlier.lead - elapsed
+	if step.Abs() <= mostReadingTime+elapsed/driftDivisor {
+		return 0
+	}
+	return step
+}
+
 func readClock(ctx context.Context, node *redis.Client) (clock, error) {
 	began := time.Now()
 	theirs, err := node.Time(ctx).Result()
@@ -48,9 +60,9 @@ func readClock(ctx context.Context, node *redis.Client) (clock, error) {
 	return clock{lead: theirs.Sub(began.Add(took / 2)), readAt: began}, err
 }
 
-// readClocks takes the middle one of the clocks of the region's nodes.
-func (t *Target) readClocks(ctx context.Context) error {
-	return persist(ctx, func() (bool, error) {
+// readClocks returns the middle one of the clocks of the region's nodes.
+func (t *Target) readClocks(ctx context.Context) (middle clock, backed bool, err error) {
+	err = persist(ctx, func() (bool, error) {
 		var mutex sync.Mutex
 		var clocks []clock
 		err := t.nodes.ForEachShard(ctx, func(ctx context.Context, node *redis.Client) error {
@@ -65,9 +77,32 @@ func (t *Target) readClocks(ctx context.Context) error {
 		if len(clocks) == 0 {
 			return worthRepeating(err), err
 		}
-		t.reads.clock, t.clockIsBacked = middleClock(clocks)
+		middle, backed = middleClock(clocks)
 		return false, nil
 	})
+	return middle, backed, err
+}
+
+// confirmClock fails if the present by which the cluster reads dates has stepped since the import began.
+// Every deadline that was written after that is off by the step. Callers that wait together share one reading.
+func (t *Target) confirmClock(ctx context.Context) error {
+	calledAt := time.Now()
+	t.confirming.Lock()
+	defer t.confirming.Unlock()
+	if t.confirmedAt.After(calledAt) {
+		return nil
+	}
+	began := time.Now()
+	now, _, err := t.readClocks(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the cluster's clock: %w", err)
+	}
+	if step := now.stepSince(t.reads.clock); step != 0 {
+		return fmt.Errorf("the cluster's wall clocks have moved by %v, or this machine has slept. Deadlines may be off by as much, %w",
+			step.Round(time.Second), errSourceChanged)
+	}
+	t.confirmedAt = began
+	return nil
 }
 
 // middleClock lets this machine's clock settle a tie. Backed means that most of them agree with it, and at least two.

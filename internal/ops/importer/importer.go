@@ -39,7 +39,7 @@ type Source interface {
 	read(ctx context.Context, position string, selection record.Selection, take func(batch) error) error
 }
 
-// errSourceChanged means that a source's positions no longer stand for the keys that they did.
+// errSourceChanged means that a position no longer stands for keys that are in the cluster as the source has them.
 var errSourceChanged = errors.New("so the next run will look at every key again")
 
 // batch is what a source has found since its last one.
@@ -182,6 +182,7 @@ func (r *run) name(g *group, failure record.Failure) {
 }
 
 func (r *run) copyGroup(ctx context.Context, g *group) error {
+	hasDeadlines := slices.ContainsFunc(g.jobs, func(j *job) bool { return j.Deadline != 0 })
 	needed, err := r.judgeAll(ctx, g)
 	if err != nil {
 		return err
@@ -197,6 +198,11 @@ func (r *run) copyGroup(ctx context.Context, g *group) error {
 	g.writing.Wait()
 	if ctx.Err() != nil { // some job may have stopped half way
 		return ctx.Err()
+	}
+	if hasDeadlines {
+		if err := r.Target.confirmClock(ctx); err != nil {
+			return err
+		}
 	}
 	return r.state.end(g, intentFile)
 }

@@ -46,6 +46,9 @@ type Target struct {
 	token   atomic.Pointer[string]
 	// clockIsBacked means that the clock of reads is not just one machine's.
 	clockIsBacked bool
+	// confirmedAt is when the last reading began that found that clock not to have stepped.
+	confirmedAt time.Time
+	confirming  sync.Mutex
 	// passed is the latest deadline that the cluster has shown to be over.
 	passed atomic.Int64
 	// hasThirdVersion is false until the cluster has shown that.
@@ -79,7 +82,8 @@ func Dial(ctx context.Context, addresses []string, report *record.Report) (*Targ
 	info := redis.NewInfoCmd(ctx, "INFO", "server")
 	err = t.reads.send(ctx, info)
 	if err == nil {
-		err = cmp.Or(info.Err(), t.readClocks(ctx))
+		t.reads.clock, t.clockIsBacked, err = t.readClocks(ctx)
+		err = cmp.Or(info.Err(), err)
 	}
 	if err != nil {
 		t.Close()
