@@ -33,9 +33,23 @@ func (s *Service) lookUp(request Message) (reply Message, err error) {
 	return reply, err
 }
 
+// encodeCells gives whatever has expired as it will be once it is reclaimed, since no reader sees it meanwhile.
 func (s *snapshot) encodeCells(w *wire.Writer, items []archive.Item) {
+	var plain placed
+	gone := false
 	for _, item := range items {
-		s.cell(item.Key, string(item.Name)).Encode(w)
+		if place := table.Place(item.Key, ""); place != plain.place {
+			plain = placed{place: place, stored: s.stored.Cell(item.Key, "")}
+			plain.Cell = s.cell(item.Key, "")
+			deadline := plain.Cell.Deadline()
+			gone = deadline.Pending() && deadline.Phase == cell.Lapsed && s.expires(plain, deadline.At)
+		}
+		held := s.cell(item.Key, string(item.Name))
+		expired := held.Leftover(plain.Cell)
+		if gone {
+			expired = held.Retract()
+		}
+		held.Merge(expired).Encode(w)
 		if len(w.Bytes) >= pageBytes {
 			return
 		}
