@@ -75,6 +75,7 @@ type Exchange struct {
 	source  transfer.Source
 	closed  bool
 	own     *ownSpan
+	mark    asideMark
 	// awaitingFold is those who have called Freeze. Each kind of caller bounds its own.
 	awaitingFold []func(transfer.Frozen)
 	tenure
@@ -99,9 +100,8 @@ type tenure struct {
 	reportedAt time.Duration
 	repair     repair
 	// question tells the answers that this leader asked for, while reconciling, from any earlier ones.
-	question uint64
-	// asides is how many copies of the stores had been begun when the term did. Any later one has all that the region came back with.
-	asides int
+	question   uint64
+	secondCopy secondCopy
 }
 
 // remote is another region's leader.
@@ -149,7 +149,7 @@ func (e *Exchange) active() bool {
 	}
 	if e.term != e.Group.Term() {
 		e.dropOwnSpan()
-		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1, asides: e.Asides()}
+		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1}
 	}
 	return true
 }
@@ -205,6 +205,7 @@ func (e *Exchange) Exported(through hlc.Timestamp) bool {
 func (e *Exchange) Tick() {
 	e.source.Tick()
 	e.resumeFreezes()
+	e.markAsides()
 	if !e.active() {
 		e.dropOwnSpan()
 		return
@@ -275,11 +276,11 @@ func (e *Exchange) report() {
 	}
 }
 
-// Receive handles a message from another region.
+// Receive handles a message from another replica of the shard.
 func (e *Exchange) Receive(from topology.NodeID, body []byte) error {
 	r, region := wire.NewReader(body), e.Cluster.Nodes[from].Region
 	if region == e.region {
-		return wire.ErrMalformed
+		return e.receiveFromMember(from, r)
 	}
 	switch messageKind(r.Byte()) {
 	case reportMessage:

@@ -72,7 +72,7 @@ func (e *Exchange) startCopy(region hlc.Region) {
 	source := &e.remotes[region]
 	from := e.Machine.CopyFrom(source.positions(), source.horizon)
 	rewinds, _ := e.rewindsFrom(source)
-	if rewinds.Any() && !e.SetAsideAfter(e.asides) {
+	if rewinds.Any() && !e.keptAside() {
 		return // what a rewind drops may be the only copy of an acknowledged write
 	}
 	if rewinds != e.Machine.Rewinding() {

@@ -15,6 +15,9 @@ const (
 	pageRequestMessage
 	pageMessage
 	spanMessage // from version.Third on
+	// These pass within a region, from version.Fourth on.
+	setAsideMessage
+	keptAsideMessage
 )
 
 func (e *Exchange) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {

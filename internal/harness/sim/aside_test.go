@@ -79,6 +79,47 @@ func TestDisksThatARecoveryWentOnWithoutAreSetAside(t *testing.T) {
 	}
 }
 
+// Or the loss of one disk would take writes that were acknowledged on two.
+func TestARewindKeepsWhatItDropsOnTwoMachines(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(s scene, leader, follower, other *world.Machine){
+		"no fault":            func(scene, *world.Machine, *world.Machine, *world.Machine) {},
+		"the leader restarts": func(_ scene, leader, _, _ *world.Machine) { restart(leader) },
+		"a follower restarts": func(_ scene, _, follower, _ *world.Machine) { restart(follower) },
+		"one follower is cut off, and the other is emptied": func(s scene, _, follower, other *world.Machine) {
+			defer s.isolate(other)()
+			follower.Kill()
+			follower.ReplaceDisk(world.EmptyImage())
+			follower.Start()
+			s.Sleep(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				own := s.recoverWithout(s.visit(us), "SET k the-only-copy", "OK")
+				s.visit(us).gets(causal, "SET k later", "OK") // so that it is not redone
+				s.Sleep(time.Second)
+				for _, machine := range s.in(us) {
+					machine.CopyLag = 3 * time.Second
+				}
+				s.restartOn(us, own)
+				s.Sleep(2 * time.Second)
+				leader, follower, other := s.cast(us)
+				fault(s, leader, follower, other)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("GET k", "later")
+				keepers := 0
+				for _, machine := range s.in(us) {
+					if slices.ContainsFunc(machine.SetAside(), func(image world.Image) bool { return image.Contains("the-only-copy") }) {
+						keepers++
+					}
+				}
+				s.expect(keepers >= 2, "%d machines have kept the write", keepers)
+			})
+		})
+	}
+}
+
 // A node keeps at most eight copies, and status warns of each.
 func TestPowerCutsSetNothingAside(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
