@@ -144,11 +144,11 @@ func (n *Node) StrikePredecessor(successor recovery.Hosting) {
 func (n *Node) VetOperatorClock(operatorClock hlc.Timestamp) (hlc.Timestamp, error) {
 	const tolerance = 2 * time.Second
 	now := n.Clock.Reading()
-	ahead := operatorClock.Sub(now.Latest)
+	confirmed, ahead := n.Peers.JudgeClock(operatorClock)
 	if !now.Sure && ahead > tolerance || operatorClock > hlc.LatestCredible(n.Peers.Wall(), now.Latest) {
 		return 0, fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again", ahead.Round(time.Second))
 	}
-	return min(operatorClock, now.Latest), nil
+	return confirmed, nil
 }
 
 // TrustDisks takes an operator's word that this machine's disk was not restored from an earlier time.

@@ -1,9 +1,12 @@
 package peers
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -69,18 +72,28 @@ func (p *knowledge) afterOutage(walls bounds) bounds {
 	return p.withinUptimes(p.withinRecalled(walls))
 }
 
-// withinUptimes lowers bounds that go beyond what any machine that has not rebooted allows.
-func (p *knowledge) withinUptimes(told bounds) bounds {
-	least := p.time.recalled.unbroken
-	least.low = least.high
+// pollUptimes returns the latest that the time can be, by each machine that has not rebooted.
+func (p *knowledge) pollUptimes() (uptimes []bounds) {
+	if own := p.time.recalled.unbroken; own.known {
+		uptimes = append(uptimes, bounds{own.high, own.high, true})
+	}
 	for _, id := range p.neighbours {
-		if theirs := p.all[id].latest; theirs.known && (!least.known || theirs.high < least.high) {
-			least = theirs
+		if theirs := p.all[id].latest; theirs.known {
+			uptimes = append(uptimes, theirs)
 		}
 	}
-	if !least.known {
+	return uptimes
+}
+
+func byHigh(a, b bounds) int { return cmp.Compare(a.high, b.high) }
+
+// withinUptimes lowers bounds that go beyond what any machine that has not rebooted allows.
+func (p *knowledge) withinUptimes(told bounds) bounds {
+	uptimes := p.pollUptimes()
+	if len(uptimes) == 0 {
 		return told
 	}
+	least := slices.MinFunc(uptimes, byHigh)
 	if told.low > least.high {
 		return least
 	}
@@ -88,10 +101,8 @@ func (p *knowledge) withinUptimes(told bounds) bounds {
 	return told
 }
 
-// withinRecalled lowers bounds to the median of the times that the electors recall, or the earlier of the middle two.
-// Each comes in the same frame as its wall clock, so nobody waits for it, and in a new cluster there is none.
-// An elector that has not been heard may recall any time.
-func (p *knowledge) withinRecalled(told bounds) bounds {
+// pollRecalled returns the times that the electors recall.
+func (p *knowledge) pollRecalled() *poll {
 	t := &p.time
 	t.times.reset()
 	for _, id := range t.electors {
@@ -102,6 +113,37 @@ func (p *knowledge) withinRecalled(told bounds) bounds {
 			t.times.add(bounds{own, own, true})
 		}
 	}
+	return &t.times
+}
+
+// JudgeClock returns a time that has come if an operator's clock is right, and how far that is ahead of all that this node hears.
+// Theirs is a wall clock too, and may have gained as much on the cluster's time as the nodes' have. So it only confirms what those recall.
+func (p *Peers) JudgeClock(operator hlc.Timestamp) (confirmed hlc.Timestamp, ahead time.Duration) {
+	node := p.lock()
+	defer p.unlock()
+	reading, now := node.clock.Reading(), node.clock.Elapsed()
+	confirmed = min(operator, reading.Latest)
+	if reading.Sure {
+		return confirmed, operator.Sub(reading.Latest)
+	}
+	if recalled := node.pollRecalled().median(); recalled.known {
+		confirmed = min(confirmed, (recalled.high + max(0, node.time.recalled.wallLag)).at(now))
+	} else if p.Version() >= version.Fourth {
+		confirmed = min(confirmed, reading.Earliest)
+	}
+	fastest := reading.Latest
+	for _, wall := range node.wallsHeard().highs {
+		fastest = max(fastest, wall.at(now))
+	}
+	return confirmed, operator.Sub(fastest)
+}
+
+// withinRecalled lowers bounds to the median of the times that the electors recall, or the earlier of the middle two.
+// Each comes in the same frame as its wall clock, so nobody waits for it, and in a new cluster there is none.
+// An elector that has not been heard may recall any time.
+func (p *knowledge) withinRecalled(told bounds) bounds {
+	t := &p.time
+	p.pollRecalled()
 	heard, unheard := len(t.times.lows), len(t.electors)-len(t.walls.lows)
 	if heard == 0 {
 		return told

@@ -167,8 +167,16 @@ func (p *knowledge) calibrate(active version.Number) {
 	if !sure {
 		latest = max(kept, told.high)
 	}
-	lead := latest.at(now).Sub(p.date(latest, walls, sure).at(now))
-	p.clock.Calibrate(hlc.Reading{Earliest: kept.at(now), Latest: latest.at(now), Sure: sure, Lead: lead})
+	date := p.date(latest, walls, sure)
+	reading := hlc.Reading{Earliest: kept.at(now), Latest: latest.at(now), Sure: sure, Lead: latest.at(now).Sub(date.at(now))}
+	if !sure {
+		apparent := min(date, latest)
+		if recalled := p.pollRecalled().median(); recalled.known {
+			apparent = min(apparent, recalled.high)
+		}
+		reading.Gained = date.at(now).Sub(apparent.at(now))
+	}
+	p.clock.Calibrate(reading)
 	t.calibratedAt = now
 }
 
@@ -226,6 +234,11 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 	if walls.known {
 		guess.high = walls.high
 	}
+	// Here it is too low a bound that would shorten lifetimes. So what the wall clocks had gained stays in, since
+	// a reboot may have set them right, and of several uptimes the greatest counts.
+	if uptimes := p.pollUptimes(); len(uptimes) > 0 {
+		guess.high = min(guess.high, slices.MaxFunc(uptimes, byHigh).high)
+	}
 	// An earlier version's logs take no upper bound, so timestamps that lagged would shorten lifetimes.
 	// The least harm is then to go by the slowest clock that may be right.
 	if slowest, _ := slices.BinarySearch(heard.lows, kept); active < version.Fourth && len(heard.lows) > max(1, slowest) {
@@ -248,6 +261,8 @@ func (p *knowledge) wallsHeard() (heard poll) {
 func (p *knowledge) date(latest offset, walls bounds, sure bool) offset {
 	agrees := func(id topology.NodeID) bool { return p.Silence(id) <= silentAfter && p.wallOf(id).low <= latest }
 	switch {
+	case !walls.known && !sure: // an uptime may have put latest behind them by what they had gained
+		return min(latest+p.time.lead.by, p.wallsHeard().highs[0])
 	case !walls.known:
 		return min(latest, p.wallsHeard().highs[0])
 	case latest > walls.high || sure && !slices.ContainsFunc(p.time.electors, agrees) && latest < walls.low:

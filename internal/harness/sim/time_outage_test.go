@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 // The scripts here stop every node. The rules are in core/peers/outage.go.
@@ -54,6 +56,129 @@ func TestAnUptimeThatMissedTheOutageEndsNoLifetimeEarly(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.beginLifetimes("after", 5*time.Second)()
 		s.visit(us).gets(strong, "GET lock", "ann")
+	})
+}
+
+// giveWord has an operator give trust-disks to a region, from a computer whose clock is this far ahead.
+func (s scene) giveWord(region hlc.Region, ahead time.Duration) {
+	for _, machine := range s.in(region) {
+		machine.Visit(func(n *node.Node) {
+			vetted, err := n.VetOperatorClock(hlc.At(s.Wall().Add(ahead)))
+			s.expect(err == nil, "%v refuses the word: %v", machine, err)
+			n.TrustDisks(vetted, false)
+		})
+	}
+	s.Sleep(3 * time.Second)
+}
+
+func TestATrueWordMakesNoLeapInTime(t *testing.T) {
+	t.Parallel()
+	const fast = 2 * time.Hour
+	for name, clocks := range map[string]struct {
+		before   int // how many turn fast before the outage, from the last
+		inOutage []time.Duration
+		operator time.Duration
+	}{
+		"all clocks have stepped, and the operator's":   {before: 9, operator: fast},
+		"all clocks have stepped, but the operator's":   {before: 9},
+		"the region's have stepped, and the operator's": {before: 3, operator: fast},
+		"one steps in the outage, and the operator's":   {inOutage: []time.Duration{fast}, operator: fast},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				s.visit(us).gets(strong, "SET lock ann NX EX 3600", "OK")
+				setSkew(fast, slices.Concat(s.except(s.in(ap)), s.in(ap))[9-clocks.before:]...)
+				s.Sleep(15 * time.Second)
+				client := s.visit(ap)
+				client.gets(causal, "SET old v EX 10", "OK")
+				client.gets(causal, "SET session ann EX 300", "OK")
+				heal := s.cutOff(ap)
+				s.cutPower(s.in(ap)...)
+				s.restartAfter(20*time.Second, s.in(ap), clocks.inOutage...)
+				s.Sleep(4 * time.Second)
+				s.giveWord(ap, clocks.operator)
+				s.visit(ap).gets(eventual, "GET old", "nil")
+				s.visit(ap).gets(eventual, "GET session", "ann")
+				heal()
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.Sleep(time.Second)
+				s.visit(eu).gets(strong, "SET lock bo NX", "nil")
+			})
+		})
+	}
+}
+
+func TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped(t *testing.T) {
+	t.Parallel()
+	const step = 10 * time.Minute
+	for rebooted := range 2 {
+		t.Run(fmt.Sprint(rebooted, " reboot"), func(t *testing.T) {
+			stageWith(t, 2, fullSize, func(s scene) {
+				setSkew(step, s.Machines...)
+				s.Sleep(15 * time.Second)
+				s.visit(ap).gets(causal, "SET session ann EX 300", "OK")
+				heal := s.cutOff(ap)
+				s.cutPower(s.in(ap)[:rebooted]...)
+				s.restartAfter(5*time.Second, s.in(ap))
+				s.Sleep(8 * time.Second)
+				for _, machine := range s.in(ap) {
+					client := s.visitAt(machine)
+					client.gets(eventual, "GET session", "ann")
+					client.gets(causal, "SET code 1234 PX 2000", "OK")
+					client.gets(causal, fmt.Sprint("SET date v PXAT ", s.Wall().Add(step+2*time.Second).UnixMilli()), "OK")
+					s.Sleep(1700 * time.Millisecond)
+					client.gets(causal, "GET code", "1234")
+					client.gets(causal, "GET date", "v")
+					s.Sleep(1500 * time.Millisecond)
+					client.gets(causal, "GET code", "nil")
+					client.gets(causal, "GET date", "nil")
+				}
+				due := s.Now() + 4*time.Second
+				s.visit(ap).gets(causal, "SET hold ann EX 4", "OK")
+				heal()
+				s.Sleep(due - 250*time.Millisecond - s.Now())
+				s.visit(eu).gets(strong, "GET hold", "ann")
+				s.Sleep(time.Second)
+				s.visit(eu).gets(strong, "GET hold", "nil")
+			})
+		})
+	}
+}
+
+// It cannot tell those clocks from fast ones that the reboot has set right.
+func TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F48", `GET code gave "1234"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		const step = 10 * time.Minute
+		setSkew(step, s.Machines...)
+		s.Sleep(15 * time.Second)
+		defer s.cutOff(ap)()
+		s.cutPower(s.in(ap)...)
+		s.restartAfter(5*time.Second, s.in(ap))
+		s.Sleep(4 * time.Second)
+		s.giveWord(ap, step)
+		s.visit(ap).gets(causal, "SET code 1234 EX 1", "OK")
+		s.Sleep(3 * time.Second)
+		s.visit(ap).gets(causal, "GET code", "nil")
+	})
+}
+
+// The other side of that: these clocks read the same, but fall behind in an outage that is longer than their error.
+func TestClocksThatARebootSetsRightInACutShortenNoLifetime(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		setSkew(10*time.Second, s.Machines...)
+		s.Sleep(15 * time.Second)
+		heal := s.cutOff(ap)
+		s.cutPower(s.in(ap)...)
+		s.restartAfter(30*time.Second, s.in(ap), 0, 0, 0)
+		s.Sleep(4 * time.Second)
+		s.giveWord(ap, 0)
+		due := s.Now() + 8*time.Second
+		s.visit(ap).gets(causal, "SET hold ann EX 8", "OK")
+		heal()
+		s.Sleep(due - 250*time.Millisecond - s.Now())
+		s.visit(eu).gets(strong, "GET hold", "ann")
 	})
 }
 

@@ -81,7 +81,7 @@ func TestNoLifetimeEndsEarlyAcrossRestarts(t *testing.T) {
 			s.Sleep(3 * time.Second)
 			traveller := s.visit(ap)
 			traveller.gets(causal, "SET cart lamp", "OK")
-			traveller.gets(causal, "GET before:key", "NOQUORUM") // for all that ap knows, it was down for two hours
+			traveller.gets(causal, "GET before:key", "v")
 			traveller.handTo(us).ask(eventual, "INCR views")
 		},
 		"of two regions on fast clocks": func(s scene) {

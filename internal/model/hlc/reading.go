@@ -11,14 +11,16 @@ type Reading struct {
 	Sure bool
 	// Lead is how far that time is ahead of the wall clocks.
 	Lead time.Duration
+	// Gained is how far an unsure node recalls those clocks to have been ahead of the time. No log has it.
+	Gained time.Duration
 }
 
-// Apparent returns the time that it is, unless every wall clock that an unsure node hears is fast.
+// Apparent returns the time that it is, unless every wall clock that an unsure node hears has turned fast in its outage.
 func (r Reading) Apparent() Timestamp {
 	if r.Sure {
 		return r.Earliest
 	}
-	return max(r.Earliest, r.Latest.Add(-r.Lead))
+	return max(r.Earliest, r.Latest.Add(-r.Lead-r.Gained))
 }
 
 // Add returns the reading as of d later.

@@ -1,0 +1,28 @@
+# F48: A region that restarted in a cut forgot a step of the clocks (partly open)
+
+**Found by** an independent test of the operator's tools, on real processes.
+
+**How it showed.** Both cases take wall clocks that are ahead of the cluster's time, as they are for weeks after slow ones have been set right.
+
+- A cut-off region lost power, and got a true `trust-disks`. At the heal every lifetime lost two hours, and a strong lock was granted twice.
+- A cut-off region's processes restarted. It refused every key with under ten minutes left, and gave new ones ten minutes too long.
+
+**Cause.** A node that hears no majority took the raw wall clocks for its upper bound, though it had saved their lead, and might have an uptime. That bound had three uses: to count lifetimes from, to refuse
+overdue keys by, and to cap the operator's clock. Too high a figure is safe in the first, costs service in the second, and is a leap in the third.
+
+**Fix** (version 4). Each use now errs on its own safe side.
+
+| use | goes by |
+| --- | --- |
+| Lifetimes count from | The greatest uptime that is heard, or failing that the raw wall clocks as before |
+| Reads are refused by | No later a time than most of the nodes heard recall, which is their wall clocks less what each had gained |
+| The operator's clock is capped by | The same, plus whatever this node's clock was slow. A node that hears of no saved time takes nothing from it |
+
+**What is open.** With no uptime, new lifetimes are still too long by the lead. Let a region's clocks be 10 s ahead, and read 30 s more after a reboot. Either 30 s have passed, or 40 s and the reboot has set them right.
+The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
+
+**Cost.** If a reboot sets most of a region's fast clocks right, `trust-disks` counts that much less of the outage. Keys there then show late until the heal, and if the word is false, new writes may get the stamps of lost ones.
+
+**Tests.** `TestATrueWordMakesNoLeapInTime`, with the mutant `time-operator`, and `TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped`. Both first cases pass.
+`TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped` is the first run above, and is expected to fail. `TestClocksThatARebootSetsRightInACutShortenNoLifetime` is the second.
+One case of `TestNoLifetimeEndsEarlyAcrossRestarts` expected the refusal, and now expects the value.
