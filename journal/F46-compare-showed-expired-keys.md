@@ -1,6 +1,6 @@
 # F46: `compare` took the cluster to have keys that had expired
 
-**Found by** an independent test of the operator's tools, as a lead, and then shown by a test of the node's lookup.
+**Found by** an independent test of the operator's tools, as a lead, and then shown on real processes.
 
 **How it showed.** A line gave the cluster's value for a key that no read showed. And the fields of a hash that had expired for lack of a given-up `PERSIST` passed for present, against [K79](K79-compare-omitted-expired-keys.md).
 
@@ -10,4 +10,4 @@
 
 **Cost.** Two more reads for each key, and for one that has expired a scan of it in each page. No format changed.
 
-**Test.** `TestALookupFindsLiveOnlyWhatAReaderWould`.
+**Tests.** `TestALookupFindsLiveOnlyWhatAReaderWould` and `TestCompareGoesByWhatClientsSeeOfDeadlines`.

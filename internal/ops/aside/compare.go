@@ -107,7 +107,7 @@ func (c *comparison) compareBatch(ctx context.Context, batch []heldCell) error {
 		default:
 			c.Uncertain++
 		}
-		err = c.lines.Encode(newLine(held, theirs[index], found))
+		err = c.lines.Encode(newLine(held, theirs[index], found).postponed(c.lookup.Delay()))
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package aside
 import (
 	"bytes"
 	"strings"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -76,6 +77,16 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 	sameValue := l.Copy != nil && theirs.Live() && bytes.Equal(held.Cell.Value(), theirs.Value())
 	if l.Certain && sameValue && l.CopyDeadline == l.ClusterDeadline {
 		l.Note = noteOfEqualValues
+	}
+	return l
+}
+
+// postponed turns the deadlines, which are by the cluster's time, into dates.
+func (l line) postponed(delay time.Duration) line {
+	for _, deadline := range []*uint64{&l.CopyDeadline, &l.ClusterDeadline} {
+		if *deadline != 0 {
+			*deadline += uint64(delay.Milliseconds())
+		}
 	}
 	return l
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/cell"
@@ -43,6 +44,9 @@ func (c *Cluster) BeginLookup(ctx context.Context, options Options) (*Lookup, er
 
 // Acknowledged includes every write from before the lookup began. It is the same for two only if none came between.
 func (l *Lookup) Acknowledged() hlc.Vector { return l.acknowledged }
+
+// Delay returns how far the deadlines in Cells must be put off, to be dates that end nothing early.
+func (l *Lookup) Delay() time.Duration { return l.delay }
 
 // Freeze fixes what Cells finds in a shard. Release must follow, whether or not it fails.
 func (l *Lookup) Freeze(ctx context.Context, shard topology.ShardID) error {
