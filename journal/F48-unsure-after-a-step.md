@@ -20,6 +20,7 @@ overdue keys by, and to cap the operator's clock. Too high a figure is safe in t
 
 **What is open.** With no uptime, new lifetimes are still too long by the lead. Let a region's clocks be 10 s ahead, and read 30 s more after a reboot. Either 30 s have passed, or 40 s and the reboot has set them right.
 The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
+Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that has yet to hear the rest.
 
 **Cost.** If a reboot sets most of a region's fast clocks right, `trust-disks` counts that much less of the outage. Keys there then show late until the heal, and if the word is false, new writes may get the stamps of lost ones.
 

@@ -23,7 +23,7 @@ var encodingsOf = map[version.Number]string{
 	version.First:  "c4a19bae422b",
 	version.Purges: "4dd321c9c55c",
 	version.Third:  "703be5541ad2",
-	version.Fourth: "3af83ba96a98",
+	version.Fourth: "d34179d17d4d",
 }
 
 // A node takes a folder or a frame of its own version for its own, so an encoding must not change under that.

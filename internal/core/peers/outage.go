@@ -15,6 +15,8 @@ import (
 //   - A machine that has not rebooted has measured the outage by a monotonic clock, as a running node would have. One is enough.
 //   - What most wall clocks had gained is best known to the node that saw them last. The others wait for it to decide.
 //   - What one machine's wall clock says now counts only as a vote.
+//   - That may count too little of the outage, which is harmless only if nobody knows better. So with no uptime,
+//     nodes stay unsure by that much until they have heard every elector.
 
 // recollection is what an earlier process has saved of the time, if any was ever sure of it.
 type recollection struct {
@@ -43,12 +45,12 @@ const evidenceSize = 3 * 8
 
 func (e evidence) encode(w *wire.Writer) {
 	w.Stamp(e.latest)
-	w.Stamp(hlc.Timestamp(e.lead.by))
+	w.Fixed(uint64(e.lead.by))
 	w.Stamp(e.lead.seenAt)
 }
 
 func decodeEvidence(r *wire.Reader) evidence {
-	return evidence{latest: r.Stamp(), lead: wallsLead{by: offset(r.Stamp()), seenAt: r.Stamp()}}
+	return evidence{latest: r.Stamp(), lead: wallsLead{by: offset(r.Fixed()), seenAt: r.Stamp()}}
 }
 
 func (t *timekeeping) evidenceAt(now time.Duration) evidence {
@@ -59,17 +61,35 @@ func (t *timekeeping) evidenceAt(now time.Duration) evidence {
 	return e
 }
 
-// afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
-func (p *knowledge) afterOutage(walls bounds) bounds {
-	own, last := p.time.lead, p.time.lead
+// lastLead returns the latest of this node's figure and its electors'.
+func (p *knowledge) lastLead() wallsLead {
+	last := p.time.lead
 	for _, id := range p.time.electors {
 		if theirs := p.all[id].lead; theirs.seenAt > last.seenAt {
 			last = theirs
 		}
 	}
+	return last
+}
+
+// latestBy returns the latest that the time can be by most wall clocks, whether or not a reboot has set them right.
+func (p *knowledge) latestBy(walls bounds) offset {
+	return walls.high - min(0, p.time.lead.by, p.lastLead().by)
+}
+
+// afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
+func (p *knowledge) afterOutage(walls bounds) bounds {
+	t := &p.time
 	// Another's figure may be for other electors, so it only widens the bounds.
-	walls.low, walls.high = walls.low-max(own.by, last.by), walls.high-own.by
-	return p.withinUptimes(p.withinRecalled(walls))
+	own := max(0, t.lead.by)
+	told := p.withinRecalled(bounds{walls.low - max(own, p.lastLead().by), walls.high - own, true})
+	if uptimes := p.pollUptimes(); len(uptimes) > 0 {
+		return told.within(slices.MinFunc(uptimes, byHigh))
+	}
+	if len(t.walls.lows) < len(t.electors) {
+		told.high = p.latestBy(walls)
+	}
+	return told
 }
 
 // pollUptimes returns the latest that the time can be, by each machine that has not rebooted.
@@ -87,18 +107,13 @@ func (p *knowledge) pollUptimes() (uptimes []bounds) {
 
 func byHigh(a, b bounds) int { return cmp.Compare(a.high, b.high) }
 
-// withinUptimes lowers bounds that go beyond what any machine that has not rebooted allows.
-func (p *knowledge) withinUptimes(told bounds) bounds {
-	uptimes := p.pollUptimes()
-	if len(uptimes) == 0 {
-		return told
+// within lowers bounds that go beyond a limit.
+func (b bounds) within(limit bounds) bounds {
+	if b.low > limit.high {
+		return limit
 	}
-	least := slices.MinFunc(uptimes, byHigh)
-	if told.low > least.high {
-		return least
-	}
-	told.high = min(told.high, least.high)
-	return told
+	b.high = min(b.high, limit.high)
+	return b
 }
 
 // pollRecalled returns the times that the electors recall.

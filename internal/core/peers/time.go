@@ -88,7 +88,7 @@ func (p *poll) majorityOf(clocks int) bounds {
 
 func (p *poll) median() bounds { return p.majorityOf(len(p.lows)) }
 
-// wallsLead is how far most wall clocks were surely ahead of the time, when a sure process last saw them.
+// wallsLead is how far most wall clocks were surely ahead of the time, or below zero behind it, when a sure process last saw them.
 type wallsLead struct {
 	by     offset
 	seenAt hlc.Timestamp
@@ -152,7 +152,7 @@ func (p *knowledge) calibrate(active version.Number) {
 	var told bounds
 	if sure {
 		if kept = p.steer(kept, walls); walls.known {
-			t.lead = wallsLead{max(0, walls.low-kept), kept.at(now)}
+			t.lead = wallsLead{walls.clamp(kept) - kept, kept.at(now)}
 		}
 	} else {
 		told = p.askTime(kept, walls, active)
@@ -232,7 +232,7 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 	heard := p.wallsHeard()
 	guess := bounds{low: kept, high: max(slices.Max(heard.highs), p.vitals.wall.high+t.recalled.wallLag)}
 	if walls.known {
-		guess.high = walls.high
+		guess.high = p.latestBy(walls)
 	}
 	// Here it is too low a bound that would shorten lifetimes. So what the wall clocks had gained stays in, since
 	// a reboot may have set them right, and of several uptimes the greatest counts.
@@ -262,7 +262,7 @@ func (p *knowledge) date(latest offset, walls bounds, sure bool) offset {
 	agrees := func(id topology.NodeID) bool { return p.Silence(id) <= silentAfter && p.wallOf(id).low <= latest }
 	switch {
 	case !walls.known && !sure: // an uptime may have put latest behind them by what they had gained
-		return min(latest+p.time.lead.by, p.wallsHeard().highs[0])
+		return min(latest+max(0, p.time.lead.by), p.wallsHeard().highs[0])
 	case !walls.known:
 		return min(latest, p.wallsHeard().highs[0])
 	case latest > walls.high || sure && !slices.ContainsFunc(p.time.electors, agrees) && latest < walls.low:

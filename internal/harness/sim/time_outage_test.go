@@ -59,16 +59,56 @@ func TestAnUptimeThatMissedTheOutageEndsNoLifetimeEarly(t *testing.T) {
 	})
 }
 
+// The third region has measured the outage, and brings a later time than the others can have taken from their clocks.
+func TestALateStarterShortensNoLifetimeThatBeganAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	for name, clocks := range map[string]struct{ before, after time.Duration }{
+		"slow":             {-2 * time.Minute, -2 * time.Minute},
+		"a little slow":    {-10 * time.Second, -10 * time.Second},
+		"slow, then right": {-10 * time.Second, 0},
+		"fast, then right": {10 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				setSkew(clocks.before, s.Machines...)
+				s.Sleep(15 * time.Second)
+				first := s.except(s.in(ap))
+				s.cutPower(first...)
+				for _, machine := range s.in(ap) {
+					machine.Kill()
+				}
+				s.restartAfter(40*time.Second, first, slices.Repeat([]time.Duration{clocks.after}, len(first))...)
+				s.Sleep(5 * time.Second)
+				for _, machine := range first {
+					s.giveWordTo(machine, clocks.after, true)
+				}
+				s.Sleep(5 * time.Second)
+				due := s.Now() + 20*time.Second
+				s.visit(us).gets(strong, "SET lock ann NX EX 20", "OK")
+				startAll(s.in(ap))
+				s.Sleep(due - 250*time.Millisecond - s.Now())
+				s.visit(eu).gets(strong, "SET lock bo NX", "nil")
+				s.Sleep(12 * time.Second)
+				s.visit(eu).gets(strong, "SET lock bo NX", "OK")
+			})
+		})
+	}
+}
+
 // giveWord has an operator give trust-disks to a region, from a computer whose clock is this far ahead.
 func (s scene) giveWord(region hlc.Region, ahead time.Duration) {
 	for _, machine := range s.in(region) {
-		machine.Visit(func(n *node.Node) {
-			vetted, err := n.VetOperatorClock(hlc.At(s.Wall().Add(ahead)))
-			s.expect(err == nil, "%v refuses the word: %v", machine, err)
-			n.TrustDisks(vetted, false)
-		})
+		s.giveWordTo(machine, ahead, false)
 	}
 	s.Sleep(3 * time.Second)
+}
+
+func (s scene) giveWordTo(machine *world.Machine, ahead time.Duration, inStrongLogs bool) {
+	machine.Visit(func(n *node.Node) {
+		vetted, err := n.VetOperatorClock(hlc.At(s.Wall().Add(ahead)))
+		s.expect(err == nil, "%v refuses the word: %v", machine, err)
+		n.TrustDisks(vetted, inStrongLogs)
+	})
 }
 
 func TestATrueWordMakesNoLeapInTime(t *testing.T) {
