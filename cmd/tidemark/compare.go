@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quayside/tidemark/internal/ops/aside"
 	"github.com/quayside/tidemark/internal/ops/backup"
+	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
 func newCompareCommand() *cobra.Command {
@@ -37,7 +39,7 @@ A node holds only some shards, so compare every node's copies.`,
 			if err != nil {
 				return err
 			}
-			go func() { ended <- compare(command, setAside, &flags, options) }()
+			go func() { ended <- compare(command, arguments[0], setAside, &flags, options) }()
 			return <-ended
 		},
 	}
@@ -47,11 +49,15 @@ A node holds only some shards, so compare every node's copies.`,
 	return command
 }
 
-func compare(command *cobra.Command, setAside *aside.Copy, flags *clusterFlags, options backup.Options) error {
+func compare(command *cobra.Command, folder string, setAside *aside.Copy, flags *clusterFlags, options backup.Options) error {
 	defer setAside.Close()
 	cluster, err := openForBackup(command, flags)
 	if err != nil {
 		return err
+	}
+	// A folder struck-N has no identity of its own, but the data folder round it does.
+	if id := identity.ClusterOf(folder, filepath.Join(folder, aside.Stores), filepath.Join(folder, "..")); id != "" && id != cluster.ID() {
+		return fmt.Errorf("%s %w", folder, aside.ErrOtherCluster)
 	}
 	totals, err := setAside.Compare(command.Context(), cluster, options, command.OutOrStdout())
 	if err == nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/dev"
+	"github.com/quayside/tidemark/internal/harness/dev/devtest"
 	"github.com/quayside/tidemark/internal/ops/admin"
 )
 
@@ -56,4 +58,30 @@ func TestCompareGoesByWhatClientsSeeOfDeadlines(t *testing.T) {
 	if left := time.Duration(seconds) * time.Second; !listed["session"] || left < 15*time.Minute || left > 45*time.Minute {
 		t.Errorf("%v were listed, and a key that had 30 minutes to live has %v", listed, left)
 	}
+}
+
+func TestCompareRefusesAnotherClustersFolder(t *testing.T) {
+	t.Parallel()
+	old := devtest.Start(t, dev.Options{NodesPerRegion: 1, Shards: 4})
+	nodes, err := old.Nodes()
+	must(t, err)
+	for number := range 20 {
+		eventually(t, func() error {
+			_, err := admin.Call(t.Context(), nodes[0].Addr, "CAUSAL", "-", "SET", strconv.Itoa(number), "v")
+			return err
+		})
+	}
+	must(t, old.Fault(t.Context(), "kill", nodes[0].Name))
+	stores, moved := filepath.Join(nodes[0].Data, "stores"), filepath.Join(t.TempDir(), "struck-1")
+	inPlace := filepath.Join(nodes[0].Data, "struck-1")
+	for _, folder := range []string{moved, inPlace} {
+		for _, store := range []string{"log", "state"} {
+			must(t, os.CopyFS(filepath.Join(folder, store), os.DirFS(filepath.Join(stores, store))))
+		}
+	}
+	other := devtest.Start(t, dev.Options{NodesPerRegion: 1, Shards: 2})
+	for _, folder := range []string{nodes[0].Data, inPlace} {
+		fails(t, folder+" is from another cluster", "compare", folder, "--dir", other.Dir())
+	}
+	fails(t, "the copy is from another cluster", "compare", moved, "--dir", other.Dir())
 }

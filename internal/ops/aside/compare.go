@@ -19,6 +19,9 @@ import (
 // batchBytes is about how much of the copy is held for one request.
 const batchBytes = 256 << 10
 
+// ErrOtherCluster refuses a copy whose stamps and shards mean nothing to the cluster, as after a restore.
+var ErrOtherCluster = errors.New("is from another cluster, and can be compared only with its own; to see what it holds, start that cluster and export it")
+
 // Totals counts what a comparison found.
 type Totals struct{ Shards, Cells, Certain, Uncertain int }
 
@@ -28,7 +31,7 @@ func (c *Copy) Compare(ctx context.Context, cluster *backup.Cluster, options bac
 	if err != nil {
 		return Totals{}, err
 	}
-	run := &comparison{lookup: lookup, lines: json.NewEncoder(out)}
+	run := &comparison{lookup: lookup, layout: cluster.Layout(), lines: json.NewEncoder(out)}
 	run.lines.SetEscapeHTML(false)
 	var failures []error
 	for shard := range topology.ShardID(len(cluster.Layout().Shards)) {
@@ -55,6 +58,7 @@ func (c *Copy) Compare(ctx context.Context, cluster *backup.Cluster, options bac
 type comparison struct {
 	Totals
 	lookup *backup.Lookup
+	layout *topology.Map
 	lines  *json.Encoder
 	shard  topology.ShardID
 	copy   *shardCopy
@@ -70,6 +74,9 @@ func (c *comparison) compareShard(ctx context.Context) error {
 	var batch []heldCell
 	size := 0
 	for key := range c.copy.keys() {
+		if c.layout.ShardOf(key) != c.shard {
+			return fmt.Errorf("the copy %w", ErrOtherCluster)
+		}
 		for _, held := range c.copy.cells(key) {
 			batch = append(batch, held)
 			size += len(key) + len(held.Name) + held.Cell.Size()

@@ -136,6 +136,27 @@ func (i *Identity) Save(folder, owner string) error {
 
 // Load returns the identity that owner saved in folder, or nil if there is none.
 func Load(folder, owner string) (*Identity, error) {
+	stored, err := loadRecord(folder)
+	if stored == nil {
+		return nil, err
+	}
+	if stored.Owner != owner {
+		return nil, fmt.Errorf("%s is the folder of %s, not of %s; give this node its own folder or an empty one", folder, stored.Owner, owner)
+	}
+	return stored.Cluster, nil
+}
+
+// ClusterOf returns the ID in the first of some folders that has a sound identity, whoever saved it. It is empty if none has.
+func ClusterOf(folders ...string) string {
+	for _, folder := range folders {
+		if stored, _ := loadRecord(folder); stored != nil {
+			return stored.Cluster.ID
+		}
+	}
+	return ""
+}
+
+func loadRecord(folder string) (*record, error) {
 	path := filepath.Join(folder, FileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -159,8 +180,5 @@ func Load(folder, owner string) (*Identity, error) {
 	if floor != stored.Cluster.neededFloor() {
 		stored.Cluster.savedFloor = floor
 	}
-	if stored.Owner != owner {
-		return nil, fmt.Errorf("%s is the folder of %s, not of %s; give this node its own folder or an empty one", folder, stored.Owner, owner)
-	}
-	return stored.Cluster, nil
+	return &stored, nil
 }
