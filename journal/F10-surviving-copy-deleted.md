@@ -75,6 +75,9 @@ after a read that began later than its reply. That is the case of the nine machi
 their network are just as if it had never existed, and then they must recover by themselves. A struck region's strong writes (K5) are given up for the same reason.
 So the script that first showed this still fails, since it wants the value served. In a run of it, the tenth machine kept its folder, `status` named the machine and said to keep that, and `compare` listed the write as `certain`.
 
+That script makes no strong request before the tenth machine returns, so one narrow rule would pass it: mark a log when it first answers after such a recovery, and take back a returning disk's entries only while there is no mark.
+It was not built. One strong read of any key in the shard sets the mark, and the nine must answer that read, so it would mend the script and no cluster that has clients.
+
 **Disks that return one at a time.** Each then joins a log that has gone on, and replaces its state by Raft. To redo from there, one member would have to feed its set-aside stores
 to the log. That was not built. Nor is anything redone if a purge or strays part the two histories, or a second copy comes first, since vectors then prove nothing.
 

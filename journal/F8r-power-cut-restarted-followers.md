@@ -43,4 +43,4 @@ The first case passed in two runs of four power cuts. So did 300 fresh seeds, wi
 
 **Cost.** A paging follower's call does some arithmetic on large numbers. One at a stream's end does none. A gathered cursor also starts again if a region loses recent writes to other keys.
 
-**A lead.** At 6da8b849, seed 9300107 with `--lasting` gave an entry twice. It was not traced, and later commits schedule it differently.
+**A lead, traced.** At 6da8b849, seed 9300107 with `--lasting` gave an entry twice. It is the fourth case: `ap` was trusted while `eu` was cut off. With only the fix of that case added, the seed passes.

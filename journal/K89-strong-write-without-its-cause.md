@@ -21,8 +21,13 @@ If its history has `shipped`, it serves only with `paid`, so its account covers 
 The note is taken before any stream flows again, since later writes may follow an earlier purge that these disks know nothing of.
 
 **What stays.** Each shard purges by itself, so a strong write to another shard can outlive a lost one that it followed. That is part of K5.
-By reading, so could one to the same key, if `us` alone had received it, and its strong log had neither write. No script has staged that.
+So can one to the same key, if `us` alone had received it, and its strong log had neither write. A script now shows that, and gives `shipped` alone.
+It takes a link from `eu` to `us` that fails just before both other regions lose power, and then the loss of `ap`'s disks and the strike.
+
+No strong request is answered in that run before `eu` returns, so `paid` could be spared. `eu` would have to learn from `us`'s answer what the end of `ap`'s stream depends on. That was not built, for want of an argument that it is safe.
+A vector names a time and no epoch. So `eu`, on disks from before an earlier purge, could not tell a write that followed `paid` from one that followed the void which that purge left in its place.
+To spare `paid` for the second would undo later strong writes, as in [L34](L34-lost-write-out-of-order.md). The answer would have to name the epoch too, and that is left to try.
 
 **Cost.** Version 4: 24 bytes in the header of a shard that has purged. Nothing on a request's path. `status` may report given-up writes of which `compare` then lists none.
 
-**Tests.** `sim/purge_followed_test.go`, with the mutant `purge-followed`.
+**Tests.** `sim/purge_followed_test.go`, with the mutant `purge-followed`. `TestAStruckRegionGivesUpNoStrongWriteThatOneInTheThirdRegionFollowed` is expected to fail.

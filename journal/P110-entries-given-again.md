@@ -9,6 +9,11 @@ A cursor of 64 characters cannot list what it has given.
 
 **What was tried.** To go on from the old place, as before F8, skips entries, which is worse. F8 has the other options.
 
+**No cursor of bounded length can mend it.** Let a stream have 1,000 entries in every region. A cut-off region removes any subset of them, and a follower there then reads to the end, as it must be able to in a cut.
+The region loses its disks, so all 1,000 are back, and the follower is owed exactly that subset. Every surviving disk is the same for all 2^1000 subsets, and a cursor has 384 bits. So two subsets share a cursor, and one of those followers gets a gap or a repeat.
+
+What is left to try is narrower. A cursor that named the latest removal which it had passed need not start again if only additions were lost. It [has no bits to spare](F8r-power-cut-restarted-followers.md) for that.
+
 **One loss can cause many repeats.** A follower that goes to and fro between a struck region that still serves and the others starts again at each return.
 An oracle that excused one repeat for each step of a recovery showed that, in 1 of 40 seeds with only the faults that lose writes. So the seeds' oracle does not count repeats.
 

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -107,5 +109,38 @@ func TestAPurgeSparesNothingForAWriteThatWasGivenUp(t *testing.T) {
 		s.visit(us).gets(strong, "ONCE id INCR n", "1")
 		s.neverShows(func() { s.restartOn(eu, later) }, map[string]string{"GET n": "2"})
 		s.settlesOn("GET n", "1")
+	})
+}
+
+// Here only us has the end of ap's stream, and its strong log has neither write.
+func TestAStruckRegionGivesUpNoStrongWriteThatOneInTheThirdRegionFollowed(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K5", `HKEYS order gave "[shipped]"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.Sleep(4 * time.Second)
+		s.Network.Drops = func(_ *world.Machine, frame []byte) bool {
+			from, to := peers.Ends(frame)
+			return s.Machines[from].Region == eu && s.Machines[to].Region == us
+		}
+		payer := s.visit(eu)
+		payer.gets(strong, "HSET order paid 1", "1")
+		shipper := payer.handTo(ap)
+		shipper.gets(causal, "HLEN order", "1")
+		shipper.gets(strong, "HSET order shipped 1", "1")
+		s.cutPower(s.in(eu)...)
+		s.Sleep(100 * time.Millisecond)
+		s.cutPower(s.in(ap)...)
+		s.Network.Drops = nil
+		s.restartOn(ap, emptyDisks)
+		s.Sleep(7 * time.Second)
+		for _, machine := range s.in(eu) {
+			s.strikePoweredOff(machine)
+		}
+		s.Sleep(8 * time.Second)
+		s.visit(us).gets(strong, "HKEYS order", "NOQUORUM")
+		startAll(s.in(eu))
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.Sleep(5 * time.Second)
+		s.visit(us).gets(strong, "HKEYS order", "[paid shipped]", "[]")
 	})
 }
