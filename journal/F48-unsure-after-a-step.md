@@ -1,11 +1,12 @@
 # F48: A region that restarted in a cut forgot a step of the clocks (partly open)
 
-**Found by** an independent test of the operator's tools, on real processes.
+**Found by** independent tests, on real processes.
 
-**How it showed.** Both cases take wall clocks that are ahead of the cluster's time, as they are for weeks after slow ones have been set right.
+**How it showed.** The first two cases take wall clocks that are ahead of the cluster's time, as they are for weeks after slow ones have been set right.
 
 - A cut-off region lost power, and got a true `trust-disks`. At the heal every lifetime lost two hours, and a strong lock was granted twice.
 - A cut-off region's processes restarted. It refused every key with under ten minutes left, and gave new ones ten minutes too long.
+- One machine rebooted with a fast clock, and the operator gave `trust-disks` from it. That too ended every lifetime.
 
 **Cause.** A node that hears no majority took the raw wall clocks for its upper bound, though it had saved their lead, and might have an uptime. That bound had three uses: to count lifetimes from, to refuse
 overdue keys by, and to cap the operator's clock. Too high a figure is safe in the first, costs service in the second, and is a leap in the third.
@@ -22,8 +23,11 @@ overdue keys by, and to cap the operator's clock. Too high a figure is safe in t
 The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
 Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that has yet to hear the rest.
 
+If most of the region's clocks jump ahead in the outage, and the operator's with them, the time still leaps (F4r). To take nothing from that clock would end this. But the region would then refuse every key
+that had expired in the outage, with all clocks right, as in [F7](F7-overdue-reads.md).
+
 **Cost.** If a reboot sets most of a region's fast clocks right, `trust-disks` counts that much less of the outage. Keys there then show late until the heal, and if the word is false, new writes may get the stamps of lost ones.
 
-**Tests.** `TestATrueWordMakesNoLeapInTime`, with the mutant `time-operator`, and `TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped`. Both first cases pass.
+**Tests.** `TestATrueWordMakesNoLeapInTime`, with the mutant `time-operator`, and `TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped`. The first cases all pass.
 `TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped` is the first run above, and is expected to fail. `TestClocksThatARebootSetsRightInACutShortenNoLifetime` is the second.
 One case of `TestNoLifetimeEndsEarlyAcrossRestarts` expected the refusal, and now expects the value.
