@@ -9,6 +9,10 @@ expired before any region had marked them. After the heal, 20 of 20 new sessions
 
 **Fix** (version 4). It offers the mark that a region would make, of both copies of the key together.
 
-**Cost.** None but that merge, for a key that is overdue.
+**The same kind.** The test then did it with no load. A strong write just before the deadline was published after every region's mark, and
+7 of 71 sessions kept its field. Any write can come after a mark, so a key that is gone and has an untagged binding now counts as unmarked:
+the next request has it marked again. To tag in the merge was rejected, since a copy that gets the refill first never sees the deadline lapsed, and would differ.
 
-**Test.** `TestAFieldThatAStrongReadFoundExpiredStaysOutOfTheKeysNextLife`.
+**Cost.** The first reader of such a key waits for one more commit.
+
+**Tests.** `TestAFieldThatAStrongReadFoundExpiredStaysOutOfTheKeysNextLife`, `TestAStrongWriteThatArrivesAfterTheMarkStaysOutOfTheKeysNextLife`.

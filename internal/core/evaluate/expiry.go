@@ -22,6 +22,7 @@ import (
 //  3. Each region marks as lapsed the deadlines that have come (Mark, replica/lapse.go). A mark deletes nothing: a
 //     region that is cut off would destroy a lock that strong writes had extended. That also makes it harmless on a
 //     strong-only key. The strong log has no timer, since the next strong request offers the mark.
+//     A write that arrives after the mark is marked by the next request that finds the key gone.
 //  4. Only a write that starts a gone key again destroys it (BeforeWrite). That first retracts every live cell, or it
 //     would bring them back. A removal takes what it names, as it would have before the deadline. Any other write to a
 //     gone key changes nothing (writeToGone). A write that fills a key also clears a deadline that was withdrawn, or
@@ -57,9 +58,9 @@ func reached(deadline cell.Deadline, stamp hlc.Timestamp) bool {
 	return deadline.Over() || deadline.At <= stamp
 }
 
-// Mark returns the write that lapses a key's deadline, or nothing unless that is running and stamp has reached it.
+// Mark returns the write that lapses a key's deadline, or nothing unless that is Unmarked by the time of stamp.
 func Mark(record *table.Record, stamp hlc.Timestamp) []cell.Part {
-	if !Overdue(record, stamp) {
+	if !Unmarked(record, stamp) {
 		return nil
 	}
 	return []cell.Part{{Cell: record.Cell("").Lapse()}}
@@ -97,9 +98,14 @@ func Overdue(record *table.Record, through hlc.Timestamp) bool {
 	return deadline.Phase == cell.Running && deadline.At <= through
 }
 
+// Unmarked reports whether a key is overdue, or is gone and has since got writes that its mark does not speak for.
+func Unmarked(record *table.Record, overdue hlc.Timestamp) bool {
+	return Overdue(record, overdue) || record.Gone() && record.Cell("").EscapesMark()
+}
+
 // Unsettled reports whether a key must be marked or swept before it is shown, if deadlines are overdue up to a time.
 func Unsettled(record *table.Record, overdue hlc.Timestamp) bool {
-	return Overdue(record, overdue) || record.LeftoversThrough() != 0
+	return Unmarked(record, overdue) || record.LeftoversThrough() != 0
 }
 
 // Premature returns a deadline that a write's stamp has reached and real time may not have, or zero if there is none.
@@ -130,7 +136,7 @@ func (w *Writer) BeforeWrite(record *table.Record, c *command.Command, now Momen
 		return beforeWriteInThird(record, now.Stamp), 0
 	}
 	deadline := record.Deadline()
-	overdue, leftovers := Overdue(record, now.Stamp), record.LeftoversThrough()
+	overdue, leftovers := Unmarked(record, now.Stamp), record.LeftoversThrough()
 	emptied := deadline.Pending() && heldType(record) == keytype.None
 	var fills, replaces bool
 	if overdue || emptied || record.Gone() || deadline.Phase == cell.Withdrawn {

@@ -57,8 +57,8 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 		for ; len(keys) > 0; keys = keys[1:] {
 			record := r.regional.Record(keys[0])
 			maySubmit := r.mayMark() && r.Clock.Elapsed() >= submitAt
-			if evaluate.Overdue(record, overdue) {
-				if maySubmit && evaluate.Overdue(record, r.markTime()) && !waits(keys[0]) {
+			if evaluate.Unmarked(record, overdue) {
+				if maySubmit && evaluate.Unmarked(record, r.markTime()) && !waits(keys[0]) {
 					submit(regional.Lapse(r.markTime(), slices.DeleteFunc(slices.Clone(keys), waits)...), "keys expired")
 				}
 				return errUnsettled
@@ -82,7 +82,9 @@ var errUnsettled = command.Errorf(command.NoQuorum,
 func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Part) {
 	// Either copy's deadline may be one that the other has ended.
 	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
-	if merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime() && !r.markAwaitsBacklog(ours, merged) {
+	overdue := merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime()
+	escaped := merged.Phase == cell.Lapsed && evaluate.Unmarked(theirs, 0)
+	if (overdue || escaped) && !r.markAwaitsBacklog(ours, merged) {
 		parts = append(parts, cell.Part{Cell: theirs.Cell("").Merge(ours.Cell("")).Lapse()})
 	}
 	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil && theirs.Cell("").Includes(ours.Cell("")) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/command"
 )
 
 // Eu gets ap's deadline when it has passed, then the DEL, and the write of us only after both.
@@ -119,4 +120,44 @@ func TestAFieldThatAStrongReadFoundExpiredStaysOutOfTheKeysNextLife(t *testing.T
 		s.Sleep(5 * time.Second)
 		s.staysAs("HKEYS session", "[user]")
 	})
+}
+
+// Some of the writes are stamped before the deadline, and published after every region's mark.
+func TestAStrongWriteThatArrivesAfterTheMarkStaysOutOfTheKeysNextLife(t *testing.T) {
+	t.Parallel()
+	const sessions = 40
+	for _, level := range []command.Level{causal, strong} {
+		stageWith(t, 1, fullSize, func(s scene) {
+			each := func(do func(key string, number int)) {
+				s.Together(sessions, func(number int) { do(fmt.Sprint("session", number), number) })
+			}
+			each(func(key string, _ int) {
+				near := s.visit(us)
+				near.gets(causal, "HSET "+key+" user ann", "1")
+				near.gets(causal, "EXPIRE "+key+" 60", "1")
+			})
+			s.Sleep(time.Second)
+			heal := s.cutOff(ap)
+			s.Sleep(3 * time.Second)
+			var gone []string
+			each(func(key string, number int) {
+				near, far := s.visit(us), s.visit(ap)
+				near.gets(causal, "PEXPIRE "+key+" 3000", "1")
+				due := s.Now() + 3*time.Second
+				s.Sleep(500 * time.Millisecond)
+				far.gets(causal, "DEL "+key, "1")
+				far.gets(causal, "HSET "+key+" user bob", "1")
+				s.Sleep(due - time.Duration(number)*4*time.Millisecond - s.Now())
+				near.gets(strong, "HSET "+key+" role admin", "1")
+				s.Sleep(time.Second)
+				if near.ask(level, "EXISTS "+key) == "0" {
+					gone = append(gone, "HKEYS "+key, "[user]")
+				}
+			})
+			s.expect(len(gone) > 0, "every write came after its deadline")
+			heal()
+			s.Sleep(5 * time.Second)
+			s.staysAs(gone...)
+		})
+	}
 }

@@ -136,6 +136,13 @@ func (c Cell) Lapse() Cell {
 	return lapsed.write().Merge(c.deadline.Advanced(Lapsed))
 }
 
+// EscapesMark reports whether this plain cell has writes that were left to expire, and that no mark has found expired.
+func (c Cell) EscapesMark() bool {
+	return c.lives != nil && slices.ContainsFunc(c.lives.bindings[:], func(b binding) bool {
+		return b.until != 0 && b.lapsedIn == 0 && !c.lives.ranOut(b)
+	})
+}
+
 // after leaves out the bindings from up to a time, unless held still has one of their origin.
 func (l *lives) after(through hlc.Timestamp, held *lives) *lives {
 	kept, has := l.orZero(), held.orZero()
