@@ -28,11 +28,15 @@ import (
 //  5. A loss of writes can put entries behind a position. The cursor then starts again, as follow_epochs.go says.
 //  6. So can a restore that is under way. To a cursor that is beyond the restored entries, one is new if the write that
 //     restored it is. If COUNT stops among those, the cursor goes back there, and so gives the later entries again.
+//  7. Once a removed entry has been collected, nothing moves the strong log's position past it. A stale copy may still
+//     have it, and would give it after its effects. So one that is behind the cursor refuses to give a strong entry late.
 
 var (
 	replyBadCursor    = errorReply(command.ErrFollowCursor.Class, command.ErrFollowCursor.Message)
 	replyOtherHistory = errorReply(command.Behind,
 		"this node is out of touch, and may have missed a recovery that the cursor has seen; retry at another node")
+	replyMayBeRemoved = errorReply(command.Behind,
+		"this node is out of touch, and may have missed a removal that the cursor has passed; retry at another node")
 )
 
 // stretch is the positions from first to last.
@@ -55,6 +59,11 @@ func newScan(record *table.Record, cursor command.FollowCursor) scan {
 
 func isBeyond(cursor *command.FollowCursor, position uint64) bool {
 	return position > cursor.Positions[position%table.Origins]
+}
+
+func (s *scan) isLateAndStrong(entry cell.Part) bool {
+	position := table.PositionOf(entry.Name)
+	return cell.Origin(position%table.Origins) == cell.Strong && position < slices.Max(s.cursor.Positions[:])
 }
 
 // appendStretches lists where there may be new entries, in the order of the stretches' starts.
@@ -89,6 +98,9 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Hi
 	}
 	s := newScan(record, cursor)
 	entries, stoppedAt := s.newEntries(record, c.Number)
+	if history.Stale && history.lagsBehind(&cursor, record.Vector()) && slices.ContainsFunc(entries, s.isLateAndStrong) {
+		return replyMayBeRemoved
+	}
 	var seen hlc.Vector
 	var givenThrough uint64
 	if *s.trails != (table.Trails{}) {

@@ -90,6 +90,16 @@ func (h *History) place(cursor *command.FollowCursor, seen hlc.Vector) bool {
 	return true
 }
 
+// lagsBehind reports whether a cursor rests on writes that the copy may lack. Seen is the vector of its key.
+func (h *History) lagsBehind(cursor *command.FollowCursor, seen hlc.Vector) bool {
+	for region, reach := range cursor.Reach {
+		if reach > max(h.Streams[region].Shown, seen[region]) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteIn records that a cursor which has been placed now rests on the writes in a vector too.
 // It has been given every entry that the copy has up to a position.
 func (h *History) noteIn(cursor *command.FollowCursor, seen hlc.Vector, givenThrough uint64) {

@@ -248,3 +248,23 @@ func TestARecoveryThatLosesNothingRepeatsNoEntry(t *testing.T) {
 		addAndFollow("emptied")
 	})
 }
+
+func TestAStaleNodeGivesNoRemovedEntryAfterALaterOne(t *testing.T) {
+	t.Parallel()
+	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+		f, writer := s.subscribe(), s.visit(us)
+		writer.ask(strong, "XADD chat * text question")
+		s.settlesOn("XLEN chat", "1")
+		_, _, stale := s.cast(ap)
+		heal := s.isolate(stale)
+		writer.gets(causal, "DEL chat", "1")
+		s.Sleep(20 * time.Second) // for the tombstone to be collected
+		writer.ask(causal, "XADD chat * text answer")
+		f.gets(writer.machine, "answer")
+		reader := s.visitAt(stale)
+		reader.gets(eventual, "XLEN chat", "1")
+		reader.gets(eventual, "XFOLLOW chat "+f.cursor, "BEHIND")
+		s.expect(strings.Contains(reader.ask(eventual, "XFOLLOW chat 0"), "question"), "the node refuses a new follower")
+		heal()
+	})
+}

@@ -1,0 +1,21 @@
+# K110: A stale node gave a follower a removed entry, after its effects
+
+**Found by** the simulator, at seed 3 of `TestSeedsWithLastingFaults`, once other fixes had changed its schedule.
+
+**How it showed.** A strong entry was deleted while one node's disk hung. A writer that read it there added another, which a follower was given elsewhere.
+The follower then asked the stale node, and got the first entry after the second.
+
+**Cause.** A region's position moves on by the key's vector. The strong log's has only the entries to go by, and their tombstones had been collected.
+
+| option | verdict |
+| --- | --- |
+| Move that position by a time too | A strong entry can be published at any later time, and would be skipped |
+| Have the stale node give nothing | A causal token may name the entry |
+| Refuse, in just this case | Built |
+
+**Fix.** A node that does not keep up, and lacks writes on which the cursor rests, answers `BEHIND` if it would give a strong entry from before the cursor's furthest position.
+No other can still have an entry whose tombstone has been collected.
+
+**Cost.** Such a follower must ask another node, even if the entry was only late.
+
+**Test.** `TestAStaleNodeGivesNoRemovedEntryAfterALaterOne`.
