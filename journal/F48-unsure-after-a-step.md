@@ -7,6 +7,7 @@
 - A cut-off region lost power, and got a true `trust-disks`. At the heal every lifetime lost two hours, and a strong lock was granted twice.
 - A cut-off region's processes restarted. It refused every key with under ten minutes left, and gave new ones ten minutes too long.
 - One machine rebooted with a fast clock, and the operator gave `trust-disks` from it. That too ended every lifetime.
+- A slow clock was set right as its node restarted in a cut, and new keys lived an hour too long.
 
 **Cause.** A node that hears no majority took the raw wall clocks for its upper bound, though it had saved their lead, and might have an uptime. That bound had three uses: to count lifetimes from, to refuse
 overdue keys by, and to cap the operator's clock. Too high a figure is safe in the first, costs service in the second, and is a leap in the third.
@@ -21,7 +22,7 @@ overdue keys by, and to cap the operator's clock. Too high a figure is safe in t
 
 **What is open.** With no uptime, new lifetimes are still too long by the lead. Let a region's clocks be 10 s ahead, and read 30 s more after a reboot. Either 30 s have passed, or 40 s and the reboot has set them right.
 The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
-Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that has yet to hear the rest.
+A slow clock that a reboot sets right likewise adds its old error. Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that has yet to hear the rest.
 
 If most of the region's clocks jump ahead in the outage, and the operator's with them, the time still leaps (F4r). To take nothing from that clock would end this. But the region would then refuse every key
 that had expired in the outage, with all clocks right, as in [F7](F7-overdue-reads.md).

@@ -33,6 +33,15 @@ And each increment of a key with a deadline renews its binding, which counted as
 **What is open.** Every strong request compares all of a key's cells, and none is collected while a region is away. At 5,000 reservations a second that would be 30,000 cells, and
 three million after ten minutes of a cut. So a key keeps at most 32 notes, each of at most 8 rows. A lost `INCR` leaves none either, and looks like a command that had no room.
 
+**An attempt for busy keys** lifted that bound, so that every such command left a note. Three nodes on three shared cores were offered 3,000 reservations a second of one key, for 12 s, in one run each:
+
+| notes a key may keep | reservations answered | refused, of all requests | p50 |
+| --- | --- | --- | --- |
+| 32 | 36,064 | none | 49 ms |
+| any number | 2,415 | 90% | 1,049 ms |
+
+That stops every flash sale, to guard against the loss of two regions' disks, so it was dropped. To keep every row in every region's table is left to try.
+
 **Cost.** It is on the path of `RESERVE`, `CONFIRM` and `RELEASE`: each streams one small tombstone, which both logs then drop. Three nodes on three shared cores took 3,000 reservations a second of one key,
 in one run of 12 s each: 1.96 cores before and 2.00 after, and 90 ms at p99 in both. Many keys with few reservations each pay more for each, which was not measured.
 
