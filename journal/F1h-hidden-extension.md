@@ -15,9 +15,14 @@ in either region, the other shards' streams go on arriving, and are only hidden.
 | Index the hidden extensions once a region is given up on | Built, on the index that finds lost strong writes |
 
 **Fix** (version 4). A stream that still arrives is waited for until it has arrived up to the deadline. A write then waits if a hidden one extended
-its key in time, and the latest hidden extension has not run out. That holds in a cut too, and at `STRONG`.
+its key in time, and the latest deadline, hidden or not, has not run out. That holds in a cut too, and at `STRONG`.
 
-**Cost.** Such a key refuses writes other than `SET` until the extension shows or runs out ([F1r](F1r-lag-holds-up-expired-keys.md)). Nothing is indexed
+**What failed.** An independent test of the fix lost 200 sessions of 200 again, by first writing 8 MB. A sender stops at a window of 4 MiB that are hidden,
+so the extension never arrived. A region with half a window hidden is now waited for, with no limit. The same test found keys blocked by extensions that a later deadline
+had beaten, or by 400 that had all run out. Only each origin's last is now read, and merged with the key's own.
+
+**Cost.** Under load, a stopped shard soon has every write but `SET` to an expired key refused in the other regions, which was already so after 30,000 writes.
+Nothing there can tell which keys the unsent writes extend. Before that, only an extended key refuses writes other than `SET` until the extension shows or runs out ([F1r](F1r-lag-holds-up-expired-keys.md)). Nothing is indexed
 while the regions keep up, and only a write to a key that is past its deadline searches.
 
-**Test.** `TestAHiddenExtensionKeepsItsKey`.
+**Tests.** `TestAHiddenExtensionKeepsItsKey`, `TestAnExtensionBehindAFullWindowKeepsItsKey`.

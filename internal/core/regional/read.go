@@ -140,7 +140,7 @@ func (m *Machine) MayHide(origin hlc.Region, through hlc.Timestamp, key []byte, 
 	if m.repair.standIn.active && m.repair.standIn.frontier[origin] < min(through, m.repair.awaited[origin]) {
 		return true
 	}
-	return m.streams.mayHide(m.streams.hiddenIn(origin), origin, through, key, matters)
+	return m.streams.mayHide(m.streams.hiddenIn(origin), origin, 0, through, key, matters)
 }
 
 // MayHideAnyKey reports whether MayHide says yes whatever the key.

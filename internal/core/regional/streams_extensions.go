@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
@@ -15,32 +17,53 @@ func (s *streams) IndexExtensions(origin hlc.Region, wanted bool) {
 		return
 	}
 	index := s.renewed(&s.extensions[origin], origin)
-	index.listMore(hlc.Max, extendsBeyond(0))
+	index.listMore(hlc.Max, isExtension)
 	for len(index.order) > 0 {
 		index.siftFirst(true)
 	}
 }
 
-// MayHideExtension reports whether a hidden write has extended a key before its deadline, and the key may have lasted until now.
-// Past a bound on its work it says yes.
-func (s *streams) MayHideExtension(key []byte, deadline, now hlc.Timestamp) bool {
-	var timely, lasting bool
-	for _, origin := range s.region.Others() {
-		timely = timely || s.mayHide(s.renewed(&s.extensions[origin], origin), origin, deadline, key, extendsBeyond(deadline))
-	}
-	for _, origin := range s.region.Others() {
-		lasting = lasting || timely && s.mayHide(s.renewed(&s.extensions[origin], origin), origin, hlc.Max, key, extendsBeyond(now))
-	}
-	return lasting
+// MayHideOver reports whether an origin's hidden writes may take more than so many bytes. It needs IndexExtensions to say no.
+func (s *streams) MayHideOver(origin hlc.Region, bytes int) bool {
+	index := s.renewed(&s.extensions[origin], origin)
+	return index.bytes > bytes || index.through < s.queues[origin].Last()
 }
 
-func extendsBeyond(at hlc.Timestamp) func(cell.Delta) bool {
-	return func(written cell.Delta) bool {
-		for _, part := range written.Parts {
-			if part.Name == "" {
-				return part.Cell.ExtendsBeyond(at)
-			}
-		}
+// MayHideExtension reports whether a hidden write has extended a key before its deadline, and the latest deadline has yet to come.
+// Past a bound on its work it says yes.
+func (s *streams) MayHideExtension(key []byte, held cell.Deadline, now hlc.Timestamp) bool {
+	timely := false
+	for _, origin := range s.region.Others() {
+		timely = timely || s.mayHide(s.renewed(&s.extensions[origin], origin), origin, 0, held.At, key, isExtension)
+	}
+	if !timely {
 		return false
 	}
+	latest := held
+	note := func(written cell.Delta) bool {
+		latest = latest.Later(extensionIn(written))
+		return false
+	}
+	for _, origin := range s.region.Others() {
+		// An origin's last deadline beats its earlier ones.
+		index, from := s.renewed(&s.extensions[origin], origin), hlc.Timestamp(0)
+		if stamps := index.kept[xxhash.Sum64(key)]; len(stamps) > 0 {
+			from = stamps[len(stamps)-1] - 1
+		}
+		if s.mayHide(index, origin, from, hlc.Max, key, note) {
+			return true
+		}
+	}
+	return latest.At == 0 || latest.At > now
+}
+
+func isExtension(written cell.Delta) bool { return extensionIn(written).Phase != 0 }
+
+func extensionIn(written cell.Delta) cell.Deadline {
+	for _, part := range written.Parts {
+		if part.Name == "" {
+			return part.Cell.Extension()
+		}
+	}
+	return cell.Deadline{}
 }

@@ -58,6 +58,7 @@ type hiddenIndex struct {
 	queue *backlog.Queue
 	// It has looked at every write after from, and up to through.
 	from, through hlc.Timestamp
+	bytes         int // of those writes
 	// These are by a hash of the key, so that long keys take no more room. Keys that share one only cost a read.
 	unsifted, kept map[uint64][]hlc.Timestamp
 	order          []listedWrite // of the unsifted
@@ -119,7 +120,8 @@ func (h *hiddenIndex) listMore(through hlc.Timestamp, couldMatter func(cell.Delt
 		if written.Decode(wire.NewReader(cellsIn(record))); couldMatter(written) {
 			h.list(written.Key, stamp)
 		}
-		h.through, examined, readBytes = stamp, examined+1, readBytes+len(record)
+		h.through, h.bytes = stamp, h.bytes+len(record)
+		examined, readBytes = examined+1, readBytes+len(record)
 		return h.lists(through) && examined < mostExamined && readBytes < mostIndexedBytes
 	})
 }
@@ -193,8 +195,8 @@ func (s *streams) HidesWhatMatters(origin hlc.Region) bool {
 	return s.hiddenIn(origin).lastThatMatters > s.positions[origin].Revealed
 }
 
-// mayHide is Machine.MayHide for the writes that wait in a queue.
-func (s *streams) mayHide(index *hiddenIndex, origin hlc.Region, through hlc.Timestamp, key []byte, matters func(cell.Delta) bool) bool {
+// mayHide is Machine.MayHide for the writes that wait in a queue, after a time.
+func (s *streams) mayHide(index *hiddenIndex, origin hlc.Region, from, through hlc.Timestamp, key []byte, matters func(cell.Delta) bool) bool {
 	const mostDecodedBytes = 16 << 10
 	hides := false
 	examined, decodedBytes := 0, 0
@@ -214,7 +216,7 @@ func (s *streams) mayHide(index *hiddenIndex, origin hlc.Region, through hlc.Tim
 		return matters(written)
 	}
 	search := func(after, last hlc.Timestamp) {
-		if after = max(after, s.positions[origin].Revealed); hides || after >= last {
+		if after = max(after, from, s.positions[origin].Revealed); hides || after >= last {
 			return
 		}
 		s.queues[origin].Read(after, func(stamp hlc.Timestamp, record []byte) bool {

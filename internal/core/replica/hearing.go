@@ -95,16 +95,22 @@ func (r *Replica) heard() hlc.Timestamp {
 	for _, origin := range r.region.Others() {
 		if h := &r.hearing[origin]; r.awaited(origin) {
 			through = min(through, shown[origin])
-		} else if !r.silent(origin) && r.Clock.Since(h.arrivedAt) < backlogAfter {
+		} else if !r.silent(origin) && (r.Clock.Since(h.arrivedAt) < backlogAfter || r.mayBeWithheld(origin)) {
 			through = min(through, h.closed)
 		}
 	}
 	return through
 }
 
+// mayBeWithheld reports whether so much of a stream is hidden that its origin may have stopped sending. The sender also counts
+// each write's framing, for which half of its window allows.
+func (r *Replica) mayBeWithheld(origin hlc.Region) bool {
+	return r.regional.MayHideOver(origin, r.exchange.WindowBytes()/2)
+}
+
 // hidesExtension reports whether a key that seems to have expired may be alive by a write that has arrived and does not show.
-func (r *Replica) hidesExtension(key []byte, deadline hlc.Timestamp) bool {
-	return r.regional.MayHideExtension(key, deadline, max(deadline, min(r.expiryTime(), r.heard())))
+func (r *Replica) hidesExtension(key []byte, deadline cell.Deadline) bool {
+	return deadline.Pending() && r.regional.MayHideExtension(key, deadline, max(deadline.At, min(r.expiryTime(), r.heard())))
 }
 
 // heardForLog is heard for a write to a key with a deadline, or zero if a log could not be told of it or must not destroy the key.
@@ -117,7 +123,7 @@ func (r *Replica) heardForLog(key []byte, deadline cell.Deadline) hlc.Timestamp 
 		return heard
 	case r.Clock.Latest() < deadline.At:
 		return deadline.At - 1
-	case r.hidesExtension(key, deadline.At):
+	case r.hidesExtension(key, deadline):
 		return 0
 	default:
 		return heard
@@ -223,7 +229,7 @@ func (r *Replica) serveWhenHeard(c *Call, deadline hlc.Timestamp) {
 		if obstacle := r.unheard(deadline); obstacle != nil {
 			return obstacle
 		}
-		if r.hidesExtension(c.Key, deadline) {
+		if r.hidesExtension(c.Key, r.awaitedDeadline(c, deadline)) {
 			return errUnheard
 		}
 		if c.Level == command.Strong {
@@ -241,4 +247,17 @@ func (r *Replica) serveWhenHeard(c *Call, deadline hlc.Timestamp) {
 		}
 		return r.unheard(deadline.Add(publishedWithin))
 	})
+}
+
+// awaitedDeadline returns the deadline at a time for which a call waits. If its key has left the cache, that loses to any write.
+func (r *Replica) awaitedDeadline(c *Call, at hlc.Timestamp) cell.Deadline {
+	held := r.regional.Table().Known(c.Key).Cell("")
+	deadline := held.Deadline()
+	if c.Level == command.Strong {
+		deadline = r.agreed.Table().Known(c.Key).Cell("").DeadlineAfter(held)
+	}
+	if deadline.At != at {
+		return cell.Deadline{At: at, Phase: cell.Running}
+	}
+	return deadline
 }

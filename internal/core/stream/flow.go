@@ -20,6 +20,9 @@ const (
 	resendAfter  = 500 * time.Millisecond
 )
 
+// WindowBytes returns the size of that window.
+func (e *Exchange) WindowBytes() int { return windowChunks * e.ChunkBytes }
+
 // flow is one stream on its way to one region.
 type flow struct {
 	sent       hlc.Timestamp
@@ -101,7 +104,7 @@ func (e *Exchange) ship(region hlc.Region, newRound bool) {
 			closed = e.Lease.Close(max(e.Clock.Now(), e.Frontier.Wanted()))
 		}
 		// A window that the core itself read from the disk would hold up every request on the node.
-		if f.sent < closed && f.windowUsed() < windowChunks*e.ChunkBytes && !e.Machine.Fetching(origin, f.sent, 2*e.ChunkBytes) {
+		if f.sent < closed && f.windowUsed() < e.WindowBytes() && !e.Machine.Fetching(origin, f.sent, 2*e.ChunkBytes) {
 			batch, last := e.Machine.ReadBatch(origin, theirs.Position, f.sent, closed, e.ChunkBytes)
 			if f.sent, f.draining = batch.Closed, batch.Closed < closed; last != 0 {
 				f.unrevealed = append(f.unrevealed, shipment{last, len(batch.Records)})

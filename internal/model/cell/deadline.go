@@ -90,10 +90,13 @@ func Persisting(by Author) Cell {
 	return Cell{deadline: Deadline{stamp: by.Stamp, origin: by.Origin, Phase: Cleared}}
 }
 
-// ExtendsBeyond reports whether a write makes what its key already held last beyond a time. A SET replaces that instead.
-func (c Cell) ExtendsBeyond(at hlc.Timestamp) bool {
-	d := c.deadline
-	return d.stamp != c.stamp && (d.Phase == Running && d.At > at || d.Phase == Cleared && d.At == 0)
+// Extension returns the deadline, or the removal of one, that a write gives to what its key already held.
+// A SET replaces that instead, and has none.
+func (c Cell) Extension() Deadline {
+	if d := c.deadline; d.stamp != c.stamp && (d.Phase == Running || d.Phase == Cleared && d.At == 0) {
+		return d
+	}
+	return Deadline{}
 }
 
 // Advanced returns the write that brings this very deadline to a phase.
