@@ -27,6 +27,8 @@ Requests that name a level have no order to keep. Resending after a broken conne
 **Tests.** `TestNothingOvertakesACommandThatGotMoved`, `TestADetourOutlastsTheFaultAndThenEnds`, `TestEachMovedProlongsADetour` and `TestARefusalIsNotMovedOnceItsLinksHaveRun`.
 `TestAnIsolatedNodeRedirectsOnlyWhatWasNotApplied` relied on commands running behind a `MOVED`, and now gives each its own connection.
 
+The first case now leaves `second` in 30 of 30. Pipelines of 3,000 commands, and of 12 MB, are more than a node reads at once, and got `MOVED` to their ends in 8 of 8. Before the fix, all 8 ran their tails.
+
 **Cost.** A connection that stays may be refused for a second after its node is back in service. Until then, one that keeps trying gets only its eventual reads answered.
 A healthy node makes a few more comparisons for each bare command.
 

@@ -87,6 +87,18 @@ func TestLibrariesAreSafeWithTheirDefaults(t *testing.T) {
 	}
 }
 
+func TestAPipelineKeepsItsOrderThoughAnotherThreadRefreshesTheRoutes(t *testing.T) {
+	known.Bug(t, "F39", "the pipeline left first")
+	nodes := startCluster(t, dev.Options{NodesPerRegion: 3, RoundTrips: nearby}).addresses
+	host, port, _ := net.SplitHostPort(nodes["us-1"])
+	send := converse(t, "../../clients/python/.venv/bin/python", "shared_client.py", recipe(t, "redis-py 7, cluster"), host, port, "default+causal", "any")
+	for round := range 20 {
+		if got := send(fmt.Sprintf("order:%d %s %s", round, nodes["us-1"], nodes["us-2"])); got != "second" {
+			t.Fatalf("the pipeline left %s", got)
+		}
+	}
+}
+
 // levelledClients opens each cluster recipe, and puts a level before every command. A node redirects no such command unasked.
 func levelledClients(t *testing.T, seed string) map[string]driver {
 	clients := map[string]driver{}
