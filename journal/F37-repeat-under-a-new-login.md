@@ -11,6 +11,8 @@ so the caller would send it again under a new id, and count it twice.
 **Fix.** All three report that refusal as `UNKNOWN`, with the refusal as its cause. They do so for any id, since a new login needs a new client, which knows nothing of the old one's doubts.
 They tell it by its words, which a test pins.
 
+At first they did not remember that doubt, so a refusal of the next repeat lifted it. An independent test of the fix found that.
+
 | option | why not |
 | --- | --- |
 | Have the node answer `UNKNOWN` | Its `ERR` is true of the attempt. Every client would repeat it in vain until its time ran out |

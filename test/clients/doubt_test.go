@@ -69,9 +69,12 @@ func letsNoRefusalLiftADoubt(t *testing.T, d *driver) {
 	s.call(causal, "incrBy", "key", 1).fails("ERR")
 
 	// After a change of login, the first attempt is another user's, and was made in another client.
-	r.setData(always(refusal("ERR another user has already sent this command under this ONCE id, so this attempt did nothing")))
 	for _, once := range []string{id, "order-1"} {
-		r.connect(t, d).session().with(order{Once: once}).call(causal, "incrBy", "key", 1).fails("UNKNOWN")
+		repeat := r.connect(t, d).session().with(order{Once: once})
+		r.setData(always(refusal("ERR another user has already sent this command under this ONCE id, so this attempt did nothing")))
+		repeat.call(causal, "incrBy", "key", 1).fails("UNKNOWN")
+		r.setData(always(noRight))
+		repeat.call(causal, "incrBy", "key", 1).fails("UNKNOWN")
 	}
 
 	r.setData(always(array(integer(1), bulk("1"))))

@@ -55,9 +55,8 @@ export class Sender {
       this.region.doubts.add(once);
       return error;
     }
-    const answered = error.code === "WRONGTYPE" || error.code === "ERR";
-    const inDoubt = saysOtherUserSent(error) || (!answered && this.region.doubts.include(once));
-    if (!inDoubt) return error;
+    if (saysOtherUserSent(error)) this.region.doubts.add(once);
+    else if (error.code === "WRONGTYPE" || error.code === "ERR" || !this.region.doubts.include(once)) return error;
     const detail = `the write is still in doubt, and its repeat failed: ${error.message}`;
     return new TidemarkError("UNKNOWN", detail, { once, cause: error });
   }

@@ -45,6 +45,7 @@ class Sender:
             if isinstance(error, UnknownError) or not isinstance(error, TidemarkError):
                 self.region.doubts.add(self.once)
             elif self._stays_in_doubt(self.once, error):
+                self.region.doubts.add(self.once)
                 # A refusal speaks only for its own call, so it cannot lift the doubt that led to this one.
                 raise UnknownError(f"the write is still in doubt, and its repeat failed: {error}", self.once) from error
             raise
