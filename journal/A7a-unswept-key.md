@@ -27,7 +27,7 @@ The argument holds for what is stored: a strong log that kept every version coul
 Its agreed state is on an unproven disk, so it cannot say whether a key lacks a strong write, and followers leave such requests to the leader.
 While a gap is open and the strong log has no leader, the lead now stays where it is, and an unproven leader passes it to the next in the roster (`consensus/step_aside.go`).
 To tell each other who is proven would have taken a new field. Instead each passes it on at most once in 30 s, so that it rests on a proven member if there is one.
-Only the choice among Raft's handovers has changed. If all that run have rebooted, the wait stays, and `trust-disks` ends it.
+Only the choice among Raft's handovers has changed. Meanwhile a leader that turns unwell hands over a second later, as any does that is occupied. If all that run have rebooted, the wait stays, and `trust-disks` ends it.
 The tests are `TestAMachineThatRebootsInACutDoesNotLeadAShardThatHasAGap` and `TestMachinesThatHaveAllRebootedInACutSeldomPassTheLeadRound`.
 
 **Run again with the first fix,** on real processes: `cut-after-recovery` passed once.

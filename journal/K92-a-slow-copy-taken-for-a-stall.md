@@ -18,4 +18,4 @@ the copy must also outlast 30 s.
 
 **Cause.** It is not [K41r](K41r-copied-shards-reveal-late.md), which refuses in the region that copies. Within a second of `eu`'s copies going on, five of the six nodes of `us` and `ap` called their log writes slow or stuck,
 and regional leaders were silent for over 160 ms. Requests were answered up to 0.37 s after their own timeouts, which only a process that is not running does. We infer that `eu`'s catching up took the cores and the disk that all nine shared.
-The same seed passed alone on those cores.
+The same seed passed alone on those cores, and at 2be15a2f on three, with `-load 100`. That run had copies after the second cut, but they began anew, so one that continues has not been tried again.

@@ -191,10 +191,7 @@ func (g *Group) handOver() {
 			candidates = slices.DeleteFunc(slices.Clone(candidates), g.asSlowADisk)
 		}
 	}
-	underWay := m.raft.BasicStatus().LeadTransferee != raft.None
-	// A successor does not stand while it has a change of voters to apply, and the change may take its vote.
-	changing := len(g.voters.VotersOutgoing) > 0 || m.leading.swappedAt > g.applied.Index
-	if underWay || changing || g.Clock.Since(m.leading.handedOverAt) < patience {
+	if !g.mayHandOver() || g.Clock.Since(m.leading.handedOverAt) < patience {
 		return
 	}
 	successor := g.successor(candidates, needed)
@@ -218,11 +215,22 @@ func (g *Group) handOver() {
 		successor = g.successor(slices.DeleteFunc(slices.Clone(candidates), notJustFull), peers.Unwell)
 	}
 	if successor != 0 && (g.Clock.Elapsed() >= m.leading.staysUntil || g.Retiring) {
-		g.logger.Info("handing over", "to", g.Peers.Name(machineOf(successor)), "because", g.Peers.Complaint())
-		g.Counters["handovers"]++
-		m.leading.handedOverAt = g.Clock.Elapsed()
-		m.raft.TransferLeader(successor)
+		g.handTo(successor, g.Peers.Complaint())
 	}
+}
+
+func (g *Group) mayHandOver() bool {
+	underWay := g.member.raft.BasicStatus().LeadTransferee != raft.None
+	// A successor does not stand while it has a change of voters to apply, and the change may take its vote.
+	changing := len(g.voters.VotersOutgoing) > 0 || g.member.leading.swappedAt > g.applied.Index
+	return !underWay && !changing
+}
+
+func (g *Group) handTo(successor uint64, because string) {
+	g.logger.Info("handing over", "to", g.Peers.Name(machineOf(successor)), "because", because)
+	g.Counters["handovers"]++
+	g.member.leading.handedOverAt = g.Clock.Elapsed()
+	g.member.raft.TransferLeader(successor)
 }
 
 // slowWrite is how long a member's disk took, when the leader had applied so far.
