@@ -13,7 +13,13 @@ To continue would then keep, in `ap` alone, a write that was given up (`TestACop
 | --- | --- |
 | Continue if the old epoch ended after the last write in the rows | A deposed leader's log can close the same times with other writes. Only a comparison of streams finds that, and rows have no stream |
 | Have `ap` claim the rows as strays | The others would wait for the copy, which waits for them |
-| Continue if the source itself has not recovered | Sound, by reading, but a new rule in the log that does not help here. Not built |
+| Continue if the source itself has not recovered | Built, and left out |
+
+**The attempt.** A staged copy kept in its header the regions whose rows it had taken. It continued into a new epoch of any other region's stream, since the source's own answer to that region covers its rows.
+Between equal sources it took the one that had recovered less recently. The test below then passed, as did the nearby tests of copies and storms 1 to 24 with `old,two,repeats`.
+
+But with `us` and `eu` rebooting in turn the copy still did not end, so the bug would have stayed. And the copy then finishes with its first checkpoint's positions, from an epoch that its own region has since fenced.
+We did not show that gaps, strays and purges allow for that, and no script attacked it. A mistake there keeps a write in one region alone, while this wait takes whole regions that lose power more often than a copy lasts.
 
 `status` now says that a recovery starts the copy again.
 
