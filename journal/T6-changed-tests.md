@@ -256,4 +256,28 @@ A new independent reading judged these, the excuse of e41060ff, and the two gaps
 | `tidemark/version_test.go` | As strict. Only the summary of version 4 changed, which is unreleased, and the changelog names the frames' new field. |
 | `sim/mget_test.go`, `sim/time_test.go`, `sim/cold_core_test.go`, `mutants/table.go` | They only add tests and mutants. |
 
-The same reading compared the promises with those of 288c6e3. None in the list is weaker. The manual stated three open bugs as if they were the design (A17, P110 and F20), and now calls them known issues.
+The same reading compared the promises with those of 288c6e3. None in the list is weaker. The manual stated four open bugs as if they were the design (A17, P110, P61 and F20), and now calls them known issues.
+
+## From 2f40ae29 to 2a876811
+
+The same reading judged the changes that others made meanwhile. No test was deleted, and the list of promises did not change.
+
+### Looser, for a reason
+
+| file | verdict |
+| --- | --- |
+| `sim/standin_test.go` | Its slow copy has 14,000 keys for 16,000, and equal round trips. Every demand and bound stands. It had also bounded the copy's rate, by accident and only from the nearer source ([K92](K92-a-slow-copy-taken-for-a-stall.md)). No promise gives that rate. |
+| `evaluate/removal_test.go` | An item that any deadline saw, and not only a first, may go when its key starts again. Two other rules now demand that it go, as P90 does. |
+| `regional/spans_memory_test.go` | It takes half as many keys again to pass a share of memory that has grown by half. Sizing and the changelog give the new share. |
+| `pebblestore/ceiling_test.go`, `pebblestore/large_test.go` | Their searches now last 30 s, at the same rates and with the same verdicts. A new test demands that a burst start no compaction. |
+| `server/cluster_test.go` | The same commands must get the same replies, each on a connection of its own. To run them behind a `MOVED` was bug F36, whose own tests cover one connection. |
+
+### As strict, or stricter
+
+| file | verdict |
+| --- | --- |
+| `sim/time_test.go` | A live key must be read, where a refusal was demanded (F48). One case is new. |
+| `sim/lasting_test.go` | The mark on seed 1 is gone. |
+| `cluster/exposure_test.go` | Its two tests of the password were changed and then put back, with a fix of P61 that would have stopped some clusters for an upgrade (P85). The third is new. |
+| `clients/middleware_test.go` | It only adds cases. |
+| `sim/after_recovery_test.go`, `world/machine.go`, `porting/support_test.go`, `tidemark/version_test.go`, `mutants/table.go` | They move code, add tests, or follow the product and the encodings of version 4. |
