@@ -6,7 +6,7 @@
 // A region that no stream can bring up to date copies another's table.
 //
 // All that must last is in the regional log. A new leader starts from nothing
-// but the other regions' reports.
+// but the other regions' reports, and any span that it has merged in a recent term.
 package stream
 
 import (
@@ -148,7 +148,7 @@ func (e *Exchange) active() bool {
 		return false
 	}
 	if e.term != e.Group.Term() {
-		e.dropOwnSpan()
+		e.tickDeposed()
 		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1}
 	}
 	return true
@@ -207,7 +207,7 @@ func (e *Exchange) Tick() {
 	e.resumeFreezes()
 	e.markAsides()
 	if !e.active() {
-		e.dropOwnSpan()
+		e.tickDeposed()
 		return
 	}
 	for _, region := range e.region.Others() {

@@ -23,6 +23,10 @@ const (
 	blockBytes = 4 << 10
 	// maxMerges bounds the spans that the exchanges of one loop hold in memory, being merged or sent.
 	maxMerges = 4
+	// A merge is dear once it has ended or is this old. A leader that has had a hiccup gets its logs back sooner.
+	dearAfter = 4 * time.Second
+	// deposedPatience is how long a replica that no longer leads keeps a dear merge, in case it does so again.
+	deposedPatience = 10 * time.Second
 )
 
 // Merges counts those. All of a loop's exchanges share it.
@@ -33,8 +37,8 @@ type ownSpan struct {
 	*regional.Merge
 	view disk.View // nil unless steps are under way, during which the core may not read the merge
 	// target and epoch are those for which it was begun.
-	target, epoch hlc.Timestamp
-	wantedAt      time.Duration
+	target, epoch     hlc.Timestamp
+	begunAt, wantedAt time.Duration
 }
 
 // merging is what a leader knows, in one term, of spans of its own stream.
@@ -119,17 +123,30 @@ func (e *Exchange) awaitsOwnSpan(region hlc.Region) bool {
 	return lacksSome && e.ships(region) && e.maySpan(region, e.region)
 }
 
-// SendsOwnSpan reports whether a region waits for a span that only this leader has.
+// SendsOwnSpan reports whether a region waits for a span that only this leader has, and that is dear.
 func (e *Exchange) SendsOwnSpan() bool {
 	others := e.region.Others()
-	return e.active() && e.own != nil && (e.awaitsOwnSpan(others[0]) || e.awaitsOwnSpan(others[1]))
+	return e.active() && e.hasDearMerge() && (e.awaitsOwnSpan(others[0]) || e.awaitsOwnSpan(others[1]))
+}
+
+func (e *Exchange) hasDearMerge() bool {
+	return e.own != nil && (e.own.finished() || e.Clock.Since(e.own.begunAt) >= dearAfter)
+}
+
+// tickDeposed lets a merge outlast its term. A heal strains the nodes, so that the lead often moves away and back, and to
+// merge again each time would strain them more. A merge has only committed writes, so it holds for as long as its epoch.
+func (e *Exchange) tickDeposed() {
+	worthKeeping := e.hasDearMerge() && e.Clock.Since(e.own.wantedAt) <= deposedPatience
+	if !worthKeeping || !e.isPlain() || e.own.epoch != e.Machine.Position(e.region).Epoch {
+		e.dropOwnSpan()
+	}
 }
 
 // isWorthKeeping lets a span outlast a short silence or a change of leader in a region that lacks it.
 // It also outlasts its target, as the first link of a chain to the next.
 func (e *Exchange) isWorthKeeping(own *ownSpan) bool {
 	outdated := own.epoch != e.Machine.Position(e.region).Epoch || (own.early() && !e.isPlain())
-	if outdated || e.Machine.Reconciling() || e.Clock.Since(own.wantedAt) > spanPatience {
+	if outdated || e.Machine.Reconciling() || e.Clock.Since(max(own.wantedAt, e.startedAt)) > spanPatience {
 		return false
 	}
 	if own.view != nil {
@@ -141,7 +158,8 @@ func (e *Exchange) isWorthKeeping(own *ownSpan) bool {
 	}
 	for _, region := range e.region.Others() {
 		r := &e.remotes[region]
-		if own.continues(max(r.spans.streams[e.region].reached, r.streams[e.region].Revealed)) {
+		unreported := r.term == 0 && e.Clock.Since(e.startedAt) < silentAfter
+		if unreported || own.continues(max(r.spans.streams[e.region].reached, r.streams[e.region].Revealed)) {
 			return true
 		}
 	}
@@ -181,7 +199,7 @@ func (e *Exchange) mergeTo(target hlc.Timestamp) {
 	view := e.State.Freeze()
 	if e.own == nil {
 		merge := e.Machine.BeginMerge(view, e.mergeFrom(), target, e.SpanBytes, min(blockBytes, e.ChunkBytes/2))
-		e.own = &ownSpan{Merge: merge, epoch: merge.Span.Epoch, wantedAt: e.Clock.Elapsed()}
+		e.own = &ownSpan{Merge: merge, epoch: merge.Span.Epoch, begunAt: e.Clock.Elapsed(), wantedAt: e.Clock.Elapsed()}
 		e.Merges.count++
 	} else {
 		e.Machine.ContinueMerge(e.own.Merge, view, target)

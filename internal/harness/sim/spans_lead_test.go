@@ -6,6 +6,22 @@ import (
 	"time"
 )
 
+func TestAMergeOutlastsABriefLossOfTheLead(t *testing.T) {
+	stageWith(t, 2, withSpans, func(s scene) {
+		b := s.cutAndWrite()
+		s.Sleep(5 * time.Second)
+		leader, second, _ := s.cast(ap)
+		leader.Pause(500 * time.Millisecond)
+		s.awaitSuccessor(leader, second, false)
+		s.Sleep(5 * time.Second)
+		b.heal()
+		b.converge()
+		b.expectNoCopy()
+		early := leader.Status().Counters["spans merged early"]
+		s.expect(early > 0, "what was merged during the cut was thrown away")
+	})
+}
+
 func TestALeaderThatSendsASpanHandsOverOnlyIfItsDiskStaysSlow(t *testing.T) {
 	for stuck, handsOver := range map[time.Duration]bool{600 * time.Millisecond: false, 2 * time.Second: true} {
 		t.Run(stuck.String(), func(t *testing.T) {
