@@ -2,7 +2,7 @@
 
 **Found by** the review of 0b1e928.
 
-**Open, and partly mended.** A drain now gives way to clients, and the longest is somewhat shorter. That left the 30 s missed by a factor of three. [Merged spans](spans.md) went on from there, and [the last section](#with-spans) from those.
+**Mended with writes stopped, and open with the load on.** Tuning the drain left the 30 s missed by a factor of three. [Merged spans](spans.md) went on from there, and [the last sections](#with-spans) from those.
 
 ## How it shows
 
@@ -80,8 +80,8 @@ after a cut of 330 s at 400,000 ops/s, with the load left on for 100 s.
 
 So it made the drain longer, and did not end the failures. Those seem to follow the machine's stalls more than the pace.
 
-**Test.** `TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad` is the full run, and is marked as a known bug. It takes 13 minutes and the whole machine, so it is behind the build tag `fullcut`.
-The simulator charges no time for revealing, so a quick test there would prove nothing. The failures with the load left on have no test; `scripts/benchmarks --peak 400000 catch-up` prints them.
+**Tests.** `TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad` is the full run with writes stopped. `TestNobodyWhoStayedIsRefusedAfterATenMinuteCutAtFullLoad` leaves the load on, and is marked as a known bug.
+Each takes 13 minutes and the whole machine, so they are behind the build tag `fullcut`. The simulator charges no time for revealing, so a quick test there would prove nothing.
 
 ## With spans
 
@@ -145,3 +145,18 @@ A store whose reads begin to miss the cache searches up to 24 sublevels for 30 s
 
 **A small copy** had a two-hundredth of the writes and of the cache, on two cores beside other work, and ran once each way with writes stopped. The changes halved the keys that were fetched, from 6,769 to 3,365.
 Copies agreed after 3.9 s without them and 6.3 s with them. That run had twelve handovers for a slow disk, which others were using, so the times say little.
+
+**The full run with writes stopped** was then made once, with all seven changes and with the wait for queued keys. They were not timed singly.
+
+| | before | after |
+| --- | ---: | ---: |
+| `us` and `eu` leapt; `ap` did | 8 s; 19 s | 8 s; 11 s |
+| every node showed the last writes | 19.1 s | 10.4 s |
+| the audit ended | **37.2 s** | 15.6 s |
+| spans merged; changes of leader | 24; 174 | 18; 11 |
+| most memory on a node | 2,640 MiB | 2,701 MiB |
+
+The heal now writes about 12 GiB, and ends before the disk slows.
+
+**Not run again** is the cut with the load left on. Expect it to be harder: the load's own writes then take most of what the disk can keep up, and after its leap `ap`'s core must fold each key as it is first used.
+That work cannot be paced.

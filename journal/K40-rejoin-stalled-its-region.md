@@ -35,3 +35,13 @@ In `TestALogIsNotHandedToAMemberWithMuchToApply` the handover came at entry 188 
 
 **A rejoin that chased its target.** `TestNoMixOfRequestsStopsAReplica`, whose first seed has pages of 3 KiB, showed one that took 50 s. Each page named a later
 target, and more than a page was written in each round trip. A newcomer now joins on reaching the first target that it was given, as if that welcome had come late, and Raft sends the rest.
+
+**Later runs** of `TestBadDay` at 200,000.
+
+| code | failed though owed | the CPUs waited for their host |
+| --- | ---: | ---: |
+| 2f40ae29, with an early form of [the change to a thread's fold](A14-slow-convergence.md#with-the-load-on-the-heal-fed-on-itself) | 0 | not noted |
+| with all of that section's changes, and the other fixes up to 2a876811 | **775,836** | about 700 s |
+
+The second answered half its rate from the third second, when there was no fault yet, with reads as slow as writes. Every owed failure was a page that the generator itself shed.
+The busy host is the likely cause, but the run has not been repeated on a quiet one, so a regression is not ruled out.

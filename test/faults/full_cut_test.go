@@ -1,41 +1,62 @@
 //go:build fullcut
 
-// The tag fullcut adds the only test of the 30-second promise at full load. It is off because it
+// The tag fullcut adds the only tests of a ten-minute cut at full load. It is off because each
 // takes 13 minutes and 32 cores. Turn it on after a change to draining. See journal/A14-slow-convergence.md.
+//
+// The promises are of seconds, at a load that takes a whole machine, so no quick or simulated test can stand for them.
+//
+//	go test -tags fullcut -timeout 40m -v -run TenMinuteCutAtFullLoad ./test/faults
 
 package faults_test
 
 import (
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/known"
 )
 
-// The promise is one of seconds, at a load that takes a whole machine, so no quick or simulated test can stand for it.
-// This one wants 32 quiet cores and a quarter of an hour:
-//
-//	go test -tags fullcut -timeout 30m -v -run TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad ./test/faults
 func TestCopiesAgreeSoonAfterATenMinuteCutAtFullLoad(t *testing.T) {
-	known.Bug(t, "A14", "copies agreed too late")
-	const promised = 30 * time.Second
+	expectSoon(t, "copies agreed", playFullCut(t, "--stop-writes"), `all copies agree after ([0-9.]+s):`)
+}
 
-	output, err := exec.CommandContext(t.Context(), "../../scripts/benchmarks", "--peak", "400000", "--stop-writes", "catch-up").CombinedOutput()
-	t.Output().Write(output)
+func TestNobodyWhoStayedIsRefusedAfterATenMinuteCutAtFullLoad(t *testing.T) {
+	known.Bug(t, "A14", "who stayed in their regions failed", "every level worked too late")
+	output := playFullCut(t)
+	if failures := figureIn(t, output, `failed after the heal:(.*)`); strings.Contains(failures, "stayed/") {
+		t.Errorf("requests of clients who stayed in their regions failed:%s", failures)
+	}
+	expectSoon(t, "every level worked", output, `with no later failure, after ([0-9.]+s)`)
+}
+
+func playFullCut(t *testing.T, flags ...string) (output string) {
+	arguments := append(flags, "--peak", "400000", "catch-up")
+	printed, err := exec.CommandContext(t.Context(), "../../scripts/benchmarks", arguments...).CombinedOutput()
+	t.Output().Write(printed)
 	if err != nil {
 		t.Fatalf("the run failed, or an answer was wrong: %v", err)
 	}
-	found := regexp.MustCompile(`all copies agree after ([0-9.]+s):`).FindSubmatch(output)
+	return string(printed)
+}
+
+func figureIn(t *testing.T, output, pattern string) string {
+	found := regexp.MustCompile(pattern).FindStringSubmatch(output)
 	if found == nil {
-		t.Fatal("the copies never agreed")
+		t.Fatalf("the run printed nothing like %q", pattern)
 	}
-	took, err := time.ParseDuration(string(found[1]))
+	return found[1]
+}
+
+func expectSoon(t *testing.T, what, output, pattern string) {
+	const promised = 30 * time.Second
+	took, err := time.ParseDuration(figureIn(t, output, pattern))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if took > promised {
-		t.Errorf("copies agreed too late: %v after the heal, where %v are promised", took, promised)
+		t.Errorf("%s too late: %v after the heal, where %v are allowed", what, took, promised)
 	}
 }
