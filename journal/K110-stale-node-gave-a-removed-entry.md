@@ -16,6 +16,9 @@ The follower then asked the stale node, and got the first entry after the second
 **Fix.** A node that does not keep up, and lacks writes on which the cursor rests, answers `BEHIND` if it would give a strong entry from before the cursor's furthest position.
 No other can still have an entry whose tombstone has been collected.
 
+**What failed.** An independent test of the fix got the entry from 4 followers of 4, in the first 3 ms after a pause of 22 s. Their health had yet to be judged.
+To go by the leader's silence left 2, since frames that had waited hid it. A node now counts as stale from such a pause until its next tick.
+
 **Cost.** Such a follower must ask another node, even if the entry was only late.
 
-**Test.** `TestAStaleNodeGivesNoRemovedEntryAfterALaterOne`.
+**Tests.** `TestAStaleNodeGivesNoRemovedEntryAfterALaterOne`, `TestANodeKnowsOfALongPauseBeforeItsNextTick`. The simulator ticks a node first as it wakes, so only real processes show the pause's case.

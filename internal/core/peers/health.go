@@ -113,6 +113,12 @@ func (p *knowledge) tick(complaint string) {
 	}
 }
 
+// JustWoken reports whether this node has been paused for long, and no tick has judged its health since.
+// The frames that waited for it meanwhile give no prompt round trip, and so do not hide that.
+func (p *knowledge) JustWoken() bool {
+	return p.health != Unwell && p.clock.Since(p.vitals.promptAt) > 4*RestingBeat
+}
+
 // neighboursLag reports whether another region answers this node clearly sooner than its own does. If this node
 // were the slow one, every round trip would be longer by the same amount.
 func (p *knowledge) neighboursLag() bool {

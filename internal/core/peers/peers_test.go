@@ -237,3 +237,20 @@ func TestAProcessThatWasResumedFromASnapshotIsToldSo(t *testing.T) {
 		t.Error("it goes on, although it has forgotten what it acknowledged")
 	}
 }
+
+func TestANodeKnowsOfALongPauseBeforeItsNextTick(t *testing.T) {
+	n := newNetwork(t, [3]time.Duration{})
+	n.run(10 * time.Second)
+	waiting := n.post(1)
+	if n.nodes[ap].JustWoken() {
+		t.Error("a node that runs has just woken")
+	}
+	n.now += 20 * time.Second
+	n.clocks[ap].Advance(n.now)
+	if n.deliver(waiting); !n.nodes[ap].JustWoken() {
+		t.Error("a frame that had waited hid the pause")
+	}
+	if n.run(50 * time.Millisecond); n.nodes[ap].JustWoken() {
+		t.Error("a tick did not end that")
+	}
+}

@@ -93,7 +93,8 @@ func (r *Replica) replyTo(c *command.Command, record *table.Record) []byte {
 	for _, origin := range r.region.Others() {
 		r.followed.Streams[origin].Struck = r.agreed.AwaitsVetting(origin)
 	}
-	r.followed.Stale = !r.KeepsUp() || r.regionalLog.Leaderless(0) // with no leader, nothing tells it that it is behind
+	// With no leader, or just after a pause, nothing has told it that it is behind.
+	r.followed.Stale = !r.KeepsUp() || r.regionalLog.Leaderless(0) || r.Peers.JustWoken()
 	return evaluate.Follow(nil, record, c, &r.followed)
 }
 
