@@ -20,9 +20,10 @@ its key in time, and the latest deadline, hidden or not, has not run out. That h
 **What failed.** An independent test of the fix lost 200 sessions of 200 again, by first writing 8 MB. A sender stops at a window of 4 MiB that are hidden,
 so the extension never arrived. A region with half a window hidden is now waited for, with no limit. The same test found keys blocked by extensions that a later deadline
 had beaten, or by 400 that had all run out. Only each origin's last is now read, and merged with the key's own.
+And a read still swept [leftovers](F5-lives-of-a-key.md) that a hidden extension would have spared, in 200 sessions of 200. Sweeps now ask too, so such a key refuses its readers.
 
 **Cost.** Under load, a stopped shard soon has every write but `SET` to an expired key refused in the other regions, which was already so after 30,000 writes.
 Nothing there can tell which keys the unsent writes extend. Before that, only an extended key refuses writes other than `SET` until the extension shows or runs out ([F1r](F1r-lag-holds-up-expired-keys.md)). Nothing is indexed
 while the regions keep up, and only a write to a key that is past its deadline searches.
 
-**Tests.** `TestAHiddenExtensionKeepsItsKey`, `TestAnExtensionBehindAFullWindowKeepsItsKey`.
+**Tests.** `TestAHiddenExtensionKeepsItsKey`, `TestAnExtensionBehindAFullWindowKeepsItsKey`, `TestAHiddenExtensionKeepsAFieldFromBeingSwept`.

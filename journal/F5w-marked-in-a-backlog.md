@@ -27,7 +27,8 @@ the boots, marked it, and 200 carts of 200 lost them. None does now. To hold bac
 lagging region would then hold up each `SCAN` in the other two.
 
 **Cost.** A reader of such a key waits for the backlog, or gets `NOQUORUM`. In a region that has been cut off from both others, that is any key whose
-deadline has arrived and passed, until their backlogs reach it.
+deadline has arrived and passed, until their backlogs reach it. An independent test measured 1.29 s for the slowest such read in a heal, against 0.06 s,
+and `NOQUORUM` in a region whose links both lag by 2.5 s ([F1r](F1r-lag-holds-up-expired-keys.md)).
 
 **What stays.** If a second cut falls between the deadline and its end, the mark is made, as in [F1](F1-extended-key-destroyed.md).
 

@@ -113,11 +113,16 @@ func (r *Replica) hidesExtension(key []byte, deadline cell.Deadline) bool {
 	return deadline.Pending() && r.regional.MayHideExtension(key, deadline, max(deadline.At, min(r.expiryTime(), r.heard())))
 }
 
+// hidesReprieve is hidesExtension for a key's leftovers, given the latest of their deadlines, or zero.
+func (r *Replica) hidesReprieve(key []byte, leftovers hlc.Timestamp) bool {
+	return leftovers != 0 && r.hidesExtension(key, cell.Deadline{At: leftovers, Phase: cell.Running})
+}
+
 // heardForLog is heard for a write to a key with a deadline, or zero if a log could not be told of it or must not destroy the key.
 // A deadline that has yet to come is not looked into, and so is not vouched for.
-func (r *Replica) heardForLog(key []byte, deadline cell.Deadline) hlc.Timestamp {
+func (r *Replica) heardForLog(key []byte, deadline cell.Deadline, leftovers hlc.Timestamp) hlc.Timestamp {
 	switch heard := r.heard(); {
-	case r.Peers.Version() < version.Fourth:
+	case r.Peers.Version() < version.Fourth || r.hidesReprieve(key, leftovers):
 		return 0
 	case !deadline.Pending() || heard < deadline.At:
 		return heard
@@ -197,7 +202,7 @@ const publishedWithin = 200 * time.Millisecond
 
 // heardForWrite is heardForLog for a weaker write. A strong extension is in no stream until it has been published.
 func (r *Replica) heardForWrite(c *Call, held *table.Record) hlc.Timestamp {
-	heard := max(c.heard, r.heardForLog(c.Key, held.Deadline()).Add(-publishedWithin))
+	heard := max(c.heard, r.heardForLog(c.Key, held.Deadline(), held.Cell("").LeftoversThrough()).Add(-publishedWithin))
 	if at := held.Deadline().At; at <= min(heard, r.Clock.Latest()) && r.agreedExtends(c.Key) {
 		return 0
 	}

@@ -135,7 +135,7 @@ func (r *Replica) compareAndOffer(c *Call) {
 	r.enter(c, timeline.StrongLog)
 	offer := agreed.Offer{Delta: cell.Delta{Key: c.Key, Parts: r.agreed.WithoutDropped(c.Key, r.toOffer(ours, theirs))}}
 	offer.Delta.Parts = append(offer.Delta.Parts, r.toSettle(c, ours, theirs)...)
-	offer.Heard = r.heardForLog(c.Key, theirs.Cell("").DeadlineAfter(ours.Cell("")))
+	offer.Heard = r.heardForLog(c.Key, theirs.Cell("").DeadlineAfter(ours.Cell("")), max(ours.LeftoversThrough(), theirs.LeftoversThrough()))
 	offer.Founding, _ = r.agreed.Accounts()
 	c.founding = offer.Founding
 	if share.spend(cost); len(offer.Delta.Parts) > 0 {

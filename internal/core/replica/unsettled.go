@@ -52,6 +52,7 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 		})
 	}
 	waits := func(key []byte) bool { return r.inBacklog() && r.awaitsBacklog(r.regional.Record(key)) }
+	spared := func(key []byte) bool { return r.hidesReprieve(key, r.regional.Record(key).LeftoversThrough()) }
 	r.when(c, next, func() *command.Error {
 		overdue := r.overdueAt(c.BeganAt)
 		for ; len(keys) > 0; keys = keys[1:] {
@@ -64,8 +65,8 @@ func (r *Replica) whenSettled(c *Call, keys [][]byte, next func()) {
 				return errUnsettled
 			}
 			if leftovers := record.LeftoversThrough(); leftovers != 0 {
-				if r.unheard(leftovers) == nil && maySubmit {
-					submit(regional.Sweep(r.heard(), keys...), "keys swept of an earlier life")
+				if r.unheard(leftovers) == nil && maySubmit && !spared(keys[0]) {
+					submit(regional.Sweep(r.heard(), slices.DeleteFunc(slices.Clone(keys), spared)...), "keys swept of an earlier life")
 				}
 				return errUnsettled
 			}
@@ -87,7 +88,8 @@ func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Pa
 	if (overdue || escaped) && !r.markAwaitsBacklog(ours, merged) {
 		parts = append(parts, cell.Part{Cell: theirs.Cell("").Merge(ours.Cell("")).Lapse()})
 	}
-	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil && theirs.Cell("").Includes(ours.Cell("")) {
+	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil &&
+		!r.hidesReprieve(c.Key, leftovers) && theirs.Cell("").Includes(ours.Cell("")) {
 		parts = append(parts, evaluate.Sweep(theirs, leftovers)...)
 	}
 	return parts

@@ -110,3 +110,29 @@ func TestAFullWindowHoldsUpNoWriteToAnExpiredKey(t *testing.T) {
 		h.expect(answer == "1", "seen 1 gave %q", answer)
 	})
 }
+
+// Ap fills the key again in a cut, so that eu's field is a leftover until the extension from us shows.
+func TestAHiddenExtensionKeepsAFieldFromBeingSwept(t *testing.T) {
+	t.Parallel()
+	stageHiding(t, []string{"session"}, func(h hiding) {
+		key, writer := h.key("session"), h.visit(eu)
+		writer.past = h.far.past
+		heal := h.isolate(h.in(ap)...)
+		writer.gets(causal, "HSET "+key+" role buyer", "1")
+		h.near.past = writer.past
+		h.Sleep(3 * time.Second)
+		h.near.gets(causal, "EXPIRE "+key+" 3600", "1")
+		h.Sleep(6 * time.Second)
+		h.far.gets(causal, "HSET "+key+" seen 1", "1")
+		heal()
+		h.Sleep(5 * time.Second)
+		writer.past = h.far.past
+		writer.ask(causal, "GET "+h.key("filler"))
+		for range 4 {
+			writer.ask(eventual, "HGETALL "+key)
+			h.Sleep(time.Second)
+		}
+		h.keeps()
+		h.staysAs("HGET "+key+" role", "buyer")
+	})
+}
