@@ -18,7 +18,7 @@ overdue keys by, and to cap the operator's clock. Too high a figure is safe in t
 | --- | --- |
 | Lifetimes count from | The greatest uptime that is heard, or failing that the raw wall clocks as before |
 | Reads are refused by | No later a time than most of the nodes heard recall, which is their wall clocks less what each had gained |
-| The operator's clock is capped by | The same, plus whatever this node's clock was slow. A node that hears of no saved time takes nothing from it |
+| The operator's clock is capped by | The same. A node that hears of no saved time takes nothing from it |
 
 **What is open.** With no uptime, new lifetimes are still too long by the lead. Let a region's clocks be 10 s ahead, and read 30 s more after a reboot. Either 30 s have passed, or 40 s and the reboot has set them right.
 The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
@@ -27,7 +27,9 @@ A slow clock that a reboot sets right likewise adds its old error. Since [F49](F
 If most of the region's clocks jump ahead in the outage, and the operator's with them, the time still leaps (F4r). To take nothing from that clock would end this. But the region would then refuse every key
 that had expired in the outage, with all clocks right, as in [F7](F7-overdue-reads.md).
 
-**Cost.** If a reboot sets most of a region's fast clocks right, `trust-disks` counts that much less of the outage. Keys there then show late until the heal, and if the word is false, new writes may get the stamps of lost ones.
+**Cost.** If most of a region's clocks are slow, or a reboot sets fast ones right, `trust-disks` counts that much less of the outage. Keys there then show late until the heal, and if the word is false, new writes may get the stamps of lost ones.
+
+**A fault in the first fix,** found by an independent test of it. The cap also had whatever the node's own clock was slow. Beside right clocks, one slow node thus confirmed the operator's, and the time leapt. Nothing is added now.
 
 **Tests.** `TestATrueWordMakesNoLeapInTime`, with the mutant `time-operator`, and `TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped`. The first cases all pass.
 `TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped` is the first run above, and is expected to fail. `TestClocksThatARebootSetsRightInACutShortenNoLifetime` is the second.

@@ -20,4 +20,8 @@ If the clocks had been right, the bounds are the same as before. Otherwise it st
 
 **What stays,** under F4r. Clocks that were right, and fall behind in the outage, give no bound. Nor does a node wait for a machine that holds none of its first shard.
 
-**Test.** `TestALateStarterShortensNoLifetimeThatBeganAfterAPowerCut`, with the mutant `time-late-starter`. The first case passes.
+**A fault in the first fix,** found by an independent test of it. Nodes that stayed unsure took their lower bound afresh from the wall clocks, and so followed a jump long after the outage.
+A node now recalls no more than its wall clock read at its start, plus its monotonic time since. Those votes bind a late starter too. To fix the lower bound once instead would not have, and it could never have risen as more clocks were heard.
+A slow clock that is set right after its node has started thus counts too little of the outage, and keys go late.
+
+**Tests.** `TestNodesThatAwaitALateStarterFollowNoJumpOfTheClocks`, with the mutant `time-wall-at-start`, and `TestALateStarterShortensNoLifetimeThatBeganAfterAPowerCut`, with the mutant `time-late-starter`. The first cases pass.

@@ -14,7 +14,7 @@ import (
 //
 //   - A machine that has not rebooted has measured the outage by a monotonic clock, as a running node would have. One is enough.
 //   - What most wall clocks had gained is best known to the node that saw them last. The others wait for it to decide.
-//   - What one machine's wall clock says now counts only as a vote.
+//   - What one machine's wall clock said as its process started counts only as a vote.
 //   - That may count too little of the outage, which is harmless only if nobody knows better. So with no uptime,
 //     nodes stay unsure by that much until they have heard every elector.
 
@@ -23,10 +23,14 @@ type recollection struct {
 	saved    bool
 	wallLag  offset // how far this machine's wall clock was behind the time
 	unbroken bounds // the time by this machine's uptime, if a process of this boot kept it
+	atStart  bounds // its wall clock when this process first read it
 }
 
 // timeBy returns the time as this machine alone would judge it, given its wall clock.
 func (r *recollection) timeBy(wall offset) offset {
+	if r.atStart.known { // the outage had ended then, so what the clock has gained since is none of it
+		wall = min(wall, r.atStart.high)
+	}
 	wall += min(0, r.wallLag) // a reboot may have set a slow clock right
 	if r.unbroken.known {
 		return r.unbroken.clamp(wall)
@@ -142,7 +146,7 @@ func (p *Peers) JudgeClock(operator hlc.Timestamp) (confirmed hlc.Timestamp, ahe
 		return confirmed, operator.Sub(reading.Latest)
 	}
 	if recalled := node.pollRecalled().median(); recalled.known {
-		confirmed = min(confirmed, (recalled.high + max(0, node.time.recalled.wallLag)).at(now))
+		confirmed = min(confirmed, recalled.high.at(now))
 	} else if p.Version() >= version.Fourth {
 		confirmed = min(confirmed, reading.Earliest)
 	}

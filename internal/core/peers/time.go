@@ -147,6 +147,9 @@ func (p *knowledge) wallOf(id topology.NodeID) bounds {
 func (p *knowledge) calibrate(active version.Number) {
 	t, now := &p.time, p.clock.Elapsed()
 	p.vitals.wall = boundsOf(p.wall, now, 0)
+	if !t.recalled.atStart.known {
+		t.recalled.atStart = p.vitals.wall
+	}
 	walls := p.pollWalls()
 	kept, sure := offsetOf(p.clock.Physical(), now), p.clock.Reading().Sure
 	var told bounds

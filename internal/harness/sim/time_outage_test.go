@@ -95,6 +95,38 @@ func TestALateStarterShortensNoLifetimeThatBeganAfterAPowerCut(t *testing.T) {
 	}
 }
 
+// An earlier step keeps them unsure while the last machine is away.
+func TestNodesThatAwaitALateStarterFollowNoJumpOfTheClocks(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{3 * time.Second, -3 * time.Second, 3 * time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				s.visit(us).gets(strong, "SET lock ann NX EX 1800", "OK")
+				setSkew(step, s.Machines...)
+				s.Sleep(15 * time.Second)
+				s.cutAllPower()
+				first, late := s.Machines[:8], s.Machines[8:]
+				s.restartAfter(time.Second, first)
+				s.Sleep(5 * time.Second)
+				setSkew(step+time.Hour, s.Machines...)
+				s.Sleep(2 * time.Second)
+				for _, machine := range first {
+					s.giveWordTo(machine, step+time.Hour, true)
+				}
+				s.Sleep(5 * time.Second)
+				s.visit(us).gets(strong, "SET lock bo NX", "nil")
+				startAll(late)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.Sleep(time.Second)
+				s.visit(us).gets(strong, "SET lock bo NX", "nil")
+				setSkew(0, s.Machines...) // since dates go by the wall clocks
+				s.Sleep(time.Second)
+				s.beginLifetimes("after", 3*time.Second)()
+			})
+		})
+	}
+}
+
 // giveWord has an operator give trust-disks to a region, from a computer whose clock is this far ahead.
 func (s scene) giveWord(region hlc.Region, ahead time.Duration) {
 	for _, machine := range s.in(region) {
@@ -117,9 +149,11 @@ func TestATrueWordMakesNoLeapInTime(t *testing.T) {
 	for name, clocks := range map[string]struct {
 		before   int // how many turn fast before the outage, from the last
 		inOutage []time.Duration
+		oneSlow  bool
 		operator time.Duration
 	}{
 		"all clocks have stepped, and the operator's":   {before: 9, operator: fast},
+		"all clocks have stepped, but one of them back": {before: 9, oneSlow: true, operator: fast},
 		"all clocks have stepped, but the operator's":   {before: 9},
 		"the region's have stepped, and the operator's": {before: 3, operator: fast},
 		"one steps in the outage, and the operator's":   {inOutage: []time.Duration{fast}, operator: fast},
@@ -128,6 +162,9 @@ func TestATrueWordMakesNoLeapInTime(t *testing.T) {
 			stageWith(t, 1, fullSize, func(s scene) {
 				s.visit(us).gets(strong, "SET lock ann NX EX 3600", "OK")
 				setSkew(fast, slices.Concat(s.except(s.in(ap)), s.in(ap))[9-clocks.before:]...)
+				if clocks.oneSlow {
+					setSkew(-fast, s.in(ap)[0])
+				}
 				s.Sleep(15 * time.Second)
 				client := s.visit(ap)
 				client.gets(causal, "SET old v EX 10", "OK")
