@@ -281,3 +281,13 @@ The same reading judged the changes that others made meanwhile. No test was dele
 | `cluster/exposure_test.go` | Its two tests of the password were changed and then put back, with a fix of P61 that would have stopped some clusters for an upgrade (P85). The third is new. |
 | `clients/middleware_test.go` | It only adds cases. |
 | `sim/after_recovery_test.go`, `world/machine.go`, `porting/support_test.go`, `tidemark/version_test.go`, `mutants/table.go` | They move code, add tests, or follow the product and the encodings of version 4. |
+
+## From 2a876811 to 07aacb0f
+
+None is weaker, no test was deleted, and the list of promises did not change.
+
+| file | verdict |
+| --- | --- |
+| `faults/full_cut_test.go` | Stricter. The old test has lost its mark, with the same load and limit. The marked one for the load left on is new, and has not been run on this code. |
+| `sim/hidden_extension_test.go`, `clients/doubt_test.go` | Stricter. Every earlier case stays. |
+| `mutants/table.go` | Three rows follow the code, and `time-within-recalled` names a new test. This reading did not run them. |
