@@ -13,3 +13,7 @@ or in a stream that has had a recovery.
 Revealing into the new table while the old one answers looks sound, but needs a second frontier in the header, and a rule for a leap that is given up.
 
 **Test.** `TestAShardThatHasCopiedHasLittleToRevealAfterALaterCopy` is expected to fail.
+
+**A lead.** At 7200a638, the standing check's `backlog` failed at seed 949793. Two of `ap`'s nodes restarted in turn while it copied every shard, and it was then cut off again.
+From the second restart until 6 s after the heal, 27 s in all, about half of its causal probes were refused at once, as their shards had "stopped receiving another region's writes".
+That is the symptom of A64. Nothing was lost or wrong. It has been neither traced nor repeated.
