@@ -13,6 +13,7 @@ expired before any region had marked them. After the heal, 20 of 20 new sessions
 7 of 71 sessions kept its field. Any write can come after a mark, so a key that is gone and has an untagged binding now counts as unmarked:
 the next request has it marked again. To tag in the merge was rejected, since a copy that gets the refill first never sees the deadline lapsed, and would differ.
 
-**Cost.** The first reader of such a key waits for one more commit.
+**Cost.** The first reader of such a key waits for one more commit. A lone voter cannot mark, and no region's timer finds these keys. So it refuses them until
+somebody reads them elsewhere: 15 of 100 in an independent test of the fix ([F1r](F1r-lag-holds-up-expired-keys.md)). To show them gone unmarked would bring the bug back.
 
 **Tests.** `TestAFieldThatAStrongReadFoundExpiredStaysOutOfTheKeysNextLife`, `TestAStrongWriteThatArrivesAfterTheMarkStaysOutOfTheKeysNextLife`.
