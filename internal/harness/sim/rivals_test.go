@@ -161,3 +161,31 @@ func TestAStrongWriteThatArrivesAfterTheMarkStaysOutOfTheKeysNextLife(t *testing
 		})
 	}
 }
+
+func TestALoneVoterShowsAKeyGoneThatWasWrittenAfterItsMark(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F1r", "the lone voter refuses")
+	stageWith(t, 1, sized(5, 1), func(s scene) {
+		s.Sleep(4 * time.Second)
+		roster := s.roster(0, us)
+		for _, machine := range roster[1:] {
+			machine.Kill()
+			s.Sleep(20 * time.Second)
+		}
+		refused := 0
+		s.Together(60, func(number int) {
+			key, writer := fmt.Sprint("session", number), s.visit(eu)
+			writer.gets(causal, "HSET "+key+" user ann", "1")
+			writer.gets(causal, "PEXPIRE "+key+" 3000", "1")
+			s.Sleep(3*time.Second - time.Duration(number)*3*time.Millisecond)
+			lone := s.visitAt(roster[0])
+			lone.ask(strong, "HSET "+key+" role admin")
+			s.Sleep(time.Second)
+			if lone.ask(eventual, "EXISTS "+key) == "NOQUORUM" {
+				refused++
+			}
+		})
+		startAll(roster[1:])
+		s.expect(refused == 0, "the lone voter refuses %d keys", refused)
+	})
+}
