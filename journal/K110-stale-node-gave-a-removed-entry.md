@@ -1,4 +1,4 @@
-# K110: A stale node gave a follower a removed entry, after its effects
+# K110: A stale node gave a follower a removed entry, after its effects (open as a lag ends)
 
 **Found by** the simulator, at seed 3 of `TestSeedsWithLastingFaults`, once other fixes had changed its schedule.
 
@@ -18,6 +18,10 @@ No other can still have an entry whose tombstone has been collected.
 
 **What failed.** An independent test of the fix got the entry from 4 followers of 4, in the first 3 ms after a pause of 22 s. Their health had yet to be judged.
 To go by the leader's silence left 2, since frames that had waited hid it. A node now counts as stale from such a pause until its next tick.
+
+**What stays.** The same test got it for up to 0.2 s after a lag of 20 s had ended, when the node is well again and its log is forgiven a backlog.
+Not yet tried: to refuse whenever the cursor is seconds ahead, which would also refuse a follower who has moved into a cut.
+`TestANodeWhoseLagHasJustEndedGivesNoRemovedEntryAfterALaterOne` is expected to fail.
 
 **Cost.** Such a follower must ask another node, even if the entry was only late.
 
