@@ -127,6 +127,58 @@ func TestNodesThatAwaitALateStarterFollowNoJumpOfTheClocks(t *testing.T) {
 	}
 }
 
+func TestALateStarterOutsideTheShardShortensNoLifetime(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F4r", `SET lock bo NX gave "OK"`)
+	stageWith(t, 1, func(shape *Shape) {
+		fullSize(shape)
+		shape.NodesPerRegion = 4
+	}, func(s scene) {
+		setSkew(-2*time.Minute, s.Machines...)
+		s.Sleep(15 * time.Second)
+		var holders []*world.Machine
+		for _, id := range s.Map.Holders(0) {
+			holders = append(holders, s.Machines[id])
+		}
+		for _, machine := range s.except(holders) {
+			machine.Kill()
+		}
+		s.cutPower(holders...)
+		s.restartAfter(40*time.Second, holders)
+		s.Sleep(10 * time.Second)
+		for _, machine := range holders {
+			s.giveWordTo(machine, -2*time.Minute, true)
+		}
+		s.Sleep(5 * time.Second)
+		s.visitAt(holders[0]).gets(strong, "SET lock ann NX EX 20", "OK")
+		startAll(s.except(holders))
+		s.Sleep(5 * time.Second)
+		s.visitAt(holders[0]).gets(strong, "SET lock bo NX", "nil")
+	})
+}
+
+func TestOneFastClockOfTwoLetsNoWordMakeALeapInTime(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F4r", `SET lock bo NX gave "OK"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		const fast = 2 * time.Hour
+		s.visit(us).gets(strong, "SET lock ann NX EX 3600", "OK")
+		s.Sleep(15 * time.Second)
+		heal, pair := s.cutOff(ap), s.in(ap)[:2]
+		s.cutPower(s.in(ap)...)
+		s.restartAfter(5*time.Second, pair, fast)
+		s.Sleep(4 * time.Second)
+		for _, machine := range pair {
+			s.giveWordTo(machine, fast, false)
+		}
+		s.Sleep(3 * time.Second)
+		startAll(s.in(ap))
+		heal()
+		s.Sleep(time.Second)
+		s.visit(eu).gets(strong, "SET lock bo NX", "nil")
+	})
+}
+
 // giveWord has an operator give trust-disks to a region, from a computer whose clock is this far ahead.
 func (s scene) giveWord(region hlc.Region, ahead time.Duration) {
 	for _, machine := range s.in(region) {
