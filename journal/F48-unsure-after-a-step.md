@@ -24,12 +24,13 @@ overdue keys by, and to cap the operator's clock. Too high a figure is safe in t
 The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
 A slow clock that a reboot sets right likewise adds its old error. Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that has yet to hear the rest.
 
-If most of the region's clocks jump ahead in the outage, and the operator's with them, the time still leaps (F4r). So it does with one of two, since the cap is the later of two votes. To take nothing from that clock would end this. But the region would then refuse every key
+If most of the region's clocks jump ahead in the outage, and the operator's with them, the time still leaps (F4r). To take nothing from that clock would end this. But the region would then refuse every key
 that had expired in the outage, with all clocks right, as in [F7](F7-overdue-reads.md).
 
 **Cost.** If most of a region's clocks are slow, or a reboot sets fast ones right, `trust-disks` counts that much less of the outage. Keys there then show late until the heal, and if the word is false, new writes may get the stamps of lost ones.
 
 **A fault in the first fix,** found by an independent test of it. The cap also had whatever the node's own clock was slow. Beside right clocks, one slow node thus confirmed the operator's, and the time leapt. Nothing is added now.
+And of two votes the later counted, so one fast clock was enough. The earlier now does (`TestOneFastClockOfTwoLetsNoWordMakeALeapInTime`).
 
 **Tests.** `TestATrueWordMakesNoLeapInTime`, with the mutant `time-operator`, and `TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped`. The first cases all pass.
 `TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped` is the first run above, and is expected to fail. `TestClocksThatARebootSetsRightInACutShortenNoLifetime` is the second.

@@ -145,8 +145,8 @@ func (p *Peers) JudgeClock(operator hlc.Timestamp) (confirmed hlc.Timestamp, ahe
 	if reading.Sure {
 		return confirmed, operator.Sub(reading.Latest)
 	}
-	if recalled := node.pollRecalled().median(); recalled.known {
-		confirmed = min(confirmed, recalled.high.at(now))
+	if recalled := node.pollRecalled().highs; len(recalled) > 0 {
+		confirmed = min(confirmed, recalled[(len(recalled)-1)/2].at(now)) // of the middle two, one may be the operator's own clock
 	} else if p.Version() >= version.Fourth {
 		confirmed = min(confirmed, reading.Earliest)
 	}

@@ -158,8 +158,6 @@ func TestALateStarterOutsideTheShardShortensNoLifetime(t *testing.T) {
 }
 
 func TestOneFastClockOfTwoLetsNoWordMakeALeapInTime(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F4r", `SET lock bo NX gave "OK"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		const fast = 2 * time.Hour
 		s.visit(us).gets(strong, "SET lock ann NX EX 3600", "OK")
