@@ -42,6 +42,7 @@ target, and more than a page was written in each round trip. A newcomer now join
 | --- | ---: | ---: |
 | 2f40ae29, with an early form of [the change to a thread's fold](A14-slow-convergence.md#with-the-load-on-the-heal-fed-on-itself) | 0 | not noted |
 | with all of that section's changes, and the other fixes up to 2a876811 | **775,836** | about 700 s |
+| 96043161, three runs in a row | 0; 0; 0 | not noted |
 
 The second answered half its rate from the third second, when there was no fault yet, with reads as slow as writes. Every owed failure was a page that the generator itself shed.
-The busy host is the likely cause, but the run has not been repeated on a quiet one, so a regression is not ruled out.
+The busy host is the likely cause, since the next three runs passed with those changes still in.
