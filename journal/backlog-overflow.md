@@ -9,7 +9,7 @@ applies only to a stream that a second region already holds. The other is bounde
 broken the promise that a cut-off region keeps working.
 
 **The old table serves while the new one is staged.** It is a true, older state, so it answers every token that it covers. The swap can bring writes whose causes in other shards have yet to
-arrive, so for a moment after it the shard waited for the frontier. That was [no moment](A8-refusals-after-a-copy.md).
+arrive, so for a moment after it the shard waited for the frontier. That was [no moment](bugs/A8-refusals-after-a-copy.md).
 
 **A copy goes on from a later checkpoint.** Keeping one checkpoint pinned on all three source replicas would hold their disks for as long as the copy took, and still fail if the source region did.
 Cells merge in any order, so rows from a later moment do no harm as long as the streams are replayed from the earliest moment and nothing shows before the latest. The position is in the

@@ -54,4 +54,4 @@ Real processes under `shop`, with three and five nodes a region, single runs at 
 A voter that was only cut off when the operator went on without it has stayed up, and still vouches alone. A script lost a write that way, as it bootstrapped before the member with the later log
 had answered. It now gives that member time. If that one is away too, the write is still lost, so the guide says to stop such a machine first.
 
-Both that and the doubts about relayed batches and fast clocks have since been closed: see [L12](L12-lone-voucher.md) and [L1](L1-abandoned-log.md).
+Both that and the doubts about relayed batches and fast clocks have since been closed: see [L12](bugs/L12-lone-voucher.md) and [L1](bugs/L1-abandoned-log.md).

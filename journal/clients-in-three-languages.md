@@ -1,7 +1,7 @@
 # Clients in three languages, and ranked reads
 
 **Problem.** Only Go had a client that carried the token. With a stock library each program must get the same rules right, and our own Node example
-had got two wrong ([L23a](L23a-resent-too-late.md), [L23b](L23b-late-cookie.md)).
+had got two wrong ([L23a](bugs/L23a-resent-too-late.md), [L23b](bugs/L23b-late-cookie.md)).
 
 ## How thin
 

@@ -1,6 +1,6 @@
 # Listing what a set-aside copy holds and the cluster lacks
 
-**The problem.** A [purge](L34-lost-write-out-of-order.md) gives up strong writes that were acknowledged, such as payments. They are in `struck-N`, but only as Pebble files, and the latest are only entries in a log.
+**The problem.** A [purge](bugs/L34-lost-write-out-of-order.md) gives up strong writes that were acknowledged, such as payments. They are in `struck-N`, but only as Pebble files, and the latest are only entries in a log.
 
 | option | verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Many of the fixes under [Bugs](README.md#bugs) add work to the common path: `ONCE` ids travel in streams, an entry's work is counted, a cold write fetches its key first,
+Many of the fixes under [Bugs](bugs/README.md) add work to the common path: `ONCE` ids travel in streams, an entry's work is counted, a cold write fetches its key first,
 logs and manifests have receipts and more fsyncs, and an eventual `SET` waits for its token. Each page gives its own cost. This one gives their sum on [`shop`](../internal/harness/bench/README.md).
 
 `0b1e928`, before them, against `8f989e7`, in three alternating runs on a 32-core virtual machine that ran nothing else. Later fixes are not in it.
@@ -22,7 +22,7 @@ No request failed, no answer was wrong, and there was no election.
 - **Latency.** At 400,000 the median p99 of weak writes went from 11.3 to 13.1 ms. The host was uneven: the machine's processors waited 8, 9 and 32 s for it in the runs before,
   and 11, 19 and 101 s in those after. That may be all of the 20.5 ms, and three runs cannot tell the rest from it.
 - **Memory.** About 15 MiB more at 400,000.
-- **Catching up** after a ten-minute cut took 118 s both before and after, in one run each: see [A14](A14-slow-convergence.md).
+- **Catching up** after a ten-minute cut took 118 s both before and after, in one run each: see [A14](bugs/A14-slow-convergence.md).
 
 **With the later fixes,** `0b1e928` against `ec4aadc`, run in the same way:
 
@@ -57,7 +57,7 @@ No request failed. The first run of the old code had 28 elections, on a host tha
 | 400,000 | 0 of 3 | 5.9, 5.1, 4.3 | 16.1, 15.7, 12.9 | 118, 116, 110 | 24,082, 23,666, 23,260 | 1,282, 1,295, 1,293 |
 
 The medians are 7.5% and 6.7% fewer operations a CPU-second, and now neither pair of ranges overlaps. At 400,000 the median p99 of weak writes went from 10.4 to 15.7 ms, and of strong requests from 106 to 116.
-No request failed, and there was no election. Strong requests on keys that also take weaker writes with ids cost more than `shop` shows: see [C17](C17-receipts-filed-again.md).
+No request failed, and there was no election. Strong requests on keys that also take weaker writes with ids cost more than `shop` shows: see [C17](bugs/C17-receipts-filed-again.md).
 
 **With L31, L32, A56 and the third testers' finds,** `0b1e928` against `6eb7776`:
 
@@ -74,7 +74,7 @@ At 400,000 the median p99 of weak writes went from 10.9 to 13.6 ms, and of stron
 **What this does not measure.**
 
 - *An id on every write.* Of `shop`'s weaker writes only messages carry `ONCE`: 0.8 of the 9.1 in each hundred requests. Checkouts do too, but they are strong.
-  The Go client gives every write an id, so its users send about eleven times as many through the streams. [L18](L18-ids-lost-with-a-shard.md) has the bytes for each.
+  The Go client gives every write an id, so its users send about eleven times as many through the streams. [L18](bugs/L18-ids-lost-with-a-shard.md) has the bytes for each.
 - *Cold writes.* This data fits in the cache. With `--flags="--listing-bytes 4096"` it does not, and we tried that at 200,000 ops/s for 10 s, against `f45daeb`, on a busy host.
   The weak write p99 was 23 and 42 ms before, and 31, 18 and 36 after; operations a CPU-second were 13,169 and 13,863 before, and 12,999, 12,093 and 13,152 after. No request failed.
   Take it as rough: our time limit ended every run before it had shut down, and one of the old code before it reported. In all six, `status` found the cluster unhealthy once; we did not look into why.

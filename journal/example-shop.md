@@ -28,7 +28,7 @@ Deleting the key at the end would let in a request that had read the cart before
 
 `SCAN` reads the whole disk, and the change feed needs an operator's command. So orders are listed in a sorted set, after
 they exist and before they reserve. In the other order, a sweep could drop the entry of an order that is about to exist.
-[F35](F35-shop-sweep.md) later turned that round.
+[F35](bugs/F35-shop-sweep.md) later turned that round.
 
 ## Testing
 

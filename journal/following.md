@@ -44,7 +44,7 @@ fast clock. `eu` then stamped a new entry behind the cursor, and the follower ne
 
 Two cases are left, each of which also takes a fast clock that no survivor has heard of. The strong log has no lineage, so a new strong
 entry can fall behind one that a majority of nine lost. And if a second loss takes the cursor's whole epoch, nothing says how far to go back.
-[F8](F8-follower-skipped-entries.md) found more, and replaced this rule.
+[F8](bugs/F8-follower-skipped-entries.md) found more, and replaced this rule.
 
 ## BLOCK
 

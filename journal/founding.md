@@ -4,7 +4,7 @@
 clusters, a region restored from nothing during a cut would found a second one. All of this is reasoned.
 
 **Choice.** Only `tidemark init` founds, and only when every node answers and is empty. It has [the first
-node by name](L28-two-founders.md) alone make the identity, and the others fetch it as any empty node does. Sending it to all would let two
+node by name](bugs/L28-two-founders.md) alone make the identity, and the others fetch it as any empty node does. Sending it to all would let two
 founders each win some nodes; this way founding is one durable write.
 
 **A foreign folder.** The identity file names its cluster and its node, and has a checksum. The configuration

@@ -53,7 +53,7 @@ That took another's write p99 from 1.8 to 41 ms and cost 2.0 cores. Now it is 2.
 | the filter of evicted keys, and the census (`table`) | the same | no; it could | a search of the disk: a filter never denies what it holds |
 | the filters and recent rows of `ONCE` ids (`once`) | the same | no; it could | a search: rows are named by the whole key and id |
 | Go's maps | the runtime's, with a random seed | no | time |
-| a write-only user's `ONCE` ids ([since removed](L18p-id-that-depended-on-rights.md)) | SHA-256 of the user and the id, padded to 65 bytes | no; a reader could send the 32 bytes as their own id | a write taken for a repeat |
+| a write-only user's `ONCE` ids ([since removed](bugs/L18p-id-that-depended-on-rights.md)) | SHA-256 of the user and the id, padded to 65 bytes | no; a reader could send the 32 bytes as their own id | a write taken for a repeat |
 | a scan's bookmark (`scan`) | no hash: a random number, one of 1.8 × 10¹¹ | no | missed keys. Two live ones could be alike, and now cannot. A cursor whose bookmark was lost meets another's with a chance of at most 6 × 10⁻⁹ |
 | slots (`slot`) | CRC-16, as Redis Cluster requires | yes, as with any hash tag | load on one shard |
 | Pebble's filters | its own, without a key | yes | the read of a block, as for a key that exists |

@@ -51,6 +51,6 @@ It also found a swap that could not commit hiding a vacant slot from the next bo
 **What long runs then found**, each in about one seed in a thousand: a hung member's entries that had reached no disk made a bootstrap wait; a detour avoided the only machine left, as it was unwell;
 a member that lagged proposed a bootstrap of its own just after promising another's; a slow quorum's stream was taken for one that had stopped; and [two faults in passing a shard](stopped-shards.md).
 
-**What it lacked.** Every fault was a plain absence or a lag of under 2 s, which hid [A3](A3-mute-machine.md), [A4](A4-slow-quorum.md), [A5](A5-slow-commit.md) and [A13](A13-cut-within-a-region.md).
+**What it lacked.** Every fault was a plain absence or a lag of under 2 s, which hid [A3](bugs/A3-mute-machine.md), [A4](bugs/A4-slow-quorum.md), [A5](bugs/A5-slow-commit.md) and [A13](bugs/A13-cut-within-a-region.md).
 `sim/partial.go` adds the rest. The model needed no new rule: a cut one way counts as a cut, a link with a way round as none, and a slow disk as a lag.
 A move is judged only beside one absence and no restart, where what is owed does not depend on who has the votes.

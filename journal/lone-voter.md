@@ -1,7 +1,7 @@
 # A shard's last machine in a region goes on alone
 
 **Problem.** When two of a shard's three machines in a region were dead, its stream stopped. The other regions' frontiers then stopped for that whole region, so none of its fresh tokens worked abroad,
-and its checkouts failed on every shard: 41 of 46 in one run ([A1](A1-stopped-shard.md)). On 180 machines a second death within ten minutes of a first is routine.
+and its checkouts failed on every shard: 41 of 46 in one run ([A1](bugs/A1-stopped-shard.md)). On 180 machines a second death within ten minutes of a first is routine.
 
 **Why it can be mended.** Machines seldom die at once. Fifteen seconds after the first death the log gives that machine's vote to nobody, so each of the other two is in every quorum, and can prove that it has every acknowledged write.
 

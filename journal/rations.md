@@ -41,4 +41,4 @@ That column is from just before the last two mends below. At 14c348b the machine
 - Reads from the cache never reach the core, and held up the clients' reactor instead. A connection now gives way after half a millisecond.
 
 **Left open.** One wide write still holds up each replica for hundreds of milliseconds, which can cost an election. Each node rations only what it admits,
-so wide writes sent to all nine at once can fill their cores, until missed ticks slow them. An honest request waited behind a flood of its own size, until [C10a](C10a-floods-are-not-shared-by-user.md) gave each user an account.
+so wide writes sent to all nine at once can fill their cores, until missed ticks slow them. An honest request waited behind a flood of its own size, until [C10a](bugs/C10a-floods-are-not-shared-by-user.md) gave each user an account.

@@ -22,7 +22,7 @@ Only the last was built.
 
 The journal drops an entry when two regions have its outcome, so a sweep alone would miss what only the destroyed region and one other had.
 Keeping entries for all three would grow the journal through every cut, and add millions of lookups to a catch-up. So a region's word now
-carries what it shows, and the new sweep waits for that past. That left [a wrong answer](L9-two-regions-lost.md) when two regions are destroyed together.
+carries what it shows, and the new sweep waits for that past. That left [a wrong answer](bugs/L9-two-regions-lost.md) when two regions are destroyed together.
 To close it, either keep entries for all three, or sweep the whole agreed table when two regions' words both turn out to lie in their gaps.
 
 ## The second

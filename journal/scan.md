@@ -40,7 +40,7 @@ Measured once, on a local cluster of three nodes with 12,000 keys of 1 KiB, at `
 | cores busy after sending twenty of the first and hanging up | 16, and 10 after ten seconds | 0.12 in the first second, then idle |
 | a whole scan with `MATCH cart:*` | 0.24 s | 0.25 s |
 
-**What is left.** A client that keeps scanning can keep both readers busy, and fill the queue for [others of its own user](C10b-scans-of-one-user.md).
+**What is left.** A client that keeps scanning can keep both readers busy, and fill the queue for [others of its own user](bugs/C10b-scans-of-one-user.md).
 A step that was forwarded does not learn that its caller has gone, and the node cannot tell a connection that was closed
 politely until a reply to it fails. Either way a step is the most that each request costs. Rows that Pebble has deleted but not yet
 compacted are skipped outside the budget.

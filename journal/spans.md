@@ -3,7 +3,7 @@
 ## The problem
 
 After ten minutes at 400,000 requests a second, copies agreed 98 s after the heal, where 30 are promised. With the load left on,
-250,000 requests failed that had never left their region. [Two rounds of tuning](A14-slow-convergence.md) had gained 20 s. The design
+250,000 requests failed that had never left their region. [Two rounds of tuning](bugs/A14-slow-convergence.md) had gained 20 s. The design
 was the limit: nine replicas replayed every write, one at a time, on the cores that serve clients.
 
 ## The options

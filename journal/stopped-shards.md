@@ -30,7 +30,7 @@ The last two on a quiet 32-core machine, alternately, the worst of three runs ea
 | stopped shards: clients in `eu` and `ap` that use only those shards | 100% | 100% |
 | failures in 20 s | 45 to 61 | 241 to 257 |
 
-**Choice,** since [reversed](A1-stopped-shard.md). The last, although it fails four times as many requests. Its failures are on a twentieth of the keys, which have already stopped in one region. The other's are
+**Choice,** since [reversed](bugs/A1-stopped-shard.md). The last, although it fails four times as many requests. Its failures are on a twentieth of the keys, which have already stopped in one region. The other's are
 checkouts and messages, on every key, in a whole region. **Neither meets both aims**, and `TestBlastRadius` fails on that one row.
 
 ## Designs that could give both, only reasoned about

@@ -1,7 +1,7 @@
 # Two Pebble stores, and what happens when the disk fails
 
 *Partly superseded: [checkpoints are now tables of their own, and most log entries outlive the memtable](write-latency.md).
-[Only the damaged store is set aside, and its node does not count as empty](L17-damaged-is-not-empty.md).*
+[Only the damaged store is set aside, and its node does not count as empty](bugs/L17-damaged-is-not-empty.md).*
 
 **Problem.** Raft logs want a fast fsync and are deleted within seconds. Applied state wants large batches and
 fast misses. In one database a checkpoint would delay log writes, since they share a write-ahead log
@@ -33,7 +33,7 @@ delete a few known rows one by one.
 A restart replaces the process and keeps its pid. Reopening in place would mean unwinding a core stopped in
 mid-event, and Pebble goroutines stopped holding locks (reasoned).
 
-Writes are refused 256 MiB before the disk is full ([now earlier](C5-full-disk.md)). Tried by hand on a 200 MiB tmpfs, with a stand-in for the
+Writes are refused 256 MiB before the disk is full ([now earlier](bugs/C5-full-disk.md)). Tried by hand on a 200 MiB tmpfs, with a stand-in for the
 core: filling it under writes, starting on it full, and scribbling on live tables each recovered without help.
 
 **Known cost.** One bad block empties the whole node, which then copies everything from its peers.

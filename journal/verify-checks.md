@@ -41,6 +41,6 @@ a quarter of a second each, model included. Ten of them run in the tests.
 **Limits.** A deletion passes on its causal past only where no other deletion could explain the same
 absence. Counts raised by one, and lengths, name no writes and are only bounded. A weaker reset of a count may, to the linearizability
 check, remove any increment; the causal check is stricter. Availability means that no region misses
-an answer that it owes ([at first](T4-allowances.md) two were forgiven),
+an answer that it owes ([at first](bugs/T4-allowances.md) two were forgiven),
 outside 3 s after each change. On real processes a strong write that was never swept up is repaired
 by the last strong read rather than reported, and killing a process loses no unsynced write.

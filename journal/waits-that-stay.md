@@ -2,7 +2,7 @@
 
 A shard waits only where its running machines cannot tell a harmless history from one in which serving would lose a write or answer stale.
 This page gives the harmful history for each wait, so that nobody removes one as needless. [Troubleshooting](../docs/troubleshooting.md) says what ends them.
-The waits for [replaced hosts](L3a-old-machines-in-a-cut.md) and [removed machines](L1n-holders-removed.md) have pages of their own.
+The waits for [replaced hosts](bugs/L3a-old-machines-in-a-cut.md) and [removed machines](bugs/L1n-holders-removed.md) have pages of their own.
 
 | it waits when | because that looks just like |
 | --- | --- |

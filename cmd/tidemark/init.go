@@ -59,7 +59,7 @@ func newInitCommand() *cobra.Command {
 	requireConfig(command, &configPath)
 	command.Flags().DurationVar(&patience, "wait", 10*time.Second, "how long to wait for nodes that are still starting")
 	// --trial founds a cluster on three machines and not nine; no other gain was measured. It is off because one lost disk
-	// then loses acknowledged writes. Turn it on only for data that you can throw away. See journal/L14-too-few-copies.md.
+	// then loses acknowledged writes. Turn it on only for data that you can throw away. See journal/bugs/L14-too-few-copies.md.
 	command.Flags().BoolVar(&trial, "trial", false, "allow one node in each region, which acknowledges writes from one disk; only for trying things out")
 	return command
 }

@@ -57,11 +57,11 @@ A machine that was removed can be struck while a group waits for it.`,
 	cluster.addTo(command)
 	// --accept-loss lets the groups that wait for a dead machine go on; they are promised to within 15 s, and no finer
 	// figure was measured. It is off so that the command first says what is at stake: the writes that only that machine
-	// has. Turn it on when the machine cannot return. See journal/bootstrap.md and journal/L11-struck-pair.md.
+	// has. Turn it on when the machine cannot return. See journal/bootstrap.md and journal/bugs/L11-struck-pair.md.
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go ahead, although acknowledged writes may be lost")
 	// --powered-off lets a group go on without machines that could be a quorum by themselves; how soon was not measured.
 	// It is off because silence does not show that they have stopped, and if they run there are two groups. Turn it on
-	// when status asks for it, and you have seen that the machine is off. See journal/L11-struck-pair.md.
+	// when status asks for it, and you have seen that the machine is off. See journal/bugs/L11-struck-pair.md.
 	command.Flags().BoolVar(&poweredOff, admin.PoweredOffFlag, false, "vouch that the machine itself is off, and not just its process; status says when a group needs this")
 	return command
 }

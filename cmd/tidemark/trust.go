@@ -57,7 +57,7 @@ status is 0 if every running machine took the word, whether or not all shards se
 	command.Flags().BoolVar(&yes, "yes", false, "give the word")
 	// --risk-strong-writes also brings back strong logs that have five members absent or unproven; how soon was not
 	// measured. It is off because a false word then harms every region, and can sell a hold twice. Turn it on only when
-	// status asks for it, and you are sure of the disks. See journal/L13-word-in-strong-logs.md.
+	// status asks for it, and you are sure of the disks. See journal/bugs/L13-word-in-strong-logs.md.
 	command.Flags().BoolVar(&inStrongLogs, admin.StrongLogsFlag, false, "let the word count in the strong logs too, where a false one can sell a hold twice in any region")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to watch for the shards to serve")
 	return command

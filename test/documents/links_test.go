@@ -17,7 +17,7 @@ var (
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
 	// Code, messages and scripts name a page by its path from the top of the repository.
-	mention = regexp.MustCompile(`\b(?:docs|journal)/[\w-]+\.md(?:#[\w-]+)?`)
+	mention = regexp.MustCompile(`\b(?:docs|journal|journal/bugs)/[\w-]+\.md(?:#[\w-]+)?`)
 )
 
 func TestEveryLinkAndMentionOfAPageLeadsSomewhere(t *testing.T) {
@@ -43,16 +43,17 @@ func TestEveryLinkAndMentionOfAPageLeadsSomewhere(t *testing.T) {
 
 func TestEveryPageIsInItsIndex(t *testing.T) {
 	t.Chdir("../..")
-	manual, journal := read(t, "README.md"), read(t, "journal/README.md")
+	manual := read(t, "README.md")
 	for _, path := range sourceFiles(t) {
-		if filepath.Ext(path) != ".md" || path == "journal/README.md" {
+		if filepath.Ext(path) != ".md" || filepath.Base(path) == "README.md" {
 			continue
 		}
 		if filepath.Dir(path) == "docs" && !strings.Contains(manual, "("+path+")") {
 			t.Errorf("README.md does not list %s", path)
 		}
-		if filepath.Dir(path) == "journal" && !strings.Contains(journal, "("+filepath.Base(path)+")") {
-			t.Errorf("journal/README.md does not list %s", path)
+		index := filepath.Join(filepath.Dir(path), "README.md")
+		if strings.HasPrefix(path, "journal/") && !strings.Contains(read(t, index), "("+filepath.Base(path)+")") {
+			t.Errorf("%s does not list %s", index, path)
 		}
 	}
 }

@@ -10,43 +10,25 @@ import (
 
 const (
 	markedBug = `known\.Bug\(t, "(\w+)"`
-	listedBug = `(?m)^- \*\*([A-Z]\d\w*)\*\* \S`
+	listedBug = `(?m)^### ([A-Z]\d\w*)\b`
 )
 
 func TestTheKnownIssuesAreThoseThatTestsAreMarkedWith(t *testing.T) {
 	t.Chdir("../..")
 	marked, listed := map[string]bool{}, map[string]bool{}
 	eachMatch(t, ".", "_test.go", markedBug, func(_, id string) { marked[id] = true })
-	eachMatch(t, "docs", "known-issues.md", `(?m)^### (\w+)$`, func(_, id string) { listed[id] = true })
+	eachMatch(t, "docs", "known-issues.md", listedBug, func(_, id string) { listed[id] = true })
 	if !maps.Equal(marked, listed) {
 		t.Errorf("tests are marked with %v, and docs/known-issues.md lists %v",
 			slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }
 
-func TestTheREADMEHasALineForEachKnownIssue(t *testing.T) {
-	t.Chdir("../..")
-	open, lines := map[string]bool{}, map[string]bool{}
-	eachMatch(t, ".", "_test.go", markedBug, func(_, id string) { open[id] = true })
-	eachMatch(t, "docs", "known-issues.md", `(?m)^\| ([A-Z]\w+) \|`, func(_, id string) { open[id] = true })
-	eachMatch(t, "README.md", ".md", listedBug, func(_, id string) { lines[id] = true })
-	for id := range open {
-		if !lines[id] {
-			t.Errorf("README.md's known issues lack the line `- **%s** What happens.`", id)
-		}
-	}
-	for id := range lines {
-		if !open[id] {
-			t.Errorf("README.md lists %s, which has no marked test and no row in docs/known-issues.md", id)
-		}
-	}
-}
-
 func TestTheJournalHasAPageForEachKnownIssue(t *testing.T) {
 	t.Chdir("../..")
-	eachMatch(t, "README.md", ".md", listedBug, func(_, id string) {
-		if pages, _ := filepath.Glob("journal/" + id + "-*.md"); len(pages) == 0 {
-			t.Errorf("README.md lists %s, and there is no journal/%[1]s-….md", id)
+	eachMatch(t, "docs", "known-issues.md", listedBug, func(_, id string) {
+		if pages, _ := filepath.Glob("journal/bugs/" + id + "-*.md"); len(pages) == 0 {
+			t.Errorf("docs/known-issues.md lists %s, and there is no journal/bugs/%[1]s-….md", id)
 		}
 	})
 }

@@ -1,7 +1,7 @@
 //go:build fullcut
 
 // The tag fullcut adds the only tests of a ten-minute cut at full load. It is off because each
-// takes 13 minutes and 32 cores. Turn it on after a change to draining. See journal/A14-slow-convergence.md.
+// takes 13 minutes and 32 cores. Turn it on after a change to draining. See journal/bugs/A14-slow-convergence.md.
 //
 // The promises are of seconds, at a load that takes a whole machine, so no quick or simulated test can stand for them.
 //

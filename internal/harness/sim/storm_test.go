@@ -20,7 +20,7 @@ package sim
 // "small" (a machine to a region, which is much quicker), "aimed" (snapshots from the middle of copies), "room" (disks that are exhausted or spent),
 // "repeats" (of increments, with their ONCE ids), "returns" (of a region's own disks, after it has recovered without them) and "noloss".
 // Each adds its kind of fault or request; how much more each finds was not measured. They are off so that a failure names what
-// it needs. Turn on those that a change to recovery touches. See journal/L21-strong-log-went-back.md.
+// it needs. Turn on those that a change to recovery touches. See journal/bugs/L21-strong-log-went-back.md.
 
 import (
 	"fmt"
