@@ -2,12 +2,14 @@ package main
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"go/ast"
 	"go/parser"
 	"go/token"
 	"go/types"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -18,7 +20,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
-// encodingsOf has a summary of the encoders as of each version.
+// encodingsOf has a summary of the encoders as of each released version.
 var encodingsOf = map[version.Number]string{
 	version.First:  "c4a19bae422b",
 	version.Purges: "4dd321c9c55c",
@@ -28,10 +30,17 @@ var encodingsOf = map[version.Number]string{
 
 // A node takes a folder or a frame of its own version for its own, so an encoding must not change under that.
 // This notices a field that is added, removed, moved or given another type. The logs in test/fixtures notice a change of meaning.
+//
+// A version counts as released once its fixtures are recorded. Until then its encodings may change.
 func TestAChangedEncodingHasANewVersion(t *testing.T) {
-	if summary := summariseEncoders(t); summary != encodingsOf[version.Newest] {
+	summary := summariseEncoders(t)
+	fixtures := fmt.Sprint("../../test/fixtures/testdata/v", version.Newest)
+	if _, err := os.Stat(fixtures); errors.Is(err, fs.ErrNotExist) {
+		t.Skipf("version %d is not released; its encoders are now %s", version.Newest, summary)
+	}
+	if summary != encodingsOf[version.Newest] {
 		t.Errorf("the encoders (%s) are not those of version %d: if any bytes have changed since that was released, "+
-			"add a version to package version, and a row to encodingsOf; otherwise correct the row", summary, version.Newest)
+			"add a version to package version; otherwise correct its row in encodingsOf", summary, version.Newest)
 	}
 }
 

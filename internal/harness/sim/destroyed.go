@@ -23,7 +23,10 @@ type sentWrite struct {
 
 func (r *run) noteAttempt(id int, region hlc.Region, request *command.Request) {
 	if request.Level != command.Strong && request.Operation.Writes() {
-		forms := []string{string(regional.Write(request, version.Third)), string(regional.Write(request, version.Fourth))}
+		var forms []string
+		for active := version.Oldest; active <= max(version.Newest, r.shape.Version); active++ {
+			forms = append(forms, string(regional.Write(request, active)))
+		}
 		for _, form := range slices.Compact(forms) {
 			sent := sentWrite{region, form}
 			r.attempts[sent] = append(r.attempts[sent], id)

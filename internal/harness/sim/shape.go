@@ -80,7 +80,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	}
 	if options.Upgrades {
 		s.FaultTime += 3 * time.Second
-		s.Version = pick(random, version.Oldest, version.Third, version.Newest)
+		s.Version = pick(random, version.Oldest, version.Third, version.Fourth)
 	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion

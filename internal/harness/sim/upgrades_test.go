@@ -28,6 +28,18 @@ func TestSeedsWithUpgrades(t *testing.T) {
 	}
 }
 
+// The newest versions of the two releases.
+const (
+	earlierRelease = version.Fourth
+	laterRelease   = version.Newest
+)
+
+// beforeUpgrade gives a full cluster in which the earlier release's version is active.
+func beforeUpgrade(shape *Shape) {
+	fullSize(shape)
+	shape.Version = earlierRelease
+}
+
 // roll gives each machine a release in turn, as `tidemark rolling-restart` would.
 func (s scene) roll(newest version.Number, machines ...*world.Machine) {
 	for _, machine := range machines {
@@ -54,22 +66,23 @@ func (s scene) expectVersion(want version.Number, machines ...*world.Machine) {
 
 func TestAReleaseCanBePutBackUntilTheFloorRises(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageWith(t, 1, beforeUpgrade, func(s scene) {
 		shopper, last := s.visit(us), s.Machines[len(s.Machines)-1]
-		s.roll(world.NextVersion, s.except([]*world.Machine{last})...)
+		s.roll(earlierRelease, last)
+		s.roll(laterRelease, s.except([]*world.Machine{last})...)
 		shopper.gets(strong, "ONCE a INCR n", "1")
 		s.expect(!s.raiseGate(s.askSupport()), "the floor rose past a machine")
-		s.roll(version.Newest, s.Machines...)
+		s.roll(earlierRelease, s.Machines...)
 		shopper.gets(strong, "INCR n", "2")
-		s.expectVersion(version.Newest, s.Machines...)
+		s.expectVersion(earlierRelease, s.Machines...)
 
-		s.roll(world.NextVersion, s.Machines...)
+		s.roll(laterRelease, s.Machines...)
 		s.takePhase()
-		s.expectVersion(version.Newest, s.Machines...)
-		s.roll(version.Newest, last)
-		s.expect(last.Newest == world.NextVersion, "the earlier release took a folder that has the floor")
+		s.expectVersion(earlierRelease, s.Machines...)
+		s.roll(earlierRelease, last)
+		s.expect(last.Newest == laterRelease, "the earlier release took a folder that has the floor")
 		s.takePhase()
-		s.expectVersion(world.NextVersion, s.Machines...)
+		s.expectVersion(laterRelease, s.Machines...)
 		shopper.gets(strong, "ONCE a INCR n", "1")
 		s.settlesOn("GET n", "2")
 	})
@@ -77,43 +90,43 @@ func TestAReleaseCanBePutBackUntilTheFloorRises(t *testing.T) {
 
 func TestNoVersionBecomesActiveWithoutAMachineThatWentBackAsTheFloorRose(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.roll(world.NextVersion, s.Machines...)
+	stageWith(t, 1, beforeUpgrade, func(s scene) {
+		s.roll(laterRelease, s.Machines...)
 		said, late := s.askSupport(), s.in(ap)[0]
-		s.roll(version.Newest, late)
+		s.roll(earlierRelease, late)
 		s.expect(s.raiseGate(said), "the floor did not rise")
 		s.Sleep(3 * time.Second)
 		s.expect(!s.raiseGate(s.askSupport()), "the version became active")
 		s.visit(us).gets(strong, "INCR n", "1")
-		s.roll(world.NextVersion, late)
+		s.roll(laterRelease, late)
 		s.takePhase()
-		s.expectVersion(world.NextVersion, s.Machines...)
+		s.expectVersion(laterRelease, s.Machines...)
 	})
 }
 
 func TestARegionThatIsCutOffKeepsItsVersionAndThenFollows(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 2, fullSize, func(s scene) {
-		s.roll(world.NextVersion, s.Machines...)
+	stageWith(t, 2, beforeUpgrade, func(s scene) {
+		s.roll(laterRelease, s.Machines...)
 		s.takePhase()
 		heal := s.isolate(s.in(ap)...)
 		s.takePhase()
 		s.visit(us).gets(strong, "INCR n", "1")
 		s.visit(ap).gets(causal, "INCR n", "1")
-		s.expectVersion(version.Newest, s.in(ap)...)
-		s.expectVersion(world.NextVersion, s.except(s.in(ap))...)
+		s.expectVersion(earlierRelease, s.in(ap)...)
+		s.expectVersion(laterRelease, s.except(s.in(ap))...)
 		heal()
 		s.settlesOn("GET n", "2")
 		s.awaitOneVersion()
-		s.expectVersion(world.NextVersion, s.Machines...)
+		s.expectVersion(laterRelease, s.Machines...)
 	})
 }
 
 // Those two regions have lost the map that raised the gate, and the strong log the entry that raised its version.
 func TestDisksFromBeforeAnUpgradeAreRaisedAgain(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 2, fullSize, func(s scene) {
-		s.roll(world.NextVersion, s.Machines...)
+	stageWith(t, 2, beforeUpgrade, func(s scene) {
+		s.roll(laterRelease, s.Machines...)
 		s.awaitDurable(s.Machines...)
 		disks := backUp(s.Machines)
 		s.takePhase()
@@ -124,15 +137,15 @@ func TestDisksFromBeforeAnUpgradeAreRaisedAgain(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("GET k", "upgraded")
 		s.awaitOneVersion()
-		s.expectVersion(world.NextVersion, s.Machines...)
+		s.expectVersion(laterRelease, s.Machines...)
 	})
 }
 
 // The earlier release is on a disk that has no floor, so only what its logs hold can stop it.
 func TestAnEarlierReleaseRefusesALogOfALaterVersion(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.roll(world.NextVersion, s.Machines...)
+	stageWith(t, 1, beforeUpgrade, func(s scene) {
+		s.roll(laterRelease, s.Machines...)
 		s.takePhase()
 		s.takePhase()
 		for _, checkpointed := range []time.Duration{0, 2 * s.Limits.CheckpointInterval} {
@@ -141,8 +154,8 @@ func TestAnEarlierReleaseRefusesALogOfALaterVersion(t *testing.T) {
 			machine := s.in(us)[0]
 			machine.Kill()
 			machine.ForgetMaps()
-			s.roll(version.Newest, machine)
-			s.expect(machine.Newest == world.NextVersion, "the earlier release opened the logs")
+			s.roll(earlierRelease, machine)
+			s.expect(machine.Newest == laterRelease, "the earlier release opened the logs")
 		}
 	})
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// NextVersion is the newest of an imagined later release. It does all that this one does, under another number.
-const NextVersion = version.Newest + 1
-
 // LaterVersion is the one that an upgrade of this cluster leads to.
 func (w *World) LaterVersion() version.Number { return w.founded.Gate.Active + 1 }
 
