@@ -1,27 +1,17 @@
 package client
 
 import (
-	"errors"
 	"sync"
 	"time"
 )
 
 // Replies come in order on a connection. So an attempt with BLOCK has one to itself, and holds up no other.
 
-// spareFor is how long such a connection is kept for the next.
-const spareFor = 30 * time.Second
-
-var errNotNeeded = errors.New("the connection is no longer needed")
-
-// spares is a node's idle connections for attempts with BLOCK. There are no more than were lately in use at once.
+// spares is a node's idle connections for attempts with BLOCK. There are no more than were ever in use at once,
+// and each ends by itself after longestIdle.
 type spares struct {
 	mutex sync.Mutex
-	idle  []spare // oldest first
-}
-
-type spare struct {
-	*connection
-	since time.Time
+	idle  []*connection // oldest first
 }
 
 // take returns nil if there is none.
@@ -29,8 +19,8 @@ func (s *spares) take() *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for last := len(s.idle) - 1; last >= 0; last-- {
-		newest := s.idle[last].connection
-		s.idle[last] = spare{}
+		newest := s.idle[last]
+		s.idle[last] = nil
 		s.idle = s.idle[:last]
 		if !newest.ended() {
 			return newest
@@ -42,17 +32,11 @@ func (s *spares) take() *connection {
 func (s *spares) put(idle *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.idle = append(s.idle, spare{idle, time.Now()})
-}
-
-func (s *spares) closeUnused() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for len(s.idle) > 0 && time.Since(s.idle[0].since) > spareFor {
-		s.idle[0].end(errNotNeeded)
-		s.idle[0] = spare{}
+	for len(s.idle) > 0 && s.idle[0].ended() {
+		s.idle[0] = nil
 		s.idle = s.idle[1:]
 	}
+	s.idle = append(s.idle, idle)
 }
 
 // sendBlocking gives an attempt what is left of the call's BLOCK.

@@ -28,6 +28,9 @@ const (
 	maxWaiting     = 4096
 	maxUnsentBytes = 16 << 20
 	keptBytes      = 64 << 10
+	// longestIdle is how long an unused connection is kept. A node refuses writes with ids on one that has been silent for
+	// two minutes, and its latest request may have waited for one of those.
+	longestIdle = 30 * time.Second
 )
 
 // connection pipelines attempts to a node. Sending never blocks: one goroutine
@@ -181,6 +184,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
+		c.endIfIdle(c.readAt)
 		left := c.patienceLeft(c.readAt)
 		if left <= 0 && lastLook {
 			return 0, err
@@ -191,6 +195,17 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			wait = replyGrace
 		}
 		c.socket.SetReadDeadline(c.readAt.Add(wait))
+	}
+}
+
+var errNotNeeded = errors.New("the connection is no longer needed")
+
+// endIfIdle holds the mutex, so that no attempt can be sent meanwhile and be left in doubt.
+func (c *connection) endIfIdle(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.waiting) == 0 && now.Sub(c.repliedAt) > longestIdle {
+		c.end(errNotNeeded)
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/security/login"
 )
 
@@ -61,29 +59,6 @@ func TestAnAttemptThatWaitedInAPausedClientIsNotSent(t *testing.T) {
 			t.Errorf("an attempt ended with %v, and so is not tried again", failed.err)
 		}
 	}
-}
-
-// pausingSocket stands for a process that is stopped as it is about to write.
-type pausingSocket struct{ net.Conn }
-
-func (s pausingSocket) Write(content []byte) (int, error) {
-	time.Sleep(time.Hour)
-	return s.Conn.Write(content)
-}
-
-func TestAnAttemptWhoseClientIsPausedAsItSendsIsNotSent(t *testing.T) {
-	known.Bug(t, "K19", "it sent")
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		go func() {
-			defer near.Close()
-			c := connection{socket: pausingSocket{near}}
-			_ = c.write([]byte("CAUSAL - ONCE a INCR k\r\n"), time.Now().Add(time.Second)) // what arrives shows the outcome
-		}()
-		if sent, _ := io.ReadAll(far); bytes.HasSuffix(sent, []byte("\n")) {
-			t.Errorf("it sent %q an hour late", sent)
-		}
-	})
 }
 
 func TestAConnectionIsGivenUpOnlyForAReplyThatIsOverdue(t *testing.T) {
@@ -147,6 +122,20 @@ func TestAPausedClientTakesTheReplyThatCameMeanwhile(t *testing.T) {
 		io.WriteString(far, "+PONG\r\n")
 		if answered := <-done; answered.err != nil {
 			t.Errorf("the attempt ended with %v", answered.err)
+		}
+	})
+}
+
+func TestAnUnusedConnectionIsClosedBeforeANodeWouldDistrustIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		began := time.Now()
+		connect(t.Context(), func(context.Context, string) (net.Conn, error) { return near, nil }, "node")
+		far.SetDeadline(began.Add(time.Minute))
+		_, err := io.ReadAll(far)
+		if kept := time.Since(began); err != nil || kept < longestIdle {
+			t.Errorf("the connection ended after %v with %v", kept, err)
 		}
 	})
 }

@@ -128,9 +128,6 @@ func (c *Client) keepRoutesFresh() {
 		case <-c.stale:
 		case <-time.After(refreshInterval):
 		}
-		for _, known := range c.routes.Load().nodes {
-			known.spares.closeUnused()
-		}
 		// The seeds come second, since one may be a machine that has left, and has old routes.
 		// If both fail, the old routes are the best that there is.
 		for _, among := range []*routes{c.routes.Load(), c.seeds} {

@@ -32,4 +32,4 @@ The first case now leaves `second` in 30 of 30. Pipelines of 3,000 commands, and
 **Cost.** A connection that stays may be refused for a second after its node is back in service. Until then, one that keeps trying gets only its eventual reads answered.
 A healthy node makes a few more comparisons for each bare command.
 
-What is left is [F36r](F36r-pipeline-that-comes-late.md).
+The one second left a gap. Since [F36r](F36r-pipeline-that-comes-late.md), a detour lasts as long as its connection.

@@ -22,9 +22,9 @@ That costs one reading of the clock when a reactor wakes, one system call for ea
 
 **A snapshot of memory that is resumed within two minutes** cannot do it. Ids last twenty, so an attempt in it is still recognized.
 
-## Open: a client that is paused as it sends
+## A client that is paused as it sends
 
-`TestAnAttemptWhoseClientIsPausedAsItSendsIsNotSent` shows it, and is expected to fail. Neither side can mend it alone.
+This stayed open for a while, on the argument that neither side can mend it alone.
 
 - A client's last look at the clock and its last system call are two steps, and it can be stopped between them.
 - A node sees a connection that is silent for an hour, and then a write with an id that it does not know. A client that was only idle sends the same bytes at the same times, and must be served.
@@ -44,3 +44,25 @@ A later attempt looked for a way that adds nothing to the protocol, and found no
 | The node holds such a write briefly, and a client that finds itself late resets the connection | The client can be paused again before it does |
 | The client sends all but the last byte, looks at the clock, and sends that. The node ages a command from its first byte | Sound, but a batch can then have only one write with an id, since the next one's first byte must also leave before the look. It doubles the system calls and packets of every write |
 | A timer in the client's kernel closes the socket | `TCP_USER_TIMEOUT` and keep-alives act only if the node stops answering |
+
+### The fix
+
+The first of those options is sound, and was turned down only for its cost. A right answer comes first, so it was taken.
+Once a connection has been silent for two minutes, a write with an id gets `OVERLOADED`. The node answers the input that it has in hand, and hangs up.
+
+- **Why two minutes.** Four were proposed. But an id outlasts its 15 minutes by only five, and `node.LongestAttempt` already spends 4:45 of those.
+  Two of them are for the wait before a node reads the request. The silence includes that wait, so it can take its place and no more.
+- **Tidemark's clients never meet it when idle.** All three close a connection that has been unused for 30 s. Left to the refusal, a
+  quiet client's first burst of writes would have spent its retry budget, and looked like an overload.
+- **Stock libraries send no id by themselves,** so their usual methods are never refused. A program that sends ids through a raw call gets one
+  `OVERLOADED` after an idle spell, unless it pings. Nothing can spare it, since it sends the same bytes as a paused one.
+
+| other way to spare an idle library | why not |
+| --- | --- |
+| Close every idle connection | All bare sessions would lose their tokens, and node-redis reports each close as an error |
+| Hang up with no reply | Most libraries would resend the late write on a new connection |
+| Trust the connection again after a `PING` | redis-py sends its `PING` after the program's last look at the clock |
+| Trust it again once the refused id is repeated on it | A pool that sends the repeat elsewhere would be refused on that connection for ever |
+
+The tests are `TestAWriteWithAnIDIsNotRunAfterALongSilence`, `TestALongSilenceCostsNothingToCommandsWithoutIDs` and
+`TestAnUnusedConnectionIsClosedBeforeANodeWouldDistrustIt`. The mutant is `late-after-silence`.

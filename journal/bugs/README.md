@@ -389,7 +389,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F20, K53: stock libraries failed in silence, lost their level, or counted twice](F20-stock-libraries.md)
 - [F20a: redis-py's cluster pipeline resent writes with the manual's settings](F20a-cluster-pipeline-resent.md)
 - [F36: `MOVED` reversed two writes of one pipeline](F36-moved-reordered-a-pipeline.md)
-- [F36r: `MOVED` reverses the writes of a pipeline that comes in late parts (open)](F36r-pipeline-that-comes-late.md)
+- [F36r: `MOVED` reverses the writes of a pipeline that comes in late parts](F36r-pipeline-that-comes-late.md)
 - [F37: after a change of login, a client said that a write had not taken effect](F37-repeat-under-a-new-login.md)
 - [F38: what was read under a token from the header reached no cookie](F38-header-token-reached-no-cookie.md)
 - [F39: redis-py can split one key's pipelined writes between two nodes (open)](F39-pipeline-split-between-nodes.md)

@@ -12,8 +12,11 @@ export const DIAL_TIMEOUT_MS = 3000;
 export const SILENCE_LIMIT_MS = 3000;
 const REPLY_GRACE_MS = 1000;
 const WATCH_INTERVAL_MS = 250;
-/** How long a connection for attempts with BLOCK is kept for the next. */
-const SPARE_MS = 30_000;
+/**
+ * How long an unused connection is kept. A node refuses writes with ids on one that has been silent for two minutes,
+ * and its latest request may have waited for one of those.
+ */
+const LONGEST_IDLE_MS = 30_000;
 // Past either of these a connection refuses attempts.
 const MAX_WAITING = 4096;
 const MAX_UNSENT_SIZE = 16 << 20;
@@ -75,7 +78,6 @@ export class Connection {
   constructor(
     private readonly dialer: Dialer,
     private readonly node: Node,
-    private readonly closesWhenIdle: boolean,
   ) {
     const { host, port } = node;
     // Only a TCP socket can be reset, and a TLS socket does not give up the one beneath it.
@@ -223,7 +225,7 @@ export class Connection {
     if (!this.ready) {
       if (silentMs >= DIAL_TIMEOUT_MS) this.end("connecting took too long");
     } else if (!first) {
-      if (this.closesWhenIdle && silentMs > SPARE_MS) this.end("the connection is no longer needed");
+      if (silentMs > LONGEST_IDLE_MS) this.end("the connection is no longer needed");
     } else if (silentMs > SILENCE_LIMIT_MS) {
       const dueMs = Math.max(SILENCE_LIMIT_MS, first.blockMs + first.timeoutMs + REPLY_GRACE_MS);
       if (now - first.sent > dueMs) this.end("the node is silent");

@@ -59,7 +59,7 @@ export class Node {
     const live = known.filter((candidate) => !candidate.failure);
     if (live.length >= MAX_FULL_CONNECTIONS) best ??= live[Math.floor(Math.random() * live.length)];
     if (best && live.length >= MAX_CONNECTIONS) return best;
-    const opened = new Connection(this.dialer, this, false);
+    const opened = new Connection(this.dialer, this);
     this.queues.set(queue, [...live, opened]);
     return opened;
   }
@@ -68,7 +68,7 @@ export class Node {
   takeSpare(): Connection {
     let spare = this.spares.pop();
     while (spare?.failure) spare = this.spares.pop();
-    return spare ?? new Connection(this.dialer, this, true);
+    return spare ?? new Connection(this.dialer, this);
   }
 
   returnSpare(connection: Connection): void {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -49,8 +48,21 @@ func TestNothingOvertakesACommandThatGotMoved(t *testing.T) {
 	}
 }
 
-func TestADetourOutlastsTheFaultAndThenEnds(t *testing.T) {
-	h, _ := startHealing(t, Limits{})
+func TestADetourOutlastsTheFaultAndEndsWithItsConnection(t *testing.T) {
+	served, release := new(atomic.Int64), make(chan struct{})
+	h := startOn(t, Limits{}, healing{served: served, backend: func(call Call) {
+		switch string(call.Request.Key) {
+		case "held":
+			go func() {
+				<-release
+				describe(call)
+			}()
+			return
+		case "a":
+			served.Add(1)
+		}
+		failAsNamed(call)
+	}})
 	client := h.dial()
 	client.script(
 		"CONSISTENCY EVENTUAL", "OK",
@@ -59,50 +71,67 @@ func TestADetourOutlastsTheFaultAndThenEnds(t *testing.T) {
 		"SET a v", "(error) NOQUORUM not run…",
 	)
 	h.dial().script("SET a v", "CAUSAL a…")
-	h.eventually("a client that stays and keeps trying is served", func() bool {
-		client.send("INCR a")
-		return client.read() == "EVENTUAL a[] past=0 once= 2s"
-	})
+	client.send("CAUSAL - GET held") // so that it is the next command which ends the connection
+	time.Sleep(detourTime + detourTime/4)
+	client.send("INCR a", "INCR b")
+	h.eventually("the node has read all three", func() bool { return h.pending() == 3 })
+	close(release)
+	client.expect("[CAUSAL held…", "(error) NOQUORUM not run…", "(error) NOQUORUM not run…", "(closed) EOF")
+}
+
+func TestAnUnusedConnectionThatGotMovedIsClosedOnceItsNodeIsBack(t *testing.T) {
+	h, _ := startHealing(t, Limits{})
+	client := h.dial()
+	client.script("SET NOQUORUM v", moved)
+	time.Sleep(2 * detourTime)
+	client.script("PING", "PONG")
+	h.dial().script("SET a v", "CAUSAL a…")
+	client.expect("(closed) EOF")
 }
 
 func TestEachMovedProlongsADetour(t *testing.T) {
-	h, _ := startHealing(t, Limits{})
+	h, served := startHealing(t, Limits{})
+	p := &pipeline{server: h.Server, aborted: true} // so that nothing tries to close it
 	arriving := func(at time.Duration) *call {
-		return &call{request: command.Request{Level: command.Causal}, pipeline: &pipeline{server: h.Server}, readAt: at}
+		return &call{request: command.Request{Level: command.Causal}, pipeline: p, readAt: at}
 	}
-	var d detour
+	d := &p.session.detour
 	for _, sentAt := range []time.Duration{time.Hour, 2 * time.Hour} {
 		refused := arriving(0)
 		refused.response.Error = errBehindMoved
+		served.Store(0)
+		p.mutex.Lock()
 		d.consider(refused)
 		d.noteLeaving(refused)
-		if d.divert(arriving(sentAt)) == nil {
-			t.Fatalf("at %v, a command ran before the socket had taken the MOVED", sentAt)
+		p.mutex.Unlock()
+		served.Store(1)
+		if p.outlivesDetour(arriving(sentAt)) {
+			t.Fatalf("at %v, the connection ended before the socket had taken the MOVED", sentAt)
 		}
+		p.mutex.Lock()
 		d.noteSent(time.Now().Add(-sentAt))
-		if d.divert(arriving(sentAt+detourTime)) == nil {
-			t.Fatalf("at %v, a command ran just after a MOVED", sentAt)
+		p.mutex.Unlock()
+		if p.outlivesDetour(arriving(sentAt + detourTime)) {
+			t.Fatalf("at %v, the connection ended just after a MOVED", sentAt)
 		}
 	}
 	late := arriving(3 * time.Hour)
-	if late.queued = time.Hour; d.divert(late) == nil {
-		t.Error("a command ran that had been in the socket since the MOVED")
+	if late.queued = time.Hour; p.outlivesDetour(late) {
+		t.Error("the connection ended for a command that had been in the socket since the MOVED")
 	}
-	if late.queued = 0; d.divert(late) != nil {
-		t.Error("the detour did not end")
+	if late.queued = 0; !p.outlivesDetour(late) {
+		t.Error("the connection did not end")
 	}
 }
 
 func TestThePartOfAPipelineThatComesLateOvertakesNothing(t *testing.T) {
-	known.Bug(t, "F36r", "a later write ran")
 	h, served := startHealing(t, Limits{})
 	client := h.dial()
 	client.send("SET NOQUORUM first")
-	for began := time.Now(); served.Load() == 0 && time.Since(began) < patience/2; {
-		time.Sleep(detourTime + detourTime/4)
-		client.send("SET a second")
-	}
-	client.expect(moved)
+	h.eventually("the MOVED has been sent", func() bool { return h.writes.Load() > 0 })
+	time.Sleep(detourTime + detourTime/4)
+	client.send("SET a second")
+	client.expect(moved, moved)
 	if served.Load() > 0 {
 		t.Error("a later write ran before the client had read the MOVED")
 	}

@@ -221,3 +221,15 @@ func (p *peer) script(pairs ...string) {
 	p.send(lines...)
 	p.expect(replies...)
 }
+
+// pending counts the calls, over all connections, whose replies have not been sent.
+func (h *harness) pending() (count int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for p := range h.pipelines {
+		p.mutex.Lock()
+		count += p.pending
+		p.mutex.Unlock()
+	}
+	return count
+}

@@ -10,7 +10,9 @@ var (
 	errStalledRead  = command.Errorf(command.Overloaded, "this node has stalled, perhaps on its disk; use another in its region")
 	errStalledWrite = command.Errorf(command.Unknown, "this node stalled during the write, perhaps on its disk; retry at another with the same ONCE id")
 	errOutwaited    = command.Errorf(command.Overloaded, "the write waited too long behind others on its connection; retry it")
-	errReadOverdue  = command.Errorf(command.Overloaded, "the read's time ran out behind large replies on its connection; retry it, or pipeline fewer of those")
+	errSlept        = command.Errorf(command.Overloaded,
+		"not run, because this connection has been silent for minutes, so the write may be too old for its id; retry on a new connection")
+	errReadOverdue = command.Errorf(command.Overloaded, "the read's time ran out behind large replies on its connection; retry it, or pipeline fewer of those")
 )
 
 // A dropped read's turn comes only as the client takes the replies before it, and a client that is slow to do so

@@ -12,7 +12,9 @@ from ._connection import Connection, Dialer
 _LEAST_AVOIDANCE = 0.5
 _MOST_AVOIDANCE = 8.0
 _PROBATION = 5.0
-_LONGEST_IDLE = 60.0
+# A node refuses writes with ids on a connection that has been silent for two minutes, and its latest request
+# may have waited for one of those.
+_LONGEST_IDLE = 30.0
 # A read takes a connection that was used this recently without a look at it. If that is wrong, it only costs a retry.
 _SURELY_OPEN = 0.05
 
