@@ -129,6 +129,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F3: Eventual additions acted without their token](F3-eventual-additions.md)
 - [F5: A cancelled deadline returned, and expired data showed in the next life](F5-lives-of-a-key.md)
 - [F1h: A write destroyed a key whose extension had arrived and was hidden](F1h-hidden-extension.md)
+- [F1p: A region that woke from a pause destroyed keys that another had extended](F1p-own-stall.md)
 - [F5j: A strong read's mark let an expired field return](F5j-strong-mark-was-bare.md)
 - [F5k: The feed's listing left out a key that had leftovers](F5k-listing-left-out-a-key.md)
 - [F5m: An upgrade in a cut brought expired hashes back (open for writes in flight)](F5m-upgrade-in-a-cut.md)

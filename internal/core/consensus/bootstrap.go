@@ -130,7 +130,7 @@ func (g *Group) tickBootstrap() {
 		return
 	}
 	// After a cut the answers come in any order, and an absent member's may yet show a later log.
-	if len(decision.Absent) > 0 && min(waited, g.Clock.Since(m.rejoin.undecidedAt)) <= absentBeats*g.config.Heartbeat {
+	if len(decision.Absent) > 0 && min(waited, g.Clock.Waited(m.rejoin.undecidedAt)) <= absentBeats*g.config.Heartbeat {
 		return
 	}
 	if generation, ready := g.generationFor(decision); ready {

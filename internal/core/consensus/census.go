@@ -107,7 +107,7 @@ func (g *Group) censusComplete() bool {
 	if slices.ContainsFunc(g.config.Outsiders, func(outsider Outsider) bool { return outsider.Removed && unanswered(outsider) }) {
 		return false
 	}
-	return c.copies != nil && (g.Clock.Since(c.beganAt) > g.censusPatience() || !slices.ContainsFunc(g.config.Outsiders, unanswered))
+	return c.copies != nil && (g.Clock.Waited(c.beganAt) > g.censusPatience() || !slices.ContainsFunc(g.config.Outsiders, unanswered))
 }
 
 func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {

@@ -49,6 +49,22 @@ func (g *Group) majorityTrip(voters []uint64) time.Duration {
 	return 0
 }
 
+// AwaitsDisks reports whether the log commits nothing for now, because a disk that it needs for a majority has stalled.
+func (g *Group) AwaitsDisks() bool {
+	const stalledAfter = time.Second
+	prompt, stalled := 0, 0
+	for _, machine := range g.config.Roster {
+		switch {
+		case !g.Peers.Alive(machine):
+		case g.diskDelayOf(machine) > stalledAfter:
+			stalled++
+		default:
+			prompt++
+		}
+	}
+	return stalled > 0 && prompt <= len(g.config.Roster)/2
+}
+
 // answersLate reports whether the way to a member and back is longer than an election waits.
 // It may think itself well all the same, if only its link with this region is slow.
 func (g *Group) answersLate(member topology.NodeID) bool {

@@ -54,7 +54,7 @@ func (d *Directory) report() {
 	}
 	own.placed = d.node.Placed()
 	for _, id := range d.layout.NodesIn(d.layout.Nodes[self].Region) {
-		silent := min(d.Peers.Silence(id), d.Clock.Since(d.Peers.MetAt(id))) > d.patienceWith(id)
+		silent := min(d.Peers.WaitedFor(id), d.Clock.Since(d.Peers.MetAt(id))) > d.patienceWith(id)
 		if dead := d.layout.Nodes[id].Dead; dead && d.Peers.Alive(id) || !dead && silent {
 			own.misjudged = append(own.misjudged, id)
 		}
@@ -191,7 +191,7 @@ func (d *Directory) judgeNodes(next *topology.Map) (changed bool) {
 		living := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool { return next.Nodes[id].Dead })
 		// Machines that are being replaced, and are silent here too, have no say. Their successors could never outvote them.
 		voters := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool {
-			return next.Nodes[id].State == topology.Draining && d.Peers.Silence(id) > d.patienceWith(id)
+			return next.Nodes[id].State == topology.Draining && d.Peers.WaitedFor(id) > d.patienceWith(id)
 		})
 		for _, id := range members {
 			// One that has returned is a witness for itself.

@@ -37,7 +37,7 @@ func (t *Tracker) Leap() hlc.Vector { return t.leap }
 func (t *Tracker) tickLeap() {
 	if t.leap.Within(t.frontier) || t.Striding() || !t.peers.HearsEveryRegion() {
 		t.hopefulAt = t.clock.Elapsed()
-	} else if t.clock.Since(t.hopefulAt) > leapPatience && t.forgone != t.leap {
+	} else if t.clock.Waited(t.hopefulAt) > leapPatience && t.forgone != t.leap {
 		t.forgone, t.stale = t.leap, true
 	}
 }

@@ -191,6 +191,7 @@ func (n *Node) SetTime(now Time) {
 	}
 	n.toldAt = now.Monotonic
 	n.Clock.Advance(now.Monotonic)
+	n.noteStall()
 	n.Peers.SetWall(now.Wall)
 	if n.Lapse() == nil {
 		n.hearOtherLanes()

@@ -47,6 +47,13 @@ type laneWatch struct {
 
 func (s *shared) silent() bool { return s.stopped.Load() != 0 }
 
+// noteStall tells the clock if this lane is late for its turn, or if the node is dropping frames because another is.
+func (n *Node) noteStall() {
+	if n.Clock.Since(n.pulse.due()) > laneLateAfter || n.shared.silent() {
+		n.Clock.NoteStall()
+	}
+}
+
 // watchLanes counts only the time for which this lane has itself been ticking, so that a pause of the whole process
 // is not held against whichever lanes wake last.
 func (n *Node) watchLanes() {

@@ -255,15 +255,15 @@ func (p *knowledge) DurableTrip(id topology.NodeID) time.Duration {
 	return p.all[id].roundTrip + p.all[id].diskDelay
 }
 
-// Absence returns how long a node has been silent or Hung.
+// Absence returns how long a node has been silent or Hung, as WaitedFor counts.
 func (p *knowledge) Absence(id topology.NodeID) time.Duration {
 	if int(id) >= len(p.all) {
 		return 0 // it is in a later map, so its frames are not yet heard
 	}
 	if id != p.self && p.Hung(id) {
-		return p.clock.Since(p.all[id].hungAt)
+		return p.clock.Waited(p.all[id].hungAt)
 	}
-	return p.Silence(id)
+	return p.WaitedFor(id)
 }
 
 // HearsEveryRegion reports whether some neighbour in each other region is Alive.
@@ -300,4 +300,9 @@ func (p *knowledge) Silence(ids ...topology.NodeID) time.Duration {
 		latest = max(latest, p.all[id].heardAt)
 	}
 	return p.clock.Since(latest)
+}
+
+// WaitedFor is Silence by hlc.Clock.Waited, which allows for this node's own stalls. Whatever goes on without a silent node must use it.
+func (p *knowledge) WaitedFor(ids ...topology.NodeID) time.Duration {
+	return p.clock.Waited(p.clock.Elapsed() - p.Silence(ids...))
 }

@@ -229,7 +229,7 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 	if !t.recalled.saved && active >= version.Fourth {
 		patience *= 2 // one that has saved the time knows better what the wall clocks are worth, and so goes first
 	}
-	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Since(t.tooFewAt) >= patience) {
+	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Waited(t.tooFewAt) >= patience) {
 		return p.afterOutage(walls)
 	}
 	heard := p.wallsHeard()

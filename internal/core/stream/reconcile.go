@@ -121,7 +121,7 @@ func (e *Exchange) excuseGap(origin hlc.Region) {
 	}
 	// A report from before the question would name an epoch that is fenced.
 	wentOn := !r.reconciling() && r.streams[origin].Epoch > fenced
-	if wentOn && e.Machine.MayExcuse(origin, r.resumedIn) && e.Clock.Since(max(r.flowedAt, e.startedAt)) > excuseGapAfter {
+	if wentOn && e.Machine.MayExcuse(origin, r.resumedIn) && e.Clock.Waited(max(r.flowedAt, e.startedAt)) > excuseGapAfter {
 		e.submitOnce(regional.Excuse(origin, fenced))
 	}
 }

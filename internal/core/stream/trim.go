@@ -40,7 +40,7 @@ func (e *Exchange) Trim() (through hlc.Vector) {
 			r := &e.remotes[region]
 			needed := e.revealedIn(r, origin)
 			copying := e.Clock.Elapsed() < r.keepUntil
-			if !copying && e.Clock.Since(max(e.startedAt, r.flows[origin].revealedAt)) > e.stalledAfter(region) {
+			if !copying && e.Clock.Waited(max(e.startedAt, r.flows[origin].revealedAt)) > e.stalledAfter(region) {
 				stalledAt = min(stalledAt, needed)
 			} else {
 				through[origin] = min(through[origin], needed)

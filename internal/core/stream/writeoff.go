@@ -38,7 +38,7 @@ func (e *Exchange) purgesWithout(region hlc.Region) bool {
 // spares reports whether a region stays silent, and the third holds every write of this one's from before a bound.
 func (e *Exchange) spares(region hlc.Region, bound hlc.Timestamp) bool {
 	const patience = 2 * time.Second // which outlasts an election
-	silent := e.Clock.Since(max(e.startedAt, e.remotes[region].heardAt)) > patience
+	silent := e.Clock.Waited(max(e.startedAt, e.remotes[region].heardAt)) > patience
 	third := e.region.Third(region)
 	return bound != 0 && silent && e.heard(third) && e.remotes[third].streams[e.region].last+1 >= bound
 }

@@ -6,6 +6,8 @@ import "time"
 // neither from the machine: it is told.
 type Clock struct {
 	elapsed time.Duration
+	// stalledAt is when the node was last found to have been stalled, or zero.
+	stalledAt time.Duration
 	// calibration was the reading when elapsed was calibratedAt.
 	calibration  Reading
 	calibratedAt time.Duration
@@ -20,6 +22,22 @@ func (c *Clock) Elapsed() time.Duration { return c.elapsed }
 
 // Since returns the time that has passed since an earlier reading of Elapsed.
 func (c *Clock) Since(earlier time.Duration) time.Duration { return c.elapsed - earlier }
+
+// NoteStall says that until now the node could not have heard the others, as when its process was paused.
+func (c *Clock) NoteStall() { c.stalledAt = c.elapsed }
+
+// listenAfterStall is long enough for a node that wakes to hear from every peer that works, even across an election.
+// Longer waits do not start again in full, or a machine that stalls now and then would never get to their end.
+const listenAfterStall = 5 * time.Second
+
+// Waited is Since for a wait that ends in going on without another node. Just after a stall of this one, it counts
+// only from that. What the other sent meanwhile may be unread or lost, so the time until then says nothing about it.
+func (c *Clock) Waited(since time.Duration) time.Duration {
+	if c.stalledAt != 0 && c.Since(c.stalledAt) < listenAfterStall {
+		since = max(since, c.stalledAt)
+	}
+	return c.Since(since)
+}
 
 // Calibrate says what time it is. The wall clock reaches timestamps only
 // this way, so one that jumps does no harm unless it is believed.
@@ -41,6 +59,7 @@ func (c *Clock) Observe(stamp Timestamp) { c.latest = max(c.latest, stamp) }
 func (c *Clock) CatchUp(other *Clock) {
 	c.Advance(other.elapsed)
 	c.Observe(other.latest)
+	c.stalledAt = max(c.stalledAt, other.stalledAt)
 }
 
 // Latest is Now without its effect: asking does not keep the clock from going back.

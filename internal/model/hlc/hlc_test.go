@@ -77,3 +77,17 @@ func TestNoRunOfCredibleTimestampsPassesTheHorizon(t *testing.T) {
 		t.Error("a cluster that is past the horizon would refuse its own timestamps")
 	}
 }
+
+func TestAWaitAllowsForAStallAndStillEnds(t *testing.T) {
+	var clock hlc.Clock
+	clock.Advance(time.Minute)
+	clock.NoteStall()
+	clock.Advance(time.Minute + time.Second)
+	if waited := clock.Waited(0); waited != time.Second {
+		t.Errorf("a second after a stall, a wait has lasted %v", waited)
+	}
+	clock.Advance(time.Minute + 5*time.Second)
+	if waited := clock.Waited(0); waited != clock.Elapsed() {
+		t.Errorf("long after a stall, a wait has lasted only %v", waited)
+	}
+}
