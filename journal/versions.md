@@ -60,3 +60,38 @@ for tombstones, which only retracts a value that the cart hides. A purge would d
 
 No kept log has a `Halt` command: the region that applies one is then emptied, and the recorder keeps only the last history. Control data is still encoded by hand, and not as protobuf. No row has changed yet, so there is no lazy migration of rows. The simulator's
 later release differs only in its number, so it tests the gate and the spread of a version, and not two behaviours side by side.
+
+## Running only version 4 and later
+
+By 18d0064d there were 75 comparisons with a named version. About 30 of them served clients at version 2 or 3, or worked beside those
+releases' tools. Each was a second way to do something, which every new change had to keep right, and two open bugs lived there
+([F52](bugs/F52-dates-at-the-third-version.md) and [F5m](bugs/F5m-upgrade-in-a-cut.md)). So `Oldest` became 4, and they were deleted. The rules that
+replay old entries stay, for the reason given above.
+
+A node now starts at version 4 whatever its map says, and each log is raised by its leader's first entry. Entries from before the stop are applied by
+their own version first. The map's gate lags until `tidemark upgrade`, so nothing but `upgrade` and the checks at start may read it as the active version.
+
+### A new node beside an older cluster
+
+| option | what was wrong with it, or right |
+| --- | --- |
+| Leave it to the handshake, as for version 1 | It refuses 288c6e3, but only after the folder's floor has risen, so the operator cannot go back. And it lets 18d0064d in, which also runs version 4: one new node's frames would raise a cluster at version 3 with none of `upgrade`'s checks |
+| Refuse every folder below version 4 | Breaks the promise that stored data opens |
+| Ask for a flag | One more thing to get wrong, and it would be left in the unit file |
+| **Before saving anything, ask the other nodes** | Chosen |
+
+The question is the usual one for a node's identity, with a greeting that offers only versions 1 to 3. Every earlier release answers that, and this one
+refuses, so no protocol had to change. The answer has the peer's gate, which tells a cluster at version 3 from a node whose own map is only old.
+A node that does not answer is not noticed. If it returns on 288c6e3 the handshake refuses it, and if on 18d0064d it is raised to version 4, which it can run.
+
+### What stays of F5m
+
+It was expected to end with version 3, and for a serving cluster it has. But a cluster that is killed at version 3 with a backlog must still open, and then merges that
+backlog by version 4's rule. To refuse such folders would lose far more than it saves. To merge each write by its own version would need a new field in
+version 4's streams or headers, which are released. Unlike the rolling upgrade, though, the stop can be made safe: with the clients stopped, nothing is in flight.
+
+### The previous release in tests
+
+The rolling test used to build both releases from one tree, so it could not notice a change to version 4. It now builds 18d0064d from the
+repository's history. A checkout without that commit skips the test, and says so. To keep the program in the repository would add tens of megabytes for each release
+and each platform, and to fail there would make a source archive look broken.

@@ -1,4 +1,4 @@
-# F52: At version 3, dates miss a step of the clocks (open)
+# F52: At version 3, dates miss a step of the clocks
 
 **Found by** an independent test of the operator's tools, as a lead, and then shown in the simulator.
 
@@ -13,6 +13,6 @@ By reading, 288c6e3 also ended such a key early. It did not keep one late, since
 | Move the date in the node that takes the request | The log may reach version 4 first, and would move it again |
 | Turn the date into a duration there | Right at either version, and left to try. But a write that is under way during `upgrade` is [filed at version 4](F6-one-id-for-two-commands.md) as that duration, and its repeat, with the date, would get `ERR`. The request would have to keep both |
 
-None was built.
+None was built. The bug ended when the release [stopped running version 3](../versions.md#running-only-version-4-and-later).
 
-**Test.** `TestDatesFollowAStepOfTheClocksAtTheThirdVersion` is expected to fail.
+**Test.** `TestDatesFollowAStepOfTheClocksAtTheOldestVersion`.

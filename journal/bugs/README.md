@@ -379,7 +379,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F4t: Rebooted machines outvoted one that had measured the outage](F4t-uptime-outvoted.md)
 - [F48: A region that restarted in a cut forgot a step of the clocks (partly open)](F48-unsure-after-a-step.md)
 - [F49: Nodes were sure of an outage that their clocks had not counted](F49-sure-of-too-early-a-time.md)
-- [F52: At version 3, dates miss a step of the clocks (open)](F52-dates-at-the-third-version.md)
+- [F52: At version 3, dates miss a step of the clocks](F52-dates-at-the-third-version.md)
 - [F12: a reservation gave its stock back after it had ended](F12-reservation-ended-twice.md)
 - [F12 (K13): two machines served beside a lone voter](F12-forgotten-lone-voter.md)
 - [K14: reservations that could not be released held up their shard](K14-stuck-reservations.md)

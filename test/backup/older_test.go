@@ -11,7 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/ops/backup/service"
 )
 
-// These are the steps of the program of version 2, which knows no deadlines.
+// A tool that took these steps would lose deadlines or reservations in silence.
 func TestAToolThatWouldLoseDeadlinesIsRefused(t *testing.T) {
 	t.Parallel()
 	nodes, key := members(t, devtest.Start(t, dev.Options{NodesPerRegion: 1})), []byte("login")

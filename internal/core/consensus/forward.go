@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // A follower's proposal can be lost while its leader stays, as when their link breaks and frames go round it.
-// So from version.Fourth each has a serial number. The follower sends it again while any of its commands is awaited,
+// So each has a serial number. The follower sends it again while any of its commands is awaited,
 // and the leader takes each number once. Both hold only for one term and one Raft ID of the follower's.
 
 // forwarded is a proposal that may have to be sent again.
@@ -32,14 +31,6 @@ func (g *Group) followsAnother() bool {
 func (g *Group) forward() {
 	m, s := g.member, &g.submissions
 	for g.forwarding() {
-		if g.Peers.Version() < version.Fourth {
-			g.send(m.leader, proposalMessage, func(w *wire.Writer) {
-				w.Fixed(m.term)
-				w.Fixed(m.id)
-				g.packOwn(w)
-			})
-			continue
-		}
 		g.lastTicket++
 		next := forwarded{term: m.term, id: m.id, serial: g.lastTicket, firstAt: g.Clock.Elapsed()}
 		next.tickets, next.size = g.takeChunk(nil)
@@ -50,7 +41,7 @@ func (g *Group) forward() {
 
 func (g *Group) sendForwarded(f *forwarded) {
 	f.lastAt, f.detoured = g.Clock.Elapsed(), g.Peers.Detours(g.member.leader)
-	g.send(g.member.leader, numberedProposalMessage, func(w *wire.Writer) {
+	g.send(g.member.leader, proposalMessage, func(w *wire.Writer) {
 		w.Uint(f.serial)
 		w.Uint(g.submissions.forwarded[0].serial)
 		w.Fixed(f.term)
@@ -90,9 +81,6 @@ type serials struct {
 
 // isNew reports whether a proposal comes for the first time, and notes that it has.
 func (l *leading) isNew(p proposal) bool {
-	if p.serial == 0 {
-		return true
-	}
 	if l.serials == nil {
 		l.serials = map[uint64]*serials{}
 	}

@@ -275,9 +275,6 @@ func Open(host *Host, config Config) (*Group, error) {
 		return nil, err
 	}
 	g.findChanges()
-	if len(g.loggedHistory().Splices) > 0 { // which its answers will have, though a bootstrap's entry names no version
-		g.Peers.RaiseVersion(version.Fourth)
-	}
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
 	g.discardOtherGenerations()
 	g.takeNewID()
@@ -373,8 +370,6 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 		return handle(r, from, decodeEnvelope, g.onRaft)
 	case proposalMessage:
 		return handle(r, from, decodeProposal, g.onProposal)
-	case numberedProposalMessage:
-		return handle(r, from, decodeNumberedProposal, g.onProposal)
 	case probeMessage:
 		g.send(from, answerMessage, g.answer().Encode)
 		return nil

@@ -17,7 +17,7 @@ type messageKind uint8
 
 const (
 	raftMessage messageKind = iota + 1
-	proposalMessage
+	_                       // a proposal with no serial number, until version.Third
 	probeMessage
 	answerMessage
 	joinMessage
@@ -37,7 +37,7 @@ const (
 	copyMessage
 	leftoverFetchMessage
 	leftoverEntriesMessage
-	numberedProposalMessage // from version.Fourth on
+	proposalMessage
 )
 
 func (g *Group) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
@@ -125,7 +125,7 @@ func decodeEntries(r *wire.Reader, after uint64) (entries []*raftpb.Entry) {
 type proposal struct {
 	term, id uint64 // id is the sender's Raft ID
 	commands []byte
-	// These are as in serials, or zero before version.Fourth.
+	// These are as in serials.
 	serial, oldest uint64
 }
 
@@ -142,17 +142,10 @@ func eachCommand(commands []byte, visit func(packed, command []byte)) bool {
 }
 
 func decodeProposal(r *wire.Reader) proposal {
-	p := proposal{term: r.Fixed(), id: r.Fixed(), commands: r.Rest()}
+	p := proposal{serial: r.Uint(), oldest: r.Uint(), term: r.Fixed(), id: r.Fixed(), commands: r.Rest()}
 	if !eachCommand(p.commands, func(_, _ []byte) {}) {
 		r.Fail()
 	}
-	return p
-}
-
-func decodeNumberedProposal(r *wire.Reader) proposal {
-	serial, oldest := r.Uint(), r.Uint()
-	p := decodeProposal(r)
-	p.serial, p.oldest = serial, oldest
 	return p
 }
 

@@ -10,7 +10,7 @@ import (
 
 // A forwarded read with BLOCK is answered as promptly as any other, so the forwarder's patience need not allow for it.
 // If nothing was new, the node that answered keeps a watch, which has the id of the forwarded request.
-// These kinds of forwarding message are of version.Third, as is every command that takes BLOCK.
+// These kinds of forwarding message serve the commands that take BLOCK.
 const (
 	// watchingMessage is a responseMessage, and says that a watch is kept.
 	watchingMessage byte = iota + 8

@@ -6,7 +6,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -46,7 +45,7 @@ func (n *Node) saveReckonings(batch *disk.Batch) {
 	if n.reckoningsDue(saveWithWritesEvery) {
 		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
-		if kept := n.Peers.KeptTime(n.shared.config.Boot, n.uptime()); kept != nil && n.Peers.Version() >= version.Fourth {
+		if kept := n.Peers.KeptTime(n.shared.config.Boot, n.uptime()); kept != nil {
 			batch.Put(timeRow, kept)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/timeline"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -147,9 +146,6 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 	// The other node gives up first, so that a refusal has time to get back.
 	request := *c.Request
 	request.Timeout = max(0, c.Deadline-n.Clock.Elapsed()) * 15 / 16
-	if request.Level == command.Eventual && n.Peers.Version() < version.Fourth {
-		request.Chain = nil // the release before that takes some such chains for malformed
-	}
 	if request.NeedsPast() {
 		request.Past.Complete |= 1 << n.region
 	}
@@ -157,9 +153,7 @@ func (n *Node) forward(c *replica.Call, shard topology.ShardID, to topology.Node
 		w.Fixed(n.Peers.Boot())
 		w.Bool(c.InDoubt)
 		request.Encode(w)
-		if n.Peers.Version() >= version.Third {
-			request.EncodeChain(w)
-		}
+		request.EncodeChain(w)
 	})
 }
 
@@ -218,7 +212,7 @@ func (n *Node) serveForwarded(from topology.NodeID, boot uint64, shard topology.
 		if watch != nil {
 			kind = watch.answered(response, kind)
 		}
-		response = response.FitForFrame(n.Peers.Version())
+		response = response.FitForFrame()
 		n.sendForwarding(from, shard, kind, id, func(w *wire.Writer) {
 			w.Fixed(boot)
 			response.Encode(w)

@@ -61,7 +61,6 @@ func (n *Node) Prefetch(user string, c *command.Command) {
 // until then. done must not block or call the node.
 func (n *Node) Serve(request *command.Request, done func(command.Response)) {
 	request.Timeline.Enter(timeline.Queue, n.Clock.Elapsed())
-	done = n.lookPlainly(request, done)
 	if refusal := n.checkVersion(request); refusal != nil {
 		done(command.Response{Error: refusal})
 		return

@@ -14,20 +14,6 @@ func (n *Node) knownActive(number version.Number) bool {
 	return number <= version.Oldest || uint64(number) <= n.shared.shownVersion.Load()
 }
 
-// lookPlainly makes a Look a plain read while some node may not know of snapshots. That covers only its token.
-// It returns what to call in place of done.
-func (n *Node) lookPlainly(request *command.Request, done func(command.Response)) func(command.Response) {
-	if request.Step != command.Look || n.Peers.Version() >= version.Third {
-		return done
-	}
-	request.Step = 0
-	coverage := &command.Coverage{Covered: request.Past.Vector, NoPins: true}
-	return func(response command.Response) {
-		response.Coverage = coverage
-		done(response)
-	}
-}
-
 // checkVersion refuses a command that some node may not know yet.
 func (n *Node) checkVersion(request *command.Request) *command.Error {
 	needed := request.LeastVersion()

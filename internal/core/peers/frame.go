@@ -22,7 +22,7 @@ const (
 	Forwarding
 	Frontier
 	Directory
-	Probes // from the third version on
+	Probes
 )
 
 // Address is a channel of one shard.
@@ -37,7 +37,7 @@ type header struct {
 	from, to             topology.NodeID
 	fromBoot, toBoot     uint64 // random at each start, so that no message outlives a restart
 	sequence, mapVersion uint64
-	lane                 int    // the sender's, from the third version on; its frames keep their order only among themselves
+	lane                 int    // the sender's; its frames keep their order only among themselves
 	heard                uint64 // the receiver's latest sequence
 	detoured             bool
 	hearsYou             bool // the sender's frames from the receiver arrive directly
@@ -51,7 +51,7 @@ type header struct {
 	sentAt               time.Duration // on the sender's monotonic clock
 	echo                 time.Duration // the receiver's latest sentAt, plus the time since it arrived
 	wall, clock          hlc.Timestamp
-	time                 hlc.Timestamp // the cluster's, from the fourth version on; zero if the sender knows nothing of it
+	time                 hlc.Timestamp // the cluster's; zero if the sender knows nothing of it
 	unsure               bool          // the sender only recalls that time
 	evidence             evidence      // only if unsure, and then just before the time
 	diskDelay            time.Duration // of the sender's log, in whole milliseconds
@@ -98,17 +98,14 @@ func (h *header) seal(frame []byte) []byte {
 	w.Fixed(h.hearsay.boot)
 	w.Fixed(uint64(h.hearsay.reads))
 	w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, uint16(h.hearsay.of))
-	if h.version >= version.Fourth {
-		w.Bytes = frame
-		told := uint64(h.time)
-		if h.unsure {
-			h.evidence.encode(&w)
-			told |= unsureBit
-		}
-		w.Fixed(told)
-		frame = w.Bytes
+	w.Bytes = frame
+	told := uint64(h.time)
+	if h.unsure {
+		h.evidence.encode(&w)
+		told |= unsureBit
 	}
-	return append(frame, h.links...)
+	w.Fixed(told)
+	return append(w.Bytes, h.links...)
 }
 
 // Ends returns who made a frame and whom it is for, whoever carries it. It must have a whole header.
@@ -139,19 +136,17 @@ func (p *Peers) parseFrame(frame []byte) (h header, messages []byte, err error) 
 		return header{}, nil, wire.ErrMalformed
 	}
 	h.links = frame[end:]
-	if number >= version.Fourth {
-		end -= timeSize
+	end -= timeSize
+	r = wire.NewReader(frame[end:])
+	told := r.Fixed()
+	h.time, h.unsure = hlc.Timestamp(told&^unsureBit), told&unsureBit != 0
+	if h.unsure && r.Err() == nil {
+		end -= evidenceSize
 		r = wire.NewReader(frame[end:])
-		told := r.Fixed()
-		h.time, h.unsure = hlc.Timestamp(told&^unsureBit), told&unsureBit != 0
-		if h.unsure && r.Err() == nil {
-			end -= evidenceSize
-			r = wire.NewReader(frame[end:])
-			h.evidence = decodeEvidence(r)
-		}
-		if r.Err() != nil || h.time > hlc.Max || end < headerSize {
-			return header{}, nil, wire.ErrMalformed
-		}
+		h.evidence = decodeEvidence(r)
+	}
+	if r.Err() != nil || h.time > hlc.Max || end < headerSize {
+		return header{}, nil, wire.ErrMalformed
 	}
 	h.lane = int(h.activity >> activityBits)
 	h.activity &= 1<<activityBits - 1

@@ -59,7 +59,7 @@ func (p *Peers) Tick(complaint string) {
 	if period := node.clock.Elapsed()/tickEvery + 1; period != s.tickedIn {
 		s.tickedIn = period
 		node.tick(s.worstCondition().complaint)
-		node.calibrate(s.version)
+		node.calibrate()
 		for _, id := range p.neighbours {
 			if node.pingDue(id) {
 				quiet = append(quiet, id)

@@ -43,10 +43,6 @@ type shared struct {
 	Config
 	lanes []*Peers
 
-	// inOrder makes frames that name no lane leave in the order of their numbers. A peer would otherwise take some
-	// for overtaken, and drop their commands.
-	inOrder sync.Mutex
-
 	mutex      sync.Mutex
 	knowledge  *knowledge
 	conditions []condition // by lane
@@ -83,9 +79,6 @@ func (s *shared) worstCondition() (worst condition) {
 }
 
 func (p *Peers) alone() bool { return p.knowledge == p.shared.knowledge }
-
-// namesLanes reports whether all peers can tell a node's lanes apart, and take several connections from it.
-func (p *Peers) namesLanes() bool { return p.version >= version.Third }
 
 // lock returns the node's knowledge, having told it what this lane has found out since it last did.
 func (p *Peers) lock() *knowledge {

@@ -2,14 +2,12 @@ package peers_test
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -21,9 +19,7 @@ type laned struct {
 	other  topology.NodeID
 	taken  []taken
 
-	mutex sync.Mutex
-	sent  [][]byte
-	over  []peers.Connection
+	sent [][]byte
 }
 
 type taken struct {
@@ -33,8 +29,8 @@ type taken struct {
 }
 
 // acquainted returns two nodes that have heard each other in both lanes.
-func acquainted(t *testing.T, number version.Number) (sender, receiver *laned) {
-	sender, receiver = newLaned(t, us, eu, number), newLaned(t, eu, us, number)
+func acquainted(t *testing.T) (sender, receiver *laned) {
+	sender, receiver = newLaned(t, us, eu), newLaned(t, eu, us)
 	for range 2 {
 		for lane := range 2 {
 			receiver.read(lane, sender.post(lane, 0))
@@ -42,11 +38,11 @@ func acquainted(t *testing.T, number version.Number) (sender, receiver *laned) {
 		}
 	}
 	receiver.taken = nil
-	sender.sent, sender.over = nil, nil
+	sender.sent = nil
 	return sender, receiver
 }
 
-func newLaned(t *testing.T, self, other topology.NodeID, number version.Number) *laned {
+func newLaned(t *testing.T, self, other topology.NodeID) *laned {
 	n := &laned{T: t, other: other}
 	layout := topology.New([...]string{"us", "eu", "ap"}, 0, []topology.Node{{Region: 0}, {Region: 1}, {Region: 2}}, 2)
 	n.lanes = peers.New(peers.Config{
@@ -54,17 +50,11 @@ func newLaned(t *testing.T, self, other topology.NodeID, number version.Number) 
 		Lanes:  []peers.Lane{{Map: layout, Clock: &n.clocks[0]}, {Map: layout, Clock: &n.clocks[1]}},
 		LaneOf: func(address peers.Address) int { return int(address.Shard) },
 	})
-	for _, lane := range n.lanes {
-		lane.RaiseVersion(number)
-	}
 	return n
 }
 
-func (n *laned) send(_ topology.NodeID, over peers.Connection, frame []byte) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+func (n *laned) send(_ topology.NodeID, _ peers.Connection, frame []byte) {
 	n.sent = append(n.sent, slices.Clone(frame))
-	n.over = append(n.over, over)
 }
 
 func (n *laned) transmit(lane int, message uint64) {
@@ -108,7 +98,7 @@ func (n *laned) expect(want ...taken) {
 }
 
 func TestAMessageReachesItsLaneOnceWhicheverLanesReadIt(t *testing.T) {
-	sender, receiver := acquainted(t, version.Third)
+	sender, receiver := acquainted(t)
 	frame := sender.post(1, 7)
 	receiver.read(0, frame)
 	receiver.expect()
@@ -118,7 +108,7 @@ func TestAMessageReachesItsLaneOnceWhicheverLanesReadIt(t *testing.T) {
 }
 
 func TestAMessageIsOvertakenWhileItWaitsForItsLane(t *testing.T) {
-	sender, receiver := acquainted(t, version.Third)
+	sender, receiver := acquainted(t)
 	receiver.read(0, sender.post(1, 1))
 	receiver.read(1, sender.post(1, 2))
 	receiver.collect(1)
@@ -130,7 +120,7 @@ func TestAMessageAgesWhileItWaitsForItsLane(t *testing.T) {
 		peers.LongestStep + time.Second:  {{lane: 1, message: 1, late: true}},
 		peers.LongestDelay + time.Second: nil,
 	} {
-		sender, receiver := acquainted(t, version.Third)
+		sender, receiver := acquainted(t)
 		receiver.read(0, sender.post(1, 1))
 		receiver.clocks[1].Advance(wait)
 		receiver.collect(1)
@@ -139,7 +129,7 @@ func TestAMessageAgesWhileItWaitsForItsLane(t *testing.T) {
 }
 
 func TestALaneThatIsFarBehindAnotherLosesNothing(t *testing.T) {
-	sender, receiver := acquainted(t, version.Third)
+	sender, receiver := acquainted(t)
 	slow := sender.post(1, 1)
 	for range 10_000 {
 		receiver.read(1, sender.post(0, 2))
@@ -148,40 +138,9 @@ func TestALaneThatIsFarBehindAnotherLosesNothing(t *testing.T) {
 	receiver.expect(taken{lane: 1, message: 1})
 }
 
-func TestAFrameThatNamesNoLaneIsOvertakenByOneThatDoes(t *testing.T) {
-	sender, receiver := acquainted(t, version.Third-1)
-	earlier := sender.post(1, 1)
-	sender.lanes[1].RaiseVersion(version.Third)
-	receiver.read(1, sender.post(1, 2))
-	receiver.read(1, earlier)
-	receiver.expect(taken{lane: 1, message: 2}, taken{lane: 1, message: 1, overtaken: true})
-}
-
-func TestLanesSendAsOneBeforeTheThirdVersion(t *testing.T) {
-	const each = 5000
-	sender, receiver := acquainted(t, version.Third-1)
-	var sending sync.WaitGroup
-	for lane := range 2 {
-		sending.Go(func() {
-			for range each {
-				sender.transmit(lane, 1)
-			}
-		})
-	}
-	sending.Wait()
-	for _, frame := range sender.sent {
-		receiver.read(0, frame)
-	}
-	receiver.collect(1)
-	overtaken := slices.ContainsFunc(receiver.taken, func(one taken) bool { return one.overtaken })
-	if len(receiver.taken) != 2*each || overtaken || slices.Max(sender.over) != peers.Common {
-		t.Errorf("took %d messages, overtaken: %v, over up to %d", len(receiver.taken), overtaken, slices.Max(sender.over))
-	}
-}
-
 func TestALaneKnowsTheHeaderOfAMessageThatIsHandedOver(t *testing.T) {
 	const stamp = hlc.Timestamp(1 << 50)
-	sender, receiver := acquainted(t, version.Third)
+	sender, receiver := acquainted(t)
 	sender.clocks[1].Observe(stamp)
 	receiver.clocks[0].Advance(time.Second)
 	receiver.clocks[1].Advance(time.Second)
@@ -194,7 +153,7 @@ func TestALaneKnowsTheHeaderOfAMessageThatIsHandedOver(t *testing.T) {
 
 func TestWhatWaitsForALaneIsBounded(t *testing.T) {
 	const count = 100
-	sender, receiver := acquainted(t, version.Third)
+	sender, receiver := acquainted(t)
 	for range count {
 		sender.lanes[1].Send(eu, peers.Address{Shard: 1}, func(w *wire.Writer) { w.Raw(make([]byte, 1<<20)) })
 		receiver.read(0, sender.sent[0])

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -147,7 +146,7 @@ func (p *Peers) JudgeClock(operator hlc.Timestamp) (confirmed hlc.Timestamp, ahe
 	}
 	if recalled := node.pollRecalled().highs; len(recalled) > 0 {
 		confirmed = min(confirmed, recalled[(len(recalled)-1)/2].at(now)) // of the middle two, one may be the operator's own clock
-	} else if p.Version() >= version.Fourth {
+	} else {
 		confirmed = min(confirmed, reading.Earliest)
 	}
 	fastest := reading.Latest

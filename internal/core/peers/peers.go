@@ -195,13 +195,7 @@ func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {
 	// These are the lane's own, since it made the messages by them.
 	h := header{
 		version: p.Version(), from: p.self, to: to, fromBoot: p.boot, toBoot: p.all[to].boot,
-		mapVersion: p.cluster.Version, detoured: via != to,
-	}
-	if p.namesLanes() {
-		h.lane = p.lane
-	} else {
-		p.shared.inOrder.Lock()
-		defer p.shared.inOrder.Unlock()
+		mapVersion: p.cluster.Version, detoured: via != to, lane: p.lane,
 	}
 	node := p.lock()
 	node.describe(&h, p.clock.Elapsed())
@@ -211,11 +205,7 @@ func (p *Peers) transmitVia(via, to topology.NodeID, frame []byte) {
 }
 
 func (p *Peers) pass(to topology.NodeID, frame []byte) {
-	over := Common
-	if p.namesLanes() {
-		over = p.conversations[to].connection
-	}
-	p.shared.Send(to, over, frame)
+	p.shared.Send(to, p.conversations[to].connection, frame)
 }
 
 // describe numbers a frame, and fills in what its header says of the whole node.

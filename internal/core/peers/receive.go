@@ -102,9 +102,6 @@ func (o *order) note(parcel *Parcel) (overtaken bool) {
 		o.latest = append(o.latest, 0)
 	}
 	later := o.latest[parcel.lane]
-	if parcel.version < version.Third {
-		later = slices.Max(o.latest) // it names no lane, and so may be of any
-	}
 	o.latest[parcel.lane] = max(o.latest[parcel.lane], parcel.sequence)
 	return parcel.sequence < later
 }

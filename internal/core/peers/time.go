@@ -6,7 +6,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // This file keeps the cluster's time, which timestamps follow and by which lifetimes run. A leap in it would end
@@ -144,7 +143,7 @@ func (p *knowledge) wallOf(id topology.NodeID) bounds {
 }
 
 // calibrate sets the clock, by the rules above.
-func (p *knowledge) calibrate(active version.Number) {
+func (p *knowledge) calibrate() {
 	t, now := &p.time, p.clock.Elapsed()
 	p.vitals.wall = boundsOf(p.wall, now, 0)
 	if !t.recalled.atStart.known {
@@ -158,7 +157,7 @@ func (p *knowledge) calibrate(active version.Number) {
 			t.lead = wallsLead{walls.clamp(kept) - kept, kept.at(now)}
 		}
 	} else {
-		told = p.askTime(kept, walls, active)
+		told = p.askTime(kept, walls)
 		if sure = told.known && told.high-told.low <= micros(sureWithin); sure {
 			told.low = told.estimate(p.vitals.wall.low)
 		}
@@ -220,13 +219,13 @@ func (p *knowledge) steer(kept offset, walls bounds) offset {
 }
 
 // askTime returns bounds for a node that is unsure. They count as known only if it may become sure by them.
-func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bounds {
+func (p *knowledge) askTime(kept offset, walls bounds) bounds {
 	t := &p.time
 	if told := p.pollTimes(bounds{}); told.known {
 		return told
 	}
 	patience := surePeerPatience
-	if !t.recalled.saved && active >= version.Fourth {
+	if !t.recalled.saved {
 		patience *= 2 // one that has saved the time knows better what the wall clocks are worth, and so goes first
 	}
 	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Waited(t.tooFewAt) >= patience) {
@@ -241,11 +240,6 @@ func (p *knowledge) askTime(kept offset, walls bounds, active version.Number) bo
 	// a reboot may have set them right, and of several uptimes the greatest counts.
 	if uptimes := p.pollUptimes(); len(uptimes) > 0 {
 		guess.high = min(guess.high, slices.MaxFunc(uptimes, byHigh).high)
-	}
-	// An earlier version's logs take no upper bound, so timestamps that lagged would shorten lifetimes.
-	// The least harm is then to go by the slowest clock that may be right.
-	if slowest, _ := slices.BinarySearch(heard.lows, kept); active < version.Fourth && len(heard.lows) > max(1, slowest) {
-		guess.low = heard.lows[slowest]
 	}
 	return guess
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/evaluate"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // linksFetchedAhead bounds the keys that one call has fetched for links that must wait.
@@ -13,7 +12,7 @@ const linksFetchedAhead = 32
 // withLinks adds to a call's encoded write as many of its links as have nothing to wait for. The first that has comes
 // back as a request of its own, so waiting and refusing are left to the path of a single write.
 func (r *Replica) withLinks(c *Call, write []byte) (encoded []byte, chained bool) {
-	if len(c.Chain) == 0 || r.Peers.Version() < version.Third {
+	if len(c.Chain) == 0 {
 		return write, false
 	}
 	if _, anyOpen := r.regional.Gaps(); anyOpen { // each key must then be checked against the strong log

@@ -9,7 +9,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
@@ -146,7 +145,7 @@ func (r *Replica) vet() {
 // for that. Its own log shows that it has not been, unless that has gone through a recovery since.
 func (r *Replica) purgeBound() (bound hlc.Timestamp) {
 	founding, accounts := r.agreed.BothSecondhand(r.region)
-	if r.Peers.Version() < version.Fourth || !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= founding {
+	if !r.Serving() || !r.regional.Regained() || r.regional.Vetted() >= founding {
 		return 0
 	}
 	for _, said := range accounts {

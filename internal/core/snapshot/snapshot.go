@@ -10,11 +10,6 @@
 //     A value that was overdue when its key was pinned reads as expired. That depends on nothing but the value itself.
 //
 // A pin lives in one replica's memory. If any is lost, the rounds go back to 3.
-//
-// Before version.Third there are no pins, and a read is known to cover only its token. So 2 is repeated until no key
-// falls short, or the time runs out. A response's past includes its token, so a quiet key would hand a busy one's past
-// back to it for ever. After each repeat its keys are therefore traced: a bare read shows at least what the read before
-// it did, and needs no token for that, so its past is the key's own.
 package snapshot
 
 import (
@@ -34,7 +29,6 @@ const (
 	lookingAgain
 	pinning
 	readingPinned
-	tracing
 )
 
 // Rounds follows one command on several keys. Its zero value is at the first round, which is the only one
@@ -45,8 +39,6 @@ type Rounds struct {
 	past     command.Past
 	timeLeft time.Duration
 	pins     []command.Pin // by key
-	noPins   bool
-	asked    []int // the places of the latest lookingAgain
 }
 
 // Part returns this round's request for a key, which has a place among those of the whole command.
@@ -73,10 +65,6 @@ func (r *Rounds) Part(whole *command.Request, place int, key []byte) command.Req
 	case readingPinned:
 		part.Step = command.ReadPinned
 		part.Pin = r.pins[place]
-	case tracing:
-		part.Bare = true
-		part.Ticket = 0 // the command's is from before the read that this must follow
-		part.Past = whole.Past
 	}
 	return part
 }
@@ -95,21 +83,14 @@ func (r *Rounds) Next(whole *command.Request, responses []command.Response, time
 			lostPin = true
 		case response.Error != nil:
 			return nil
-		case response.Coverage != nil:
-			r.noPins = r.noPins || response.Coverage.NoPins
-		case r.round != readingPinned:
+		case response.Coverage == nil && r.round != readingPinned:
 			response.Coverage = &command.Coverage{Covered: whole.Past.Vector} // as any causal read does
-		}
-	}
-	if r.round == tracing {
-		for _, place := range r.asked {
-			responses[place].Coverage = &command.Coverage{Covered: r.past.Vector}
 		}
 	}
 	switch {
 	case r.round == readingPinned && !lostPin:
 		return nil
-	case r.round <= lookingAgain || r.round == tracing:
+	case r.round <= lookingAgain:
 		places = fallingShort(responses)
 		if len(places) == 0 {
 			return nil
@@ -120,13 +101,8 @@ func (r *Rounds) Next(whole *command.Request, responses []command.Response, time
 		return nil
 	}
 	r.timeLeft = timeLeft
-	if r.round == lookingAgain && r.noPins {
-		r.round = tracing
-		return r.asked
-	}
 	r.advance(responses)
 	if r.round == lookingAgain {
-		r.asked = places
 		return places
 	}
 	places = make([]int, len(responses))
@@ -140,9 +116,6 @@ func (r *Rounds) advance(responses []command.Response) {
 	if r.round == readingPinned {
 		r.round = pinning
 		return
-	}
-	if r.round == tracing {
-		r.round = looking
 	}
 	r.round++
 	r.past = responses[0].Past

@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
 // What a rewind drops may be acknowledged writes that no other region has, and it drops them from every member's disk.
-// So the leader first sets its stores aside, and from version.Fourth on waits until a follower has too.
+// So the leader first sets its stores aside, and waits until a follower has too.
 // They are then on two machines, as they were.
 
 // asideMark is how many copies of the stores had been begun when this member had applied all from before a term.
@@ -40,7 +39,7 @@ func (e *Exchange) keptAside() bool {
 }
 
 func (e *Exchange) keptByFollower() bool {
-	if e.secondCopy.made || e.Peers.Version() < version.Fourth || e.Group.Alone() {
+	if e.secondCopy.made || e.Group.Alone() {
 		return true
 	}
 	now, followers := e.Clock.Elapsed(), 0

@@ -19,7 +19,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/transfer"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -253,19 +252,14 @@ func (e *Exchange) ships(region hlc.Region) bool {
 }
 
 func (e *Exchange) tickSpans() {
-	if e.usesSpans() {
-		e.aim()
-		e.aimPastCopies()
-		e.tickMerge()
-		for _, origin := range e.region.Others() {
-			e.tickRelay(origin)
-		}
+	e.aim()
+	e.aimPastCopies()
+	e.tickMerge()
+	for _, origin := range e.region.Others() {
+		e.tickRelay(origin)
 	}
-	e.tickFold() // which an earlier release may have begun
+	e.tickFold()
 }
-
-// usesSpans is false in version.Third, whose logs do not fold safely, though a leader of that release asks for spans.
-func (e *Exchange) usesSpans() bool { return e.Peers.Version() >= version.Fourth }
 
 func (e *Exchange) report() {
 	if own, beat := e.ownReport(), e.Peers.Beat(reportEvery); own != e.reported || beat != e.reportedAt {

@@ -14,8 +14,8 @@ const (
 	batchMessage
 	pageRequestMessage
 	pageMessage
-	spanMessage // from version.Third on
-	// These pass within a region, from version.Fourth on.
+	spanMessage
+	// These pass within a region.
 	setAsideMessage
 	keptAsideMessage
 )

@@ -44,9 +44,6 @@ type spanShipment struct{ endBlock, size int }
 
 // shipSpans sends a region the next part of a stream's spans, and reports whether its batches should rest.
 func (e *Exchange) shipSpans(region, origin hlc.Region) (resting bool) {
-	if !e.usesSpans() {
-		return false
-	}
 	r, now := &e.remotes[region], e.Clock.Elapsed()
 	theirs, f := &r.spans.streams[origin], &r.flows[origin].spans
 	if theirs.goal == 0 || theirs.goal == f.forgone || !e.maySpan(region, origin) {

@@ -38,7 +38,7 @@ func decodeSpanHolding(r *wire.Reader) spanHolding {
 	return spanHolding{r.ShortStamp(), r.ShortStamp(), r.Uint(), int(uint32(r.Uint())), r.ShortStamp(), r.ShortStamp()}
 }
 
-// spanReport ends a report, unless it is zero. It always is before version.Third.
+// spanReport ends a report, unless it is zero.
 type spanReport struct {
 	// aiming means that the region has yet to reach the target.
 	aiming, folding bool

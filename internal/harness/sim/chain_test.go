@@ -9,7 +9,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // chainOf returns a bare request that increments each of some keys of one shard.
@@ -165,18 +164,13 @@ func TestALinkIsCheckedAsAWriteOfItsOwnWouldBe(t *testing.T) {
 	})
 }
 
-// 288c6e3 drops a frame that has an eventual chain in which a SET follows an increment.
-func TestAnEventualChainIsForwardedOnlyFromTheFourthVersion(t *testing.T) {
-	for active, links := range map[version.Number]int{version.Third: 0, version.Fourth: 1} {
-		stageWith(t, 1, func(shape *Shape) {
-			sized(4, 1)(shape)
-			shape.Version = active
-		}, func(s scene) {
-			s.Sleep(3 * time.Second)
-			request := chainOf("a", "a")
-			request.Level, request.Timeout = eventual, time.Second
-			response := s.except(s.machines(s.Map.Holders(0)))[0].Call(&request)
-			s.expect(response.Error == nil && len(response.Chain) == links, "%d links were answered, and %v", len(response.Chain), response.Error)
-		})
-	}
+func TestAnEventualChainIsForwardedWhole(t *testing.T) {
+	stageWith(t, 1, sized(4, 1), func(s scene) {
+		s.Sleep(3 * time.Second)
+		request := chainOf("a", "a")
+		request.Level = eventual
+		request.Timeout = time.Second
+		response := s.except(s.machines(s.Map.Holders(0)))[0].Call(&request)
+		s.expect(response.Error == nil && len(response.Chain) == 1, "%d links were answered, and %v", len(response.Chain), response.Error)
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // An inbox is a thread that is added to, trimmed and followed at every level, each time at any machine. Its oracle
@@ -169,9 +168,6 @@ func (r *run) noteFollowedAfter(box *inbox, f *follower, read, response command.
 
 // closeInboxes has every follower read to the end in a healthy cluster, and judges all that it got.
 func (r *run) closeInboxes() {
-	if r.Map.Gate.Active < version.Third {
-		return
-	}
 	for _, box := range r.inboxes {
 		readAll := parse(command.Causal, "XRANGE", box.key, "-", "+")
 		before := r.require(pick(r.Random, r.Machines...), readAll)

@@ -11,7 +11,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/placement"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // A subscriber follows the thread "chat".
@@ -167,21 +166,6 @@ func TestAFollowerGetsTheEntriesThatAnExtensionBringsBack(t *testing.T) {
 		answered := f.block(s.in(ap)[0])
 		heal()
 		answered("kept", 5*time.Second)
-	})
-}
-
-func TestAThreadFromTheSecondVersionCanBeFollowed(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) { shape.Version = version.Purges }, func(s scene) {
-		f, writer := s.subscribe(), s.visit(us)
-		writer.ask(causal, "XADD chat * text old")
-		f.gets(writer.machine, "ERR", "BLOCK", "10")
-		writer.gets(causal, "XTRIM chat MAXLEN 0", "ERR")
-		s.takePhase()
-		s.takePhase()
-		f.gets(s.in(eu)[0], "old")
-		answered := f.block(s.in(ap)[0])
-		writer.ask(strong, "XADD chat * text new")
-		answered("new", time.Second)
 	})
 }
 

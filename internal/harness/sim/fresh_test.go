@@ -8,7 +8,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // rightNow is the bound that FRESH 0 gives.
@@ -232,14 +231,5 @@ func TestAFreshReadIncludesAStrongWriteThatAnotherRegionHasLost(t *testing.T) {
 			s.Sleep(time.Duration(index) * 5 * time.Millisecond)
 			s.expectValue(s.mustFresh(s.Machines[index%len(s.Machines)], rightNow, "k"), "new")
 		})
-	})
-}
-
-func TestFreshIsRefusedBeforeTheThirdVersion(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) { shape.Version = version.Third - 1 }, func(s scene) {
-		request := parse(command.Eventual, "GET", "key")
-		request.Fresh = time.Second
-		response := s.in(us)[0].Call(&request)
-		s.expect(response.Error != nil && response.Error.Class == command.Invalid, "want ERR: %+v", response)
 	})
 }

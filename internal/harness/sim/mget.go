@@ -8,7 +8,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // readTogether sends a causal MGET of the values and counts that are being written. Each key's request is held up at
@@ -25,7 +24,7 @@ func (r *run) readTogether() {
 	whole := r.ownOperation(machine, command.Causal, append([]string{"MGET"}, r.traffic.LiveValues()...))
 	whole.Timeout = r.shape.Timeout
 	whole.Bare = r.Chance(0.2)
-	if !whole.Bare && r.shape.Version >= version.Third && r.Chance(0.1) {
+	if !whole.Bare && r.Chance(0.1) {
 		whole.Fresh = 100 * time.Millisecond
 	}
 	longestDelay := min(r.Between(0, 100*time.Millisecond), whole.Timeout/10)

@@ -245,25 +245,6 @@ func TestAnOldTableThatStandsInKeepsPins(t *testing.T) {
 	})
 }
 
-func TestAnMGETIsASnapshotAtTheSecondVersion(t *testing.T) {
-	stageWith(t, 2, func(shape *Shape) {
-		withOutsiders(shape)
-		shape.Version = 2
-	}, func(s scene) {
-		counts, busy := s.newRing(s.in(us)[0], 0, 1, 2), s.newRing(s.in(us)[1], 3)
-		for _, reader := range s.in(us) {
-			parts := 0
-			counts.expectSnapshot(s.mget(reader, counts.keys, func(part *command.Request) {
-				if parts++; parts <= 5*len(counts.keys) {
-					counts.outdate(part)
-				}
-			}))
-			// One key that never rests does not keep the rounds from ending.
-			counts.expectSnapshot(s.mget(reader, slices.Concat(busy.keys, counts.keys), busy.outdate)[1:])
-		}
-	})
-}
-
 // A write reaches ap after its deadline and its key's pin, and is within the past that another key shows. Whatever then
 // settles it is outside that past. With busy keys that can happen in every round, so it must not cost the pin.
 func TestAnMGETShowsNoValueThatArrivedAfterItsDeadline(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 func TestADifferentCommandUnderAUsedIDIsRefused(t *testing.T) {
@@ -54,8 +53,8 @@ func TestOneUserCannotSpendAnothersID(t *testing.T) {
 	})
 }
 
-func TestIDsFromBeforeVersion4HoldAfterIt(t *testing.T) {
-	stageWith(t, 2, func(shape *Shape) { shape.Version = version.Third }, func(s scene) {
+func TestIDsFromBeforeAnUpgradeHoldAfterIt(t *testing.T) {
+	stageWith(t, 2, func(shape *Shape) { shape.Version = earlierRelease }, func(s scene) {
 		writeAll := func(id, want string) {
 			for _, level := range []command.Level{causal, strong} {
 				shop := s.visit(us)
@@ -64,10 +63,10 @@ func TestIDsFromBeforeVersion4HoldAfterIt(t *testing.T) {
 			}
 		}
 		writeAll("old", "1")
-		s.expectVersion(version.Third, s.Machines...)
+		s.expectVersion(earlierRelease, s.Machines...)
 		s.takePhase()
 		s.takePhase()
-		s.expectVersion(version.Fourth, s.Machines...)
+		s.expectVersion(laterRelease, s.Machines...)
 		writeAll("new", "2")
 		writeAll("old", "1")
 		writeAll("new", "2")

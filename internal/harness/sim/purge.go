@@ -13,7 +13,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // The fault in this file makes a region purge its stream (see regional/repair_purge.go):
@@ -80,10 +79,7 @@ func (l *loss) eachBook(step func(*book)) {
 
 // openBooks writes each book at any level in any region, and has every region show that.
 func (l *loss) openBooks() {
-	kinds := []bookKind{countBook, cartBook, threadBook}
-	if l.Map.Gate.Floor >= version.Third {
-		kinds = append(kinds, sortedBook)
-	}
+	kinds := []bookKind{countBook, cartBook, threadBook, sortedBook}
 	for _, kind := range slices.Repeat(kinds, 3) {
 		key := fmt.Sprintf("{%s}book:%d", l.probeKeys[l.shard], len(l.bookKeys))
 		l.books, l.bookKeys = append(l.books, &book{key: key, kind: kind}), append(l.bookKeys, key)

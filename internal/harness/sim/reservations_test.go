@@ -12,7 +12,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/reservation"
 )
@@ -329,21 +328,5 @@ func TestAReleaseThatAStruckRegionPurgesIsMadeAgainOnce(t *testing.T) {
 		s.neverShows(heal, map[string]string{"GET stock": "7"})
 		s.settlesOn("GET stock", "5")
 		s.visit(ap).gets(strong, "CONFIRM stock b", "0")
-	})
-}
-
-func TestReservationsWaitForTheirVersion(t *testing.T) {
-	stageWith(t, 1, func(shape *Shape) {
-		fullSize(shape)
-		shape.Version = version.Purges
-	}, func(s scene) {
-		s.visit(us).gets(strong, "SET stock 5", "OK")
-		s.visit(us).gets(strong, "RESERVE stock a 2 PX 1000", "ERR")
-		s.takePhase()
-		s.takePhase()
-		s.visit(us).gets(strong, "RESERVE stock a 2 PX 1000", "[3 2]")
-		s.Sleep(500 * time.Millisecond)
-		s.showsEverywhere("GET stock", "3")
-		s.settlesOn("GET stock", "5")
 	})
 }

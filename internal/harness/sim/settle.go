@@ -13,7 +13,6 @@ import (
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
@@ -132,9 +131,7 @@ func (r *run) finalReads() (reads, strongReads [][]string) {
 func (r *run) scribbleReads() (reads [][]string) {
 	for _, key := range scribbledKeys {
 		reads = append(reads, []string{"GET", key}, []string{"HGETALL", key}, []string{"XRANGE", key, "-", "+"})
-		if r.Map.Gate.Active >= version.Third {
-			reads = append(reads, []string{"SMEMBERS", key}, []string{"ZRANGE", key, "0", "-1", "WITHSCORES"})
-		}
+		reads = append(reads, []string{"SMEMBERS", key}, []string{"ZRANGE", key, "0", "-1", "WITHSCORES"})
 	}
 	return reads
 }

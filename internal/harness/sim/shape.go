@@ -80,7 +80,7 @@ func drawShape(random *rand.Rand, options Options) Shape {
 	}
 	if options.Upgrades {
 		s.FaultTime += 3 * time.Second
-		s.Version = pick(random, version.Oldest, version.Third, version.Fourth)
+		s.Version = version.Oldest
 	}
 	if options.NodesPerRegion > 0 {
 		s.NodesPerRegion = options.NodesPerRegion
@@ -176,9 +176,7 @@ func (s Shape) layout() *topology.Map {
 	}
 	layout := topology.New(regions, s.Home, nodes, s.Shards)
 	layout.Gate = topology.Gate{Floor: s.Version, Active: s.Version}
-	if s.Version >= version.Third {
-		layout.Feed = s.Feed
-	}
+	layout.Feed = s.Feed
 	return layout
 }
 

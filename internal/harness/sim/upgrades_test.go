@@ -30,7 +30,7 @@ func TestSeedsWithUpgrades(t *testing.T) {
 
 // The newest versions of the two releases.
 const (
-	earlierRelease = version.Fourth
+	earlierRelease = version.Oldest
 	laterRelease   = version.Newest
 )
 

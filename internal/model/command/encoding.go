@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/resp"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -109,7 +108,7 @@ const (
 	stepFlag  = 0x40
 )
 
-// The kinds of response. A covered one answers only a request with a Step. A packed one is of version.Fourth.
+// The kinds of response. A covered one answers only a request with a Step.
 const (
 	plainResponse byte = iota
 	errorResponse
@@ -153,8 +152,8 @@ var errTooLargeToForward = Errorf(Invalid, "this reply is too large to pass betw
 
 // FitForFrame returns the response in a form that a frame has room for, which is only to be encoded.
 // The bound on frames goes by what a key stores, and a stream of tiny words is six times that in a reply.
-func (p Response) FitForFrame(active version.Number) Response {
-	if len(p.Reply) > MaxLoggedBytes && active >= version.Fourth {
+func (p Response) FitForFrame() Response {
+	if len(p.Reply) > MaxLoggedBytes {
 		p.Reply, p.packed = resp.Pack(p.Reply), true
 	}
 	if len(p.Reply) > MaxLoggedBytes {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/timeline"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // Level is the guarantee that a request asks for.
@@ -55,14 +54,6 @@ type Request struct {
 	// Step, unless zero, makes the request a part of a causal MGET. Pin is for a ReadPinned.
 	Step SnapshotStep
 	Pin  Pin
-}
-
-// LeastVersion is as in Command, but allows for the request's options too.
-func (q *Request) LeastVersion() version.Number {
-	if q.Fresh != 0 || q.Step != 0 {
-		return max(q.Command.LeastVersion(), version.Third)
-	}
-	return q.Command.LeastVersion()
 }
 
 // SeesRegion reports whether the request must include every write to its key that

@@ -30,8 +30,6 @@ type Coverage struct {
 	// Covered is a past of which the reply includes every write to its key.
 	Covered hlc.Vector
 	Pin     Pin
-	// NoPins means that the active version has none. It does not travel to other nodes.
-	NoPins bool
 }
 
 // ErrPinLost answers a ReadPinned whose pin is gone. A client sees it only if there is no time to pin again.

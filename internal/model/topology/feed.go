@@ -6,7 +6,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/quayside/tidemark/internal/model/prefixes"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -23,8 +22,6 @@ func (m *Map) AddFeed(prefix string) error {
 	switch {
 	case err != nil || present:
 		return err
-	case m.Gate.Active < version.Third:
-		return fmt.Errorf("the change feed needs version %d; run `tidemark upgrade` first", version.Third)
 	case len(prefix) > MaxFeedPrefixBytes || !utf8.ValidString(prefix):
 		return fmt.Errorf("a prefix must be UTF-8 text of at most %d bytes", MaxFeedPrefixBytes)
 	case len(m.Feed) == MaxFeedPrefixes:

@@ -48,10 +48,6 @@ func (m *Mover) Upgrade(ctx context.Context, to version.Number) error {
 		return fmt.Errorf("version %d is active, but has yet to reach every node: %w", to, err)
 	}
 	fmt.Fprintf(m.Progress, "Version %d is active.\n", to)
-	if to == version.Third {
-		fmt.Fprintln(m.Progress, "Each node converts its logs to a faster store when it next starts. "+
-			"Run `tidemark rolling-restart` when it suits you.")
-	}
 	return nil
 }
 

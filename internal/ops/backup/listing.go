@@ -12,9 +12,6 @@ import (
 
 // FreezeWhole is Freeze for a caller of EachItem and EachReservedKey. It takes a backup's steps, for one shard.
 func (l *Lookup) FreezeWhole(ctx context.Context, shard topology.ShardID) error {
-	if !l.mayHaveReservations() {
-		return l.Freeze(ctx, shard)
-	}
 	err := l.watchShard(ctx, shard, l.acknowledged)
 	if err != nil {
 		return err
@@ -34,9 +31,6 @@ func (l *Lookup) EachItem(ctx context.Context, shard topology.ShardID, from stri
 
 // EachReservedKey visits, once each, the keys of a frozen shard that have open reservations.
 func (l *Lookup) EachReservedKey(ctx context.Context, shard topology.ShardID, visit func(key string)) error {
-	if !l.mayHaveReservations() {
-		return nil
-	}
 	var last *string
 	return eachItem(l.pages(ctx, service.ReadReservations, shard, ""), func(item archive.Item) error {
 		row, err := reservation.DecodeRow(item.Value)

@@ -9,15 +9,12 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/backup/archive"
 	"github.com/quayside/tidemark/internal/ops/backup/service"
 )
 
 // reservationImports is how many are in flight. Each takes a trip between regions.
 const reservationImports = 4
-
-func (c *Cluster) mayHaveReservations() bool { return c.layout.Gate.Active >= version.Third }
 
 // watchReservations takes an image of each shard's reservations, and returns a vector that includes all that those show.
 func (a *attempt) watchReservations(ctx context.Context, acknowledged hlc.Vector) (hlc.Vector, error) {
@@ -38,9 +35,6 @@ func (a *attempt) watchShard(ctx context.Context, shard topology.ShardID, acknow
 
 // readReservations writes a shard's reservations to a part of their own. It returns none if there are none.
 func (a *attempt) readReservations(ctx context.Context, folder string, shard topology.ShardID) ([]archive.Part, error) {
-	if !a.mayHaveReservations() {
-		return nil, nil
-	}
 	return archive.WriteReservations(folder, int(shard), a.pages(ctx, service.ReadReservations, shard, ""))
 }
 

@@ -40,9 +40,6 @@ func (c *Cluster) Restore(ctx context.Context, folder string) (archive.Manifest,
 	if err != nil {
 		return manifest, err
 	}
-	if err := c.requireVersion(folder, manifest); err != nil {
-		return manifest, fmt.Errorf("%w\nNothing was restored", err)
-	}
 	clocks, err := c.readClocks(ctx, c.layout.Home)
 	if err != nil {
 		return manifest, fmt.Errorf("%w\nNothing was restored", err)

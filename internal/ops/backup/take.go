@@ -37,7 +37,7 @@ func (c *Cluster) Take(ctx context.Context, folder string, options Options) (arc
 	}
 	defer release()
 	began := time.Now()
-	manifest := archive.Manifest{Format: c.format(), Region: c.layout.Regions[source], Absent: options.Without}
+	manifest := archive.Manifest{Format: archive.SecondFormat, Region: c.layout.Regions[source], Absent: options.Without}
 	acknowledged, err := c.markFor(ctx, source, asked)
 	if err != nil {
 		return manifest, err
@@ -130,17 +130,12 @@ type attempt struct {
 func (a *attempt) run(ctx context.Context, folder string, acknowledged hlc.Vector, into *archive.Manifest) (err error) {
 	a.frozen = make([]topology.NodeID, len(a.layout.Shards))
 	defer a.release(context.WithoutCancel(ctx))
-	if a.mayHaveReservations() {
-		acknowledged, err = a.watchReservations(ctx, acknowledged)
-		if err != nil {
-			return err
-		}
+	acknowledged, err = a.watchReservations(ctx, acknowledged)
+	if err != nil {
+		return err
 	}
 	into.Cut, err = a.eachShard(ctx, func(ctx context.Context, shard topology.ShardID) (hlc.Vector, error) {
-		nodes := a.holders(shard, a.source)
-		if a.mayHaveReservations() {
-			nodes = []topology.NodeID{a.frozen[shard]}
-		}
+		nodes := []topology.NodeID{a.frozen[shard]}
 		reply, err := a.askToInclude(ctx, nodes, service.Freeze, shard, acknowledged)
 		return reply.Vector, err
 	})

@@ -69,7 +69,6 @@ func askDeadline(name string) func(context.Context, *fetched) {
 func takeDeadline(key *fetched) {
 	key.Deadline = 0
 	switch number, err := key.asked.Int64(); {
-	case lacksVersion(err): // and so no key has a deadline
 	case err != nil:
 		key.refuseIf(err)
 		key.Elements = nil

@@ -143,9 +143,6 @@ func (j *job) writeStrongly(ctx context.Context, w *writer, replace bool) (outco
 
 // write sends each command only once the last has been answered, which is what keeps a stream's order.
 func (j *job) write(ctx context.Context, w *writer) (outcome, err error) {
-	if err := w.requireVersion(ctx, &j.Record); err != nil {
-		return nil, err
-	}
 	// A key that is only to be completed must not be replaced, but its deadline will end it just as well.
 	if !j.completes && w.target.mayHavePassed(j.Deadline) {
 		expired, err := j.hasExpired(ctx, w, "before")

@@ -50,10 +50,8 @@ type Target struct {
 	confirmedAt time.Time
 	confirming  sync.Mutex
 	// passed is the latest deadline that the cluster has shown to be over.
-	passed atomic.Int64
-	// hasThirdVersion is false until the cluster has shown that.
-	hasThirdVersion atomic.Bool
-	reserved        reservations
+	passed   atomic.Int64
+	reserved reservations
 }
 
 // Dial connects to some nodes of one region, with the context's login.

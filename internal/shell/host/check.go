@@ -46,11 +46,10 @@ func (h *host) checkFolder(folder string) error {
 	if err := h.Config.Matches(stored.Map); err != nil {
 		return err
 	}
-	floor := identity.NewKeeper(h.Config, h.Name, folder, stored).SavedFloor()
-	if floor < version.Oldest {
-		return fmt.Errorf("this release can open %s, but runs %v and so cannot rejoin a cluster at version %d; "+
-			"run the present release's `tidemark upgrade` if it has one, or else stop every node before starting any on this",
-			h.Folder, version.Runs(), floor)
+	if active := max(stored.Map.Gate.Active, version.First); active < version.Oldest {
+		return fmt.Errorf("this release can open %s, but runs %v and so cannot rejoin a cluster at version %d; %s; "+
+			"if every node has this release already, run `tidemark upgrade`",
+			h.Folder, version.Runs(), active, identity.UpgradeAdvice)
 	}
 	return nil
 }

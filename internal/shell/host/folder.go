@@ -13,7 +13,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/storage/disk"
-	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
@@ -89,8 +88,8 @@ func (h *host) openPebble(name string, use pebblestore.Use, family disk.Family, 
 		OpenFiles:  files,
 		Fail:       func(err error) { h.fail(storeFailure{name, err}) },
 	}
-	if segments, isOpen := h.log.(*logstore.Store); isOpen {
-		options.LateCommits = segments.LateCommits
+	if h.log != nil {
+		options.LateCommits = h.log.LateCommits
 	}
 	return pebblestore.Open(h.inStores(name), options)
 }

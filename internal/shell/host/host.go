@@ -37,6 +37,7 @@ import (
 	"github.com/quayside/tidemark/internal/shell/server"
 	"github.com/quayside/tidemark/internal/shell/transport"
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 	"github.com/quayside/tidemark/internal/sys/durable"
 	"github.com/quayside/tidemark/internal/sys/hostid"
@@ -129,7 +130,7 @@ type host struct {
 	memento   *memento.Memento // nil if the node does without
 	backups   *service.Service
 	endpoint  *transport.Endpoint
-	log       logStorage
+	log       *logstore.Store
 	state     *pebblestore.Store
 	diskFull  atomic.Bool
 	stuck     atomic.Bool               // the core has been stalled for some seconds

@@ -218,6 +218,9 @@ func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 		}
 		// If it took a map that others refuse, it would count as one more disk that has it.
 		if _, listed := found.identity.stateOf(k.name); listed && k.mayTake(ctx, dial, found, answers) && ctx.Err() == nil {
+			if err := k.refuseEarlierCluster(ctx, dial, found.identity); err != nil {
+				return err
+			}
 			return k.Adopt(found.identity)
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
@@ -236,6 +239,9 @@ func (k *Keeper) Await(ctx context.Context, dial transport.DialFunc) error {
 // A map that may be of a history which was given up is left for the running node to judge.
 func (k *Keeper) CheckAgainstPeers(ctx context.Context, dial transport.DialFunc) error {
 	own := k.Current()
+	if err := k.refuseEarlierCluster(ctx, dial, own); err != nil {
+		return err
+	}
 	few, _ := k.witnesses()
 	answers := append([]answer{{name: k.name, identity: own}}, briefSurvey(ctx, dial, few)...)
 	if id, holders := commonest(answers); id != own.ID {

@@ -32,6 +32,9 @@ const (
 // ErrRefused marks a connection that reached something other than the wanted node and cluster.
 var ErrRefused = errors.New("refused")
 
+// ErrOtherProtocol marks a node whose greetings are of another Format.
+var ErrOtherProtocol = errors.New("stop every node, and start them all on the later release")
+
 // hello opens a connection, for one question or else for frames.
 type hello struct {
 	To       string          `json:"to"`
@@ -40,7 +43,7 @@ type hello struct {
 	Cluster  string          `json:"cluster,omitempty"`
 	// Address is where the caller listens, for a node whose map is from before the caller was added.
 	Address string `json:"address,omitempty"`
-	// Connection says which of the caller's this is. Before the third version it has only one.
+	// Connection says which of the caller's this is.
 	Connection peers.Connection `json:"connection,omitempty"`
 	// Versions is those that the caller can run.
 	Versions version.Range `json:"versions"`
@@ -90,7 +93,17 @@ type Reply struct {
 
 // Ask puts one question to the named node, which need not have joined a cluster.
 func Ask(ctx context.Context, dial DialFunc, name, address string, question json.RawMessage) (Reply, error) {
-	connection, reply, err := greet(ctx, dial, address, hello{To: name, Question: question})
+	return ask(ctx, dial, address, hello{To: name, Question: question})
+}
+
+// AskEarlierRelease is like Ask, but only a node that can run a version below version.Oldest will answer.
+func AskEarlierRelease(ctx context.Context, dial DialFunc, name, address string, question json.RawMessage) (Reply, error) {
+	earlier := version.Range{Oldest: version.First, Newest: version.Oldest - 1}
+	return ask(ctx, dial, address, hello{To: name, Question: question, Versions: earlier})
+}
+
+func ask(ctx context.Context, dial DialFunc, address string, greeting hello) (Reply, error) {
+	connection, reply, err := greet(ctx, dial, address, greeting)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -158,8 +171,8 @@ func readGreeting(reader *bufio.Reader, greeting any) error {
 		return fmt.Errorf("%w: the other end does not speak Tidemark's peer protocol", ErrRefused)
 	}
 	if theirs := opening[len(magic)]; theirs != Format {
-		return fmt.Errorf("%w: peer protocol versions %d and %d cannot work together; stop every node, and start them all on the later release",
-			ErrRefused, theirs, Format)
+		return fmt.Errorf("%w: peer protocol versions %d and %d cannot work together; %w",
+			ErrRefused, theirs, Format, ErrOtherProtocol)
 	}
 	encoded, err := readFrame(reader, maxGreetingBytes)
 	if err != nil {

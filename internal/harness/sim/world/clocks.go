@@ -5,7 +5,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // SkewRange is the least and the greatest error that wall clocks can have put in the cluster's time by a moment. It always includes zero.
@@ -53,7 +52,7 @@ func (b *boot) harmfulSkew() time.Duration {
 				alike++
 			}
 		}
-		if alike >= fewestFast || alike >= fewestSlow && m.Skew < 0 || b.node.Peers.Version() < version.Fourth {
+		if alike >= fewestFast || alike >= fewestSlow && m.Skew < 0 {
 			return m.Skew
 		}
 		limit = roundTrip

@@ -8,7 +8,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // A lane runs the events of one lane of a node. Each is flushed, woken and posted to after delays of its own, so the
@@ -27,8 +26,6 @@ func (m *Machine) drawLanes() int {
 	w := m.world
 	least := max(w.LeastLanes, 1)
 	switch {
-	case m.installed() < version.Third:
-		return 1
 	case m.Lanes > 0:
 		return m.Lanes
 	case w.MostLanes <= least:

@@ -10,8 +10,9 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 )
 
-// LaterVersion is the one that an upgrade of this cluster leads to.
-func (w *World) LaterVersion() version.Number { return w.founded.Gate.Active + 1 }
+// LaterVersion is the one that an upgrade of this cluster leads to. That of a cluster which is founded on Newest is the
+// next, so that a test can switch on a version that is still being built.
+func (w *World) LaterVersion() version.Number { return max(version.Newest, w.founded.Gate.Active+1) }
 
 // release is what a machine's host knows of versions.
 type release struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/quayside/tidemark/internal/core/node"
@@ -25,8 +26,9 @@ func (s *Service) importPage(ctx context.Context, request Message) (hlc.Vector, 
 		return hlc.Vector{}, errors.New("the backup's cut is a timestamp that no cluster can have issued")
 	}
 	items, _, _ := request.Data.Cut(MostImported) // importItems refuses a page that is malformed or longer
-	if err := checkOnePass(items); err != nil {
-		return hlc.Vector{}, err
+	if slices.ContainsFunc(items, func(item archive.Item) bool { return item.IsDeadline() != items[0].IsDeadline() }) {
+		return hlc.Vector{}, errors.New("a page has both cells and deadlines, whose keys may not be whole yet; " +
+			"restore with the same release of tidemark as the nodes")
 	}
 	var above command.Past
 	above.Vector[s.region] = max(request.Vector.Latest(), request.Renewed)

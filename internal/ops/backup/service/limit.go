@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // stepLife is how long a step with a ONCE id stays good. An id lasts longer, so a repeat that comes at any time
@@ -37,12 +36,4 @@ func (s *Service) checkLimit(request Message) error {
 		return errOverdue
 	}
 	return err
-}
-
-// loggedLimit is for the strong log, which checks again. Before version 4 only some of its replicas might.
-func (s *Service) loggedLimit(request Message) int64 {
-	if s.layout().Gate.Active < version.Fourth {
-		return 0
-	}
-	return int64(request.Until)
 }

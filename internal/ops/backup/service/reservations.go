@@ -18,7 +18,7 @@ import (
 )
 
 // errUnwatched keeps a backup from leaving reservations out in silence.
-var errUnwatched = fmt.Errorf("%w: it lacks the shard's reservations; "+
+var errUnwatched = fmt.Errorf("%w: it was frozen without the shard's reservations; "+
 	"back up again, with the same release of tidemark as the nodes", ErrSessionLost)
 
 // watch is a backup's hold on a shard's reservations. The steps are explained in agreed/reservations_tap.go.
@@ -147,6 +147,6 @@ func (s *Service) importReservations(ctx context.Context, request Message) (hlc.
 	model := command.Request{Level: command.Strong, Past: command.Past{Vector: request.Vector}, Once: id[:]}
 	return s.importItems(ctx, request.Data, model, func(item archive.Item) (command.Command, error) {
 		arguments := [][]byte{item.Name, item.Value}
-		return command.Command{Operation: command.ImportReservations, Key: item.Key, Arguments: arguments, Number: s.loggedLimit(request)}, nil
+		return command.Command{Operation: command.ImportReservations, Key: item.Key, Arguments: arguments, Number: int64(request.Until)}, nil
 	})
 }

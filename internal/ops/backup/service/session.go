@@ -43,9 +43,9 @@ type session struct {
 	image    *regional.Image
 	tap      *regional.Tap // until the cut
 	snapshot *snapshot     // after it
-	// watch is nil for a reader that wants no reservations. Unwatched means that the shard had some at the cut.
-	watch                *watch
-	takenOver, unwatched bool
+	// watch is nil for a caller that only looks keys up.
+	watch     *watch
+	takenOver bool
 }
 
 // freeze takes an image that includes request.Vector, and starts to collect the writes that follow.
@@ -135,8 +135,6 @@ func (s *Service) cut(ctx context.Context, request Message) error {
 		if err := s.withReplica(request.Shard, func(held *replica.Replica) {
 			held.CloseTap(found.tap)
 			cancels = held.Regional().Table().Cancels()
-			awaiting, kept := held.Agreed().Reservations().Counts()
-			found.unwatched = found.watch == nil && awaiting+kept > 0
 		}); err != nil {
 			return err
 		}
@@ -157,13 +155,10 @@ func (s *Service) read(request Message) (reply Message, err error) {
 		if found.snapshot == nil {
 			return errors.New("the backup has no cut yet")
 		}
-		if found.unwatched {
+		if found.watch == nil {
 			return errUnwatched
 		}
 		reply.Data, reply.Place = found.snapshot.page(request.Place, pageBytes)
-		if found.watch == nil {
-			return checkUnwatchedPage(reply.Data)
-		}
 		return nil
 	})
 	return reply, err

@@ -5,18 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
-func TestDatesFollowAStepOfTheClocksAtTheThirdVersion(t *testing.T) {
+func TestDatesFollowAStepOfTheClocksAtTheOldestVersion(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F52", "GET date gave")
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(step.String(), func(t *testing.T) {
 			stageWith(t, 1, func(shape *Shape) {
 				fullSize(shape)
-				shape.Version = version.Third
+				shape.Version = version.Oldest
 			}, func(s scene) {
 				setSkew(step, s.Machines...)
 				s.Sleep(2 * time.Second)
