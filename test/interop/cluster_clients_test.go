@@ -146,7 +146,7 @@ func (c cluster) testClusterClientsLeave(t *testing.T, region, fault string) {
 	awaitService(t, clusterClients(t, c.addresses[victim]), "newly-connected")
 	c.fault(t, "heal")
 	eventually(t, victim+" to serve again", func() bool {
-		return isolated("SET k v") == "OK" && matches(isolated("CLUSTER INFO"), "cluster_state:ok…")
+		return plain(t, c.addresses[victim])("SET k v") == "OK" && matches(isolated("CLUSTER INFO"), "cluster_state:ok…")
 	})
 }
 
