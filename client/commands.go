@@ -31,20 +31,20 @@ func (s *Session) Exists(ctx context.Context, level Level, key string) (bool, er
 	return asBool(s.read(ctx, level, "EXISTS", key))
 }
 
-// MGet reads up to 1,000 values. Missing ones are left out of the result. At Causal they are a snapshot:
+// MGet reads several values. Missing ones are left out of the result. At Causal they are a snapshot:
 // with each write that it shows come the writes to its other keys on which that one depended.
 func (s *Session) MGet(ctx context.Context, level Level, keys ...string) (map[string]string, error) {
 	reply, err := s.read(ctx, level, append([]string{"MGET"}, keys...)...)
 	return asFound(keys, reply, err)
 }
 
-// DeleteKeys removes up to 1,000 keys, each by itself, and returns how many
+// DeleteKeys removes keys, each by itself, and returns how many
 // existed. After ErrUnknown, some may have been removed and others not.
 func (s *Session) DeleteKeys(ctx context.Context, level Level, keys ...string) (int64, error) {
 	return asInteger(s.write(ctx, level, append([]string{"DEL"}, keys...)...))
 }
 
-// CountKeys returns how many of up to 1,000 keys exist. One named twice counts twice.
+// CountKeys returns how many of the keys exist. One named twice counts twice.
 func (s *Session) CountKeys(ctx context.Context, level Level, keys ...string) (int64, error) {
 	return asInteger(s.read(ctx, level, append([]string{"EXISTS"}, keys...)...))
 }

@@ -32,3 +32,26 @@ A further independent test found that the manual's `clear()` threw if a key expi
 **Tests.** `TestEachRecipeKeepsItsLevelAndSendsAWriteOnce`, and `TestAHealthyCluster`, which now tries every method of Keyv, connect-redis, scs and go-redis/cache that reaches the store.
 
 **Cost.** Without resending, an application sees an error for each command that a broken connection carried.
+
+## A second look
+
+**The lost level is now refused.** A user's cluster client read stale stock in a cut, and a wrong answer counts for more than a client that must be configured anew.
+So the second option above was taken: `CLUSTER SLOTS` gets `LEVEL` where the level could be lost.
+
+| how a cluster client could lose its level | now |
+| --- | --- |
+| No users, and `default+strong` in the URL. The other connections send no login | Refused |
+| Users, `default+strong` in the URL, and only a password in the options, which is the natural answer to `NOAUTH` | Refused. The first proposal covered only clusters with no users, and missed this |
+| The user `default` is eventual, and the URL has `default+causal` | Refused, by the same rule |
+| A named user in the URL only | The other connections get `NOAUTH`, as before |
+| `ann+strong` in the URL, and `ann` in the options | Each connection has the level that the program gave it. To refuse this would refuse every strong cluster client |
+| A login with an empty password, which some libraries do not send | No node ever sees the level. The manual says to give a password |
+| `CONSISTENCY` on one connection | It can only weaken, so losing it is safe |
+
+All four tested libraries ask for routes with `CLUSTER SLOTS`. `CLUSTER SHARDS` is still answered, because Tidemark's own clients use it, and they name a level in every request.
+The cost falls on a client that had `default+strong` in its options, and so was right. It now fails at once, with an error that says what to do.
+
+**connect-redis.** The limit of 1,000 keys only bounded the requests that one command put into the core at once. A command now sends them in batches of that size,
+so its only limit is that of any command: 65,536 words. Beyond that the library still gets a clear refusal, which changes nothing.
+
+The tests are `TestAClusterClientGetsNoRoutesWithALevelThatItCouldLose`, `TestAClusterClientDoesNotLoseItsLevelInSilence` and `TestACommandMayNameAsManyKeysAsItHasWords`.

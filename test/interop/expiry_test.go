@@ -21,7 +21,7 @@ func (c cluster) testNodeLibraries(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, "node", "libraries.js", "redis://"+c.addresses["eu-1"],
-		recipe(t, "Keyv"), recipe(t, "connect-redis")).CombinedOutput()
+		recipe(t, "Keyv")).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}

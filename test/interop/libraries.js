@@ -1,5 +1,5 @@
 // Runs connect-redis and Keyv through all their methods, and exits with an error if either misbehaves.
-// Usage: node libraries.js URL KEYV-RECIPE CONNECT-REDIS-RECIPE
+// Usage: node libraries.js URL KEYV-RECIPE
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import KeyvRedis from "@keyv/redis";
@@ -15,7 +15,7 @@ async function untilGone(read) {
 }
 
 const client = await createClient({ url }).connect();
-const sessions = new Function("RedisStore", "client", `return ${process.argv[4]}`)(RedisStore, client);
+const sessions = new RedisStore({ client });
 const lasting = (ms) => ({ user: "ann", cookie: { expires: new Date(Date.now() + ms) } });
 await sessions.set("kept", lasting(hour));
 await sessions.set("touched", lasting(hour));
@@ -32,10 +32,6 @@ async function inBatches(items, act) {
 }
 
 await inBatches(many, (id) => sessions.set(`{s}${id}`, lasting(hour)));
-const withDefaults = new RedisStore({ client: await createClient({ url }).connect() });
-await assert.rejects(withDefaults.all(), /too many keys/);
-await assert.rejects(withDefaults.clear(), /too many keys/);
-withDefaults.client.destroy();
 assert.equal((await sessions.ids()).length, 1001);
 assert.equal((await sessions.all()).length, 1001);
 await sessions.clear();
@@ -82,7 +78,7 @@ assert.equal(await cache.get("kept"), undefined);
 assert.deepEqual(errors, []);
 
 await cache.set("kept", "old");
-await assert.rejects(cache.getMany(keys), /too many keys/);
+assert.equal((await cache.getMany([...keys, "kept"])).indexOf("old"), keys.length);
 for (const [has, remove] of [["has", "delete"], ["hasMany", "deleteMany"]]) {
   assert.deepEqual(await cache.setMany([{ key: "a", value: 1 }, { key: "b", value: 2, ttl: hour }]), [true, true]);
   assert.deepEqual(await cache.get(["a", "b"]), [1, 2]);

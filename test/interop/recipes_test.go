@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -49,13 +50,13 @@ func openByRecipe(t *testing.T, library, address, username string) driver {
 
 // With no users, nothing else would show that a connection has not logged in.
 func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
-	const login = "default+strong"
+	const login = "default+eventual"
 	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
 	for number, library := range append([]string{"go-redis", "ioredis", "node-redis", "redis-py"}, clusterRecipes...) {
 		sendsOnce := func(t *testing.T, format string) {
 			link := startLossyLink(t, node)
 			send, key := openByRecipe(t, library, link.seed, login), fmt.Sprint("count:", number)
-			eventually(t, "a strong write", func() bool { return send("SET "+key+" 0") == "OK" })
+			eventually(t, "a write", func() bool { return send("SET "+key+" 0") == "OK" })
 			expectError(t, send, fmt.Sprintf(format, key), "")
 			// What a library resends on a new connection goes ahead of this.
 			eventually(t, "a read", func() bool { return !strings.HasPrefix(send("GET "+key), "(error)") })
@@ -72,17 +73,26 @@ func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
 func TestLibrariesAreSafeWithTheirDefaults(t *testing.T) {
 	known.Bug(t, "F20", "with the logins")
 	const login = "default+strong"
+	link := startLossyLink(t, startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"])
+	goRedisAt(t, "redis://"+login+":any@"+link.seed)("INCR count")
+	if logins := link.loginsOfIncrements(); !slices.Equal(logins, []string{login}) {
+		t.Errorf("go-redis sent the INCR with the logins %q", logins)
+	}
+}
+
+// These two libraries use the login in a URL only to ask for routes.
+func TestAClusterClientDoesNotLoseItsLevelInSilence(t *testing.T) {
 	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
-	for library, open := range map[string]func(t *testing.T, url string) driver{
-		"go-redis": goRedisAt,
-		"node-redis, cluster": func(t *testing.T, url string) driver {
-			return converse(t, "node", "recipe.js", fmt.Sprintf("createCluster({ rootNodes: [{ url: %q }] })", url))
-		},
+	for library, script := range map[string]string{
+		"node-redis": `const client = await (await import("redis")).createCluster({ rootNodes: [{ url }] }).on("error", fail).connect();`,
+		"ioredis":    `const client = new (await import("ioredis")).Cluster([url]).on("error", (error) => fail(error.lastNodeError));`,
 	} {
 		link := startLossyLink(t, node)
-		open(t, "redis://"+login+":any@"+link.seed)("INCR count")
-		if logins := link.loginsOfIncrements(); !slices.Equal(logins, []string{login}) {
-			t.Errorf("%s sent the INCR with the logins %q", library, logins)
+		script = `const url = process.argv[1], fail = (error) => { console.log(error.message); process.exit(); };` + script +
+			`await client.incr("count"); process.exit();`
+		output, _ := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script, "redis://default+strong:any@"+link.seed).CombinedOutput()
+		if logins := link.loginsOfIncrements(); len(logins) > 0 || !strings.Contains(string(output), "LEVEL a cluster client cannot log in") {
+			t.Errorf("%s sent an INCR with the logins %q, and said: %s", library, logins, output)
 		}
 	}
 }

@@ -50,7 +50,7 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
     return asBoolean(await this.write("DEL", key));
   }
 
-  /** Removes up to 1,000 keys, each by itself, and tells how many existed. After UNKNOWN only some may be gone. */
+  /** Removes keys, each by itself, and tells how many existed. After UNKNOWN only some may be gone. */
   deleteKeys(...keys: Bytes[]): Promise<number> {
     return this.writeAndCount(["DEL", ...keys]);
   }

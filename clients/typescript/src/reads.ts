@@ -69,7 +69,7 @@ export class Reads<Value extends Bytes = string> {
     return asBoolean(await this.read("EXISTS", key));
   }
 
-  /** How many of up to 1,000 keys exist. */
+  /** How many of the keys exist. */
   async countKeys(...keys: Bytes[]): Promise<number> {
     return Number(await this.read("EXISTS", ...keys));
   }

@@ -18,7 +18,6 @@ const (
 	MaxKeyBytes   = 1 << 10 // also the limit on a cart's field names, and on a set's members
 	MaxValueBytes = 1 << 20
 	MaxOnceBytes  = 64
-	MaxKeys       = 1000
 	MaxWords      = 1 << 16 // with those of its level and options
 	// MaxCommandBytes bounds a command's arguments taken together, and so the
 	// log entry that it becomes.

@@ -117,9 +117,6 @@ func (c *Command) takeKeys(keys [][]byte) *Error {
 	if len(keys) == 1 && c.Shape != ValueList {
 		return nil
 	}
-	if len(keys) > MaxKeys {
-		return Errorf(Invalid, "too many keys: %d, and the limit is %d", len(keys), MaxKeys)
-	}
 	for _, key := range keys {
 		if err := checkSizes(key, nil); err != nil {
 			return err

@@ -57,7 +57,6 @@ func TestParseErrors(t *testing.T) {
 		{"LPUSH k v", "unknown command 'LPUSH'"},
 		{"GET", "wrong number of arguments for 'get' command"},
 		{"GET a b", "wrong number of arguments"},
-		{"DEL" + strings.Repeat(" k", MaxKeys+1), "too many keys"},
 		{"MGET a k" + key, "key is too large"},
 		{"SET k v EX 0", "invalid expire time in 'set' command"},
 		{"SET k v PX 9007199254740993", "invalid expire time"},
@@ -119,7 +118,7 @@ func FuzzParse(f *testing.F) {
 		case SetIfEqual:
 			sound = count == 2
 		case Get, Exists, Delete:
-			sound = c.Several == (count > 0) && count <= MaxKeys
+			sound = c.Several == (count > 0)
 		case HashGetMany, HashDelete:
 			sound = count > 0
 		case HashSet, ThreadAdd:

@@ -17,6 +17,9 @@ func (c *connection) cluster(arguments [][]byte) ([]byte, *command.Error) {
 	s := c.server
 	switch subcommand, count := keyword(arguments[0]), len(arguments); {
 	case subcommand == "SLOTS" && count == 1:
+		if refusal := c.checkLevelTravels(); refusal != nil {
+			return nil, refusal
+		}
 		return clusterSlots(s.routes()), nil
 	case subcommand == "SHARDS" && count == 1:
 		return c.clusterShards(s.routes()), nil

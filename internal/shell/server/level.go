@@ -68,6 +68,22 @@ func (c *connection) consistency(arguments [][]byte) ([]byte, *command.Error) {
 	return replyOK, nil
 }
 
+// checkLevelTravels refuses routes to a cluster client whose other connections could run at a weaker level with no error.
+//
+// Some libraries use the login in a URL only for that address. Their other connections send no login, or only a password,
+// and so are the default user's, at that user's own level. No node can tell those from another client's. Nor can it
+// tell a client that logs in everywhere from one that does not, so both are refused here, where the level is still seen.
+func (c *connection) checkLevelTravels() *command.Error {
+	name := cmp.Or(c.user.Name(), access.DefaultUser)
+	if name != access.DefaultUser || c.loginLevel() <= c.user.DefaultLevel() {
+		return nil
+	}
+	return command.Errorf(command.WrongLevel,
+		"a cluster client cannot log in as %s, since its other connections could run at %v with no error; "+
+			"log in as a user with a name, or use a client of one node, or put the level before each command",
+		access.LoginAt(name, c.loginLevel()), c.user.DefaultLevel())
+}
+
 // loginFor tells the client how to log in at a level.
 func (c *connection) loginFor(level command.Level) string {
 	login := access.LoginAt(cmp.Or(c.user.Name(), access.DefaultUser), level)

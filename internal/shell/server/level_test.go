@@ -121,3 +121,28 @@ func TestSessionReplaceForgetsTheEarlierToken(t *testing.T) {
 		"SESSION", tokenAt(0),
 	)
 }
+
+func TestAClusterClientGetsNoRoutesWithALevelThatItCouldLose(t *testing.T) {
+	const refused, routes = "(error) LEVEL a cluster client cannot log in as default+…", "[[0 …"
+	start(t, Limits{}, describe).dial().script(
+		"CLUSTER SLOTS", routes,
+		"AUTH default+strong any", "OK",
+		"CLUSTER SLOTS", refused,
+		"CONSISTENCY EVENTUAL", "OK",
+		"CLUSTER SLOTS", refused,
+		"AUTH default+eventual any", "OK",
+		"CLUSTER SLOTS", routes,
+	)
+	g := startGuarded(t, Limits{})
+	expectAs := func(user, level, want string) {
+		t.Helper()
+		g.dial().script("AUTH "+user+level+" "+g.passwords[user], "OK", "CLUSTER SLOTS", want)
+	}
+	expectAs("shop", "+strong", routes)
+	expectAs("default", "+causal", routes)
+	expectAs("default", "+strong", refused)
+	g.setLevel("default", "strong")
+	expectAs("default", "+strong", routes)
+	g.setLevel("default", "eventual")
+	expectAs("default", "+causal", refused)
+}

@@ -11,26 +11,35 @@ import (
 	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
-// maxGatheredBytes bounds the values in one reply to MGET.
-const maxGatheredBytes = 16 << 20
+const (
+	// maxGatheredBytes bounds the values in one reply to MGET.
+	maxGatheredBytes = 16 << 20
+	// batchKeys is how many of a command's keys the backend has at once, so that one command cannot crowd out all others.
+	batchKeys = 1000
+)
 
-var errReplyTooLarge = command.Errorf(command.Invalid, "the reply would be over %d bytes; ask for fewer keys", maxGatheredBytes)
+var (
+	errReplyTooLarge = command.Errorf(command.Invalid, "the reply would be over %d bytes; ask for fewer keys", maxGatheredBytes)
+	errKeysLeft      = command.Errorf(command.Overloaded, "the time ran out before every key had had its turn; retry with a longer TIMEOUT, or fewer keys")
+)
 
 // gathering runs a command on several keys. The backend gets an ordinary
 // request for each key, all with the command's level, token, ONCE id and
 // timeout, and the client is answered when the last of them has been.
-// A causal MGET may take further rounds of such requests.
+// A causal MGET may take further rounds of such requests. A round goes to the backend in batches, one after another.
 //
 // The pipeline's mutex guards it.
 type gathering struct {
 	call      *call
+	keys      [][]byte
 	responses []command.Response // in the order of the keys
+	unsent    []int              // the places of this round's keys that are in later batches
 	rounds    snapshot.Rounds
-	beganAt   time.Duration // on the server's clock
-	waiting   int
-	gathered  int  // the size of the values so far, kept or not
-	starved   bool // a reply was not kept, so the call must run again at its turn, unless the client has gone
-	refused   bool // the client will get an error, whatever the other keys hold
+	dueAt     time.Duration // on the server's clock
+	waiting   int           // for this many of the latest batch
+	gathered  int           // the size of the values so far, kept or not
+	starved   bool          // a reply was not kept, so the call must run again at its turn, unless the client has gone
+	refused   bool          // the client will get an error, whatever the other keys hold
 }
 
 // appendTo adds to a batch what the backend must do for this call.
@@ -47,17 +56,32 @@ func (c *call) appendTo(batch []Call) []Call {
 		// Under ONCE a repeated key would get the first result, and be counted twice.
 		keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
 	}
-	g := &gathering{call: c, responses: make([]command.Response, len(keys)), waiting: len(keys)}
-	g.beganAt = time.Since(c.pipeline.server.started)
-	for index, key := range keys {
-		batch = append(batch, g.part(index, key))
+	g := &gathering{call: c, keys: keys, responses: make([]command.Response, len(keys)), unsent: make([]int, len(keys))}
+	batches := 1
+	if !c.prefixed { // it has no way to ask for more time
+		batches = (len(keys) + batchKeys - 1) / batchKeys
 	}
+	g.dueAt = time.Since(c.pipeline.server.started) + time.Duration(batches)*c.request.Timeout
+	for index := range keys {
+		g.unsent[index] = index
+	}
+	return g.appendBatch(batch, c.request.Timeout)
+}
+
+// appendBatch adds the calls of the round's next batch.
+func (g *gathering) appendBatch(batch []Call, timeLeft time.Duration) []Call {
+	g.waiting = min(len(g.unsent), batchKeys)
+	for _, index := range g.unsent[:g.waiting] {
+		batch = append(batch, g.part(index, timeLeft))
+	}
+	g.unsent = g.unsent[g.waiting:]
 	return batch
 }
 
 // part returns this round's call for one key.
-func (g *gathering) part(index int, key []byte) Call {
-	part := g.rounds.Part(&g.call.request, index, key)
+func (g *gathering) part(index int, timeLeft time.Duration) Call {
+	part := g.rounds.Part(&g.call.request, index, g.keys[index])
+	part.Timeout = timeLeft
 	part.Timeline = nil // parts run in different lanes, so they cannot share one
 	return Call{Request: &part, owner: g, Done: func(response command.Response) {
 		last := g.keep(index, response)
@@ -68,24 +92,38 @@ func (g *gathering) part(index int, key []byte) Call {
 	}}
 }
 
-// nextRound returns the calls of one, if it is needed, and forgets the responses that they replace. The mutex is held.
-func (g *gathering) nextRound() (batch []Call) {
+// nextBatch returns the calls that come next, if any are needed. The mutex is held.
+func (g *gathering) nextBatch() []Call {
 	c, p := g.call, g.call.pipeline
 	g.starved = g.starved || p.aborted || c.abandoned
-	if g.starved || g.refused {
+	// A write runs on every key, even if its client has gone.
+	if (g.starved || g.refused) && !c.request.Operation.Writes() {
 		return nil
 	}
-	timeLeft := c.request.Timeout - (time.Since(p.server.started) - g.beganAt)
-	for _, index := range g.rounds.Next(&c.request, g.responses, timeLeft) {
+	timeLeft := min(g.dueAt-time.Since(p.server.started), c.request.Timeout)
+	if len(g.unsent) == 0 {
+		g.beginRound(timeLeft)
+	}
+	if timeLeft < time.Millisecond || p.server.ctx.Err() != nil {
+		for _, index := range g.unsent {
+			g.responses[index] = command.Response{Error: errKeysLeft}
+		}
+		g.unsent = nil
+	}
+	return g.appendBatch(nil, timeLeft)
+}
+
+// beginRound lists the keys of a further round, if one is needed, and forgets the responses that it replaces. The mutex is held.
+func (g *gathering) beginRound(timeLeft time.Duration) {
+	c := g.call
+	g.unsent = g.rounds.Next(&c.request, g.responses, timeLeft)
+	for _, index := range g.unsent {
 		replaced := g.responses[index]
 		g.responses[index] = command.Response{}
 		g.gathered -= valueBytes(replaced.Reply)
 		c.gathered -= replyBytes(replaced)
-		p.memory.refund(replyBytes(replaced))
-		batch = append(batch, g.part(index, c.request.Arguments[index]))
+		c.pipeline.memory.refund(replyBytes(replaced))
 	}
-	g.waiting = len(batch)
-	return batch
 }
 
 // keep files one key's response, and reports whether it was the last.
@@ -142,7 +180,7 @@ func (g *gathering) postpone() (postponed bool) {
 func (g *gathering) finish() {
 	c, p := g.call, g.call.pipeline
 	p.mutex.Lock()
-	batch := g.nextRound()
+	batch := g.nextBatch()
 	if len(batch) > 0 {
 		p.mutex.Unlock()
 		// This runs within a call's Done, which must not call the backend.

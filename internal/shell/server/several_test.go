@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -116,5 +117,50 @@ func TestEveryDataCommandHasItsUsage(t *testing.T) {
 		if describeData(syntax).usage == "" {
 			t.Errorf("COMMAND DOCS has no arguments for %s", syntax.Name)
 		}
+	}
+}
+
+func manyKeys(count int) (keys []string) {
+	for index := range count {
+		keys = append(keys, strconv.Itoa(index))
+	}
+	return keys
+}
+
+func TestACommandMayNameAsManyKeysAsItHasWords(t *testing.T) {
+	var underWay, most atomic.Int64
+	client := start(t, Limits{}, func(call Call) {
+		most.Store(max(most.Load(), underWay.Add(1)))
+		reply := []byte(":1\r\n")
+		if call.Request.Shape == command.ValueList {
+			reply = resp.AppendBulk(nil, call.Request.Key)
+		}
+		go func() {
+			underWay.Add(-1)
+			call.Done(command.Response{Reply: reply})
+		}()
+	}).dial()
+	keys := strings.Join(manyKeys(command.MaxWords-1), " ")
+	client.script("DEL "+keys, "65535")
+	client.script("EXISTS "+keys, "65535")
+	client.script("MGET "+keys, "["+keys+"]")
+	client.script("DEL one more "+keys, "(error) ERR command is too large…")
+	if most.Load() > batchKeys {
+		t.Errorf("the backend had %d keys of one command at once", most.Load())
+	}
+}
+
+func TestKeysThatGetNoTurnInTimeAreNotTakenForMissing(t *testing.T) {
+	var served atomic.Int64
+	client := start(t, Limits{}, func(call Call) {
+		served.Add(1)
+		time.AfterFunc(call.Request.Timeout, func() { call.Done(command.Response{Reply: []byte(":1\r\n")}) })
+	}).dial()
+	keys := strings.Join(manyKeys(batchKeys+1), " ")
+	client.script("CAUSAL - TIMEOUT 20 DEL "+keys, "(error) UNKNOWN DEL was applied to 1000 of 1001 keys…")
+	client.script("CAUSAL - TIMEOUT 20 EXISTS "+keys, "(error) OVERLOADED the time ran out…")
+	client.script("CAUSAL - TIMEOUT 20 MGET "+keys, "(error) OVERLOADED the time ran out…")
+	if served.Load() != 3*batchKeys {
+		t.Errorf("%d keys were served", served.Load())
 	}
 }

@@ -36,7 +36,7 @@ class Commands(Reads[Value]):
         return bool(self.write("DEL", key))
 
     def delete_keys(self, *keys: Word) -> int:
-        """Removes up to 1,000 keys, and tells how many existed. After UnknownError only some may be gone."""
+        """Removes keys, and tells how many existed. After UnknownError only some may be gone."""
         return int(self.write("DEL", *keys))
 
     def incrby(self, key: Word, change: int) -> int:

@@ -33,7 +33,7 @@ class Reads(Generic[Value]):
         return bool(self._read("EXISTS", key))
 
     def count_keys(self, *keys: Word) -> int:
-        """How many of up to 1,000 keys exist."""
+        """How many of the keys exist."""
         return int(self._read("EXISTS", *keys))
 
     def type(self, key: Word) -> str:
