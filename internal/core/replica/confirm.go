@@ -70,13 +70,13 @@ func (r *Replica) serveUnconfirmed(c *Call) bool {
 	return true
 }
 
-// whenConfirmed runs next once a confirmation that began after a bare call arrived has ended. Other calls need none.
+// whenConfirmed runs next once a confirmation that began after a call arrived has ended, if the call needs one.
 func (r *Replica) whenConfirmed(c *Call, next func()) {
-	if !c.Bare {
+	if !needsConfirmation(c.Request) {
 		next()
 		return
 	}
-	if c.Ticket == 0 { // it was forwarded
+	if c.Ticket == 0 { // it was forwarded, or named a level
 		c.Ticket = r.Tickets.Next()
 	}
 	r.enter(c, timeline.RegionalLog)

@@ -33,6 +33,7 @@ func (r *run) startClients() {
 		r.work(r.surveyShards)
 		r.startFollowers()
 		r.work(r.readTogether)
+		r.startTellers()
 		r.glanceInsideEvents(r.traffic.ReadAll)
 	}
 }
@@ -100,8 +101,8 @@ func (r *run) send(machine *world.Machine, operation history.Operation) history.
 		r.strongRequests++
 		defer func() { r.strongRequests-- }()
 	}
-	response := machine.Call(&request)
-	operation.Return, operation.Outcome = r.Now(), outcomeOf(response)
+	response, outcome := r.callRecorded(machine, operation, &request)
+	operation.Return, operation.Outcome = r.Now(), outcome
 	r.Tracef("client", "%v %v", operation, response.Past)
 
 	switch {
@@ -140,11 +141,11 @@ func outcomeOf(response command.Response) history.Outcome {
 // those, so these keys need only converge and be collected.
 var scribbledKeys = []string{"scribble:a", "scribble:b"}
 
-func (r *run) scribble() {
-	key, field := pick(r.Random, scribbledKeys...), pick(r.Random, "x", "y")
+func (r *run) drawScribble(key string) []string {
+	field := pick(r.Random, "x", "y")
 	number := strconv.Itoa(r.Random.IntN(100))
 	lifetime := strconv.Itoa(spread(r.Random, 1, 1000))
-	words := pick(r.Random,
+	return pick(r.Random,
 		[]string{"DEL", key}, []string{"DEL", key}, []string{"GET", key}, []string{"TYPE", key},
 		[]string{"SET", key, number}, []string{"SET", key, strings.Repeat(number, spread(r.Random, 1, 1500))},
 		[]string{"INCRBY", key, number}, []string{"INCRBY", key, "5000000000000000000"},
@@ -155,6 +156,10 @@ func (r *run) scribble() {
 		[]string{"ZINCRBY", key, "0." + number, field}, []string{"ZREMRANGEBYSCORE", key, "0", number},
 		[]string{"HLEN", key}, []string{"XADD", key, "*", field, number}, []string{"XLEN", key},
 		[]string{"XTRIM", key, "MAXLEN", "1"})
+}
+
+func (r *run) scribble() {
+	words := r.drawScribble(pick(r.Random, scribbledKeys...))
 	request := parse(pick(r.Random, command.Eventual, command.Causal, command.Causal, command.Strong), words...)
 	machine := pick(r.Random, r.Machines...)
 	response := machine.Call(&request)

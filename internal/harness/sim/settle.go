@@ -83,6 +83,7 @@ func (r *run) require(machine *world.Machine, request command.Request) command.R
 // The copies are compared before any strong read is made, because a strong read repairs them.
 func (r *run) converge(deadline time.Duration) bool {
 	r.awaitLapses()
+	r.closeLedgers()
 	reads, strongReads := r.finalReads()
 	// Only the sweep can publish a strong write that was left in doubt, and until then the copies may agree without it.
 	r.Until(min(sweepBound, deadline-r.Now()-time.Second), func() bool { return all(r.Machines, swept) })

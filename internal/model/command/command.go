@@ -43,12 +43,21 @@ type Command struct {
 }
 
 // LeastVersion returns the first version of the formats in which the command can be stored or sent to another node.
-func (c *Command) LeastVersion() version.Number { return version.Number(table[c.Operation].version) }
+func (c *Command) LeastVersion() version.Number {
+	least := version.Number(table[c.Operation].version)
+	if c.Operation.IsTransaction() {
+		return max(least, version.Number(c.Number))
+	}
+	return least
+}
 
 // CheckVersion fails unless a version has the command. It may be called after a Decode that failed.
 func (c *Command) CheckVersion(active version.Number) error {
 	if !c.Operation.known() || c.LeastVersion() > active {
 		return fmt.Errorf("version %d has no operation %d", active, c.Operation)
+	}
+	if c.Operation.IsTransaction() && !c.wellFormed() {
+		return fmt.Errorf("version %d has no such transaction", active)
 	}
 	return nil
 }

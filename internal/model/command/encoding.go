@@ -92,6 +92,9 @@ func (q *Request) Encode(w *wire.Writer) {
 // Decode reads what Encode wrote.
 func (q *Request) Decode(r *wire.Reader) {
 	q.Command.Decode(r)
+	if q.Operation.IsTransaction() && !q.wellFormed() {
+		r.Fail()
+	}
 	q.decodeLevel(r)
 	q.Past = decodePast(r)
 	q.Once = r.Blob()

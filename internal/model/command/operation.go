@@ -77,6 +77,9 @@ func (o Operation) has(flag flags) bool { return table[o].flags&flag != 0 }
 
 // Name returns that of the first command which has the operation, if any has.
 func (o Operation) Name() string {
+	if o.IsTransaction() {
+		return "EXEC"
+	}
 	if len(table[o].syntaxes) == 0 {
 		return ""
 	}
@@ -90,7 +93,7 @@ func (o Operation) Writes() bool { return o.has(writes) }
 func (o Operation) Reveals() bool { return !o.has(blind) }
 
 // Conditional reports whether the operation is judged on the agreed state, and
-// so exists only at the strong level.
+// so exists only at the strong level. Transactions and watches are, even if they only read.
 func (o Operation) Conditional() bool { return o.has(conditional) }
 
 // SpansShard reports whether the operation reads a shard's keys. Its own key only chooses the shard.

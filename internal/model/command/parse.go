@@ -34,10 +34,13 @@ func (c *Command) Parse(words [][]byte) *Error { return c.ParseAs(SyntaxNamed(wo
 // ParseAs is Parse for a caller that has looked up the first word.
 func (c *Command) ParseAs(syntax *Syntax, words [][]byte) *Error {
 	if syntax == nil {
-		return Errorf(Invalid, "unknown command '%.64s'; COMMAND DOCS lists what Tidemark supports", words[0])
+		return unknownCommand(words[0])
 	}
 	if !FitsArity(len(words), syntax.Arity) {
 		return WrongArity(syntax.Name)
+	}
+	if syntax.Operation == WriteTransaction {
+		return c.parseAtomic(words[1:])
 	}
 	if err := checkSizes(words[1], words[2:]); err != nil {
 		return err
@@ -55,6 +58,10 @@ func (c *Command) ParseAs(syntax *Syntax, words [][]byte) *Error {
 		return WrongArity(syntax.Name)
 	}
 	return err
+}
+
+func unknownCommand(name []byte) *Error {
+	return Errorf(Invalid, "unknown command '%.64s'; COMMAND DOCS lists what Tidemark supports", name)
 }
 
 // FitsArity reports whether a command of this arity may have count words.

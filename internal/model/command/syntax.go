@@ -1,5 +1,7 @@
 package command
 
+import "github.com/quayside/tidemark/internal/model/version"
+
 // Syntax describes a data command as Redis spells it.
 type Syntax struct {
 	Name string
@@ -28,6 +30,7 @@ const (
 )
 
 // Shape says how the core's reply, which is in RESP2, becomes the client's. An error never changes.
+// The numbers are stored, in the steps of transactions.
 type Shape uint8
 
 // The shapes.
@@ -56,10 +59,16 @@ var syntaxByName = indexSyntaxes()
 func listSyntaxes() []Syntax {
 	var all []Syntax
 	for _, operation := range Operations() {
+		if version.Number(table[operation].version) > version.Newest { // it is switched off
+			continue
+		}
 		for _, syntax := range table[operation].syntaxes {
 			syntax.Operation = operation
 			all = append(all, syntax)
 		}
+	}
+	if version.Transactions <= version.Newest {
+		all = append(all, atomicSyntax)
 	}
 	return all
 }

@@ -50,7 +50,8 @@ func TestTheRowsAreConsistent(t *testing.T) {
 		if !o.known() && !reflect.ValueOf(row).IsZero() {
 			t.Errorf("operation %d has no version", o)
 		}
-		if !o.Writes() && (o.Conditional() || !o.Reveals()) {
+		strongRead := o == ReadTransaction || o == GetWatch
+		if !o.Writes() && (o.Conditional() != strongRead || !o.Reveals()) {
 			t.Errorf("operation %d is a read with a write's flags", o)
 		}
 	}
@@ -64,7 +65,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 		if FitsArity(1, syntax.Arity) {
 			t.Errorf("%s can be sent with no word after it, and Parse takes that for the key", syntax.Name)
 		}
-		hasOtherWords := syntax.Arity != 2 && syntax.Keys != EveryWord
+		hasOtherWords := syntax.Arity != 2 && syntax.Keys != EveryWord && syntax.Name != "ATOMIC"
 		if hasOtherWords && syntax.parse == nil {
 			t.Errorf("%s has no parser, and would drop its arguments", syntax.Name)
 		}
@@ -75,6 +76,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 	reached := map[Operation]bool{
 		Import: true, ImportDeadline: true, ImportMembers: true, LapseReservations: true, ImportReservations: true,
+		WriteTransaction: true, ReadTransaction: true, GetWatch: true, // see transaction_test.go
 	}
 	for _, syntax := range Syntaxes {
 		for _, rest := range []string{

@@ -7,6 +7,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // description is what COMMAND says of one command.
@@ -29,6 +30,9 @@ func catalog() []description {
 	}
 	for _, syntax := range command.Syntaxes {
 		all = append(all, describeData(syntax))
+	}
+	if version.Transactions <= version.Newest {
+		all = append(all, describeData(watchSyntax))
 	}
 	for _, local := range localCommands {
 		all = append(all, description{local.name, local.arity, "fast", 0, 0, "connection", local.summary, localUsages[local.name]})
@@ -92,7 +96,7 @@ func (c *connection) describeCommands(arguments [][]byte) ([]byte, *command.Erro
 // Its errors are worded as in Redis, since clients look for those words.
 func commandKeys(words [][]byte) ([]byte, *command.Error) {
 	words = withoutPrefix(words)
-	syntax := command.SyntaxNamed(words[0])
+	syntax := syntaxNamed(words[0])
 	switch {
 	case syntax == nil && localByName[keyword(words[0])] == nil:
 		return nil, command.Errorf(command.Invalid, "Invalid command specified")

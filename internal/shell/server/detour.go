@@ -29,7 +29,7 @@ type detour struct {
 
 // consider decides whether a bare call gets MOVED. It cannot if its links have run, since they would come before it.
 func (d *detour) consider(c *call) {
-	if c.response.Error == nil || len(c.response.Chain) > 0 {
+	if c.response.Error == nil || len(c.response.Chain) > 0 || !c.mayBeRedirected() {
 		return
 	}
 	if c.movedTo = c.pipeline.server.insteadOf(c.response.Error); c.movedTo != nil {

@@ -32,8 +32,9 @@ func (p *peer) converse(pairs ...string) {
 	}
 }
 
+// The cluster here is at a version that has no transactions.
 func TestNothingInATransactionIsApplied(t *testing.T) {
-	const refused = "(error) ERR transactions are not supported…"
+	const refused = "(error) ERR transactions need a version…"
 	h := start(t, Limits{}, describeOnly(t))
 	for ending, reply := range map[string]string{"EXEC": "(error) EXECABORT …", "discard": "OK"} {
 		steps := []string{
@@ -45,7 +46,6 @@ func TestNothingInATransactionIsApplied(t *testing.T) {
 			"RESET", refused,
 			"CONSISTENCY EVENTUAL", refused,
 			"TIDEMARK STATUS", refused,
-			"CAUSAL - EXEC", refused,
 			"DISCARD now", refused,
 			"SET n " + strings.Repeat("v", 5<<20), "(error) ERR command is too large…",
 			"DEL n", refused,

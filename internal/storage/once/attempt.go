@@ -82,7 +82,7 @@ func (a *Attempt) hash(c *command.Command) uint64 {
 	var sum xxhash.Digest
 	sum.Reset()
 	sum.Write(w.Bytes)
-	for _, argument := range c.Arguments {
+	for _, argument := range c.Identity() {
 		sum.Write(binary.AppendUvarint(w.Bytes[:0], uint64(len(argument))))
 		sum.Write(argument)
 	}

@@ -33,6 +33,8 @@ const (
 	Regional     Promise = "a bare command sees its region"
 	Fresh        Promise = "a fresh read is within its bound"
 	Snapshot     Promise = "a causal MGET is a snapshot"
+	Atomic       Promise = "a transaction is atomic and isolated"
+	Watched      Promise = "a watch notices writes"
 	Written      Promise = "only what was written"
 	Refusal      Promise = "refused means never"
 	Once         Promise = "once"
@@ -99,6 +101,9 @@ type Coverage struct {
 	Keys           int `json:"keys"`
 	LinearizedKeys int `json:"linearized_keys"`
 	ConvergedKeys  int `json:"converged_keys"`
+	// Committed and Aborted count the transactions on ledgers that were answered.
+	Committed int `json:"committed,omitempty"`
+	Aborted   int `json:"aborted,omitempty"`
 	// Owed counts the requests that the store was bound to answer, and Missed those it did not.
 	Owed   int `json:"owed"`
 	Missed int `json:"missed"`
@@ -119,6 +124,7 @@ func Check(record *history.History) Report {
 		c.checkOrder(key)
 		c.checkLinearizable(key)
 	}
+	c.checkLedgers()
 	c.checkMinority()
 	if !record.FaultsUnknown {
 		c.checkTimeouts()
@@ -148,6 +154,9 @@ func (r Report) String() string {
 	c := r.Coverage
 	fmt.Fprintf(&text, "%d operations: %d answered, %d refused, %d in doubt; %d of %d owed answers missed\n",
 		c.Operations, c.Answered, c.Refused, c.InDoubt, c.Missed, c.Owed)
+	if c.Committed+c.Aborted > 0 {
+		fmt.Fprintf(&text, "%d transactions committed, and %d aborted by a watch\n", c.Committed, c.Aborted)
+	}
 	fmt.Fprintf(&text, "%d keys: %d linearized, %d converged\n%s", c.Keys, c.LinearizedKeys, c.ConvergedKeys, r.Verdict)
 	if len(r.Broken) > 0 {
 		fmt.Fprintf(&text, " %s", strings.TrimPrefix(fmt.Sprint(r.Broken), "map"))

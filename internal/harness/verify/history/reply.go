@@ -94,6 +94,16 @@ func (r Reply) String() string {
 	return r.Text
 }
 
+// Field returns the value of one, in a reply to HGETALL. It is empty if there is none.
+func (r Reply) Field(name string) string {
+	for index := 0; index+1 < len(r.Items); index += 2 {
+		if r.Items[index].Text == name {
+			return r.Items[index+1].Text
+		}
+	}
+	return ""
+}
+
 // Bulk returns a bulk string.
 func Bulk(text string) Reply { return Reply{Kind: '$', Text: text} }
 

@@ -1,0 +1,164 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/slot"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+// A transaction travels as one Command, whose operation is WriteTransaction or ReadTransaction. Its Key chooses the
+// shard and holds the ONCE id. Its first argument lists the watches, and each of the others is a step. Its Number is
+// the least version that has all of those steps.
+//
+// Steps are stored parsed, so the parser is no part of the log's format. Each step and each watch names its own key,
+// although Transaction.Command allows only one for now. agreed/transaction.go says how they are run.
+
+// MaxSteps bounds the commands of a transaction. One that names its key several times counts as so many.
+const MaxSteps = 1000
+
+// CrossSlot is the class of ErrCrossSlot.
+const CrossSlot Class = "CROSSSLOT"
+
+// ErrCrossSlot is worded as in Redis, since cluster clients look for it.
+var ErrCrossSlot = Errorf(CrossSlot, "Keys in request don't hash to the same slot")
+
+var (
+	errSecondKey           = Errorf(Invalid, "a transaction and its WATCH may name only one key, even within a slot")
+	errTransactionTooLarge = Errorf(Invalid, "transaction is too large: the limits are %d commands, %d bytes and %d words",
+		MaxSteps, MaxCommandBytes, MaxWords)
+)
+
+// Transaction is some steps that take effect together, unless a watched key has changed.
+type Transaction struct {
+	Watches []Watch
+	steps   [][]byte
+	keys    [][]byte
+	size    transactionSize
+	writes  bool
+	least   version.Number
+}
+
+type transactionSize struct{ commands, bytes, words int }
+
+// Bytes returns about how much memory the steps take.
+func (t *Transaction) Bytes() int { return t.size.bytes }
+
+// Add appends a copy of a step. It changes nothing if that would pass a limit.
+func (t *Transaction) Add(step Step) *Error {
+	encoded := step.encode()
+	size := t.size
+	size.commands += max(1, len(step.Commands))
+	size.bytes += len(encoded)
+	for _, c := range step.Commands {
+		size.words += 1 + len(c.Arguments)
+	}
+	if size.commands > MaxSteps || size.bytes > MaxCommandBytes || size.words > MaxWords {
+		return errTransactionTooLarge
+	}
+	t.size = size
+	t.steps = append(t.steps, encoded)
+	for _, c := range step.Commands {
+		if len(t.keys) == 0 || !bytes.Equal(c.Key, t.keys[len(t.keys)-1]) {
+			t.keys = append(t.keys, bytes.Clone(c.Key))
+		}
+		t.writes = t.writes || c.Operation.Writes()
+		t.least = max(t.least, c.LeastVersion())
+	}
+	return nil
+}
+
+// Command returns the transaction as it is sent to the core.
+func (t *Transaction) Command() (Command, *Error) {
+	keys := slices.Clone(t.keys)
+	var watches wire.Writer
+	for _, watch := range t.Watches {
+		keys = append(keys, watch.Key)
+		watches.Blob(watch.Key)
+		watches.Blob(watch.State)
+	}
+	if err := CheckTogether(keys); err != nil {
+		return Command{}, err
+	}
+	c := Command{Operation: ReadTransaction, Number: int64(t.least)}
+	if t.writes {
+		c.Operation = WriteTransaction
+	}
+	if len(keys) > 0 {
+		c.Key = keys[0]
+	}
+	c.Arguments = append([][]byte{watches.Bytes}, t.steps...)
+	return c, nil
+}
+
+// CheckTogether refuses keys that no one transaction may use.
+func CheckTogether(keys [][]byte) (refusal *Error) {
+	for _, key := range keys {
+		if slot.Of(key) != slot.Of(keys[0]) {
+			return ErrCrossSlot
+		}
+		if !bytes.Equal(key, keys[0]) {
+			refusal = errSecondKey
+		}
+	}
+	return refusal
+}
+
+// IsTransaction reports whether the operation has steps.
+func (o Operation) IsTransaction() bool { return o == WriteTransaction || o == ReadTransaction }
+
+// Watches returns those of a transaction, and nothing for any other command.
+func (c *Command) Watches() (watches []Watch) {
+	if !c.Watching() {
+		return nil
+	}
+	for r := wire.NewReader(c.Arguments[0]); r.More(); {
+		watches = append(watches, Watch{Key: r.Blob(), State: r.Blob()})
+	}
+	return watches
+}
+
+// Watching reports whether the command is a transaction with a watch.
+func (c *Command) Watching() bool { return c.Operation.IsTransaction() && len(c.Arguments[0]) > 0 }
+
+// Identity returns the arguments by which a repeat under a ONCE id is recognized. Watches are left out, since a client
+// that has lost its connection must watch again, and its first attempt may have changed the key.
+func (c *Command) Identity() [][]byte {
+	if c.Operation.IsTransaction() {
+		return c.Arguments[1:]
+	}
+	return c.Arguments
+}
+
+// Steps returns those of a transaction. They share its memory.
+func (c *Command) Steps() []Step {
+	steps := make([]Step, max(0, len(c.Arguments)-1))
+	for index := range steps {
+		steps[index].decode(wire.NewReader(c.Arguments[1+index]))
+	}
+	return steps
+}
+
+// wellFormed reports whether Transaction.Command could have made a transaction that has been decoded.
+func (c *Command) wellFormed() bool {
+	if len(c.Arguments) == 0 {
+		return false
+	}
+	valid := !slices.ContainsFunc(c.Watches(), func(watch Watch) bool { return !bytes.Equal(watch.Key, c.Key) })
+	commands := 0
+	var step Step
+	for _, encoded := range c.Arguments[1:] {
+		stepReader := wire.NewReader(encoded)
+		step.decode(stepReader)
+		commands += max(1, len(step.Commands))
+		valid = valid && stepReader.Err() == nil && !slices.ContainsFunc(step.Commands, c.cannotHold)
+	}
+	return valid && commands <= MaxSteps
+}
+
+func (c *Command) cannotHold(step Command) bool {
+	writesInRead := step.Operation.Writes() && !c.Operation.Writes()
+	return writesInRead || !bytes.Equal(step.Key, c.Key) || int64(step.LeastVersion()) > c.Number
+}

@@ -1,0 +1,6 @@
+//go:build transactions
+
+package version
+
+// Transactions is the first version with MULTI, EXEC and WATCH.
+const Transactions = Fifth
