@@ -95,6 +95,7 @@ func wellFormed(single string) bool {
 
 // addTokens gives a response the session's tokens, and those that a service behind the handler has put in its header.
 func (e *exchange) addTokens(header http.Header) {
+	e.session.tidier.headersSent.Store(true) // before the snapshot; see tooLateForCookies
 	held, named, rejected := e.session.past.snapshot(), tokensIn(header), e.session.tidier.bad.Load()
 	value := plainValue
 	if header.Get(TokenHeader) != "" {

@@ -40,13 +40,23 @@ func SessionFrom(ctx context.Context) *Session {
 	return session
 }
 
+// StreamingSessionFrom is SessionFrom for a handler that goes on making calls once its response's body has begun.
+// No cookie can carry what those calls see. So the handler must send Session.Token in the body, and have it sent back in TokenHeader.
+func StreamingSessionFrom(ctx context.Context) *Session {
+	session := SessionFrom(ctx)
+	if session != nil {
+		session.tidier.streaming.Store(true)
+	}
+	return session
+}
+
 // Middleware gives each request a session that has seen the tokens in its cookies and its TokenHeader. If the session
 // has moved on by the time that the response's body begins, the headers carry its new token in both ways, and any that
 // the handler has put in TokenHeader. After ErrBadToken they clear the bad tokens, so that the user's next request works.
 //
 // A handler gets the session from SessionFrom. The body begins when the handler returns, flushes, or has written over
-// 64 KiB. What it does after that, as for server-sent events, reaches no cookie: send Session.Token in the body, and
-// have it sent back in TokenHeader.
+// 64 KiB. No cookie could carry a later call, so that fails with ErrInvalid, and a write that is still under way ends in
+// ErrUnknown. A handler that must go on, as for server-sent events, uses StreamingSessionFrom.
 func (c *Client) Middleware(next http.Handler, options MiddlewareOptions) http.Handler {
 	options.CookiePrefix = cmp.Or(options.CookiePrefix, defaultCookiePrefix)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

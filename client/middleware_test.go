@@ -86,23 +86,6 @@ func TestAWriteBeforeTheBodyIsSentReachesACookie(t *testing.T) {
 	}
 }
 
-func TestAWriteAfterTheBodyHasBegunReachesACookie(t *testing.T) {
-	known.Bug(t, "K59", "the response set no cookie")
-	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		io.WriteString(w, "body")
-		w.(http.Flusher).Flush()
-		if err := client.SessionFrom(r.Context()).Set(r.Context(), client.Causal, "key", "value"); err != nil {
-			t.Error(err)
-		}
-	})
-	recorder := httptest.NewRecorder()
-	site := startRegion(t, succeed).dial(t).Middleware(handler, client.MiddlewareOptions{})
-	site.ServeHTTP(recorder, httptest.NewRequest("POST", "/", nil))
-	if len(recorder.Result().Cookies()) == 0 {
-		t.Error("the response set no cookie")
-	}
-}
-
 func TestVeryManyOverlappingResponsesLeaveCookiesThatAProxyPasses(t *testing.T) {
 	known.Bug(t, "F24", "bytes of cookies")
 	var latest hlc.Timestamp

@@ -17,6 +17,29 @@ type tidier struct {
 	answered atomic.Bool              // a call has brought back a token
 	forked   atomic.Bool              // concurrent calls have left several tokens
 	bad      atomic.Pointer[[]string] // sorted; nil until a call has failed with ErrBadToken
+
+	headersSent atomic.Bool // the response has taken the session's tokens
+	streaming   atomic.Bool // the handler carries the token from then on
+}
+
+var errHeadersSent = ErrInvalid.saying(
+	"the response's headers have been sent, so no cookie could carry this call; make it sooner, or use StreamingSessionFrom")
+
+// tooLateForCookies reports whether the user's next request could miss what the session sees from now on.
+//
+// A call asks once more after it has stored its token, and the response sets headersSent before it takes the tokens.
+// So if the two race, either the response has the call's token, or the call finds that it is too late.
+func (s *Session) tooLateForCookies() bool {
+	return s.tidier != nil && s.tidier.headersSent.Load() && !s.tidier.streaming.Load()
+}
+
+// overtakenByHeaders is the error of a call that was answered after the response's headers had been sent.
+func overtakenByHeaders(once string) *Error {
+	if once == "" {
+		return errHeadersSent
+	}
+	return &Error{Class: ErrUnknown.Class, Once: once,
+		Message: "the response's headers were sent during the write, so the user's next request may miss it; wait for a write before responding"}
 }
 
 // tidy ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs.

@@ -34,7 +34,7 @@ func listChats(session *client.Session, r *http.Request) (any, error) {
 
 // followChat sends each message once, as server-sent events, even one that arrives late from across a cut.
 func followChat(w http.ResponseWriter, r *http.Request) {
-	session := client.SessionFrom(r.Context())
+	session := client.StreamingSessionFrom(r.Context())
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 	cursor := r.Header.Get("Last-Event-ID")

@@ -40,6 +40,7 @@ var scriptedCases = cases{
 	"own connections": givesEachBlockingCallItsOwnConnection,
 	"ranked":          ranksItsChoices,
 	"middleware":      inEachInterface(carriesTokensOverHTTP),
+	"late-calls":      refusesCallsThatNoCookieCanCarry,
 	"cookies":         inEachInterface(keepsCookiesFew),
 	"silent check":    runsAHandlerThoughNoNodeMergesItsCookies,
 }

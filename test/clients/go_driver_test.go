@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -114,7 +115,35 @@ func dial(given options) (*client.Client, error) {
 	return client.Dial(context.Background(), settings)
 }
 
+func respondLate(w http.ResponseWriter, r *http.Request, session *client.Session) {
+	ctx := r.Context()
+	report := func(err error) {
+		outcome := "OK"
+		if failure, failed := errors.AsType[*client.Error](err); failed {
+			outcome = failure.Class
+		}
+		io.WriteString(w, " "+outcome)
+	}
+	held := make(chan error)
+	go func() { held <- session.Set(ctx, client.Causal, "held", "1") }()
+	session.Get(ctx, client.Causal, "arrived")
+	io.WriteString(w, "begun")
+	http.NewResponseController(w).Flush()
+	report(<-held)
+	report(session.Set(ctx, client.Causal, "key", "1"))
+	_, _, err := session.Get(ctx, client.Causal, "key")
+	report(err)
+}
+
 func respond(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/late":
+		respondLate(w, r, client.SessionFrom(r.Context()))
+		return
+	case "/streaming":
+		respondLate(w, r, client.StreamingSessionFrom(r.Context()))
+		return
+	}
 	session := client.SessionFrom(r.Context())
 	w.Header().Set("Set-Cookie", "own=1")
 	for step := range strings.SplitSeq(r.URL.Path[1:], "/") {

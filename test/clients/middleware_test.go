@@ -102,14 +102,18 @@ func (s site) expect(steps, cookies, header, want string) {
 	}
 }
 
+// interfaces names the forms of a client's middleware.
+func (d *driver) interfaces() []string {
+	if d.extension == ".py" {
+		return []string{"wsgi", "wsgi-generator", "asgi"}
+	}
+	return []string{"http"}
+}
+
 // inEachInterface runs a case against each form of a client's middleware.
 func inEachInterface(run func(t *testing.T, start func(options) site)) func(*testing.T, *driver) {
 	return func(t *testing.T, d *driver) {
-		interfaces := []string{"http"}
-		if d.extension == ".py" {
-			interfaces = []string{"wsgi", "wsgi-generator", "asgi"}
-		}
-		for _, name := range interfaces {
+		for _, name := range d.interfaces() {
 			t.Run(name, func(t *testing.T) {
 				run(t, func(settings options) site {
 					settings.Interface = name

@@ -3,7 +3,7 @@
 import asyncio
 import io
 import threading
-from collections.abc import Iterator, MutableMapping
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, make_server
@@ -27,7 +27,35 @@ def take(step: str, session: tidemark.Session[str], headers: list[tuple[str, str
             headers.append((tidemark.TOKEN_HEADER, step))
 
 
+LATE_PATHS = {"/late": tidemark.session_of, "/streaming": tidemark.streaming_session_of}
+
+
+def late_body(path: str, request: Mapping[str, Any]) -> Iterator[bytes]:
+    """test/clients/late_calls_test.go describes it."""
+
+    def outcome_of(call: Callable[..., object], *words: str) -> bytes:
+        try:
+            call(*words)
+        except tidemark.TidemarkError as error:
+            return f" {error.code}".encode()
+        return b" OK"
+
+    causal = LATE_PATHS[path](request).causal
+    with ThreadPoolExecutor(1) as thread:
+        held = thread.submit(outcome_of, causal.set, "held", "1")
+        causal.get("arrived")
+        yield b"begun"
+        yield held.result()
+    yield outcome_of(causal.set, "key", "1")
+    yield outcome_of(causal.get, "key")
+
+
 def wsgi_site(environ: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+    if environ["PATH_INFO"] in LATE_PATHS:
+        write = start_response("200 OK", [])
+        for piece in late_body(environ["PATH_INFO"], environ):
+            write(piece)
+        return []
     steps = environ["PATH_INFO"][1:].split("/")
     headers = [("Set-Cookie", "own=1")]
     for step in steps:
@@ -40,6 +68,10 @@ def wsgi_site(environ: WSGIEnvironment, start_response: StartResponse) -> list[b
 
 
 def wsgi_generator(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+    if environ["PATH_INFO"] in LATE_PATHS:
+        start_response("200 OK", [])
+        yield from late_body(environ["PATH_INFO"], environ)
+        return
     yield from wsgi_site(environ, start_response)
     yield b"body"
 
@@ -52,6 +84,12 @@ async def asgi_site(scope: MutableMapping[str, Any], _: Any, send: Any) -> None:
         encoded = [(name.lower().encode(), value.encode()) for name, value in headers]
         await send({"type": "http.response.start", "status": status, "headers": encoded})
 
+    if scope["path"] in LATE_PATHS:
+        await start(200)
+        for piece in late_body(scope["path"], scope):
+            await send({"type": "http.response.body", "body": piece, "more_body": True})
+        await send({"type": "http.response.body"})
+        return
     for step in steps:
         await asyncio.to_thread(take, step, tidemark.session_of(scope), headers)
         if step == "start":

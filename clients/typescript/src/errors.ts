@@ -77,6 +77,21 @@ export class LoggedOutError extends TidemarkError {
   }
 }
 
+/** Of a call whose token could reach no cookie. Unlike a node's ERR, it says nothing of an earlier attempt. */
+export class HeadersSentError extends TidemarkError {
+  constructor() {
+    const detail = "the response's headers have been sent, so no cookie could carry this call";
+    super("ERR", `${detail}; make it sooner, or use streamingSessionOf`);
+  }
+}
+
+/** Of a call that was answered after the response's headers had been sent. */
+export function overtakenByHeaders(once: string | undefined): TidemarkError {
+  if (once === undefined) return new HeadersSentError();
+  const detail = "the response's headers were sent during the write, so the user's next request may miss it";
+  return new TidemarkError("UNKNOWN", `${detail}; wait for a write before responding`, { once });
+}
+
 export function removedUserError(): TidemarkError {
   return new TidemarkError("NOAUTH", "the cluster no longer accepts this user and password");
 }

@@ -67,6 +67,15 @@ export class Exchange {
     if (relayed || this.inCookies.size > MAX_REMOVALS) this.ready = this.check();
   }
 
+  /**
+   * The session, for a handler that goes on making calls after `responseHeaders`. No cookie can carry what those see.
+   * So the handler must send `session.token` in the body, and have it sent back in the header.
+   */
+  streamingSession(): Session {
+    this.tidier.streaming = true;
+    return this.session;
+  }
+
   private async check(): Promise<void> {
     const { sender } = this.session;
     this.refused = await sender.renew(Math.min(sender.deadline(), performance.now() + CHECK_MS));
@@ -75,8 +84,10 @@ export class Exchange {
   /**
    * The response's headers, of which there are none unless it has something new. `alreadyNamed` is what its own token
    * header has, as from a service behind the handler. Replace that header, and append the cookies.
+   * Later calls of the session fail, unless it is from `streamingSession`.
    */
   responseHeaders(alreadyNamed?: string | null): [name: string, value: string][] {
+    this.tidier.headersSent = true;
     const { tokens, overflowed, rejected } = this.session.sender.past;
     const named = tokensIn(alreadyNamed);
     const kept = tokens.filter((token) => this.brought.has(token)).length;

@@ -4,13 +4,28 @@ import type { Client } from "./client.js";
 import { Exchange, TOKEN_HEADER, type MiddlewareOptions } from "./exchange.js";
 import type { Session } from "./session.js";
 
-const sessions = new WeakMap<IncomingMessage, Session>();
+const exchanges = new WeakMap<IncomingMessage, Exchange>();
 
-/** The session that `middleware` has given a request. */
+function exchangeOf(request: IncomingMessage): Exchange {
+  const exchange = exchanges.get(request);
+  if (!exchange) throw new Error("this request has not passed through Tidemark's middleware");
+  return exchange;
+}
+
+/**
+ * The session that `middleware` has given a request. Once the response's body has begun, no cookie could carry a call.
+ * So a later one fails with ERR, and a write that is still under way ends in UNKNOWN.
+ */
 export function sessionOf(request: IncomingMessage): Session {
-  const session = sessions.get(request);
-  if (!session) throw new Error("this request has not passed through Tidemark's middleware");
-  return session;
+  return exchangeOf(request).session;
+}
+
+/**
+ * As `sessionOf`, for a handler that goes on making calls once its response's body has begun.
+ * It must send `session.token` in the body, and have it sent back in the header.
+ */
+export function streamingSessionOf(request: IncomingMessage): Session {
+  return exchangeOf(request).streamingSession();
 }
 
 /**
@@ -24,7 +39,7 @@ export function middleware(client: Client, options: MiddlewareOptions = {}) {
     const headers = { cookie: request.headers.cookie, token: request.headers[TOKEN_HEADER]?.toString() };
     const secure = options.secure === true || request.socket instanceof TLSSocket;
     const exchange = new Exchange(client, headers, { ...options, secure });
-    sessions.set(request, exchange.session);
+    exchanges.set(request, exchange);
     addHeadersLast(response, exchange);
     if (exchange.ready) void exchange.ready.then(() => next());
     else next();

@@ -1,5 +1,5 @@
 import { newOnceId } from "./doubts.js";
-import { saysOtherUserSent, TidemarkError, type ErrorCode } from "./errors.js";
+import { HeadersSentError, overtakenByHeaders, saysOtherUserSent, TidemarkError, type ErrorCode } from "./errors.js";
 import type { Region } from "./region.js";
 import { asList, asText } from "./replies.js";
 import { owned, type Bytes, type Level, type Reply, type Request } from "./request.js";
@@ -55,8 +55,9 @@ export class Sender {
       this.region.doubts.add(once);
       return error;
     }
+    const answered = error.code === "WRONGTYPE" || (error.code === "ERR" && !(error instanceof HeadersSentError));
     if (saysOtherUserSent(error)) this.region.doubts.add(once);
-    else if (error.code === "WRONGTYPE" || error.code === "ERR" || !this.region.doubts.include(once)) return error;
+    else if (answered || !this.region.doubts.include(once)) return error;
     const detail = `the write is still in doubt, and its repeat failed: ${error.message}`;
     return new TidemarkError("UNKNOWN", detail, { once, cause: error });
   }
@@ -69,6 +70,7 @@ export class Sender {
     const shard = given === undefined ? region.routes.shardOf(key) : (given ?? undefined);
     const freshMs = once === undefined ? this.settings.freshMs : undefined;
     const deadline = Math.min(this.deadline() + blockMs, this.settings.deadline ?? Infinity);
+    if (past.tidier?.tooLateForCookies) throw new HeadersSentError();
     let sent = past.tokens;
     let received: string | undefined;
     if (past.tidier) past.tidier.underWay++;
@@ -82,13 +84,13 @@ export class Sender {
       const request = { words, level, token, once, freshMs, blockMs, shard, binary, deadline, choiceMs, signal };
       const reply = asList(await region.execute(request));
       received = asText(reply[1]);
-      return reply[0] ?? null;
+      if (!past.tidier?.tooLateForCookies) return reply[0] ?? null;
     } catch (error) {
       if (error instanceof TidemarkError) {
         received = error.token;
         past.rejected ||= error.code === "BADTOKEN";
       }
-      throw error;
+      if (received === undefined || !past.tidier?.tooLateForCookies) throw error;
     } finally {
       if (received !== undefined) {
         past.replace(sent, [received]);
@@ -96,6 +98,7 @@ export class Sender {
       }
       if (past.tidier) await this.tidy(past.tidier, received !== undefined, deadline);
     }
+    throw overtakenByHeaders(once);
   }
 
   /** Ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs. */

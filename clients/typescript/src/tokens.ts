@@ -52,6 +52,15 @@ export class Tidier {
   forked = false;
   /** Set once a call has failed with BADTOKEN. */
   bad: string[] | undefined;
+  /** Whether the response has taken the session's tokens. */
+  headersSent = false;
+  /** Whether the handler carries the token from then on. */
+  streaming = false;
+
+  /** Whether the user's next request could miss what the session sees from now on. */
+  get tooLateForCookies(): boolean {
+    return this.headersSent && !this.streaming;
+  }
 }
 
 /** All that a session has written and seen. It holds tokens side by side, because only a node can merge them. */

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { createInterface } from "node:readline";
-import { Client, middleware, sessionOf, TidemarkError } from "@quayside/tidemark";
+import { Client, middleware, sessionOf, streamingSessionOf, TidemarkError } from "@quayside/tidemark";
 import type { Bytes, Choice, ClientOptions, Level, MiddlewareOptions, Session } from "@quayside/tidemark";
 
 interface Order {
@@ -64,7 +64,23 @@ function call(session: Session<Bytes>, order: Order): unknown {
 
 const OWN_COOKIES = ["own=1"];
 
+async function respondLate({ causal }: Session, response: ServerResponse): Promise<void> {
+  const outcomeOf = (call: Promise<unknown>): Promise<string> =>
+    call.then(
+      () => " OK",
+      (error: TidemarkError) => ` ${error.code}`,
+    );
+  const held = outcomeOf(causal.set("held", "1"));
+  await causal.get("arrived");
+  response.write("begun");
+  response.write(await held);
+  response.write(await outcomeOf(causal.set("key", "1")));
+  response.end(await outcomeOf(causal.get("key")));
+}
+
 async function respond(request: IncomingMessage, response: ServerResponse): Promise<void> {
+  if (request.url === "/late") return respondLate(sessionOf(request), response);
+  if (request.url === "/streaming") return respondLate(streamingSessionOf(request), response);
   const { causal } = sessionOf(request);
   response.setHeader("Set-Cookie", OWN_COOKIES);
   try {

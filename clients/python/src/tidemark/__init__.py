@@ -20,7 +20,7 @@ from ._errors import (
 )
 from ._exchange import TOKEN_HEADER
 from ._feed import Changes
-from ._middleware import ASGIMiddleware, WSGIMiddleware, session_of
+from ._middleware import ASGIMiddleware, WSGIMiddleware, session_of, streaming_session_of
 from ._ranked import Choice, Ranked
 from ._reads import Reads
 from ._replies import Batch, Bounded, Entry, Reservation, Scored
@@ -61,4 +61,5 @@ __all__ = [
     "WrongPasswordError",
     "WrongTypeError",
     "session_of",
+    "streaming_session_of",
 ]

@@ -100,6 +100,17 @@ class InvalidError(TidemarkError):
     code = "ERR"
 
 
+class HeadersSentError(InvalidError):
+    """Of a call whose token could reach no cookie. Unlike a node's ERR, it says nothing of an earlier attempt."""
+
+    def __init__(self, detail: str = "") -> None:
+        super().__init__(
+            detail
+            or "the response's headers have been sent, so no cookie could carry this call; "
+            "make it sooner, or use streaming_session_of"
+        )
+
+
 class ClosedError(TidemarkError):
     """The client was closed."""
 
@@ -147,3 +158,14 @@ def removed_user_error() -> TidemarkError:
 
 def closed_error() -> TidemarkError:
     return ClosedError("the client is closed")
+
+
+def overtaken_by_headers(once: str | None) -> TidemarkError:
+    """Of a call that was answered after the response's headers had been sent."""
+    if once is None:
+        return HeadersSentError()
+    return UnknownError(
+        "the response's headers were sent during the write, so the user's next request may miss it; "
+        "wait for a write before responding",
+        once,
+    )

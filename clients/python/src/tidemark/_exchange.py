@@ -59,6 +59,7 @@ class Exchange:
 
     def with_tokens(self, headers: Headers) -> Headers:
         """Adds the session's tokens, and those that a service behind the handler has put in the header."""
+        self._tidier.headers_sent = True  # before the tokens are taken; see too_late_for_cookies
         held = self._sender.past.tokens
         relayed = ",".join(value for name, value in headers if name.lower() == TOKEN_HEADER.lower())
         named = _tokens_in(relayed)

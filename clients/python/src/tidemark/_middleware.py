@@ -23,10 +23,26 @@ _Application = TypeVar("_Application")
 
 
 def session_of(request: Mapping[str, Any]) -> Session[str]:
-    """The session that the middleware has put in a WSGI environment or an ASGI scope."""
+    """The session that the middleware has put in a WSGI environment or an ASGI scope.
+
+    Once the response's body has begun, no cookie could carry a call. So a later one fails with InvalidError,
+    and a write that is still under way ends in UnknownError.
+    """
     session = request.get(_SESSION_KEY)
     if not isinstance(session, Session):
         raise LookupError("this request has not passed through Tidemark's middleware")
+    return session
+
+
+def streaming_session_of(request: Mapping[str, Any]) -> Session[str]:
+    """As session_of, for an application that goes on making calls once its response's body has begun.
+
+    It must send session.token in the body, and have it sent back in the header.
+    """
+    session = session_of(request)
+    tidier = session._sender.past.tidier
+    assert tidier, "the middleware gives each of its sessions one"
+    tidier.streaming = True
     return session
 
 

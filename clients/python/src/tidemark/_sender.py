@@ -7,7 +7,16 @@ from dataclasses import dataclass
 from typing import Any
 
 from ._doubts import new_once_id
-from ._errors import BadTokenError, InvalidError, TidemarkError, UnknownError, WrongTypeError, says_other_user_sent
+from ._errors import (
+    BadTokenError,
+    HeadersSentError,
+    InvalidError,
+    TidemarkError,
+    UnknownError,
+    WrongTypeError,
+    overtaken_by_headers,
+    says_other_user_sent,
+)
 from ._region import Region
 from ._replies import decode, encode
 from ._request import Level, Request, Word
@@ -51,7 +60,7 @@ class Sender:
             raise
 
     def _stays_in_doubt(self, once: str, refusal: TidemarkError) -> bool:
-        answered = isinstance(refusal, (WrongTypeError, InvalidError))
+        answered = isinstance(refusal, (WrongTypeError, InvalidError)) and not isinstance(refusal, HeadersSentError)
         return says_other_user_sent(refusal) or (not answered and once in self.region.doubts)
 
     def send(
@@ -71,6 +80,8 @@ class Sender:
         deadline = min(time.monotonic() + min(self.timeout, self.region.timeout) + block, self.deadline)
         fresh_ms = self.fresh_ms if once is None else None
         if tidier := self.past.tidier:
+            if tidier.too_late_for_cookies():
+                raise HeadersSentError
             tidier.count_calls(1)
         sent = self.past.tokens
         try:
@@ -87,10 +98,10 @@ class Sender:
             if isinstance(error, BadTokenError):
                 self.past.rejected = True
             if error.token:
-                self._advance(sent, error.token, deadline)
+                self._advance(sent, error.token, once, deadline)
             raise
         else:
-            self._advance(sent, received.decode(), deadline)
+            self._advance(sent, received.decode(), once, deadline)
             return reply
         finally:
             if tidier:
@@ -141,13 +152,15 @@ class Sender:
         lists = [encode(",".join(tokens[start : start + MAX_MERGED])) for start in range(0, len(tokens), MAX_MERGED)]
         return decode(self.region.execute(Request([b"MERGETOKENS", *lists], deadline)))
 
-    def _advance(self, sent: frozenset[str], received: str, deadline: float) -> None:
-        """Takes the token that came back in place of those that were sent."""
+    def _advance(self, sent: frozenset[str], received: str, once: str | None, deadline: float) -> None:
+        """Takes the token that came back in place of those that were sent, and fails if no cookie can carry it."""
         self.past.replace(sent, received)
         if tidier := self.past.tidier:
             tidier.answered = True
             if len(self.past.tokens) > 1:
                 tidier.forked = True
+            if tidier.too_late_for_cookies():
+                raise overtaken_by_headers(once)
         if len(self.past.tokens) > MAX_MERGED:
             self._shorten(min(deadline, time.monotonic() + _SHORTEN_TIMEOUT))
 

@@ -48,8 +48,18 @@ class Tidier:
         self.bad: set[str] | None = None  # set once a call has failed with BADTOKEN
         self.answered = False  # a call has brought back a token
         self.forked = False  # concurrent calls have left several tokens
+        self.headers_sent = False  # the response has taken the session's tokens
+        self.streaming = False  # the handler carries the token from then on
         self._under_way = 0
         self._lock = threading.Lock()
+
+    def too_late_for_cookies(self) -> bool:
+        """Whether the user's next request could miss what the session sees from now on.
+
+        A call asks once more after it has stored its token, and the response sets headers_sent before it takes the
+        tokens. So if the two race, either the response has the call's token, or the call finds that it is too late.
+        """
+        return self.headers_sent and not self.streaming
 
     def count_calls(self, change: int) -> int:
         with self._lock:
