@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,43 +14,43 @@ func newStrikeCommand() *cobra.Command {
 	var cluster clusterFlags
 	var acceptLoss, poweredOff bool
 	command := &cobra.Command{
-		Use:   "strike NODE",
-		Short: "Let blocked groups go on without a dead machine",
+		Use:   "strike NODE...",
+		Short: "Let blocked groups go on without a dead machine, or without a lost disk",
 		Long: `Let blocked groups go on without a dead machine. Acknowledged writes that only
 that machine still holds are lost. Without --accept-loss this changes nothing,
 and tells what is at stake. A strike lasts until the machine is heard from,
 and gives up nothing that it writes later. So give it again if a group
 still waits after another machine has started.
+For a running machine whose disk is empty or has gone back in time, it gives up
+the disks that the machine had before. Status names the machines: give them all.
 For a running machine whose data is damaged, it gives up only that data.
 For a name that now runs on another host, it is of the host that had it before,
 and lasts two minutes.
 A machine that was removed can be struck while a group waits for it.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			members, err := cluster.members(command.Context())
 			if err != nil {
 				return err
 			}
-			strike, err := admin.PlanStrike(admin.Survey(command.Context(), members), arguments[0])
-			if err != nil {
-				return err
-			}
-			strike.PoweredOff = poweredOff
-			fmt.Fprint(command.OutOrStdout(), strike.Stakes())
-			if !acceptLoss {
-				return fmt.Errorf("nothing was changed; to go ahead, add --accept-loss")
-			}
-			told, err := strike.Carry(command.Context())
-			if strike.Damaged() {
-				if err == nil {
-					fmt.Fprintf(command.OutOrStdout(), "%s goes on without its damaged data.\n", arguments[0])
+			// All are planned from one survey, since the first strike may end the wait that the others are for.
+			answers := admin.Survey(command.Context(), members)
+			var strikes []*admin.Strike
+			for _, name := range arguments {
+				strike, err := admin.PlanStrike(answers, name)
+				if err != nil {
+					return err
 				}
-				return err
+				strike.PoweredOff = poweredOff
+				fmt.Fprint(command.OutOrStdout(), strike.Stakes())
+				strikes = append(strikes, strike)
 			}
-			others := slices.DeleteFunc(members, func(member admin.Member) bool { return member.Name == arguments[0] })
-			fmt.Fprintf(command.OutOrStdout(), "%d of the %d other nodes have struck %s.\n", min(told, len(others)), len(others), arguments[0])
-			if told < len(others) {
-				fmt.Fprintln(command.OutOrStdout(), "If a group still waits once one of the rest has started, run this again.")
+			if !acceptLoss {
+				return errors.New("nothing was changed; to go ahead, add --accept-loss")
+			}
+			for index, strike := range strikes {
+				others := slices.DeleteFunc(slices.Clone(members), func(member admin.Member) bool { return member.Name == arguments[index] })
+				err = errors.Join(err, strike.Carry(command.Context(), len(others), command.OutOrStdout()))
 			}
 			return err
 		},

@@ -1,4 +1,6 @@
-# K18: Clones replace a region's hosts unasked (open)
+# K18: Clones replace a region's hosts unasked
+
+**Ended by** [the rule that only an operator gives up a disk](../lost-disks.md), which is the first option below. The rest of this page is how things stood before that.
 
 **Found by** reasoning, in [L3a](L3a-old-machines-in-a-cut.md), and shown by an independent test of recoveries, on real processes.
 

@@ -397,12 +397,12 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [K57: a cluster client that names a level in every command stayed at a failed node](K57-levelled-cluster-clients.md)
 - [K58: with TLS, a client had to be within 250 ms of its region](K58-limits-of-the-clients.md)
 - [K83: costly calls on one key made a client refuse small calls on its shard](K83-costly-calls-shed-small-ones.md)
-- [F10: The last copy of a write was deleted once a recovery had gone on without it (partly open)](F10-surviving-copy-deleted.md)
+- [F10: The last copy of a write was deleted once a recovery had gone on without it](F10-surviving-copy-deleted.md)
 - [K12: A `DEL` that a struck region brought back missed a field](K12-purge-with-a-rewind.md)
 - [K76: The repeat of a lost strong write undid the `DEL` that followed it](K76-repeat-undid-a-deletion.md)
 - [K79: `compare` omitted keys that had expired for lack of a given-up `PERSIST`](K79-compare-omitted-expired-keys.md)
 - [K82: A node with a full disk exited at every start](K82-full-node-exited.md)
-- [K18: Clones replace a region's hosts unasked (open)](K18-clones-replace-a-region.md)
+- [K18: Clones replace a region's hosts unasked](K18-clones-replace-a-region.md)
 - [F10s: Some disks were still overwritten unsaved, and others set aside for nothing](F10s-disks-overwritten-unsaved.md)
 - [F47: A rewind kept what it dropped on one disk](F47-rewind-kept-one-copy.md)
 - [F10e: A redo made a deletion without the write that it rested on](F10e-redo-deleted-without-its-cause.md)

@@ -114,6 +114,9 @@ func TestARestoreOutlivesTheDisksThatItWroteTo(t *testing.T) {
 				if err := errors.Join(target.Fault(ctx, "crash", home.Name), os.RemoveAll(home.Data), target.Fault(ctx, "heal"), target.Fault(ctx, "start", home.Name)); err != nil {
 					t.Error(err)
 				}
+				for struck := []string(nil); len(struck) == 0 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+					struck, _ = admin.StrikeLostDisks(ctx, members(t, target))
+				}
 			})
 		}
 		return call(ctx, address, words...)

@@ -28,6 +28,7 @@ func TestCompareGoesByWhatClientsSeeOfDeadlines(t *testing.T) {
 	}
 	must(t, c.Fault(t.Context(), "heal"))
 	c.each("start", ap...)
+	strikeLostDisks(t, "--dir", c.Dir())
 	awaitStatus(t, "--dir", c.Dir(), healthy)
 	for name := range c.nodes {
 		must(t, c.Fault(t.Context(), "skew", name, "1h"))

@@ -186,6 +186,7 @@ func TestEveryNodeCanComeBackEmpty(t *testing.T) {
 	for _, node := range cluster.nodes() {
 		cluster.fault("start " + node.Name)
 	}
+	strikeLostDisks(t, "--dir", cluster.dir)
 	cluster.awaitHealthy()
 	await(t, cluster.node("ap-1").Addr, "STRONG - SET stock 5", "OK")
 }

@@ -77,6 +77,7 @@ func TestNamesOnOtherHostsWaitUntilTheEarlierHostsAreStruck(t *testing.T) {
 		m.startOn(prefix, pair...)
 	}
 	replace("first-")
+	strikeLostDisks(t, "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)
 
 	// The word for the first hosts is still fresh when the second are replaced.

@@ -55,6 +55,7 @@ func TestARegionRestoredFromCopiesInACutRefuses(t *testing.T) {
 	}
 
 	cluster.fault("heal")
+	strikeLostDisks(t, "--dir", cluster.dir)
 	for _, name := range region {
 		await(t, cluster.node(name).Addr, "CAUSAL - GET note", "new")
 	}

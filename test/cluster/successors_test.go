@@ -61,6 +61,7 @@ func TestEmptyMachinesJoinBesideTwoOldSnapshots(t *testing.T) {
 	for _, name := range replaced { // the strong log has no proof, and waits for them
 		m.strikeAsAdvised(name)
 	}
+	strikeLostDisks(t, "--config", m.config)
 	for _, name := range slices.Concat(restored, successors) {
 		await(t, m.clients[name], "STRONG - GET k", "new")
 	}

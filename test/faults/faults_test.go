@@ -17,7 +17,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about two minutes")
 	}
-	scenarios, err := faults.Find([]string{"cut", "skew", "isolate", "kill-all", "last-copy", "empty-region", "kill-beside", "cut-restart"})
+	scenarios, err := faults.Find([]string{"cut", "skew", "isolate", "kill-all", "last-copy", "empty-region", "wrong-disks", "kill-beside", "cut-restart"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -342,6 +342,13 @@ func (r *run) copyOf(name string) string {
 	return old
 }
 
+// copyOfStopped is copyOf for a node that is not running.
+func (r *run) copyOfStopped(name string) string {
+	old := filepath.Join(r.dir, fmt.Sprint("old", r.serial.Add(1)))
+	r.must(exec.Command("cp", "-a", r.nodes()[name].Data, old).Run())
+	return old
+}
+
 // rollBack puts a stopped node back on a copy of its folder, which can be used again.
 func (r *run) rollBack(name, old string) {
 	r.empty(name)

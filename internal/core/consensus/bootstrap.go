@@ -67,6 +67,7 @@ func (g *Group) poll() recovery.Poll {
 
 			PoweredOff:     g.PoweredOff[machine] && !g.Peers.Alive(machine),
 			PredecessorOff: g.Clock.Elapsed() < g.PredecessorOffUntil[hosting],
+			DiskGivenUp:    g.lostDisks.givenUp(machine),
 			Forgotten:      g.forgotten(machine),
 		})
 	}

@@ -94,6 +94,7 @@ type Host struct {
 	LiftStrike         func(topology.NodeID)
 	// PredecessorOffUntil is when that word runs out for the hosts that have had a name before the one that is given.
 	PredecessorOffUntil map[recovery.Hosting]time.Duration
+	DiskOrders          DiskOrders
 	HostID              recovery.HostID
 	// RefusedMap, unless zero, is the version of a later map that this node refuses, and that gives its region's logs the members they have.
 	RefusedMap uint64
@@ -179,6 +180,7 @@ type Group struct {
 	changes     []*raftpb.Entry
 	disk        recovery.Disk
 	damage      damage
+	lostDisks   LostDisks
 	reservation reservation
 	// durable is where the log on the disk ends.
 	durable raftlog.Point
@@ -252,6 +254,7 @@ type member struct {
 // Open starts a member on whatever the stores hold.
 func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
+	g.lostDisks.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.Place(config.Placement)
@@ -516,6 +519,7 @@ func (g *Group) Status(cluster *topology.Map) status.Group {
 				report.Removed = append(report.Removed, cluster.Name(absent))
 			}
 		}
+		report.LostDisks = decision.LostDisks
 		for _, name := range decision.Replaced {
 			report.Replaced = append(report.Replaced, cluster.Name(name))
 		}

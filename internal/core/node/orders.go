@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
@@ -19,6 +20,7 @@ type orders struct {
 	// These are as in consensus.Host.
 	struck, poweredOff  map[topology.NodeID]bool
 	predecessorOffUntil map[recovery.Hosting]time.Duration
+	disks               consensus.DiskOrders
 	trustedUntil        [2]time.Duration
 	retiring            bool
 
@@ -32,7 +34,7 @@ type orders struct {
 func newOrders() *orders {
 	return &orders{
 		struck: map[topology.NodeID]bool{}, poweredOff: map[topology.NodeID]bool{},
-		predecessorOffUntil: map[recovery.Hosting]time.Duration{},
+		predecessorOffUntil: map[recovery.Hosting]time.Duration{}, disks: consensus.DiskOrders{},
 	}
 }
 
@@ -42,6 +44,7 @@ func (n *Node) amend(change func(*orders)) {
 	next.struck = maps.Clone(next.struck)
 	next.poweredOff = maps.Clone(next.poweredOff)
 	next.predecessorOffUntil = maps.Clone(next.predecessorOffUntil)
+	next.disks = maps.Clone(next.disks)
 	change(&next)
 	n.shared.orders.Store(&next)
 	n.shared.amending.Unlock()
@@ -58,6 +61,7 @@ func (n *Node) followOrders() {
 	n.Struck = latest.struck
 	n.PoweredOff = latest.poweredOff
 	n.PredecessorOffUntil = latest.predecessorOffUntil
+	n.DiskOrders = latest.disks
 	n.TrustedUntil = latest.trustedUntil
 	n.Retiring = latest.retiring
 	n.DiskCramped = latest.diskCramped
@@ -134,6 +138,15 @@ func (n *Node) StrikePredecessor(successor recovery.Hosting) {
 			return earlier.Machine == successor.Machine
 		})
 		o.predecessorOffUntil[successor] = n.Clock.Elapsed() + 2*time.Minute
+	})
+	n.StrikeEarlierDisks(successor.Machine)
+}
+
+// StrikeEarlierDisks gives up the disks that a running machine had before its present one, with any writes that only they hold.
+// It counts in each log until that has recovered.
+func (n *Node) StrikeEarlierDisks(machine topology.NodeID) {
+	n.amend(func(o *orders) {
+		o.disks[machine] = consensus.DiskOrder{Boot: n.BootOf(machine), At: n.Clock.Elapsed()}
 	})
 	n.Peers.Work()
 }

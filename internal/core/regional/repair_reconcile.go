@@ -13,6 +13,7 @@ import (
 // reconciles: it serves nothing and stamps nothing until the doubt has ended, in one of two ways.
 //
 //   - Both other regions fence off its old history and say how much of its stream they hold, and it takes that back.
+//     If the disks are known to have gone back, an operator must also give up the later ones, which may have writes that never left.
 //   - An operator vouches for enough of the disks, so that nothing was lost.
 //
 // Either way it resumes in a new epoch.
@@ -22,6 +23,14 @@ func (r *repair) Reconciling() bool { return !r.doubt.None() }
 
 // Doubt returns what keeps the machine reconciling.
 func (r *repair) Doubt() recovery.Doubt { return r.doubt }
+
+// WentBack reports whether the machine is reconciling on disks that are known to be empty, or older than some that the region has
+// served from. That is so once no word for them could end the doubt (see noteLoss). A purge begins with such a doubt whatever the
+// disks are, and so does a new cluster, which has had no epoch.
+func (r *repair) WentBack() bool {
+	hasServed := r.streams.positions[r.region].Epoch != 0
+	return r.Reconciling() && len(r.doubt.Unproven) == 0 && hasServed && !r.Purging()
+}
 
 // Forked reports whether the machine has stopped for good, as Halt says.
 func (r *repair) Forked() bool { return r.forked }

@@ -3,15 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
-// The successors look like the old hosts after a reboot on empty disks, so they wait for nobody's word.
+// The successors look like the old hosts after a reboot on empty disks, so they too wait for an operator.
 func TestHostsThatClonesHaveReplacedAnswerNoLaterToken(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "K18", "the old hosts answer the token with the old value")
 	stageWith(t, 1, fullSize, func(s scene) {
+		s.keepsLostDisks = true
 		shopper := s.visit(us)
 		shopper.gets(causal, "SET k old", "OK")
 		s.Sleep(4 * time.Second)
@@ -22,9 +19,8 @@ func TestHostsThatClonesHaveReplacedAnswerNoLaterToken(t *testing.T) {
 		}
 		s.restartOn(us, emptyDisks)
 		s.Sleep(15 * time.Second)
-		if shopper.ask(causal, "SET k new") != "OK" {
-			return
-		}
+		shopper.gets(causal, "SET k new", "NOQUORUM")
+		s.awaitsDisksOf(s.in(us)...)
 		heal := s.isolate(s.in(us)...)
 		for index, machine := range s.in(us) {
 			machine.Kill()
@@ -32,8 +28,7 @@ func TestHostsThatClonesHaveReplacedAnswerNoLaterToken(t *testing.T) {
 		}
 		startAll(s.in(us))
 		s.Sleep(10 * time.Second)
-		s.expect(shopper.ask(causal, "GET k") != "old", "the old hosts answer the token with the old value")
-		s.restartOn(us, emptyDisks)
+		shopper.gets(causal, "GET k", "old")
 		heal()
 	})
 }

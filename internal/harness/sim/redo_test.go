@@ -9,7 +9,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/core/regional"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -288,31 +287,4 @@ func TestNoHorizonPassesTheCellsThatARedoHasYetToWrite(t *testing.T) {
 		s.atOnceWhen("the horizon passes", passed)
 		s.expect(s.counter(us, "keys redone") == lostCounts, "only %d keys had been redone", s.counter(us, "keys redone"))
 	})
-}
-
-func TestEveryWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
-	t.Parallel()
-	for name, bringBack := range map[string]func(scene, diskSupply){
-		"to a key that has been written since": func(s scene, own diskSupply) {
-			s.visit(eu).gets(causal, "HSET cart gloves 1", "1")
-			s.restartOn(us, own)
-		},
-		"one disk at a time": func(s scene, own diskSupply) {
-			for _, machine := range s.in(us) {
-				machine.ReplaceDisk(own(machine))
-				machine.Start()
-				s.awaitHealthy("stuck: a node does not become ready")
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			known.Bug(t, "F10", `HGET cart scarf still gives "nil"`, `HGET cart scarf gave "nil"`)
-			stageWith(t, 1, fullSize, func(s scene) {
-				bringBack(s, s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
-				s.awaitHealthy("stuck: a node does not become ready")
-				s.settlesOn("HGET cart scarf", "1")
-			})
-		})
-	}
 }

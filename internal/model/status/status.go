@@ -109,6 +109,7 @@ type Need string
 const (
 	NeedsVetting Need = "vetting" // a check of its strong writes against the strong log, after the region was struck
 	NeedsAnswers Need = "answers" // both other regions' word on what they hold, and the strong log
+	NeedsDisks   Need = "disks"   // the region's latest disks, or an operator's order to give them up
 	NeedsTable   Need = "table"   // a copy of another region's
 	NeedsPast    Need = "past"    // the writes, mostly in other shards, on which what it has taken in depends
 	// NeedsEmptying means that a purge has no table to copy, since both other regions have lost what this one has only in its own.
@@ -146,6 +147,9 @@ type Group struct {
 	AllStruck bool `json:"all_struck,omitempty"`
 	// Replaced lists those in WaitingFor that are running on other hosts than before. The word is wanted for the earlier ones.
 	Replaced []string `json:"replaced,omitempty"`
+	// LostDisks means that those in WaitingFor are running, on disks that are empty or known to have gone back. The group waits for
+	// their earlier disks, or for a strike of each. A regional log may find this out after it has a leader, which then reports it.
+	LostDisks bool `json:"lost_disks,omitempty"`
 	// Alone means that the member leads as the only voter, so that causal and eventual writes are refused until one of WaitingFor joins it.
 	Alone bool `json:"alone,omitempty"`
 	// Outsiders lists those in WaitingFor that do not hold the shard by this node's map. They may by a later history than that map's.

@@ -25,6 +25,7 @@ type Blockage struct {
 	// These are as in status.Group.
 	TooFew    bool     `json:"too_few,omitempty"`
 	AllStruck bool     `json:"all_struck,omitempty"`
+	LostDisks bool     `json:"lost_disks,omitempty"`
 	Unrelated []string `json:"unrelated,omitempty"`
 	Replaced  []string `json:"replaced,omitempty"`
 	Outsiders []string `json:"outsiders,omitempty"`
@@ -32,7 +33,7 @@ type Blockage struct {
 }
 
 // noStrikeAnswers ends the remedy for a region that waits for the others to say what they hold.
-const noStrikeAnswers = " A strike does not stand in for a region's answer: if one is lost, start its machines on empty disks."
+const noStrikeAnswers = " A strike does not stand in for a region's answer: if one is lost, start its machines on empty disks, and then do as status asks."
 
 // problem explains the wait, and gives the remedies from the safest down.
 func (b Blockage) problem() Problem {
@@ -53,6 +54,15 @@ func (b Blockage) problem() Problem {
 		}
 	}
 	absent := strings.Join(b.WaitingFor, ", ")
+	if b.LostDisks {
+		return Problem{
+			fmt.Sprintf("BLOCKED, waiting for the earlier disks of %s: %s. The present disks are empty or have gone back in time, "+
+				"and the earlier ones may hold the only copies of %s.", absent, b.subject(), b.writes()),
+			fmt.Sprintf("If those disks still exist, stop all of these nodes, put the disks back, and then start the nodes.\n"+
+				"If they are gone, run `tidemark strike %s`. That gives up the writes that only they hold, for good. "+
+				"If clones have taken the place of these machines, first power the earlier hosts off.", strings.Join(b.WaitingFor, " ")),
+		}
+	}
 	if len(b.Replaced) > 0 {
 		return Problem{
 			fmt.Sprintf("BLOCKED, since other hosts have taken the names %s: %s. The earlier hosts could still serve a history of their own.",

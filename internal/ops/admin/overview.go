@@ -65,13 +65,16 @@ type groupState struct {
 	damaged       []string // the members that run, but count as absent
 	awaitsRegions bool
 	mayBeRunning  bool
+	lostDisks     bool
 	tooFew        bool
 	allStruck     bool
 	unrelated     []string
 	replaced      []string
 	outsiders     []string
 	removed       []string
-	trustable     []string // the regions of the members that an operator's word would set going
+	// leaderAwaitsDisks means that the group is blocked although it has a leader.
+	leaderAwaitsDisks bool
+	trustable         []string // the regions of the members that an operator's word would set going
 }
 
 // Summarize builds an overview from a survey. It leaves out the nodes that know that they were removed.
@@ -139,7 +142,9 @@ func (g groupState) with(node Member, member status.Group) groupState {
 		g.leader, g.leaderApplied = node.Name, member.Applied
 	}
 	// Across a cut each side waits for the other. The larger side's word is the one to act on.
-	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor)) {
+	leaderAwaitsDisks := member.Role == "leader" && member.LostDisks
+	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor) || leaderAwaitsDisks) {
+		g.lostDisks = member.LostDisks
 		g.waitingFor = slices.Sorted(slices.Values(member.WaitingFor))
 		g.mayBeRunning = member.MayBeRunning
 		g.tooFew, g.allStruck = member.TooFew, member.AllStruck
@@ -153,6 +158,7 @@ func (g groupState) with(node Member, member status.Group) groupState {
 	if member.Damaged {
 		g.damaged = append(slices.Clip(g.damaged), node.Name)
 	}
+	g.leaderAwaitsDisks = g.leaderAwaitsDisks || leaderAwaitsDisks
 	g.awaitsRegions = g.awaitsRegions || member.AwaitsRegions
 	if member.Trustable && !slices.Contains(g.trustable, node.Region) {
 		g.trustable = append(slices.Clip(g.trustable), node.Region)
@@ -174,8 +180,9 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 		} else {
 			shard.RegionalLeaders[region] = group.leader
 		}
-		// A group that has a leader is not blocked, whatever a cut-off member thinks.
-		if group.leader == "" && (len(group.waitingFor) > 0 || group.awaitsRegions || len(group.unrelated) > 0) {
+		// A group that has a leader is blocked only if that one says so, whatever a cut-off member thinks.
+		waits := len(group.waitingFor) > 0 || group.awaitsRegions || len(group.unrelated) > 0
+		if group.leaderAwaitsDisks || (group.leader == "" && waits) {
 			o.addBlocked(region, name.shard, group)
 		} else if group.leader == "" {
 			leaderless[region] = append(leaderless[region], name.shard)
@@ -197,7 +204,7 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 		sameWait := slices.Equal(known.WaitingFor, group.waitingFor) && known.AwaitsRegions == group.awaitsRegions && slices.Equal(known.Damaged, damaged)
 		sameWait = sameWait && known.MayBeRunning == group.mayBeRunning && slices.Equal(known.Unrelated, group.unrelated)
 		sameWait = sameWait && slices.Equal(known.Replaced, group.replaced) && slices.Equal(known.Outsiders, group.outsiders)
-		sameWait = sameWait && known.TooFew == group.tooFew && known.AllStruck == group.allStruck
+		sameWait = sameWait && known.TooFew == group.tooFew && known.AllStruck == group.allStruck && known.LostDisks == group.lostDisks
 		if known.Region == region && sameWait && slices.Equal(known.Trustable, group.trustable) {
 			o.Blocked[index].Shards = append(known.Shards, shard)
 			return
@@ -206,7 +213,7 @@ func (o *Overview) addBlocked(region string, shard int, group groupState) {
 	o.Blocked = append(o.Blocked, Blockage{
 		Region: region, Shards: []int{shard}, WaitingFor: group.waitingFor, Damaged: damaged, AwaitsRegions: group.awaitsRegions,
 		Trustable: group.trustable, MayBeRunning: group.mayBeRunning, TooFew: group.tooFew, AllStruck: group.allStruck,
-		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders, Removed: group.removed,
+		Unrelated: group.unrelated, Replaced: group.replaced, Outsiders: group.outsiders, Removed: group.removed, LostDisks: group.lostDisks,
 	})
 }
 

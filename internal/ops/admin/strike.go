@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // PoweredOffFlag gives an operator's word that a machine which is struck has lost power, and with it its mementos.
@@ -19,9 +22,11 @@ type Strike struct {
 
 	dead      string
 	blocked   []Blockage // the groups that wait for it
-	reachable []Member
+	reachable []Answer
 	// damaged means that the machine runs, and that it is only its damaged data which is given up.
 	damaged bool
+	// lostDisk means that the machine runs on an empty or older disk, and that it is its earlier disks which are given up.
+	lostDisk bool
 	// predecessor means that the name runs on another host, and that the strike is of the host that had it before.
 	// successor is then the id of the present one.
 	predecessor bool
@@ -29,6 +34,7 @@ type Strike struct {
 }
 
 // PlanStrike checks that the named node takes no part in the cluster, and is a member or is waited for.
+// A node that does take part can be struck only while a group waits for something that it once had.
 func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	strike := &Strike{dead: dead}
 	for _, blockage := range Summarize(answers).Blocked {
@@ -49,15 +55,17 @@ func PlanStrike(answers []Answer, dead string) (*Strike, error) {
 	case strike.predecessor:
 		strike.successor = answers[index].Report.Host.ID
 	case answers[index].takesPart():
-		if blocked := slices.DeleteFunc(strike.blocked, func(b Blockage) bool { return !b.isDamaged(dead) }); len(blocked) > 0 {
-			return &Strike{dead: dead, blocked: blocked, reachable: []Member{answers[index].Member}, damaged: true}, nil
+		strike.blocked = slices.DeleteFunc(strike.blocked, func(b Blockage) bool { return !b.isDamaged(dead) && !b.LostDisks })
+		if len(strike.blocked) == 0 {
+			return nil, fmt.Errorf("%s is running; no log waits for an earlier disk or host of that name. "+
+				"If other nodes cannot reach it, mend the network or stop it first", dead)
 		}
-		return nil, fmt.Errorf("%s is running; no log waits for an earlier host of that name. "+
-			"If other nodes cannot reach it, mend the network or stop it first", dead)
+		strike.damaged = slices.ContainsFunc(strike.blocked, func(b Blockage) bool { return b.isDamaged(dead) })
+		strike.lostDisk = !strike.damaged
 	}
 	for _, answer := range answers {
 		if answer.takesPart() {
-			strike.reachable = append(strike.reachable, answer.Member)
+			strike.reachable = append(strike.reachable, answer)
 		}
 	}
 	if len(strike.reachable) == 0 {
@@ -92,6 +100,14 @@ it can serve old data, and writes that are acknowledged from now on can be lost.
 `, s.dead)
 		return text.String()
 	}
+	if s.lostDisk {
+		fmt.Fprintf(&text, `%[1]s is running on a disk that is empty or has gone back in time. This strike is
+of the disks that it had before. Writes that only such disks hold are given up,
+and are not served again even if the disks return. To put them back now loses
+nothing. If %[1]s is a clone, the host that it replaced must be powered off.
+`, s.dead)
+		return text.String()
+	}
 	if s.damaged {
 		fmt.Fprintf(&text, `%[1]s is running, and its data is damaged. An acknowledged write is lost if
 that data has its only copy. %[1]s then takes part with what it can still use.
@@ -112,31 +128,66 @@ stopped, writes that are acknowledged from now on can be lost too.
 	return text.String()
 }
 
-// Damaged reports whether the strike is of a running machine's damaged data. Only that machine is told.
-func (s *Strike) Damaged() bool { return s.damaged }
-
-// Carry tells every reachable node, and returns how many took the strike.
-func (s *Strike) Carry(ctx context.Context) (told int, err error) {
-	if s.predecessor && !s.PoweredOff {
-		return 0, fmt.Errorf("nothing was changed; a strike of the host that %s had before takes --%s", s.dead, PoweredOffFlag)
+// Carry tells every reachable node, and says what came of that. The cluster has this many members besides the one that is struck.
+func (s *Strike) Carry(ctx context.Context, others int, output io.Writer) error {
+	switch {
+	case s.lostDisk:
+		return s.giveUpEarlierDisks(ctx, output)
+	case s.damaged:
+		return s.giveUpDamaged(ctx, output)
+	case s.predecessor && !s.PoweredOff:
+		return fmt.Errorf("nothing was changed; a strike of the host that %s had before takes --%s", s.dead, PoweredOffFlag)
 	}
-	words := []string{"TIDEMARK", "STRIKE", s.dead}
+	var qualifiers []string
 	if s.predecessor {
-		words = append(words, "REPLACED-BY", strconv.FormatUint(s.successor, 10))
+		qualifiers = []string{"REPLACED-BY", strconv.FormatUint(s.successor, 10)}
 	} else if s.PoweredOff {
-		words = append(words, "POWERED-OFF")
+		qualifiers = []string{"POWERED-OFF"}
 	}
+	told, err := s.tell(ctx, s.reachable, qualifiers...)
+	fmt.Fprintf(output, "%d of the %d other nodes have struck %s.\n", min(told, others), others, s.dead)
+	if told < others {
+		fmt.Fprintln(output, "If a group still waits once one of the rest has started, run this again.")
+	}
+	return err
+}
+
+// giveUpEarlierDisks leaves out the nodes of a release before version.Fifth, which wait for no disk and know no such order.
+func (s *Strike) giveUpEarlierDisks(ctx context.Context, output io.Writer) error {
+	nodes := slices.DeleteFunc(slices.Clone(s.reachable), func(node Answer) bool { return node.Report.Support.Newest < version.Fifth })
+	_, err := s.tell(ctx, nodes, "EARLIER-DISKS")
+	if err == nil {
+		fmt.Fprintf(output, "%s goes on without its earlier disks.\n", s.dead)
+	}
+	return err
+}
+
+// giveUpDamaged tells the damaged node last. Its disk then counts as one that has gone back, for which the others must not wait.
+func (s *Strike) giveUpDamaged(ctx context.Context, output io.Writer) error {
+	if err := s.giveUpEarlierDisks(ctx, io.Discard); err != nil {
+		return err
+	}
+	_, err := s.tell(ctx, slices.DeleteFunc(slices.Clone(s.reachable), func(node Answer) bool { return node.Name != s.dead }))
+	if err == nil {
+		fmt.Fprintf(output, "%s goes on without its damaged data.\n", s.dead)
+	}
+	return err
+}
+
+// tell gives the order to some nodes at once, and returns how many took it.
+func (s *Strike) tell(ctx context.Context, nodes []Answer, qualifiers ...string) (told int, err error) {
+	words := append([]string{"TIDEMARK", "STRIKE", s.dead}, qualifiers...)
 	outcomes := make(chan error)
-	for _, member := range s.reachable {
+	for _, node := range nodes {
 		go func() {
-			if _, err := Call(ctx, member.Address, words...); err != nil {
-				outcomes <- fmt.Errorf("%s did not take the strike, so run this again: %w", member.Name, err)
+			if _, err := Call(ctx, node.Address, words...); err != nil {
+				outcomes <- fmt.Errorf("%s did not take the strike, so run this again: %w", node.Name, err)
 			} else {
 				outcomes <- nil
 			}
 		}()
 	}
-	for range s.reachable {
+	for range nodes {
 		if failure := <-outcomes; failure != nil {
 			err = errors.Join(err, failure)
 		} else {
@@ -144,4 +195,32 @@ func (s *Strike) Carry(ctx context.Context) (told int, err error) {
 		}
 	}
 	return told, err
+}
+
+// LostDisks returns the running machines for whose earlier disks some group waits.
+func (o *Overview) LostDisks() (names []string) {
+	for _, blockage := range o.Blocked {
+		if blockage.LostDisks {
+			names = append(names, blockage.WaitingFor...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// StrikeLostDisks gives up all the disks for which groups now wait, and returns their machines. It is for clusters under test.
+func StrikeLostDisks(ctx context.Context, members []Member) (names []string, err error) {
+	answers := Survey(ctx, members)
+	overview := Summarize(answers)
+	names = overview.LostDisks()
+	for _, name := range names {
+		strike, err := PlanStrike(answers, name)
+		if err != nil {
+			return nil, err
+		}
+		if err := strike.Carry(ctx, len(members)-1, io.Discard); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
 }

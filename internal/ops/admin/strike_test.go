@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -38,7 +39,7 @@ func TestAStrikeOfAnEarlierHostNeedsTheWordThatItIsOff(t *testing.T) {
 	if stakes := strike.Stakes(); !strings.Contains(stakes, "the host that had the name before") {
 		t.Errorf("the stakes are: %s", stakes)
 	}
-	if _, err := strike.Carry(t.Context()); err == nil || !strings.Contains(err.Error(), PoweredOffFlag) {
+	if err := strike.Carry(t.Context(), len(answers)-1, io.Discard); err == nil || !strings.Contains(err.Error(), PoweredOffFlag) {
 		t.Errorf("without the word it gave %v", err)
 	}
 }

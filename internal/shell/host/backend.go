@@ -94,6 +94,8 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.strike(words[1], false)
 	case is("STRIKE", 3) && strings.EqualFold(words[2], "POWERED-OFF"):
 		return h.strike(words[1], true)
+	case is("STRIKE", 3) && strings.EqualFold(words[2], "EARLIER-DISKS"):
+		return h.strikeEarlierDisks(words[1])
 	case is("STRIKE", 4) && strings.EqualFold(words[2], "REPLACED-BY"):
 		return h.strikePredecessor(words[1], words[3])
 	case is("TRUST-DISKS", 2):
@@ -120,7 +122,7 @@ func (h *host) Admin(ctx context.Context, words []string) (string, error) {
 		return h.backups.Run(ctx, words[1:])
 	}
 	return "", fmt.Errorf("TIDEMARK supports STATUS, TOP, SIZES, NODES, MAP, RELOAD, FENCE, TOKEN-KEY, UPGRADE, " +
-		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | REPLACED-BY <host>], " +
+		"CHECK-RESTART, TRUST-DISKS <microseconds> [STRONG-LOGS], STRIKE <node> [POWERED-OFF | EARLIER-DISKS | REPLACED-BY <host>], " +
 		"FEED ADD or REMOVE <prefix>, RELEASE <shard> <region>, and ADD, DRAIN or REMOVE <node>")
 }
 
@@ -157,6 +159,19 @@ func (h *host) strikePredecessor(name, hostText string) (string, error) {
 		return "", errStopping
 	}
 	h.Logger.Warn("an operator struck the earlier hosts of a name, as powered off", "name", name)
+	return "OK", nil
+}
+
+// strikeEarlierDisks takes an operator's order to give up the disks that a running machine had before its present one.
+func (h *host) strikeEarlierDisks(name string) (string, error) {
+	machine := h.layout.Load().Find(name)
+	if machine == topology.Nobody {
+		return "", fmt.Errorf("there is no node called %.64q", name)
+	}
+	if !h.loop.run(func() { h.core.StrikeEarlierDisks(machine) }) {
+		return "", errStopping
+	}
+	h.Logger.Warn("an operator struck a node's earlier disks, accepting the loss of what only they hold", "name", name)
 	return "OK", nil
 }
 

@@ -22,8 +22,12 @@ type Member struct {
 	Struck, PoweredOff bool
 	// PredecessorOff is that word for the other hosts that have had its name.
 	PredecessorOff bool
+	// DiskGivenUp means that an operator has given up the disks that it had before its present one.
+	DiskGivenUp bool
 	// Forgotten means that the strong log has given up its copy, and so may have lost a founding of its from the register.
 	Forgotten bool
+	// overruled means that it calls its disk proven or unproven, and is Behind only by what the others say.
+	overruled bool
 }
 
 // Poll is all that a decision is made from.
@@ -85,6 +89,8 @@ type Decision struct {
 	TooFew bool
 	// Replaced lists those in Absent whose names are running on other hosts. It is their predecessors that are waited for.
 	Replaced []topology.NodeID
+	// LostDisks means that those in Absent are running, and that it is their earlier disks which are waited for.
+	LostDisks bool
 	// Unrelated lists, for AwaitEmptying, the machines whose logs would give way to that of Proposer.
 	Unrelated []topology.NodeID
 
@@ -183,6 +189,7 @@ func (p Poll) withoutStaleProofs() Poll {
 		})
 		if replaced || m.copiesLoneVoter() || p.missedLoneVoter(m) || (leftBehind && isSound(m)) {
 			m = new(*m)
+			m.overruled = m.Disk != Behind
 			m.Disk, m.Trusted = Behind, false
 			members[index] = m
 		}
@@ -251,6 +258,9 @@ func (p Poll) bootstrapWith(participants []*Member) Decision {
 	// An outsider's leftover may have the founding that was seen, so that is then left to Among.
 	if unrelated := decision.unrelated(!decision.MayLose(), decision.MayLose() && !p.HasOutsiders); len(unrelated) > 0 {
 		return Decision{Action: AwaitEmptying, Proposer: decision.Proposer, Unrelated: unrelated}
+	}
+	if lost := p.awaitedDisks(decision); len(lost) > 0 {
+		return Decision{Action: AwaitMachines, Absent: lost, LostDisks: true}
 	}
 	return decision
 }

@@ -55,6 +55,7 @@ var traits = map[string]func(*Member){
 	"filled":    func(m *Member) { m.Filled = VacantID(2, 0) },
 	"elsewhere": func(m *Member) { m.Host = 1 },
 	"fenced":    func(m *Member) { m.PredecessorOff = true },
+	"waived":    func(m *Member) { m.DiskGivenUp = true },
 	"successor": func(m *Member) { m.Life = NewID(m.Machine, 1<<20) },
 	"witness":   func(m *Member) { m.History.Lives, m.History.Hosts = full.Incoming, Hosts{{0, 0}, {1, 0}, {2, 0}} },
 	"red":       func(m *Member) { m.History.Foundings = []uint64{3} },
@@ -112,6 +113,9 @@ func describe(d Decision) string {
 	}
 	if d.Action == AwaitMachines {
 		text += fmt.Sprint(" ", d.Absent)
+	}
+	if d.LostDisks {
+		text += ", their disks"
 	}
 	if len(d.Kept.Incoming) > 0 {
 		text += ", kept"
@@ -240,7 +244,7 @@ func TestWithEveryMemberTheDoubtIsRecorded(t *testing.T) {
 		{"rebooted, rebooted ahead, rebooted", "bootstrap by 1 with [0 1 2], doubt 2 of [0 1 2]"},
 		{"proven, rebooted ahead, empty", "bootstrap by 1 with [0 1 2], doubt 1 of [1]"},
 		{"empty, empty, empty", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
-		{"behind, behind, rebooted", "bootstrap by 0 with [0 1 2], doubt 2 of [2]"},
+		{"behind waived, behind waived, rebooted", "bootstrap by 0 with [0 1 2], doubt 2 of [2]"},
 		{"rebooted, rebooted, rebooted; isolated", "await regions, trustable"},
 		{"behind, behind, rebooted; isolated", "await regions"},
 		{"rebooted, rebooted, absent", "await [2], trustable"},
@@ -279,7 +283,7 @@ func TestAStrikeDoesNotSayThatAMachineHasStopped(t *testing.T) {
 	expectDecisions(t, [][2]string{
 		{"rebooted, empty, empty, absent, absent", "await [3 4], if off"},
 		{"rebooted, empty, empty, struck, struck", "await [3 4], if off"},
-		{"rebooted, empty, empty, off, off", "bootstrap by 0 with [0 1 2], doubt 2 of [0]"},
+		{"rebooted, empty waived, empty waived, off, off", "bootstrap by 0 with [0 1 2], doubt 2 of [0]"},
 	})
 }
 
@@ -297,7 +301,7 @@ func TestAProofIsOfAMachineAndNotOfItsName(t *testing.T) {
 
 func TestAHostThatWasReplacedCountsAsOneThatWasStruck(t *testing.T) {
 	expectDecisions(t, [][2]string{
-		{"witness ahead, empty, empty", "bootstrap by 0 with [0 1 2], doubt 1 of []"},
+		{"witness ahead, empty waived, empty waived", "bootstrap by 0 with [0 1 2], doubt 1 of []"},
 		{"witness ahead, empty elsewhere, empty elsewhere", "await [1 2], if off"},
 		{"witness ahead, empty elsewhere, struck", "await [1 2], if off"},
 		{"witness ahead, empty elsewhere fenced, struck", "bootstrap by 0 with [0 1], doubt 1 of []"},
@@ -328,7 +332,7 @@ func TestAMoveCountsOnTheLeaverAndTheNewcomer(t *testing.T) {
 		{"unmoved trusted, unmoved trusted, absent, absent", "await [2 3]"},
 		{"moving, moving, absent, absent", "await [2 3], if off"},
 		{"unmoved, empty, empty, unmoved", "bootstrap by 0 with [0 1 2 3]"},
-		{"unmoved, empty, empty, moving", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
+		{"unmoved, empty waived, empty waived, moving", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
 		{"unmoved, empty, empty, unmoved promised", "bootstrap by 0 with [0 1 2 3], doubt 1 of []"},
 		{"ancient, ancient rebooted, empty, empty", "bootstrap by 0 with [0 1 2 3], doubt 3 of [1]"},
 		{"empty, empty, empty, empty", "bootstrap by 0 with [0 1 2 3], doubt 3 of []"},

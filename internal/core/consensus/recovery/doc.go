@@ -30,7 +30,8 @@
 //     With the other voter, the slot stays vacant. With the machine whose slot it is, the other voter is left out.
 //     The two voters never change while the slot is vacant, and neither may have promised a bootstrap that needs neither.
 //  3. Every member takes part. The best log is then the best that is left anywhere, but it may lack entries whose
-//     every copy went back. The bootstrap entry carries that Doubt to the state machine.
+//     every copy went back. The bootstrap entry carries that Doubt to the state machine. If the disks that are empty
+//     or known to have gone back could be a quorum, an operator must first give up the ones that they replace (see lost.go).
 //  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
 //     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
 //

@@ -149,18 +149,21 @@ func (m *Machine) ReplaceDisk(image Image) {
 		m.Crash()
 	}
 	m.image = image
+	m.history.DiskLosses++
 }
 
 // DamageLog kills the node, and sets its log store aside as its host would.
 func (m *Machine) DamageLog() {
 	m.Kill()
 	m.image.log, m.image.logLost = memory.New(), true
+	m.history.DiskLosses++
 }
 
 // DamageState is DamageLog for the state store.
 func (m *Machine) DamageState() {
 	m.Kill()
 	m.image.state = memory.New()
+	m.history.DiskLosses++
 }
 
 // Durability returns a test of whether all that the running node has written

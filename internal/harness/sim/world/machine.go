@@ -58,7 +58,7 @@ type Machine struct {
 }
 
 // History counts what has been done to a machine.
-type History struct{ Starts, PowerLosses, Trusts int }
+type History struct{ Starts, PowerLosses, Trusts, DiskLosses int }
 
 // History returns the counts so far.
 func (m *Machine) History() History { return m.history }

@@ -197,17 +197,36 @@ func (in *injector) awaitReady(nodes []string) {
 
 // trustDisks gives an operator's word for a region, as `tidemark trust-disks` does.
 func (in *injector) trustDisks(region string) {
-	var members []admin.Member
-	for _, node := range in.nodes {
-		members = append(members, admin.Member{Name: node.Name, Region: node.Region, Address: node.Addr})
-	}
 	in.try(func() error {
-		trust, err := admin.PlanTrust(in.ctx, members, []string{region})
+		trust, err := admin.PlanTrust(in.ctx, in.members(), []string{region})
 		if err != nil {
 			return err
 		}
 		return trust.Give(in.ctx, io.Discard)
 	})
+}
+
+// awaitLostDisks returns once each of a region's machines says that it waits for earlier disks.
+func (in *injector) awaitLostDisks(region string) {
+	in.await(in.within(region), "waiting for its earlier disks", func(report status.Node) bool {
+		waits := func(replica status.Replica) bool { return replica.Regional.LostDisks }
+		return slices.ContainsFunc(report.Replicas, waits)
+	})
+}
+
+// strikeLostDisks gives up the disks that status asks for, as `tidemark strike` does.
+func (in *injector) strikeLostDisks() {
+	in.try(func() error {
+		_, err := admin.StrikeLostDisks(in.ctx, in.members())
+		return err
+	})
+}
+
+func (in *injector) members() (members []admin.Member) {
+	for _, node := range in.nodes {
+		members = append(members, admin.Member{Name: node.Name, Region: node.Region, Address: node.Addr})
+	}
+	return members
 }
 
 // within returns the nodes of some regions.

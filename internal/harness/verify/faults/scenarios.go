@@ -37,7 +37,8 @@ var scripted = []Scenario{
 	{"old-disk", "a node returns with an old copy of its disk", oldDisk},
 	{"last-copy", "writes survive on one dead node only, while the two that lack them run", func(in *injector) { lastCopy(in, "crash") }},
 	{"last-kill", "the same, but the nodes keep their mementos", func(in *injector) { lastCopy(in, "kill") }},
-	{"empty-region", "a whole region returns empty, once its writes have reached the others", emptyRegion},
+	{"empty-region", "a whole region returns empty, once its writes have reached the others, and an operator gives up its disks", emptyRegion},
+	{"wrong-disks", "a whole region starts on empty disks, and then on its own, which have writes that no other has", wrongDisks},
 }
 
 // Scenarios lists all that there are.
@@ -263,5 +264,34 @@ func emptyRegion(in *injector) {
 		release()
 		in.wipe(in.within(region)...)
 		in.sleep(calm)
+		in.each("start", in.within(region))
+		in.awaitLostDisks(region)
+		in.strikeLostDisks()
 	})
+}
+
+// wrongDisks starts a region on empty disks while its own hold writes that no other region has. It must wait for those.
+func wrongDisks(in *injector) {
+	region := in.anyRegion()
+	nodes := in.within(region)
+	var restores []func()
+	in.spell(history.Fault{What: "start " + region + " on the wrong disks", Down: nodes}, nothing, func() {
+		in.spell(history.Fault{What: "cut " + region}, func() { in.do("cut", region) }, func() {
+			in.sleep(calm)
+			in.each("crash", nodes)
+		}, func() { in.do("heal") })
+		for _, node := range nodes {
+			restores = append(restores, in.photograph(node))
+		}
+		in.wipe(nodes...)
+		in.each("start", nodes)
+		in.awaitLostDisks(region)
+		in.linger()
+		in.each("crash", nodes)
+		for _, restore := range restores {
+			restore()
+		}
+		in.each("start", nodes)
+		in.awaitReady(nodes)
+	}, nothing)
 }

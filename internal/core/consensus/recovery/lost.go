@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/core/raftlog"
+	"github.com/quayside/tidemark/internal/model/topology"
+)
+
+// A machine's disk is lost if the machine has voted, and now runs on a disk that is empty or is known to be older.
+// The disk that it voted with may still exist, as when the wrong volume was attached. If such disks could be a quorum, they
+// may hold the only copies of a write, and that write cannot be merged in once the log has gone on without it. So a bootstrap
+// that may lose entries waits, until enough of those disks are back or an operator has given them up.
+//
+// A disk that is merely unproven is not lost. It looks the same after every power cut, from which a group recovers by itself.
+
+// awaitedDisks returns the participants whose lost disks a bootstrap must wait for, or nothing if it need not.
+func (p Poll) awaitedDisks(d Decision) []topology.NodeID {
+	if !d.MayLose() || !p.wasFounded(d.Participants) {
+		return nil
+	}
+	var lost []topology.NodeID
+	for _, m := range d.Participants {
+		givenUp := m.DiskGivenUp || m.PredecessorOff
+		if !givenUp && p.hasLostDisk(m, d) {
+			lost = append(lost, m.Machine)
+		}
+	}
+	if len(lost) <= p.Slots/2 {
+		return nil
+	}
+	return lost
+}
+
+// wasFounded reports whether anything shows that the log has had a bootstrap. In a new cluster nothing does.
+func (p Poll) wasFounded(participants []*Member) bool {
+	return p.Register.Latest() != 0 || slices.ContainsFunc(participants, func(m *Member) bool {
+		ranRaft := m.Promised != 0 && !m.idleSincePromise() // which its memento shows, if the machine has not rebooted
+		return m.Last != raftlog.Genesis || ranRaft
+	})
+}
+
+func (p Poll) hasLostDisk(m *Member, d Decision) bool {
+	_, registered := p.Register.Hosts.Of(m.Machine)
+	missedFounding := registered && m.Promised < p.Register.Latest() && !p.Register.Knows(m.Answer)
+	saysItIsBehind := m.Disk == Behind && !m.overruled
+	if !saysItIsBehind && !missedFounding {
+		return false
+	}
+	return (registered || p.hasHadVote(m, d.Participants)) && !d.coversEarlierDisks(m)
+}
+
+// hasHadVote is false only for the newcomer of a move, which starts empty and has lost nothing.
+func (p Poll) hasHadVote(m *Member, participants []*Member) bool {
+	return len(p.Members) == p.Slots || slices.ContainsFunc(participants, func(other *Member) bool { return other.Logged.Names(m.Machine) })
+}
+
+// coversEarlierDisks reports whether a member's earlier disks were accounted for by a bootstrap that it promised, and that was
+// cut short. The member has acknowledged nothing since. So it is enough that the best log has that bootstrap's entry, or that
+// no log has had a leader, as when the power fails while a new cluster starts.
+func (d Decision) coversEarlierDisks(m *Member) bool {
+	if !m.idleSincePromise() {
+		return false
+	}
+	everLed := slices.ContainsFunc(d.Participants, func(other *Member) bool { return other.led() != 0 })
+	return !everLed || d.proposer().History.At >= m.Promised
+}
+
+// idleSincePromise reports whether the member has promised a bootstrap, and has not run Raft since.
+func (a Answer) idleSincePromise() bool { return len(a.PromisedWith) > 0 }

@@ -1,0 +1,52 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/quayside/tidemark/internal/core/raftlog"
+)
+
+func TestLostDisksThatCouldBeAQuorumAreWaitedFor(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"proven, empty, empty", "await [1 2], their disks"},
+		{"behind, behind, rebooted", "await [0 1], their disks"},
+		{"behind, empty, behind waived", "await [0 1], their disks"},
+		{"empty, empty, empty; founded", "await [0 1 2], their disks"},
+		{"empty promised, empty, empty", "await [0 1 2], their disks"}, // a memento shows that the log has run
+		{"proven, empty, empty waived", "bootstrap by 0 with [0 1 2], doubt 1 of []"},
+		{"rebooted, rebooted, empty", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1]"},
+		{"empty, empty, empty", "bootstrap by 0 with [0 1 2], doubt 2 of []"}, // a new cluster
+		{"proven, proven, proven, proven, empty, empty, empty, empty, empty", "await [4 5 6 7 8], their disks"},
+	})
+}
+
+func TestDisksFromBeforeAFoundingThatTheyVotedInAreLost(t *testing.T) {
+	poll := pollOf("rebooted, rebooted, rebooted; founded")
+	if decision := Decide(poll); decision.Action != Bootstrap {
+		t.Errorf("with no votes on record: %s", describe(decision))
+	}
+	poll.Register.Hosts = Hosts{{0, 0}, {1, 0}, {2, 0}}
+	if decision := Decide(poll); !decision.LostDisks {
+		t.Errorf("with their votes on record: %s", describe(decision))
+	}
+}
+
+func TestABootstrapThatWasCutShortLosesNoDisk(t *testing.T) {
+	const term = 7
+	promising := func(description string, at uint64) Decision {
+		poll := pollOf(description)
+		poll.Members[0].History = History{Foundings: []uint64{term}, At: at, Led: term}
+		for _, m := range poll.Members {
+			if m.Last == raftlog.Genesis {
+				m.Promised, m.PromisedWith = term+1, full.Incoming
+			}
+		}
+		return Decide(poll)
+	}
+	if decision := promising("rebooted heir, empty, empty", term+1); decision.Action != Bootstrap {
+		t.Errorf("with the bootstrap's entry: %s", describe(decision))
+	}
+	if decision := promising("rebooted heir, empty, empty", term); !decision.LostDisks {
+		t.Errorf("without it: %s", describe(decision))
+	}
+}

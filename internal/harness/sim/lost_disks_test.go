@@ -1,0 +1,176 @@
+package sim
+
+// The scripts here start machines on the wrong disks, and no operator gives the right ones up unless the script does.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/harness/sim/world"
+)
+
+// awaitsDisksOf expects status to ask for the earlier disks of just these machines.
+func (s scene) awaitsDisksOf(machines ...*world.Machine) {
+	awaited := s.awaitedDisks()
+	s.expect(slices.Equal(awaited, machines), "status asks for the earlier disks of %v, and not of %v", awaited, machines)
+}
+
+// writeUnsent leaves us switched off, with a write that no other region has.
+func (s scene) writeUnsent() (own diskSupply) {
+	s.keepsLostDisks = true
+	s.Sleep(4 * time.Second)
+	heal := s.isolate(s.in(us)...)
+	s.visit(us).gets(causal, "HSET cart scarf 1", "1")
+	s.awaitDurable(s.in(us)...)
+	own = backUp(s.in(us))
+	s.cutPower(s.in(us)...)
+	s.Sleep(time.Second)
+	heal()
+	return own
+}
+
+// waitsForDisks expects us to refuse for a long time and to say why, while the other regions serve.
+func (s scene) waitsForDisks() {
+	s.Sleep(30 * time.Second)
+	s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
+	s.visit(us).gets(causal, "SET k v", "NOQUORUM")
+	s.awaitsDisksOf(s.in(us)...)
+	s.visit(eu).gets(causal, "HSET cart gloves 1", "1")
+	s.visit(eu).gets(strong, "SET sold yes", "OK")
+}
+
+func TestEmptyDisksGiveUpNoWriteUnasked(t *testing.T) {
+	t.Parallel()
+	for name, bringBack := range map[string]func(scene, diskSupply){
+		"together": func(s scene, own diskSupply) { s.restartOn(us, own) },
+		"one at a time": func(s scene, own diskSupply) {
+			for _, machine := range s.in(us) {
+				machine.ReplaceDisk(own(machine))
+				machine.Start()
+				s.Sleep(10 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, fullSize, func(s scene) {
+				own := s.writeUnsent()
+				s.restartOn(us, emptyDisks)
+				s.waitsForDisks()
+				bringBack(s, own)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("HGETALL cart", "[gloves 1 scarf 1]")
+			})
+		})
+	}
+}
+
+// After a reboot nothing in the region shows that the snapshots are old. The other regions hold a write of its that they lack.
+func TestSnapshotsThatLackASentWriteGiveUpNoWriteUnasked(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.Sleep(2 * time.Second)
+		snapshots := backUp(s.in(us))
+		s.visit(us).gets(causal, "HSET cart hat 1", "1")
+		own := s.writeUnsent()
+		s.restartOn(us, snapshots)
+		s.waitsForDisks()
+		for _, machine := range s.in(us) {
+			machine.TrustDisk()
+		}
+		restart(s.in(us)...)
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
+
+		// The snapshots have been in a founding since, so it is now they that an operator must give up.
+		s.restartOn(us, own)
+		s.Sleep(10 * time.Second)
+		s.strikeEarlierDisks(s.awaitedDisks()...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
+	})
+}
+
+func TestSnapshotsThatAMementoExposesGiveUpNoWriteUnasked(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.keepsLostDisks = true
+		s.Sleep(4 * time.Second)
+		snapshots := backUp(s.in(us))
+		heal := s.isolate(s.in(us)...)
+		s.visit(us).gets(causal, "HSET cart scarf 1", "1")
+		s.awaitDurable(s.in(us)...)
+		own := backUp(s.in(us))
+		swap := func(disks diskSupply) {
+			for _, machine := range s.in(us) {
+				machine.Kill()
+			}
+			s.restartOn(us, disks)
+		}
+		swap(snapshots)
+		heal()
+		s.waitsForDisks()
+		swap(own)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[gloves 1 scarf 1]")
+	})
+}
+
+func TestAStrikeOfEarlierDisksEndsOneWaitAndNoLaterOne(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.writeUnsent()
+		s.restartOn(us, emptyDisks)
+		s.waitsForDisks()
+		s.strikeEarlierDisks(s.in(us)...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[gloves 1]")
+
+		// The third machine still has the order, and lags behind the two whose disks then go back.
+		laggard, pair := s.in(us)[0], s.in(us)[1:]
+		snapshots := backUp(pair)
+		heal := s.isolate(laggard)
+		s.Sleep(2 * time.Second)
+		s.visitAt(pair[0]).gets(causal, "HSET cart hat 1", "1")
+		s.Sleep(2 * time.Second)
+		s.cutPower(pair...)
+		for _, machine := range pair {
+			machine.ReplaceDisk(snapshots(machine))
+		}
+		heal()
+		startAll(pair)
+		s.Sleep(20 * time.Second)
+		s.visit(us).gets(causal, "HGET cart hat", "NOQUORUM")
+		s.awaitsDisksOf(s.in(us)...)
+		s.strikeEarlierDisks(pair...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[gloves 1 hat 1]")
+	})
+}
+
+// Two regions are a majority of the strong log, and one order serves for it and for their own logs.
+func TestAStrongLogWaitsForAMajorityOfLostDisks(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.keepsLostDisks = true
+		s.visit(us).gets(strong, "SET k v", "OK")
+		s.Sleep(2 * time.Second)
+		emptied := slices.Concat(s.in(us), s.in(eu))
+		s.cutPower(emptied...)
+		s.restartOn(us, emptyDisks)
+		s.restartOn(eu, emptyDisks)
+		s.Sleep(20 * time.Second)
+		s.visit(ap).gets(strong, "GET k", "NOQUORUM")
+		s.awaitsDisksOf(emptied...)
+		s.strikeEarlierDisks(emptied...)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.visit(us).gets(strong, "GET k", "v")
+	})
+}
+
+// Every write is on a second disk, which has only lost power.
+func TestOneLostDiskBesideAPowerCutNeedsNoOperator(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.writeUnsent()
+		s.in(us)[0].ReplaceDisk(world.EmptyImage())
+		startAll(s.in(us))
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGET cart scarf", "1")
+	})
+}

@@ -1,0 +1,62 @@
+# Only an operator gives up a disk
+
+## The problem
+
+A region that started on empty or restored disks recovered by itself. It took back what the other regions had of its stream, began a
+new epoch, and so closed the times of any writes that had never left it. If its real disks still existed, those writes had a surviving
+copy and were lost all the same ([F10](bugs/F10-surviving-copy-deleted.md)). One mistake was enough: attaching the wrong volumes.
+Clones with the old hosts' identities went on in the same way ([K18](bugs/K18-clones-replace-a-region.md)).
+
+Two promises conflicted. P3 says that no write is lost while a copy survives, and P35 said that such a region recovers unasked.
+Nothing inside the cluster can tell a destroyed disk from one on a shelf, so one had to give way, and P3 is the customer's.
+
+## The rule
+
+A shard waits at two points, because the evidence comes at two times.
+
+1. **Before a founding** (`recovery/lost.go`). A disk is lost if it is empty, if its memento shows it to be behind, or if the register
+   lists its machine as a voter after a founding that the disk lacks. If lost disks could be a quorum, the log waits. Nothing has been
+   written by then, so the right disks can come back one at a time.
+2. **Before the region resumes** (`repair.WentBack`). Rebooted snapshots pass for a power cut, and the log starts. If one of the
+   region's own writes then comes back from another, the disks did go back. The log already recorded that, to refuse a false
+   `trust-disks`. The region finishes refilling, but begins no new epoch.
+
+`strike` on a running machine ends either wait. No message or stored format changed, so the rule holds at version 4.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Recover unasked, and redo the writes if the disks return | What the last release did. It cannot redo a strong write, a key that was written since, or anything if the disks return one at a time |
+| Wait only for empty disks, and reuse the order for replaced hosts | A prototype. It missed snapshots, and made an operator say that a running machine was powered off |
+| Wait whenever most disks are unproven | Every power cut would need an operator |
+| At the second point, take nothing back until the order comes | The evidence would stay in the reports, but only the leader would know it, so a follower could still pass on a false `trust-disks` |
+| Compare how far time is closed, and not writes | A leader closes time by its lease, with no entry, so after a plain power cut the others are up to 200 ms ahead |
+| Let the order lapse after two minutes, as `trust-disks` does | A large refill outlasts that, and a second mistake within it would pass |
+| **An order lasts until the log has recovered, and names the process (built)** | One command covers the strong log and then the regional ones, however long they take |
+| Have new nodes refuse an old proposer's bootstrap | Not built. Old members still promise, and their promises then look like a recovery that was accepted. A shard with a node of the last release is as safe as it was |
+
+A struck machine does not count towards the quorum of lost disks. Each write that is lost has then still had one of its copies given
+up by an operator, and the stakes of that strike say so.
+
+A wrong guess: that a doubt which no word can end always means a lost disk. Two machines that have missed a struck lone voter's log give one too, and
+the simulator showed them waiting for nothing. The second wait is therefore skipped if every disk was known to be behind at the founding.
+
+A new cluster is all empty disks too. It is told apart because no register, log or memento shows a founding. If its first founding is cut
+short, the disks that promised it have a promise pending, and count as accounted for.
+
+## What it cannot see
+
+- A snapshot that lacks only unsent writes, after a reboot, is byte for byte a disk that lost power earlier, as in [K21](bugs/K21-newest-segment-goes-back.md).
+- If all nine of a shard's machines are emptied and rebooted together, no copy of its register is left, and it starts as in a new cluster.
+- Clones that also copy the disks are two machines with one identity and one state.
+
+## Cost
+
+A region that really has lost its disks is down until someone runs one command. The second wait can be needless, if three power cuts in
+one recovery each take a different pair of machines: no disk is then unproven in all of them, which is also how a loss is recorded.
+
+## Tests
+
+`sim/lost_disks_test.go`, `recovery/lost_test.go`, and `wrong-disks` in both `verify` and the standing check. In every other run a simulated operator
+gives the order when status asks, but only if one of the named disks was in fact replaced, so a needless wait fails as a stuck cluster.

@@ -1,0 +1,82 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var lostDisksAdvice = regexp.MustCompile("If they are gone, run `tidemark (strike [^`]*)`")
+
+// adviceForLostDisks waits until status asks for some machines' earlier disks, and returns the command that it offers.
+func adviceForLostDisks(t *testing.T, flag, value string) (words []string) {
+	t.Helper()
+	eventually(t, func() error {
+		output, _ := tidemark(t, "status", flag, value)
+		match := lostDisksAdvice.FindStringSubmatch(output)
+		if match == nil {
+			return fmt.Errorf("status asks for no earlier disks:\n%s", output)
+		}
+		words = append(strings.Fields(match[1]), flag, value)
+		return nil
+	})
+	return words
+}
+
+// strikeLostDisks follows that advice until the cluster is healthy.
+func strikeLostDisks(t *testing.T, flag, value string) {
+	t.Helper()
+	adviceForLostDisks(t, flag, value)
+	// The logs come to wait one after another, so status may at first name only some of the machines.
+	eventually(t, func() error {
+		output, err := tidemark(t, "status", flag, value)
+		if match := lostDisksAdvice.FindStringSubmatch(output); match != nil {
+			tidemark(t, append(strings.Fields(match[1]), flag, value, "--accept-loss")...)
+		}
+		if err != nil {
+			return fmt.Errorf("status is not healthy:\n%s", output)
+		}
+		return nil
+	})
+}
+
+func TestARegionOnEmptyDisksWaitsForItsOwnOrForAnOperator(t *testing.T) {
+	t.Parallel()
+	cluster, shelf := startDev(t, t.TempDir(), 3), t.TempDir()
+	region := []string{"ap-1", "ap-2", "ap-3"}
+	ap, us := cluster.node("ap-1").Addr, cluster.node("us-1").Addr
+	restartAfter := func(change func(data, shelved string) error) {
+		for _, name := range region {
+			cluster.fault("crash " + name)
+		}
+		for _, name := range region {
+			must(t, change(cluster.node(name).Data, filepath.Join(shelf, name)))
+		}
+		cluster.fault("heal")
+		for _, name := range region {
+			cluster.fault("start " + name)
+		}
+	}
+	cluster.fault("cut ap")
+	await(t, ap, "CAUSAL - SET note unsent", "OK")
+	restartAfter(os.Rename)
+	advice := adviceForLostDisks(t, "--dir", cluster.dir)
+	fails(t, "Writes that only such disks hold are given up", advice...)
+	expect(t, ap, "CAUSAL - TIMEOUT 500 GET note", "NOQUORUM")
+
+	restartAfter(func(data, shelved string) error {
+		must(t, os.RemoveAll(data))
+		return os.Rename(shelved, data)
+	})
+	await(t, us, "CAUSAL - GET note", "unsent")
+	cluster.awaitHealthy()
+
+	restartAfter(os.Rename)
+	strikeLostDisks(t, "--dir", cluster.dir)
+	await(t, ap, "CAUSAL - GET note", "unsent")
+	cluster.awaitHealthy()
+	fails(t, "ap-1 is running", "strike", "ap-1", "--dir", cluster.dir, "--accept-loss")
+}

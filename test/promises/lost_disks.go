@@ -1,0 +1,96 @@
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+)
+
+func init() {
+	watch(map[string]scenario{"wrong-disks": {play: (*run).wrongDisks}})
+}
+
+// diskOperator stands in for an operator who gives up lost disks when `status` asks, and who knows which were replaced.
+type diskOperator struct {
+	sync.Mutex
+	replaced []string
+	away     bool // the script is about to put the disks back
+}
+
+// noteReplaced is called for each node whose disk a script empties or rolls back.
+func (r *run) noteReplaced(name string) {
+	r.operator.Lock()
+	defer r.operator.Unlock()
+	if len(r.operator.replaced) == 0 {
+		go r.giveUpLostDisks()
+	}
+	r.operator.replaced = append(r.operator.replaced, name)
+}
+
+func (r *run) sendOperatorAway(away bool) {
+	r.operator.Lock()
+	defer r.operator.Unlock()
+	r.operator.away = away
+}
+
+// giveUpLostDisks ignores a request that names no replaced disk. A needless wait so fails the run, as one that is stuck.
+func (r *run) giveUpLostDisks() {
+	for ; r.ctx.Err() == nil; r.sleep(second / 2) {
+		awaited := r.awaitedDisks()
+		r.operator.Lock()
+		wasReplaced := func(name string) bool { return slices.Contains(r.operator.replaced, name) }
+		if !r.operator.away && slices.ContainsFunc(awaited, wasReplaced) {
+			out, _ := r.admin("strike", append(awaited, "--accept-loss")...)
+			r.say("strike %v: %s", awaited, lastLine(out))
+		}
+		r.operator.Unlock()
+	}
+}
+
+// awaitedDisks returns the nodes for whose earlier disks `status` says that some shard waits.
+func (r *run) awaitedDisks() (names []string) {
+	var overview struct {
+		Blocked []struct {
+			WaitingFor []string `json:"waiting_for"`
+			LostDisks  bool     `json:"lost_disks"`
+		}
+	}
+	out, _ := r.admin("status", "--json")
+	json.NewDecoder(strings.NewReader(out)).Decode(&overview)
+	for _, blockage := range overview.Blocked {
+		if blockage.LostDisks {
+			names = append(names, blockage.WaitingFor...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// wrongDisks starts a region on empty disks, while its own have writes that no other region has. Nothing may be lost.
+func (r *run) wrongDisks() {
+	reg := one(r.rng, regions)
+	nodes, own := r.in(reg), map[string]string{}
+	r.sendOperatorAway(true)
+	r.round(reg+" starts on empty disks, and then on its own", func() {
+		r.fault("cut", reg)
+		writes := r.plant(reg, causal, 24)
+		r.all("crash", nodes...)
+		for _, n := range nodes {
+			own[n] = r.copyOfStopped(n)
+		}
+		r.empty(nodes...)
+		r.fault("heal")
+		r.all("start", nodes...)
+		r.waits(nodes...)
+		if awaited := r.awaitedDisks(); !slices.Equal(awaited, slices.Sorted(slices.Values(nodes))) {
+			r.note("status P35", "it asks for the earlier disks of %v, and not of %v", awaited, nodes)
+		}
+		r.all("crash", nodes...)
+		for _, n := range nodes {
+			r.rollBack(n, own[n])
+		}
+		r.all("start", nodes...)
+		r.reread(writes, causal, "P35", regions...)
+	})
+}
