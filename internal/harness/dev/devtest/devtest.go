@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,7 +27,12 @@ const (
 
 // Main is TestMain for a package whose parallel tests each start a cluster.
 // It lowers the default of -parallel to as many clusters as the machine can carry.
+// If test processes share their programs, it first builds those that this package declares.
 func Main(m *testing.M) {
+	if err := buildSharedPrograms(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
 	clusters := min(max(runtime.GOMAXPROCS(0)/coresPerCluster, 1), mostClusters)
 	if err := flag.Set("test.parallel", strconv.Itoa(clusters)); err != nil {
 		panic(err)
@@ -79,30 +82,6 @@ func ShowLogsOnFailure(t testing.TB, dir string) {
 		}
 	})
 }
-
-// Binary returns the path of the tidemark program, built from the working tree.
-func Binary(t testing.TB) string {
-	t.Helper()
-	path, err := build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
-// build puts the program beside the test's own, which `go test` removes afterwards.
-var build = sync.OnceValues(func() (string, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return "", err
-	}
-	path := self + ".tidemark"
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/quayside/tidemark/cmd/tidemark").CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("building tidemark: %w\n%s", err, output)
-	}
-	return path, nil
-})
 
 // Ports returns the first of count free loopback ports in a row, which no other
 // test, in any process, will be given until this one ends.
