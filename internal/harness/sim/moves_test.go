@@ -203,19 +203,30 @@ func TestALaggardTakesNoVoteBesideADeadMachine(t *testing.T) {
 
 // Both who are well decline every write: one is leaving, and the other cannot ask to join. Only the laggard that leads takes any.
 func TestANodeWithNoReplicaTriesAnUnwellLeaderWhenOthersDecline(t *testing.T) {
+	// This is enough to be unwell, and too little for the leaver to lead in the laggard's place.
+	writeBesideALeaverAndALaggard(t, 120*time.Millisecond, true)
+}
+
+// Beside a slower laggard the move waits, and the leaver may lead. The writes are owed whoever does.
+func TestANodeWithNoReplicaIsServedBesideALeaverAndASlowerLaggard(t *testing.T) {
+	writeBesideALeaverAndALaggard(t, 300*time.Millisecond, false)
+}
+
+func writeBesideALeaverAndALaggard(t *testing.T, lag time.Duration, laggardLeads bool) {
 	stageWith(t, 3, sized(5, 1), func(s scene) {
 		s.Sleep(3 * time.Second)
 		roster := s.roster(0, us)
 		leaver, laggard, dead := roster[0], roster[1], roster[2]
 		outsiders := slices.DeleteFunc(s.in(us), func(machine *world.Machine) bool { return slices.Contains(roster, machine) })
-		laggard.Lag = 120 * time.Millisecond // enough to be unwell, and too little for the leaver to lead in its place
+		laggard.Lag = lag
 		s.Sleep(3 * time.Second)
 		dead.Crash()
 		heal := s.Network.Sever(outsiders[:1], []*world.Machine{laggard})
 		s.drain(leaver)
 		s.Sleep(8 * time.Second)
 		_, leader := s.leaders(laggard, 0)
-		s.expect(leader == laggard && s.Map.Holds(outsiders[0].ID, 0), "%v leads, in %v", leader, s.Map.Shards)
+		s.expect(leader == laggard || !laggardLeads, "%v leads", leader)
+		s.expect(s.Map.Holds(outsiders[0].ID, 0), "the move has not begun: %v", s.Map.Shards)
 		for range 5 {
 			s.visitAt(outsiders[1]).gets(causal, "SET k v", "OK")
 		}

@@ -165,17 +165,36 @@ func TestARegionServesItsOwnClientsWhileItMerges(t *testing.T) {
 }
 
 // Only us can give ap the table, and that has a write which a stopped shard holds back. So the leap gets no nearer.
-func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) { holdUpALeap(t, false) }
+func TestAnOldTableServesWhenItsLeapIsGivenUp(t *testing.T) { holdUpALeap(t, slowRefill{}) }
 
 // The shard that holds the write back has a leader, but has lost its disks and takes long to get its table again.
-func TestAnOldTableServesWhileItsLeapWaitsForAnotherRegionsCopy(t *testing.T) { holdUpALeap(t, true) }
+// Both sources are equally near, so that the copy outlasts the script's wait, and ends within recoveryBound more.
+func TestAnOldTableServesWhileItsLeapWaitsForAnotherRegionsCopy(t *testing.T) {
+	const near = 40 * time.Millisecond
+	holdUpALeap(t, slowRefill{keys: 14000, roundTrips: [hlc.Regions]time.Duration{near, near, near}})
+}
 
-func holdUpALeap(t *testing.T, refills bool) {
+// Either region may be the source, and a page takes a round trip. So this copy takes 53 s from eu, and 104 s from ap.
+func TestAnOldTableServesWhileItsLeapWaitsForALargerCopyFromAfar(t *testing.T) {
+	const ms = time.Millisecond
+	holdUpALeap(t, slowRefill{keys: 16000, roundTrips: [hlc.Regions]time.Duration{40 * ms, 60 * ms, 80 * ms}, within: 110 * time.Second})
+}
+
+// A slowRefill is the copy that us needs once it has lost its disks. With no keys, it keeps them.
+type slowRefill struct {
+	keys       int
+	roundTrips [hlc.Regions]time.Duration
+	// within bounds the whole copy, if it may still be going on when the script ends.
+	within time.Duration
+}
+
+func holdUpALeap(t *testing.T, refill slowRefill) {
+	refills := refill.keys > 0
 	stageWith(t, 1, func(shape *Shape) {
 		smallBacklog(6)(shape)
 		shape.NodesPerRegion = 6
-		if refills { // A page takes a round trip to either region. The copy must outlast the wait below, and end within recoveryBound more.
-			shape.RoundTrips = [hlc.Regions]time.Duration{40 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}
+		if refills {
+			shape.RoundTrips = refill.roundTrips
 		}
 	}, func(s scene) {
 		s.Sleep(4 * time.Second)
@@ -188,7 +207,7 @@ func holdUpALeap(t *testing.T, refills bool) {
 		}
 		copied, streamed := healthy[1], healthy[0] // so that no shard stops in both us and eu
 		if refills {
-			s.fillShard(us, stopped, "a", 14000)
+			s.fillShard(us, stopped, "a", refill.keys)
 			s.Sleep(90 * time.Second) // for any copies that this causes
 		}
 		heal := s.isolate(s.in(ap)...)
@@ -211,12 +230,17 @@ func holdUpALeap(t *testing.T, refills bool) {
 			dead = dead[2:]
 			s.atOnceWhen("us copies", func() bool { return s.leaderIs(us, stopped, isCopying) })
 		}
+		began := s.Now()
 		s.Sleep(30 * time.Second)
 		s.expect(!refills || s.leaderIs(us, stopped, isCopying), "us's copy has ended already")
 		shopper := s.visit(ap)
 		shopper.ask(causal, "GET "+s.keyIn(streamed, "news"))
 		answer := shopper.ask(causal, "SET "+s.keyIn(copied, "cart")+" v")
 		s.expect(answer == "OK", "a client that never left ap gets %s once the leap is given up", answer)
+		if refill.within > 0 {
+			ended := func() bool { return !s.leaderIs(us, stopped, isCopying) }
+			s.expect(s.Until(began+refill.within-s.Now(), ended), "us's copy takes over %v", refill.within)
+		}
 		s.switchOnLater(dead...)
 	})
 }
