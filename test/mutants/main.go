@@ -30,6 +30,9 @@ var (
 	// takes a cluster for each. Turn it on after a change to tidemark verify. See journal/mutants.md.
 	verify = flag.Bool("verify", false, "run tidemark verify on real processes instead, one mutant at a time")
 	port   = flag.Int("port", 9000, "the first port of tidemark verify's cluster")
+
+	shareSize = flag.Int("share", 0, "run only this many of the mutants whose tests have no deadlines in real time, as CI does")
+	shareKey  = flag.String("key", "", "any text, which decides the mutants of --share. CI gives its commit")
 )
 
 func main() {
@@ -44,6 +47,13 @@ func run(names []string) error {
 	chosen, err := choose(names)
 	if err != nil {
 		return err
+	}
+	if *shareSize > 0 {
+		computing, err := onlyComputing(chosen)
+		if err != nil {
+			return err
+		}
+		chosen = share(computing, *shareSize, *shareKey)
 	}
 	scratch, err := os.MkdirTemp("", "tidemark-mutants-")
 	if err != nil {
