@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ type job struct {
 	test     string
 	name     string // the suite's and the test's
 	expected time.Duration
+	// computing means that expected and took are of CPU time, which does not depend on what else runs.
+	computing bool
 
 	took   time.Duration
 	output []byte
@@ -67,15 +70,28 @@ func (j *job) run() {
 	command := j.suite.command(j.suite.only(j.test))
 	// A process that the test leaves behind holds its output open. As under `go test`, that is a failure and not a hang.
 	command.WaitDelay = time.Minute
+	if j.computing {
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", j.threads()))
+	}
 	began := time.Now()
 	j.output, j.err = command.CombinedOutput()
 	j.took = time.Since(began)
+	if state := command.ProcessState; j.computing && state != nil {
+		j.took = state.UserTime() + state.SystemTime()
+	}
 	// This is printed at once, so that a run which is interrupted still shows it.
 	if j.err != nil {
 		fmt.Printf("%sFAIL\t%s: %v\n", j.output, j.name, j.err)
 	} else if j.suite.flag("v") != "" {
 		os.Stdout.Write(j.output)
 	}
+}
+
+// threads is how many of a test's parallel subtests run at once. A long test needs many, to end with the rest.
+// A short one gets few, since a collector wastes CPU on each thread that seems to be idle.
+func (j *job) threads() int {
+	const perThread = 30 * time.Second
+	return min(max(int(j.expected/perThread), 2), runtime.GOMAXPROCS(0))
 }
 
 // report prints a closing line for each package, in the form that `go test` uses. Its time is the sum of its tests' times.

@@ -36,6 +36,7 @@ func run(arguments []string) error {
 	flags := flag.NewFlagSet("pool run", flag.ExitOnError)
 	size := flags.Int("size", 1, "how many tests run at once")
 	stagger := flags.Duration("stagger", 0, "the time between the first tests' starts")
+	computing := flags.Bool("computing", false, "the tests only compute: time them by CPU, and give the long ones more threads")
 	expected := flags.String("expected", os.DevNull, "a file of how long tests took before, which decides their order")
 	record := flags.String("record", os.DevNull, "where to write such a file for this run")
 	flags.Parse(arguments)
@@ -49,6 +50,9 @@ func run(arguments []string) error {
 		return err
 	}
 	jobs := longestFirst(suites, durations)
+	for _, j := range jobs {
+		j.computing = *computing
+	}
 	runJobs(jobs, *size, *stagger)
 	passed := report(os.Stdout, suites, jobs)
 	if err := writeDurations(*record, jobs); err != nil {
