@@ -47,6 +47,9 @@ var (
 	ErrNoPermission = &Error{Class: "NOPERM"}
 	// ErrWrongType means that the key holds another type.
 	ErrWrongType = &Error{Class: "WRONGTYPE"}
+	// ErrLostPlace means that a restore, or a recovery that lost writes, may have put entries behind a stream's cursor.
+	// Follow the stream again from the empty cursor, and pass over the ids that you have had.
+	ErrLostPlace = &Error{Class: "LOSTPLACE"}
 	// ErrInvalid means that the request is at fault in some other way.
 	ErrInvalid = &Error{Class: "ERR"}
 	// ErrClosed means that the Client was closed.

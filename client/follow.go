@@ -49,7 +49,8 @@ func (s *Session) XFollow(ctx context.Context, level Level, key, cursor string, 
 // Follow yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty.
 //
 // It yields errors too. After one that may pass, such as ErrNoQuorum, it goes on from the same place unless the loop
-// breaks. Any other is the last, as is the context's.
+// breaks. Any other is the last, as is the context's. ErrLostPlace is one of those: Follow never starts again by itself,
+// since that would yield entries a second time.
 func (s *Session) Follow(ctx context.Context, level Level, key, cursor string) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		batch := Batch{Cursor: cursor}

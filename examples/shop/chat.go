@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -39,6 +40,11 @@ func followChat(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	cursor := r.Header.Get("Last-Event-ID")
 	for batch, err := range session.Follow(r.Context(), client.Causal, "chat:"+buyerOf(r), cursor) {
+		if errors.Is(err, client.ErrLostPlace) {
+			// The page drops the messages that it shows. The browser then comes back with this id, and gets them all afresh.
+			fmt.Fprint(w, "id: 0\nevent: lostplace\ndata: {}\n\n")
+			return
+		}
 		if err != nil {
 			return // the browser comes back by itself, with the last id that it got
 		}

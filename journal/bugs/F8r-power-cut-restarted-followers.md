@@ -1,4 +1,4 @@
-# F8r: A power cut that lost nothing made followers start again (open in rare cases)
+# F8r: A power cut that lost nothing made followers start again
 
 **Found by** an independent test of the fix of [F8](F8-follower-skipped-entries.md), on real processes.
 
@@ -44,3 +44,7 @@ The first case passed in two runs of four power cuts. So did 300 fresh seeds, wi
 **Cost.** A paging follower's call does some arithmetic on large numbers. One at a stream's end does none. A gathered cursor also starts again if a region loses recent writes to other keys.
 
 **A lead, traced.** At 6da8b849, seed 9300107 with `--lasting` gave an entry twice. It is the fourth case: `ap` was trusted while `eu` was cut off. With only the fix of that case added, the seed passes.
+
+## How it ended
+
+The three cases that were open now get [`LOSTPLACE`](P110-entries-given-again.md#how-it-ended). That refusal is needless, but it is no wrong answer.

@@ -1,4 +1,4 @@
-# K110: A stale node gave a follower a removed entry, after its effects (open as a lag ends)
+# K110: A stale node gave a follower a removed entry, after its effects
 
 **Found by** the simulator, at seed 3 of `TestSeedsWithLastingFaults`, once other fixes had changed its schedule.
 
@@ -26,3 +26,9 @@ Not yet tried: to refuse whenever the cursor is seconds ahead, which would also 
 **Cost.** Such a follower must ask another node, even if the entry was only late.
 
 **Tests.** `TestAStaleNodeGivesNoRemovedEntryAfterALaterOne`, `TestANodeKnowsOfALongPauseBeforeItsNextTick`. The simulator ticks a node first as it wakes, so only real processes show the pause's case.
+
+## How it ended
+
+A copy that is behind the cursor now refuses a late strong entry whether or not it takes itself for stale. To ask that the cursor be seconds ahead would be
+unsound: a cursor reaches only to its key's last write, which may be a millisecond beyond a copy that then stood still.
+The cost is a `BEHIND` for a follower that has crossed a cut, if a strong entry is late there.

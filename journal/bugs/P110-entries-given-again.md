@@ -1,4 +1,4 @@
-# P110: `XFOLLOW` gives entries again after a loss (open)
+# P110: `XFOLLOW` gives entries again after a loss
 
 **Found by** an independent reading of the promises against their history. The promise had gained a sentence that allowed it.
 
@@ -18,3 +18,20 @@ What is left to try is narrower. A cursor that named the latest removal which it
 An oracle that excused one repeat for each step of a recovery showed that, in 1 of 40 seeds with only the faults that lose writes. So the seeds' oracle does not count repeats.
 
 **Test.** `TestAFollowerGetsNoEntryTwiceAfterALoss` is marked as a known bug.
+
+## How it ended
+
+The argument above shows that a short cursor cannot go on exactly. It does not show that the cursor must start again in silence. It now gets
+`LOSTPLACE`, and the application decides. The clients' followers end with that error. To have them start again with a flag set, as the change feed does,
+was rejected: every program that exists ignores the flag, and would get the same silent repeats.
+
+Entries that were added during a restore came twice for another reason. A cursor whose `COUNT` stops among newly restored entries has to go back there.
+
+| option | verdict |
+| --- | --- |
+| Ignore `COUNT` among restored entries | One reply could be a whole stream |
+| Refuse whenever the cursor would go back | Every follower of a restore would be refused at each page, though it would repeat nothing |
+| **Refuse if it may have had a later entry (built)** | A restore with no other writer refuses nobody |
+
+The simulator's oracle now allows no repeat at all. It allows `LOSTPLACE` only after a loss and never for the cursor `0`, and at the end each follower must have
+had every remaining entry since it last started. The change feed needed nothing, since its reply says when it has restarted.

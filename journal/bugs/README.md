@@ -26,7 +26,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F8a: A copy with no leader started a cursor again](F8a-leaderless-copy-restarted-a-cursor.md)
 - [K100: A true `trust-disks` made followers start again](K100-true-word-restarted-followers.md)
 - [K101: A strong read starts again for ever beside a slow commit (open)](K101-read-rounds-start-again.md)
-- [K110: A stale node gave a follower a removed entry, after its effects (open as a lag ends)](K110-stale-node-gave-a-removed-entry.md)
+- [K110: A stale node gave a follower a removed entry, after its effects](K110-stale-node-gave-a-removed-entry.md)
 - [K86: The oracle for `XFOLLOW` missed a recovery](K86-oracle-missed-a-recovery.md)
 - [K68: The checks forgave requests that were owed an answer](K68-checks-forgave-what-was-owed.md)
 - [K41: Clients that stayed are refused while a leap is revealed](K41-refused-after-a-leap.md)
@@ -156,7 +156,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [P66: A removed user read values that were written after the reload](P66-removed-user-read-on.md)
 - [F9: A causal `MGET` was torn until `tidemark upgrade`](F9-mget-at-version-2.md)
 - [K56: The documents understated the bugs, and weakened the promises](K56-documents-understated.md)
-- [P110: `XFOLLOW` gives entries again after a loss (open)](P110-entries-given-again.md)
+- [P110: `XFOLLOW` gives entries again after a loss](P110-entries-given-again.md)
 - [P61: `--insecure` sends a password without TLS (open)](P61-password-without-tls.md)
 - [W30: A fresh read is stale after time that no clock counted (open)](W30-time-that-no-clock-counts.md)
 - [W31: A key that a reader found expired comes back (open)](W31-expired-key-returns.md)
@@ -424,5 +424,5 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [K29: A bad entry would stop every replica](K29-bad-entries.md)
 - [F30: A small, busy queue got OVERLOADED in a healthy cluster](F30-busy-queue.md)
 - [A5f: A late answer waited for a slow disk](A5f-late-answer-waited-for-a-disk.md)
-- [F8r: A power cut that lost nothing made followers start again (open in rare cases)](F8r-power-cut-restarted-followers.md)
+- [F8r: A power cut that lost nothing made followers start again](F8r-power-cut-restarted-followers.md)
 - [F34b: A reply of over 96 MiB could not be forwarded](F34b-reply-too-large-to-forward.md)

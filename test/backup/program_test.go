@@ -91,15 +91,16 @@ func TestTheProgramRestoresIntoALargerCluster(t *testing.T) {
 				t.Errorf("%q at %s gives %.60q, want %.60q", read, node.Name, got, want[index])
 			}
 		}
-		// The old cluster's cursor may have passed an entry that was removed after the backup, so it starts again.
-		for _, start := range []string{"0", end} {
-			cursor, restored := follow(t, node.Address, start)
-			if newEnd = cursor; restored != entries {
-				t.Errorf("a follower from %s at %s gets %s, want %s", start, node.Name, restored, entries)
-			}
-			if _, again := follow(t, node.Address, cursor); again != "[]" {
-				t.Errorf("the cursor %s at %s gives %s again", cursor, node.Name, again)
-			}
+		// The old cluster's cursor may have passed an entry that was removed after the backup.
+		if _, err := admin.Call(t.Context(), node.Address, "XFOLLOW", "thread", end); err == nil || !strings.Contains(err.Error(), "LOSTPLACE") {
+			t.Errorf("the old cluster's cursor at %s gets %v", node.Name, err)
+		}
+		cursor, restored := follow(t, node.Address, "0")
+		if newEnd = cursor; restored != entries {
+			t.Errorf("a follower at %s gets %s, want %s", node.Name, restored, entries)
+		}
+		if _, again := follow(t, node.Address, cursor); again != "[]" {
+			t.Errorf("the cursor %s at %s gives %s again", cursor, node.Name, again)
 		}
 	}
 	added := patiently(t, nodes[0].Address, "CAUSAL", "XADD", "thread", "*", "says", "more")

@@ -37,6 +37,7 @@ var scriptedCases = cases{
 	"breakers":        failsFastWhileACutOrAnOverloadLasts,
 	"travellers":      keepsTravellersOffOtherSessionsConnections,
 	"eventual":        keepsOtherCallsOffConnectionsThatWaitForTokens,
+	"lost place":      endsAFollowerThatHasLostItsPlace,
 	"own connections": givesEachBlockingCallItsOwnConnection,
 	"ranked":          ranksItsChoices,
 	"middleware":      inEachInterface(carriesTokensOverHTTP),

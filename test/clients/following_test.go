@@ -58,6 +58,21 @@ func (c *cluster) threads(t *testing.T, d *driver) {
 	expectBatch(<-next, added)
 }
 
+func endsAFollowerThatHasLostItsPlace(t *testing.T, d *driver) {
+	r := startRegion(t, func(q request) string {
+		if q.words[0] != "XFOLLOW" {
+			return succeed(q)
+		}
+		return "-LOSTPLACE start again from 0\r\n"
+	})
+	following := r.connect(t, d).session().iterate("follow", "key", "old")
+	defer following.ask("stop")
+	following.ask("next").fails("LOSTPLACE")
+	if requests := r.requests(); len(requests) != 1 {
+		t.Errorf("the follower sent %v", requests)
+	}
+}
+
 // The scripted node answers none of them until it has had them all, and a plain read has been answered.
 func givesEachBlockingCallItsOwnConnection(t *testing.T, d *driver) {
 	const calls = 12

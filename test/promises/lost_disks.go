@@ -28,6 +28,12 @@ func (r *run) noteReplaced(name string) {
 	r.operator.replaced = append(r.operator.replaced, name)
 }
 
+func (r *run) anyDiskReplaced() bool {
+	r.operator.Lock()
+	defer r.operator.Unlock()
+	return len(r.operator.replaced) > 0
+}
+
 func (r *run) sendOperatorAway(away bool) {
 	r.operator.Lock()
 	defer r.operator.Unlock()

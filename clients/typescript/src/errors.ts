@@ -10,6 +10,7 @@ export type ErrorCode =
   | "WRONGPASS"
   | "NOPERM"
   | "WRONGTYPE"
+  | "LOSTPLACE" // entries may lie behind a stream's cursor; follow it again from "0", and pass over the ids that you have had
   | "ERR"
   | "UNAVAILABLE" // no node answered
   | "ABORTED"

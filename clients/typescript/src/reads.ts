@@ -156,6 +156,7 @@ export class Reads<Value extends Bytes = string> {
   /**
    * Yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty. It outlasts errors
    * that may pass, and tells `onError` of them. To end it while it waits, abort the signal given to `session.with`.
+   * It throws LOSTPLACE rather than start again by itself, which would yield entries a second time.
    */
   follow(
     key: Bytes,

@@ -49,7 +49,9 @@ export async function act(method, path, options) {
 
 export function chat(path, role) {
   const headers = {};
-  new EventSource(path).onmessage = ({ data }) => {
+  const events = new EventSource(path);
+  events.addEventListener("lostplace", () => $("messages").replaceChildren());
+  events.onmessage = ({ data }) => {
     const { messages, token } = JSON.parse(data);
     headers["Tidemark-Token"] = token;
     const added = messages.map(({ ID, Fields }) =>

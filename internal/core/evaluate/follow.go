@@ -25,18 +25,21 @@ import (
 //  3. Every origin's position moves up to where the scan stopped, so that no stretch is passed over twice for it. It
 //     never moves past what this copy has of that origin, since more may be on its way.
 //  4. A key that has expired moves nothing, since an extension may yet bring its entries back.
-//  5. A loss of writes can put entries behind a position. The cursor then starts again, as follow_epochs.go says.
+//  5. A loss of writes can put entries behind a position. The cursor is then refused, as follow_epochs.go says.
 //  6. So can a restore that is under way. To a cursor that is beyond the restored entries, one is new if the write that
-//     restored it is. If COUNT stops among those, the cursor goes back there, and so gives the later entries again.
-//  7. Once a removed entry has been collected, nothing moves the strong log's position past it. A stale copy may still
-//     have it, and would give it after its effects. So one that is behind the cursor refuses to give a strong entry late.
+//     restored it is. If COUNT stops among those, the cursor must go back there. It is refused if it would then give
+//     a later entry again.
+//  7. Once a removed entry has been collected, nothing moves the strong log's position past it. Another copy may still
+//     have it, and would give it after its effects. So one that is behind the cursor, by however little, refuses to give a strong entry late.
 
 var (
 	replyBadCursor    = errorReply(command.ErrFollowCursor.Class, command.ErrFollowCursor.Message)
 	replyOtherHistory = errorReply(command.Behind,
 		"this node is out of touch, and may have missed a recovery that the cursor has seen; retry at another node")
-	replyMayBeRemoved = errorReply(command.Behind,
-		"this node is out of touch, and may have missed a removal that the cursor has passed; retry at another node")
+	replyBehindCursor = errorReply(command.Behind,
+		"this node is behind the cursor, and cannot tell which entries it has passed; retry, or ask another node")
+	replyLostPlace = errorReply(command.LostPlace,
+		"a recovery or a restore may have put entries behind this cursor; start again from 0, and pass over the ids that you have had")
 )
 
 // stretch is the positions from first to last.
@@ -59,6 +62,25 @@ func newScan(record *table.Record, cursor command.FollowCursor) scan {
 
 func isBeyond(cursor *command.FollowCursor, position uint64) bool {
 	return position > cursor.Positions[position%table.Origins]
+}
+
+func (s *scan) isNew(entry cell.Part) bool {
+	return isBeyond(&s.cursor, table.PositionOf(entry.Name)) || (s.overtook && isBeyond(&s.cursor, table.WrittenAt(entry.Cell)))
+}
+
+// mayHaveGivenAfter reports whether the cursor may have had an entry beyond a position among the restored ones.
+// Beyond those it goes by the trails, since an entry that has been removed here may still be at another copy.
+func (s *scan) mayHaveGivenAfter(record *table.Record, position uint64) (given bool) {
+	for origin, trail := range s.trails {
+		if min(trail.Latest, s.cursor.Positions[origin]) > s.restored.Last {
+			return true
+		}
+	}
+	record.ScanEntries(table.NameAt(position+1), table.NameAt(s.restored.Last+1), disk.Ascending, func(entry cell.Part) bool {
+		given = !s.isNew(entry)
+		return !given
+	})
+	return given
 }
 
 func (s *scan) isLateAndStrong(entry cell.Part) bool {
@@ -94,12 +116,16 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Hi
 		if history.Stale {
 			return replyOtherHistory
 		}
-		cursor = command.FollowCursor{Detailed: history.Detailed}
+		return replyLostPlace
 	}
 	s := newScan(record, cursor)
 	entries, stoppedAt := s.newEntries(record, c.Number)
-	if history.Stale && history.lagsBehind(&cursor, record.Vector()) && slices.ContainsFunc(entries, s.isLateAndStrong) {
-		return replyMayBeRemoved
+	goesBack := s.overtook && stoppedAt <= s.restored.Last
+	if history.lagsBehind(&cursor, record.Vector()) && (goesBack || slices.ContainsFunc(entries, s.isLateAndStrong)) {
+		return replyBehindCursor
+	}
+	if goesBack && s.mayHaveGivenAfter(record, stoppedAt) {
+		return replyLostPlace
 	}
 	var seen hlc.Vector
 	var givenThrough uint64
@@ -122,7 +148,7 @@ func (s *scan) newEntries(record *table.Record, most int64) (entries []cell.Part
 	stoppedAt = math.MaxUint64
 	keepIfNew := func(entry cell.Part) bool {
 		position := table.PositionOf(entry.Name)
-		if !isBeyond(&s.cursor, position) && !(s.overtook && isBeyond(&s.cursor, table.WrittenAt(entry.Cell))) {
+		if !s.isNew(entry) {
 			return true
 		}
 		entries = append(entries, entry)

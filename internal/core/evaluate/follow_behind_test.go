@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -13,7 +12,6 @@ import (
 
 // One copy is 20 s behind, and does not take itself for stale. The other has collected the strong entry, and has a later one.
 func TestANodeWhoseLagHasJustEndedGivesNoRemovedEntryAfterALaterOne(t *testing.T) {
-	known.Bug(t, "K110", "the follower got the question")
 	const earlier, later = hlc.Timestamp(10e6), hlc.Timestamp(30e6)
 	p := newKeyPlay(t, keyKind{}, version.Newest)
 	addAndFollow := func(by cell.Author, text, cursor string) string {

@@ -17,8 +17,8 @@ import (
 //  2. An unknown epoch may be one that the copy has yet to hear of, if it is another region's, and is further on both
 //     in time and in number. The cursor then keeps it, to be judged later.
 //  3. A write that was lost and has come back may lie anywhere, so the count of those must be the same.
-//  4. A cursor that does not hold starts again. Nothing says which entries the lost writes had removed.
-//  5. A stale copy may itself have been given up, so it refuses rather than act on 4.
+//  4. A cursor that does not hold gets LOSTPLACE. Nothing says which entries the lost writes had removed.
+//  5. A stale copy may itself have been given up, so it answers BEHIND instead.
 
 // History is what a copy knows of the regions' streams.
 type History struct {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/core/evaluate"
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
 )
@@ -73,7 +73,7 @@ func (k *thread) expectAll(got []string) {
 	}
 }
 
-func TestACursorStartsAgainOnceAfterALoss(t *testing.T) {
+func TestACursorIsRefusedOnceAfterALoss(t *testing.T) {
 	for _, logVersion := range []version.Number{version.Third, version.Fourth} {
 		struck, behind, recovered := newCopy(t, logVersion, 1), newCopy(t, logVersion, 1), newCopy(t, logVersion, 1)
 		for _, k := range []*thread{struck, behind, recovered} {
@@ -89,6 +89,7 @@ func TestACursorStartsAgainOnceAfterALoss(t *testing.T) {
 
 		cursor := "0"
 		struck.follow(&cursor, "")
+		recovered.startAgain(&cursor)
 		var got []string
 		for range 6 {
 			got = slices.Concat(got, recovered.follow(&cursor, " COUNT 1"), behind.follow(&cursor, ""))
@@ -102,6 +103,7 @@ func TestACursorStartsAgainOnceAfterALoss(t *testing.T) {
 		behind.clock += 5000
 		behind.recover(0)
 		behind.add(0)
+		behind.startAgain(&cursor)
 		behind.expectAll(behind.drain(&cursor, 1))
 	}
 }
@@ -124,6 +126,7 @@ func TestAPagingFollowerGetsAnEntryWhoseRemovalWasLost(t *testing.T) {
 		cursor := "0"
 		lost.follow(&cursor, fmt.Sprint(" COUNT ", 1+random.IntN(12)))
 		kept.recover(remover)
+		kept.startAgain(&cursor)
 		kept.expectAll(kept.drain(&cursor, 1+random.IntN(5)))
 	}
 }
@@ -136,6 +139,7 @@ func TestAFollowerGetsALostEntryThatComesBackBehindIt(t *testing.T) {
 	k.follow(&cursor, "")
 	k.record().Merge([]cell.Part{stray}, hlc.Vector{})
 	k.history.Strays++
+	k.startAgain(&cursor)
 	k.expectAll(k.drain(&cursor, 1))
 }
 
@@ -153,18 +157,20 @@ func TestACursorFromVersion3GoesOnWhereItWas(t *testing.T) {
 	k.expectAll(append(got, k.drain(&cursor, 1)...))
 }
 
-func TestACursorThatIsKeptAcrossARestoreStartsAgain(t *testing.T) {
+func TestACursorThatIsKeptAcrossARestoreIsRefused(t *testing.T) {
 	old, restored, cursor := newCopy(t, version.Fourth, 1), newCopy(t, version.Fourth, 2), "0"
 	backup := []cell.Part{old.add(1), old.add(2)}
 	old.show(1, old.clock+1, cell.Part{Name: backup[0].Name, Cell: backup[0].Cell.Retract()})
 	old.follow(&cursor, "")
 	restored.clock += 1e6
 	restored.restore(backup)
+	restored.startAgain(&cursor)
 	restored.expectAll(restored.drain(&cursor, 1))
 }
 
-func TestAFollowerMissesNothingWhileARestoreRuns(t *testing.T) {
-	for seed := range uint64(300) {
+func TestAFollowerMissesAndRepeatsNothingWhileARestoreRuns(t *testing.T) {
+	refusals := 0
+	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		k, cursor := newCopy(t, version.Fourth, 1), "0"
 		var backup []cell.Part
@@ -172,16 +178,28 @@ func TestAFollowerMissesNothingWhileARestoreRuns(t *testing.T) {
 			backup = append(backup, k.entry(cell.Origin(random.IntN(4))))
 		}
 		hasWriter, count := seed%3 > 0, []int{1, 3, 1000}[random.IntN(3)]
+		for region := range k.history.Streams { // the new cluster's time is beyond the backup's
+			k.history.Streams[region].Shown = k.clock
+		}
 		var got []string
+		option := fmt.Sprint(" COUNT ", count)
+		startAgainIfTold := func() {
+			if hasWriter && count < 1000 && k.refusal(cursor, option) == command.LostPlace {
+				cursor, got = "0", nil
+				refusals++
+			}
+		}
 		for page := range slices.Chunk(backup, 1+random.IntN(6)) {
 			k.restore(page)
 			for range random.IntN(8) {
 				if hasWriter && random.IntN(4) == 0 {
 					k.add(random.IntN(hlc.Regions))
 				}
-				got = append(got, k.follow(&cursor, fmt.Sprint(" COUNT ", count))...)
+				startAgainIfTold()
+				got = append(got, k.follow(&cursor, option)...)
 			}
 		}
+		startAgainIfTold()
 		got = append(got, k.drain(&cursor, count)...)
 		if hasWriter {
 			slices.SortFunc(got, func(a, b string) int {
@@ -189,21 +207,24 @@ func TestAFollowerMissesNothingWhileARestoreRuns(t *testing.T) {
 				return slices.Index(all, a) - slices.Index(all, b)
 			})
 		}
-		if hasWriter && count < 1000 {
-			got = slices.Compact(got)
-		}
 		k.expectAll(got)
 		k.expectAll(k.drain(new("0"), count))
+	}
+	if refusals == 0 {
+		t.Error("no restore overtook a follower that had a later entry")
 	}
 }
 
 // The copy is behind the cursor in time, but has had as many epochs.
-func TestACursorFromARivalEpochWithAFastClockStartsAgain(t *testing.T) {
+func TestACursorFromARivalEpochWithAFastClockIsRefused(t *testing.T) {
 	lost, rival, cursor := newCopy(t, version.Fourth, 1), newCopy(t, version.Fourth, 1), "0"
 	lost.clock += 3e8
 	for _, k := range []*thread{lost, rival} {
 		k.recover(0)
 		k.add(0)
+		if k == rival {
+			k.startAgain(&cursor)
+		}
 		k.expectAll(k.drain(&cursor, 1))
 	}
 }
@@ -276,9 +297,8 @@ func TestAFollowerThatPagesYearsBehindGetsLateEntries(t *testing.T) {
 	}
 }
 
-// Two of the regions have been out of touch for as long.
-func TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery(t *testing.T) {
-	known.Bug(t, "F8r", ", want [")
+// Two of the regions have been out of touch for as long. The cursor's text must round its reach, which then passes the epoch's end.
+func TestAFollowerWhoseTimesAreYearsApartIsRefusedAfterARecovery(t *testing.T) {
 	const year = 365 * 24 * 60 * 60 * 1e6
 	k := newCopy(t, version.Fourth, 1)
 	agreed := k.entry(cell.Strong)
@@ -287,7 +307,13 @@ func TestAFollowerWhoseTimesAreYearsApartRepeatsNothingAfterARecovery(t *testing
 		k.clock += year
 		k.add(region)
 	}
-	k.pageThroughRecoveries(2)
+	cursor := "0"
+	k.follow(&cursor, " COUNT 2")
+	for region := range hlc.Regions {
+		k.recover(region)
+	}
+	k.startAgain(&cursor)
+	k.expectAll(k.drain(&cursor, 2))
 }
 
 func TestACursorOfAQuietStreamOutlastsAnyNumberOfRecoveries(t *testing.T) {

@@ -116,6 +116,24 @@ func idsIn(entries resp.Value) (ids []string) {
 	return ids
 }
 
+// refusal returns the class of the error that a call gets, or nothing.
+func (k *thread) refusal(cursor, options string) command.Class {
+	reply := k.answer(k.record(), k.parse("XFOLLOW k "+cursor+options))
+	if class, _, _ := bytes.Cut(reply[1:], []byte(" ")); reply[0] == '-' {
+		return command.Class(class)
+	}
+	return ""
+}
+
+// startAgain requires a cursor to be refused, and resets it as an application would.
+func (k *thread) startAgain(cursor *string) {
+	k.Helper()
+	if got := k.refusal(*cursor, ""); got != command.LostPlace {
+		k.Fatalf("the cursor got %q, not LOSTPLACE", got)
+	}
+	*cursor = "0"
+}
+
 func (k *thread) follow(cursor *string, options string) []string {
 	reply := k.read("XFOLLOW k " + *cursor + options)
 	*cursor = reply.Elements[0].String()
@@ -156,6 +174,9 @@ func TestAFollowerGetsExactlyTheEntriesThatItHasNotHad(t *testing.T) {
 				k.restart()
 			default:
 				count := 1 << random.IntN(8)
+				for region := range k.history.Streams { // its vector is blank, so say that it lacks nothing but entries
+					k.history.Streams[region].Shown = hlc.Max
+				}
 				want := slices.DeleteFunc(idsIn(k.read("XRANGE k - +")), func(id string) bool { return given[id] })
 				got := k.follow(&cursor, fmt.Sprint(" COUNT ", count))
 				// It may pass over what another copy has removed.

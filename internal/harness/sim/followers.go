@@ -22,8 +22,9 @@ type inbox struct {
 
 type follower struct {
 	cursor string
-	given  map[string]int // the latest place of each id in all that it has got
-	first  map[string]int // and its first place, while no write had been lost
+	given  map[string]int  // the place of each id in all that it has got, since it was last told to start again
+	first  map[string]int  // the very first place of each, while no write had been lost
+	had    map[string]bool // every id that it has ever got
 	count  int
 	// skipped has the ids that it lacked after a whole reply, although its token named them.
 	// They must have been removed. If that removal is lost, they must be given by the end.
@@ -31,7 +32,7 @@ type follower struct {
 }
 
 func newFollower() *follower {
-	return &follower{cursor: "0", given: map[string]int{}, first: map[string]int{}, skipped: map[string]bool{}}
+	return &follower{cursor: "0", given: map[string]int{}, first: map[string]int{}, had: map[string]bool{}, skipped: map[string]bool{}}
 }
 
 func (r *run) startFollowers() {
@@ -124,34 +125,49 @@ func (r *run) followInbox(box *inbox) {
 }
 
 func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
+	if lostPlace(response) {
+		r.startAgain(box, f)
+	}
 	if response.Error != nil {
 		return
 	}
 	reply := replyOf(response)
 	f.cursor = reply.Items[0].Text
 	for _, id := range idsIn(reply.Items[1]) {
-		if f.given[id] > 0 && !r.cursorsMayRestart(box) {
-			r.Failf("XFOLLOW gave an entry twice", "%s of %s", id, box.key)
-		}
 		if f.given[id] > 0 {
-			r.Counters["simulator: entries followed again"]++
+			r.Failf("XFOLLOW gave an entry twice", "%s of %s", id, box.key)
 		}
 		if r.everAbandoned {
 			delete(f.skipped, id)
 		}
 		f.count++
-		if f.given[id] == 0 && !r.everAbandoned {
+		if !f.had[id] && !r.everAbandoned {
 			f.first[id] = f.count
 		}
 		f.given[id] = f.count
+		f.had[id] = true
 		r.Counters["simulator: entries followed"]++
 	}
 }
 
-// cursorsMayRestart excuses the known issues P110 and F8r: a recovery that may have lost writes, and a claim of strays.
-// One that follows no loss of disks, as after a power cut or a true trust-disks, excuses nothing.
+func lostPlace(response command.Response) bool {
+	return response.Error != nil && response.Error.Class == command.LostPlace
+}
+
+// startAgain does as LOSTPLACE says. The follower is then owed the whole stream, each entry once.
+func (r *run) startAgain(box *inbox, f *follower) {
+	if f.cursor == "0" || !r.cursorsMayBeLost(box) {
+		r.Failf("XFOLLOW refused a cursor that no loss has touched", "%s of %s", f.cursor, box.key)
+	}
+	f.cursor = "0"
+	clear(f.given)
+	r.Counters["simulator: cursors lost"]++
+}
+
+// cursorsMayBeLost allows LOSTPLACE after a recovery that may have lost writes, and after a claim of strays.
+// One that follows no loss of disks, as after a power cut or a true trust-disks, allows none.
 // Nor does a loss from which the shard need not recover.
-func (r *run) cursorsMayRestart(box *inbox) bool {
+func (r *run) cursorsMayBeLost(box *inbox) bool {
 	shard := r.Map.ShardOf([]byte(box.key))
 	return r.everAbandoned && r.AnyEpochEnded(shard) || r.AnyRegionWrittenOff(shard) || r.AnyStraysClaimed(shard)
 }
@@ -160,7 +176,7 @@ func (r *run) cursorsMayRestart(box *inbox) bool {
 func (r *run) noteFollowedAfter(box *inbox, f *follower, read, response command.Response) {
 	r.noteFollowed(box, f, response)
 	for _, id := range idsIn(replyOf(read)) {
-		if response.Error == nil && f.given[id] == 0 {
+		if response.Error == nil && !f.had[id] {
 			f.skipped[id] = true
 		}
 	}
@@ -172,22 +188,30 @@ func (r *run) closeInboxes() {
 		readAll := parse(command.Causal, "XRANGE", box.key, "-", "+")
 		before := r.require(pick(r.Random, r.Machines...), readAll)
 		for _, f := range box.followers {
-			followed := r.require(pick(r.Random, r.Machines...), parse(command.Causal, "XFOLLOW", box.key, f.cursor))
-			r.noteFollowedAfter(box, f, before, followed)
-			again := replyOf(r.require(pick(r.Random, r.Machines...), parse(command.Causal, "XFOLLOW", box.key, f.cursor)))
-			if len(again.Items) > 1 && slices.ContainsFunc(idsIn(again.Items[1]), func(id string) bool { return f.given[id] > 0 }) {
-				r.Failf("XFOLLOW goes on repeating entries in a healthy cluster", "%s", box.key)
-			}
+			r.noteFollowedAfter(box, f, before, r.followToEnd(box, f))
+			r.noteFollowed(box, f, r.require(pick(r.Random, r.Machines...), parse(command.Causal, "XFOLLOW", box.key, f.cursor)))
 		}
 		left := idsIn(replyOf(r.require(pick(r.Random, r.Machines...), readAll)))
 		for _, f := range box.followers {
-			r.judgeFollower(box, f, left)
+			r.judgeFollower(box, f, slices.DeleteFunc(idsIn(replyOf(before)), func(id string) bool { return !slices.Contains(left, id) }))
 		}
 	}
 }
 
+// followToEnd requires an answer. A cursor may first be refused, but only once.
+func (r *run) followToEnd(box *inbox, f *follower) command.Response {
+	machine := pick(r.Random, r.Machines...)
+	response := r.insist([]*world.Machine{machine}, parse(command.Causal, "XFOLLOW", box.key, f.cursor), time.Second)
+	if response.Error == nil {
+		return response
+	}
+	r.noteFollowed(box, f, response)
+	return r.require(machine, parse(command.Causal, "XFOLLOW", box.key, f.cursor))
+}
+
+// judgeFollower is given the entries that were there both before and after the follower read to the end.
 func (r *run) judgeFollower(box *inbox, f *follower, left []string) {
-	if index := slices.IndexFunc(left, func(id string) bool { return f.skipped[id] }); index >= 0 {
+	if index := slices.IndexFunc(left, func(id string) bool { return f.skipped[id] || f.given[id] == 0 }); index >= 0 {
 		r.Failf("XFOLLOW passed over an entry", "%s of %s", left[index], box.key)
 	}
 	var early []string
@@ -197,9 +221,6 @@ func (r *run) judgeFollower(box *inbox, f *follower, left []string) {
 		}
 	}
 	for id, place := range f.given {
-		if r.cursorsMayRestart(box) && !slices.Contains(left, id) {
-			continue // its causes may have been given again since it was removed
-		}
 		if slices.ContainsFunc(box.seenBy[id], func(cause string) bool { return f.given[cause] > place }) {
 			early = append(early, id)
 		}

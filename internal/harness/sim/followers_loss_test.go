@@ -27,7 +27,7 @@ func TestAFollowerGetsAnEntryWhoseRemovalWasLost(t *testing.T) {
 				s.awaitHealthy("stuck: a node does not become ready")
 				s.visit(us).ask(strong, "XADD chat * text answer")
 				s.settlesOn("XLEN chat", "2")
-				f.gets(s.in(us)[0], "question answer")
+				f.startsAgain(s.in(us)[0], "question answer")
 				f.gets(s.in(ap)[0], "")
 			})
 		})
@@ -45,11 +45,11 @@ func TestAFollowerGetsAnEntryWhoseStrongRemovalWasGivenUp(t *testing.T) {
 			early.gets(moderator.machine, "")
 			late.gets(moderator.machine, "")
 		})
-		early.gets(s.in(us)[0], "question")
+		early.startsAgain(s.in(us)[0], "question")
 		heal()
 		s.settlesOn("XLEN chat", "1")
 		s.awaitHealthy("stuck: a node does not become ready")
-		late.gets(s.in(ap)[0], "question")
+		late.startsAgain(s.in(ap)[0], "question")
 		early.gets(s.in(ap)[0], "")
 	})
 }
@@ -73,12 +73,13 @@ func TestTheOracleLetsACursorStartAgainOnlyOnceARegionIsWrittenOff(t *testing.T)
 		}
 		s.Sleep(7 * time.Second)
 		follow(s.in(us)[0])
-		s.expect(!s.cursorsMayRestart(box), "a repeat is excused before any recovery")
+		s.expect(!s.cursorsMayBeLost(box), "a refusal is excused before any recovery")
 
 		for _, machine := range s.in(ap) {
 			s.strike(machine)
 		}
 		s.Sleep(10 * time.Second)
+		follow(s.in(us)[0]) // which is refused
 		follow(s.in(us)[0])
 		s.expect(f.count == 3 && !s.AnyEpochEnded(0), "%d entries were given, or an epoch has ended", f.count)
 		heal()
@@ -130,7 +131,7 @@ func TestAFollowerGetsNewEntriesThoughItsWholeEpochWasLost(t *testing.T) {
 		s.settlesOn("XLEN chat", "1")
 		s.visit(ap).ask(causal, "XADD chat * text new")
 		s.settlesOn("XLEN chat", "2")
-		f.gets(s.in(us)[0], "old new")
+		f.startsAgain(s.in(us)[0], "old new")
 		f.gets(s.in(ap)[0], "")
 	})
 }
@@ -213,7 +214,7 @@ func TestAFollowerGetsAnEntryWhoseRemovalAFalseWordGaveUp(t *testing.T) {
 		s.destroy(ap, backups)
 		s.Sleep(4 * time.Second)
 		s.trust(ap)
-		f.gets(moderator.machine, "question")
+		f.startsAgain(moderator.machine, "question")
 		heal()
 	})
 }
@@ -234,7 +235,7 @@ func TestARecoveryThatLosesNothingRepeatsNoEntry(t *testing.T) {
 		s.restartOn(ap, (*world.Machine).Backup)
 		s.awaitHealthy("stuck: a node does not become ready")
 		addAndFollow("rebooted")
-		s.expect(s.AnyEpochEnded(0) && !s.cursorsMayRestart(&inbox{key: "chat"}), "a power cut ends no epoch, or excuses a repeat")
+		s.expect(s.AnyEpochEnded(0) && !s.cursorsMayBeLost(&inbox{key: "chat"}), "a power cut ends no epoch, or excuses a refusal")
 		s.Sleep(time.Second)
 		heal := s.restartAlone(ap, (*world.Machine).Backup, 0)
 		s.trust(ap)

@@ -51,6 +51,13 @@ func (f *subscriber) gets(machine *world.Machine, want string, options ...string
 	f.expect(got == want, "XFOLLOW %v at %v gave %q, not %q", options, machine, got, want)
 }
 
+// startsAgain requires the cursor to be refused, and then these entries from the start.
+func (f *subscriber) startsAgain(machine *world.Machine, want string, options ...string) {
+	f.gets(machine, "LOSTPLACE", options...)
+	f.cursor = "0"
+	f.gets(machine, want, options...)
+}
+
 // block starts a call that may wait a minute. What it returns requires the answer, within a time from then on.
 func (f *subscriber) block(machine *world.Machine) (expect func(want string, within time.Duration)) {
 	const waiting = "nothing yet"
@@ -114,7 +121,7 @@ func TestAFollowerGetsTheEntriesThatAreStampedBehindALostOne(t *testing.T) {
 		next := s.visit(eu).ask(causal, "XADD chat * text new")
 		s.expect(next < lost, "%s is not behind %s", next, lost)
 		s.settlesOn("XLEN chat", "2")
-		f.gets(s.in(us)[0], "kept new")
+		f.startsAgain(s.in(us)[0], "kept new")
 		f.gets(s.in(eu)[0], "")
 	})
 }

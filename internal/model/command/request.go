@@ -109,6 +109,9 @@ const (
 	WrongType  Class = "WRONGTYPE"
 	Invalid    Class = "ERR"
 
+	// LostPlace refuses an XFOLLOW cursor from which to go on could skip or repeat an entry.
+	LostPlace Class = "LOSTPLACE"
+
 	// Moved stands for a refusal by a node that clients should leave. Its message is a slot and another node's address.
 	Moved Class = "MOVED"
 

@@ -94,6 +94,15 @@ class WrongTypeError(TidemarkError):
     code = "WRONGTYPE"
 
 
+class LostPlaceError(TidemarkError):
+    """A restore, or a recovery that lost writes, may have put entries behind a stream's cursor.
+
+    Follow the stream again from "0", and pass over the ids that you have had.
+    """
+
+    code = "LOSTPLACE"
+
+
 class InvalidError(TidemarkError):
     """The request is at fault in some other way."""
 

@@ -109,6 +109,7 @@ class Reads(Generic[Value]):
         """Yields each entry of a stream once, from a cursor on, and waits for more. No batch is empty.
 
         It outlasts errors that may pass, and tells on_error of them, which can raise to end it.
+        It raises LostPlaceError rather than start again by itself, which would yield entries a second time.
         """
         while True:
             batch = outlast(functools.partial(self.xfollow, key, cursor, count=1000, block=FOLLOW_BLOCK), on_error)
