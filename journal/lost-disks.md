@@ -41,6 +41,7 @@ up by an operator, and the stakes of that strike say so.
 
 A wrong guess: that a doubt which no word can end always means a lost disk. Two machines that have missed a struck lone voter's log give one too, and
 the simulator showed them waiting for nothing. The second wait is therefore skipped if every disk was known to be behind at the founding.
+A fresh seed then found the same with no strike, when a lone voter restarted as the other two returned. So the stream must also have a write beyond what the log had kept.
 
 A new cluster is all empty disks too. It is told apart because no register, log or memento shows a founding. If its first founding is cut
 short, the disks that promised it have a promise pending, and count as accounted for.
@@ -53,8 +54,8 @@ short, the disks that promised it have a promise pending, and count as accounted
 
 ## Cost
 
-A region that really has lost its disks is down until someone runs one command. The second wait can be needless, if three power cuts in
-one recovery each take a different pair of machines: no disk is then unproven in all of them, which is also how a loss is recorded.
+A region that really has lost its disks is down until someone runs one command. The second wait can be needless, if a doubt that
+no word can end, such as a lone voter's, arises in the seconds before an earlier recovery's gap has closed.
 
 ## Tests
 

@@ -24,12 +24,13 @@ func (r *repair) Reconciling() bool { return !r.doubt.None() }
 // Doubt returns what keeps the machine reconciling.
 func (r *repair) Doubt() recovery.Doubt { return r.doubt }
 
-// WentBack reports whether the machine is reconciling on disks that are known to be empty, or older than some that the region has
-// served from. That is so once no word for them could end the doubt (see noteLoss). A purge begins with such a doubt whatever the
-// disks are, and so does a new cluster, which has had no epoch.
+// WentBack reports whether the machine is reconciling on disks that are known to be older than some that the region has served from.
+// It has then got back a write of its own that its log did not keep, and no word for the disks could end the doubt (see noteLoss).
+// Either can also come about by itself with no loss: the first beside an open gap, and the second after a lone voter.
+// A purge drops writes on purpose, whatever the disks are.
 func (r *repair) WentBack() bool {
-	hasServed := r.streams.positions[r.region].Epoch != 0
-	return r.Reconciling() && len(r.doubt.Unproven) == 0 && hasServed && !r.Purging()
+	tookBack := r.streams.LastWrite(r.region) > r.streams.kept[r.region]
+	return r.Reconciling() && tookBack && len(r.doubt.Unproven) == 0 && !r.Purging()
 }
 
 // Forked reports whether the machine has stopped for good, as Halt says.

@@ -174,3 +174,26 @@ func TestOneLostDiskBesideAPowerCutNeedsNoOperator(t *testing.T) {
 		s.settlesOn("HGET cart scarf", "1")
 	})
 }
+
+// The two that return have missed the lone voter's log, so no word for their disks could end the doubt. Yet none has gone back.
+func TestALoneVoterThatRestartsAsTheOthersReturnNeedsNoOperator(t *testing.T) {
+	stageWith(t, 2, sized(5, 1), func(s scene) {
+		roster := s.roster(0, us)
+		last := roster[0]
+		s.visitAt(last).gets(causal, "SET k v", "OK")
+		roster[1].Crash()
+		s.Sleep(18 * time.Second)
+		roster[2].Crash()
+		s.atOnceWhen("the last goes on alone", func() bool { return s.counter(us, "foundings by a lone voter") > 0 })
+		s.Sleep(time.Second)
+		heal := s.isolate(s.in(us)...)
+		last.Kill()
+		startAll(roster[1:])
+		s.Sleep(2 * time.Second)
+		last.Start()
+		s.Sleep(time.Second)
+		heal()
+		restart(last)
+		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
