@@ -213,12 +213,12 @@ func TestACutOutlastsARestartAndEndsWithHeal(t *testing.T) {
 	cluster := startDev(t, t.TempDir(), 3)
 	us, ap := cluster.node("us-1").Addr, cluster.node("ap-1").Addr
 	cluster.fault("cut ap")
-	expectAtOnce(t, us, "CAUSAL - SET note from-us", "OK")
+	expect(t, us, "CAUSAL - SET note from-us", "OK")
 	cluster.fault("kill ap-1")
 	cluster.fault("start ap-1")
 	await(t, ap, "CAUSAL - SET own from-ap", "OK")
 	expect(t, ap, "STRONG - TIMEOUT 1000 GET stock", "NOQUORUM")
-	expectAtOnce(t, ap, "CAUSAL - GET note", "(nil)")
+	expect(t, ap, "CAUSAL - GET note", "(nil)")
 	await(t, us, "STRONG - SET stock 5", "OK")
 	awaitStatus(t, "--addr", us, func(overview admin.Overview) bool {
 		return !overview.Healthy && overview.BehindMilliseconds["ap"]["us"] > 1000

@@ -73,7 +73,7 @@ func TestMetricsAndReadinessFollowACut(t *testing.T) {
 	shows(ap, "/healthz", "^200 running")
 	shows(us, "/readyz?level=strong", "^200 ready")
 	expect(t, ap.Addr, "STRONG - TIMEOUT 200 GET k", "NOQUORUM")
-	expectAtOnce(t, ap.Addr, "SET k y", "OK")
+	expect(t, ap.Addr, "SET k y", "OK")
 	shows(ap, "/metrics", `failures_total{error="NOQUORUM",kind="read",level="strong",[^}]*} 1\n`)
 	shows(ap, "/metrics", `backlog_bytes{[^}]*} [1-9]`)
 	shows(us, "/metrics", `frontier_lag_seconds{node="us-1",origin="ap",region="us"} [1-9]`)

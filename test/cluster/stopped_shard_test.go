@@ -61,7 +61,7 @@ func TestASecondDeathStopsOnlyWeakerWritesToItsShards(t *testing.T) {
 
 	await(t, last, "CAUSAL - SET "+key+" paired", "NOQUORUM only one")
 	eventually(t, cluster.checkOut)
-	expectAtOnce(t, last, "CAUSAL - GET "+key, "paired")
+	expect(t, last, "CAUSAL - GET "+key, "paired")
 	fails(t, "us-3 is the only machine left in us", "status", "--dir", cluster.dir)
 
 	cluster.fault("start us-1")

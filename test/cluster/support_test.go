@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,37 +129,13 @@ func (a answer) is(want string) bool {
 	return a.text == want || a.isError && strings.HasPrefix(a.text, want)
 }
 
-// isPassing reports whether an error is one that an election can cause.
-func isPassing(text string) bool {
-	class, _, _ := strings.Cut(text, " ")
-	return slices.Contains([]string{"NOQUORUM", "BEHIND", "OVERLOADED", "UNKNOWN"}, class)
-}
-
 func ask(t *testing.T, address, command string) string { return send(t, address, command).text }
 
-// expect demands that a command's first answer be the right one. It repeats the command, which must be safe to repeat,
-// only on a passing error, and only for as long as elections take. Where such an error is wanted, there is one attempt.
+// expect makes one attempt, so that even a brief refusal fails the test.
+// Where no promise says how soon the answer comes, use await, and say why.
 func expect(t *testing.T, address, command, want string) {
 	t.Helper()
-	const elections = 5 * time.Second
-	expectWithin(t, elections, address, command, want)
-}
-
-// expectAtOnce is for a request that is owed an answer in a fault.
-func expectAtOnce(t *testing.T, address, command, want string) {
-	t.Helper()
-	expectWithin(t, 0, address, command, want)
-}
-
-func expectWithin(t *testing.T, patience time.Duration, address, command, want string) {
-	t.Helper()
-	got := send(t, address, command)
-	for began := time.Now(); got.isError && isPassing(got.text) && !isPassing(want) && time.Since(began) < patience; {
-		fmt.Fprintf(t.Output(), "%s at %s gave %q, and is sent again\n", command, address, got.text)
-		time.Sleep(50 * time.Millisecond)
-		got = send(t, address, command)
-	}
-	if !got.is(want) {
+	if got := send(t, address, command); !got.is(want) {
 		t.Fatalf("%s at %s gave %q, want %q", command, address, got.text, want)
 	}
 }
