@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 )
@@ -128,25 +127,31 @@ func TestAnEventualWriteWaitsOnlyForATokenFromAcrossACut(t *testing.T) {
 	})
 }
 
-// This is the last sentence of promise P29, which gave way to P8.
-func TestAnEventualSetWithATokenFromAcrossACutIsServed(t *testing.T) {
+// A write acts on its token at every level (P22), so only an eventual read may pass over it (P29).
+func TestAnEventualWriteWaitsForItsTokenAndThenActsOnIt(t *testing.T) {
 	t.Parallel()
-	serveAcrossACut(t, "SET mine a", "OK")
-}
-
-func TestAnEventualIncrementWithATokenFromAcrossACutIsServed(t *testing.T) {
-	t.Parallel()
-	serveAcrossACut(t, "INCR views", "1")
-}
-
-func serveAcrossACut(t *testing.T, line, reply string) {
-	known.Bug(t, "A17", `gave "BEHIND"`)
 	stage(t, func(s scene) {
 		heal := s.cutOff(ap)
 		writer := s.visit(us)
-		writer.gets(causal, "SET other a", "OK")
-		writer.handTo(ap).gets(eventual, line, reply)
+		writer.gets(causal, "INCRBY views 5", "5")
+		writer.gets(causal, "INCRBY reset 5", "5")
+		writer.gets(causal, "HSET cart hat 1", "1")
+		traveller := writer.handTo(ap)
+		for _, line := range []string{"INCR views", "SET reset 0", "HDEL cart hat", "SADD tags new", "XADD thread * text hello"} {
+			traveller.gets(eventual, line, "BEHIND")
+		}
+		writer.handTo(ap).gets(eventual, "GET views", "nil")
+		s.visit(ap).gets(eventual, "INCR hits", "1")
 		heal()
+		s.settlesOn("GET hits", "1")
+		s.settlesOn("GET views", "5")
+		s.settlesOn("EXISTS tags", "0")
+		s.settlesOn("EXISTS thread", "0")
+		traveller.gets(eventual, "INCR views", "6")
+		traveller.gets(eventual, "SET reset 0", "OK")
+		traveller.gets(eventual, "HDEL cart hat", "1")
+		s.settlesOn("GET reset", "0")
+		s.settlesOn("EXISTS cart", "0")
 	})
 }
 

@@ -375,7 +375,7 @@ func (w *write) touches(field string) bool { return w.effect == sweep || w.field
 func (a *attempt) strong() bool { return a.Level == command.Strong }
 
 // covers reports whether the operation must act on a state that includes its token.
-// An eventual write that replaces or removes does too.
+// A write must at every level, so only an eventual read need not.
 func (a *attempt) covers() bool {
 	return a.Level != command.Eventual || a.write != nil
 }

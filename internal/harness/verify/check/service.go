@@ -197,7 +197,7 @@ func (c *checker) owed(a *attempt, sources []string, failovers map[failover]bool
 		crosses := slices.ContainsFunc(sources, func(source string) bool {
 			return source != a.Region && (slices.Contains(fault.Apart, source) || slices.Contains(fault.Apart, a.Region))
 		})
-		if inForce && (fault.Down.Include(a.Operation) || a.strong() && weakened || a.covers() && crosses) {
+		if inForce && (fault.Down.Include(a.Operation) || (a.strong() && weakened) || (crosses && a.stoppedByToken())) {
 			return "", false
 		}
 		if inForce && a.Fresh != 0 && len(fault.Apart) > 0 {
@@ -210,6 +210,15 @@ func (c *checker) owed(a *attempt, sources []string, failovers map[failover]bool
 		}
 	}
 	return fmt.Sprintf("%s (from %.1f s)", during, latest.Seconds()), !a.Final
+}
+
+// stoppedByToken reports whether a token from across a cut would excuse an attempt's outcome.
+// It lets an eventual write get BEHIND and no other error, and excuses no eventual read.
+func (a *attempt) stoppedByToken() bool {
+	if a.Level == command.Eventual {
+		return a.covers() && a.Class() == string(command.Behind)
+	}
+	return true
 }
 
 func began(fault history.Fault) time.Duration {

@@ -28,6 +28,11 @@ func TestServiceDuringACut(t *testing.T) {
 		{"a token goes from the majority to the minority", nothing, once("bob causal @ap GET x -> BEHIND")},
 		{"a token stays within the majority", Available, once("bob causal @eu GET x -> BEHIND")},
 		{"it came there from across the cut", nothing, once("ann eventual @us GET x -> nil\nann causal @eu GET x -> BEHIND")},
+		{"an eventual write's token crosses the cut", nothing, once("ann eventual @us INCRBY n 1 -> BEHIND")},
+		{"that write gets another error", Available, once("ann eventual @us INCRBY n 1 -> OVERLOADED")},
+		{"its token stays within the majority", Available, once("bob eventual @eu INCRBY n 1 -> BEHIND")},
+		{"its token crosses after the heal", Available, once("ann eventual @us 30-31 INCRBY n 1 -> BEHIND")},
+		{"an eventual read's token crosses the cut", Available, once("ann eventual @us GET x -> OVERLOADED")},
 		{"it is still refused long after", Available, once("ann causal @us 30-31 GET x -> BEHIND")},
 		{"a reply is very late", Timely, once("bob causal bare 2-70 GET x -> nil")},
 	} {
