@@ -125,7 +125,7 @@ func (f *importFlags) addresses(ctx context.Context) (addresses []string, _ erro
 
 func (f *importFlags) openSource(command *cobra.Command, from string) (io.Closer, error) {
 	if strings.Contains(from, "://") {
-		server, err := f.openRedis(command.Context(), from)
+		server, err := f.openRedis(command, from)
 		f.Source = server
 		return server, err
 	}
@@ -148,7 +148,7 @@ func (f *importFlags) openSource(command *cobra.Command, from string) (io.Closer
 	return file, nil
 }
 
-func (f *importFlags) openRedis(ctx context.Context, address string) (*importer.Redis, error) {
+func (f *importFlags) openRedis(command *cobra.Command, address string) (*importer.Redis, error) {
 	parsed, options, err := parseSource(address)
 	if err != nil {
 		return nil, err
@@ -163,8 +163,12 @@ func (f *importFlags) openRedis(ctx context.Context, address string) (*importer.
 	if err != nil {
 		return nil, err
 	}
+	insecure, _ := command.Flags().GetBool("insecure") // the same flag allows it for the cluster's password
+	if options.Password != "" && options.TLSConfig == nil && options.Network == "tcp" && !insecure {
+		return nil, errors.New("the source's password would cross the network unencrypted; use rediss://, or add --insecure")
+	}
 	databaseChosen := parsed.Query().Has("db") || (options.Network == "tcp" && strings.Trim(parsed.Path, "/") != "")
-	return importer.OpenRedis(ctx, *options, databaseChosen, f.Report)
+	return importer.OpenRedis(command.Context(), *options, databaseChosen, f.Report)
 }
 
 // errSourceAddress quotes nothing, since any part of a malformed address may be a part of its password.

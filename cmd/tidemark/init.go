@@ -19,7 +19,6 @@ const initRetryInterval = 200 * time.Millisecond
 
 func newInitCommand() *cobra.Command {
 	var configPath string
-	var trial bool
 	var patience time.Duration
 	command := &cobra.Command{
 		Use:   "init --config FILE",
@@ -40,13 +39,13 @@ func newInitCommand() *cobra.Command {
 			}
 			dial := transport.Resolving(names.NewBook(net.DefaultResolver.LookupNetIP, nil), transport.Dialer(keyring))
 			deadline := time.Now().Add(patience)
-			founded, err := identity.Found(command.Context(), dial, settings, trial)
+			founded, err := identity.Found(command.Context(), dial, settings)
 			if errors.Is(err, identity.ErrUnreachable) && patience > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "waiting up to %v for every node to start\n", patience)
 			}
 			for errors.Is(err, identity.ErrUnreachable) && time.Now().Before(deadline) && command.Context().Err() == nil {
 				time.Sleep(initRetryInterval)
-				founded, err = identity.Found(command.Context(), dial, settings, trial)
+				founded, err = identity.Found(command.Context(), dial, settings)
 			}
 			if err != nil {
 				return err
@@ -58,8 +57,5 @@ func newInitCommand() *cobra.Command {
 	}
 	requireConfig(command, &configPath)
 	command.Flags().DurationVar(&patience, "wait", 10*time.Second, "how long to wait for nodes that are still starting")
-	// --trial founds a cluster on three machines and not nine; no other gain was measured. It is off because one lost disk
-	// then loses acknowledged writes. Turn it on only for data that you can throw away. See journal/bugs/L14-too-few-copies.md.
-	command.Flags().BoolVar(&trial, "trial", false, "allow one node in each region, which acknowledges writes from one disk; only for trying things out")
 	return command
 }

@@ -38,7 +38,7 @@ func addLoginFlags(command *cobra.Command, usual func() (login.Login, error)) {
 	// --insecure lets a tool log in to nodes that have users but no certificates; no gain in speed was measured. It is off
 	// because anyone on the path can then read the password. Turn it on only on loopback or a closed network. See
 	// journal/security.md.
-	flags.BoolVar(&f.insecure, "insecure", false, "send the password even without TLS")
+	flags.BoolVar(&f.insecure, "insecure", false, "send passwords even without TLS")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		entry, err := usual()
 		if err == nil {

@@ -1,4 +1,4 @@
-# P61: `--insecure` sends a password without TLS (open)
+# P61: `--insecure` sends a password without TLS
 
 **Found by** an independent reading of the promises against their history. The promise had been reworded so that its exception for nodes covered the tools too.
 
@@ -15,4 +15,11 @@
 `import redis://HOST` likewise sends its source's password. Redis takes one only as it is, so the tool can send it or refuse,
 and the released manual gives that form as its first example.
 
-**Tests.** `TestNoFlagSendsAPasswordInTheClear` and `TestAnImportSendsItsSourceNoPasswordInTheClear` are marked as known bugs.
+## What was decided
+
+`import` did that unasked, which was the real fault. It now needs `--insecure` too, unless the source is on TLS or a Unix socket.
+
+The flag itself stays. It is an operator's order, it loses no data and gives no wrong answer, and a cluster with users and no certificates cannot be reached without it.
+So P61 now states it as the exception, and the marked test that demanded that the flag do nothing is gone.
+
+**Tests.** `TestAnImportSendsItsSourceNoPasswordInTheClearUnlessTold` and `TestAPasswordIsNotSentInTheClearUnlessTold`.

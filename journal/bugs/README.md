@@ -157,10 +157,10 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F9: A causal `MGET` was torn until `tidemark upgrade`](F9-mget-at-version-2.md)
 - [K56: The documents understated the bugs, and weakened the promises](K56-documents-understated.md)
 - [P110: `XFOLLOW` gives entries again after a loss](P110-entries-given-again.md)
-- [P61: `--insecure` sends a password without TLS (open)](P61-password-without-tls.md)
+- [P61: `--insecure` sends a password without TLS](P61-password-without-tls.md)
 - [W30: A fresh read is stale after time that no clock counted (open)](W30-time-that-no-clock-counts.md)
 - [W31: A key that a reader found expired comes back (open)](W31-expired-key-returns.md)
-- [W32: A trial cluster acknowledges writes from one disk (open)](W32-trial-cluster-has-one-disk.md)
+- [W32: A trial cluster acknowledges writes from one disk](W32-trial-cluster-has-one-disk.md)
 - [K73, K44, K85: Tests that had been eased, and what they show](K73-eased-tests-restored.md)
 - [K65: Tests that failed now and then, and checks that could not fail](K65-flaky-and-lenient-tests.md)
 - [L18r: After 32 recoveries, an old token made the strong log forget the latest](L18r-history-replaced-by-its-past.md)
@@ -278,7 +278,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A14: copies agree too late after a long cut at full load](A14-slow-convergence.md)
 - [A15: reads that had found no room each waited their whole timeout in turn](A15-reads-that-waited-in-turn.md)
 - [A16: a cut destroyed a session of the Go client that merged a token before each call](A16-tokens-piled-up.md)
-- [A17: an eventual write that replaces waits for its token (open)](A17-eventual-write-waits.md)
+- [A17: an eventual write that replaces waits for its token](A17-eventual-write-waits.md)
 - [A18: strong requests on deleted keys stopped a shard's collection of tombstones](A18-strong-requests-undid-burials.md)
 - [A19: a node closed a connection for the time that it had itself stopped reading](A19-blamed-for-back-pressure.md)
 - [A20: a region that had lost all its machines could not be replaced by as many](A20-all-machines-replaced.md)

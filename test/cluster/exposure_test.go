@@ -10,7 +10,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
-	"github.com/quayside/tidemark/internal/harness/known"
 )
 
 // plainListener returns the address of a listener with no TLS, and the first bytes of each call to that.
@@ -41,24 +40,24 @@ func statusOfAListener(t *testing.T) (status []string, heard chan string) {
 	return []string{"status", "--addr", address, "--user", "ann"}, heard
 }
 
-func TestAnImportSendsItsSourceNoPasswordInTheClear(t *testing.T) {
-	known.Bug(t, "P61", "the listener heard the password")
+func TestAnImportSendsItsSourceNoPasswordInTheClearUnlessTold(t *testing.T) {
 	address, heard := plainListener(t)
-	t.Setenv("TIDEMARK_SOURCE_PASSWORD", "swordfish")
-	fails(t, "", "import", "--addr", address, "--state", t.TempDir(), "redis://"+address)
-	for len(heard) > 0 {
-		if strings.Contains(<-heard, "swordfish") {
-			t.Fatal("the listener heard the password")
+	heardIt := func() (found bool) {
+		for len(heard) > 0 {
+			found = strings.Contains(<-heard, "swordfish") || found
 		}
+		return found
 	}
-}
-
-func TestNoFlagSendsAPasswordInTheClear(t *testing.T) {
-	known.Bug(t, "P61", "the listener heard the password")
-	status, heard := statusOfAListener(t)
-	fails(t, "", append(status, "--insecure")...)
-	if len(heard) > 0 && strings.Contains(<-heard, "swordfish") {
-		t.Error("the listener heard the password")
+	words := []string{"import", "--addr", address, "--state", t.TempDir()}
+	fails(t, "rediss://", append(words, "redis://ann:swordfish@"+address)...)
+	t.Setenv("TIDEMARK_SOURCE_PASSWORD", "swordfish")
+	fails(t, "rediss://", append(words, "redis://"+address)...)
+	if heardIt() {
+		t.Fatal("the listener heard the password")
+	}
+	fails(t, "", append(words, "--insecure", "redis://"+address)...)
+	if !heardIt() {
+		t.Error("with --insecure the listener heard no password")
 	}
 }
 

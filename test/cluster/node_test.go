@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/quayside/tidemark/internal/harness/dev/devtest"
+	"github.com/quayside/tidemark/internal/shell/config"
+	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
 var machineNames = []string{"us-1", "eu-1", "ap-1"}
@@ -73,30 +75,48 @@ func (m *machines) awaitUnfounded(names ...string) {
 	}
 }
 
+// plantIdentity makes the machines one cluster before they start. It has one node in each region, which init would refuse,
+// and which keeps these tests cheap.
+func (m *machines) plantIdentity() {
+	settings, err := config.Load(m.config)
+	must(m.t, err)
+	cluster := identity.New(settings.NewMap())
+	for _, name := range machineNames {
+		must(m.t, os.MkdirAll(m.folder(name), 0o700))
+		must(m.t, cluster.Save(m.folder(name), name))
+	}
+}
+
+// fewestNames is the smallest cluster that init founds.
+var fewestNames = []string{"us-1", "us-2", "eu-1", "eu-2", "ap-2", "ap-1"}
+
+// startAllButTheLast leaves out ap-1.
+func startAllButTheLast(t *testing.T) *machines {
+	m := newMachines(t)
+	m.configureWith("shards = 2", fewestNames)
+	m.start(fewestNames[:5]...)
+	m.awaitUnfounded(fewestNames[:5]...)
+	return m
+}
+
 func foundMachines(t *testing.T) *machines {
 	m := newMachines(t)
+	m.plantIdentity()
 	m.start(machineNames...)
-	m.awaitUnfounded(machineNames...)
-	succeeds(t, "init", "--trial", "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)
 	return m
 }
 
 func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	t.Parallel()
-	m := newMachines(t)
-	m.start("us-1", "eu-1")
-	m.awaitUnfounded("us-1", "eu-1")
+	fails(t, "from one disk", "init", "--config", newMachines(t).config)
+	m := startAllButTheLast(t)
 	fails(t, "tidemark init", "status", "--config", m.config)
-	fails(t, "ap-1:", "init", "--wait=0", "--trial", "--config", m.config)
+	fails(t, "ap-1:", "init", "--wait=0", "--config", m.config)
 	m.start("ap-1")
-	m.awaitUnfounded(machineNames...)
-	fails(t, "--trial", "init", "--config", m.config)
-	succeeds(t, "init", "--trial", "--config", m.config)
-	fails(t, "already belongs", "init", "--trial", "--config", m.config)
-	if report := eventuallySucceeds(t, "status", "--config", m.config); !strings.Contains(report, "only for trying things out") {
-		t.Errorf("status does not say that writes are acknowledged from one disk:\n%s", report)
-	}
+	m.awaitUnfounded("ap-1")
+	succeeds(t, "init", "--config", m.config)
+	fails(t, "already belongs", "init", "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)
 	expect(t, m.clients["ap-1"], "STRONG - SET stock 5", "OK")
 	if text := eventuallySucceeds(t, "status", m.clients["eu-1"]); !strings.Contains(text, m.clients["ap-1"]) {
@@ -107,6 +127,9 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 func TestNodesReturnEmptyOrAtNewAddresses(t *testing.T) {
 	t.Parallel()
 	m := foundMachines(t)
+	if report := eventuallySucceeds(t, "status", "--config", m.config); !strings.Contains(report, "only for trying things out") {
+		t.Errorf("status does not say that each region has one copy:\n%s", report)
+	}
 	expect(t, m.clients["us-1"], "STRONG - SET stock 5", "OK")
 	m.stop("ap-1")
 	must(t, os.RemoveAll(m.folder("ap-1")))

@@ -83,15 +83,9 @@ func (m *secureMachines) awaitAt(name string, entry login.Login, command, want s
 	})
 }
 
-func (m *secureMachines) found() { m.foundWith("--trial") }
-
-func (m *secureMachines) foundWith(flags ...string) {
+func (m *secureMachines) found() {
+	m.plantIdentity()
 	m.start(machineNames...)
-	m.await(m.login("ann"), "PING", "this node is empty")
-	eventually(m.t, func() error {
-		_, err := tidemark(m.t, append([]string{"init", "--config", m.config}, flags...)...)
-		return err
-	})
 	m.await(m.login("shop"), "STRONG - SET cart:ann teapot", "OK")
 }
 
@@ -141,7 +135,12 @@ func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
 	must(t, os.WriteFile(impostor.config, []byte(contents(t, m.config)[m.config]), 0o600))
 	theirs := impostor.folder("certs/ca.pem")
 	must(t, os.WriteFile(theirs, []byte(contents(t, theirs)[theirs]+contents(t, m.dir)[m.folder("certs/ca.pem")]), 0o600))
-	fails(t, "bad certificate", "init", "--trial", "--config", impostor.config)
+	// init refuses a list with one node in each region before it calls any, so this one has each address twice.
+	longer := impostor.folder("longer.toml")
+	text := contents(t, m.config)[m.config]
+	twins := strings.NewReplacer("-1", "-2", "127.0.0.1", "localhost").Replace(text[strings.Index(text, "[[nodes]]"):])
+	must(t, os.WriteFile(longer, []byte(text+twins), 0o600))
+	fails(t, "bad certificate", "init", "--wait=0", "--config", longer)
 	impostor.start("ap-1")
 	eventually(t, func() error {
 		if log := m.folder("us-1") + ".log"; !strings.Contains(contents(t, log)[log], "unknown authority") {
@@ -367,8 +366,8 @@ func TestOnlyAnAdminBacksUpAndARestoreFillsStrongOnlyKeys(t *testing.T) {
 	succeeds(t, from.as("ann", "backup", backup)...)
 
 	to.configure(secureSettings + "\nstrong_only = ['cart:']")
+	to.plantIdentity()
 	to.start(machineNames...)
-	eventually(t, func() error { _, err := tidemark(t, "init", "--trial", "--config", to.config); return err })
 	to.await(to.login("shop"), "STRONG - EXISTS cart:ann", "[0")
 	fails(t, "NOPERM", to.as("shop", "restore", backup)...)
 	succeeds(t, to.as("ann", "restore", backup)...)

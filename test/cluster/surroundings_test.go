@@ -55,11 +55,10 @@ func TestNodesOutliveTheirLogs(t *testing.T) {
 	}
 	defer full.Close()
 	logs := map[string]*os.File{"us-1": brokenLog(t, true), "eu-1": brokenLog(t, false), "ap-1": full}
+	m.plantIdentity()
 	for name, log := range logs {
 		m.startAfter("true", name, log)
 	}
-	m.awaitUnfounded(machineNames...)
-	succeeds(t, "init", "--trial", "--config", m.config)
 	// Each restart makes the other two log the loss of a peer, and its return.
 	for _, name := range machineNames {
 		awaitStatus(t, "--config", m.config, healthy)
@@ -83,10 +82,9 @@ func TestLeakedConnectionsLeaveANodeItsFiles(t *testing.T) {
 	log, err := os.Create(m.folder("us-1") + ".log")
 	must(t, err)
 	defer log.Close()
+	m.plantIdentity()
 	m.startAfter(fmt.Sprint("ulimit -n ", limit), "us-1", log)
 	m.start("eu-1", "ap-1")
-	m.awaitUnfounded(machineNames...)
-	succeeds(t, "init", "--trial", "--config", m.config)
 	await(t, m.clients["us-1"], "STRONG - SET stock 5", "OK")
 
 	leaked := make([]net.Conn, limit)
@@ -115,9 +113,8 @@ func TestANodeRemembersTheAddressesOfNames(t *testing.T) {
 	t.Parallel()
 	m := newMachines(t)
 	rewrite(t, m.config, "peer = '127.0.0.1", "peer = 'localhost")
+	m.plantIdentity()
 	m.start(machineNames...)
-	m.awaitUnfounded(machineNames...)
-	succeeds(t, "init", "--trial", "--config", m.config)
 	await(t, m.clients["us-1"], "STRONG - SET stock 5", "OK")
 	m.stop(machineNames...)
 

@@ -41,16 +41,14 @@ func TestADeadLinkBetweenRegionsAndEachReleaseAreShown(t *testing.T) {
 
 func TestNodesThatAwaitFoundingAreNotCalledDeadAndInitWaitsForTheLast(t *testing.T) {
 	t.Parallel()
-	m := newMachines(t)
-	m.start("us-1", "eu-1")
-	m.awaitUnfounded("us-1", "eu-1")
+	m := startAllButTheLast(t)
 	printed, _ := tidemark(t, "status", "--config", m.config)
-	if !strings.Contains(printed, "in no cluster yet: us-1, eu-1.") || strings.Count(printed, "does not answer") != 1 ||
+	if !strings.Contains(printed, "in no cluster yet: us-1, us-2, eu-1, eu-2, ap-2.") || strings.Count(printed, "does not answer") != 1 ||
 		strings.Contains(printed, "no node answered") {
 		t.Errorf("status says:\n%s", printed)
 	}
 
-	founding := launch(t, m.folder("init.log"), "init", "--trial", "--config", m.config, "--wait", patience.String())
+	founding := launch(t, m.folder("init.log"), "init", "--config", m.config, "--wait", patience.String())
 	if !founding.lines.Scan() || !strings.Contains(founding.lines.Text(), "waiting") {
 		t.Fatalf("init says %q", founding.lines.Text())
 	}
@@ -61,13 +59,13 @@ func TestNodesThatAwaitFoundingAreNotCalledDeadAndInitWaitsForTheLast(t *testing
 func TestARollingRestartStopsNoNodeThatWouldNotStartAgain(t *testing.T) {
 	t.Parallel()
 	m := newMachines(t)
+	m.plantIdentity()
 	installed := m.folder("tidemark")
 	must(t, os.Symlink(devtest.Binary(t), installed))
 	node := exec.CommandContext(t.Context(), installed, m.nodeCommand("us-1", m.folder("us-1"))...)
 	must(t, node.Start())
 	t.Cleanup(func() { node.Wait() })
 	m.start("eu-1", "ap-1")
-	succeeds(t, "init", "--trial", "--config", m.config, "--wait", patience.String())
 	awaitStatus(t, "--config", m.config, healthy)
 	expect(t, m.clients["us-1"], "TIDEMARK CHECK-RESTART", "OK")
 	restart := []string{"rolling-restart", "us-1", "--config", m.config, "--command", "touch " + m.folder("stopped")}

@@ -112,7 +112,7 @@ func (c cluster) testWhatCannotBeCarriedIsNamed(t *testing.T) {
 		named = append(named, `"odd:fading": some of its fields have deadlines`)
 	}
 	named = append(named, "imported 2 keys", fmt.Sprintf("and %d could not be carried", len(named)))
-	c.run(t, "", "import", "redis://ann:word@"+address).failed(t, named...)
+	c.run(t, "", "import", "--insecure", "redis://ann:word@"+address).failed(t, named...)
 	c.run(t, "", "export", "--prefix", "odd:").succeeded(t, "exported 2 keys")
 	expect(t, c.direct, "2", "EXISTS", "odd:fine", "odd:grouped")
 

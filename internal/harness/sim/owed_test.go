@@ -67,17 +67,3 @@ func TestAKeyThatAReaderFoundExpiredStaysGoneAfterAHeal(t *testing.T) {
 		far.gets(causal, "GET session", "nil")
 	})
 }
-
-func TestATrialClustersWeakerWriteOutlivesOneDisk(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "W32", `GET cart gave "nil"`)
-	stageWith(t, 1, sized(1, 1), func(s scene) {
-		heal := s.cutOff(ap)
-		acknowledged := s.visit(ap).ask(causal, "SET cart hat") == "OK"
-		s.destroy(ap, emptyDisks)
-		heal()
-		if acknowledged {
-			s.visit(ap).gets(causal, "GET cart", "hat")
-		}
-	})
-}

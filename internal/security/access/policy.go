@@ -13,6 +13,8 @@ type Policy struct {
 	Users Users
 	// StrongOnly is the keys that refuse causal and eventual writes.
 	StrongOnly Prefixes
+	// oneCopy makes every key refuse them. See Guard.RefuseWeakerWrites.
+	oneCopy bool
 }
 
 var anyone = &User{Rights: AllRights()}
@@ -49,11 +51,19 @@ func (p *Policy) Renew(earlier *User) *User {
 	return nil
 }
 
+var errOneCopy = command.Errorf(command.WrongLevel,
+	"this cluster keeps one copy in each region, so a weaker write could be lost with one disk; send this as STRONG, "+
+		"or restore a backup into a cluster that has three nodes in each region")
+
 // CheckLevel returns LEVEL if a request is a weaker write and key, one of its own, is strong-only.
 // A restore's writes are weaker, but fill a cluster that has no clients yet.
 func (p *Policy) CheckLevel(request *command.Request, key []byte) *command.Error {
 	restores := request.Operation.ImportsCells() || request.Operation == command.ImportDeadline
-	if request.Level != command.Strong && request.Operation.Writes() && !restores && p.StrongOnly.Cover(key) {
+	switch {
+	case request.Level == command.Strong || !request.Operation.Writes() || restores:
+	case p.oneCopy:
+		return errOneCopy
+	case p.StrongOnly.Cover(key):
 		return command.Errorf(command.WrongLevel, "the key %.64q takes only strong writes; send this as STRONG, or log in as <user>+strong", key)
 	}
 	return nil
@@ -72,5 +82,16 @@ func (g *Guard) Policy() *Policy {
 	return open
 }
 
-// Enforce replaces the policy.
-func (g *Guard) Enforce(policy *Policy) { g.policy.Store(policy) }
+// Enforce replaces the policy. It must not run at the same time as RefuseWeakerWrites.
+func (g *Guard) Enforce(policy *Policy) {
+	policy.oneCopy = g.Policy().oneCopy
+	g.policy.Store(policy)
+}
+
+// RefuseWeakerWrites makes every key strong-only, under this policy and all later ones.
+// It is for a cluster that keeps one copy in each region.
+func (g *Guard) RefuseWeakerWrites() {
+	stricter := *g.Policy()
+	stricter.oneCopy = true
+	g.policy.Store(&stricter)
+}

@@ -68,6 +68,7 @@ func (h *host) establishIdentity(ctx context.Context) (*identity.Identity, error
 	}
 	cluster := keeper.Current()
 	h.self = cluster.Map.Find(h.Name)
+	h.protectSingleCopies(ctx, cluster.Map)
 	return cluster, nil
 }
 

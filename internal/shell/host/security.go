@@ -14,6 +14,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/status"
+	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/security/access"
 	"github.com/quayside/tidemark/internal/security/certificate"
@@ -68,6 +69,19 @@ func (h *host) checkExposure(ctx context.Context) error {
 			"`tidemark certs --help` and `tidemark user --help`, or accept the risk with --insecure", exposed, missing)
 	}
 	return nil
+}
+
+// protectSingleCopies keeps a cluster with one copy in each region from acknowledging a write from one disk. Earlier releases
+// could found such clusters. One that is all on loopback is spared, as `tidemark dev` is: it is on one computer at any size.
+func (h *host) protectSingleCopies(ctx context.Context, layout *topology.Map) {
+	if len(layout.Shards[0].Rosters[0]) > 1 || h.exposedAddress(ctx) == "" {
+		return
+	}
+	h.reloading.Lock()
+	defer h.reloading.Unlock()
+	h.guard.RefuseWeakerWrites()
+	h.Logger.Warn("this cluster keeps one copy in each region, so it refuses causal and eventual writes",
+		"remedy", "restore a backup into a cluster that has three nodes in each region")
 }
 
 // exposedAddress counts the announced addresses too, since something must pass their traffic on.

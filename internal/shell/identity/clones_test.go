@@ -19,8 +19,11 @@ func TestNoClusterIsFoundedOnClones(t *testing.T) {
 		"some": {map[string]hostid.Host{"us": {ID: 1}, "eu": {Boot: 2}}, hostid.Clones{"eu", "ap"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			settings, keepers, dial := startInMemory(t, example.hosts, "us", "eu", "ap")
-			_, err := Found(t.Context(), dial, settings, true)
+			for index, sound := range fewest[3:] {
+				example.hosts[sound] = hostid.Host{ID: 10 + uint64(index), Boot: 10 + uint64(index)}
+			}
+			settings, keepers, dial := startInMemory(t, example.hosts, fewest...)
+			_, err := Found(t.Context(), dial, settings)
 			if clones, _ := errors.AsType[hostid.Clones](err); !slices.Equal(clones, example.want) {
 				t.Errorf("with %s on clones, founding gave %v", name, err)
 			}

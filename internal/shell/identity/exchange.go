@@ -27,8 +27,6 @@ type question struct {
 	Founder string `json:"founder,omitempty"`
 	// Found, unless nil, has the node first make a new cluster with this map. It must have none.
 	Found *topology.Map `json:"found,omitempty"`
-	// Trial lets that map have one node in each region.
-	Trial bool `json:"trial,omitempty"`
 }
 
 // Keeper holds one node's identity, or the lack of one, and answers others' questions about it.
@@ -146,7 +144,7 @@ func (k *Keeper) Answer(asker certificate.Holder, encoded json.RawMessage) (json
 		}
 	}
 	if asked.Found != nil {
-		if err := k.found(asker, asked.Found, asked.Trial); err != nil {
+		if err := k.found(asker, asked.Found); err != nil {
 			return nil, err
 		}
 	}
@@ -181,7 +179,7 @@ func (k *Keeper) checkFounder(name string) error {
 
 // found makes the id and the secrets here, so that the founder can neither know the secrets
 // nor pass its map off as that of a cluster that exists.
-func (k *Keeper) found(asker certificate.Holder, layout *topology.Map, trial bool) error {
+func (k *Keeper) found(asker certificate.Holder, layout *topology.Map) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	switch {
@@ -195,7 +193,7 @@ func (k *Keeper) found(asker certificate.Holder, layout *topology.Map, trial boo
 		return err
 	}
 	// The founder may be of an earlier release, which does not check this.
-	if err := checkCopies(layout, trial); err != nil {
+	if err := checkCopies(layout); err != nil {
 		return err
 	}
 	return k.adopt(founded)
@@ -273,10 +271,8 @@ func (k *Keeper) mayFollow(found *Identity) bool {
 // Only one node is asked to make the identity, and the rest fetch it. Each must first agree, by its own
 // configuration, on which node that is. So founding is one durable write, and of two calls
 // that have a node in common at most one succeeds, whatever lists they were given.
-//
-// Only a trial, which is for trying things out, may have one node in each region.
-func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config, trial bool) (*Identity, error) {
-	if err := checkCopies(settings.NewMap(), trial); err != nil {
+func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config) (*Identity, error) {
+	if err := checkCopies(settings.NewMap()); err != nil {
 		return nil, err
 	}
 	for _, node := range settings.Nodes {
@@ -301,7 +297,7 @@ func Found(ctx context.Context, dial transport.DialFunc, settings *config.Config
 		return nil, fmt.Errorf("nothing was founded: %w", clones)
 	}
 	layout := settings.NewMap()
-	first := ask(ctx, dial, chosen, question{Found: layout, Trial: trial})
+	first := ask(ctx, dial, chosen, question{Found: layout})
 	if first.identity == nil {
 		return nil, fmt.Errorf("%s did not confirm the new cluster: %w", first.name, first.err)
 	}
@@ -319,9 +315,9 @@ func describeObstacles(obstacles error) error {
 }
 
 // checkCopies fails unless every region has as many copies of a shard as the others. Otherwise a majority of
-// a strong log could be all in one region, or be out of reach of the other two. Outside a trial it also fails
+// a strong log could be all in one region, or be out of reach of the other two. It also fails
 // if a write would be acknowledged from one disk. No later map changes the number of copies.
-func checkCopies(layout *topology.Map, trial bool) error {
+func checkCopies(layout *topology.Map) error {
 	rosters := layout.Shards[0].Rosters
 	for region, roster := range rosters {
 		if len(roster) != len(rosters[0]) {
@@ -329,9 +325,9 @@ func checkCopies(layout *topology.Map, trial bool) error {
 				layout.Regions[0], len(rosters[0]), layout.Regions[region], len(roster), topology.CopiesPerRegion)
 		}
 	}
-	if len(rosters[0]) == 1 && !trial {
+	if len(rosters[0]) == 1 {
 		return fmt.Errorf("with one node in each region, causal and eventual writes would be acknowledged from one disk; "+
-			"give every region at least %d nodes, or add --trial if this cluster is only for trying things out", topology.CopiesPerRegion)
+			"give every region at least %d nodes, or use `tidemark dev` to try things out", topology.CopiesPerRegion)
 	}
 	return nil
 }

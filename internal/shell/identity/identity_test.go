@@ -69,8 +69,11 @@ func TestEmptyNodesNeverFoundACluster(t *testing.T) {
 	}
 }
 
+// fewest is the smallest cluster that can be founded.
+var fewest = []string{"us", "eu", "ap", "us-2", "eu-2", "ap-2"}
+
 func TestOneOfManyFoundersWins(t *testing.T) {
-	settings, keepers := startKeepers(t)
+	settings, keepers := startNamed(t, fewest...)
 	for _, keeper := range keepers {
 		go keeper.Await(t.Context(), transport.DialTCP)
 	}
@@ -78,7 +81,7 @@ func TestOneOfManyFoundersWins(t *testing.T) {
 	outcomes := make(chan *Identity)
 	for range founders {
 		go func() {
-			founded, _ := Found(t.Context(), transport.DialTCP, settings, true)
+			founded, _ := Found(t.Context(), transport.DialTCP, settings)
 			outcomes <- founded
 		}()
 	}
@@ -102,6 +105,10 @@ func TestOneOfManyFoundersWins(t *testing.T) {
 // One founder has seen that all are empty, and stands still while another asks a node to found the cluster.
 func TestFoundersWithDifferentListsMakeOneCluster(t *testing.T) {
 	all := []string{"ap-1", "eu-1", "us-1", "ap-2", "eu-2", "us-2"}
+	// Each of those has a twin, which is in the same lists, so that a region has two copies.
+	for _, name := range all {
+		all = append(all, name+"b")
+	}
 	for name, lists := range map[string][2][]int{
 		"another order":         {{0, 1, 2, 3, 4, 5}, {5, 4, 3, 2, 1, 0}},
 		"some in common":        {{0, 1, 2}, {3, 1, 2}},
@@ -113,11 +120,12 @@ func TestFoundersWithDifferentListsMakeOneCluster(t *testing.T) {
 		for index, list := range lists {
 			files[index].Regions = settings.Regions
 			for _, node := range list {
-				files[index].Nodes = append(files[index].Nodes, settings.Nodes[node])
+				files[index].Nodes = append(files[index].Nodes, settings.Nodes[node], settings.Nodes[node+len(all)/2])
 			}
 		}
 		if name == "the nodes' own differ" {
 			keepers[3].config = &files[1]
+			keepers[3+len(all)/2].config = &files[1]
 		}
 		// Each is interrupted at its first call after the one that founds.
 		found := func(file *config.Config, meanwhile func()) {
@@ -131,7 +139,7 @@ func TestFoundersWithDifferentListsMakeOneCluster(t *testing.T) {
 					interrupt()
 				}
 				return transport.DialTCP(ctx, name, address)
-			}, file, true)
+			}, file)
 		}
 		found(&files[0], func() { found(&files[1], func() {}) })
 		if founded := slices.DeleteFunc(keepers, func(keeper *Keeper) bool { return keeper.Current() == nil }); len(founded) != 1 {
@@ -141,7 +149,7 @@ func TestFoundersWithDifferentListsMakeOneCluster(t *testing.T) {
 }
 
 func TestFoundingNeedsEveryNodeEmptyAndReachable(t *testing.T) {
-	settings, keepers := startKeepers(t)
+	settings, keepers := startNamed(t, fewest...)
 	withoutLast := func(ctx context.Context, name, address string) (net.Conn, error) {
 		if address == settings.Nodes[2].Peer {
 			return nil, fmt.Errorf("unreachable")
@@ -152,7 +160,7 @@ func TestFoundingNeedsEveryNodeEmptyAndReachable(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for want, dial := range map[string]transport.DialFunc{"ap: unreachable": withoutLast, "ap already belongs": transport.DialTCP} {
-		if _, err := Found(ctx, dial, settings, true); err == nil || !strings.Contains(err.Error(), want) || keepers[0].Current() != nil {
+		if _, err := Found(ctx, dial, settings); err == nil || !strings.Contains(err.Error(), want) || keepers[0].Current() != nil {
 			t.Errorf("got %v, want %q and no change", err, want)
 		}
 	}
@@ -177,25 +185,22 @@ func TestANodeChecksTheCopiesOfTheClusterThatItIsAskedToFound(t *testing.T) {
 	settings, keepers := startKeepers(t)
 	answer := ask(t.Context(), transport.DialTCP, settings.Nodes[0], question{Found: settings.NewMap()})
 	if !strings.Contains(fmt.Sprint(answer.err), "from one disk") || keepers[0].Current() != nil {
-		t.Errorf("a founder that did not ask for a trial got %v", answer.err)
+		t.Errorf("the founder got %v", answer.err)
 	}
 }
 
-func TestOnlyATrialAcknowledgesFromOneDiskAndNoClusterFromOneRegion(t *testing.T) {
+func TestNoClusterIsFoundedThatWouldAcknowledgeFromOneDiskOrOneRegion(t *testing.T) {
 	unreachable := func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("unreachable") }
 	const accepted = "must be running" // which is checked next
 	for _, example := range []struct {
 		nodes [3]int
-		trial bool
 		want  string
 	}{
-		{[3]int{3, 1, 1}, false, "us would keep 3 copies of each key and eu 1"},
-		{[3]int{3, 1, 1}, true, "us would keep 3 copies"},
-		{[3]int{3, 3, 2}, false, "and ap 2"},
-		{[3]int{1, 1, 1}, false, "from one disk"},
-		{[3]int{1, 1, 1}, true, accepted},
-		{[3]int{2, 2, 2}, false, accepted},
-		{[3]int{5, 3, 4}, false, accepted},
+		{[3]int{3, 1, 1}, "us would keep 3 copies of each key and eu 1"},
+		{[3]int{3, 3, 2}, "and ap 2"},
+		{[3]int{1, 1, 1}, "from one disk"},
+		{[3]int{2, 2, 2}, accepted},
+		{[3]int{5, 3, 4}, accepted},
 	} {
 		settings := &config.Config{Regions: []string{"us", "eu", "ap"}}
 		for index, region := range settings.Regions {
@@ -203,7 +208,7 @@ func TestOnlyATrialAcknowledgesFromOneDiskAndNoClusterFromOneRegion(t *testing.T
 				settings.Nodes = append(settings.Nodes, config.Node{Name: fmt.Sprint(region, number), Region: region})
 			}
 		}
-		if _, err := Found(t.Context(), unreachable, settings, example.trial); !strings.Contains(fmt.Sprint(err), example.want) {
+		if _, err := Found(t.Context(), unreachable, settings); !strings.Contains(fmt.Sprint(err), example.want) {
 			t.Errorf("%+v gave %v", example, err)
 		}
 	}

@@ -56,8 +56,8 @@ func TestOnlyAMemberIsToldMoreThanTheID(t *testing.T) {
 }
 
 func TestOnlyTheOperatorFoundsAndNeverSeesTheSecrets(t *testing.T) {
-	settings, keepers := startKeepers(t)
-	asked, _ := json.Marshal(question{Found: settings.NewMap(), Trial: true})
+	settings, keepers := startNamed(t, fewest...)
+	asked, _ := json.Marshal(question{Found: settings.NewMap()})
 	if _, err := keepers[0].Answer(certificate.Node("ap"), asked); err == nil || keepers[0].Current() != nil {
 		t.Fatal("a node's certificate founded a cluster")
 	}
