@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/shell/console"
 	"github.com/quayside/tidemark/internal/shell/monitor"
 	"github.com/quayside/tidemark/internal/sys/release"
+	"github.com/quayside/tidemark/internal/sys/resident"
 )
 
 // startMonitor opens the admin address, if there is one. It comes before all
@@ -50,7 +51,7 @@ func (h *host) status() (string, error) {
 
 // report says what it can in any phase, and does not wait for a core that has stalled.
 func (h *host) report() admin.Report {
-	report := admin.Report{Phase: admin.Starting, CPUSeconds: cpuSeconds(), ResidentBytes: residentBytes(), Requests: h.meter.Read()}
+	report := admin.Report{Phase: admin.Starting, CPUSeconds: cpuSeconds(), ResidentBytes: resident.Bytes(), Requests: h.meter.Read()}
 	if h.started.Load() {
 		usage := h.diskUsage.Load()
 		report.Disk = admin.Disk{FreeBytes: usage.freeBytes, TotalBytes: usage.totalBytes, UnwrittenBytes: usage.unwrittenBytes}

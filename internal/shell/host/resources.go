@@ -1,7 +1,6 @@
 package host
 
 import (
-	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -66,16 +65,4 @@ func cpuSeconds() float64 {
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-}
-
-// residentBytes falls back on the runtime's own figure where there is no /proc.
-func residentBytes() uint64 {
-	var virtualPages, residentPages uint64
-	figures, _ := os.ReadFile("/proc/self/statm")
-	if _, err := fmt.Sscan(string(figures), &virtualPages, &residentPages); err == nil {
-		return residentPages * uint64(os.Getpagesize())
-	}
-	var heap runtime.MemStats
-	runtime.ReadMemStats(&heap)
-	return heap.Sys - heap.HeapReleased
 }

@@ -9,3 +9,14 @@ func (p *pipeline) stoppedSending() bool { return p.input.Err() != nil }
 func (p *pipeline) whenStoppedSending(notify func()) (stop func() bool) {
 	return context.AfterFunc(p.input, notify)
 }
+
+// setBlocking keeps the count that INFO gives as blocked_clients. The mutex is held.
+func (p *pipeline) setBlocking(blocking bool) {
+	switch {
+	case blocking && !p.blocking:
+		p.server.blocked.Add(1)
+	case !blocking && p.blocking:
+		p.server.blocked.Add(-1)
+	}
+	p.blocking = blocking
+}

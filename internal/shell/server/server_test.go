@@ -244,7 +244,7 @@ func TestLocalCommands(t *testing.T) {
 		"COMMAND INFO get nothing", "[[get 2 [readonly] 1 1 1 [] [] [] []] (nil)]",
 		"COMMAND INFO del", "[[del -2 [write] 1 -1 1 [] [] [] []]]",
 		"COMMAND DOCS nothing xlen", "{xlen {summary …",
-		"INFO persistence", "# Persistence\r\nloading:0\r\n",
+		"INFO persistence", "# Persistence\r\nloading:0\r\nrdb_bgsave_in_progress:0\r\naof_rewrite_in_progress:0\r\n",
 		"SELECT 1", "(error) ERR DB index…",
 	)
 }

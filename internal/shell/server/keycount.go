@@ -1,0 +1,192 @@
+package server
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// This file counts the region's keys, for DBSIZE and INFO. No table keeps a count, so it takes a whole SCAN.
+// The steps of that read the disk outside the core, each for a bounded time, and take turns with other scans.
+
+const (
+	// After a count for INFO, a node rests for restFactor times as long as that took, and at least leastRest.
+	// So a monitor that keeps asking has it count for a fiftieth of the time at most.
+	restFactor = 50
+	leastRest  = 500 * time.Millisecond
+	// infoPatience is how long an INFO that has started a count waits for it.
+	infoPatience = 500 * time.Millisecond
+)
+
+var (
+	everyKey = []byte("*")
+
+	errCountDropped = command.Errorf(command.Overloaded, "the count was dropped, because its connection has closed")
+	errStrongCount  = command.Errorf(command.WrongLevel, "DBSIZE cannot be STRONG, since no level spans keys; send CONSISTENCY CAUSAL first")
+)
+
+// dbsize counts anew, so that its answer includes the connection's own writes.
+func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
+	if refusal := c.refusals.admit(false); refusal != nil {
+		return nil, refusal
+	}
+	if c.user.CheckScan(everyKey) != nil {
+		return nil, command.Errorf(command.NoPermission, "DBSIZE counts every key, and this user may not read them all")
+	}
+	if c.bareLevel() == command.Strong {
+		return nil, errStrongCount
+	}
+	session := c.pipeline.awaitSession()
+	if err := session.renew(c.server.config.Tokens); err != nil {
+		return nil, err
+	}
+	c.pipeline.flush() // earlier requests should not wait for this
+	began := time.Now()
+	// A client that has closed only its sending half looks the same as one that has gone, so either gets the usual time.
+	gone := func() bool { return c.pipeline.stoppedSending() && time.Since(began) > defaultTimeout }
+	keys, err := c.server.countKeys(command.Request{Level: c.bareLevel(), Past: session.past, User: c.user.Name(), CallerGone: gone})
+	if err != nil {
+		return nil, err
+	}
+	// The count may have taken long, and must not reach a user who has lost the right meanwhile.
+	if c.followPolicy(); c.user == nil {
+		return nil, errNotLoggedIn
+	}
+	return resp.AppendInteger(nil, keys), c.user.CheckScan(everyKey)
+}
+
+// countKeys scans the region. Each step has the level, past, user and CallerGone of asker.
+func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
+	var counter keyCounter
+	for cursor := []byte("0"); ; {
+		step := asker
+		reply, err := s.scanStep(&step, cursor)
+		if err != nil {
+			return 0, err
+		}
+		counter.add(step.Cursor.Slot(), reply.Elements[1].Elements)
+		cursor = reply.Elements[0].Bytes
+		if string(cursor) == "0" {
+			return counter.keys, nil
+		}
+	}
+}
+
+// scanStep fills in a request as a bare SCAN from a cursor, and waits for its reply.
+func (s *Server) scanStep(step *command.Request, cursor []byte) (resp.Value, *command.Error) {
+	words := [][]byte{[]byte("SCAN"), cursor, []byte("COUNT"), []byte("10000")}
+	if err := step.ParseAs(command.SyntaxNamed(words[0]), words); err != nil {
+		return resp.Value{}, err
+	}
+	if s.ctx.Err() != nil || step.Abandoned() {
+		return resp.Value{}, errCountDropped
+	}
+	step.Bare = true
+	step.Ticket = s.config.Backend.Ticket()
+	step.Timeout = defaultTimeout
+	answered := make(chan command.Response, 1)
+	s.config.Backend.Serve([]Call{{Request: new(*step), owner: ownCall{}, Done: func(response command.Response) { answered <- response }}})
+	select {
+	case <-s.ctx.Done():
+		return resp.Value{}, errCountDropped
+	case <-time.After(2 * step.Timeout):
+		return resp.Value{}, errStalledRead
+	case response := <-answered:
+		if response.Error != nil {
+			return resp.Value{}, response.Error
+		}
+		reply, err := resp.NewReader(bytes.NewReader(response.Reply)).Read()
+		if err != nil || len(reply.Elements) != 2 {
+			return resp.Value{}, command.Errorf(command.Invalid, "a step of the count got a reply that is not SCAN's")
+		}
+		return reply, nil
+	}
+}
+
+// ownCall owns a call that no client sent, and which is therefore never taken back.
+type ownCall struct{}
+
+func (ownCall) postpone() bool                  { return false }
+func (ownCall) outwaited(*command.Request) bool { return false }
+
+// keyCounter counts each key of a scan once. A scan takes a shard's keys in order, step by step, but starts the shard again
+// if its bookmark is lost, as in an election. So a key is new only if it comes after all those of the shard's earlier steps.
+type keyCounter struct {
+	keys    int64
+	slot    int    // where the present shard begins
+	reached string // the last place that has been counted there
+}
+
+func (k *keyCounter) add(slot int, keys []resp.Value) {
+	if slot != k.slot {
+		k.slot = slot
+		k.reached = ""
+	}
+	earlier := k.reached
+	for _, key := range keys {
+		place := table.Place(key.Bytes, "")
+		if place > earlier {
+			k.keys++
+		}
+		k.reached = max(k.reached, place)
+	}
+}
+
+// keyCount is the latest count that was made for INFO. All of a node's connections share it.
+type keyCount struct {
+	mutex     sync.Mutex
+	keys      int64
+	countedAt time.Time // when that count began; zero if there has been none
+	counting  bool
+	restUntil time.Time
+}
+
+func (k *keyCount) latest() (keys int64, countedAt time.Time) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.keys, k.countedAt
+}
+
+// claim reports whether a count is due. The caller must then make one, and call conclude.
+func (k *keyCount) claim() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.counting || time.Now().Before(k.restUntil) {
+		return false
+	}
+	k.counting = true
+	return true
+}
+
+func (k *keyCount) conclude(began time.Time, keys int64, failure *command.Error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.counting = false
+	k.restUntil = time.Now().Add(max(restFactor*time.Since(began), leastRest))
+	if failure == nil {
+		k.keys = keys
+		k.countedAt = began
+	}
+}
+
+// refreshKeyCount starts a count if one is due, and waits a little for it.
+func (s *Server) refreshKeyCount() {
+	if !s.keyCount.claim() {
+		return
+	}
+	ended := make(chan struct{})
+	s.running.Go(func() {
+		defer close(ended)
+		began := time.Now()
+		keys, failure := s.countKeys(command.Request{Level: command.Causal})
+		s.keyCount.conclude(began, keys, failure)
+	})
+	select {
+	case <-ended:
+	case <-time.After(infoPatience):
+	}
+}

@@ -1,0 +1,23 @@
+# Counting keys for `DBSIZE` and `INFO`
+
+**Problem.** The manual said that `redis-cli` works. But `--bigkeys` exited at once, for want of `DBSIZE`. And `--stat` showed no keys, and -9223372036854775808 for
+memory and requests, which is how it prints a field that `INFO` lacks.
+
+**Options** for the number of keys, reasoned about.
+
+| option | verdict |
+| --- | --- |
+| Each table keeps a count | The answer would be instant. But the count must be stored, so it needs a new format, and one pass over old data. Every copy, purge and fold would have to keep it right, and it would still include keys that have expired and are not yet swept |
+| Estimate it from Pebble's tables | Those count rows, among them fields, deletions and `ONCE` ids. The figure would be false |
+| Count in the core | It would hold up requests in proportion to the keys |
+| **The server runs a `SCAN`, and counts** | It is exact, and needs no new message or format. Steps already run outside the core, end at 10 ms and take turns. It takes time in proportion to the keys |
+
+**Choice.** The last. Three things followed.
+
+- A scan repeats keys when a shard's leader changes. Keys come in order, so the counter remembers the last place that it has reached in the shard, and counts only later ones.
+- Monitors call `INFO` every few seconds, so it shows a shared count with its age, and a node spends at most a fiftieth of its time counting.
+  ioredis sends `INFO` on each new connection, and a restart of an application must not start a scan of the region. So the first `INFO` after `CLIENT SETINFO` starts none.
+- The number of keys tells a user about keys that they may not read. It needs the same right as `SCAN` with no pattern.
+
+**What is left.** `--memkeys` needs `MEMORY USAGE`, and `--hotkeys` needs Redis's eviction counters. Both stop with an error, and show no false figure.
+On a large store, `--stat` shows 0 keys until the node's first count has ended, since that is how it prints a missing line.
