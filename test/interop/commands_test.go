@@ -199,6 +199,8 @@ func TestTheStepsCoverEveryCommand(t *testing.T) {
 	covered := map[string]bool{"SCAN": true} // it takes several commands, and has testScan
 	covered["XFOLLOW"] = true                // it cannot be strong, and has testStockClientsFollow
 	covered["CHANGES"] = true                // it must be turned on, and has test/cluster/feed_test.go
+	covered["ATOMIC"] = true                 // these two have TestTransactions
+	covered["GETWATCH"] = true
 	for _, s := range append(everyLevel, strongOnly...) {
 		covered[syntaxOf(s.line).Name] = true
 	}

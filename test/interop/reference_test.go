@@ -23,6 +23,13 @@ func startReference(t *testing.T) driver { return startReferenceIn(t, 3) }
 
 // startReferenceIn is the same, in RESP2 or RESP3.
 func startReferenceIn(t *testing.T, protocol int) driver {
+	return driveGoRedis(t, redis.NewClient(&redis.Options{
+		Network: "unix", Addr: startReferenceServer(t), ReadTimeout: patience, Protocol: protocol,
+	}))
+}
+
+// startReferenceServer returns the path of its socket.
+func startReferenceServer(t *testing.T) string {
 	socket := filepath.Join(t.TempDir(), "s")
 	program := cmp.Or(os.Getenv("REFERENCE_SERVER"), "redis-server")
 	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "")
@@ -34,9 +41,7 @@ func startReferenceIn(t *testing.T, protocol int) driver {
 		connection, err := net.Dial("unix", socket)
 		return err == nil && connection.Close() == nil
 	})
-	return driveGoRedis(t, redis.NewClient(&redis.Options{
-		Network: "unix", Addr: socket, ReadTimeout: patience, Protocol: protocol,
-	}))
+	return socket
 }
 
 // grammar gives the words that can take the place of each name in angle brackets.

@@ -32,6 +32,8 @@ var checkPromises = map[string]string{
 	"follow":       "P110",
 	"feed":         "P130",
 	"sets":         "P140",
+	"transaction":  "P1 P160",
+	"watch":        "P161",
 	"scan":         "P50",
 	"reserve":      "P1 P100",
 	"backup":       "P56",

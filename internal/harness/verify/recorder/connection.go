@@ -53,6 +53,11 @@ func (c connections) drop(address string) {
 
 // call sends one command and reads its reply.
 func (c connections) call(address string, timeout time.Duration, words ...string) (history.Reply, error) {
+	return c.pipeline(address, timeout, words)
+}
+
+// pipeline sends some commands together, and returns the last one's reply.
+func (c connections) pipeline(address string, timeout time.Duration, commands ...[]string) (history.Reply, error) {
 	if _, open := c.open[address]; !open {
 		ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 		defer cancel()
@@ -62,25 +67,35 @@ func (c connections) call(address string, timeout time.Duration, words ...string
 		}
 		c.open[address] = connection{socket, bufio.NewReader(socket)}
 	}
-	reply, err := c.open[address].exchange(timeout, words)
+	reply, err := c.open[address].exchange(timeout, commands)
 	if err != nil {
 		c.drop(address)
 	}
 	return reply, err
 }
 
-func (c connection) exchange(timeout time.Duration, words []string) (history.Reply, error) {
+func (c connection) exchange(timeout time.Duration, commands [][]string) (reply history.Reply, err error) {
 	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return history.Reply{}, err
 	}
-	if _, err := c.Write([]byte(history.Array(words...).Encode())); err != nil {
-		return history.Reply{}, err
+	var encoded []byte
+	for _, words := range commands {
+		encoded = append(encoded, history.Array(words...).Encode()...)
 	}
-	return history.ReadReply(c.reader)
+	_, err = c.Write(encoded)
+	for count := 0; count < len(commands) && err == nil; count++ {
+		reply, err = history.ReadReply(c.reader)
+	}
+	return reply, err
 }
 
 // perform sends an operation, and returns its outcome and new token.
 func (c connections) perform(address string, operation history.Operation, tokens []string) (history.Outcome, string) {
+	return outcomeOf(c.call(address, operation.Timeout+patience, append(prefixOf(operation, tokens), operation.Words...)...))
+}
+
+// prefixOf returns an operation's level, token and options.
+func prefixOf(operation history.Operation, tokens []string) []string {
 	words := []string{operation.Level.String(), "-"}
 	if len(tokens) > 0 {
 		words[1] = strings.Join(tokens, ",")
@@ -91,8 +106,11 @@ func (c connections) perform(address string, operation history.Operation, tokens
 	if operation.Fresh != 0 {
 		words = append(words, "FRESH", strconv.FormatInt(operation.Fresh.Milliseconds(), 10))
 	}
-	words = append(words, "TIMEOUT", strconv.FormatInt(operation.Timeout.Milliseconds(), 10))
-	reply, err := c.call(address, operation.Timeout+patience, append(words, operation.Words...)...)
+	return append(words, "TIMEOUT", strconv.FormatInt(operation.Timeout.Milliseconds(), 10))
+}
+
+// outcomeOf takes apart the reply to a request that named a level.
+func outcomeOf(reply history.Reply, err error) (history.Outcome, string) {
 	switch {
 	case errors.Is(err, errUnsent):
 		return history.Outcome{Error: err.Error()}, ""

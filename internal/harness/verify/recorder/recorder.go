@@ -34,6 +34,9 @@ type Recorder struct {
 	nodes     []traffic.Node
 	addresses map[string]string // by node
 	regions   map[string]string // by node
+	seed      uint64
+	// ledgers is nil unless the cluster has transactions.
+	ledgers *traffic.Ledgers
 
 	// gate is read-locked by a client from a request until its last retry.
 	gate sync.RWMutex
@@ -60,6 +63,10 @@ func New(entry login.Login, addresses []string, clients int, seed uint64) (*Reco
 	}
 	prefix := "verify-" + rand.Text()[:6] + ":"
 	r.generator = traffic.New(traffic.Config{Seed: seed, Clients: clients, Nodes: r.nodes, Prefix: prefix, Version: active})
+	r.seed = seed
+	if active >= version.Transactions {
+		r.ledgers = r.generator.Ledgers()
+	}
 	return r, nil
 }
 
@@ -81,6 +88,7 @@ func (r *Recorder) Load(ctx context.Context) error {
 			}
 		})
 	}
+	r.startTellers(ctx, &clients)
 	clients.Wait()
 	if r.Count() >= MaxOperations {
 		return fmt.Errorf("the history is full at %d operations; use fewer clients or a shorter run", MaxOperations)
@@ -118,7 +126,7 @@ func (r *Recorder) attempt(own *caller) bool {
 	}
 	r.mutex.Unlock()
 
-	outcome, token := own.open.perform(r.addresses[operation.Node], operation, tokens)
+	outcome, token := r.performSomehow(own.open, operation, tokens)
 	returned := r.Now()
 
 	r.mutex.Lock()

@@ -56,6 +56,7 @@ func (r *Recorder) Settle() {
 	}
 	deadline := record.Quiet + check.ConvergenceLimit
 	r.awaitLapses(deadline)
+	r.closeLedgers(deadline)
 	if r.repeat(comparisons, deadline, r.readCopies) {
 		r.repeat(comparisons, deadline, r.readAgreed)
 	}

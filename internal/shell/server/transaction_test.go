@@ -1,0 +1,150 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/resp"
+	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+// transactor answers each step of a transaction with what the whole request said. The key of a WATCH names its failure, if any.
+type transactor struct {
+	backend
+	elsewhere []topology.NodeID
+	served    atomic.Int64 // transactions
+}
+
+func (b *transactor) Elsewhere() []topology.NodeID { return b.elsewhere }
+
+func (b *transactor) serve(call Call) {
+	r := call.Request
+	switch {
+	case r.Operation == command.GetWatch && strings.ToUpper(string(r.Key)) == string(r.Key):
+		call.Done(command.Response{Error: command.Errorf(command.Class(r.Key), "as named")})
+	case r.Operation == command.GetWatch:
+		time.AfterFunc(time.Millisecond, func() { call.Done(command.Response{Reply: resp.AppendBulkString(nil, "seen")}) })
+	case !r.Operation.IsTransaction():
+		describe(call)
+	case b.elsewhere != nil:
+		call.Done(command.Response{Error: command.Errorf(command.NoQuorum, "out of service")})
+	default:
+		b.served.Add(1)
+		reply := resp.AppendArray(nil, len(r.Steps()))
+		for range r.Steps() {
+			reply = resp.AppendBulkString(reply, fmt.Sprintf("%v %s once=%s %s", r.Level, r.Key, r.Once, r.Watches()))
+		}
+		call.Done(command.Response{Reply: reply})
+	}
+}
+
+func startTransacting(t *testing.T, limits Limits, elsewhere ...topology.NodeID) (*harness, *transactor) {
+	if version.Transactions > version.Newest {
+		t.Skip("transactions are switched off")
+	}
+	b := &transactor{elsewhere: elsewhere}
+	b.backend = b.serve
+	h := startOn(t, limits, b)
+	h.config.Map().Gate.Active = version.Transactions
+	return h, b
+}
+
+func TestATransactionIsOneStrongRequest(t *testing.T) {
+	h, _ := startTransacting(t, Limits{})
+	client := h.dial()
+	client.script(
+		"MULTI", "OK", "INCR k", "QUEUED", "GET k", "QUEUED", "EXEC", "[STRONG k once= [] STRONG k once= []]",
+		"WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", "STRONG - ONCE a EXEC", "[[STRONG k once=a [{k seen}]] …",
+		"STRONG - WATCH k", "[OK …", "MULTI", "OK", "GET k", "QUEUED", "EXEC", "[STRONG k once= [{k seen}]]",
+	)
+	for _, ending := range [][]string{{"UNWATCH", "OK"}, {"RESET", "RESET"}, {"MULTI", "OK", "DISCARD", "OK"}, {"MULTI", "OK", "RESET", "RESET"}} {
+		client.script("WATCH k", "OK")
+		client.script(ending...)
+		client.script("MULTI", "OK", "GET other", "QUEUED", "EXEC", "[STRONG other once= []]")
+	}
+}
+
+func TestARefusedTransactionReachesNoBackend(t *testing.T) {
+	h, b := startTransacting(t, Limits{})
+	const aborted = "(error) EXECABORT …"
+	client := h.dial()
+	for _, steps := range [][]string{
+		{"NOSUCH k", "(error) ERR unknown…", "EXEC", aborted},
+		{"STRONG - INCR k", "(error) ERR send MULTI…", "EXEC", aborted},
+		{"SET k " + strings.Repeat("v", 5<<20), "(error) ERR command is too large…", "EXEC", aborted},
+		{"SCAN 0", "(error) ERR 'scan' cannot…", "EXEC", aborted},
+		{"INFO", "(error) ERR 'info' cannot…", "EXEC", aborted},
+		{"DEL k other", "(error) CROSSSLOT…", "EXEC", aborted},
+		{"INCR other", "QUEUED", "EXEC", "(error) CROSSSLOT…"},
+		{"INCR {k}2", "QUEUED", "EXEC", "(error) ERR a transaction and its WATCH may name only one key…"},
+		{"CAUSAL - EXEC", "(error) LEVEL…"},
+		{"STRONG !! EXEC", "(error) BADTOKEN…"},
+		{"DISCARD", "OK"},
+	} {
+		client.script("MULTI", "OK", "INCR k", "QUEUED")
+		client.script(steps...)
+		client.script("EXEC", "(error) ERR EXEC without MULTI")
+	}
+	for _, watch := range []string{"WATCH k other", "WATCH k {k}2", "CAUSAL - WATCH k", "STRONG - TIMEOUT x WATCH k", "WATCH", "WATCH ERR"} {
+		key := "k"
+		if watch == "WATCH ERR" {
+			key = "ERR"
+		}
+		client.script(watch, "(error) …", "MULTI", "OK", "INCR "+key, "QUEUED", "EXEC", aborted)
+	}
+	client.script("WATCH other", "OK", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "(error) CROSSSLOT…")
+	if served := b.served.Load(); served != 0 {
+		t.Errorf("%d reached the backend", served)
+	}
+}
+
+func TestAWatchThatFailedForTheMomentCountsAsChanged(t *testing.T) {
+	h, _ := startTransacting(t, Limits{})
+	h.dial().script("WATCH NOQUORUM", "(error) NOQUORUM…", "MULTI", "OK", "INCR NOQUORUM", "QUEUED",
+		"EXEC", "[STRONG NOQUORUM once= [{NOQUORUM }]]")
+}
+
+func TestAReadAfterWatchIsAtLeastCausal(t *testing.T) {
+	h, _ := startTransacting(t, Limits{})
+	h.dial().script("CONSISTENCY EVENTUAL", "OK", "WATCH k", "OK", "GET k", "CAUSAL k…", "UNWATCH", "OK", "GET k", "EVENTUAL k…")
+}
+
+func TestAWatchedExecIsNeverMoved(t *testing.T) {
+	h, _ := startTransacting(t, Limits{}, us2)
+	h.dial().script("MULTI", "OK", "INCR k", "QUEUED", "EXEC", moved)
+	for _, exec := range []string{"EXEC", "STRONG - EXEC"} {
+		h.dial().script("READONLY", "OK", "WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", exec, "(error) NOQUORUM…")
+	}
+}
+
+func TestEachStepAndWatchNeedsItsRights(t *testing.T) {
+	h, b := startTransacting(t, Limits{})
+	const denied = "(error) NOPERM…"
+	shop := guard(h).dialAs("shop")
+	shop.script(
+		"MULTI", "OK", "GET item:1", "QUEUED", "SET item:1 v", denied, "EXEC", "(error) EXECABORT …",
+		"ATOMIC 2 GET item:1 3 SET item:1 v", denied,
+		"ATOMIC 3 SET log:1 v 2 GET log:1", denied,
+		"ATOMIC WATCHED log:1 "+string(new(command.WatchState).Text())+" 3 SET log:1 v", denied,
+		"WATCH log:1", denied, "UNWATCH", "OK",
+	)
+	if served := b.served.Load(); served != 0 {
+		t.Errorf("%d reached the backend", served)
+	}
+	// As outside a transaction, whoever may not read a set is not told which members it had.
+	shop.script("ATOMIC 4 SADD log:1 a b", "[2]")
+}
+
+func TestALargeTransactionCannotHoldMemoryForLong(t *testing.T) {
+	h, _ := startTransacting(t, Limits{Stall: 200 * time.Millisecond})
+	small, large := h.dial(), h.dial()
+	small.script("MULTI", "OK", "INCR k", "QUEUED")
+	large.script("MULTI", "OK", "SET k "+strings.Repeat("v", 1<<20), "QUEUED")
+	h.eventually("the large one to be closed", func() bool { return h.connected() == 1 && h.lent() == 0 })
+	small.script("EXEC", "[STRONG k…")
+}
