@@ -63,6 +63,8 @@ func (h *host) watchDisk(ctx context.Context) {
 		if full {
 			h.log.Reclaim()
 			h.state.Reclaim()
+		} else {
+			h.state.CollectGarbage()
 		}
 		if now := full && !usage.lacksRoom(h.diskFull.Load()); behind.Swap(now) != now {
 			go h.loop.run(func() { h.core.SetDiskBehind(behind.Load()) })

@@ -35,30 +35,55 @@ func (s *Store) SpanBytes(span disk.Span) uint64 {
 	return size
 }
 
-// Reclaim starts to free the room that deleted spans still take. Pebble would wait for more
-// writes before it did, and a node whose disk is full takes none.
+// Reclaim starts to free, at full speed, the room that deleted spans and other garbage still take. It is for a full
+// disk. Pebble would wait for more writes before it did, and such a node takes none.
 func (s *Store) Reclaim() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.reclaiming || s.closing || time.Since(s.reclaimedAt) < reclaimInterval {
+	if !s.reclaiming && time.Since(s.reclaimedAt) >= reclaimInterval {
+		s.startReclaiming(func(ctx context.Context) error {
+			if err := s.freeDeletedSpans(ctx); err != nil {
+				return err
+			}
+			return s.collectGarbage(ctx, true)
+		})
+	}
+	// This also hurries a compaction that is already under way, and that has to end first.
+	s.pace.freeing.Store(s.reclaiming)
+}
+
+// CollectGarbage starts to free the room that garbage takes, at the usual pace, if that is due and worth its cost.
+// The owner calls it every second or more often.
+func (s *Store) CollectGarbage() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.reclaiming && s.collector.due(time.Now()) {
+		s.startReclaiming(func(ctx context.Context) error { return s.collectGarbage(ctx, false) })
+	}
+}
+
+// startReclaiming runs work in the background. The caller holds the mutex.
+func (s *Store) startReclaiming(work func(context.Context) error) {
+	if s.closing {
 		return
 	}
-	s.reclaiming = true
+	ctx, cancel := context.WithCancel(context.Background())
+	s.reclaiming, s.stopReclaiming = true, cancel
 	s.readers.Go(func() {
-		if err := s.reclaim(); err != nil && !errors.Is(err, patient.ErrNoRoom) {
+		defer cancel()
+		err := work(ctx)
+		if err != nil && !errors.Is(err, patient.ErrNoRoom) && !errors.Is(err, context.Canceled) {
 			s.fail(err)
 		}
 		s.measure()
 		s.mutex.Lock()
 		s.reclaiming, s.reclaimedAt = false, time.Now()
+		s.pace.freeing.Store(false)
 		s.mutex.Unlock()
 	})
 }
 
-func (s *Store) reclaim() error {
-	// This also hurries a compaction that is already under way, and that has to end first.
-	s.pace.freeing.Store(true)
-	defer s.pace.freeing.Store(false)
+func (s *Store) freeDeletedSpans(ctx context.Context) error {
 	if s.deletedSpan.Swap(false) {
 		if err := s.db.Flush(); err != nil {
 			return err
@@ -79,7 +104,7 @@ func (s *Store) reclaim() error {
 	}
 	for _, span := range spans {
 		if size, _ := s.db.EstimateDiskUsage(span.Start, span.End); size >= maxTableBytes/uint64(len(spans)) {
-			if err := s.compact(context.Background(), span); err != nil {
+			if err := s.compact(ctx, span); err != nil {
 				return err
 			}
 		}
@@ -115,7 +140,7 @@ func (s *Store) deletedSpans() (spans []disk.Span, err error) {
 	return spans, nil
 }
 
-func (s *Store) spansDeletedBy(table pebble.SSTableInfo) (spans []disk.Span, err error) {
+func (s *Store) openTable(table pebble.SSTableInfo) (*sstable.Reader, error) {
 	file, err := s.files.Open(s.files.PathJoin(s.folder, table.BackingSSTNum.String()+".sst"))
 	if err != nil {
 		return nil, err
@@ -127,6 +152,14 @@ func (s *Store) spansDeletedBy(table pebble.SSTableInfo) (spans []disk.Span, err
 	reader, err := sstable.NewReader(context.Background(), readable, s.readerOptions)
 	if err != nil {
 		return nil, errors.Join(err, readable.Close())
+	}
+	return reader, nil
+}
+
+func (s *Store) spansDeletedBy(table pebble.SSTableInfo) (spans []disk.Span, err error) {
+	reader, err := s.openTable(table)
+	if err != nil {
+		return nil, err
 	}
 	defer reader.Close()
 	deletions, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)

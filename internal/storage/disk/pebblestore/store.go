@@ -8,6 +8,7 @@ package pebblestore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -70,8 +71,10 @@ type Store struct {
 	// tablesBegun and tablesEnded count the batches that have been given one of incomingTables, and have given it back.
 	tablesBegun, tablesEnded int
 
-	reclaiming  bool
-	reclaimedAt time.Time
+	reclaiming     bool
+	reclaimedAt    time.Time
+	stopReclaiming context.CancelFunc
+	collector      collector // belongs to the goroutine that reclaims, while there is one
 }
 
 type write struct {
@@ -79,6 +82,9 @@ type write struct {
 	done   func()
 	slicer slicer
 	table  *incoming // of a large batch, once it has been begun
+	// These are only for markForRewriting, which cannot wait for the owner to run a callback.
+	rewrite   *disk.Span
+	committed chan struct{}
 }
 
 // Open opens or creates the store in a folder. On a full disk it waits for space.
@@ -197,6 +203,9 @@ func (s *Store) commitQueued() {
 		for _, write := range writes {
 			s.queued.Add(-int64(write.batch.Memory()))
 			s.pace.committed += write.batch.Size()
+			if write.committed != nil {
+				close(write.committed)
+			}
 			if write.done != nil {
 				callbacks = append(callbacks, write.done)
 			}
@@ -254,6 +263,11 @@ func (s *Store) commit(writes []write) {
 			}
 			deletesSpan = deletesSpan || change.Action == disk.DeleteSpan
 		}
+		if write.rewrite != nil {
+			if err := merged.RangeKeyDelete(write.rewrite.Start, write.rewrite.End, nil); err != nil {
+				s.fail(err)
+			}
+		}
 	}
 	if merged.Count() == 0 {
 		return // Pebble would not replay a record that has only an inventory
@@ -309,6 +323,9 @@ func (v view) Close() {
 func (s *Store) Close() error {
 	s.mutex.Lock()
 	s.closing = true
+	if s.reclaiming {
+		s.stopReclaiming()
+	}
 	s.mutex.Unlock()
 	s.changed.Signal()
 	<-s.finished
