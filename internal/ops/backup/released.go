@@ -31,6 +31,9 @@ func (a *attempt) askToInclude(ctx context.Context, nodes []topology.NodeID, ver
 		}
 	}
 	reply, a.frozen[shard], err = a.ask(ctx, nodes, verb, request)
+	if err == nil {
+		a.keepAlive(shard)
+	}
 	return reply, err
 }
 

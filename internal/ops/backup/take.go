@@ -123,6 +123,8 @@ type attempt struct {
 	session uint64
 	frozen  []topology.NodeID // by shard
 	delay   time.Duration     // of every date
+
+	keepAlives keepAlives
 }
 
 // run freezes the shards, which happens at different moments, and then brings
@@ -195,6 +197,7 @@ func (a *attempt) release(ctx context.Context) {
 }
 
 func (a *attempt) releaseShard(ctx context.Context, shard topology.ShardID) {
+	a.keepAlives.stop(shard)
 	address := a.layout.Nodes[a.frozen[shard]].ClientAddress
 	_, _ = a.send(ctx, address, service.Release, service.Message{Shard: shard, Session: a.session})
 }

@@ -27,6 +27,8 @@ const (
 	Claim    Verb = "CLAIM"    // Session, Until → Session: the same if it has the claim, and otherwise zero
 	Unclaim  Verb = "UNCLAIM"  // Session → Vector: of the claim's end
 
+	// A LookUp of no names only keeps the session alive.
+
 	// Watch comes before Freeze, at the same node.
 	Watch              Verb = "WATCH"              // Shard, Session, Vector to settle
 	ReadReservations   Verb = "READRESERVATIONS"   // as Read; each item has a key, an id and its row

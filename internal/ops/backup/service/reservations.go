@@ -94,7 +94,7 @@ func (s *session) takeOver() bool {
 	defer s.mutex.Unlock()
 	free := s.watch != nil && !s.takenOver
 	s.takenOver = true
-	s.expiry.Reset(abandonAfter)
+	s.expiry.Reset(AbandonAfter)
 	return free
 }
 

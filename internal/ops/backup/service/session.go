@@ -20,7 +20,8 @@ const (
 	// mostTappedBytes bounds a shard's writes from its freezing to the cut. Past it, the backup starts again.
 	// No one write can fill it.
 	mostTappedBytes = command.MaxLoggedBytes
-	abandonAfter    = time.Minute
+	// AbandonAfter is how long a node keeps a session of which it hears nothing.
+	AbandonAfter = time.Minute
 )
 
 // ErrSessionLost means that no repeat of the request can succeed.
@@ -83,9 +84,9 @@ func (s *Service) open(id sessionID) (*session, error) {
 		}
 	}
 	if count >= mostSessions || s.sessions[id] != nil {
-		return nil, fmt.Errorf("other backups are reading this shard here; one that was killed lets go after %v", abandonAfter)
+		return nil, fmt.Errorf("other backups are reading this shard here; one that was killed lets go after %v", AbandonAfter)
 	}
-	s.sessions[id] = &session{expiry: time.AfterFunc(abandonAfter, func() { s.release(id) })}
+	s.sessions[id] = &session{expiry: time.AfterFunc(AbandonAfter, func() { s.release(id) })}
 	return s.sessions[id], nil
 }
 
@@ -98,7 +99,7 @@ func (s *session) adopt(image *regional.Image, tap *regional.Tap) (adopted bool)
 	return !s.released
 }
 
-// use runs work on a session that has its image, and keeps it alive for longer.
+// use runs work on a session that has its image. It keeps the session alive for longer, even if that has none yet.
 func (s *Service) use(id sessionID, work func(*session) error) error {
 	s.mutex.Lock()
 	found := s.sessions[id]
@@ -106,11 +107,13 @@ func (s *Service) use(id sessionID, work func(*session) error) error {
 	if found != nil {
 		found.mutex.Lock()
 		defer found.mutex.Unlock()
+		if !found.released {
+			found.expiry.Reset(AbandonAfter)
+		}
 	}
 	if found == nil || found.image == nil {
-		return fmt.Errorf("%w: this node has restarted, or heard nothing of the backup for %v", ErrSessionLost, abandonAfter)
+		return fmt.Errorf("%w: this node has restarted, or heard nothing of the backup for %v", ErrSessionLost, AbandonAfter)
 	}
-	found.expiry.Reset(abandonAfter)
 	return work(found)
 }
 
