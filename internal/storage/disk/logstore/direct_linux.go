@@ -28,3 +28,15 @@ func bypassCache(file vfs.File, path string, synchronous bool) bool {
 func dropCache(file vfs.File) {
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // it fails only for a file that has no cache
 }
+
+// refusesDirectWrite reports whether a folder's file system takes direct writes, but none of this size. To open a file
+// for them proves nothing, since Linux checks the size only at each write. The trial's file has no name, so it leaves no trace.
+func refusesDirectWrite(folder string, size int) bool {
+	trial, err := unix.Open(folder, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC|unix.O_DIRECT, 0o600)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(trial)
+	_, err = unix.Pwrite(trial, aligned(size), 0)
+	return err == unix.EINVAL
+}
