@@ -28,8 +28,8 @@ const (
 const (
 	// A share is known to within about four hundredths for the store, and nine for one part of it.
 	storeSamples, partSamples = 128, 32
-	// Surveys are at least this far apart, and take at most a hundredth of one core.
-	surveyInterval, surveyRestMultiple = 10 * time.Second, 100
+	// Surveys are at least this far apart, and take at most a twentieth of one core however large the store.
+	surveyInterval, surveyRestMultiple = 10 * time.Second, 20
 	// partBytes is about how much of the store is compacted at a time, which bounds the room that it takes meanwhile.
 	partBytes = 256 << 20
 )
