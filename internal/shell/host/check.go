@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/ops/admin"
 	"github.com/quayside/tidemark/internal/shell/identity"
+	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 )
 
 // Check fails if this program could not take the place of a node's process. It changes nothing, and
@@ -22,7 +24,7 @@ func Check(ctx context.Context, options Options) error {
 		return err
 	}
 	h := &host{Options: options, addresses: addresses}
-	if err := errors.Join(h.secure(), h.budgetDescriptors()); err != nil {
+	if err := errors.Join(h.secure(), h.budgetDescriptors(), checkVolume(h.Folder)); err != nil {
 		return err
 	}
 	if err := h.resolveAddresses(ctx); err != nil {
@@ -71,4 +73,9 @@ func (h *host) checkRestart(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("%s would not start (%w): %.1000s", os.Args[0], err, strings.Join(strings.Fields(string(output)), " "))
 	}
 	return "OK", nil
+}
+
+// checkVolume fails if a data folder is on a disk that cannot keep the logs safely.
+func checkVolume(folder string) error {
+	return logstore.CheckVolume(filepath.Join(folder, storesFolder, logStore))
 }

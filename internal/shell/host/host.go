@@ -150,6 +150,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if err := checkVolume(options.Folder); err != nil {
+		return err
+	}
 	lock, err := durable.LockFolder(options.Folder)
 	if err != nil {
 		return err
