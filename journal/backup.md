@@ -47,3 +47,13 @@ Not measured: data larger than a node's memory, and what a backup does to the la
 
 The tests were each seen to fail with one thing taken out: the later writes, the filter by the cut, the marks, the
 wait for the sweep, the stamping above the cut, and the wait for the other regions.
+
+## Keeping a session alive
+
+A node drops a frozen copy after a minute of silence, so that a dead tool costs it nothing for long. The tool spoke only when it wanted a page.
+So a sync of 65 s between a shard's keys and its reservations failed the backup three times over. A blocked pipe could do the same to `export` or `compare`.
+
+Reading the reservations before the sync would have mended that one step, and a longer limit would only have moved the fault. Instead the tool
+renews each session every ten seconds, beside its work. It sends a `LOOKUP` of no names, which nodes of 18d0064d take as a renewal too, once they have frozen the shard.
+The price is that a tool which hangs on its own disk holds its copies until it is killed. A restore has no session that lapses: it asks for
+a step's time limit just before it sends the step.

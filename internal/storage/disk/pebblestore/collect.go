@@ -76,7 +76,12 @@ func (s *Store) collectGarbage(ctx context.Context, diskFull bool) error {
 		return err
 	}
 	s.collector.muchSince = time.Time{}
-	return s.compactParts(ctx, min(share, muchGarbage)/2)
+	if err := s.compactParts(ctx, min(share, muchGarbage)/2); err != nil {
+		return err
+	}
+	s.options.Logger.Info("compacted to free the space of deleted and overwritten data", "garbage_percent", int(100*share),
+		"before_mib", bytesOf(tables)>>20, "after_mib", s.measure().TableBytes>>20, "took", time.Since(now).Round(time.Millisecond))
+	return nil
 }
 
 // compactParts goes through the store in the order of its keys, and passes over the parts with less than a share of garbage.
