@@ -28,6 +28,10 @@ const mostPatience = time.Second
 // While this much of all a node's groups together waits for the disk, none of them applies more.
 const mostSavingBytes = 256 << 20
 
+// While all of a node's groups together have more unsaved than this, each that has a mebibyte starts its checkpoint.
+// Otherwise a node's memory would grow by checkpointBytes with every shard that it holds.
+const mostUnsavedMiB = 96
+
 // The parts of a generation, which is one complete copy of the group's state.
 const (
 	markRow      = 'a' // where in the log the copy stands
@@ -42,6 +46,7 @@ type checkpoints struct {
 	keepUntil      time.Duration
 	keptBytes      int // of the log, just after the latest one
 	unsavedBytes   int
+	countedMiB     int // its part of Disk.unsavedMiB
 	saving         bool
 	writing, held  int  // the size of the checkpoint that is being saved; that, and what is due behind it
 	hasPieces      bool // on disk, of any command
@@ -65,6 +70,18 @@ func (g *Group) noteSaving() {
 	if held != c.held {
 		g.Disk.savingBytes.Add(int64(held - c.held))
 		c.held = held
+	}
+}
+
+// countUnsaved keeps the node's total. It is in large units, so that lanes seldom write to it.
+func (g *Group) countUnsaved() {
+	c, unsavedMiB := &g.checkpoints, 0
+	if !g.closed {
+		unsavedMiB = g.unsaved() >> 20
+	}
+	if unsavedMiB != c.countedMiB {
+		g.Disk.unsavedMiB.Add(int64(unsavedMiB - c.countedMiB))
+		c.countedMiB = unsavedMiB
 	}
 }
 
@@ -192,10 +209,12 @@ func (g *Group) discardOtherGenerations() {
 
 func (g *Group) maybeCheckpoint() {
 	c := &g.checkpoints
+	g.countUnsaved()
 	if g.noteSaving(); c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
-	if len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes+c.extraBytes {
+	crowded := c.countedMiB > 0 && g.Disk.unsavedMiB.Load() > mostUnsavedMiB
+	if crowded || len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes+c.extraBytes {
 		g.checkpoint()
 	}
 }
@@ -220,6 +239,7 @@ func (g *Group) checkpoint() {
 	c.waiting, c.saving, c.unsavedBytes = nil, true, 0
 	g.scheduleCheckpoint()
 	c.writing = batch.Memory()
+	g.countUnsaved()
 	g.noteSaving()
 	g.State.Write(batch, func() {
 		c.writing = 0

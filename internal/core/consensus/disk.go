@@ -8,6 +8,7 @@ import (
 // Disk is what all the groups of a node keep count of together, since they share its disk. Any lane may use it.
 type Disk struct {
 	savingBytes atomic.Int64 // the sum of the groups' checkpoints.held
+	unsavedMiB  atomic.Int64 // the sum of their checkpoints.countedMiB
 	// downloader is the group that has been allowed a download while the disk is exhausted.
 	downloader atomic.Pointer[Group]
 
@@ -16,6 +17,9 @@ type Disk struct {
 	asidesBegun atomic.Int64 // changed only under the mutex
 	asidesDone  int
 }
+
+// SavingBytes returns the memory of the checkpoints that wait for the disk, and of what is due behind them.
+func (d *Disk) SavingBytes() int64 { return d.savingBytes.Load() }
 
 // Asides returns how many copies of the stores this process has begun.
 func (h *Host) Asides() int { return int(h.Disk.asidesBegun.Load()) }

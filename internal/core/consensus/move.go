@@ -194,6 +194,7 @@ func (g *Group) Close() (failed bool) {
 	s := &g.submissions
 	failed = len(s.unsent)+len(s.sent)+len(s.refused)+len(g.reads.next)+len(g.reads.rounds) > 0
 	g.closed = true
+	g.countUnsaved()
 	g.takeNewID()
 	g.returnRoom()
 	g.forgetMemento()
