@@ -164,7 +164,7 @@ func (n *Node) answerAtOnce(shard topology.ShardID, request *command.Request) (r
 		return command.Response{Error: errTooManyRequests}, true
 	case writes && n.orders.diskFull && n.orders.diskBehind:
 		return command.Response{Error: errDiskBehind}, true
-	case writes && n.orders.diskFull:
+	case writes && n.orders.diskFull && !replica.RoomFor(request, n.orders.room()):
 		return command.Response{Error: errDiskFull}, true
 	}
 	return response, false

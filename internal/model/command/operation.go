@@ -27,6 +27,7 @@ const (
 	anyType                       // see Accepts
 	spansShard                    // see SpansShard
 	weakOnly                      // see WeakOnly
+	removes                       // see Request.OnlyRemoves
 )
 
 // operands are the fields of a Command that are encoded only for the operations that use them.
