@@ -61,9 +61,19 @@ so it beats a weaker one that was made after its offer was taken and before it g
 - In the strong leader's region a watched transaction waits for its barrier before it is sent, and takes its offer again if the
   key has changed meanwhile. Elsewhere that would cost a further trip.
 
-Three ways to close the rest were considered, and not built.
+On real processes, with round trips of 40, 60 and 80 ms and the strong leader in `eu`, a bare `SET` was sent to another node of the
+region some time after `EXEC`. This is how many of ten were overwritten:
 
-- **Hold back weaker writes to the key.** They would then wait for another region, which is what they promise not to do.
+| sent after | 0 ms | 2 | 5 | 15 | 25 | 35 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| in `eu` | 3 | 0 | 0 | 0 | 0 | 0 |
+| in `us` | 9 | 10 | 10 | 10 | 0 | 0 |
+| in `ap` | 8 | 10 | 10 | 10 | 10 | 0 |
+
+So what is left is the trip to the strong leader, one way. Three ways to close it were considered, and not built.
+
+- **Hold back weaker writes to the key.** They would then wait for as long as a trip to another region, which is what they
+  promise not to do, and a key that is always being watched would starve them. It also takes new state in the regional log.
 - **Stamp the transaction at its offer,** so that a later `SET` wins. Collection, the sweep and repairs all rest on strong stamps
   rising with the log. It would also do nothing for a concurrent `INCR`, which always counts.
 - **Ask every region first,** as `FRESH` does. That would catch other regions' acknowledged writes, but costs a trip to the
@@ -79,3 +89,27 @@ client, and `ATOMIC` takes it back with all the steps. Tidemark's own clients us
 `history.Ledgers` has hashes in which each transaction takes the next turn and signs it, so every reply gives its place
 in the order and no search is needed. A third of the other strong traffic is sent as transactions of one step, which holds them to the
 existing checks of expiry, reservations and `ONCE`.
+
+Of the 17 mutants, the first scripts missed one: no relative lifetime is short enough to end among a transaction's own stamps. A date can.
+
+## What it costs
+
+Medians in milliseconds on the same cluster, on four cores of a busy machine, from one client that sends back to back:
+
+| | `us` | `eu` | `ap` |
+| --- | ---: | ---: | ---: |
+| `STRONG - INCR` | 44 | 42 | 62 |
+| `STRONG - ATOMIC` of `INCR` and `EXPIRE` | 43 | 42 | 62 |
+| bare `SET … XX` | 46 | 88 | 67 |
+| bare `MULTI` of `INCR` and `EXPIRE` | 47 | 88 | 67 |
+| `WATCH`, `GET` and a `MULTI` of `SET` | 86 | 89 | 125 |
+
+A bare write in the strong leader's region waits at the barrier for the one before it, transaction or not. None of 183 uncontended
+watches aborted. 450 clients ran 5,368 transactions a second of three commands on one hash. 1,000 `HSET`s in one took 120 ms.
+
+One `HSET` in a hash of 6,000 fields took 45 ms alone, and 91 with a watch. With 60,000 fields it took 644 ms and 1,027.
+
+## Stock libraries
+
+rate-limiter-flexible uses `MULTI` only for keys with no duration, and for `get`, `set` and `block`. It needs a script for the rest.
+Given node-redis it calls `exec(true)`, which sends a plain pipeline. On a causal login three regions then admitted 24 of a limit of 10.
