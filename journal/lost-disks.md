@@ -46,6 +46,17 @@ A fresh seed then found the same with no strike, when a lone voter restarted as 
 A new cluster is all empty disks too. It is told apart because no register, log or memento shows a founding. If its first founding is cut
 short, the disks that promised it have a promise pending, and count as accounted for.
 
+## The redo goes
+
+The last release could redo some of the writes that a recovery had given up, if the region's own disks came back. Every way to that now passes
+an operator: the returning disks have missed a founding, and their rewind counts as going back. In the usual case the operator has already been asked
+once before, and was told that the writes would be lost. A mechanism that brings some of them back, key by key and without their causes, was not worth keeping.
+
+It cannot all be deleted. A log of version 4 begins a redo as it applies a copy, and an older leader may propose its commands, so every replica must still apply
+them alike. That part is frozen, and eight logs that the last release recorded hold it to the same rows. A leader of this release only walks such a redo
+to its end, leaving every key aside, since the shard collects no tombstone until then. Version 5 begins none, and ends one that is under way.
+The leader's half is gone, with its scripts, and so is the storms' excuse for a write that was missed and then came back.
+
 ## What it cannot see
 
 - A snapshot that lacks only unsent writes, after a reboot, is byte for byte a disk that lost power earlier, as in [K21](bugs/K21-newest-segment-goes-back.md).

@@ -32,8 +32,6 @@ const (
 type Machine struct {
 	// OnWrite, unless nil, is told of each command from Write that changes a key. It is for the simulator.
 	OnWrite func(command []byte, by cell.Author)
-	// OnRedo is the same for each key that a redo changes.
-	OnRedo func(key []byte)
 
 	region  hlc.Region
 	version version.Number

@@ -13,6 +13,9 @@ import (
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
+// This file is frozen. Only a log of version.Fourth begins a redo, and only a leader of release 18d0064d has it write anything.
+// It is kept so that such logs replay to the same rows. Since then a region waits for its disks instead (consensus/recovery/lost.go).
+//
 // A region's own disks may come back after a recovery has given up the writes that only they have. Those cannot be merged
 // as they are: every region has closed their times, and may have collected the tombstones of what followed them. So the
 // rewind keeps the old table and stream, and once the region serves, it redoes each of their keys by one new write.
@@ -114,7 +117,7 @@ func (r *repair) Redoing() bool { return r.redo.step >= screening }
 // beginRedo comes as a copy is staged. It does nothing unless that gives up writes which can be redone.
 func (r *repair) beginRedo() {
 	from := &r.copy.source
-	if !r.copy.rewinds[r.region] || *r.data.logVersion < version.Fourth {
+	if !r.copy.rewinds[r.region] || *r.data.logVersion != version.Fourth {
 		return
 	}
 	h := redoHeader{step: judgingRows, table: r.data.tableNumber, seen: revealed(r.streams.positions)}

@@ -20,6 +20,9 @@ func (m *Machine) UseVersion(number version.Number) {
 	if m.version == version.First {
 		m.streams.unmarkedThrough = m.streams.LastWrite(m.region)
 	}
+	if number > version.Fourth {
+		m.repair.endRedo()
+	}
 	m.version = number
 }
 

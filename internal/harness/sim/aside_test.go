@@ -11,6 +11,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // recoverWithout has a visitor to us make a write in a cut, and us then recover on empty disks. It returns us's own.
@@ -97,7 +98,7 @@ func TestARewindKeepsWhatItDropsOnTwoMachines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			stageWith(t, 2, fullSize, func(s scene) {
 				own := s.recoverWithout(s.visit(us), "SET k the-only-copy", "OK")
-				s.visit(us).gets(causal, "SET k later", "OK") // so that it is not redone
+				s.visit(us).gets(causal, "SET k later", "OK")
 				s.Sleep(time.Second)
 				for _, machine := range s.in(us) {
 					machine.CopyLag = 3 * time.Second
@@ -171,14 +172,6 @@ func TestADiskThatOnlyLaterRecoveriesHeardIsSetAside(t *testing.T) {
 		s.interruptRecoveries(s.in(us))
 		hasWrite := func(image world.Image) bool { return image.Contains("the-only-copy") }
 		s.expect(slices.ContainsFunc(returner.SetAside(), hasWrite), "no copy of the write was set aside")
-	})
-}
-
-func TestAWriteThatARecoveryWentOnWithoutReturnsWithItsDisks(t *testing.T) {
-	stageWith(t, 1, fullSize, func(s scene) {
-		s.restartOn(us, s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.settlesOn("HGET cart scarf", "1")
 	})
 }
 
@@ -300,4 +293,24 @@ func TestPowerCutsDuringARecoverySetNoDiskAsideThatWasOnlyBehind(t *testing.T) {
 		s.interruptRecoveries(s.in(us))
 		s.expect(len(s.copiesSetAside()) == 0, "%d copies were set aside", len(s.copiesSetAside()))
 	})
+}
+
+// A log of the fourth version begins a redo as the disks return, and its leader must end that.
+func TestAWriteThatAnOperatorGaveUpStaysAsideWhenItsDisksReturn(t *testing.T) {
+	t.Parallel()
+	for _, active := range []version.Number{version.Fourth, version.Newest} {
+		stageWith(t, 1, func(shape *Shape) {
+			fullSize(shape)
+			shape.Version = active
+		}, func(s scene) {
+			s.restartOn(us, s.recoverWithout(s.visit(us), "HSET cart scarf 1", "1"))
+			began := s.Until(10*time.Second, func() bool { return s.leaderIs(us, 0, (*regional.Machine).Redoing) })
+			s.expect(began == (active == version.Fourth), "at version %d, a redo began: %v", active, began)
+			s.awaitHealthy("stuck: a node does not become ready")
+			s.Sleep(3 * time.Second)
+			s.expect(!s.leaderIs(us, 0, (*regional.Machine).Redoing), "the redo has not ended")
+			s.settlesOn("HGET cart scarf", "nil")
+			s.expect(len(s.copiesSetAside()) >= 2, "the write was not set aside")
+		})
+	}
 }

@@ -7,8 +7,6 @@ package sim
 //   - A client's past includes that of each element that it has read, on any key.
 //   - An element that a client missed in spite of its token is lost for good, everywhere. So is a deletion that
 //     one missed. The only excuse is a return to old snapshots, after which no region has disks that have served since that read.
-//     Or the region that made the write has got its disks back, and has been seen to redo the key.
-//     That excuses no client that has read the element since, and no deletion, since a redo only adds.
 //   - An increment counts once or not at all.
 //   - A strong write is in every region at the end, unless a majority of its log went together.
 //   - The cluster recovers, and all copies agree.
@@ -71,10 +69,6 @@ type stormElement struct {
 	missed, deletionMissed miss
 	// A repeat may bring back an element that was lost, and was rightly missed.
 	repeated bool
-	// These name the regions that were asked for a weaker write of it, and say whether one has since redone its key.
-	writtenIn [hlc.Regions]bool
-	redone    bool
-	redoneAt  time.Duration
 	// after is what its writer knew, and so what whoever reads it must see.
 	after knowledge
 }
@@ -334,7 +328,7 @@ func (s *storm) client(number int) (step func()) {
 	const mostElements = 24
 	var past command.Past
 	region, known := hlc.Region(number%hlc.Regions), knowledge{}
-	refusals, readAt := 0, map[*stormElement]time.Duration{}
+	refusals := 0
 	return func() {
 		s.Sleep(s.Between(0, 120*time.Millisecond))
 		if s.Chance(0.05) {
@@ -342,7 +336,6 @@ func (s *storm) client(number int) (step func()) {
 		}
 		if refusals > 3 {
 			past, known, refusals = command.Past{}, knowledge{}, 0
-			clear(readAt)
 		}
 		machine, level := pick(s.Random, s.in(region)...), pick(s.Random, causal, causal, causal, strong)
 		key := pick(s.Random, s.keys[max(0, len(s.keys)-pick(s.Random, 4, 8, 100)):]...)
@@ -367,7 +360,6 @@ func (s *storm) client(number int) (step func()) {
 		case choice < 45:
 			e := &stormElement{key: key, index: len(key.elements), deletions: key.deleting, origin: fmt.Sprintf("%v at %v, %v", level, machine, s.Now())}
 			key.elements, e.after = append(key.elements, e), maps.Clone(known)
-			e.writtenIn[machine.Region] = level != strong
 			words, losses := []string{"HSET", key.name, fmt.Sprint(e.index), "v"}, s.losses
 			if key.counts {
 				words = []string{"INCRBY", key.name, fmt.Sprint(int64(1) << (2 * e.index))}
@@ -398,7 +390,6 @@ func (s *storm) client(number int) (step func()) {
 				known.delete(key.elements...)
 			}
 		default:
-			began := s.Now()
 			response := send(key.read()...)
 			if response.Error != nil {
 				return
@@ -415,13 +406,9 @@ func (s *storm) client(number int) (step func()) {
 				switch deleted, isKnown := known[e]; {
 				case shown[e.index] && deleted:
 					e.deletionMissed.note(read)
-				case shown[e.index]:
-					readAt[e] = began
-				case shown == nil || !isKnown:
+				case shown[e.index], shown == nil || !isKnown:
 				case e.mayBeDeleted():
 					known.delete(e)
-				case e.redone && readAt[e] > e.redoneAt:
-					e.redone, e.missed = false, read
 				default:
 					e.missed.note(read)
 				}
@@ -450,9 +437,6 @@ func (s *storm) watch() {
 		for shard := range topology.ShardID(s.shape.Shards) {
 			machine.Visit(func(n *node.Node) {
 				held, place := n.Replica(shard), [2]int{int(machine.Region), int(shard)}
-				if held != nil {
-					held.Regional().OnRedo = func(key []byte) { s.noteRedo(machine.Region, string(key)) }
-				}
 				if held == nil || !held.Serving() || !held.Logs()[0].Leads() {
 					return
 				}
@@ -471,17 +455,6 @@ func (s *storm) watch() {
 	}
 }
 
-func (s *storm) noteRedo(region hlc.Region, name string) {
-	s.Tracef("redo", "of %s in %s", name, s.Map.Regions[region])
-	for _, key := range s.keys {
-		for _, e := range key.elements {
-			if key.name == name && e.writtenIn[region] {
-				e.redone, e.redoneAt = true, s.Now()
-			}
-		}
-	}
-}
-
 func (s *storm) follow(key *stormKey, machine *world.Machine, reply []byte) {
 	shown, region := s.shows(key, reply, machine), machine.Region
 	for _, e := range key.elements {
@@ -489,7 +462,7 @@ func (s *storm) follow(key *stormKey, machine *world.Machine, reply []byte) {
 		case shown == nil:
 		case shown[e.index] && e.gone[region]:
 			s.Failf("a deleted element came back", "%v at %v", e, machine)
-		case shown[e.index] && e.missed.by != "" && !e.repeated && !e.redone:
+		case shown[e.index] && e.missed.by != "" && !e.repeated:
 			s.Failf("a read missed a write that was not lost", "%v shows at %v, and was missed by %s", e, machine, e.missed.by)
 		case shown[e.index]:
 			e.shown[region] = true
@@ -771,7 +744,7 @@ func (s *storm) judgeTheEnd() {
 		}
 		shown := s.shows(key, reply, "the end")
 		for _, e := range key.elements {
-			if shown[e.index] && e.missed.by != "" && !e.repeated && !e.redone {
+			if shown[e.index] && e.missed.by != "" && !e.repeated {
 				s.Failf("a read missed a write that was not lost", "%v was missed by %s", e, e.missed.by)
 			}
 			if shown != nil && !shown[e.index] && e.inStrongLog && !e.mayBeDeleted() {
