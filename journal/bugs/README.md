@@ -25,7 +25,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A14a: Scans and backups waited for a fold](A14a-scans-waited-for-the-fold.md)
 - [F8a: A copy with no leader started a cursor again](F8a-leaderless-copy-restarted-a-cursor.md)
 - [K100: A true `trust-disks` made followers start again](K100-true-word-restarted-followers.md)
-- [K101: A strong read starts again for ever beside a slow commit (open)](K101-read-rounds-start-again.md)
+- [K101: A strong read starts again for ever beside a slow commit](K101-read-rounds-start-again.md)
 - [K110: A stale node gave a follower a removed entry, after its effects](K110-stale-node-gave-a-removed-entry.md)
 - [K86: The oracle for `XFOLLOW` missed a recovery](K86-oracle-missed-a-recovery.md)
 - [K68: The checks forgave requests that were owed an answer](K68-checks-forgave-what-was-owed.md)

@@ -29,11 +29,10 @@ type read struct {
 }
 
 type round struct {
-	number    uint64
-	widenAt   time.Duration // when to ask everyone
-	startedAt time.Duration
-	ends      []logEnd
-	reads     []read
+	number  uint64
+	widenAt time.Duration // when to ask everyone
+	ends    []logEnd
+	reads   []read
 }
 
 // Read calls done, with true, once the machine holds every command that any
@@ -55,7 +54,7 @@ func (g *Group) startReadRound() {
 		return
 	}
 	r.lastRound++
-	started := &round{number: r.lastRound, startedAt: now, ends: make([]logEnd, 0, len(g.config.Roster)), reads: r.next}
+	started := &round{number: r.lastRound, ends: make([]logEnd, 0, len(g.config.Roster)), reads: r.next}
 	started.ends = append(started.ends, logEnd{id: g.member.id, last: g.log.Last()})
 	r.rounds, r.next = append(r.rounds, started), nil
 	for _, other := range g.nearest(g.config.Seats / 2) {
@@ -87,9 +86,20 @@ func (g *Group) onEndRequest(from topology.NodeID, request endRequest) {
 func (g *Group) onEnd(_ topology.NodeID, end logEnd) {
 	// An answer to one round was given after all earlier rounds began, too.
 	for _, open := range g.reads.rounds {
-		if open.number <= end.round && end.round <= g.reads.lastRound && !slices.ContainsFunc(open.ends, func(known logEnd) bool { return known.id == end.id }) {
-			open.ends = append(open.ends, end)
+		if open.number <= end.round && end.round <= g.reads.lastRound {
+			open.note(end)
 		}
+	}
+}
+
+// note keeps the earliest end that each voter has given since the round began. Any of them has every entry
+// that was committed before that and that the voter held, and one that was cut from a log gives way to the next answer.
+func (r *round) note(end logEnd) {
+	index := slices.IndexFunc(r.ends, func(known logEnd) bool { return known.id == end.id })
+	if index < 0 {
+		r.ends = append(r.ends, end)
+	} else if end.last.Before(r.ends[index].last) {
+		r.ends[index] = end
 	}
 }
 
@@ -113,8 +123,7 @@ func (r *round) passed(voter uint64, applied raftlog.Point) bool {
 	return slices.ContainsFunc(r.ends, func(end logEnd) bool { return end.id == voter && !applied.Before(end.last) })
 }
 
-// tickReads asks everyone when the nearest are slow, starts again the rounds
-// that are stuck, and fails the reads that are out of time.
+// tickReads asks everyone when the nearest are slow, and fails the reads that are out of time.
 func (g *Group) tickReads() {
 	r, now := &g.reads, g.Clock.Elapsed()
 	if len(r.rounds) > 0 && now >= r.rounds[0].widenAt {
@@ -126,6 +135,9 @@ func (g *Group) tickReads() {
 		}
 		for _, open := range r.rounds {
 			open.widenAt = max(open.widenAt, now+g.config.Heartbeat)
+			if g.member.raft != nil { // its own log may have been cut too, or be under a new ID
+				open.note(logEnd{id: g.member.id, last: g.log.Last()})
+			}
 		}
 	}
 	g.expireReads(now)
@@ -147,9 +159,6 @@ func (g *Group) expireReads(now time.Duration) {
 	}
 	r.rounds = slices.DeleteFunc(r.rounds, func(open *round) bool {
 		open.reads = sift(open.reads)
-		if late := now - open.startedAt - 8*g.config.Heartbeat; late > 0 && late > g.Slowness() {
-			r.next, open.reads = append(r.next, open.reads...), nil
-		}
 		return len(open.reads) == 0
 	})
 	r.next = sift(r.next)

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
 // The readers in ap hear a majority promptly. Their leader cannot reach one of those, and so needs the laggard for each commit.
 func TestAStrongReadEndsThoughOnlyItsLeadersQuorumIsSlow(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K101", "the read got NOQUORUM")
 	stageWith(t, 2, func(shape *Shape) {
 		sized(3, 1)(shape)
 		shape.Home = eu
