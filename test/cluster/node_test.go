@@ -134,7 +134,7 @@ func TestNodesReturnEmptyOrAtNewAddresses(t *testing.T) {
 	m.stop("ap-1")
 	must(t, os.RemoveAll(m.folder("ap-1")))
 	m.start("ap-1")
-	awaitStatus(t, "--config", m.config, healthy)
+	strikeLostDisks(t, "--config", m.config)
 	await(t, m.clients["ap-1"], "STRONG - GET stock", "5")
 
 	m.stop(machineNames...)

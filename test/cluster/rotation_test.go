@@ -80,6 +80,9 @@ func TestANodeThatMissedARotationHasTheNewKeyBeforeItServes(t *testing.T) {
 			t.Errorf("on %s disk, a token of the new key got %q", disk, got)
 		}
 		expect(t, m.clients["ap-1"], "SESSION "+old, "BADTOKEN")
+		if disk != "its own" { // it has its region's only disk
+			strikeLostDisks(t, "--config", m.config)
+		}
 		awaitStatus(t, "--config", m.config, healthy)
 		m.stop("ap-1")
 	}

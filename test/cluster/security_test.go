@@ -154,7 +154,11 @@ func TestAStrangerCannotReadWriteAdministerOrJoin(t *testing.T) {
 	}
 	must(t, os.RemoveAll(m.folder("ap-1")))
 	m.start("ap-1")
-	eventually(t, func() error { _, err := tidemark(t, m.as("ann", "strong-only")...); return err })
+	eventually(t, func() error {
+		tidemark(t, m.as("ann", "strike", "ap-1", "--accept-loss")...) // of its earlier disk, once it has started
+		_, err := tidemark(t, m.as("ann", "strong-only")...)
+		return err
+	})
 	m.expectNoSecretInLogs()
 }
 
