@@ -43,6 +43,9 @@ A wrong guess: that a doubt which no word can end always means a lost disk. Two 
 the simulator showed them waiting for nothing. The second wait is therefore skipped if every disk was known to be behind at the founding.
 A fresh seed then found the same with no strike, when a lone voter restarted as the other two returned. So the stream must also have a write beyond what the log had kept.
 
+Another seed found a needless wait before the founding. A proposer records no promise, so if it loses power between the register and its own entry, it seems to have
+missed its own founding. It is not counted while that may be so.
+
 A new cluster is all empty disks too. It is told apart because no register, log or memento shows a founding. If its first founding is cut
 short, the disks that promised it have a promise pending, and count as accounted for.
 

@@ -43,11 +43,22 @@ func (p Poll) wasFounded(participants []*Member) bool {
 func (p Poll) hasLostDisk(m *Member, d Decision) bool {
 	_, registered := p.Register.Hosts.Of(m.Machine)
 	missedFounding := registered && m.Promised < p.Register.Latest() && !p.Register.Knows(m.Answer)
+	if m.Machine == d.Proposer && p.mayBeUnwritten(d.Participants) {
+		missedFounding = false
+	}
 	saysItIsBehind := m.Disk == Behind && !m.overruled
 	if !saysItIsBehind && !missedFounding {
 		return false
 	}
 	return (registered || p.hasHadVote(m, d.Participants)) && !d.coversEarlierDisks(m)
+}
+
+// mayBeUnwritten reports whether the latest founding may have been entered in the register, and its proposer then have lost power
+// before it wrote the entry. A proposer records no promise of its own, so its disk would look like one from before that founding.
+func (p Poll) mayBeUnwritten(participants []*Member) bool {
+	return len(participants) == 1 || slices.ContainsFunc(participants, func(m *Member) bool {
+		return m.Promised >= p.Register.Latest() && m.idleSincePromise()
+	})
 }
 
 // hasHadVote is false only for the newcomer of a move, which starts empty and has lost nothing.

@@ -50,3 +50,18 @@ func TestABootstrapThatWasCutShortLosesNoDisk(t *testing.T) {
 		t.Errorf("without it: %s", describe(decision))
 	}
 }
+
+func TestAProposerThatLostPowerBeforeItsEntryHasLostNoDisk(t *testing.T) {
+	alone := pollOf("rebooted; founded")
+	alone.Slots, alone.Register.Hosts = 1, Hosts{{0, 0}}
+	alone.Members[0].Logged = Voters{Incoming: oldVoters(0)}
+	// The third was left out of that founding.
+	three := pollOf("rebooted, rebooted, rebooted; founded")
+	three.Register.Hosts = Hosts{{0, 0}, {1, 0}, {2, 0}}
+	three.Members[1].Promised, three.Members[1].PromisedWith = three.Register.Latest(), oldVoters(0, 1)
+	for _, poll := range []Poll{alone, three} {
+		if decision := Decide(poll); decision.Action != Bootstrap {
+			t.Errorf("of %d: %s", poll.Slots, describe(decision))
+		}
+	}
+}
