@@ -19,5 +19,10 @@ memory and requests, which is how it prints a field that `INFO` lacks.
   ioredis sends `INFO` on each new connection, and a restart of an application must not start a scan of the region. So the first `INFO` after `CLIENT SETINFO` starts none.
 - The number of keys tells a user about keys that they may not read. It needs the same right as `SCAN` with no pattern.
 
-**What is left.** `--memkeys` needs `MEMORY USAGE`, and `--hotkeys` needs Redis's eviction counters. Both stop with an error, and show no false figure.
+**The other modes.** The first guess was that `--memkeys` would stop with an error. Run, it warned for each key and then reported 0 bytes for all, with success.
+So `MEMORY USAGE` now reads the key and gives the size of that. A command in the core could give the stored size without the read, but would need a new version.
+
+**What is left.** `--hotkeys` needs Redis's eviction counters, and `--rdb` its file format. Both stop with an error.
+`--cluster info` adds up every node's `DBSIZE`, as cluster libraries do, so its sum is too high. A node cannot tell those callers from `--bigkeys`, which needs
+a count of all that `SCAN` lists. `DBSIZE` therefore follows `SCAN`, and the manual says so.
 On a large store, `--stat` shows 0 keys until the node's first count has ended, since that is how it prints a missing line.

@@ -27,10 +27,12 @@ func TestRedisCLIsModesGiveTrueFigures(t *testing.T) {
 	}
 	eventually(t, "a key to expire", func() bool { return send("EXISTS brief") == "0" })
 	expect(t, send, "DBSIZE", "45")
+	expect(t, send, "MEMORY USAGE gone", "(nil)")
 
 	host, port, _ := net.SplitHostPort(address)
 	for mode, wants := range map[string][]string{
 		"--bigkeys": {"Sampled 45 keys", `note:40"' has 40 bytes`, `cart"' has 2 fields`, `tags"' has 3 members`, `ranks"' has 1 members`, `thread"' has 1 entries`},
+		"--memkeys": {`note:40"' has 54 bytes`, `cart"' has 36 bytes`, `tags"' has 29 bytes`, `ranks"' has 23 bytes`, "1 streams with"},
 		"--scan":    {"note:40", "thread"},
 	} {
 		output, err := exec.CommandContext(t.Context(), "redis-cli", "-h", host, "-p", port, mode).CombinedOutput()

@@ -25,8 +25,7 @@ const (
 var (
 	everyKey = []byte("*")
 
-	errCountDropped = command.Errorf(command.Overloaded, "the count was dropped, because its connection has closed")
-	errStrongCount  = command.Errorf(command.WrongLevel, "DBSIZE cannot be STRONG, since no level spans keys; send CONSISTENCY CAUSAL first")
+	errStrongCount = command.Errorf(command.WrongLevel, "DBSIZE cannot be STRONG, since no level spans keys; send CONSISTENCY CAUSAL first")
 )
 
 // dbsize counts anew, so that its answer includes the connection's own writes.
@@ -40,11 +39,10 @@ func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
 	if c.bareLevel() == command.Strong {
 		return nil, errStrongCount
 	}
-	session := c.pipeline.awaitSession()
-	if err := session.renew(c.server.config.Tokens); err != nil {
+	session, err := c.sessionForOwnReads()
+	if err != nil {
 		return nil, err
 	}
-	c.pipeline.flush() // earlier requests should not wait for this
 	began := time.Now()
 	// A client that has closed only its sending half looks the same as one that has gone, so either gets the usual time.
 	gone := func() bool { return c.pipeline.stoppedSending() && time.Since(began) > defaultTimeout }
@@ -62,56 +60,35 @@ func (c *connection) dbsize([][]byte) ([]byte, *command.Error) {
 // countKeys scans the region. Each step has the level, past, user and CallerGone of asker.
 func (s *Server) countKeys(asker command.Request) (int64, *command.Error) {
 	var counter keyCounter
-	for cursor := []byte("0"); ; {
+	for cursor := "0"; ; {
 		step := asker
 		reply, err := s.scanStep(&step, cursor)
 		if err != nil {
 			return 0, err
 		}
 		counter.add(step.Cursor.Slot(), reply.Elements[1].Elements)
-		cursor = reply.Elements[0].Bytes
-		if string(cursor) == "0" {
+		cursor = string(reply.Elements[0].Bytes)
+		if cursor == "0" {
 			return counter.keys, nil
 		}
 	}
 }
 
-// scanStep fills in a request as a bare SCAN from a cursor, and waits for its reply.
-func (s *Server) scanStep(step *command.Request, cursor []byte) (resp.Value, *command.Error) {
-	words := [][]byte{[]byte("SCAN"), cursor, []byte("COUNT"), []byte("10000")}
-	if err := step.ParseAs(command.SyntaxNamed(words[0]), words); err != nil {
+// scanStep fills in a request as a SCAN from a cursor, and waits for its reply.
+func (s *Server) scanStep(step *command.Request, cursor string) (resp.Value, *command.Error) {
+	if err := parseOwn(step, "SCAN", cursor, "COUNT", "10000"); err != nil {
 		return resp.Value{}, err
 	}
-	if s.ctx.Err() != nil || step.Abandoned() {
-		return resp.Value{}, errCountDropped
+	response := s.ask(*step)
+	if response.Error != nil {
+		return resp.Value{}, response.Error
 	}
-	step.Bare = true
-	step.Ticket = s.config.Backend.Ticket()
-	step.Timeout = defaultTimeout
-	answered := make(chan command.Response, 1)
-	s.config.Backend.Serve([]Call{{Request: new(*step), owner: ownCall{}, Done: func(response command.Response) { answered <- response }}})
-	select {
-	case <-s.ctx.Done():
-		return resp.Value{}, errCountDropped
-	case <-time.After(2 * step.Timeout):
-		return resp.Value{}, errStalledRead
-	case response := <-answered:
-		if response.Error != nil {
-			return resp.Value{}, response.Error
-		}
-		reply, err := resp.NewReader(bytes.NewReader(response.Reply)).Read()
-		if err != nil || len(reply.Elements) != 2 {
-			return resp.Value{}, command.Errorf(command.Invalid, "a step of the count got a reply that is not SCAN's")
-		}
-		return reply, nil
+	reply, err := resp.NewReader(bytes.NewReader(response.Reply)).Read()
+	if err != nil || len(reply.Elements) != 2 {
+		return resp.Value{}, command.Errorf(command.Invalid, "a step of the count got a reply that is not SCAN's")
 	}
+	return reply, nil
 }
-
-// ownCall owns a call that no client sent, and which is therefore never taken back.
-type ownCall struct{}
-
-func (ownCall) postpone() bool                  { return false }
-func (ownCall) outwaited(*command.Request) bool { return false }
 
 // keyCounter counts each key of a scan once. A scan takes a shard's keys in order, step by step, but starts the shard again
 // if its bookmark is lost, as in an election. So a key is new only if it comes after all those of the shard's earlier steps.

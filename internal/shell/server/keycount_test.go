@@ -56,7 +56,7 @@ func TestACountThatFailsGivesNoFigure(t *testing.T) {
 func TestOnlyAUserWhoMayListEveryKeyLearnsTheirNumber(t *testing.T) {
 	g := guard(start(t, Limits{}, scanning(new(atomic.Int64))))
 	g.dialAs("operator").script("DBSIZE", "5", "INFO keyspace", "# Keyspace\r\ndb0:keys=5,…")
-	g.dialAs("shop").script("DBSIZE", "(error) NOPERM…", "INFO keyspace", "# Keyspace\r\n")
+	g.dialAs("shop").script("DBSIZE", "(error) NOPERM…", "INFO keyspace", "# Keyspace\r\n", "MEMORY USAGE hold:1", "(error) NOPERM…")
 }
 
 func TestInfoStartsFewScans(t *testing.T) {
