@@ -36,7 +36,7 @@ func newMoveCommand(use, short string, arguments cobra.PositionalArgs, work move
 }
 
 func newAddCommand() *cobra.Command {
-	return newMoveCommand("add NODE...", "Bring in machines that --config describes, and even out the shards", cobra.MinimumNArgs(1),
+	return newMoveCommand("add NODE...", "Bring in machines that --config describes, and even out the shards as far as racks allow", cobra.MinimumNArgs(1),
 		func(ctx context.Context, mover *admin.Mover, cluster *clusterFlags, names []string) error {
 			if err := addNodes(ctx, mover, cluster, names); err != nil {
 				return err

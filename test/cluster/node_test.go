@@ -116,6 +116,9 @@ func TestAClusterIsFoundedOnceWithEveryNodePresent(t *testing.T) {
 	m.start("ap-1")
 	m.awaitUnfounded("ap-1")
 	succeeds(t, "init", "--config", m.config)
+	if report, _ := tidemark(t, "status", "--config", m.config); strings.Contains(report, "does not answer") {
+		t.Errorf("straight after init, status takes a node for dead:\n%s", report)
+	}
 	fails(t, "already belongs", "init", "--config", m.config)
 	awaitStatus(t, "--config", m.config, healthy)
 	expect(t, m.clients["ap-1"], "STRONG - SET stock 5", "OK")

@@ -129,7 +129,8 @@ func copyWarnings(answers []Answer) []Problem {
 	}
 	switch {
 	case keeps(1):
-		return []Problem{{"This cluster is only for trying things out: it acknowledges causal and eventual writes from one disk.", remedy}}
+		return []Problem{{"This cluster is only for trying things out: each region keeps one copy. " +
+			"On loopback it acknowledges causal and eventual writes from one disk, and elsewhere it refuses them.", remedy}}
 	case keeps(2):
 		return []Problem{{"Each region keeps only two copies of a shard, so losing one machine stops its writes.", remedy}}
 	}
