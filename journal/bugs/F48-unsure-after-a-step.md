@@ -22,7 +22,12 @@ overdue keys by, and to cap the operator's clock. Too high a figure is safe in t
 
 **What is open.** With no uptime, new lifetimes are still too long by the lead. Let a region's clocks be 10 s ahead, and read 30 s more after a reboot. Either 30 s have passed, or 40 s and the reboot has set them right.
 The nodes' disks and clocks are alike in both, and an operator's clock may agree with theirs in both. To take the lead off is right in the first run, and ends a lock 10 s early at the heal in the second. So they stay late.
-A slow clock that a reboot sets right likewise adds its old error. Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that has yet to hear the rest.
+A slow clock that a reboot sets right likewise adds its old error. Since [F49](F49-sure-of-too-early-a-time.md), the same holds of a majority that goes on without the rest, on an operator's word.
+
+**Why no store can do better.** In both of those runs, a key is set for 8 s, and the cut heals a second later. The region sends the same write in both, and the other regions' time is 10 s further on in the second run.
+Until the heal nothing that the region can hear differs, so whatever deadline it gives is 10 s late in the first run or 10 s early in the second. The same goes for the keys that it already had, and for how much of the outage it counts.
+It could only refuse every TTL, and every key that may have expired, until the heal. It does that, with all else, until an operator gives the word.
+Once the regions have met, a store could shorten the deadlines that were given meanwhile. That would mend keys that outlast the cut, and none that come due within it, as in the test. It was not built, since a late key is the safe side.
 
 If most of the region's clocks jump ahead in the outage, and the operator's with them, the time still leaps (F4r). To take nothing from that clock would end this. But the region would then refuse every key
 that had expired in the outage, with all clocks right, as in [F7](F7-overdue-reads.md).

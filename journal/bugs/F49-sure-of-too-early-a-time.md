@@ -18,7 +18,7 @@ If the clocks had been right, the bounds are the same as before. Otherwise it st
 
 **Cost.** Meanwhile new lifetimes can be too long by the clocks' earlier error, which is listed under [F48](F48-unsure-after-a-step.md).
 
-**What stays,** under F4r. Clocks that were right, and fall behind in the outage, give no bound. Nor does a node wait for a machine that holds none of its first shard, which an independent test has shown with twelve machines
+**What stayed,** until [the nodes came to wait for every machine](../counting-an-outage.md). Clocks that were right, and fall behind in the outage, give no bound. Nor does a node wait for a machine that holds none of its first shard, which an independent test has shown with twelve machines
 (`TestALateStarterOutsideTheShardShortensNoLifetime`). To wait for every machine is left to try. A large cluster would then seldom be sure.
 
 **A fault in the first fix,** found by an independent test of it. Nodes that stayed unsure took their lower bound afresh from the wall clocks, and so followed a jump long after the outage.

@@ -27,7 +27,7 @@ machine that was off when the clocks stepped, and an empty node that had saved a
 **Cost.** No bytes, and one more branch for a frame. The rule only lowers a node's bounds. If those that saved the time disagree and some
 are missing, a node stays unsure until it hears more, as it does when wall clocks disagree. If few have saved it, their slow clocks make keys late by up to the outage.
 
-**What stays,** under F4r. Five or more empty nodes that hear no other for 4 s believe their clocks (`TestTwoEmptyRegionsThatStartFirstMakeNoLeapInTime`).
+**What stayed,** until [the nodes came to wait for every machine](../counting-an-outage.md). Five or more empty nodes that hear no other for 4 s believe their clocks (`TestTwoEmptyRegionsThatStartFirstMakeNoLeapInTime`).
 Nothing tells them from a new cluster with machines missing, which would have no time at all if it waited for those. Old disks
 likewise won if they were most of those that saved a time. [F4t](F4t-uptime-outvoted.md) mends that, and takes up the uptime of one machine after all.
 

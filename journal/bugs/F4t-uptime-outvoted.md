@@ -33,7 +33,7 @@ F4s rejected one machine's uptime, for fear of a virtual machine whose clocks ha
 **Cost.** 24 bytes in each frame of a node that is unsure, and 8 in its row of the time. An uptime that has missed part of the outage makes every key late by that much.
 If a third region has run on behind a cut, lifetimes that begin before the heal are then short by as much, which is part of W30.
 
-**What stays,** under F4r. Most of a shard's nodes wait 2 s for the rest, and then decide without them. To wait for ever would stop all expiry whenever a region is away at a power cut.
+**What stayed,** until [the nodes came to wait for every machine](../counting-an-outage.md). Most of a shard's nodes wait 2 s for the rest, and then decide without them. To wait for ever would stop all expiry whenever a region is away at a power cut.
 
 **Tests.** `TestOneMachineThatHasNotRebootedKeepsTheTime`, the six old disks of `TestNodesThatMissedAStepOfTheClocksMakeNoLeapInTime`, and `TestAnUptimeThatMissedTheOutageEndsNoLifetimeEarly` for the cost.
-The mutants are `time-one-uptime` and `time-last-lead`. `TestTwoRegionsOnOldDisksThatStartFirstMakeNoLeapInTime` is expected to fail.
+The mutants are `time-one-uptime` and `time-last-lead`.

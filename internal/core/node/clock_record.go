@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/topology"
@@ -34,6 +35,14 @@ const saveWithWritesEvery, saveAloneEvery = time.Second, 10 * time.Second
 type clockRecord struct {
 	savedAt time.Duration
 	boots   uint64 // that had been heard by then
+	sure    bool   // of the time, and so of the steps
+	steps   peers.Steps
+}
+
+// savedTimeMisleads reports whether a successor would judge an outage worse by the saved row than by a new one.
+// That is so once this process has become sure of the time, and after each step of the wall clocks.
+func (n *Node) savedTimeMisleads() bool {
+	return n.Clock.Reading().Sure && (!n.clockRecord.sure || n.Peers.Steps().FarFrom(n.clockRecord.steps))
 }
 
 func (n *Node) reckoningsDue(every time.Duration) bool {
@@ -42,8 +51,8 @@ func (n *Node) reckoningsDue(every time.Duration) bool {
 
 // saveReckonings adds them to a write that the log is making anyway. One of their own would hold up commits on a slow disk.
 func (n *Node) saveReckonings(batch *disk.Batch) {
-	if n.reckoningsDue(saveWithWritesEvery) {
-		n.clockRecord = clockRecord{n.Clock.Elapsed(), n.Peers.BootsHeard()}
+	if n.reckoningsDue(saveWithWritesEvery) || n.savedTimeMisleads() {
+		n.clockRecord = clockRecord{savedAt: n.Clock.Elapsed(), boots: n.Peers.BootsHeard(), sure: n.Clock.Reading().Sure, steps: n.Peers.Steps()}
 		batch.Put(reckoningsRow, n.Peers.Reckonings())
 		if kept := n.Peers.KeptTime(n.shared.config.Boot, n.uptime()); kept != nil {
 			batch.Put(timeRow, kept)
@@ -64,10 +73,16 @@ func (n *Node) recallClocks(log disk.Store) error {
 	return n.Peers.Recall(reckonings)
 }
 
-// tickReckonings makes a write for them if the log is quiet. The first lane saves them for all.
+// tickReckonings makes a write for them if the log is quiet, or at once if the saved time misleads.
+// The first lane saves them for all.
 func (n *Node) tickReckonings() {
 	const quietAfter = 2 * time.Second
-	if log := n.disks[0]; n.lane == 0 && n.reckoningsDue(saveAloneEvery) && len(log.started) == 0 && n.Clock.Since(log.finishedAt) > quietAfter {
+	log := n.disks[0]
+	if n.lane != 0 || len(log.started) > 0 {
+		return
+	}
+	quiet := n.Clock.Since(log.finishedAt) > quietAfter
+	if (quiet && n.reckoningsDue(saveAloneEvery)) || n.savedTimeMisleads() {
 		log.Write(new(disk.Batch), nil)
 	}
 }

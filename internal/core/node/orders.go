@@ -59,6 +59,7 @@ func (n *Node) followOrders() {
 	}
 	n.orders = latest
 	n.Struck = latest.struck
+	n.Peers.SetStruck(latest.struck)
 	n.PoweredOff = latest.poweredOff
 	n.PredecessorOffUntil = latest.predecessorOffUntil
 	n.DiskOrders = latest.disks
@@ -153,14 +154,14 @@ func (n *Node) StrikeEarlierDisks(machine topology.NodeID) {
 
 // VetOperatorClock returns the time to give TrustDisks. It is never later than the nodes' own clocks allow, since
 // a leap would end lifetimes early. A node that is unsure of the time cannot tell whose clock is wrong, and so refuses.
-// Any node refuses one that is a day ahead.
+// Any node refuses one that is a day ahead. One that is not refused is from then on a witness of how long an outage was.
 func (n *Node) VetOperatorClock(operatorClock hlc.Timestamp) (hlc.Timestamp, error) {
-	const tolerance = 2 * time.Second
 	now := n.Clock.Reading()
 	confirmed, ahead := n.Peers.JudgeClock(operatorClock)
-	if !now.Sure && ahead > tolerance || operatorClock > hlc.LatestCredible(n.Peers.Wall(), now.Latest) {
+	if !now.Sure && ahead > peers.OperatorTolerance || operatorClock > hlc.LatestCredible(n.Peers.Wall(), now.Latest) {
 		return 0, fmt.Errorf("your clock is %v ahead of this node's; set whichever is wrong, and try again", ahead.Round(time.Second))
 	}
+	n.Peers.TakeOperatorClock(operatorClock)
 	return confirmed, nil
 }
 

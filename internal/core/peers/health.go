@@ -65,6 +65,7 @@ func (p *Peers) Tick(complaint string) {
 				quiet = append(quiet, id)
 			}
 		}
+		quiet = node.appendStrangersToAsk(quiet)
 	}
 	p.copyAllAndUnlock()
 	if p.rest.activity != before {

@@ -131,6 +131,7 @@ func (p *Peers) copyOwn() {
 	p.wall = node.wall
 	p.health = node.health
 	p.vitals = node.vitals
+	p.time.lead = node.time.lead
 	p.rest = node.rest
 	p.lapse = node.lapse
 	p.bootsHeard = node.bootsHeard

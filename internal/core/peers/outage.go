@@ -14,8 +14,8 @@ import (
 //   - A machine that has not rebooted has measured the outage by a monotonic clock, as a running node would have. One is enough.
 //   - What most wall clocks had gained is best known to the node that saw them last. The others wait for it to decide.
 //   - What one machine's wall clock said as its process started counts only as a vote.
-//   - That may count too little of the outage, which is harmless only if nobody knows better. So with no uptime,
-//     nodes stay unsure by that much until they have heard every elector.
+//   - That may count too little of the outage, which is harmless only if nobody knows better. So nodes that go on
+//     without a machine, by an operator's word, stay unsure by that much.
 
 // recollection is what an earlier process has saved of the time, if any was ever sure of it.
 type recollection struct {
@@ -64,10 +64,10 @@ func (t *timekeeping) evidenceAt(now time.Duration) evidence {
 	return e
 }
 
-// lastLead returns the latest of this node's figure and its electors'.
+// lastLead returns the latest figure of any machine.
 func (p *knowledge) lastLead() wallsLead {
 	last := p.time.lead
-	for _, id := range p.time.electors {
+	for id := range p.all {
 		if theirs := p.all[id].lead; theirs.seenAt > last.seenAt {
 			last = theirs
 		}
@@ -81,16 +81,16 @@ func (p *knowledge) latestBy(walls bounds) offset {
 }
 
 // afterOutage returns the time for a cluster in which no process has kept it, given what most wall clocks say.
-func (p *knowledge) afterOutage(walls bounds) bounds {
+func (p *knowledge) afterOutage(walls bounds, by witness) bounds {
 	t := &p.time
 	// Another's figure may be for other electors, so it only widens the bounds.
 	own := max(0, t.lead.by)
 	told := p.withinRecalled(bounds{walls.low - max(own, p.lastLead().by), walls.high - own, true})
-	if uptimes := p.pollUptimes(); len(uptimes) > 0 {
-		return told.within(slices.MinFunc(uptimes, byHigh))
-	}
-	if len(t.walls.lows) < len(t.electors) {
-		told.high = p.latestBy(walls)
+	switch by {
+	case uptimeWitness:
+		return told.within(slices.MinFunc(p.pollUptimes(), byHigh))
+	case operatorWitness:
+		return p.byOperator(told, walls)
 	}
 	return told
 }
@@ -100,7 +100,7 @@ func (p *knowledge) pollUptimes() (uptimes []bounds) {
 	if own := p.time.recalled.unbroken; own.known {
 		uptimes = append(uptimes, bounds{own.high, own.high, true})
 	}
-	for _, id := range p.neighbours {
+	for id := range p.all {
 		if theirs := p.all[id].latest; theirs.known {
 			uptimes = append(uptimes, theirs)
 		}
@@ -172,6 +172,20 @@ func (p *knowledge) withinRecalled(told bounds) bounds {
 		told.high = min(told.high, t.times.highs[middle])
 	}
 	return told
+}
+
+// Steps is how far this machine's wall clock is ahead of the cluster's time, and how far most wall clocks are.
+type Steps struct{ own, most offset }
+
+// Steps returns the present figures, which mean something only while this node is sure of the time.
+func (p *knowledge) Steps() Steps {
+	return Steps{own: offset(p.wall) - offset(p.clock.Physical()), most: p.time.lead.by}
+}
+
+// FarFrom reports whether a clock has stepped between two sets of figures.
+func (s Steps) FarFrom(other Steps) bool {
+	const least = 100 * time.Millisecond
+	return max(s.own-other.own, other.own-s.own, s.most-other.most, other.most-s.most) > micros(least)
 }
 
 // KeptTime returns what this process knows of the time, for its successor to give RecallTime.

@@ -14,6 +14,7 @@ import (
 //  1. It runs by the monotonic clock. A node that is sure of it lets no wall clock move it, but for a slow slew.
 //  2. A process starts unsure, with a lower bound from its disk. It takes the time from any peer that is sure.
 //  3. Only if there is none do wall clocks say how long the cluster was down, and only a majority of a shard's holders.
+//     They need a witness, so that no machine which knows better is left out (witness.go).
 //     What they had gained before the outage does not count, nor what any machine that has not rebooted knows to be too much.
 //     A node whose disk is empty or old cannot tell that. So all say what they recall (outage.go).
 //  4. Until then timestamps follow the lower bound, and lifetimes count from an upper one (hlc.Reading).
@@ -22,8 +23,6 @@ import (
 const (
 	// sureWithin is how close the bounds must be for a node to be sure. Any working link has a shorter round trip.
 	sureWithin = 400 * time.Millisecond
-	// surePeerPatience is how long a majority of new processes waits to hear from one that has kept the time.
-	surePeerPatience = 2 * time.Second
 	// slewDivisor gives NTP's greatest rate, of 0.05%. That makes up for any working oscillator's drift.
 	slewDivisor = 2000
 	// longestLead is further than a change of leader puts timestamps ahead.
@@ -98,10 +97,11 @@ type timekeeping struct {
 	// electors are those whose wall clocks count. Unlike a node's neighbours, they are spread evenly over the regions.
 	electors     []topology.NodeID
 	calibratedAt time.Duration
-	tooFewAt     time.Duration // when last no majority of them had been heard
 	lead         wallsLead
 	recalled     recollection
-	walls, times poll // reused from one tick to the next
+	operator     bounds                   // the clock that came with an operator's word, if any has
+	struck       map[topology.NodeID]bool // by an operator; never changed in place
+	walls, times poll                     // reused from one tick to the next
 }
 
 func (p *knowledge) chooseElectors() {
@@ -130,7 +130,10 @@ func (o *peer) hearClocks(h *header, now time.Duration) {
 		o.time = boundsOf(h.time, now, o.roundTrip)
 	}
 	o.latest, o.lead = bounds{}, h.evidence.lead
-	if h.evidence.latest != 0 {
+	switch {
+	case !h.unsure: // a time that was kept is as good as an uptime, even once its sender has fallen silent
+		o.latest = o.time
+	case h.evidence.latest != 0:
 		o.latest = boundsOf(h.evidence.latest, now, o.roundTrip)
 	}
 }
@@ -189,11 +192,7 @@ func (p *knowledge) pollWalls() bounds {
 	for _, id := range t.electors {
 		t.walls.add(p.wallOf(id))
 	}
-	walls := t.walls.majorityOf(len(t.electors))
-	if !walls.known {
-		t.tooFewAt = p.clock.Elapsed()
-	}
-	return walls
+	return t.walls.majorityOf(len(t.electors))
 }
 
 // pollTimes returns the median among own and the times of the peers that are sure.
@@ -224,12 +223,8 @@ func (p *knowledge) askTime(kept offset, walls bounds) bounds {
 	if told := p.pollTimes(bounds{}); told.known {
 		return told
 	}
-	patience := surePeerPatience
-	if !t.recalled.saved {
-		patience *= 2 // one that has saved the time knows better what the wall clocks are worth, and so goes first
-	}
-	if walls.known && (len(t.walls.lows) == len(t.electors) || p.clock.Waited(t.tooFewAt) >= patience) {
-		return p.afterOutage(walls)
+	if by := p.witness(); walls.known && by != noWitness {
+		return p.afterOutage(walls, by)
 	}
 	heard := p.wallsHeard()
 	guess := bounds{low: kept, high: max(slices.Max(heard.highs), p.vitals.wall.high+t.recalled.wallLag)}

@@ -128,8 +128,6 @@ func TestNodesThatAwaitALateStarterFollowNoJumpOfTheClocks(t *testing.T) {
 }
 
 func TestALateStarterOutsideTheShardShortensNoLifetime(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F4r", `SET lock bo NX gave "OK"`)
 	stageWith(t, 1, func(shape *Shape) {
 		fullSize(shape)
 		shape.NodesPerRegion = 4
@@ -309,10 +307,8 @@ func TestClocksThatARebootSetsRightInACutShortenNoLifetime(t *testing.T) {
 	})
 }
 
-// They cannot tell that their disks are old, or that the third region will ever return.
+// They cannot tell that their disks are old, and so must wait for the third region.
 func TestTwoRegionsOnOldDisksThatStartFirstMakeNoLeapInTime(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F4r", `GET k gave "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
 		s.Sleep(15 * time.Second)

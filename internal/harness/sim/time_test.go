@@ -218,10 +218,8 @@ func TestNodesThatMissedAStepOfTheClocksMakeNoLeapInTime(t *testing.T) {
 	}
 }
 
-// They cannot tell that they are not a new cluster.
+// They cannot tell whether they are a new cluster, and so must wait for the third region.
 func TestTwoEmptyRegionsThatStartFirstMakeNoLeapInTime(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F4r", `GET k gave "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET k v EX 3600", "OK")
 		setSkew(2*time.Hour, s.Machines...)
@@ -343,6 +341,7 @@ func startAllOnFastClocks(t *testing.T, beforeEachStart func(scene)) {
 // The cluster cannot see the outage on such clocks, and so stays behind them once they are right.
 func TestDatesAreRightAfterAllHaveStartedOnSlowClocks(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) {
+		s.cutAllPower() // so that no uptime tells how long it was
 		s.restartAfter(time.Minute, s.Machines, slices.Repeat([]time.Duration{-time.Hour}, len(s.Machines))...)
 		s.awaitHealthy("stuck: the cluster does not restart")
 		s.visit(us).gets(strong, "SET lock ann EX 30", "OK")

@@ -1,10 +1,12 @@
 package world
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/node"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // SkewRange is the least and the greatest error that wall clocks can have put in the cluster's time by a moment. It always includes zero.
@@ -52,12 +54,21 @@ func (b *boot) harmfulSkew() time.Duration {
 				alike++
 			}
 		}
-		if alike >= fewestFast || alike >= fewestSlow && m.Skew < 0 {
+		misleading := alike >= fewestFast || (alike >= fewestSlow && m.Skew < 0)
+		if misleading && !b.owesAWait() {
 			return m.Skew
 		}
 		limit = roundTrip
 	}
 	return min(max(m.Skew, -limit), limit)
+}
+
+// owesAWait reports whether another process keeps the time, so that this one must hear it before it believes any wall clock.
+func (b *boot) owesAWait() bool {
+	return slices.ContainsFunc(b.machine.world.Machines, func(other *Machine) bool {
+		inMap := int(other.ID) < len(b.node.Cluster.Nodes) && b.node.Cluster.Nodes[other.ID].State != topology.Removed
+		return inMap && !b.node.Struck[other.ID] && other.Up() && other.boot.node != nil && other.boot.node.Clock.Reading().Sure
+	})
 }
 
 func (w *World) noteSkew(skew time.Duration) {

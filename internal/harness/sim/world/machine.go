@@ -260,7 +260,10 @@ func (m *Machine) TrustDisk() { m.trustDisk(true) }
 func (m *Machine) TrustDiskInRegion() { m.trustDisk(false) }
 
 func (m *Machine) trustDisk(inStrongLogs bool) {
-	m.Visit(func(n *node.Node) { n.TrustDisks(hlc.At(wallEpoch.Add(m.world.now)), inStrongLogs) })
+	m.Visit(func(n *node.Node) {
+		n.Peers.TakeOperatorClock(hlc.At(m.world.Wall()))
+		n.TrustDisks(hlc.At(m.world.Wall()), inStrongLogs)
+	})
 }
 
 // SetAside returns the copies of its disk that the machine has kept because a strike or a recovery went on without it.
