@@ -172,3 +172,23 @@ func TestWhenGarbageIsWorthACompaction(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatStopsJustAfterMarkingASpanKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	store := open(t, nil, folder, State)
+	store.fill(t, 5)
+	<-store.markForRewriting(disk.Span{Start: []byte("a"), End: []byte("z")})
+	store.Close()
+
+	store = open(t, nil, folder, State)
+	defer store.Close()
+	rows := 0
+	store.Scan(disk.Prefixed([]byte("row")), disk.Ascending, func(_, _ []byte) bool {
+		rows++
+		return true
+	})
+	if mark, _ := store.Get([]byte("a mark")); rows != 5 || string(mark) != "kept" {
+		t.Errorf("there are %d rows, and the mark is %q", rows, mark)
+	}
+}
