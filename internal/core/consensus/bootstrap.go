@@ -48,7 +48,6 @@ const (
 func (g *Group) poll() recovery.Poll {
 	poll := recovery.Poll{Slots: g.config.Seats, Isolated: g.regional() && !g.Peers.HearsEveryRegion()}
 	poll.HasOutsiders = len(g.config.Outsiders) > 0
-	poll.ListsStrikes = g.listsStrikes()
 	poll.Members = make([]*recovery.Member, 0, len(g.config.Roster))
 	for _, machine := range g.config.Roster {
 		answer, answered := g.member.rejoin.answers[machine]
@@ -258,7 +257,7 @@ func (g *Group) appendBootstrap() {
 	entry := wire.Writer{Bytes: []byte{bootstrapEntry}}
 	recovery.Voters{Incoming: g.newVoters()}.Encode(&entry)
 	b.decision.Doubt.Encode(&entry)
-	b.decision.History(b.term, g.Peers.Version()).Encode(&entry)
+	b.decision.History(b.term).Encode(&entry)
 
 	g.logger.Info("bootstrapping the group", "term", point.Term, "index", point.Index, "proven", b.decision.Doubt.None())
 	g.Counters["foundings"]++

@@ -131,7 +131,7 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 		})
 	}
 	return decision.Among(outsiders, recovery.Place{
-		Slots: g.config.Seats, Moved: g.config.Version != 0, Strong: !g.regional(), ListsStrikes: g.listsStrikes(),
+		Slots: g.config.Seats, Moved: g.config.Version != 0, Strong: !g.regional(),
 	})
 }
 

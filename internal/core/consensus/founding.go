@@ -111,7 +111,7 @@ func (g *Group) pressForRegistration() {
 		g.endProposal() // it was decided without knowing of that founding
 	case g.Clock.Elapsed() >= b.registerAt:
 		b.registerAt = g.Clock.Elapsed() + 2*g.config.Heartbeat
-		history := b.decision.History(b.term, g.Peers.Version())
+		history := b.decision.History(b.term)
 		hosts := history.Hosts.Only(func(machine topology.NodeID) bool {
 			return machine == g.self || (!b.decision.Alone && slices.Contains(g.config.Roster, machine))
 		})

@@ -145,7 +145,7 @@ func (g *Group) awaitsNewcomers(participants []*recovery.Member, waited time.Dur
 // is in a round trip sooner, and in time for the first campaign, which would otherwise be wasted at a cost of two more.
 func (g *Group) foreseeFetches() {
 	m := g.member
-	history := m.bootstrap.decision.History(m.bootstrap.term, g.Peers.Version())
+	history := m.bootstrap.decision.History(m.bootstrap.term)
 	for _, other := range m.bootstrap.decision.Participants {
 		// One that must first set its own log aside asks for itself.
 		dropped, _ := history.Dropped(other.History, other.Last)

@@ -6,14 +6,11 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 )
-
-func (h *Host) listsStrikes() bool { return h.Peers.Version() >= version.Fourth }
 
 // strikes returns what this process says of its strikes, to a probe or a census.
 func (h *Host) strikes() recovery.Strikes {
-	if len(h.Struck) == 0 || !h.listsStrikes() {
+	if len(h.Struck) == 0 {
 		return nil
 	}
 	return slices.Sorted(maps.Keys(h.Struck))

@@ -48,8 +48,8 @@ type Poll struct {
 	// A strong log has no register, and so leaves both zero.
 	Register       Register
 	RegisterClosed bool
-	// ListsStrikes means that the version in use has answers list their Strikes.
-	ListsStrikes bool
+	// allTold supposes that every machine which answers has been told of every strike.
+	allTold bool
 }
 
 // anchored reports whether the group cannot have moved on without these members, if they are in every quorum.
@@ -115,7 +115,7 @@ func Explain(poll Poll) Decision {
 	if decision.Action == AwaitMachines || decision.Action == AwaitRegions {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
 		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
-		striking.ListsStrikes = false // all would be told
+		striking.allTold = true
 		decision.Trustable, decision.MayBeRunning = Decide(trusting).Action == Bootstrap, Decide(striking).MayBeRunning
 		decision.TooFew = count(poll.Members, func(m *Member) bool { return (m.Present || m.Damaged) && canWrite(m) }) <= poll.Slots/2
 	}

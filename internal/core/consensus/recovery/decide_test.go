@@ -76,7 +76,7 @@ var traits = map[string]func(*Member){
 // is isolated from one region only, so that the register is open. "Founded" adds a founding that only an heir has.
 func pollOf(description string) Poll {
 	members, region, _ := strings.Cut(description, ";")
-	poll := Poll{Slots: 3, Isolated: region != "" && region != " founded"}
+	poll := Poll{Slots: 3, allTold: true, Isolated: region != "" && region != " founded"}
 	poll.RegisterClosed = poll.Isolated && !strings.Contains(region, "away")
 	if strings.Contains(region, "founded") {
 		poll.Register.Foundings = []uint64{7}

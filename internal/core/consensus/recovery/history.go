@@ -6,7 +6,6 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
-	"github.com/quayside/tidemark/internal/model/version"
 	"github.com/quayside/tidemark/internal/model/wire"
 )
 
@@ -217,7 +216,7 @@ func (d Decision) hosts() (hosts Hosts) {
 }
 
 // History returns what the entry of a bootstrap with this term must record.
-func (d Decision) History(term uint64, active version.Number) History {
+func (d Decision) History(term uint64) History {
 	own := d.proposer().History
 	var nearest, rest []uint64
 	if d.Founds {
@@ -238,7 +237,8 @@ func (d Decision) History(term uint64, active version.Number) History {
 		}
 	}
 	next.Struck = slices.Compact(slices.Sorted(slices.Values(slices.Concat(own.Struck, d.GivenUp))))
-	if next.Splices = own.Splices; !d.Doubt.None() && active >= version.Fourth {
+	next.Splices = own.Splices
+	if !d.Doubt.None() {
 		next.Splices = own.Splices.then(Splice{term, d.proposer().Last, own.Founding()})
 	}
 	return next

@@ -64,8 +64,6 @@ type Place struct {
 	Moved bool
 	// Strong means that the group is a strong log, and so has no register.
 	Strong bool
-	// ListsStrikes is as in Poll.
-	ListsStrikes bool
 }
 
 // mayHaveServed reports whether an outsider may have had the log since the map was made, whatever the participants' disks say.

@@ -53,10 +53,10 @@ func TestALeftoverIsRankedWithTheMembers(t *testing.T) {
 func TestASilentOutsiderIsPassedOverOnlyIfTheLogsBearTheMapOut(t *testing.T) {
 	const outsider = 3
 	logged := func(machine topology.NodeID, voters Voters) *Member {
-		return &Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: voters}}
+		return &Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Point{Term: 20, Index: 100}, Logged: voters, Strikes: Strikes{outsider}}}
 	}
 	empty := func(machine topology.NodeID) *Member {
-		return &Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Genesis}}
+		return &Member{Machine: machine, Present: true, Answer: Answer{Last: raftlog.Genesis, Strikes: Strikes{outsider}}}
 	}
 	for name, example := range map[string]struct {
 		participants  []*Member
@@ -81,7 +81,9 @@ func TestASilentOutsiderIsAwaitedIfItMayHaveServedSinceTheMap(t *testing.T) {
 	const outsider = 3
 	var participants []*Member
 	for machine := range topology.NodeID(3) {
-		participants = append(participants, &Member{Machine: machine, Present: true, Answer: Answer{Disk: Unproven, Last: raftlog.Point{Term: 20, Index: 100}, Logged: full}})
+		participants = append(participants, &Member{Machine: machine, Present: true, Answer: Answer{
+			Disk: Unproven, Last: raftlog.Point{Term: 20, Index: 100}, Logged: full, Strikes: Strikes{outsider},
+		}})
 	}
 	regional, strong := Place{Slots: 3, Moved: true}, Place{Slots: 3, Moved: true, Strong: true}
 	for name, example := range map[string]struct {

@@ -15,7 +15,7 @@ import (
 // A quorum that is all silent has no witness and can get none. For that one the operator must say that it is powered off.
 
 // Strikes lists the machines that a process has been told to strike, and has not heard since.
-// It ends a message, and must be empty before version.Fourth.
+// It ends a message.
 type Strikes []topology.NodeID
 
 func (s Strikes) encode(w *wire.Writer) {
@@ -43,7 +43,7 @@ func untoldOf(struck topology.NodeID, members []*Member) int {
 }
 
 func (p Poll) hasOutdatedStrike(struck *Member) bool {
-	if !p.ListsStrikes || !struck.Struck {
+	if p.allTold || !struck.Struck {
 		return false
 	}
 	silent := count(p.Members, func(m *Member) bool { return !m.Present })
@@ -65,9 +65,6 @@ func (p Poll) withoutOutdatedStrikes() Poll {
 // outdatedStrikes applies the same rule to the rosters that other maps may have had. It returns the struck machines, members or
 // outsiders, that must be waited for after all. A removed machine takes no orders, so one that answers does not count.
 func (d Decision) outdatedStrikes(outsiders []Outsider, place Place) []topology.NodeID {
-	if !place.ListsStrikes {
-		return nil
-	}
 	struck := slices.Clone(d.GivenUp)
 	var heard []Strikes
 	for _, o := range outsiders {

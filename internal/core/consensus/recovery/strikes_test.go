@@ -23,7 +23,7 @@ func TestAStrikeHoldsWhileEachQuorumHasAWitness(t *testing.T) {
 		four + ", empty told, struck, struck, struck, struck": nil,
 	} {
 		poll := pollOf(members)
-		poll.ListsStrikes = true
+		poll.allTold = false
 		got := Explain(poll)
 		if (got.Action == Bootstrap) != (awaited == nil) || !slices.Equal(got.Absent, awaited) || got.MayBeRunning {
 			t.Errorf("%s: got %q, want it to await %v", members, describe(got), awaited)
@@ -49,7 +49,7 @@ func TestAStrikeNeedsWitnessesInTheRostersOfOtherMapsToo(t *testing.T) {
 	} {
 		decision := Decide(pollOf(example.members))
 		decision.Register.Hosts = Hosts{{Machine: struck}, {Machine: registered}}
-		got := decision.Among([]Outsider{{Machine: struck, Struck: true}, example.other}, Place{Slots: 3, ListsStrikes: true})
+		got := decision.Among([]Outsider{{Machine: struck, Struck: true}, example.other}, Place{Slots: 3})
 		if (got.Action == Bootstrap) != (example.awaited == nil) || !slices.Equal(got.Absent, example.awaited) {
 			t.Errorf("%s: got %q, want it to await %v", name, describe(got), example.awaited)
 		}
