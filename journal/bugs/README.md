@@ -132,7 +132,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F1p: A region that woke from a pause destroyed keys that another had extended](F1p-own-stall.md)
 - [F5j: A strong read's mark let an expired field return](F5j-strong-mark-was-bare.md)
 - [F5k: The feed's listing left out a key that had leftovers](F5k-listing-left-out-a-key.md)
-- [F5m: An upgrade in a cut brought expired hashes back (open for writes in flight)](F5m-upgrade-in-a-cut.md)
+- [F5m: An upgrade in a cut brought expired hashes back (open for a cluster that stopped with a backlog)](F5m-upgrade-in-a-cut.md)
 - [F5q: A key that shows no lifetime loses a field (open)](F5q-endless-key-loses-a-field.md)
 - [F5r: Filling a deleted key brought back a field that had expired elsewhere](F5r-refill-revived-expired-field.md)
 - [F5s: Of two concurrent deadlines, the wrong one decided what outlasted a refill](F5s-rival-deadlines.md)
@@ -385,7 +385,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [K14: reservations that could not be released held up their shard](K14-stuck-reservations.md)
 - [K19: what was left of attempts that outlast their ids](K19-late-attempts.md)
 - [K22: a hidden suspension made a fresh read stale](K22-hidden-suspension.md)
-- [K23: Data from 8e9f96d may keep a wrong count (open), or lose an `HDEL` (it does not)](K23-data-from-the-first-version.md)
+- [K23: Data from 8e9f96d may keep a wrong count, or lose an `HDEL` (it does not)](K23-data-from-the-first-version.md)
 - [K25: Writes were reported lost with one region cut off and a second emptied (not reproduced)](K25-cut-off-and-emptied.md)
 - [F20, K53: stock libraries failed in silence, lost their level, or counted twice](F20-stock-libraries.md)
 - [F20a: redis-py's cluster pipeline resent writes with the manual's settings](F20a-cluster-pipeline-resent.md)

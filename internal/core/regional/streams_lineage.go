@@ -81,6 +81,13 @@ func (l *Lineage) then(last ending) *Lineage {
 	return &Lineage{old.forgotten + excess, endings}
 }
 
+// NeverRecovered reports whether the stream is still in the epoch that its founding began. Its origin has then never
+// gone on from disks that may have lost anything.
+func (l *Lineage) NeverRecovered() bool {
+	whole := l.value()
+	return whole.forgotten+len(whole.endings) <= 1
+}
+
 // Encode writes the lineage.
 func (l *Lineage) Encode(w *wire.Writer) {
 	whole := l.value()

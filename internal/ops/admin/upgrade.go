@@ -29,7 +29,10 @@ func (s UpgradeStep) Apply(layout *topology.Map) error {
 }
 
 // Upgrade makes a version active. No release that lacks it can be used afterwards.
-func (m *Mover) Upgrade(ctx context.Context, to version.Number) error {
+//
+// Check is given the version that is still active, once every node runs this release. If it fails the upgrade stays
+// unfinished, so an interruption cannot get a cluster past it.
+func (m *Mover) Upgrade(ctx context.Context, to version.Number, check func(active version.Number) error) error {
 	if err := m.refresh(ctx); err != nil {
 		return err
 	}
@@ -41,6 +44,9 @@ func (m *Mover) Upgrade(ctx context.Context, to version.Number) error {
 		return fmt.Errorf("version %d is not active: %w", to, err)
 	}
 	fmt.Fprintf(m.Progress, "The floor is version %d. Earlier releases can no longer be used.\n", to)
+	if err := check(m.layout.Gate.Active); err != nil {
+		return fmt.Errorf("version %d is not active yet: %w", to, err)
+	}
 	if err := m.takeStep(ctx, UpgradeStep{To: to, Activate: true}, changePatience); err != nil {
 		return fmt.Errorf("version %d is not active yet; look at `tidemark status`, and run this again: %w", to, err)
 	}

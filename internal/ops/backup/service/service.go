@@ -154,15 +154,29 @@ func collect(ctx context.Context, answers <-chan command.Response, count int) (j
 	return joined, nil
 }
 
+// MarkedStream is what the reply to a Mark says of each region's stream.
+type MarkedStream struct {
+	status.Lineage
+	// NeverRecovered is as in regional.Lineage.
+	NeverRecovered bool `json:"never_recovered"`
+}
+
+func markedStreams(held *replica.Replica) (streams [hlc.Regions]MarkedStream) {
+	for origin, lineage := range held.Progress().Lineages {
+		streams[origin] = MarkedStream{lineage, held.Regional().Lineage(hlc.Region(origin)).NeverRecovered()}
+	}
+	return streams
+}
+
 func (s *Service) mark(ctx context.Context, shard topology.ShardID) (reply Message, err error) {
-	progress := make(chan status.Progress, 1)
+	streams := make(chan [hlc.Regions]MarkedStream, 1)
 	if reply.Vector, err = s.await(ctx, shard, func(held *replica.Replica, done func(command.Response)) {
 		held.Mark(StepTimeout, func(response command.Response) {
-			progress <- held.Progress()
+			streams <- markedStreams(held)
 			done(response)
 		})
 	}); err == nil {
-		reply.Data, err = json.Marshal((<-progress).Lineages)
+		reply.Data, err = json.Marshal(<-streams)
 	}
 	return reply, err
 }
