@@ -250,6 +250,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A4h: a node with no replica never tried a leader that was unwell](A4h-unwell-leader-avoided.md)
 - [A4i: a leaver kept a strong write that it could never publish](A4i-leaver-could-not-publish.md)
 - [A4j: one hiccup of a leaver gave the lead back to the laggard](A4j-hiccup-of-a-leaver.md)
+- [A4k: A slow leader stepped down during a short copy](A4k-leader-beside-a-short-copy.md)
 - [A5: once a commit took 400 ms, every write with a `ONCE` id failed](A5-slow-commit.md)
 - [A5a: a region whose disks were all slow refused strong reads](A5a-slow-own-disk.md)
 - [A5b: slow disks passed the lead round, and kept another region from recovering](A5b-slow-disks-passed-the-lead-round.md)

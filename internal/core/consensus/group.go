@@ -391,7 +391,7 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 	case registrationMessage:
 		return handle(r, from, decodeRegistration, g.onRegistration)
 	case pageRequestMessage:
-		return handle(r, from, transfer.DecodeRequest, g.snapshots.Serve)
+		return handle(r, from, transfer.DecodeRequest, g.onPageRequest)
 	case endRequestMessage:
 		return handle(r, from, decodeEndRequest, g.onEndRequest)
 	case endMessage:

@@ -43,6 +43,7 @@ type leading struct {
 	swappedAt      uint64        // the index of the latest change of voters proposed
 	confirmed      uint64        // the latest version of the map that the group has been said to match
 	answersDueAt   time.Duration // when a slow quorum can have answered the first heartbeat
+	awaitedCopy    bool          // answersDueAt has been put off for a voter that fetches a snapshot
 	beatAt         time.Duration
 	handedOverAt   time.Duration
 	wellAt         time.Duration                 // the latest beat at which it was not Unwell

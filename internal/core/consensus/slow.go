@@ -85,6 +85,11 @@ func (g *Group) mayAcknowledge(voter uint64) bool {
 	if answer, answered := g.member.rejoin.answers[machine]; answered && answer.ID != voter {
 		return false // the machine has restarted
 	}
+	// A leader probes nobody, and learns that from the join of the machine's new ID.
+	replaces := func(j join) bool { return j.old == voter && machineOf(j.new) == machine }
+	if slices.ContainsFunc(g.member.leading.joins, replaces) {
+		return false
+	}
 	return !recovery.IsVacant(voter) && g.Peers.Alive(machine) && !g.Peers.Hung(machine)
 }
 

@@ -85,3 +85,41 @@ func TestASlowLeaderOutlastsTheSwapThatItMade(t *testing.T) {
 		dead.Start()
 	})
 }
+
+// The laggard is further behind than the log reaches, and is silent while it fetches the snapshot that it needs.
+// If the third machine is back, its earlier ID still has the vote, and must not be counted on for a prompt quorum.
+func TestASlowLeaderOutlastsAShortCopyByTheVoterThatItNeeds(t *testing.T) {
+	t.Parallel()
+	for _, thirdReturns := range []bool{false, true} {
+		stageWith(t, 2, func(shape *Shape) {
+			sized(3, 1)(shape)
+			shape.Limits.LogBytes = 600
+			shape.Limits.CheckpointInterval = 100 * time.Millisecond
+		}, func(s scene) {
+			s.Sleep(3 * time.Second)
+			leader, laggard, third := s.cast(us)
+			laggard.Lag = 2 * time.Second
+			heal := s.isolate(laggard)
+			for range 100 {
+				s.visitAt(leader).gets(causal, "SET k v", "OK")
+				s.Sleep(10 * time.Millisecond)
+			}
+			third.Crash()
+			heal()
+			s.Sleep(2 * time.Second)
+			s.expect(s.Until(time.Minute, func() bool { return leadsFirstShard(leader) }), "%v is not elected again", leader)
+			if thirdReturns {
+				third.Start()
+			}
+			s.expect(s.Until(time.Minute, func() bool { return fetchesSnapshot(laggard) }), "%v needs no snapshot", laggard)
+			s.Sleep(time.Second)
+			s.expect(leadsFirstShard(leader), "%v has stepped down", leader)
+			laggard.Lag = 0
+			third.Start()
+		})
+	}
+}
+
+func fetchesSnapshot(m *world.Machine) bool {
+	return m.Status().Replicas[0].Regional.SnapshotFrom != ""
+}
