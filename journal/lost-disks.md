@@ -64,6 +64,8 @@ The leader's half is gone, with its scripts, and so is the storms' excuse for a 
 
 - A snapshot that lacks only unsent writes, after a reboot, is byte for byte a disk that lost power earlier, as in [K21](bugs/K21-newest-segment-goes-back.md).
 - If all nine of a shard's machines are emptied and rebooted together, no copy of its register is left, and it starts as in a new cluster.
+  This one could be mended, and is open. The frontier will not do as evidence, since it is in memory and may pass a shard that has yet to be founded.
+  Not yet tried: to note in the shard map, from a later version, that every shard has been founded. An empty node gets the map from any survivor.
 - Clones that also copy the disks are two machines with one identity and one state.
 
 ## Cost

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -195,5 +196,25 @@ func TestALoneVoterThatRestartsAsTheOthersReturnNeedsNoOperator(t *testing.T) {
 		heal()
 		restart(last)
 		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
+
+// Other machines keep the cluster's identity, but nothing that shows this shard to have run.
+func TestAShardWaitsThoughAllNineOfItsDisksAreEmpty(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F10", `GET k gave "nil"`)
+	stageWith(t, 1, sized(4, 1), func(s scene) {
+		s.keepsLostDisks = true
+		s.visit(us).gets(strong, "SET k v", "OK")
+		s.Sleep(2 * time.Second)
+		holders := slices.Concat(s.roster(0, us), s.roster(0, eu), s.roster(0, ap))
+		s.cutPower(holders...)
+		for _, machine := range holders {
+			machine.ReplaceDisk(world.EmptyImage())
+		}
+		startAll(holders)
+		s.Sleep(20 * time.Second)
+		s.visitAt(holders[0]).gets(strong, "GET k", "NOQUORUM")
+		s.keepsLostDisks = false
 	})
 }
