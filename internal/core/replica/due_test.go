@@ -59,3 +59,40 @@ func TestDeadlinesThatASpanRemovesMayComeDueDuringItsFold(t *testing.T) {
 		t.Error("a key that was due has not been fetched")
 	}
 }
+
+// Otherwise the core would wait for the disk once for each key that it marks.
+func TestKeysThatAreNearlyDueAreFetchedBeforeTheirRound(t *testing.T) {
+	store := memory.New()
+	space := disk.Space{Reader: store}
+	open := func() *table.Table {
+		keys := table.Open(space.Sub('t'), table.NewCache(16<<20, table.Secrets{}, nil))
+		keys.IndexDeadlines(space.Sub('d'), 0)
+		return keys
+	}
+	written := open()
+	var writer evaluate.Writer
+	for index := range roundKeys {
+		set, err := command.Parse(bytes.Fields(fmt.Appendf(nil, "SET k%d v EX 60", index)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		parts, _ := writer.Write(written.Record(set.Key), &set, cell.Author{Origin: 1, Stamp: 1.8e15 + hlc.Timestamp(index)})
+		written.Record(set.Key).Merge(parts, hlc.Vector{})
+	}
+	batch := new(disk.Batch)
+	store.Write(batch, written.Checkpoint(batch))
+	store.Sync(1)
+
+	cold := open()
+	var reader dueReader
+	var round dueRound
+	reader.fetchAhead(promptStore{store}, cold.Deadlines().Others, hlc.Max, cold)
+	reader.gather(&round, hlc.Max, cold)
+	before := cold.Waits()
+	for _, key := range round.keys {
+		cold.Record(key)
+	}
+	if waits := cold.Waits() - before; len(round.keys) == 0 || waits > 0 {
+		t.Errorf("a round of %d keys waited for the disk %d times", len(round.keys), waits)
+	}
+}
