@@ -21,3 +21,12 @@ seed 9, then none of 50, over three commits. So each has a script, and the seeds
 **Wrong guess.** `TestThirdRegionRelays` passed with the relay taken out, and again with the detour
 taken out: with one link cut, either does the other's job. The relay is needed only when the origin is
 gone, and the detour only when the strong leader is across the cut link.
+
+## A share in CI
+
+**Problem.** CI only checked that each row applied, and tests had drifted away from their mechanisms unseen: see `test/mutants/survivors.go`.
+A row costs about 20 CPU-s, mostly to compile, so all 600 would take over three hours of CPU.
+
+**Choice.** Each commit runs the 20 rows whose hash with the commit is least. A row is then drawn once in about 28 runs, and a failure cannot be rerun away.
+Choosing by the files that changed would find more for each run, but a test goes blind when a *second* safeguard is added elsewhere, which that would miss.
+Rows whose tests use sockets are left out, because such a test can fail on a busy machine with nothing taken out.

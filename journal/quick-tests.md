@@ -74,3 +74,29 @@ Together, 11 seeds fell from 45 CPU-s to 40, side by side, and 140 scripts from 
 N is 3 for the simulator and 6 for clusters, to give each about five minutes at most. Raise it as they grow.
 Pinned to two cores, the default sample passed in 186 s (371 CPU-s) for the simulator, and in 205 s for clusters. So the totals above, from a busy machine, are about 1.5 times too high.
 Add 150 s to build, which is a guess, and 265 for lint, 260 for unit tests and 110 for sockets, which are scaled from CI: about 20 minutes. The whole has not been timed on two cores.
+
+## One pool, longest first
+
+**Problem.** CI had grown to 15 minutes. Two lanes ran the packages of real processes in turn, and `faults`, `interop` and `porting` used one cluster at a time.
+
+Timed one by one, those tests add up to about 1,700 s, and the longest takes 150. Most use under one core, and the heaviest 2.3. So eight at once need about 210 s.
+
+| option | result |
+| --- | --- |
+| More lanes of whole packages | Not tried again: a dozen clusters that started together had failed twice |
+| A lock file for each place, taken in `devtest.Start` | Not built. Many tests of `test/cluster` start their nodes by hand, and locks give no order |
+| `go test -run NAME` for each test | Not built. It links the test again each time, beside tests with deadlines |
+| **`go test -exec` hands each test program to a queue, which runs each test as a process** | `go test` still builds, vets and reads the flags. The first eight start a second apart |
+
+The first whole run, on 32 cores, took 57 s to install and build, and 298 s in real time. Three tests there each waited a minute to fail, because they had not caught up with a change to recovery.
+No test missed a deadline. The last phase cost 5,300 CPU-s, which is 170 s of 32 cores, but took 376 s beside other work. **Eight minutes is worked out from these, and has not been timed.**
+On an idle machine the race detector's run of `storage/table` may end last: it took 327 s on the busy one.
+
+**The simulator.** Its tests cost 3,700 CPU-s one by one, and 3,800 in the pool.
+- *Wrong guess:* that much of that was the collector working on 32 threads. With two threads to a process the cost hardly fell.
+- Twelve tests of random seeds take about two fifths. That is what they are for, and the profile above is flat, so the harness was not touched.
+- The gain is in the order. `TestFixedSeeds` and `TestSeedsWithMoves` take over 300 CPU-s each, and now start first, with a thread for each 30 s.
+- Five scripts reach 3.5 to 6 GB. Several processes could now do that at once, so the soft limit of each is 3 GB.
+
+**Skipping what has passed.** Go's own cache of results would be finer, but a test's key there includes its folder, and CI clones into a new one.
+So a stage hashes its files, tools, flags and variables. Only the simulator's files are narrowed to what it imports, since other tests read the manual.

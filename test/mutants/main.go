@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -53,6 +54,8 @@ func run(names []string) error {
 		if err != nil {
 			return err
 		}
+		fmt.Println("Left out, since their tests are known to miss them:", strings.Join(survivors, ", "))
+		computing = slices.DeleteFunc(computing, func(m mutant) bool { return slices.Contains(survivors, m.name) })
 		chosen = share(computing, *shareSize, *shareKey)
 	}
 	scratch, err := os.MkdirTemp("", "tidemark-mutants-")

@@ -1,0 +1,15 @@
+package main
+
+// survivors are the rows whose tests are known to miss them. A share leaves them out, or it would fail commits that are
+// not to blame. Any other run still fails on them. Mend the test, and then take its row off this list.
+var survivors = []string{
+	"expiry-cold",
+	"expiry-empty-key",
+	"expiry-outlived",
+	"expiry-rebinds",
+	"expiry-recount",
+	"expiry-restart",
+	"moved-alone",
+	"strays-counted-anew",
+	"time-weak-write",
+}
