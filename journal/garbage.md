@@ -57,6 +57,10 @@ On real processes, one run each:
 | --- | --- | --- |
 | 114 MiB deleted | 119 MiB left after 150 s | at most 3 MiB left |
 | volumes of 768 MiB filled with keys that expire | refusing writes 120 s after the last deadline | taking writes before the last deadline, and at most 11 MiB of tables 57 s after it |
+| the same volumes filled with keys that do not expire, and then `DEL` of each | `DEL` refused | taking writes 8 s after the last `DEL`, and at most 7 MiB of tables after 48 s |
+| 268 MiB of every type deleted, trimmed, overwritten or expired, beside other heavy work | not run | up to 625 MiB on the way, and none after 110 s |
+
+The tables grow before they shrink, since a compaction keeps its input until it ends.
 
 **What stays.** A region that is exhausted by *other* regions' writes takes no more of them, and nothing is collected until it has them
 all. If those do not fit, it needs a larger volume even though they have expired. See [C5h](bugs/C5h-too-full-to-free.md).

@@ -18,6 +18,7 @@ they were 1,403, 1,230 and 1,438. That was the clue: much of the memory is held 
 
 The rows after the first mix reads of a field, whole reads and writes, with fields of 100 KB or 1 MB. Loading the hashes with
 fields of 1 MB takes a node to about 650 MiB by itself. All 36 were answered in about 6 s, before and after.
+On nine nodes with 24 shards and three lanes, the highest peaks were 858 MiB for 24 such hashes, and 827 for 18 with fields of 1 KB.
 
 1. **Offers.** The node that was asked holds one as an operation, a proposal and frames. Each of nine replicas holds it as pieces, their
    join, unsaved rows and a checkpoint. However large the cluster, a node is on average a replica for nine times as many offers as it makes.
