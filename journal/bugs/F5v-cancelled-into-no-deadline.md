@@ -22,3 +22,7 @@ so a key in use would still last for ever. To work the deadline out in each merg
 those, and a key that lasts too long is a smaller harm than a lost write.
 
 **Test.** `TestAKeyThatBothSidesOfACutLeftToExpireDoes` is expected to fail.
+
+**With no cut.** A stress test saw the usual rate limiter (`INCR`, then `PEXPIRE` if that gave 1) lose a window of 50 ms for good. One region makes the key and gives it the deadline.
+Another has the first write but not yet the second, so its `INCR` gives 2 and it sets no TTL. If that comes after the deadline, it cancels it by the same rule.
+That takes a window shorter than the time that a write needs to show elsewhere. `TestARateLimiterWithABriefWindowKeepsItsDeadline` shows it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 func TestAFollowerGetsAnEntryWhoseRemovalWasLost(t *testing.T) {
@@ -268,4 +269,31 @@ func TestAStaleNodeGivesNoRemovedEntryAfterALaterOne(t *testing.T) {
 		s.expect(strings.Contains(reader.ask(eventual, "XFOLLOW chat 0"), "question"), "the node refuses a new follower")
 		heal()
 	})
+}
+
+// A token is answered again after the loss, although its entry is gone. That alone gives a follower nothing to wake for.
+func TestAFollowerSleepsThroughTheLossOfTwoRegionsAndWakesForTheNextEntry(t *testing.T) {
+	t.Parallel()
+	for _, writer := range []hlc.Region{us, eu, ap} {
+		stageWith(t, 1, fullSize, func(s scene) {
+			s.visit(ap).ask(causal, "XADD chat * text kept")
+			s.settlesOn("XLEN chat", "1")
+			follower, home := s.subscribe(), s.in(us)[0]
+			follower.gets(home, "kept")
+			expect := follower.block(home)
+
+			heal := s.isolate(s.in(us)...)
+			loser := s.visit(ap)
+			loser.ask(causal, "XADD chat * text lost")
+			s.restartOn(eu, emptyDisks)
+			s.restartOn(ap, emptyDisks)
+			heal()
+			s.awaitHealthy("stuck: a node does not become ready")
+			loser.handTo(us).gets(causal, "XLEN chat", "1")
+			s.expectBlocked(1)
+
+			s.visit(writer).ask(causal, "XADD chat * text next")
+			expect("next", time.Second)
+		})
+	}
 }
