@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
 // These scripts take the rules of deletion and expiry through both logs, the streams and collection.
@@ -77,9 +78,15 @@ func TestAWriteThatChangesNothingSparesAKeyThatWasExtendedAcrossACut(t *testing.
 }
 
 func TestARegionThatRestartsDestroysNoKeyThatWasExtendedMeanwhile(t *testing.T) {
+	extendDuringRestart(t, us)
+	extendDuringRestart(t, ap) // the mark of another region's deadline also waits for the backlog, which hides a fault
+}
+
+// extendDuringRestart has us extend some keys while ap is down. Their first deadlines are from a given region.
+func extendDuringRestart(t *testing.T, first hlc.Region) {
 	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
 		near := s.visit(us)
-		near.eachGets(causal, "SET n%d 1000 EX 5", "OK")
+		s.visit(first).eachGets(causal, "SET n%d 1000 EX 5", "OK")
 		s.Sleep(500 * time.Millisecond)
 		for _, machine := range s.in(ap) {
 			machine.Kill()
@@ -151,7 +158,7 @@ func TestNothingThatHasExpiredShowsInAKeysNextLife(t *testing.T) {
 func TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire(t *testing.T) {
 	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
-		keys := []string{"extended", "persisted", "remade"}
+		keys := []string{"extended", "persisted", "remade", "raced"}
 		for _, key := range keys {
 			near.gets(causal, "HSET "+key+" seen 1", "1")
 			near.gets(causal, "EXPIRE "+key+" 6", "1")
@@ -162,6 +169,7 @@ func TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire(t *testing.T) {
 		for _, key := range keys {
 			near.gets(causal, "HSET "+key+" unseen 1", "1")
 		}
+		s.visit(eu).gets(causal, "EXPIRE raced 1000", "1") // before the field has got there
 		near.gets(strong, "EXPIRE extended 1000", "1")
 		near.gets(causal, "PERSIST persisted", "1")
 		s.Sleep(6 * time.Second)
@@ -169,7 +177,7 @@ func TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire(t *testing.T) {
 			far.gets(causal, "HSET "+key+" new 1", "1")
 		}
 		heal()
-		s.staysAs("HKEYS extended", "[new unseen]", "HKEYS persisted", "[new unseen]", "HKEYS remade", "[new unseen]")
+		s.staysAs("HKEYS extended", "[new unseen]", "HKEYS persisted", "[new unseen]", "HKEYS remade", "[new unseen]", "HKEYS raced", "[new unseen]")
 	})
 }
 

@@ -365,17 +365,20 @@ func TestARegionThatWasSuspendedWithItsClocksCatchesUp(t *testing.T) {
 }
 
 func TestAWeakerWriteFindsNoKeyGoneEarlyAfterAChangeOfLeader(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
-		s.Sleep(4 * time.Second) // for leaders to stop moving
-		leader, follower, _ := s.cast(us)
-		client, due := s.visitAt(follower), s.Now()+150*time.Millisecond
-		client.gets(causal, "SET views 10 PX 150", "OK")
-		leader.Visit(func(n *node.Node) { n.Retire() })
-		s.Sleep(40 * time.Millisecond)
-		reply := client.ask(causal, "INCR views")
-		s.expect(reply == "11" || reply == "1" && s.Now() >= due, "%s with %v left", reply, due-s.Now())
-		restart(leader)
-	})
+	// Only the SET does not also wait for the other regions, which takes it past the deadline in any case.
+	for _, write := range []struct{ line, ifAlive, ifGone string }{{"INCR views", "11", "1"}, {"SET views 1 NX", "nil", "OK"}} {
+		stageWith(t, 2, fullSize, func(s scene) {
+			s.Sleep(4 * time.Second) // for leaders to stop moving
+			leader, follower, _ := s.cast(us)
+			client, due := s.visitAt(follower), s.Now()+150*time.Millisecond
+			client.gets(causal, "SET views 10 PX 150", "OK")
+			leader.Visit(func(n *node.Node) { n.Retire() })
+			s.Sleep(40 * time.Millisecond)
+			reply := client.ask(causal, write.line)
+			s.expect(reply == write.ifAlive || (reply == write.ifGone && s.Now() >= due), "%s gave %s with %v left", write.line, reply, due-s.Now())
+			restart(leader)
+		})
+	}
 }
 
 func TestAnOperatorsFastClockMovesNoTime(t *testing.T) {
