@@ -4,12 +4,6 @@ package main
 // not to blame. Any other run still fails on them. Mend the test, and then take its row off this list.
 var survivors = []string{
 	"expiry-cold",
-	"expiry-empty-key",
-	"expiry-outlived",
-	"expiry-rebinds",
-	"expiry-recount",
-	"expiry-restart",
 	"moved-alone",
 	"strays-counted-anew",
-	"time-weak-write",
 }
