@@ -33,7 +33,7 @@ type RegionView struct {
 
 // watchState must follow the merge of the offer that came with the view.
 func (m *Machine) watchState(record *table.Record, view RegionView) command.WatchState {
-	content, written := summarize(record, record.Gone())
+	content, written := summarize(record, 0)
 	state := command.WatchState{History: m.doubtedIn, Settled: view.Settled, Shown: view.Shown, Content: content}
 	for region := range hlc.Regions {
 		state.Shown[region] = max(state.Shown[region], view.Settled)
@@ -53,7 +53,7 @@ func (m *Machine) unchanged(record *table.Record, c *command.Command, shown hlc.
 		if m.floor > state.Settled && !shown.Within(state.Shown) {
 			return false
 		}
-		content, written := summarize(record, record.Gone() || evaluate.Overdue(record, overdue))
+		content, written := summarize(record, overdue)
 		if content != state.Content {
 			return false
 		}
@@ -67,13 +67,22 @@ func (m *Machine) unchanged(record *table.Record, c *command.Command, shown hlc.
 }
 
 // summarize goes through all of a key's cells. The hash is shown to clients, so it uses none of the cluster's secrets.
-func summarize(record *table.Record, expired bool) (content [16]byte, written cell.Latest) {
+// A deadline up to overdue counts as marked.
+func summarize(record *table.Record, overdue hlc.Timestamp) (content [16]byte, written cell.Latest) {
+	plain := record.Cell("")
+	expired := record.Gone() || (!plain.Leased() && evaluate.Overdue(record, overdue))
+	if plain.Leased() && evaluate.Overdue(record, overdue) {
+		plain = plain.MergeLifetime(evaluate.MarkOf(plain, overdue))
+	}
+	cover := plain.Cover()
 	hash := sha256.New()
 	var public keyed.Key
 	var buffer [16]byte
 	live := false
 	visit := func(part cell.Part) bool {
 		written.AddAll(part.Cell)
+		// Marks and disposals change a key's leases, and are no change to the key.
+		part.Cell = part.Cell.Shown(&cover.From).WithLeasesOf(cell.Cell{})
 		if part.Cell.Live() && !expired {
 			live = true
 			fingerprint := part.Cell.Fingerprint(&public, part.Name)
@@ -87,7 +96,9 @@ func summarize(record *table.Record, expired bool) (content [16]byte, written ce
 	if record.Elements() > 0 {
 		record.Scan(table.Entries, table.Notes, disk.Ascending, visit)
 	}
-	if deadline := record.Deadline(); live && deadline.Phase == cell.Running {
+	if _, chosen := plain.LastChoice(); live && plain.Leased() {
+		hash.Write(binary.LittleEndian.AppendUint64(buffer[:0], uint64(chosen)))
+	} else if deadline := record.Deadline(); live && deadline.Phase == cell.Running {
 		hash.Write(binary.LittleEndian.AppendUint64(buffer[:0], uint64(deadline.At)))
 	}
 	copy(content[:], hash.Sum(nil))

@@ -37,6 +37,14 @@ func ScanCost(record *table.Record) time.Duration {
 	return times(record.Elements(), scanned) + times(record.LiveBytes(), readByte)
 }
 
+// hiddenCost is that of finding a key's hidden elements, and retracting them.
+func hiddenCost(record *table.Record) time.Duration {
+	if record.HiddenElements() == 0 {
+		return 0
+	}
+	return ScanCost(record) + MergeCost(record.HiddenElements(), 0)
+}
+
 // LoadCost is that of having the core read a value from the disk.
 func LoadCost(size int) time.Duration { return times(size, storedByte) }
 

@@ -24,7 +24,8 @@ import (
 //     order is causal, and COUNT may stop anywhere.
 //  3. Every origin's position moves up to where the scan stopped, so that no stretch is passed over twice for it. It
 //     never moves past what this copy has of that origin, since more may be on its way.
-//  4. A key that has expired moves nothing, since an extension may yet bring its entries back.
+//  4. A key that has expired moves nothing, since an extension may yet bring its entries back. If it has been
+//     filled again, the cursor notes the hidden entries that it passes, as follow_hidden.go says.
 //  5. A loss of writes can put entries behind a position. The cursor is then refused, as follow_epochs.go says.
 //  6. So can a restore that is under way. To a cursor that is beyond the restored entries, one is new if the write that
 //     restored it is. If COUNT stops among those, the cursor must go back there. It is refused if it would then give
@@ -108,6 +109,9 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Hi
 	if !c.Operation.Accepts(heldType(record)) {
 		return replyWrongType
 	}
+	if record.HiddenElements() > 0 && record.Live(keytype.Thread) == 0 {
+		record = new(table.Record)
+	}
 	cursor, ok := command.ParseFollowCursor(c.Arguments[0], c.Key)
 	if !ok {
 		return replyBadCursor
@@ -119,6 +123,12 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Hi
 		return replyLostPlace
 	}
 	s := newScan(record, cursor)
+	if s.skippedEntryShows(record) {
+		if history.lagsBehind(&cursor, record.Vector()) { // it may only have yet to hear of the expiry
+			return replyBehindCursor
+		}
+		return replyEntriesReturned
+	}
 	entries, stoppedAt := s.newEntries(record, c.Number)
 	goesBack := s.overtook && stoppedAt <= s.restored.Last
 	if history.lagsBehind(&cursor, record.Vector()) && (goesBack || slices.ContainsFunc(entries, s.isLateAndStrong)) {
@@ -127,6 +137,7 @@ func Follow(buffer []byte, record *table.Record, c *command.Command, history *Hi
 	if goesBack && s.mayHaveGivenAfter(record, stoppedAt) {
 		return replyLostPlace
 	}
+	s.noteSkipped(record, stoppedAt, history)
 	var seen hlc.Vector
 	var givenThrough uint64
 	if *s.trails != (table.Trails{}) {

@@ -54,7 +54,7 @@ func (w *Writer) importCells(c *command.Command) []byte {
 			w.parts = nil
 			return replyBadName
 		}
-		if old := w.record.Cell(name); !old.Live() && old.Stamp() <= hlc.Timestamp(c.Number) {
+		if old := w.record.Shown(name); !old.Live() && old.Stamp() <= hlc.Timestamp(c.Number) {
 			w.put(name, old.Set(w.by, c.Arguments[index+1]))
 		}
 	}
@@ -64,7 +64,7 @@ func (w *Writer) importCells(c *command.Command) []byte {
 // importMember reports false if a sorted set's member has no score.
 func (w *Writer) importMember(name string, value []byte, began hlc.Timestamp) bool {
 	old := w.record.Cell(name)
-	if old.Live() || old.LastWrite() > began {
+	if old.Shown(w.record.From()).Live() || old.LastWrite() > began {
 		return true
 	}
 	if strings.HasPrefix(name, table.Members) {

@@ -44,12 +44,12 @@ func Crowding(record *table.Record) bool {
 }
 
 // count adds an element if sign is 1, or takes it out if -1.
-func (e *extent) count(name string, element cell.Cell, sign int) {
+func (e *extent) count(name string, element cell.Cell, shown bool, sign int) {
 	if element.IsZero() {
 		return
 	}
 	size := sign * table.SizeOf(cell.Part{Name: name, Cell: element})
-	if e.kept, e.keptBytes = e.kept+sign, e.keptBytes+size; element.Live() {
+	if e.kept, e.keptBytes = e.kept+sign, e.keptBytes+size; shown {
 		e.live, e.liveBytes = e.live+sign, e.liveBytes+size
 	}
 }
@@ -76,8 +76,9 @@ func (w *Writer) admit(written keytype.Type, reply []byte) []byte {
 		after := before
 		for _, part := range w.parts {
 			old := w.record.Cell(part.Name)
-			after.count(part.Name, old, -1)
-			after.count(part.Name, old.Merge(part.Cell), 1)
+			after.count(part.Name, old, w.shows(old), -1)
+			merged := old.Merge(part.Cell)
+			after.count(part.Name, merged, merged.Live(), 1)
 		}
 		if refusal := after.refusal(w.excused(before)); refusal != nil {
 			w.parts = nil

@@ -49,6 +49,16 @@ func (d *data) queueDeletion(tableNumber uint64, record *table.Record, written c
 // PressForCollection notes that a key needs the room of the deletions so far.
 func (d *data) PressForCollection() { d.pressingDeletion = d.deletions.Last() }
 
+// noteCrowding notes it if a key needs the room of its hidden elements.
+func (d *data) noteCrowding(record *table.Record) {
+	if record.HiddenElements() > 0 && evaluate.Crowding(record) {
+		d.pressingReclaim = max(d.pressingReclaim, record.Vector().Latest())
+	}
+}
+
+// ReclaimPresses reports whether such a key may still be waiting, if keys have been reclaimed up to a horizon.
+func (d *data) ReclaimPresses(horizon hlc.Timestamp) bool { return d.pressingReclaim > horizon }
+
 // CollectionPresses reports whether any of those has yet to be collected.
 func (d *data) CollectionPresses() bool { return d.pressingDeletion > d.deletions.Trimmed() }
 

@@ -32,6 +32,7 @@ func WithHeard(write []byte, heard hlc.Timestamp) []byte {
 }
 
 // Reclaim encodes the command that reclaims those of some keys that have lapsed, and have had no write after a time.
+// For a key that has had one, it takes the next step of any disposal.
 // The horizon and the strong log's floor had passed that time when the keys were compared with the agreed state.
 func Reclaim(through hlc.Timestamp, keys ...[]byte) []byte {
 	return encodeKeys(reclaimCommand, through, keys)
@@ -101,11 +102,24 @@ func (m *Machine) applyReclaim(r *wire.Reader) {
 	for r.More() && !m.data.effort.Spent() {
 		key := r.Blob()
 		record := m.Record(key)
-		if record.Vector().Latest() <= through && m.commitOwn(record, key, evaluate.Reclaim(record)) {
+		if m.reclaimKey(record, key, through) {
 			m.outcome.Keys++
 		}
 		m.data.effort.Add(record)
 	}
+}
+
+func (m *Machine) reclaimKey(record *table.Record, key []byte, through hlc.Timestamp) (changed bool) {
+	if record.Vector().Latest() <= through {
+		return m.commitOwn(record, key, evaluate.Reclaim(record))
+	}
+	if !record.Leased() {
+		return false
+	}
+	stamp := m.streams.author(record.Vector()).Stamp
+	step := cell.Delta{Key: key, Parts: evaluate.Dispose(record, through, stamp)}
+	m.commit(record, step, receipt{}, stamp, hlc.Vector{})
+	return len(step.Parts) > 0
 }
 
 // settleDeadline commits whatever must come before a client's write to a key, and returns the author of that write.

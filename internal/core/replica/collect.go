@@ -72,7 +72,11 @@ func (r *Replica) collect() {
 	if !r.searchDeletions(opened) {
 		return
 	}
-	r.reclaim(horizon)
+	if r.regional.ReclaimPresses(horizon) { // a write may be waiting for the room, so there is no grace at all
+		r.reclaim(safe)
+	} else {
+		r.reclaim(horizon)
+	}
 	if r.regional.CollectionPresses() {
 		horizon = max(horizon, pressed)
 	}

@@ -104,8 +104,11 @@ func (d *dueReader) gather(round *dueRound, through hlc.Timestamp, tables ...*ta
 		}
 		head := tables[0].Known(key)
 		round.cost += evaluate.MergeCost(1, head.Size()-head.LiveBytes()) // the value is saved again with its deadline
+		if round.clearing || head.Leased() {                              // whose mark counts what is still shown
+			round.cost += evaluate.ScanCost(head)
+		}
 		if round.clearing {
-			round.cost += evaluate.ScanCost(head) + evaluate.MergeCost(head.LiveElements(), 0)
+			round.cost += evaluate.MergeCost(head.LiveElements()+head.HiddenElements(), 0)
 		}
 		if round.waits != nil && round.waits(key) {
 			return true

@@ -63,7 +63,7 @@ func (r *Replica) readPinned(share share, request *command.Request, current *tab
 		return command.Response{Error: command.ErrPinLost}
 	}
 	var seen hlc.Vector
-	if pinned.Gone() {
+	if pinned.Gone() || pinned.Hides() {
 		seen = current.Vector() // the mark, or what stands in for it, may be outside the request's past
 	}
 	return r.answer(request, r.evaluateOn(share, request, pinned), seen)

@@ -83,10 +83,14 @@ var errUnsettled = command.Errorf(command.NoQuorum,
 func (r *Replica) toSettle(c *Call, ours, theirs *table.Record) (parts []cell.Part) {
 	// Either copy's deadline may be one that the other has ended.
 	merged := theirs.Cell("").DeadlineAfter(ours.Cell(""))
-	overdue := merged.Phase == cell.Running && merged.At <= r.overdueAt(c.BeganAt) && merged.At <= r.markTime()
+	through := r.overdueAt(c.BeganAt)
+	overdue := merged.Phase == cell.Running && merged.At <= through && merged.At <= r.markTime()
+	if overdue {
+		through = min(through, r.markTime())
+	}
 	escaped := merged.Phase == cell.Lapsed && evaluate.Unmarked(theirs, 0)
 	if (overdue || escaped) && !r.markAwaitsBacklog(ours, merged) {
-		parts = append(parts, cell.Part{Cell: theirs.Cell("").Merge(ours.Cell("")).Lapse()})
+		parts = append(parts, cell.Part{Cell: evaluate.MarkOf(theirs.Cell("").MergeLifetime(ours.Cell("")), through)})
 	}
 	if leftovers := theirs.LeftoversThrough(); leftovers != 0 && r.unheard(leftovers) == nil &&
 		!r.hidesReprieve(c.Key, leftovers) && theirs.Cell("").Includes(ours.Cell("")) {

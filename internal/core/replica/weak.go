@@ -341,9 +341,7 @@ func (r *Replica) submitSizedWrite(c *Call, held *table.Record) {
 	}
 	deadline := r.attemptDeadline(c, r.regionalLog, 10*regionalHeartbeat)
 	write := regional.Write(c.Request, r.Peers.Version())
-	if c.heard != 0 || held.Deadline().Pending() {
-		write = regional.WithHeard(write, r.heardForWrite(c, held))
-	}
+	write = regional.WithHeard(write, r.heardForWrite(c, held))
 	write, chained := r.withLinks(c, write)
 	if opened, anyOpen := r.regional.Gaps(); anyOpen && r.Serving() && !r.gapMayHide(c.Request) {
 		write = regional.AcrossGaps(opened, write)

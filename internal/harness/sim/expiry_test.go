@@ -41,7 +41,10 @@ func (s scene) reclaimed() uint64 {
 }
 
 func (s scene) isGoneAt(machine *world.Machine, key string) (gone bool) {
-	machine.Visit(func(n *node.Node) { gone = n.Replica(0).Regional().Record([]byte(key)).Gone() })
+	machine.Visit(func(n *node.Node) {
+		record := n.Replica(0).Regional().Record([]byte(key))
+		gone = record.Gone() || (record.Hides() && !record.Found().Shown)
+	})
 	return gone
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // An inbox is a thread that is added to, trimmed and followed at every level, each time at any machine. Its oracle
@@ -156,7 +157,12 @@ func lostPlace(response command.Response) bool {
 
 // startAgain does as LOSTPLACE says. The follower is then owed the whole stream, each entry once.
 func (r *run) startAgain(box *inbox, f *follower) {
-	if f.cursor == "0" || !r.cursorsMayBeLost(box) {
+	mayHaveReturned := box.expires && r.GateEver().Active >= version.Sixth
+	if mayHaveReturned { // entries that an extension brings back come after those that were added since they expired
+		clear(f.first)
+		clear(f.had)
+	}
+	if f.cursor == "0" || !(mayHaveReturned || r.cursorsMayBeLost(box)) {
 		r.Failf("XFOLLOW refused a cursor that no loss has touched", "%s of %s", f.cursor, box.key)
 	}
 	f.cursor = "0"

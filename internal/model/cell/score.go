@@ -67,7 +67,7 @@ func (t *tally) follows(other *tally) bool {
 
 // addedBytes is what a tally of the kind adding takes beyond tallyBytes. A reset does not make it more.
 func (t *tally) addedBytes() int {
-	return 2 * (incrementsBytes + max(t.total.added().total.longBytes(), t.reset.added().total.longBytes()))
+	return (2 + len(t.steps.list())) * (incrementsBytes + max(t.total.added().total.longBytes(), t.reset.added().total.longBytes()))
 }
 
 func (c Cell) scored() bool { return len(c.tallies) > 0 && c.tallies[0].kind != counting }
@@ -140,10 +140,17 @@ func (c Cell) AddScore(by Author, change float64) (written Cell, score float64) 
 
 // encodeIncrements writes the rest of a tally of the kind adding.
 func (t *tally) encodeIncrements(w *wire.Writer) {
-	for _, added := range [...]increments{t.total.added(), t.reset.added()} {
-		added.total.encode(w)
-		w.Fixed(math.Float64bits(added.basis))
-	}
+	t.total.added().encode(w)
+	t.reset.added().encode(w)
+}
+
+func (added increments) encode(w *wire.Writer) {
+	added.total.encode(w)
+	w.Fixed(math.Float64bits(added.basis))
+}
+
+func decodeIncrements(r *wire.Reader) increments {
+	return increments{decodeExact(r), math.Float64frombits(r.Fixed())}
 }
 
 // decodeScored reads the rest of a tally that is not counting, and checks it.
@@ -156,7 +163,7 @@ func (t *tally) decodeScored(r *wire.Reader) {
 	}
 	both := new([2]increments)
 	for index := range both {
-		both[index] = increments{decodeExact(r), math.Float64frombits(r.Fixed())}
+		both[index] = decodeIncrements(r)
 	}
 	t.total.increments = &both[0]
 	t.reset.increments = &both[1]

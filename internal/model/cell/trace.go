@@ -26,9 +26,10 @@ func (c Cell) TraceIn(held Cell, visit func(Origin, hlc.Timestamp, Trace)) {
 	if c.present {
 		visit(c.origin, c.stamp, c.valueIn(held))
 	}
-	if c.deadline.Pending() || (c.deadline.Phase == Cleared && held.deadline.Pending()) {
+	if c.deadlineStands() || (c.deadline.Phase == Cleared && held.deadline.Pending()) {
 		visit(c.deadline.origin, c.deadline.stamp, c.deadline.traceIn(held))
 	}
+	c.leases.traceIn(&held, visit)
 	for _, t := range c.tallies {
 		if t.total.stamp <= t.reset.stamp {
 			continue

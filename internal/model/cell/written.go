@@ -9,6 +9,9 @@ func (l *Latest) AddAll(c Cell) {
 	if c.deadline.origin <= Strong {
 		l[c.deadline.origin] = max(l[c.deadline.origin], c.deadline.stamp)
 	}
+	for origin, chosen := range c.leases.orZero().choices {
+		l[origin] = max(l[origin], chosen.stamp)
+	}
 	for _, t := range c.tallies {
 		if t.origin <= Strong {
 			l[t.origin] = max(l[t.origin], t.total.stamp)

@@ -28,6 +28,15 @@ type FollowCursor struct {
 	Strays byte
 	// Detailed is false before version.Fourth. The text then has no Strays, and no Reach beyond the positions.
 	Detailed bool
+	// Skipped is zero before version.Sixth.
+	Skipped SkippedEntries
+}
+
+// SkippedEntries says which entries a cursor has passed while they were hidden by expiry.
+type SkippedEntries struct {
+	// Through is the position of the last, or zero if there are none. Origins has a bit for each origin that has some.
+	Through uint64
+	Origins byte
 }
 
 // EpochTag is enough of an epoch's name to tell it from the few others that a stream remembers.
@@ -82,15 +91,22 @@ func (c FollowCursor) roundedReach() hlc.Vector {
 // FitText rounds the reach up if no form of the text can hold it as it is. That is safe, but a reach
 // that then passes the end of its epoch looks like a lost write.
 func (c *FollowCursor) FitText() {
-	if !c.Fits() {
-		c.Reach = c.roundedReach()
+	if c.Fits() {
+		return
+	}
+	c.Reach = c.roundedReach()
+	if c.Skipped.Through != 0 && !c.Fits() {
+		c.Skipped.Through = slices.Max(c.Positions[:]) // which is safe too, and takes no room
 	}
 }
 
 // Fits reports whether some form of the text can hold the reach as it is.
-func (c *FollowCursor) Fits() bool { return c.roundedReach() == c.Reach || c.exactTimes() != nil }
+func (c *FollowCursor) Fits() bool {
+	return (c.Skipped.Through == 0 && c.roundedReach() == c.Reach) || c.exactTimes() != nil
+}
 
 // cursorLayout is a form of the text. Clients keep cursors, so another form needs another first byte.
+// The upper half of that has the origins of any skipped entries.
 type cursorLayout struct {
 	first                              byte
 	positionBytes, checksumBytes, size int
@@ -108,11 +124,12 @@ func (c FollowCursor) AppendText(text, key []byte) []byte {
 	layout := plainLayout
 	if c.Detailed && slices.Max(c.Positions[:])>>(8*detailedLayout.positionBytes) == 0 {
 		layout = detailedLayout
-		if c.FitText(); c.Reach != c.roundedReach() {
+		c.FitText()
+		if (c.Reach != c.roundedReach() || c.Skipped.Through != 0) && c.exactTimes() != nil {
 			layout = exactLayout
 		}
 	}
-	packed := append(make([]byte, 0, 48), layout.first)
+	packed := append(make([]byte, 0, 48), layout.first|c.Skipped.Origins<<4)
 	for _, position := range c.Positions {
 		packed = appendLowBytes(packed, position, layout.positionBytes)
 	}
@@ -142,12 +159,13 @@ func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
 		return c, string(text) == "0"
 	}
 	packed, err := cursorText.AppendDecode(nil, text)
-	if c.Detailed && len(packed) > 0 && packed[0] == exactLayout.first {
+	if c.Detailed && len(packed) > 0 && packed[0]%16 == exactLayout.first {
 		layout = exactLayout
 	}
-	if err != nil || len(packed) != layout.size || packed[0] != layout.first {
+	if err != nil || len(packed) != layout.size || packed[0]%16 != layout.first {
 		return c, false
 	}
+	c.Skipped.Origins = packed[0] >> 4
 	rest := packed[1:]
 	take := func(count int) (number uint64) {
 		for _, next := range rest[:count] {
@@ -174,6 +192,9 @@ func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
 		c.setExactTimes(rest[:exactTimesBytes])
 		rest = rest[exactTimesBytes:]
 		c.Strays = byte(take(1))
+	}
+	if c.Skipped.Origins != 0 && layout != exactLayout {
+		c.Skipped.Through = slices.Max(c.Positions[:])
 	}
 	return c, bytes.Equal(rest, layout.checksum(key, packed[:len(packed)-len(rest)]))
 }

@@ -23,6 +23,9 @@ func (c *FollowCursor) exactTimes() []byte {
 	for region, reach := range c.Reach {
 		times = append(times, max(uint64(reach)*cursorOrigins, c.Positions[region]))
 	}
+	if c.Skipped.Origins != 0 {
+		times = append(times, c.Skipped.Through)
+	}
 	if slices.Max(times)>>mostGapBits != 0 {
 		return nil
 	}
@@ -57,6 +60,9 @@ func (c *FollowCursor) setExactTimes(packed []byte) {
 	}
 	for region := range reach {
 		unset = append(unset, &reach[region])
+	}
+	if c.Skipped.Origins != 0 {
+		unset = append(unset, &c.Skipped.Through)
 	}
 	number := new(big.Int).SetBytes(packed)
 	var divisor, digit big.Int

@@ -148,13 +148,13 @@ func judgeInKey(held heldCell, theirs cell.Cell, horizon hlc.Timestamp, arrivals
 		return lackingOrExpired
 	case held.expired && !theirs.Live():
 		return nothingLacking
-	case held.expired && !arrivals(*held.lifetime)(held.lifetime.Cell.Deadline().Author()):
+	case held.expired && held.lifetime != nil && !arrivals(*held.lifetime)(held.lifetime.Cell.LastChoice()):
 		return max(found, outlivingOrExtended)
 	}
 	if held.lifetime == nil || !held.Cell.Live() || theirs.Live() {
 		return found
 	}
-	if deadline := held.lifetime.Cell.Deadline(); !arrivals(*held.lifetime)(deadline.Author()) {
+	if !arrivals(*held.lifetime)(held.lifetime.Cell.LastChoice()) {
 		return max(found, expiredOrDeleted)
 	}
 	return found

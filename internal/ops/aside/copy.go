@@ -198,7 +198,7 @@ type heldCell struct {
 	cell.Part
 	// mayBeUnsent means that the cell may have a strong write which no other region's table ever had.
 	mayBeUnsent bool
-	// expired means that the copy no longer shows the key.
+	// expired means that the copy no longer shows the key, or this cell of it.
 	expired bool
 	// lifetime is the key's plain cell with the last write that set or removed a deadline, or nil.
 	lifetime *heldCell
@@ -210,23 +210,38 @@ func (s *shardCopy) cells(key []byte) (cells []heldCell) {
 	key = slices.Clone(key)
 	published := s.regional.Record(key)
 	for _, part := range partsOf(published) {
-		cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: s.unconfirmed[table.Place(key, part.Name)], expired: published.Gone()})
+		cells = append(cells, heldIn(published, key, part, s.unconfirmed[table.Place(key, part.Name)]))
 	}
 	agreedOn := s.agreed.Record(key)
 	for _, part := range partsOf(agreedOn) {
 		if !published.Cell(part.Name).Includes(part.Cell) {
-			cells = append(cells, heldCell{key: key, Part: part, mayBeUnsent: true, expired: agreedOn.Gone()})
+			cells = append(cells, heldIn(agreedOn, key, part, true))
 		}
 	}
 	return withLifetime(cells)
 }
 
+func heldIn(record *table.Record, key []byte, part cell.Part, mayBeUnsent bool) heldCell {
+	held := heldCell{key: key, Part: part, mayBeUnsent: mayBeUnsent, expired: record.Gone()}
+	if !record.Leased() {
+		return held
+	}
+	shown := part.Cell.Shown(record.From())
+	if shown.Live() {
+		held.Cell = shown // without the increments of the key's earlier lives
+	} else {
+		held.expired = part.Cell.Live() || (record.Hides() && !record.Found().Shown)
+	}
+	return held
+}
+
 func withLifetime(cells []heldCell) []heldCell {
 	var lifetime *heldCell
-	var latest cell.Deadline
+	var latest hlc.Timestamp
 	for _, held := range cells {
-		if later := latest.Later(held.Cell.Deadline()); later != latest {
-			lifetime, latest = &held, later
+		// The agreed state's cell comes second. It is listed only if it has more, such as a later phase of the same deadline.
+		if _, chosen := held.Cell.LastChoice(); chosen != 0 && chosen >= latest {
+			lifetime, latest = &held, chosen
 		}
 	}
 	for index := range cells {

@@ -65,7 +65,7 @@ func newLine(held heldCell, theirs cell.Cell, found finding) line {
 	}
 	l.CopyDeadline = deadlineOf(held.Cell)
 	l.ClusterDeadline = deadlineOf(theirs)
-	if held.expired {
+	if held.expired && held.lifetime != nil {
 		l.CopyDeadline = deadlineOf(held.lifetime.Cell)
 	}
 	if held.Cell.Live() && (!held.expired || found == lackingOrExpired) {
@@ -92,6 +92,9 @@ func (l line) postponed(delay time.Duration) line {
 }
 
 func deadlineOf(plain cell.Cell) uint64 {
+	if plain.Leased() {
+		return uint64(plain.ChosenDeadline()) / 1000
+	}
 	if !plain.Deadline().Pending() {
 		return 0
 	}

@@ -54,7 +54,7 @@ func decodeElement(row []byte) cell.Cell {
 
 func (h *head) small() bool {
 	rows := h.elementCount + int(h.live[keytype.SortedSet])
-	return rows <= mostWholeElements && h.liveBytes <= mostWholeCartBytes &&
+	return rows <= mostWholeElements && h.liveBytes+h.hiddenBytes <= mostWholeCartBytes &&
 		(!h.hasEntries() || h.liveBytes <= mostWholeThreadBytes)
 }
 

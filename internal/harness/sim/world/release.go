@@ -30,7 +30,10 @@ func (m *Machine) Support() topology.Support {
 	return topology.Support{Newest: m.boot.node.Peers.Newest(), Floor: max(m.boot.floor, version.Oldest)}
 }
 
-func (m *Machine) installed() version.Number { return cmp.Or(m.Newest, m.world.Newest, version.Newest) }
+// installed lets a cluster that is founded on a version which is switched off run that.
+func (m *Machine) installed() version.Number {
+	return cmp.Or(m.Newest, m.world.Newest, max(version.Newest, m.world.founded.Gate.Active))
+}
 
 // replaceRelease does what an operator would when a release refuses a disk. It reports whether that was the trouble.
 func (m *Machine) replaceRelease(refusal error) bool {

@@ -75,9 +75,13 @@ func (j *judgement) mayHaveExpiredBy(missing, e *write) bool {
 		if extension.effect != schedule || extension.dooms() || !e.precedes(extension) {
 			continue
 		}
-		// Even a write whose condition failed destroys what it finds gone.
+		// Before leases, even a write whose condition failed destroys what it finds gone. With them, the extension keeps
+		// all that it found. So it can have missed a write only if another had filled the key again before it.
 		mayHaveFoundItGone := func(other *write) bool {
 			between := !other.precedes(e) && !extension.precedes(other)
+			if j.record.Leases {
+				between = between && other.effect == assign && (extension.answer == nil || other.Call <= extension.answer.Return)
+			}
 			return other != e && other != extension && other.Call <= j.read.Return && between
 		}
 		if !slices.ContainsFunc(writes, mayHaveFoundItGone) {
@@ -91,6 +95,7 @@ func (j *judgement) mayHaveExpiredBy(missing, e *write) bool {
 func (w *write) sentAfter(read *attempt) bool { return read.token != nil && w.after.has(read) }
 
 // checkStaysGone rejects a write that the reader knows to have expired, unless another can have brought it back.
+// With leases, only a change of lifetime can.
 func (j *judgement) checkStaysGone(shown *write) {
 	read := j.read
 	for _, gone := range shown.foundGone {
@@ -99,7 +104,10 @@ func (j *judgement) checkStaysGone(shown *write) {
 		if !agreed && (!inToken || j.record.LostBetween(gone.Call, read.Return)) {
 			continue
 		}
-		revives := func(w *write) bool { return w.possibleBy(read.Return) && !gone.sent().holds(w) && !w.sentAfter(gone) }
+		revives := func(w *write) bool {
+			mayRevive := !j.record.Leases || w.effect == schedule
+			return mayRevive && w.possibleBy(read.Return) && !gone.sent().holds(w) && !w.sentAfter(gone)
+		}
 		if !slices.ContainsFunc(read.key.writes, revives) {
 			j.violate(Expiry, func() []*attempt { return append(read.key.writesBy(read), gone, read) },
 				"#%d shows %s, which #%d had found gone", read.ID, shown.value, gone.ID)

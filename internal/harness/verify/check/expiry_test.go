@@ -87,3 +87,30 @@ func TestExpiry(t *testing.T) {
 			ann strong PEXPIRE l 99000000000 -> 1`},
 	})
 }
+
+// The earlier rules allow each of these histories.
+func TestLeasesExcuseNeitherALostExtensionNorAReturnWithoutOne(t *testing.T) {
+	for name, lines := range map[string]string{
+		"a refill destroys what was extended": `
+			ann causal HSET c f a -> 1
+			ann causal PEXPIRE c 5 -> 1
+			ann causal PEXPIRE c 99000000000 -> 1
+			bob causal @eu HSET c g b -> 1
+			ann causal HGETALL c -> g b`,
+		"an addition brings back what had expired": `
+			ann causal HSET c f a -> 1
+			ann causal PEXPIRE c 5 -> 1
+			bob causal @eu HSET c g b -> 1
+			ann causal HGETALL c ->
+			ann causal HGETALL c -> f a g b`,
+	} {
+		for _, leases := range []bool{false, true} {
+			record := script(t, lines)
+			record.FaultsUnknown = true
+			record.Leases = leases
+			if violations := Check(record).Violations; (len(violations) > 0) != leases {
+				t.Errorf("%s, with leases %v: the violations are %v", name, leases, violations)
+			}
+		}
+	}
+}

@@ -183,7 +183,7 @@ func (c *checker) failovers() map[failover]bool {
 // owed reports whether the store was bound to answer, and names the stretch of the run.
 func (c *checker) owed(a *attempt, sources []string, failovers map[failover]bool) (during string, isOwed bool) {
 	local := !a.strong() && a.Fresh == 0 && !slices.ContainsFunc(sources, func(source string) bool { return source != a.Region })
-	local = local && !strings.Contains(a.Error, awaitsExtension)
+	local = local && (c.record.Leases || !strings.Contains(a.Error, awaitsExtension))
 	var latest time.Duration
 	during = "before any fault"
 	for index := range c.record.Faults {

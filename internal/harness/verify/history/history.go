@@ -23,6 +23,8 @@ type History struct {
 	// FaultsUnknown means that Faults is incomplete, so that no failed or slow
 	// request can be held against the store.
 	FaultsUnknown bool `json:"faults_unknown,omitempty"`
+	// Leases means that expiry went by leases throughout, so that no write destroyed a key or waited for another region.
+	Leases bool `json:"leases,omitempty"`
 	// Quiet is when the last fault and the last write had both ended.
 	Quiet time.Duration `json:"quiet"`
 	// Losses are the times at which a region's disks were destroyed or struck. The store's own writes, by which keys

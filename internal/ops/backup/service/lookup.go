@@ -49,7 +49,8 @@ func (s *snapshot) encodeCells(w *wire.Writer, items []archive.Item) {
 		if gone {
 			expired = held.Retract()
 		}
-		held.Merge(expired).Encode(w)
+		cover := plain.Cell.Cover()
+		held.Merge(expired).Shown(&cover.From).Encode(w)
 		if len(w.Bytes) >= pageBytes {
 			return
 		}

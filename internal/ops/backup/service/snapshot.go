@@ -51,6 +51,7 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 	gone := false
 	keyPlace := "" // of the last key that expires
 	plain := s.plainAt(from)
+	cover := plain.Cell.Cover()
 	s.cells(from, func(found placed) bool {
 		gone = gone && strings.HasPrefix(found.place, keyPlace)
 		if size >= mostBytes && !gone { // the next page would not know that the key is gone
@@ -60,12 +61,17 @@ func (s *snapshot) page(from string, mostBytes int) (page archive.Page, next str
 		size += len(found.place) + found.Cell.Size()
 		if found.Name == "" {
 			plain = found
+			cover = plain.Cell.Cover()
 		}
-		if plain.Cell.LeftoversThrough() != 0 && strings.HasPrefix(found.place, plain.place) {
-			found.Cell = found.Cell.Merge(found.Cell.Leftover(plain.Cell))
+		if plain.Cell.HasHadDeadline() && strings.HasPrefix(found.place, plain.place) {
+			found.Cell = found.Cell.Merge(found.Cell.Leftover(plain.Cell)).Shown(&cover.From)
 		}
 		deadline := found.Cell.Deadline()
-		if deadline.Pending() && deadline.Phase != cell.Cancelled && s.expires(found, deadline.At) {
+		if found.Cell.Leased() {
+			if end := s.lastEnd(plain); end != 0 && end != hlc.Never {
+				page = page.Append(archive.DeadlineItem(found.key, end))
+			}
+		} else if deadline.Pending() && deadline.Phase != cell.Cancelled && s.expires(found, deadline.At) {
 			keyPlace = found.place
 			gone = deadline.Phase == cell.Lapsed
 			if !gone {
@@ -93,6 +99,20 @@ func (s *snapshot) plainAt(from string) (plain placed) {
 		return false
 	})
 	return plain
+}
+
+// lastEnd returns when the last of what a key shows will go, given its plain cell, or zero if it shows nothing.
+// A backup has one deadline for each key, so a key that goes in parts is restored whole, and none of it goes early.
+func (s *snapshot) lastEnd(plain placed) hlc.Timestamp {
+	ends := plain.Cell.Ends(true)
+	s.cells(plain.place, func(found placed) bool {
+		inKey := strings.HasPrefix(found.place, plain.place)
+		if inKey {
+			ends.Add(found.Cell)
+		}
+		return inKey && ends.Last != hlc.Never
+	})
+	return ends.Last
 }
 
 // expires reports whether a key, given its plain cell, has live cells and none that outlives its deadline.

@@ -1,0 +1,72 @@
+package evaluate
+
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/cell"
+	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
+)
+
+// A stream that has expired and been filled again still holds its old entries, hidden. A follower that had not read them
+// passes them on its way to the new ones. If an extension from elsewhere then brings them back, they lie behind its cursor.
+// So the cursor notes the last hidden entry that it has passed, and is refused once an entry up to there is shown.
+// It forgets the note when those entries have been destroyed, since they can then never return.
+
+var replyEntriesReturned = errorReply(command.LostPlace,
+	"entries that had expired behind this cursor are back, since another region extended the key; "+
+		"start again from 0, and pass over the ids that you have had")
+
+func originAt(position uint64) cell.Origin { return cell.Origin(position % table.Origins) }
+
+// skippedEntryShows reports whether an entry may be shown that the cursor passed while it was hidden.
+func (s *scan) skippedEntryShows(record *table.Record) (shows bool) {
+	skipped := s.cursor.Skipped
+	if skipped.Through == 0 {
+		return false
+	}
+	record.ScanEntries(table.Entries, table.NameAt(skipped.Through+1), disk.Ascending, func(entry cell.Part) bool {
+		shows = cell.Origins(skipped.Origins).Has(originAt(table.PositionOf(entry.Name))) && !s.isNew(entry)
+		return !shows
+	})
+	return shows
+}
+
+// noteSkipped must come before the positions move up to where the scan stopped.
+func (s *scan) noteSkipped(record *table.Record, stoppedAt uint64, history *History) {
+	if record.HiddenElements() == 0 {
+		if s.hasHadSkipped(record.Vector(), history) {
+			s.cursor.Skipped = command.SkippedEntries{}
+		}
+		return
+	}
+	// An entry's position is no later than its stamp's, so those beyond this are all shown.
+	end := uint64(min(slices.Max(record.From()[:]), hlc.Max)) * table.Origins
+	end = min(end, stoppedAt)
+	start := end
+	for origin, trail := range s.trails {
+		if trail.Latest > s.cursor.Positions[origin] {
+			start = min(start, trail.NextAfter(s.cursor.Positions[origin]))
+		}
+	}
+	if s.overtook {
+		start = 0
+	}
+	if start >= end {
+		return
+	}
+	record.ScanHiddenEntries(table.NameAt(start), table.NameAt(end), func(entry cell.Part) {
+		if s.isNew(entry) {
+			position := table.PositionOf(entry.Name)
+			s.cursor.Skipped.Through = max(s.cursor.Skipped.Through, position)
+			s.cursor.Skipped.Origins |= 1 << originAt(position)
+		}
+	})
+}
+
+// hasHadSkipped reports whether this copy has had the entries that the cursor skipped. Seen is the key's vector.
+func (s *scan) hasHadSkipped(seen hlc.Vector, history *History) bool {
+	return *s.trails != (table.Trails{}) && !history.Stale && !history.lagsBehind(&s.cursor, seen)
+}
