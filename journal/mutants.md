@@ -24,7 +24,8 @@ gone, and the detour only when the strong leader is across the cut link.
 
 ## A share in CI
 
-**Problem.** CI only checked that each row applied, and tests had drifted away from their mechanisms unseen: see `test/mutants/survivors.go`.
+**Problem.** CI only checked that each row applied, and tests had drifted away from their mechanisms unseen. When all were run, 19 of 599 survived.
+`test/mutants/survivors.go` lists those that are not mended yet.
 A row costs about 20 CPU-s, mostly to compile, so all 600 would take over three hours of CPU.
 
 **Choice.** Each commit runs the 20 rows whose hash with the commit is least. A row is then drawn once in about 28 runs, and a failure cannot be rerun away.
