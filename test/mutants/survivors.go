@@ -5,10 +5,8 @@ package main
 var survivors = []string{
 	"copy-spent-tally",
 	"duplicate-filter",
-	"expiry-cold",
 	"late-credence",
 	"late-piece",
-	"moved-alone",
 	"proof-by-a-promise",
 	"strays-counted-anew",
 	"strong-orphan-window",
