@@ -32,17 +32,18 @@ func awaitDisk(await func(*call.Call, call.Obstacle, func()), c *Call, obstacle 
 	})
 }
 
-// readLarge takes on a read of a record that avoids the disk. It reports false if the core must do the reading.
-func (r *Replica) readLarge(c *Call, record *table.Record) bool {
+// readLarge serves a read of a record that avoids the disk. It asks the ration once, before it spends anything.
+// The first try alone can use up a user's credit, so a read that asked again would wait for its own debt, and start again for ever.
+func (r *Replica) readLarge(c *Call, record *table.Record) {
 	share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command))
 	if r.putOff(c, share) {
-		return true
+		return
 	}
 	reply := r.replyTo(&c.Command, record)
 	if !record.Missed() {
 		share.spend(evaluate.ReplyCost(record, &c.Command, reply))
 		c.Done(r.answer(c.Request, reply, record.Vector()))
-		return true
+		return
 	}
 	share.spend(evaluate.MissCost(record, &c.Command, reply))
 	obstacle := errSlowDisk
@@ -50,11 +51,12 @@ func (r *Replica) readLarge(c *Call, record *table.Record) bool {
 		obstacle = nil
 		r.fetches++
 	})
-	if started {
-		c.fetchRounds++
-		r.Counters["reads from disk"]++
-		r.enter(c, timeline.Disk)
-		awaitDisk(r.waitlist.Park, c, &obstacle, func() { r.readFetched(c) })
+	if !started { // the cache has no room for the rows, so the core reads them itself
+		c.Done(r.answerOn(share, c.Request, r.regional.Record(c.Key)))
+		return
 	}
-	return started
+	c.fetchRounds++
+	r.Counters["reads from disk"]++
+	r.enter(c, timeline.Disk)
+	awaitDisk(r.waitlist.Park, c, &obstacle, func() { r.readFetched(c) })
 }

@@ -182,11 +182,8 @@ func (r *Replica) readFetched(c *Call) {
 			return
 		}
 		if c.Step == 0 && c.fetchRounds < table.MostRounds && record.AvoidDisk() {
-			taken := r.readLarge(c, record)
-			if taken {
-				return
-			}
-			record = r.regional.Record(c.Key)
+			r.readLarge(c, record)
+			return
 		}
 		if share := r.Rations.of(c.Request, evaluate.ReadCost(record, &c.Command)); !r.putOff(c, share) {
 			c.Done(r.answerOn(share, c.Request, record))
