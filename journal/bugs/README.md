@@ -427,4 +427,4 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [A5f: A late answer waited for a slow disk](A5f-late-answer-waited-for-a-disk.md)
 - [F8r: A power cut that lost nothing made followers start again](F8r-power-cut-restarted-followers.md)
 - [F34b: A reply of over 96 MiB could not be forwarded](F34b-reply-too-large-to-forward.md)
-- [A80: A large collection could not be read whole with a small cache](A80-read-waited-for-its-own-debt.md)
+- [A200: A large collection could not be read whole with a small cache](A200-read-waited-for-its-own-debt.md)

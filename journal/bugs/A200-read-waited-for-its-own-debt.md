@@ -1,4 +1,4 @@
-# A80: A large collection could not be read whole with a small cache
+# A200: A large collection could not be read whole with a small cache
 
 **Found by** trying a fault that users of other stores have reported.
 
