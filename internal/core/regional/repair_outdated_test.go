@@ -8,8 +8,10 @@ import (
 )
 
 func TestACopyBringsBackNoTallyThatWasCollected(t *testing.T) {
-	witness, receiver := countAfterOutdatedCopy(t, version.Newest)
-	expectCount(t, "1", witness, receiver)
+	for _, logVersion := range []version.Number{version.Third, version.Newest} {
+		witness, receiver := countAfterOutdatedCopy(t, logVersion)
+		expectCount(t, "1", witness, receiver)
+	}
 }
 
 // Such a log must replay as it ran. `tidemark upgrade` relies on what it leaves: a count in each region, which differ.

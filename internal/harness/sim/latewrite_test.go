@@ -384,7 +384,8 @@ func TestARepeatThatWaitedForItsTokenThroughAPauseIsNotApplied(t *testing.T) {
 		leader.Visit(func(n *node.Node) {
 			repeat := parse(eventual, "DECR", "stock")
 			repeat.Once, repeat.Timeout = []byte("order-1"), 2*time.Second
-			repeat.Past.Vector[eu] = hlc.LatestCredible(n.Clock.Now(), n.Clock.Now()).Add(time.Minute)
+			// A time of another region's would also have to arrive, which would stop the repeat in any case.
+			repeat.Past.Vector[us] = hlc.LatestCredible(n.Clock.Now(), n.Clock.Now()).Add(time.Minute)
 			n.Serve(&repeat, func(command.Response) {})
 		})
 		for _, machine := range s.Machines {
@@ -409,5 +410,25 @@ func TestWallClocksThatJumpRestartNoNode(t *testing.T) {
 				s.Failf("needless restart", "%s has started %d times", machine, starts)
 			}
 		}
+	})
+}
+
+// The id of a repeat is kept while its pieces go, which hides from the script above whether they are given up.
+func TestAWriteWhosePiecesWaitedThroughAPauseIsGivenUp(t *testing.T) {
+	const delay = peers.LongestStep + time.Second
+	stageWith(t, 2, func(shape *Shape) {
+		sized(3, 1)(shape)
+		shape.Limits.ChunkBytes = 1 << 10
+	}, func(s scene) {
+		s.Sleep(4 * time.Second)
+		leader, _, _ := s.cast(us)
+		client := s.visitAt(leader)
+		s.Go(func() { client.ask(causal, "SET page "+strings.Repeat("v", 200<<10)) })
+		s.Sleep(2 * time.Millisecond)
+		for _, machine := range s.Machines {
+			machine.Pause(delay)
+		}
+		s.Sleep(delay + 5*time.Second)
+		client.gets(causal, "EXISTS page", "0")
 	})
 }
