@@ -50,6 +50,8 @@ var (
 	// ErrLostPlace means that a restore, or a recovery that lost writes, may have put entries behind a stream's cursor.
 	// Follow the stream again from the empty cursor, and pass over the ids that you have had.
 	ErrLostPlace = &Error{Class: "LOSTPLACE"}
+	// ErrCrossSlot means that a transaction names keys of different slots.
+	ErrCrossSlot = &Error{Class: "CROSSSLOT"}
 	// ErrInvalid means that the request is at fault in some other way.
 	ErrInvalid = &Error{Class: "ERR"}
 	// ErrClosed means that the Client was closed.

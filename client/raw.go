@@ -31,6 +31,8 @@ func asAny(reply resp.Value) any {
 		return string(reply.Bytes)
 	case resp.Integer:
 		return reply.Integer
+	case resp.Error:
+		return parseError(reply.Bytes)
 	case resp.Array, resp.Map:
 		elements := make([]any, len(reply.Elements))
 		for index, each := range reply.Elements {

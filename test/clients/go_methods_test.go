@@ -109,6 +109,9 @@ func inOrder(found reflect.Value, names []any) []any {
 }
 
 func shape(value reflect.Value) any {
+	if failure, failed := value.Interface().(*client.Error); failed {
+		return object{"failed": failure.Class}
+	}
 	switch {
 	case value.Kind() == reflect.Slice:
 		elements := []any{}

@@ -38,6 +38,8 @@ def argument_of(given: Any) -> Any:
             return int(digits)
         case {"member": member, "score": score}:
             return member, score
+        case {"key": key, "state": state}:
+            return tidemark.Watch(key, state)
     return given
 
 
@@ -48,6 +50,8 @@ def result_of(value: Any) -> Any:
         return str(value)
     if isinstance(value, list):
         return [result_of(each) for each in value]
+    if isinstance(value, tidemark.TidemarkError):
+        return {"failed": value.code}
     if isinstance(value, tidemark.Bounded):
         return dataclasses.asdict(value)
     if hasattr(value, "_asdict"):

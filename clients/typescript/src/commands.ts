@@ -1,6 +1,7 @@
 import { Reads } from "./reads.js";
 import { asBoolean, asCount, asList, asScore, asText, scoreText, type Scored } from "./replies.js";
-import type { Bytes, Reply } from "./request.js";
+import { owned, type Bytes, type Reply } from "./request.js";
+import { transact, type Step, type StepReply, type Watch } from "./transactions.js";
 
 /** The fields of a hash, or of an entry of a stream. */
 export type Fields = Readonly<Record<string, Bytes>>;
@@ -139,6 +140,25 @@ export class Commands<Value extends Bytes = string> extends Reads<Value> {
 
 /** Adds the conditional writes, which are strong only. Those that give a boolean tell whether they wrote. */
 export class StrongCommands<Value extends Bytes = string> extends Commands<Value> {
+  /** Runs commands on one key as a transaction. It is retried as any write is, and takes effect once. */
+  async atomic(...steps: Step[]): Promise<StepReply[]> {
+    return (await transact(this.sender, steps)) ?? [];
+  }
+
+  /** Begins to watch a key. Read it afterwards, in this session, at the causal or strong level. */
+  async watch(key: Bytes): Promise<Watch> {
+    key = owned(key);
+    return { key, state: asText(await this.sender.read(this.level, ["GETWATCH", key])) };
+  }
+
+  /**
+   * Is `atomic`, but does nothing and gives null if the key has changed since its `watch`. Begin again from that then,
+   * and under a new id if you use `once`. After UNKNOWN, repeat this call with the same watch.
+   */
+  atomicIfUnchanged(watch: Watch, ...steps: Step[]): Promise<StepReply[] | null> {
+    return transact(this.sender, steps, watch);
+  }
+
   async setIfAbsent(key: Bytes, value: Bytes): Promise<boolean> {
     return asBoolean(await this.write("SET", key, value, "NX"));
   }

@@ -11,6 +11,7 @@ export type ErrorCode =
   | "NOPERM"
   | "WRONGTYPE"
   | "LOSTPLACE" // entries may lie behind a stream's cursor; follow it again from "0", and pass over the ids that you have had
+  | "CROSSSLOT" // a transaction names keys of different slots
   | "ERR"
   | "UNAVAILABLE" // no node answered
   | "ABORTED"

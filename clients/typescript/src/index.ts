@@ -9,4 +9,5 @@ export type { Batch, FollowOptions, Range, Reads, ScanOptions, ScoreRange } from
 export type { ClientOptions } from "./region.js";
 export type { Entry, Scored } from "./replies.js";
 export type { Bytes, Level, Reply } from "./request.js";
+export type { Step, StepReply, Watch } from "./transactions.js";
 export type { Session } from "./session.js";

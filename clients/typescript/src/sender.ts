@@ -39,11 +39,13 @@ export class Sender {
     return this.send(level, words, undefined, blockMs, shard);
   }
 
-  async write(level: Level, words: Bytes[]): Promise<Reply> {
+  /** `key` is for a command whose second word is not its key. */
+  async write(level: Level, words: Bytes[], key?: Bytes): Promise<Reply> {
     const { once, readOnly } = this.settings;
     if (readOnly) throw new TidemarkError("ERR", "a ranked read cannot write");
     try {
-      return await this.send(level, words, once ?? newOnceId());
+      const shard = key === undefined ? undefined : this.region.routes.shardOf(key);
+      return await this.send(level, words, once ?? newOnceId(), 0, shard);
     } catch (error) {
       throw once === undefined || !(error instanceof TidemarkError) ? error : this.keepDoubt(once, error);
     }

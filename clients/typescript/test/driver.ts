@@ -31,7 +31,7 @@ function keep(order: Order, thing: unknown): number {
 }
 
 function argumentOf(given: unknown): unknown {
-  if (typeof given !== "object" || given === null) return given;
+  if (typeof given !== "object" || given === null || Array.isArray(given)) return given;
   if ("ms" in given) return given.ms;
   if ("at" in given) return new Date(given.at as number);
   if ("hex" in given) return Buffer.from(given.hex as string, "hex");
@@ -42,6 +42,8 @@ function argumentOf(given: unknown): unknown {
 function resultOf(value: unknown): unknown {
   if (Buffer.isBuffer(value)) return value.toString("hex");
   if (typeof value === "bigint") return String(value);
+  if (value instanceof TidemarkError) return { failed: value.code };
+  if (Array.isArray(value)) return value.map(resultOf);
   return value === Infinity ? -1 : (value ?? null);
 }
 

@@ -6,6 +6,7 @@ from ._errors import (
     BadTokenError,
     BehindError,
     ClosedError,
+    CrossSlotError,
     InvalidError,
     LevelError,
     LostPlaceError,
@@ -24,7 +25,7 @@ from ._feed import Changes
 from ._middleware import ASGIMiddleware, WSGIMiddleware, session_of, streaming_session_of
 from ._ranked import Choice, Ranked
 from ._reads import Reads
-from ._replies import Batch, Bounded, Entry, Reservation, Scored
+from ._replies import Batch, Bounded, Entry, Reservation, Scored, Watch
 from ._request import Level, Word
 from ._session import Session
 
@@ -40,6 +41,7 @@ __all__ = [
     "Client",
     "ClosedError",
     "Commands",
+    "CrossSlotError",
     "Entry",
     "InvalidError",
     "Level",
@@ -59,6 +61,7 @@ __all__ = [
     "UnavailableError",
     "UnknownError",
     "WSGIMiddleware",
+    "Watch",
     "Word",
     "WrongPasswordError",
     "WrongTypeError",

@@ -1,10 +1,11 @@
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 from itertools import chain
 from typing import Any
 
+from ._errors import parse_error
 from ._reads import Reads
-from ._replies import Bounded, Reservation, Value, decode
+from ._replies import Bounded, Reservation, Value, Watch, decode
 from ._request import Word, milliseconds
 
 
@@ -105,6 +106,40 @@ class Commands(Reads[Value]):
 
 class StrongCommands(Commands[Value]):
     """Adds the conditional writes, which are strong only. Those that give a bool tell whether they wrote."""
+
+    def atomic(self, *steps: Sequence[Word]) -> list[Any]:
+        """Runs commands on one key as a transaction. It is retried as any write is, and takes effect once.
+
+        Each step is a command's words. One that fails as it runs has a TidemarkError for its reply,
+        and the others take effect all the same.
+        """
+        return self._transact(["ATOMIC"], steps) or []
+
+    def watch(self, key: Word) -> Watch:
+        """Begins to watch a key. Read it afterwards, in this session, at the causal or strong level."""
+        return Watch(key, decode(self._read("GETWATCH", key)))
+
+    def atomic_if_unchanged(self, watch: Watch, *steps: Sequence[Word]) -> list[Any] | None:
+        """Is atomic, but does nothing and gives None if the key has changed since its watch.
+
+        Begin again from watch then, and under a new id if you use once.
+        After UnknownError, repeat this call with the same watch.
+        """
+        return self._transact(["ATOMIC", "WATCHED", watch.key, watch.state], steps)
+
+    def _transact(self, words: list[Word], steps: Sequence[Sequence[Word]]) -> list[Any] | None:
+        for step in steps:
+            words += (str(len(step)), *step)
+        key = next((step[1] for step in steps if len(step) > 1), None)
+        replies = self._sender.write(self.level, words, key)
+        return None if replies is None else list(map(self._step_reply, replies))
+
+    def _step_reply(self, reply: Any) -> Any:
+        if isinstance(reply, Exception):
+            return parse_error(str(reply))
+        if isinstance(reply, list):
+            return list(map(self._step_reply, reply))
+        return self._convert(reply) if isinstance(reply, bytes) else reply
 
     def set_if_absent(self, key: Word, value: Word) -> bool:
         return bool(self.write("SET", key, value, "NX"))

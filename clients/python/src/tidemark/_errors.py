@@ -103,6 +103,12 @@ class LostPlaceError(TidemarkError):
     code = "LOSTPLACE"
 
 
+class CrossSlotError(TidemarkError):
+    """A transaction names keys of different slots."""
+
+    code = "CROSSSLOT"
+
+
 class InvalidError(TidemarkError):
     """The request is at fault in some other way."""
 

@@ -41,6 +41,13 @@ class Reservation(NamedTuple):
     reserved: int
 
 
+class Watch(NamedTuple):
+    """A key as it was at some moment. It is good in any session and region."""
+
+    key: str | bytes
+    state: str
+
+
 def encode(word: str | bytes) -> bytes:
     if isinstance(word, str):
         return word.encode("utf-8", "surrogateescape")

@@ -42,13 +42,15 @@ class Sender:
     choice_time: float | None = None
     read_only: bool = False
 
-    def write(self, level: Level, words: Iterable[Word]) -> Any:
+    def write(self, level: Level, words: Iterable[Word], key: Word | None = None) -> Any:
+        """The key is for a command whose second word is not its key."""
         if self.read_only:
             raise InvalidError("a ranked read cannot write")
+        shard = _BY_KEY if key is None else self.region.routes.shard_of(encode(key))
         if self.once is None:
-            return self.send(level, words, new_once_id())
+            return self.send(level, words, new_once_id(), shard=shard)
         try:
-            return self.send(level, words, self.once)
+            return self.send(level, words, self.once, shard=shard)
         except BaseException as error:
             # Another exception, such as a signal handler's, can come at any point of a write.
             if isinstance(error, UnknownError) or not isinstance(error, TidemarkError):

@@ -1,0 +1,24 @@
+import { parseError, type TidemarkError } from "./errors.js";
+import type { Bytes, Reply } from "./request.js";
+import type { Sender } from "./sender.js";
+
+/** The words of one command in a transaction, such as `["INCR", "visits:ann"]`. */
+export type Step = readonly Bytes[];
+
+/** A command that fails as it runs has an error for its reply, and the others take effect all the same. */
+export type StepReply = Reply | TidemarkError;
+
+/** A key as it was at some moment. It is good in any session and region. */
+export interface Watch {
+  key: Bytes;
+  state: string;
+}
+
+/** Gives null if the watched key has changed. */
+export async function transact(sender: Sender, steps: readonly Step[], watch?: Watch): Promise<StepReply[] | null> {
+  const start = watch === undefined ? ["ATOMIC"] : ["ATOMIC", "WATCHED", watch.key, watch.state];
+  const words = start.concat(steps.flatMap((step) => [String(step.length), ...step]));
+  const key = steps.find((step) => step.length > 1)?.[1];
+  const replies = (await sender.write("strong", words, key)) as (Reply | Error)[] | null;
+  return replies?.map((reply) => (reply instanceof Error ? parseError(reply.message) : reply)) ?? null;
+}

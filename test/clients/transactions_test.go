@@ -1,0 +1,37 @@
+package clients
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/version"
+)
+
+// gives compares the replies of a transaction as text, since TypeScript gives an integer as its digits.
+func (r result) gives(want string) {
+	r.t.Helper()
+	if fmt.Sprint(valueOf[[]any](r)) != want {
+		r.complain(want)
+	}
+}
+
+func (c *cluster) transactions(t *testing.T, d *driver) {
+	if version.Transactions > version.Newest {
+		t.Skip("transactions are switched off")
+	}
+	key := keysOf(t)("key")
+	us, ap := c.connect(t, d, "us").session(), c.connect(t, d, "ap")
+	add := []string{"INCR", key}
+	us.call(causal, "set", key, "10").is("null")
+	us.call(strong, "atomic", add, []string{"HLEN", key}, []string{"MGET", key}).gives("[11 map[failed:WRONGTYPE] [11]]")
+	ap.session(us.token()).call(causal, "get", key).is(`"11"`)
+	us.call(strong, "atomic", add, []string{"INCR", "other"}).fails("CROSSSLOT")
+	us.call(strong, "atomic", add, []string{"NOSUCH", key}).fails("ERR")
+
+	watch := valueOf[object](us.call(strong, "watch", key))
+	first := order{Once: "first"}
+	us.with(first).call(strong, "atomicIfUnchanged", watch, add).gives("[12]")
+	ap.session().with(first).call(strong, "atomicIfUnchanged", watch, add).gives("[12]")
+	us.call(strong, "atomicIfUnchanged", watch, add).is("null")
+	us.call(strong, "get", key).is(`"12"`)
+}
