@@ -65,6 +65,7 @@ var trimGrammar = grammar{
 	"<line>": {
 		"XADD @ * f v", "XADD @ * f v", "XADD @ * f v", "XDEL @ <id>", "XDEL @ # <id> <id>",
 		"XTRIM @ MAXLEN <equal> <length> <more>", "XTRIM @ minid <equal> <id> <more>", "XTRIM @ OLDEST 1",
+		"XADD @ MAXLEN <equal> <length> * f v", "XADD @ minid <equal> <id> * f v", "XADD @ MINID 99999999999999 * f v",
 	},
 	"<id>":     {"#", "#", "#", "#", "#", "#", "0", "5-1", "-", "+", "(1", "1-x"},
 	"<equal>":  {"", "="},
@@ -85,7 +86,7 @@ func (c cluster) testTrimmingMatchesARealServer(t *testing.T) {
 				line = strings.Replace(line, "#", ids[max(len(ids)-1-random.IntN(10), 0)], 1)
 			}
 			got := ours(line)
-			if strings.HasPrefix(line, "XADD") {
+			if strings.HasPrefix(line, "XADD") && entryID.MatchString(got) {
 				ids = append(ids, got)
 				line = strings.Replace(line, "*", got, 1)
 			}

@@ -17,7 +17,12 @@ var setsGrammar = grammar{
 		"ZRANGE @ <rank> <rank> <option> <option>", "ZREVRANGE @ <rank> <rank> <option>", "ZRANGE @ 0 -1 WITHSCORES",
 		"ZRANGE @ <bound> <bound> BYSCORE <option> <option>", "ZRANGEBYSCORE @ <bound> <bound> <option> <option>",
 		"ZREMRANGEBYSCORE @ <bound> <bound>", "ZCARD @",
+		"ZREVRANGEBYSCORE @ <bound> <bound> <option> <option>", "ZCOUNT @ <bound> <bound>", "<pop> @", "<pop> @ <count>",
+		"ZADD @ <if> <if> <score> <member> <score> <member> <score> <member>", "ZADD @ <if> CH <score> a <score> a",
 	},
+	"<pop>":   {"ZPOPMIN", "ZPOPMAX"},
+	"<count>": {"0", "1", "2", "2", "9223372036854775807", "-1", "x", "1 2"},
+	"<if>":    {"", "NX", "xx", "GT", "LT", "CH"},
 	"<other>": {
 		"SADD <key> <member> <member>", "SADD <key> <member>", "SREM <key> <member> <member>", "SMEMBERS <key>",
 		"SISMEMBER <key> <member>", "SCARD <key>", "ZCARD <key>", "DEL <key>", "GET <key>", "HLEN <key>", "TYPE <key>",

@@ -65,11 +65,12 @@ var transactionGrammar = grammar{
 		"<read>", "<read>", "SET @ <value> <option>", "INCRBY @ <value>", "DEL @", "DEL @ @", "GETDEL @", "GETEX @ PERSIST",
 		"HSET @ <value> 2", "HMSET @ 7 1", "HINCRBY @ <value> 3", "HDEL @ <value>", "HSETNX @ <value> x",
 		"SADD @ <value>", "SREM @ <value>", "ZADD @ 1.5 <value>", "ZINCRBY @ <value> m", "ZREMRANGEBYSCORE @ 0 2",
-		"EXPIRE @ 100000", "PEXPIREAT @ 1", "EXPIRE @ 0", "PERSIST @",
+		"EXPIRE @ 100000", "PEXPIREAT @ 1", "EXPIRE @ 0", "PERSIST @", "EXPIREAT @ 5000000000 NX", "ZADD @ GT CH 2 <value>",
+		"ZPOPMIN @", "ZPOPMAX @ 2",
 	},
 	"<read>": {
 		"GET @", "TYPE @", "EXISTS @ @", "STRLEN @", "TTL @", "HGET @ <value>", "HMGET @ 7 lamp", "HLEN @", "SCARD @",
-		"ZSCORE @ m", "ZRANGE @ 0 -1 WITHSCORES", "HGETALL @",
+		"ZSCORE @ m", "ZRANGE @ 0 -1 WITHSCORES", "HGETALL @", "ZCOUNT @ 0 2", "GETRANGE @ 1 2",
 	},
 	"<rare>": {
 		"PING", "PING x", "ECHO x", "UNWATCH", "WATCH @", "MULTI", "GET", "NOSUCH @", "HSET @ f v g", "SET @ v EX 0",

@@ -107,11 +107,12 @@ func mostAdded(c *command.Command) int {
 // mayVisitAll reports whether an operation could go through elements that it does not name.
 func mayVisitAll(operation command.Operation) bool {
 	switch operation {
-	case command.Exists, command.Type, command.TimeToLive, command.Get, command.ValueLength,
+	case command.Exists, command.Type, command.TimeToLive, command.Get, command.ValueLength, command.ValueRange,
 		command.HashGet, command.HashGetMany, command.HashExists, command.HashLength,
 		command.HashSet, command.HashSetNew, command.HashDelete, command.HashIncrement,
 		command.MemberAdd, command.MemberRemove, command.MemberExists, command.MemberCount,
 		command.SortedAdd, command.SortedIncrement, command.SortedRemove, command.SortedScore, command.SortedCount,
+		command.SortedAddIf, command.SortedChange,
 		command.ThreadAdd, command.ThreadDelete, command.ThreadLength:
 		return false
 	}
@@ -137,7 +138,7 @@ func appendStep(reply []byte, step *command.Step, run func(*command.Command) []b
 	}
 	for index := range step.Commands {
 		own := runWithinBound(&step.Commands[index], len(reply), run)
-		if own[0] == '-' {
+		if isError(own) {
 			return append(reply[:start], own...)
 		}
 		if bytes.Equal(own, replyOne) {

@@ -142,12 +142,30 @@ func (l *lifetimeWords) parse(name string) (Lifetime, *Error) {
 
 func parseExpire(name string, kind LifetimeKind, unit int64) func(*Command, [][]byte) *Error {
 	return func(c *Command, words [][]byte) (err *Error) {
-		if len(words) > 1 {
-			return Errorf(Invalid, "'%s' takes no options here, such as '%.64s'", name, words[1])
+		if err = c.takeExpireConditions(words[1:]); err != nil {
+			return err
 		}
 		c.Lifetime, err = lifetimeOption{kind, unit}.parse(name, words[0], math.MinInt64/unit)
 		return err
 	}
+}
+
+func (c *Command) takeExpireConditions(words [][]byte) *Error {
+	conditions, rest := takeConditions(words)
+	switch {
+	case len(rest) > 0:
+		return Errorf(Invalid, "Unsupported option %.64s", rest[0])
+	case conditions.Has(CountsChanged):
+		return Errorf(Invalid, "Unsupported option CH")
+	case conditions.Has(IfAbsent) && conditions != IfAbsent:
+		return Errorf(Invalid, "NX and XX, GT or LT options at the same time are not compatible")
+	case conditions.Has(IfGreater | IfLess):
+		return Errorf(Invalid, "GT and LT options at the same time are not compatible")
+	case conditions != 0:
+		c.Operation = ExpireIf
+		c.Number = int64(conditions)
+	}
+	return nil
 }
 
 func parseSetExpiring(name string, unit int64) func(*Command, [][]byte) *Error {

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"math"
+	"strings"
 )
 
 // Errors that are worded as Redis words them.
@@ -30,14 +31,23 @@ func parseMembers(c *Command, words [][]byte) *Error {
 }
 
 func parseSortedAdd(c *Command, words [][]byte) *Error {
-	var upper Keyword
-	switch string(upper.Of(words[0])) {
-	case "NX", "XX", "GT", "LT", "CH", "INCR":
-		return unsupported("ZADD", words[0], "give only scores and members, or use ZINCRBY")
+	conditions, words := takeConditions(words)
+	if len(words) > 0 && strings.EqualFold(string(words[0]), "INCR") {
+		return unsupported("ZADD", words[0], "use ZINCRBY")
 	}
-	if len(words)%2 != 0 {
+	switch {
+	case len(words) == 0 || len(words)%2 != 0:
 		return ErrSyntax
+	case conditions.Has(IfAbsent | IfPresent):
+		return Errorf(Invalid, "XX and NX options at the same time are not compatible")
+	case conditions.Has(IfAbsent | IfGreater), conditions.Has(IfAbsent | IfLess), conditions.Has(IfGreater | IfLess):
+		return Errorf(Invalid, "GT, LT, and/or NX options at the same time are not compatible")
+	case conditions == CountsChanged:
+		c.Operation = SortedChange
+	case conditions != 0:
+		c.Operation = SortedAddIf
 	}
+	c.Number = int64(conditions)
 	for index := 0; index < len(words); index += 2 {
 		if _, err := ParseScore(words[index]); err != nil {
 			return err
@@ -88,8 +98,28 @@ func (c *Command) takeRanks(first, last []byte) (err *Error) {
 	return err
 }
 
-func parseRemoveByScore(c *Command, words [][]byte) *Error {
+func parseScoreBounds(c *Command, words [][]byte) *Error {
 	return c.takeScoreBounds(words[0], words[1])
+}
+
+func parsePop(highest bool) func(*Command, [][]byte) *Error {
+	return func(c *Command, words [][]byte) *Error {
+		selection := Selection{Reverse: highest, WithScores: true, Count: 1}
+		c.Shape = ScoredMember
+		if len(words) > 1 {
+			return ErrSyntax
+		}
+		if len(words) == 1 {
+			count, err := ParseInteger(words[0])
+			if err != nil || count < 0 {
+				return Errorf(Invalid, "value is out of range, must be positive")
+			}
+			selection.Count = int(min(count, Unlimited))
+			c.Shape = ScoredList
+		}
+		c.Number = selection.number()
+		return nil
+	}
 }
 
 // rangeSyntax is what a command's name says of the range that it reads.

@@ -13,11 +13,21 @@ var (
 )
 
 func parseThreadAdd(c *Command, words [][]byte) *Error {
+	if trim := trimOptions(words); len(trim) > 0 {
+		c.Operation = ThreadAddAndTrim
+		if err := parseThreadTrim(c, trim); err != nil {
+			return err
+		}
+		words = words[len(trim):]
+	}
+	if len(words) < 3 {
+		return errArity
+	}
 	var upper Keyword
 	switch string(upper.Of(words[0])) {
 	case "*":
 	case "NOMKSTREAM", "MAXLEN", "MINID", "LIMIT":
-		return unsupported("XADD", words[0], "write XADD key * field value")
+		return unsupported("XADD", words[0], "write XADD key [MAXLEN length|MINID id] * field value")
 	default:
 		return Errorf(Invalid, "XADD takes only * as its id, because ids must be unique across regions")
 	}
@@ -26,6 +36,22 @@ func parseThreadAdd(c *Command, words [][]byte) *Error {
 	}
 	c.Arguments = words[1:]
 	return nil
+}
+
+// trimOptions returns the words that XTRIM would take, if those of an XADD begin with them. There are at least three.
+func trimOptions(words [][]byte) [][]byte {
+	var upper Keyword
+	if strategy := string(upper.Of(words[0])); strategy != "MAXLEN" && strategy != "MINID" {
+		return nil
+	}
+	end := 2
+	if string(words[1]) == "~" || string(words[1]) == "=" {
+		end++
+	}
+	if len(words) >= end+2 && string(upper.Of(words[end])) == "LIMIT" {
+		end += 2
+	}
+	return words[:end]
 }
 
 // AppendBytes writes the id so that ids sort as their bytes do.

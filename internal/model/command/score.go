@@ -69,7 +69,7 @@ func (s Selection) number() int64 {
 	return number
 }
 
-// Selection returns the options of a RangeByRank or a RangeByScore.
+// Selection returns the options of a RangeByRank, a RangeByScore or a SortedPop.
 func (c *Command) Selection() Selection {
 	return Selection{
 		Reverse:    c.Number&reverseFlag != 0,

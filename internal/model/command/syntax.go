@@ -49,6 +49,8 @@ const (
 	Score
 	// ScoredList is an array of members and scores. In RESP3 each member and its double are an array of their own.
 	ScoredList
+	// ScoredMember is an array of one member and its score, or of nothing. In RESP3 the score is a double.
+	ScoredMember
 )
 
 // Syntaxes lists every data command. It is read-only.

@@ -84,7 +84,7 @@ func TestWhateverIsParsedSurvivesEncoding(t *testing.T) {
 			"7 0 COUNT 1 BLOCK 2", "7 MAXLEN 1", "7 MINID 1-2",
 			"7 LBOUND 1 UBOUND 2", "7 1-2 3-4 COUNT 5", "7 MATCH a TYPE b", "7 1 2 PX 3",
 			"7 EX 1", "7 1 NX PXAT 2", "7 1 IFEQ 2 KEEPTTL", "7 1 IFEQ 2 GET",
-			"7 0 MATCH a COUNT 2 BLOCK 3",
+			"7 0 MATCH a COUNT 2 BLOCK 3", "7 MAXLEN 1 * 2 3", "7 NX 1 2", "7 CH 1 2",
 		} {
 			parsed, err := Parse(split(syntax.Name + " " + rest))
 			if err != nil || parsed.Several {
