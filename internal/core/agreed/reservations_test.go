@@ -81,6 +81,34 @@ func (s *shop) gets(line, want string) {
 	}
 }
 
+func (s *shop) hasReserved(key, want string) {
+	s.t.Helper()
+	read := command.Command{Operation: command.Reserved, Key: []byte(key)}
+	if got := string(s.Read(0, s.Record(read.Key), &read, RegionView{})); !strings.HasPrefix(got, want+"\r\n") {
+		s.t.Fatalf("RESERVED %s gave %q, want %s", key, got, want)
+	}
+}
+
+func TestASumOfReservationsThatIsTooLargeIsRefusedAndComesBack(t *testing.T) {
+	const largest = "9223372036854775807"
+	s := openShop(t)
+	s.gets("SET other 5", "+OK")
+	s.gets("RESERVE other a 2 PX 1000", "*2 :3 :2")
+	for id := range 3 {
+		s.gets("SET k "+largest, "+OK")
+		s.gets(fmt.Sprintf("RESERVE k %d %s PX 1000", id, largest), "*2 :0")
+	}
+	for id := range 2 {
+		s.beginCheckpoint()
+		s.restart()
+		s.hasReserved("k", "-ERR the sum of this key's reservations would overflow")
+		s.gets(fmt.Sprint("CONFIRM k ", id), ":1")
+	}
+	s.hasReserved("k", ":"+largest)
+	s.hasReserved("other", ":2")
+	s.hasReserved("missing", ":0")
+}
+
 func TestReservationsFollowAPlainModelThroughCheckpointsAndRestarts(t *testing.T) {
 	type row struct {
 		amount    int
@@ -91,8 +119,13 @@ func TestReservationsFollowAPlainModelThroughCheckpointsAndRestarts(t *testing.T
 	for seed := range uint64(10) {
 		random, s := rand.New(rand.NewPCG(seed, 0)), openShop(t)
 		count, now, rows := 12, time.Duration(0), map[int]row{}
+		upgradeAt := random.IntN(2000) // the totals begin there, from rows on the disk and in memory
+		s.UseVersion(version.Fourth)
 		s.gets("SET k 12", "+OK")
-		for range 3000 {
+		for step := range 3000 {
+			if step == upgradeAt {
+				s.UseVersion(version.Fifth)
+			}
 			s.Expect(s.store, s.encode(fmt.Sprint("CONFIRM k ", random.IntN(8))))
 			switch random.IntN(16) {
 			case 0, 1:
@@ -139,6 +172,15 @@ func TestReservationsFollowAPlainModelThroughCheckpointsAndRestarts(t *testing.T
 					fmt.Sprintf("*2 :%d :%d", count, own.amount))
 			}
 			rows[id] = own
+			reserved := 0
+			for _, open := range rows {
+				if !open.confirmed {
+					reserved += open.amount
+				}
+			}
+			if step >= upgradeAt {
+				s.hasReserved("k", fmt.Sprint(":", reserved))
+			}
 		}
 		s.pass(reservation.KeptFor)
 		for id := range 8 {

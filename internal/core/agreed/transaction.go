@@ -42,7 +42,15 @@ func (m *Machine) Read(now hlc.Timestamp, record *table.Record, c *command.Comma
 		if refusal := evaluate.RefuseSteps(record, steps); refusal != nil {
 			return refusal
 		}
-		return evaluate.RunSteps(steps, func(step *command.Command) []byte { return evaluate.ReadAt(now, record, step) })
+		return evaluate.RunSteps(steps, func(step *command.Command) []byte { return m.readPlain(now, record, step) })
+	}
+	return m.readPlain(now, record, c)
+}
+
+// readPlain answers a read that may be a step.
+func (m *Machine) readPlain(now hlc.Timestamp, record *table.Record, c *command.Command) []byte {
+	if c.Operation == command.Reserved {
+		return evaluate.Reserved(m.book, c.Key)
 	}
 	return evaluate.ReadAt(now, record, c)
 }
@@ -108,7 +116,7 @@ func (t *transaction) lifetime(asked command.Lifetime) command.Lifetime {
 func (t *transaction) run(c *command.Command) []byte {
 	m := t.machine
 	if !c.Operation.Writes() {
-		return evaluate.ReadAt(max(m.clock, m.reading.Latest), t.record, c)
+		return m.readPlain(max(m.clock, m.reading.Latest), t.record, c)
 	}
 	m.clock++
 	c.Lifetime = t.lifetime(c.Lifetime)

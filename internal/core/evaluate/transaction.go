@@ -113,7 +113,7 @@ func mayVisitAll(operation command.Operation) bool {
 		command.MemberAdd, command.MemberRemove, command.MemberExists, command.MemberCount,
 		command.SortedAdd, command.SortedIncrement, command.SortedRemove, command.SortedScore, command.SortedCount,
 		command.SortedAddIf, command.SortedChange,
-		command.ThreadAdd, command.ThreadDelete, command.ThreadLength:
+		command.ThreadAdd, command.ThreadDelete, command.ThreadLength, command.Reserved:
 		return false
 	}
 	return true

@@ -28,24 +28,27 @@ func (r *run) awaitLapses() {
 }
 
 // reservationBytes returns the size of the rows that rightly outlast their keys: the marks of doubt, and for each id
-// that is held or remembered, its row and its place in an index. It is zero if there are more.
+// that is held or remembered, its row and its place in an index, and a total for each key with held ones. It is zero if there are more.
 func reservationBytes(machine *world.Machine) (size int) {
-	rowsLeft := 0
+	rowsLeft, totalsLeft := 0, 0
 	for _, replica := range machine.Status().Replicas {
 		rowsLeft += 2 * int(replica.ReservationsHeld+replica.ReservationsKept)
+		totalsLeft += int(replica.ReservationsHeld)
 	}
 	machine.State().Scan(disk.Span{End: []byte{0xff, 0xff}}, disk.Ascending, func(key, value []byte) bool {
 		log, name := consensus.MachineRow(key)
 		name = agreed.ReservationRow(name)
 		if log == peers.StrongLog && name != nil {
 			size += len(key) + len(value)
-			if !reservation.IsMarkRow(name) {
+			if reservation.IsTotalRow(name) {
+				totalsLeft--
+			} else if !reservation.IsMarkRow(name) {
 				rowsLeft--
 			}
 		}
 		return true
 	})
-	if rowsLeft < 0 {
+	if rowsLeft < 0 || totalsLeft < 0 {
 		return 0
 	}
 	return size

@@ -94,7 +94,7 @@ func (o Operation) Writes() bool { return o.has(writes) }
 func (o Operation) Reveals() bool { return !o.has(blind) }
 
 // Conditional reports whether the operation is judged on the agreed state, and
-// so exists only at the strong level. Transactions and watches are, even if they only read.
+// so exists only at the strong level. Transactions, watches and RESERVED are, even if they only read.
 func (o Operation) Conditional() bool { return o.has(conditional) }
 
 // SpansShard reports whether the operation reads a shard's keys. Its own key only chooses the shard.

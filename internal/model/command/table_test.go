@@ -50,7 +50,7 @@ func TestTheRowsAreConsistent(t *testing.T) {
 		if !o.known() && !reflect.ValueOf(row).IsZero() {
 			t.Errorf("operation %d has no version", o)
 		}
-		strongRead := o == ReadTransaction || o == GetWatch
+		strongRead := o == ReadTransaction || o == GetWatch || o == Reserved
 		if !o.Writes() && (o.Conditional() != strongRead || !o.Reveals()) {
 			t.Errorf("operation %d is a read with a write's flags", o)
 		}

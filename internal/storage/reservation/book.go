@@ -14,9 +14,10 @@ const KeptFor = 24 * time.Hour
 
 // The parts of a book's space.
 const (
-	heldSpace = 'h'
-	keptSpace = 'k'
-	rowSpace  = 'r'
+	heldSpace  = 'h'
+	keptSpace  = 'k'
+	rowSpace   = 'r'
+	totalSpace = 't'
 )
 
 // Book is one shard's reservations. It is part of a replicated state machine.
@@ -25,6 +26,9 @@ type Book struct {
 	AgedTo hlc.Timestamp
 
 	rows rowCache
+	// totals has one row for each key with held rows, unless the log's version is from before those.
+	totals        rowCache
+	withoutTotals bool
 	// Every row is on one timeline: held, or else kept until it is forgotten.
 	held, kept timeline
 	// anyMarked spares looking for a mark of doubt.
@@ -44,9 +48,10 @@ type timeline struct {
 // Open returns an empty book that will live in space, or be restored from it.
 func Open(space disk.Space) *Book {
 	return &Book{
-		rows: rowCache{space: space.Sub(rowSpace), current: map[string]*slot{}},
-		held: timeline{index: schedule.Open(space.Sub(heldSpace))},
-		kept: timeline{index: schedule.Open(space.Sub(keptSpace))},
+		rows:   rowCache{space: space.Sub(rowSpace), current: map[string]*slot{}},
+		totals: rowCache{space: space.Sub(totalSpace), current: map[string]*slot{}},
+		held:   timeline{index: schedule.Open(space.Sub(heldSpace))},
+		kept:   timeline{index: schedule.Open(space.Sub(keptSpace))},
 	}
 }
 
@@ -91,6 +96,7 @@ func (b *Book) Put(key, id []byte, row Row) {
 		line.index.Add(schedule.Row{At: row.Due, Name: found.name})
 		line.count++
 	}
+	b.addToTotal(key, row.heldAmount()-found.row.heldAmount())
 	b.write(found, row)
 }
 
@@ -181,11 +187,11 @@ func (b *Book) ReadAhead(store disk.Store) {
 }
 
 // Waits counts the rows that the core has itself read from the disk.
-func (b *Book) Waits() int { return b.rows.waits }
+func (b *Book) Waits() int { return b.rows.waits + b.totals.waits }
 
 // Unsaved returns the size of what has changed since the last checkpoint.
 func (b *Book) Unsaved() int {
-	return b.rows.unsavedBytes + b.held.index.Unsaved() + b.kept.index.Unsaved()
+	return b.rows.unsavedBytes + b.totals.unsavedBytes + b.held.index.Unsaved() + b.kept.index.Unsaved()
 }
 
 // Checkpoint adds every change to batch. Call saved once that is durable, and before the next checkpoint.
@@ -193,6 +199,7 @@ func (b *Book) Checkpoint(batch *disk.Batch) (saved func()) {
 	heldSaved := b.held.index.Checkpoint(batch)
 	keptSaved := b.kept.index.Checkpoint(batch)
 	b.rows.checkpoint(batch)
+	b.totals.checkpoint(batch)
 	return func() {
 		heldSaved()
 		keptSaved()

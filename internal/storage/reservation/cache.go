@@ -1,6 +1,10 @@
 package reservation
 
-import "github.com/quayside/tidemark/internal/storage/disk"
+import (
+	"maps"
+
+	"github.com/quayside/tidemark/internal/storage/disk"
+)
 
 const (
 	// maxExpected bounds the rows that are fetched between two checkpoints. Past it, commands read the disk themselves.
@@ -66,6 +70,45 @@ func (c *rowCache) load(key, id []byte) *slot {
 	return found
 }
 
+// cached returns a row's slot if the row is in memory. Otherwise the disk is right about it.
+func (c *rowCache) cached(name []byte) *slot {
+	found := c.current[string(name)]
+	if found == nil {
+		found = c.previous[string(name)]
+	}
+	if found == nil || !found.known {
+		return nil
+	}
+	return found
+}
+
+// peek is load for a read. It caches nothing, since only writes bring the checkpoints that empty the cache.
+func (c *rowCache) peek(key, id []byte) Row {
+	name := AppendName(nil, key, id)
+	if found := c.cached(name); found != nil {
+		return found.row
+	}
+	c.waits++
+	return c.read(string(name))
+}
+
+// each visits every row once, in no order. Some that it visits may be absent.
+func (c *rowCache) each(visit func(name []byte, row Row)) {
+	c.space.Scan(c.space.Span(), disk.Ascending, func(rowKey, value []byte) bool {
+		if name := rowKey[len(c.space.Prefix):]; c.cached(name) == nil {
+			visit(name, storedRow(value, true))
+		}
+		return true
+	})
+	slots := maps.Clone(c.current)
+	maps.Copy(slots, c.previous)
+	for name, found := range slots {
+		if found.known {
+			visit([]byte(name), found.row)
+		}
+	}
+}
+
 // read uses only the store, so it may run in the background.
 func (c *rowCache) read(name string) Row {
 	return storedRow(c.space.Get(c.space.Key([]byte(name))))
@@ -106,6 +149,10 @@ func (b *Book) Expect(store disk.Store, key, id []byte) {
 		b.rows.expect(key, nil)
 	}
 	b.rows.startReads(store)
+	if !b.withoutTotals {
+		b.totals.expect(key, nil)
+		b.totals.startReads(store)
+	}
 }
 
 func (c *rowCache) expect(key, id []byte) {
@@ -123,16 +170,18 @@ func (c *rowCache) expect(key, id []byte) {
 }
 
 // Partial reports whether Await is worth calling.
-func (b *Book) Partial() bool { return b.held.count > 0 || b.kept.count > 0 || b.rows.reads > 0 }
+func (b *Book) Partial() bool {
+	return b.held.count > 0 || b.kept.count > 0 || b.rows.reads > 0 || b.totals.reads > 0
+}
 
 // Await returns how many of the rows that expect names are on their way from the disk.
 // It calls done as each comes, from a later event.
 func (b *Book) Await(expect, done func()) (fetches int) {
-	b.rows.done = done
-	b.rows.awaited = 0
+	b.rows.done, b.totals.done = done, done
+	b.rows.awaited, b.totals.awaited = 0, 0
 	expect()
-	b.rows.done = nil
-	return b.rows.awaited
+	b.rows.done, b.totals.done = nil, nil
+	return b.rows.awaited + b.totals.awaited
 }
 
 func (c *rowCache) startReads(store disk.Store) {

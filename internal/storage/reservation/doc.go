@@ -28,5 +28,7 @@
 //  6. A backup has a key's rows as they were when its count was what the backup holds (agreed/reservations_tap.go).
 //     It makes no offer, so it looks for lost writes in that count itself.
 //
+// From version.Fifth the book also has the sum of each key's held rows, for RESERVED (totals.go).
+//
 // Memory holds only the rows that the last two checkpoints' entries named, and a start reads none.
 package reservation
