@@ -27,3 +27,8 @@ func (s *Session) Confirm(ctx context.Context, key, id string) (bool, error) {
 func (s *Session) Release(ctx context.Context, key, id string) (bool, error) {
 	return asBool(s.write(ctx, Strong, "RELEASE", key, id))
 }
+
+// Reserved returns how much of a count has been reserved, and neither confirmed nor released.
+func (s *Session) Reserved(ctx context.Context, key string) (int64, error) {
+	return asInteger(s.read(ctx, Strong, "RESERVED", key))
+}

@@ -74,6 +74,16 @@ func (s *Session) ZRemRangeByScore(ctx context.Context, level Level, key, least,
 	return asInteger(s.write(ctx, level, "ZREMRANGEBYSCORE", key, cmp.Or(least, "-inf"), cmp.Or(most, "inf")))
 }
 
+// ZPopMin removes and returns up to count members, lowest score first. It is strong, so no two calls get the same one.
+func (s *Session) ZPopMin(ctx context.Context, key string, count int64) ([]Scored, error) {
+	return asScored(s.write(ctx, Strong, "ZPOPMIN", key, decimal(count)))
+}
+
+// ZPopMax is ZPopMin from the other end.
+func (s *Session) ZPopMax(ctx context.Context, key string, count int64) ([]Scored, error) {
+	return asScored(s.write(ctx, Strong, "ZPOPMAX", key, decimal(count)))
+}
+
 // ZScore reads a member's score.
 func (s *Session) ZScore(ctx context.Context, level Level, key, member string) (score float64, found bool, err error) {
 	return asScore(s.read(ctx, level, "ZSCORE", key, member))
@@ -82,6 +92,11 @@ func (s *Session) ZScore(ctx context.Context, level Level, key, member string) (
 // ZCard counts the members of a sorted set.
 func (s *Session) ZCard(ctx context.Context, level Level, key string) (int64, error) {
 	return asInteger(s.read(ctx, level, "ZCARD", key))
+}
+
+// ZCount counts the members within two bounds, which are as in a ScoreRange.
+func (s *Session) ZCount(ctx context.Context, level Level, key, least, most string) (int64, error) {
+	return asInteger(s.read(ctx, level, "ZCOUNT", key, cmp.Or(least, "-inf"), cmp.Or(most, "inf")))
 }
 
 // ZRange reads the members from one rank to another, both included. The lowest score has rank 0, and the highest -1.

@@ -42,6 +42,18 @@ agreed state would break the backup's causal cut. Keeping released rows for a wh
 can be reserved again. So the backup takes an image of the rows first, collects their changes, and replays each key's as
 far as its count has them. It costs a second round of marks.
 
+## How much is reserved
+
+`RESERVED` gives the sum of a key's open reservations. The options were these.
+
+- **Go through the key's rows on each read.** That needs no new state, but a key may have millions of rows, and confirmed ones stay for a day.
+- **Keep the sum in the key,** as a second cell. Weaker reads could then show it, but `DEL` and expiry would remove it while the rows stay, and a log that lost entries would get back a sum for rows that it no longer has.
+- **Keep the sum beside the rows.** This was chosen. Every change to a row goes through one function, so the sum cannot drift from the rows, whatever a recovery or a restore does. It costs one more cached row for each key with open reservations, and the read is strong only.
+
+A log of version 4 has no sums, so each replica reads all of the shard's rows once, as it applies the entry that begins version 5.
+For a million open reservations that took 0.3 s when they were on ten keys, and 2.1 s when each had a key of its own. Counting only
+the reservations made after that would have spared the pause, and given wrong answers for as long as an older one stayed open.
+
 ## What it costs
 
 One run of 6 s for each row, in this order, on one cluster of nine nodes on 32 quiet cores, with

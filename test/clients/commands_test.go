@@ -72,6 +72,7 @@ func (c *cluster) conditions(t *testing.T, d *driver) {
 	s.call(strong, "reserve", key, "ann", 3, hours(1)).is(`{"left": 2, "reserved": 3}`)
 	s.call(strong, "reserve", key, "bob", 3, hours(1)).is(`{"left": 2, "reserved": 0}`)
 	s.call(strong, "reserve", key, "bob", 1, hours(1)).is(`{"left": 1, "reserved": 1}`)
+	s.call(strong, "reserved", key).is("4")
 	s.call(strong, "confirm", key, "ann").is("true")
 	s.call(strong, "release", key, "ann").is("false")
 	s.call(strong, "release", key, "bob").is("true")
@@ -161,9 +162,13 @@ func (c *cluster) sets(t *testing.T, d *driver) {
 	s.call(causal, "zRangeByScore", key, named(object{"min": "(-1.5"})).is(jsonOf([]object{middle, high}))
 	backwards := named(object{"max": "5", "reverse": true, "offset": 1, "count": 1})
 	s.call(causal, "zRangeByScore", key, backwards).is(jsonOf([]object{low}))
+	s.call(causal, "zCount", key, "(-1.5", "inf").is("2")
 	s.call(causal, "zRem", key, "high", "none").is("1")
 	s.call(causal, "zRemRangeByScore", key, "-inf", "0").is("1")
 	s.call(causal, "zCard", key).is("1")
+	s.call(causal, "zAdd", key, high, low).is("2")
+	s.call(strong, "zPopMax", key, 1).is(jsonOf([]object{high}))
+	s.call(strong, "zPopMin", key, 5).is(jsonOf([]object{low, middle}))
 }
 
 func (c *cluster) scans(t *testing.T, d *driver) {

@@ -1,5 +1,5 @@
 import { Reads } from "./reads.js";
-import { asBoolean, asCount, asList, asScore, asText, scoreText, type Scored } from "./replies.js";
+import { asBoolean, asCount, asList, asScore, asScored, asText, scoreText, type Scored } from "./replies.js";
 import { owned, type Bytes, type Reply } from "./request.js";
 import { transact, type Step, type StepReply, type Watch } from "./transactions.js";
 
@@ -235,5 +235,20 @@ export class StrongCommands<Value extends Bytes = string> extends Commands<Value
   /** Gives back what an id has reserved and not confirmed, and tells whether there was any. */
   async release(key: Bytes, id: Bytes): Promise<boolean> {
     return asBoolean(await this.write("RELEASE", key, id));
+  }
+
+  /** Tells how much of a count has been reserved, and neither confirmed nor released. */
+  async reserved(key: Bytes): Promise<number> {
+    return Number(asCount(await this.sender.read(this.level, ["RESERVED", key]), 0));
+  }
+
+  /** Removes and returns up to `count` members, lowest score first. No two calls get the same one. */
+  async zPopMin(key: Bytes, count = 1): Promise<Scored<Value>[]> {
+    return asScored(await this.write("ZPOPMIN", key, String(count)));
+  }
+
+  /** As `zPopMin`, from the other end. */
+  async zPopMax(key: Bytes, count = 1): Promise<Scored<Value>[]> {
+    return asScored(await this.write("ZPOPMAX", key, String(count)));
   }
 }

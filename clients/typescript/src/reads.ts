@@ -207,6 +207,11 @@ export class Reads<Value extends Bytes = string> {
     return Number(await this.read("ZCARD", key));
   }
 
+  /** Counts the members in a range of scores. A "(" before a score leaves it out. */
+  async zCount(key: Bytes, min: number | string, max: number | string): Promise<number> {
+    return Number(await this.read("ZCOUNT", key, scoreText(min), scoreText(max)));
+  }
+
   /** Reads the members from one rank to another, both included. The lowest score has rank 0, and the highest -1. */
   async zRange(key: Bytes, first: number, last: number): Promise<Scored<Value>[]> {
     return asScored(await this.read("ZRANGE", key, String(first), String(last), "WITHSCORES"));

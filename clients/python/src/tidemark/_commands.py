@@ -5,7 +5,7 @@ from typing import Any
 
 from ._errors import parse_error
 from ._reads import Reads
-from ._replies import Bounded, Reservation, Value, Watch, decode
+from ._replies import Bounded, Reservation, Scored, Value, Watch, decode
 from ._request import Word, milliseconds
 
 
@@ -193,3 +193,15 @@ class StrongCommands(Commands[Value]):
     def release(self, key: Word, id: Word) -> bool:
         """Gives back what an id has reserved and not confirmed, and tells whether there was any."""
         return bool(self.write("RELEASE", key, id))
+
+    def reserved(self, key: Word) -> int:
+        """Tells how much of a count has been reserved, and neither confirmed nor released."""
+        return int(self._read("RESERVED", key))
+
+    def zpopmin(self, key: Word, count: int = 1) -> list[Scored[Value]]:
+        """Removes and returns up to count members, lowest score first. No two calls get the same one."""
+        return self._scored(self.write("ZPOPMIN", key, str(count)))
+
+    def zpopmax(self, key: Word, count: int = 1) -> list[Scored[Value]]:
+        """As zpopmin, from the other end."""
+        return self._scored(self.write("ZPOPMAX", key, str(count)))

@@ -145,6 +145,10 @@ class Reads(Generic[Value]):
     def zcard(self, key: Word) -> int:
         return int(self._read("ZCARD", key))
 
+    def zcount(self, key: Word, min: float | str, max: float | str) -> int:
+        """Counts the members in a range of scores. A "(" before a score leaves it out."""
+        return int(self._read("ZCOUNT", key, str(min), str(max)))
+
     def zrange(self, key: Word, first: int, last: int) -> list[Scored[Value]]:
         """Reads the members from one rank to another, both included. The lowest score has rank 0, the highest -1."""
         return self._scored(self._read("ZRANGE", key, str(first), str(last), "WITHSCORES"))
