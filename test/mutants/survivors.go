@@ -6,5 +6,4 @@ var survivors = []string{
 	"proof-by-a-promise",
 	"strays-counted-anew",
 	"strong-orphan-window",
-	"struck-log",
 }

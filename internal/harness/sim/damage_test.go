@@ -229,3 +229,21 @@ func TestAMachineThatAShardMovedToKeepsItsStateWhenItsLogIsDamaged(t *testing.T)
 		s.settlesOn("GET k", "last")
 	})
 }
+
+// Without the cut, the machine has made a copy before the word comes, and needs no second one.
+func TestALogThatIsGivenUpInACutIsSetAsideFirst(t *testing.T) {
+	stageWith(t, 2, briefCheckpoints, func(s scene) {
+		keeper, stale, emptied, heal := s.lastCopy()
+		keeper.DamageState()
+		stale.ReplaceDisk(world.EmptyImage())
+		restart(keeper, stale, emptied)
+		s.Sleep(time.Second)
+		s.expect(len(keeper.SetAside()) == 0, "the script needs a machine that has yet to make a copy")
+		s.giveUpDamaged(keeper)
+		s.Sleep(time.Second)
+		kept := keeper.SetAside()
+		s.expect(len(kept) == 1 && kept[0].Contains("last"), "%v has set %d copies aside, or none with the write", keeper, len(kept))
+		heal()
+		s.awaitHealthy("stuck: a node does not become ready")
+	})
+}
