@@ -1,5 +1,7 @@
 # F20, K53: stock libraries failed in silence, lost their level, or counted twice
 
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
+
 **Found by** an independent test of the clients, on real processes. The resending was already known.
 
 **How it showed.** Keyv's `delete` of several keys deleted nothing and threw nothing. node-redis's cluster client, given a strong login in its URL, read a stale stock in a cut.

@@ -1,5 +1,7 @@
 # F29r: A backup after `release` could restore a write without its cause
 
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
+
 **Found by** the work on [F29](F29-no-backup-after-release.md), and since shown on real processes.
 
 **How it shows.** A write is acknowledged in a cut, and two of its shard's machines die before it leaves the region. After a `release`, a second write that depends on it shows everywhere.

@@ -1,4 +1,6 @@
-# F39: redis-py can split one key's pipelined writes between two nodes (open)
+# F39: redis-py can split one key's pipelined writes between two nodes
+
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
 
 **Found by** an independent test of the clients, by reading.
 

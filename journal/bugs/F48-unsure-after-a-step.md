@@ -1,4 +1,6 @@
-# F48: A region that restarted in a cut forgot a step of the clocks (partly open)
+# F48: A region that restarted in a cut forgot a step of the clocks
+
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
 
 **Found by** independent tests, on real processes.
 

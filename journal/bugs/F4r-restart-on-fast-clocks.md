@@ -1,5 +1,7 @@
 # F4r: A restart of all nodes on fast clocks ended lifetimes early
 
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
+
 **Found by** reading the fix of F4, and shown in the simulator.
 
 **How it showed.** All nine processes restarted within a second, on clocks two hours fast. A key with an hour to live was gone.

@@ -1,4 +1,6 @@
-# K21: A log's newest segment goes back unnoticed (open if the whole disk does)
+# K21: A log's newest segment goes back unnoticed
+
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
 
 **Found by** reasoning, and shown by an independent test of recoveries, on real processes.
 

@@ -1,4 +1,6 @@
-# K5: A struck region that returns gives up its lone strong writes (open)
+# K5: A struck region that returns gives up its lone strong writes
+
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
 
 **Found by** an independent reading of the documents against the requirement that no write is lost while a copy survives.
 

@@ -1,4 +1,6 @@
-# W30: A fresh read is stale after time that no clock counted (open)
+# W30: A fresh read is stale after time that no clock counted
+
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
 
 **Found by** an independent reading of the promises against their history. It had been added as a limit, which narrowed P90, P100 and P120.
 

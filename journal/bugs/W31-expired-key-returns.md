@@ -1,4 +1,6 @@
-# W31: A key that a reader found expired comes back (open)
+# W31: A key that a reader found expired comes back
+
+What stays of this is [an assumption](../assumptions.md), and its test is marked with `known.Limit`.
 
 **Found by** an independent reading of the promises against their history. It had been added as a limit, which narrowed P90.
 

@@ -8,29 +8,26 @@ import (
 	"testing"
 )
 
-const (
-	markedBug = `known\.Bug\(t, "(\w+)"`
-	listedBug = `(?m)^### ([A-Z]\d\w*)\b`
-)
-
-func TestTheKnownIssuesAreThoseThatTestsAreMarkedWith(t *testing.T) {
+// Each list has an entry for each id that tests are marked with, and no other. Each entry has a page in the journal.
+func TestTheKnownIssuesAndAssumptionsAreThoseThatTestsAreMarkedWith(t *testing.T) {
 	t.Chdir("../..")
-	marked, listed := map[string]bool{}, map[string]bool{}
-	eachMatch(t, ".", "_test.go", markedBug, func(_, id string) { marked[id] = true })
-	eachMatch(t, "docs", "known-issues.md", listedBug, func(_, id string) { listed[id] = true })
-	if !maps.Equal(marked, listed) {
-		t.Errorf("tests are marked with %v, and docs/known-issues.md lists %v",
-			slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
-	}
-}
-
-func TestTheJournalHasAPageForEachKnownIssue(t *testing.T) {
-	t.Chdir("../..")
-	eachMatch(t, "docs", "known-issues.md", listedBug, func(_, id string) {
-		if pages, _ := filepath.Glob("journal/bugs/" + id + "-*.md"); len(pages) == 0 {
-			t.Errorf("docs/known-issues.md lists %s, and there is no journal/bugs/%[1]s-….md", id)
+	for _, list := range []struct{ mark, page, heading string }{
+		{`known\.Bug\(t, "(\w+)"`, "known-issues.md", `(?m)^### ([A-Z]\d\w*)\b`},
+		{`known\.Limit\(t, "(\w+)"`, "assumptions.md", `(?m)^### .* \((\w+)\)$`},
+	} {
+		marked, listed := map[string]bool{}, map[string]bool{}
+		eachMatch(t, ".", "_test.go", list.mark, func(_, id string) { marked[id] = true })
+		eachMatch(t, "docs", list.page, list.heading, func(_, id string) { listed[id] = true })
+		if !maps.Equal(marked, listed) {
+			t.Errorf("tests are marked with %v, and docs/%s lists %v",
+				slices.Sorted(maps.Keys(marked)), list.page, slices.Sorted(maps.Keys(listed)))
 		}
-	})
+		for id := range listed {
+			if pages, _ := filepath.Glob("journal/bugs/" + id + "-*.md"); len(pages) == 0 {
+				t.Errorf("docs/%s lists %s, and there is no journal/bugs/%[2]s-….md", list.page, id)
+			}
+		}
+	}
 }
 
 // An operator searches the table for what status has printed, so its quotations must stay exact.

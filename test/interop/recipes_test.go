@@ -71,7 +71,7 @@ func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
 }
 
 func TestLibrariesAreSafeWithTheirDefaults(t *testing.T) {
-	known.Bug(t, "F20", "with the logins")
+	known.Limit(t, "F20", "with the logins")
 	const login = "default+strong"
 	link := startLossyLink(t, startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"])
 	goRedisAt(t, "redis://"+login+":any@"+link.seed)("INCR count")
@@ -98,7 +98,7 @@ func TestAClusterClientDoesNotLoseItsLevelInSilence(t *testing.T) {
 }
 
 func TestAPipelineKeepsItsOrderThoughAnotherThreadRefreshesTheRoutes(t *testing.T) {
-	known.Bug(t, "F39", "the pipeline left first")
+	known.Limit(t, "F39", "the pipeline left first")
 	nodes := startCluster(t, dev.Options{NodesPerRegion: 3, RoundTrips: nearby}).addresses
 	host, port, _ := net.SplitHostPort(nodes["us-1"])
 	send := converse(t, "../../clients/python/.venv/bin/python", "shared_client.py", recipe(t, "redis-py 7, cluster"), host, port, "default+causal", "any")

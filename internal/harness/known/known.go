@@ -1,4 +1,4 @@
-// Package known marks tests that show a bug which is still open. Only tests import it.
+// Package known marks tests that are expected to fail. Only tests import it.
 package known
 
 import (
@@ -23,6 +23,17 @@ const showing = "TIDEMARK_KNOWN_BUG"
 // To watch it fail, run it with TIDEMARK_KNOWN_BUG set to its name.
 func Bug(t *testing.T, id string, symptoms ...string) {
 	t.Helper()
+	expectFailure(t, "docs/known-issues.md", id, symptoms)
+}
+
+// Limit is Bug for a test that breaks the assumption which docs/assumptions.md lists under id.
+func Limit(t *testing.T, id string, symptoms ...string) {
+	t.Helper()
+	expectFailure(t, "docs/assumptions.md", id, symptoms)
+}
+
+func expectFailure(t *testing.T, page, id string, symptoms []string) {
+	t.Helper()
 	if os.Getenv(showing) == t.Name() {
 		return
 	}
@@ -34,12 +45,12 @@ func Bug(t *testing.T, id string, symptoms ...string) {
 	run.Env = append(os.Environ(), showing+"="+t.Name())
 	output, err := run.CombinedOutput()
 	if err == nil {
-		t.Fatalf("known bug %s no longer shows; remove this mark, and the bug's entry in docs/known-issues.md", id)
+		t.Fatalf("%s no longer shows; remove this mark, and its entry in %s", id, page)
 	}
 	if !showsOnly(string(output), symptoms) {
-		t.Fatalf("the test failed (%v), but not only with %q, which is how known bug %s shows:\n%s", err, symptoms, id, output)
+		t.Fatalf("the test failed (%v), but not only with %q, which is how %s shows:\n%s", err, symptoms, id, output)
 	}
-	t.Skipf("known bug %s is still there: see docs/known-issues.md", id)
+	t.Skipf("%s still shows: see %s", id, page)
 }
 
 // failureStart matches the start of a test's message, or of a crash.

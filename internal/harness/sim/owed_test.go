@@ -30,7 +30,7 @@ func TestAFollowerGetsNoEntryTwiceUnaskedAfterALoss(t *testing.T) {
 
 func TestASuspensionThatNeitherClockCountsAgesAProof(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W30", `a fresh read gave "old"`)
+	known.Limit(t, "W30", `a fresh read gave "old"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		const bound, away = 2 * time.Second, 10 * time.Second
 		reader, _, _ := s.cast(us)
@@ -53,7 +53,7 @@ func TestASuspensionThatNeitherClockCountsAgesAProof(t *testing.T) {
 
 func TestAKeyThatAReaderFoundExpiredStaysGoneAfterAHeal(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W31", `GET session gave "ann"`)
+	known.Limit(t, "W31", `GET session gave "ann"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		near.gets(causal, "SET session ann EX 6", "OK")

@@ -115,7 +115,7 @@ func TestAPurgeSparesNothingForAWriteThatWasGivenUp(t *testing.T) {
 // Here only us has the end of ap's stream, and its strong log has neither write.
 func TestAStruckRegionGivesUpNoStrongWriteThatOneInTheThirdRegionFollowed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K5", `HKEYS order gave "[shipped]"`)
+	known.Limit(t, "K5", `HKEYS order gave "[shipped]"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		s.Network.Drops = func(_ *world.Machine, frame []byte) bool {

@@ -278,7 +278,7 @@ func TestAPurgeLeavesNoKeyInDoubtForAWriteThatWasRemoved(t *testing.T) {
 
 func TestAStrongWriteThatOnlyAStruckRegionHasReturnsWithIt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K5", `GET pay still gives "nil"`, `GET pay gave "nil"`)
+	known.Limit(t, "K5", `GET pay still gives "nil"`, `GET pay gave "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		heal := s.loseWithAP(true, func() { s.visit(ap).gets(strong, "SET pay paid", "OK") })
 		s.neverShows(heal, nil)

@@ -273,7 +273,7 @@ func TestKeysKeepTimeInARegionThatRestartsInACutAfterTheClocksHaveStepped(t *tes
 // It cannot tell those clocks from fast ones that the reboot has set right.
 func TestKeysExpireOnTimeInARegionThatRebootsInACutAfterTheClocksHaveStepped(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F48", `GET code gave "1234"`)
+	known.Limit(t, "F48", `GET code gave "1234"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		const step = 10 * time.Minute
 		setSkew(step, s.Machines...)

@@ -408,7 +408,7 @@ func TestNoLifetimeEndsEarlyThoughAllRestartTogetherOnFastClocks(t *testing.T) {
 
 func TestNoLifetimeEndsEarlyThoughAllClocksJumpInAPowerCut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F4r", `GET k gave "nil"`)
+	known.Limit(t, "F4r", `GET k gave "nil"`)
 	keepAKeyThroughAJump(t, scene.cutAllPower)
 }
 

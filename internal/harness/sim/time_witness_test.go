@@ -219,7 +219,7 @@ func TestNoLifetimeEndsEarlyThoughTheOperatorsClockIsAsWrongAsTheRegions(t *test
 	for name, skew := range map[string]time.Duration{"ahead": 2 * time.Hour, "behind": -outage} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			known.Bug(t, "F4r", `gave "nil"`)
+			known.Limit(t, "F4r", `gave "nil"`)
 			stageWith(t, 1, fullSize, func(s scene) {
 				s.visit(us).gets(strong, "SET before v EX 3600", "OK")
 				s.Sleep(12 * time.Second)

@@ -172,7 +172,7 @@ func TestANewestSegmentThatGoesBackBeforeTheManifestHearsOfItIsDamage(t *testing
 
 // The power fails just after the last commit, before the manifest or the mark has heard of it.
 func TestALastCommitThatTheDiskTookBackInALossOfPowerIsMissed(t *testing.T) {
-	known.Bug(t, "K21", "opening gave <nil>")
+	known.Limit(t, "K21", "opening gave <nil>")
 	files := vfs.NewMem()
 	store := openOn(t, files)
 	commit(store, putting("old", 1))
