@@ -31,6 +31,9 @@ func (c *Command) parseAtomic(words [][]byte) (err *Error) {
 		if err != nil || count < 1 || count >= int64(len(words)) {
 			return errBadCount
 		}
+		if SyntaxNamed(words[1]) == nil {
+			return Errorf(Invalid, "ATOMIC takes only data commands, and '%.64s' is not one", words[1])
+		}
 		step, err := ParseStep(words[1 : 1+count])
 		if err != nil {
 			return err

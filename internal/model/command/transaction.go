@@ -46,6 +46,14 @@ type transactionSize struct{ commands, bytes, words int }
 // Bytes returns about how much memory the steps take.
 func (t *Transaction) Bytes() int { return t.size.bytes }
 
+// Key returns the first that a step names, or nil.
+func (t *Transaction) Key() []byte {
+	if len(t.keys) == 0 {
+		return nil
+	}
+	return t.keys[0]
+}
+
 // Add appends a copy of a step. It changes nothing if that would pass a limit.
 func (t *Transaction) Add(step Step) *Error {
 	encoded := step.encode()

@@ -64,7 +64,7 @@ func TestWhatNoTransactionMayHave(t *testing.T) {
 		"3 GET a":                               "ERR each command",
 		"0 2 GET a":                             "ERR each command",
 		"1 GET 2 GET a":                         "ERR wrong number",
-		"2 LPOP a":                              "ERR unknown command",
+		"2 LPOP a":                              "ERR ATOMIC takes only data commands",
 		"2 SCAN 0":                              "ERR 'scan' cannot",
 		"3 XFOLLOW a 0":                         "ERR 'xfollow' cannot",
 		"3 SET a " + strings.Repeat("v", MaxValueBytes+1):                        "ERR value is too large",

@@ -46,6 +46,9 @@ func describeData(syntax command.Syntax) description {
 	if syntax.Operation.Writes() {
 		d.flags = "write"
 	}
+	if syntax.Operation.IsTransaction() {
+		d.flags += " movablekeys"
+	}
 	if keyType := syntax.Operation.KeyType(); keyType != keytype.None {
 		d.group = keyType.String()
 	}
@@ -100,6 +103,8 @@ func commandKeys(words [][]byte) ([]byte, *command.Error) {
 	switch {
 	case syntax == nil && localByName[keyword(words[0])] == nil:
 		return nil, command.Errorf(command.Invalid, "Invalid command specified")
+	case syntax != nil && syntax.Operation.IsTransaction():
+		return transactionKeys(words)
 	case syntax == nil || syntax.Keys == command.NoWord:
 		return nil, command.Errorf(command.Invalid, "The command has no key arguments")
 	case !command.FitsArity(len(words), syntax.Arity):
@@ -114,6 +119,14 @@ func commandKeys(words [][]byte) ([]byte, *command.Error) {
 		reply = resp.AppendBulk(reply, key)
 	}
 	return reply, nil
+}
+
+func transactionKeys(words [][]byte) ([]byte, *command.Error) {
+	transaction, err := command.Parse(words)
+	if err != nil {
+		return nil, err
+	}
+	return resp.AppendBulk(resp.AppendArray(nil, 1), transaction.Key), nil
 }
 
 func (c *connection) commandInfo(chosen []description) []byte {

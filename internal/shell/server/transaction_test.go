@@ -14,11 +14,15 @@ import (
 )
 
 // transactor answers each step of a transaction with what the whole request said. The key of a WATCH names its failure, if any.
+// A command on the key "follower" is told whether it is sure to find all that a WATCH did.
 type transactor struct {
 	backend
 	elsewhere []topology.NodeID
 	served    atomic.Int64 // transactions
+	watched   atomic.Bool  // a WATCH has been answered
 }
+
+func (b *transactor) Ticket() uint64 { return 1 }
 
 func (b *transactor) Elsewhere() []topology.NodeID { return b.elsewhere }
 
@@ -28,7 +32,13 @@ func (b *transactor) serve(call Call) {
 	case r.Operation == command.GetWatch && strings.ToUpper(string(r.Key)) == string(r.Key):
 		call.Done(command.Response{Error: command.Errorf(command.Class(r.Key), "as named")})
 	case r.Operation == command.GetWatch:
-		time.AfterFunc(time.Millisecond, func() { call.Done(command.Response{Reply: resp.AppendBulkString(nil, "seen")}) })
+		time.AfterFunc(10*time.Millisecond, func() {
+			b.watched.Store(true)
+			call.Done(command.Response{Reply: resp.AppendBulkString(nil, "seen")})
+		})
+	case string(r.Key) == "follower":
+		text := fmt.Sprint(b.watched.Load() && (r.Operation.Writes() || r.Level == command.Strong || r.SeesRegion() && r.Ticket == 0))
+		call.Done(command.Response{Reply: resp.AppendSimple(nil, text)})
 	case !r.Operation.IsTransaction():
 		describe(call)
 	case b.elsewhere != nil:
@@ -84,13 +94,18 @@ func TestARefusedTransactionReachesNoBackend(t *testing.T) {
 		{"INCR {k}2", "QUEUED", "EXEC", "(error) ERR a transaction and its WATCH may name only one key…"},
 		{"CAUSAL - EXEC", "(error) LEVEL…"},
 		{"STRONG !! EXEC", "(error) BADTOKEN…"},
+		{"STRONG - TIMEOUT 0 EXEC", "(error) ERR TIMEOUT must…"},
+		{"STRONG - ONCE " + strings.Repeat("i", 65) + " EXEC", "(error) ERR a ONCE id…"},
+		{"STRONG EXEC", "(error) ERR wrong number…"},
+		{"STRONG - TIMEOUT 0 SET k EXEC", "(error) ERR send MULTI…", "INCR k", "QUEUED", "EXEC", aborted},
 		{"DISCARD", "OK"},
 	} {
 		client.script("MULTI", "OK", "INCR k", "QUEUED")
 		client.script(steps...)
 		client.script("EXEC", "(error) ERR EXEC without MULTI")
 	}
-	for _, watch := range []string{"WATCH k other", "WATCH k {k}2", "CAUSAL - WATCH k", "STRONG - TIMEOUT x WATCH k", "WATCH", "WATCH ERR"} {
+	for _, watch := range []string{"WATCH k other", "WATCH k {k}2", "CAUSAL - WATCH k", "STRONG - TIMEOUT x WATCH k", "WATCH", "WATCH ERR",
+		"WATCH" + strings.Repeat(" k", 2*command.MaxWords)} {
 		key := "k"
 		if watch == "WATCH ERR" {
 			key = "ERR"
@@ -112,6 +127,38 @@ func TestAWatchThatFailedForTheMomentCountsAsChanged(t *testing.T) {
 func TestAReadAfterWatchIsAtLeastCausal(t *testing.T) {
 	h, _ := startTransacting(t, Limits{})
 	h.dial().script("CONSISTENCY EVENTUAL", "OK", "WATCH k", "OK", "GET k", "CAUSAL k…", "UNWATCH", "OK", "GET k", "EVENTUAL k…")
+}
+
+func TestNoRequestOvertakesItsConnectionsWatch(t *testing.T) {
+	h, b := startTransacting(t, Limits{})
+	for _, watch := range []string{"WATCH", "STRONG - WATCH"} {
+		for _, follower := range []string{"GET", "INCR", "EVENTUAL - GET", "CAUSAL - GET", "STRONG - GET", "CAUSAL - INCR"} {
+			b.watched.Store(false)
+			client := h.dial()
+			client.send(watch+" follower", follower+" follower")
+			client.read()
+			if reply := client.read(); !strings.Contains(reply, "true") {
+				t.Errorf("%s behind %s gave %s", follower, watch, reply)
+			}
+		}
+	}
+}
+
+// redis-py sends no UNWATCH after a WATCH that got an error, and puts the connection back in its pool.
+func TestAWatchThatFailedDoesNotSpoilItsConnection(t *testing.T) {
+	h, _ := startTransacting(t, Limits{})
+	client := h.dial()
+	for _, watch := range []string{"WATCH NOQUORUM", "WATCH ERR", "WATCH a b"} {
+		client.script(watch, "(error) …", "WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "[STRONG k once= [{k seen}]]")
+	}
+	client.script("WATCH NOQUORUM", "(error) …", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "[STRONG k once= []]")
+	// A watch that stands is not replaced, so the key that it could not take in is still missed.
+	client.script("WATCH k", "OK", "WATCH b", "(error) …", "WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "(error) EXECABORT …")
+}
+
+func TestAtomicNamesItsKeyAndTakesOnlyDataCommands(t *testing.T) {
+	h, _ := startTransacting(t, Limits{})
+	h.dial().script("COMMAND GETKEYS STRONG - ATOMIC 2 INCR k 2 GET k", "[k]", "ATOMIC 1 PING", "(error) ERR ATOMIC takes only data commands…")
 }
 
 func TestAWatchedExecIsNeverMoved(t *testing.T) {
