@@ -2,6 +2,7 @@ package expiry
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 
 const (
 	followsAll  = "a follower that has read to the end has had every entry that is shown, once, or has been told"
+	toldTruly   = "a follower is told only if an entry is shown that it has not had"
 	wasToldOnce = "a follower was told"
 )
 
@@ -32,6 +34,9 @@ func (f *follower) read(p *play, origin, count int) {
 	fmt.Fprintf(&p.story, "   the follower has had %v, and gets %.12q\n", view{shown: f.given}, reply)
 	if strings.HasPrefix(string(reply), "-LOSTPLACE") {
 		p.met[wasToldOnce]++
+		// An entry that it skipped may have been removed since, while earlier ones that it had have returned.
+		removes := slices.ContainsFunc(p.requests, func(d *deed) bool { return d.verb == remove })
+		p.expect(toldTruly, shown&^f.given != 0 || removes)
 		*f = follower{cursor: "0"}
 		return
 	}
@@ -50,7 +55,7 @@ func TestAFollowerPassesNoEntryThatReturnsWithoutBeingTold(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
 		m := newMix(seed)
 		m.kind = keytype.Thread
-		m.verbs = []verb{put, put, put, put, expire, expire, expire, remove}
+		m.verbs = []verb{put, put, put, put, expire, expire, expire, []verb{put, remove}[seed%2]}
 		p := newPlay(m.kind)
 		f := follower{cursor: "0"}
 		m.play(p, func() {
@@ -63,4 +68,24 @@ func TestAFollowerPassesNoEntryThatReturnsWithoutBeingTold(t *testing.T) {
 		found.add(seed, p)
 	}
 	found.report(t, wasToldOnce)
+}
+
+// Us has a hidden entry and then a shown one, and ap has a hidden one that is later than both.
+func TestAFollowerOfAStreamInPartsIsNotToldWithoutCause(t *testing.T) {
+	p := newPlay(keytype.Thread)
+	p.do(us, request{verb: put})
+	p.expire(us, 20)
+	p.heal()
+	p.expire(us, 1)
+	p.wait(2)
+	p.do(us, request{verb: put})
+	p.do(ap, request{verb: put})
+	p.wait(20)
+	p.heal()
+	f := follower{cursor: "0"}
+	f.read(p, us, 10)
+	f.read(p, us, 10)
+	if p.met[wasToldOnce] > 0 || f.given != 0b10 {
+		t.Errorf("the follower has had %v:\n%s", view{shown: f.given}, &p.story)
+	}
 }

@@ -12,23 +12,22 @@ import (
 
 // A stream that has expired and been filled again still holds its old entries, hidden. A follower that had not read them
 // passes them on its way to the new ones. If an extension from elsewhere then brings them back, they lie behind its cursor.
-// So the cursor notes the last hidden entry that it has passed, and is refused once an entry up to there is shown.
+// So the cursor notes the last hidden entry that it has passed of each origin, and is refused once an entry up to there is shown.
 // It forgets the note when those entries have been destroyed, since they can then never return.
 
 var replyEntriesReturned = errorReply(command.LostPlace,
 	"entries that had expired behind this cursor are back, since another region extended the key; "+
 		"start again from 0, and pass over the ids that you have had")
 
-func originAt(position uint64) cell.Origin { return cell.Origin(position % table.Origins) }
-
 // skippedEntryShows reports whether an entry may be shown that the cursor passed while it was hidden.
 func (s *scan) skippedEntryShows(record *table.Record) (shows bool) {
-	skipped := s.cursor.Skipped
-	if skipped.Through == 0 {
+	last := slices.Max(s.cursor.Skipped[:])
+	if last == 0 {
 		return false
 	}
-	record.ScanEntries(table.Entries, table.NameAt(skipped.Through+1), disk.Ascending, func(entry cell.Part) bool {
-		shows = cell.Origins(skipped.Origins).Has(originAt(table.PositionOf(entry.Name))) && !s.isNew(entry)
+	record.ScanEntries(table.Entries, table.NameAt(last+1), disk.Ascending, func(entry cell.Part) bool {
+		position := table.PositionOf(entry.Name)
+		shows = position <= s.cursor.Skipped[position%table.Origins] && !s.isNew(entry)
 		return !shows
 	})
 	return shows
@@ -60,8 +59,8 @@ func (s *scan) noteSkipped(record *table.Record, stoppedAt uint64, history *Hist
 	record.ScanHiddenEntries(table.NameAt(start), table.NameAt(end), func(entry cell.Part) {
 		if s.isNew(entry) {
 			position := table.PositionOf(entry.Name)
-			s.cursor.Skipped.Through = max(s.cursor.Skipped.Through, position)
-			s.cursor.Skipped.Origins |= 1 << originAt(position)
+			skipped := &s.cursor.Skipped[position%table.Origins]
+			*skipped = max(*skipped, position)
 		}
 	})
 }

@@ -32,11 +32,24 @@ type FollowCursor struct {
 	Skipped SkippedEntries
 }
 
-// SkippedEntries says which entries a cursor has passed while they were hidden by expiry.
-type SkippedEntries struct {
-	// Through is the position of the last, or zero if there are none. Origins has a bit for each origin that has some.
-	Through uint64
-	Origins byte
+// SkippedEntries has, for each origin, the position of the last entry that a cursor passed while expiry hid it, or zero.
+type SkippedEntries [cursorOrigins]uint64
+
+// origins has a bit for each origin that has such an entry.
+func (s *SkippedEntries) origins() (mask byte) {
+	for origin, position := range s {
+		if position != 0 {
+			mask |= 1 << origin
+		}
+	}
+	return mask
+}
+
+// set gives some origins one position, and the rest none. To raise a position is safe, but can have the cursor refused needlessly.
+func (s *SkippedEntries) set(origins byte, position uint64) {
+	for origin := range s {
+		s[origin] = position * uint64(origins>>origin&1)
+	}
 }
 
 // EpochTag is enough of an epoch's name to tell it from the few others that a stream remembers.
@@ -94,15 +107,19 @@ func (c *FollowCursor) FitText() {
 	if c.Fits() {
 		return
 	}
+	c.Skipped.set(c.Skipped.origins(), slices.Max(c.Skipped[:]))
+	if c.Fits() {
+		return
+	}
 	c.Reach = c.roundedReach()
-	if c.Skipped.Through != 0 && !c.Fits() {
-		c.Skipped.Through = slices.Max(c.Positions[:]) // which is safe too, and takes no room
+	if !c.Fits() {
+		c.Skipped.set(c.Skipped.origins(), slices.Max(c.Positions[:])) // which takes no room
 	}
 }
 
 // Fits reports whether some form of the text can hold the reach as it is.
 func (c *FollowCursor) Fits() bool {
-	return (c.Skipped.Through == 0 && c.roundedReach() == c.Reach) || c.exactTimes() != nil
+	return (c.Skipped.origins() == 0 && c.roundedReach() == c.Reach) || c.exactTimes() != nil
 }
 
 // cursorLayout is a form of the text. Clients keep cursors, so another form needs another first byte.
@@ -125,11 +142,11 @@ func (c FollowCursor) AppendText(text, key []byte) []byte {
 	if c.Detailed && slices.Max(c.Positions[:])>>(8*detailedLayout.positionBytes) == 0 {
 		layout = detailedLayout
 		c.FitText()
-		if (c.Reach != c.roundedReach() || c.Skipped.Through != 0) && c.exactTimes() != nil {
+		if (c.Reach != c.roundedReach() || c.Skipped.origins() != 0) && c.exactTimes() != nil {
 			layout = exactLayout
 		}
 	}
-	packed := append(make([]byte, 0, 48), layout.first|c.Skipped.Origins<<4)
+	packed := append(make([]byte, 0, 48), layout.first|c.Skipped.origins()<<4)
 	for _, position := range c.Positions {
 		packed = appendLowBytes(packed, position, layout.positionBytes)
 	}
@@ -165,7 +182,7 @@ func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
 	if err != nil || len(packed) != layout.size || packed[0]%16 != layout.first {
 		return c, false
 	}
-	c.Skipped.Origins = packed[0] >> 4
+	skipped := packed[0] >> 4
 	rest := packed[1:]
 	take := func(count int) (number uint64) {
 		for _, next := range rest[:count] {
@@ -189,12 +206,12 @@ func ParseFollowCursor(text, key []byte) (c FollowCursor, ok bool) {
 		}
 		c.Strays = byte(take(1))
 	} else if layout == exactLayout {
-		c.setExactTimes(rest[:exactTimesBytes])
+		c.setExactTimes(rest[:exactTimesBytes], skipped)
 		rest = rest[exactTimesBytes:]
 		c.Strays = byte(take(1))
 	}
-	if c.Skipped.Origins != 0 && layout != exactLayout {
-		c.Skipped.Through = slices.Max(c.Positions[:])
+	if layout != exactLayout {
+		c.Skipped.set(skipped, slices.Max(c.Positions[:]))
 	}
 	return c, bytes.Equal(rest, layout.checksum(key, packed[:len(packed)-len(rest)]))
 }

@@ -40,6 +40,33 @@ func TestACursorsTextHoldsItsReachWithLittleToSpare(t *testing.T) {
 	}
 }
 
+func TestACursorsTextNeverLowersWhatItHasSkipped(t *testing.T) {
+	random, key := rand.New(rand.NewPCG(1, 3)), []byte("k")
+	start := hlc.At(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+	for _, span := range []time.Duration{time.Second, time.Hour, 1000 * time.Hour} {
+		for range 2000 {
+			cursor := FollowCursor{Detailed: true}
+			for origin := range cursor.Positions {
+				cursor.Positions[origin] = uint64(start.Add(time.Duration(random.Int64N(int64(span))))) * cursorOrigins
+				if random.IntN(3) == 0 {
+					cursor.Skipped[origin] = cursor.Positions[origin] - random.Uint64N(uint64(span/time.Microsecond))
+				}
+			}
+			for region := range cursor.Reach {
+				cursor.RaiseReach(region, 0)
+			}
+			text := cursor.AppendText(nil, key)
+			parsed, ok := ParseFollowCursor(text, key)
+			for origin, skipped := range cursor.Skipped {
+				got := parsed.Skipped[origin]
+				if !ok || len(text) > 64 || got < skipped || (got == 0) != (skipped == 0) || (span == time.Second && got != skipped) {
+					t.Fatalf("%+v came back from %s as %+v", cursor, text, parsed)
+				}
+			}
+		}
+	}
+}
+
 // A follower that pages has one position for all regions, unless entries have arrived behind it.
 func TestACursorsTextHoldsAnyUsualReachExactly(t *testing.T) {
 	random, key := rand.New(rand.NewPCG(1, 2)), []byte("k")

@@ -9,8 +9,8 @@ import (
 	"github.com/quayside/tidemark/internal/model/hlc"
 )
 
-// A cursor's text has no room for seven whole times, but most of them are equal or close. So its positions and reaches
-// are written in ascending order, as the digits of one number: which comes next, how many bits its gap from the last
+// A cursor's text has no room for seven whole times, but most of them are equal or close. So its positions and reaches,
+// and those of any skipped entries, are written in ascending order, as the digits of one number: which comes next, how many bits its gap from the last
 // has, and those bits but the first.
 const (
 	exactTimesBytes = 34
@@ -23,8 +23,10 @@ func (c *FollowCursor) exactTimes() []byte {
 	for region, reach := range c.Reach {
 		times = append(times, max(uint64(reach)*cursorOrigins, c.Positions[region]))
 	}
-	if c.Skipped.Origins != 0 {
-		times = append(times, c.Skipped.Through)
+	for _, position := range c.Skipped {
+		if position != 0 {
+			times = append(times, position)
+		}
 	}
 	if slices.Max(times)>>mostGapBits != 0 {
 		return nil
@@ -52,7 +54,8 @@ func (c *FollowCursor) exactTimes() []byte {
 	return number.FillBytes(make([]byte, exactTimesBytes))
 }
 
-func (c *FollowCursor) setExactTimes(packed []byte) {
+// setExactTimes is given the origins that have skipped entries.
+func (c *FollowCursor) setExactTimes(packed []byte, skipped byte) {
 	var reach [hlc.Regions]uint64
 	var unset []*uint64
 	for origin := range c.Positions {
@@ -61,8 +64,10 @@ func (c *FollowCursor) setExactTimes(packed []byte) {
 	for region := range reach {
 		unset = append(unset, &reach[region])
 	}
-	if c.Skipped.Origins != 0 {
-		unset = append(unset, &c.Skipped.Through)
+	for origin := range c.Skipped {
+		if skipped&(1<<origin) != 0 {
+			unset = append(unset, &c.Skipped[origin])
+		}
 	}
 	number := new(big.Int).SetBytes(packed)
 	var divisor, digit big.Int
