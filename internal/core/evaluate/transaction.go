@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
@@ -17,8 +16,6 @@ const (
 	// mostTransactionWork bounds what the steps may go through, counted as table.Effort is. It allows for two
 	// passes through the largest key.
 	mostTransactionWork = 4 * table.EntryEffort
-	// elementWork is what an element counts for beyond its bytes, and is more than a write adds to the size of one.
-	elementWork = 160
 	// Once the replies have passed mostReplyBytes, only small ones are added.
 	mostReplyBytes  = 8 << 20
 	smallReplyBytes = 256
@@ -48,7 +45,9 @@ func stepsCost(record *table.Record, transaction *command.Command) (cost time.Du
 	if transaction.Watching() {
 		cost = ScanCost(record)
 	}
-	for _, step := range transaction.Steps() {
+	steps := transaction.Steps()
+	cost += times(min(forecastOf(new(table.Record), steps).work, mostTransactionWork), readByte) // on what they themselves write
+	for _, step := range steps {
 		for index := range step.Commands {
 			c := &step.Commands[index]
 			if c.Operation.Writes() {
@@ -64,59 +63,17 @@ func stepsCost(record *table.Record, transaction *command.Command) (cost time.Du
 // RefuseSteps returns the reply for a transaction that must not begin on a key, or nil if it may. The reply may be
 // Crowded. No step can be taken back, so this goes by the most that each could do.
 func RefuseSteps(record *table.Record, steps []command.Step) []byte {
-	held := extentOf(record)
-	var added, addedBytes, work int
-	for _, step := range steps {
-		for index := range step.Commands {
-			c := &step.Commands[index]
-			if mayVisitAll(c.Operation) {
-				work += elementWork*held.kept + held.keptBytes + addedBytes
-			} else {
-				work += min(record.BulkyBytes(), len(c.Arguments)*command.MaxValueBytes)
-			}
-			if elements := mostAdded(c); elements > 0 {
-				added += elements
-				addedBytes += elementWork*elements + c.Size()
-			}
-		}
-	}
+	held, most := extentOf(record), forecastOf(record, steps)
 	fitsBeside := func(elements, size int) bool {
-		return added == 0 || (elements+added <= maxKeptElements && size+addedBytes <= command.MaxKeptBytes)
+		return most.added == 0 || (elements+most.added <= maxKeptElements && size+most.addedBytes <= command.MaxKeptBytes)
 	}
 	switch {
-	case work > mostTransactionWork, !fitsBeside(held.live, held.liveBytes):
+	case most.work > mostTransactionWork, !fitsBeside(held.live, held.liveBytes):
 		return replyTooCostly
 	case !fitsBeside(held.kept, held.keptBytes):
 		return replyCrowded
 	}
 	return nil
-}
-
-// mostAdded returns how many elements a command could add to its key, tombstones included.
-func mostAdded(c *command.Command) int {
-	meaning, keyType := &writes[c.Operation], c.Operation.KeyType()
-	switch {
-	case !c.Operation.Writes(), keyType == keytype.None, keyType == keytype.Value:
-		return 0
-	case meaning.cells == nil:
-		return 1
-	}
-	return min(meaning.cells(c), len(c.Arguments))
-}
-
-// mayVisitAll reports whether an operation could go through elements that it does not name.
-func mayVisitAll(operation command.Operation) bool {
-	switch operation {
-	case command.Exists, command.Type, command.TimeToLive, command.Get, command.ValueLength, command.ValueRange,
-		command.HashGet, command.HashGetMany, command.HashExists, command.HashLength,
-		command.HashSet, command.HashSetNew, command.HashDelete, command.HashIncrement,
-		command.MemberAdd, command.MemberRemove, command.MemberExists, command.MemberCount,
-		command.SortedAdd, command.SortedIncrement, command.SortedRemove, command.SortedScore, command.SortedCount,
-		command.SortedAddIf, command.SortedChange,
-		command.ThreadAdd, command.ThreadDelete, command.ThreadLength, command.Reserved:
-		return false
-	}
-	return true
 }
 
 // RunSteps returns a transaction's reply. It calls run for each command in order, and an error stops no other.
