@@ -19,6 +19,8 @@ func errorReply(class command.Class, message string) []byte {
 	return []byte("-" + string(class) + " " + message + "\r\n")
 }
 
+func isError(reply []byte) bool { return reply[0] == '-' }
+
 func integerReply[Number int | int64](number Number) []byte {
 	return resp.AppendInteger(make([]byte, 0, 16), int64(number))
 }
