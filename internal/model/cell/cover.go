@@ -167,7 +167,22 @@ func (cover *Cover) ShowsUnleased(c Cell) bool {
 	if cover.From == cover.Leased {
 		return false
 	}
-	return !c.Shown(&cover.From).Before(&cover.Leased).IsZero()
+	shows := false
+	c.eachLive(func(origin Origin, stamp hlc.Timestamp) {
+		shows = shows || (cover.From[origin] <= stamp && stamp < cover.Leased[origin])
+	})
+	return shows
+}
+
+// SortsCellAlike reports whether another cover hides the same of a cell's writes, and leases the same.
+func (cover *Cover) SortsCellAlike(other *Cover, c *Cell) bool {
+	alike := true
+	c.eachLive(func(origin Origin, stamp hlc.Timestamp) {
+		shownAlike := (stamp >= cover.From[origin]) == (stamp >= other.From[origin])
+		leasedAlike := (stamp >= cover.Leased[origin]) == (stamp >= other.Leased[origin])
+		alike = alike && shownAlike && leasedAlike
+	})
+	return alike
 }
 
 // SortsAlike reports whether another cover hides the same writes, and leases the same, of a key that ShowsUnleased nowhere.
@@ -245,7 +260,11 @@ func (e *Ends) note(until hlc.Timestamp) {
 func (e *Ends) Add(c Cell) {
 	var s standing
 	s.load(&e.plain, hlc.Never)
-	c.Shown(&e.from).eachLive(func(origin Origin, stamp hlc.Timestamp) { e.note(s.end(origin, stamp)) })
+	c.eachLive(func(origin Origin, stamp hlc.Timestamp) {
+		if stamp >= e.from[origin] {
+			e.note(s.end(origin, stamp))
+		}
+	})
 }
 
 // eachEnd visits the ends of the leases, which no mark has yet reached.

@@ -105,8 +105,29 @@ func (c Cell) Shown(from *Stamps) Cell {
 	return c
 }
 
-// eachLive visits the writes that a reader would find. Of a tally it visits each step, and the total.
-func (c Cell) eachLive(visit func(Origin, hlc.Timestamp)) {
+// Hiding reports whether any of a cell's writes is hidden, and whether any is shown.
+func (c *Cell) Hiding(from *Stamps) (hides, shows bool) {
+	c.eachLive(func(origin Origin, stamp hlc.Timestamp) {
+		hides = hides || stamp < from[origin]
+		shows = shows || stamp >= from[origin]
+	})
+	return hides, shows
+}
+
+// Hides is the first of those.
+func (c *Cell) Hides(from *Stamps) bool {
+	hides, _ := c.Hiding(from)
+	return hides
+}
+
+// Shows is the second.
+func (c *Cell) Shows(from *Stamps) bool {
+	_, shows := c.Hiding(from)
+	return shows
+}
+
+// eachLive visits the writes that have not been removed, shown or not. Of a tally it visits each step, and the total.
+func (c *Cell) eachLive(visit func(Origin, hlc.Timestamp)) {
 	if c.present && c.origin <= Strong {
 		visit(c.origin, c.stamp)
 	}
