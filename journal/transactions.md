@@ -92,6 +92,18 @@ existing checks of expiry, reservations and `ONCE`.
 
 Of the 17 mutants, the first scripts missed one: no relative lifetime is short enough to end among a transaction's own stamps. A date can.
 
+## What the first version got wrong
+
+- **A read could overtake its watch.** A request with a level runs beside the others in its pipeline, so a `GET` behind `STRONG - WATCH`
+  showed an older value, and `EXEC` then lost a strong increment, 10 times of 10. The oracle missed it, since it always waited for the
+  watch's reply. Now every request on a watching connection waits for that reply. To merge the watch's token into later requests
+  was the other way, but `SESSION REPLACE` could have dropped it, so a read asks for all that the region has instead.
+- **A failed watch lasted until `EXEC` or `UNWATCH`.** redis-py sends neither after an error, so one `NOQUORUM` spoiled a pooled connection for good.
+  Redis forgets a failed `WATCH` at once, but then a program that ignores the error runs unguarded, and here that error is far more common.
+  So a failed watch still aborts a transaction on its own key, and is forgotten at the next `WATCH`.
+- **Work was judged by replies, and by the key as it was before.** 999 `HMGET`s that each named a field of 1 MiB forty times gave only short errors,
+  and stalled every replica for over 90 s. Now each named field counts at its real size, or at the size that an earlier step gives it.
+
 ## What it costs
 
 Medians in milliseconds on the same cluster, on four cores of a busy machine, from one client that sends back to back:
