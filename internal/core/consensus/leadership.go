@@ -250,6 +250,10 @@ func (g *Group) noteDiskDelays() {
 			if l.slowWrites == nil {
 				l.slowWrites = map[topology.NodeID]slowWrite{}
 			}
+			// A write that has yet to end shows only how long it has taken so far, which must not replace the last one's whole length.
+			if last := l.slowWrites[member]; last.index == g.Applied().Index {
+				took = max(took, last.took)
+			}
 			l.slowWrites[member] = slowWrite{took, g.Applied().Index}
 		} else if l.slowWrites[member].index != g.Applied().Index {
 			delete(l.slowWrites, member)
