@@ -87,7 +87,9 @@ func TestAStoppedShardHoldsUpNoCheckoutOrTokenOfItsOwnRegion(t *testing.T) {
 
 func TestHealthyShardsOweEverythingBesideOneThatHasStopped(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A1a", "NOQUORUM no other region has yet received the writes", "BEHIND this region does not yet have")
+	// A write that was proposed before its region could tell that nothing gets out ends in UNKNOWN, for the same reason.
+	known.Bug(t, "A1a", "NOQUORUM no other region has yet received the writes", "take effect (no other region has yet received the writes",
+		"BEHIND this region does not yet have")
 	stageWith(t, 1, sized(6, 12), func(s scene) {
 		s.Sleep(4 * time.Second)
 		oracle := s.newOracle()
