@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quayside/tidemark/internal/core/consensus/recovery"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -22,6 +23,9 @@ type DiskOrders map[topology.NodeID]DiskOrder
 type LostDisks struct {
 	group    *Group
 	servedAt time.Duration
+	// outlook is the latest decision that was made for the sake of other logs, at outlookAt.
+	outlook   recovery.Decision
+	outlookAt time.Duration
 }
 
 // LostDisks returns the member's.
@@ -58,6 +62,33 @@ func (l *LostDisks) Awaited(needed int) []topology.NodeID {
 		return nil
 	}
 	return rest
+}
+
+// Starting reports whether the log has no leader yet, but has all the machines and disks that it needs to get one.
+func (l *LostDisks) Starting() bool {
+	g := l.group
+	absent := func(machine topology.NodeID) bool { return machine != g.self && !g.Peers.Alive(machine) }
+	if !g.adrift() || g.Leader() != topology.Nobody || slices.ContainsFunc(g.config.Roster, absent) {
+		return false
+	}
+	action := l.decision().Action
+	return action == recovery.Bootstrap || action == recovery.AwaitRegions
+}
+
+// AwaitedBeforeFounding returns the machines for whose earlier disks the log waits, if it cannot start without them.
+func (l *LostDisks) AwaitedBeforeFounding() []topology.NodeID {
+	if l.group.adrift() && l.decision().LostDisks {
+		return l.decision().Absent
+	}
+	return nil
+}
+
+// decision may be a heartbeat old, since it is asked for at every tick.
+func (l *LostDisks) decision() *recovery.Decision {
+	if g := l.group; g.Clock.Since(l.outlookAt) >= g.config.Heartbeat {
+		l.outlook, l.outlookAt = recovery.Decide(g.poll()), g.Clock.Elapsed()
+	}
+	return &l.outlook
 }
 
 // knownAtFounding reports whether every disk in the latest founding was known to be behind. That founding has then waited for all

@@ -6,7 +6,6 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/hlc"
-	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // A region whose log may have lost writes asks the other two how much of its stream they hold:
@@ -18,12 +17,15 @@ import (
 //  3. Those leaders put their fences in the strong log too, which then merges nothing more from the lost history.
 //  4. The region compares its streams with each answer and with the strong log, and drops whatever has been given up (see compare.go).
 //  5. With both answers, one fence in the strong log, and as much as either holds, the region resumes in a new epoch.
-//     That closes the times of any writes that never left it. So if its disks turn out to have gone back, it first waits for an operator.
+//     That closes the times of any writes that never left it. So if its disks turn out to have gone back, it first waits for an operator (see lost_disks.go).
 //
 // One answer is not enough, since the other region may be the only one that has the latest writes.
 
 func (e *Exchange) tickReconcile() {
-	if e.tickPurge(); e.Machine.Reconciling() && !e.Machine.Tainted() && e.StrongLogCaughtUp() && e.reconciled() {
+	e.tickPurge()
+	if ready := e.Machine.Reconciling() && !e.Machine.Tainted() && e.StrongLogCaughtUp() && e.reconciled(); !ready {
+		e.siblings.beganAt = e.Clock.Elapsed()
+	} else if !e.diskCheck.awaitsSiblings() && len(e.AwaitedDisks()) == 0 {
 		e.submitOnce(regional.ResumeAfter(e.term, e.FencedInStrongLog()[e.region], e.HistoryInStrongLog(e.region)))
 	}
 	for _, region := range e.region.Others() {
@@ -42,7 +44,7 @@ func (e *Exchange) askAgain() { e.question = e.Random.Uint64() | 1 }
 
 // reconciled reports whether both other regions have answered, and this one has all that they hold.
 func (e *Exchange) reconciled() bool {
-	if e.yields() || len(e.AwaitedDisks()) > 0 {
+	if e.yields() {
 		return false
 	}
 	fence := hlc.Never
@@ -67,14 +69,6 @@ func (e *Exchange) reconciled() bool {
 		fence = min(fence, r.streams[e.region].Fenced)
 	}
 	return e.FencedInStrongLog()[e.region] >= fence
-}
-
-// AwaitedDisks returns the machines whose earlier disks must come back, or be given up, before the region resumes.
-func (e *Exchange) AwaitedDisks() []topology.NodeID {
-	if !e.Machine.WentBack() {
-		return nil
-	}
-	return e.Group.LostDisks().Awaited(e.Machine.Doubt().Needed)
 }
 
 // showsAllTrimmedBy reports whether this region shows all that another has let go of. It may have shown that before its disks went

@@ -3,12 +3,14 @@ package sim
 // The scripts here start machines on the wrong disks, and no operator gives the right ones up unless the script does.
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // awaitsDisksOf expects status to ask for the earlier disks of just these machines.
@@ -89,6 +91,59 @@ func TestSnapshotsThatLackASentWriteGiveUpNoWriteUnasked(t *testing.T) {
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
 	})
+}
+
+// Only one shard has sent a write since the snapshots. The others are on the same disks, and have only unsent writes to lose.
+func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		nodes, shards int
+		version       version.Number
+	}{
+		"three machines":              {3, 4, version.Newest},
+		"three machines at version 4": {3, 4, version.Fourth},
+		"a leader that lacks it":      {4, 8, version.Newest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := func(shape *Shape) {
+				sized(c.nodes, c.shards)(shape)
+				shape.Version = c.version
+			}
+			stageWith(t, 2, shape, func(s scene) {
+				s.keepsLostDisks = true
+				s.Sleep(2 * time.Second)
+				snapshots := backUp(s.in(us))
+				s.visit(us).gets(causal, "SET "+s.keyIn(1, "sent")+" v", "OK")
+				s.Sleep(2 * time.Second)
+				heal := s.isolate(s.in(us)...)
+				for shard := range c.shards {
+					s.visit(us).gets(causal, "SET "+s.keyIn(shard, "unsent")+" v", "OK")
+				}
+				s.awaitDurable(s.in(us)...)
+				own := backUp(s.in(us))
+				s.cutPower(s.in(us)...)
+				s.Sleep(time.Second)
+				heal()
+				s.restartOn(us, snapshots)
+				s.Sleep(10 * time.Second)
+				for _, machine := range s.roster(1, us) {
+					machine.TrustDisk()
+				}
+				s.Sleep(5 * time.Second)
+				for shard := range c.shards {
+					s.visit(us).gets(causal, "GET "+s.keyIn(shard, "unsent"), "NOQUORUM")
+				}
+				s.awaitsDisksOf(slices.SortedFunc(slices.Values(s.roster(1, us)), func(a, b *world.Machine) int { return cmp.Compare(a.ID, b.ID) })...)
+
+				s.restartOn(us, own)
+				s.keepsLostDisks = false
+				s.awaitHealthy("stuck: a node does not become ready")
+				for shard := range c.shards {
+					s.settlesOn("GET "+s.keyIn(shard, "unsent"), "v")
+				}
+			})
+		})
+	}
 }
 
 func TestSnapshotsThatAMementoExposesGiveUpNoWriteUnasked(t *testing.T) {
