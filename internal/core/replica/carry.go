@@ -64,20 +64,27 @@ func (a *allowance) admits(wanted, most int) bool {
 	return wanted == 0 || held == 0 || held+wanted <= most
 }
 
-// cargo is the load of all a node's strong calls. Any lane may use it.
+// One shard may have only half of the node's room. Calls that are sent just as it stops keep theirs until their time is up,
+// and would otherwise hold up every other shard.
+var (
+	nodeRoom  = load{copied: mostCopiedBytes, offered: mostOfferedBytes, bulk: mostOfferedBytes}
+	shardRoom = load{copied: nodeRoom.copied / 2, offered: nodeRoom.offered / 2, bulk: nodeRoom.bulk / 2}
+)
+
+// cargo is the load of all the strong calls of a node, or of one replica. Any lane may use it.
 type cargo struct{ copied, offered, bulk allowance }
 
-func (c *cargo) exchange(old, wanted load) (hadRoom bool) {
-	forCopy := c.copied.exchange(old.copied, wanted.copied, mostCopiedBytes)
-	forOffer := c.offered.exchange(old.offered, wanted.offered, mostOfferedBytes)
-	forBulk := c.bulk.exchange(old.bulk, wanted.bulk, mostOfferedBytes)
+func (c *cargo) exchange(old, wanted, room load) (hadRoom bool) {
+	forCopy := c.copied.exchange(old.copied, wanted.copied, room.copied)
+	forOffer := c.offered.exchange(old.offered, wanted.offered, room.offered)
+	forBulk := c.bulk.exchange(old.bulk, wanted.bulk, room.bulk)
 	return forCopy && forOffer && forBulk
 }
 
-func (c *cargo) admits(wanted load) bool {
-	return c.copied.admits(wanted.copied, mostCopiedBytes) &&
-		c.offered.admits(wanted.offered, mostOfferedBytes) &&
-		c.bulk.admits(wanted.bulk, mostOfferedBytes)
+func (c *cargo) admits(wanted, room load) bool {
+	return c.copied.admits(wanted.copied, room.copied) &&
+		c.offered.admits(wanted.offered, room.offered) &&
+		c.bulk.admits(wanted.bulk, room.bulk)
 }
 
 // carry counts a load against the node until the call is answered, in place of any that it had.
@@ -94,7 +101,9 @@ func (r *Replica) carry(c *Call, wanted load) bool {
 			done(response)
 		}
 	}
-	hadRoom := r.cargo.exchange(*c.load, wanted)
+	inNode := r.cargo.exchange(*c.load, wanted, nodeRoom)
+	inShard := r.ownCargo.exchange(*c.load, wanted, shardRoom)
+	hadRoom := inNode && inShard
 	*c.load = wanted
 	if !hadRoom {
 		r.carry(c, load{})
@@ -125,7 +134,8 @@ func (r *Replica) waitsToCarry(c *Call, wanted load) bool {
 	late := func() bool { return r.Clock.Elapsed() >= c.lastStart() }
 	givenBack := func() bool { return c.Forwarded && r.Clock.Since(began) > forwardedPatience }
 	r.waitlist.Park(&c.Call, func() *command.Error {
-		if late() || givenBack() || (!diskIsBehind() && r.cargo.admits(wanted)) {
+		fits := r.cargo.admits(wanted, nodeRoom) && r.ownCargo.admits(wanted, shardRoom)
+		if late() || givenBack() || (fits && !diskIsBehind()) {
 			return nil
 		}
 		return errCarryingTooMuch

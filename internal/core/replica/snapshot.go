@@ -10,11 +10,7 @@ import (
 
 // This file is a replica's part in a causal MGET. Package snapshot has the rules.
 
-const (
-	// longestPin bounds the life of a pin whose reader has failed, however long its timeout.
-	longestPin    = 10 * time.Second
-	pinSweepEvery = 100 * time.Millisecond
-)
+const pinSweepEvery = 100 * time.Millisecond
 
 // mayPin leaves a pin to a replica that can wait for the past with which it will be read. Any other would lose it,
 // and with busy keys would do so in every round.
@@ -39,7 +35,7 @@ func (r *Replica) answerStep(share share, request *command.Request, record *tabl
 		// The number is random, so that a later process or replica does not take the pin for one of its own.
 		pin := command.Pin{Holder: r.Peers.Self(), Number: r.Random.Uint64()}
 		now := r.Clock.Elapsed()
-		r.regional.Pin(request.Key, pin.Number, r.overdueAt(now), now+min(request.Timeout, longestPin), &r.PinnedBytes)
+		r.regional.Pin(request.Key, pin.Number, r.overdueAt(now), now+min(request.Timeout, command.LongestPin), &r.PinnedBytes)
 		r.Counters["keys pinned"]++
 		response.Coverage.Pin = pin
 	}

@@ -56,3 +56,29 @@ func TestANodeWithManyShardsBoundsWhatIsUnsavedInAllOfThem(t *testing.T) {
 		s.expect(machine.StateBytes() > 24*command.MaxValueBytes, "only %d bytes have been saved", machine.StateBytes())
 	})
 }
+
+// Calls that are sent just as their shard stops keep their room until their time is up.
+func TestLargeStrongWritesThatAreStuckOnOneShardHoldUpNoOther(t *testing.T) {
+	stageAlone(t, 1, sized(5, 5), func(s scene) {
+		const stopped, healthy, stuck = 0, 2, 20
+		s.Sleep(4 * time.Second)
+		machine, dead := s.roster(healthy, us)[0], s.roster(stopped, us)[:2]
+		s.expect(machine == s.roster(stopped, us)[2], "the two shards share no survivor")
+		value := strings.Repeat("v", 900_000)
+		s.cutPower(dead...)
+		s.Together(stuck+1, func(index int) {
+			if index < stuck {
+				request := parse(strong, "SET", s.keyIn(stopped, fmt.Sprint(index)), value)
+				request.Timeout = 15 * time.Second
+				machine.Call(&request)
+				return
+			}
+			s.Sleep(4 * time.Second)
+			request := parse(strong, "SET", s.keyIn(healthy, "k"), value)
+			request.Timeout = 4 * time.Second
+			failure := machine.Call(&request).Error
+			s.expect(failure == nil, "a write to a healthy shard got %v", failure)
+		})
+		restart(dead...)
+	})
+}

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"time"
+
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -31,6 +33,9 @@ type Coverage struct {
 	Covered hlc.Vector
 	Pin     Pin
 }
+
+// LongestPin bounds the life of a pin whose reader has failed, however long its timeout.
+const LongestPin = 10 * time.Second
 
 // ErrPinLost answers a ReadPinned whose pin is gone. A client sees it only if there is no time to pin again.
 var ErrPinLost = Errorf(Overloaded, "a replica could not hold a key's past for this MGET; retry")

@@ -82,6 +82,9 @@ func (g *gathering) appendBatch(batch []Call, timeLeft time.Duration) []Call {
 func (g *gathering) part(index int, timeLeft time.Duration) Call {
 	part := g.rounds.Part(&g.call.request, index, g.keys[index])
 	part.Timeout = timeLeft
+	if part.Step == command.PinKey {
+		part.Timeout = g.timeForPins()
+	}
 	part.Timeline = nil // parts run in different lanes, so they cannot share one
 	return Call{Request: &part, owner: g, Done: func(response command.Response) {
 		last := g.keep(index, response)
@@ -90,6 +93,14 @@ func (g *gathering) part(index int, timeLeft time.Duration) Call {
 			g.finish()
 		}
 	}}
+}
+
+// timeForPins returns how long a pin must last, which is until the last batch of the next round. A bare command gives up
+// once no pin could last that long, rather than pin its keys again and again.
+func (g *gathering) timeForPins() time.Duration {
+	now := time.Since(g.call.pipeline.server.started)
+	g.dueAt = min(g.dueAt, now+max(g.call.request.Timeout, command.LongestPin))
+	return max(g.dueAt-now, time.Millisecond)
 }
 
 // nextBatch returns the calls that come next, if any are needed. The mutex is held.

@@ -164,3 +164,25 @@ func TestKeysThatGetNoTurnInTimeAreNotTakenForMissing(t *testing.T) {
 		t.Errorf("%d keys were served", served.Load())
 	}
 }
+
+// A pin that had only a batch's time would be gone before the last batch of the next round, and then again after each new pinning.
+func TestTheKeysOfALongMGETArePinnedUntilAllHaveBeenRead(t *testing.T) {
+	var reads, shortPins atomic.Uint64
+	client := start(t, Limits{}, func(call Call) {
+		request := call.Request
+		response := command.Response{Reply: []byte(":1\r\n"), Past: request.Past}
+		if request.Step != command.ReadPinned {
+			response.Past.Vector[0] = hlc.Timestamp(reads.Add(1))
+			response.Coverage = &command.Coverage{Covered: request.Past.Vector}
+		}
+		if request.Step == command.PinKey && request.Timeout <= defaultTimeout {
+			shortPins.Add(1)
+		}
+		call.Done(response)
+	}).dial()
+	const count = 8 * batchKeys
+	client.script("MGET "+strings.Join(manyKeys(count), " "), "["+strings.TrimSpace(strings.Repeat("1 ", count))+"]")
+	if reads.Load() <= 2*count || shortPins.Load() > 0 {
+		t.Errorf("%d reads were made, and %d pins had only the time of one batch", reads.Load(), shortPins.Load())
+	}
+}
