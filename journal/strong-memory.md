@@ -38,7 +38,7 @@ On nine nodes with 24 shards and three lanes, the highest peaks were 858 MiB for
 ## One shard's share
 
 A test on real processes killed two of a shard's replicas just as 20 strong writes of 1 MB were sent. They kept the node's whole allowance until their
-`TIMEOUT`, and strong requests of over 4 KiB were refused on healthy shards meanwhile. A shard may now have half. To stop counting a call that is stuck was
+`TIMEOUT`, and strong requests of over 4 KiB were refused on healthy shards meanwhile. A shard may now have half of the room for offers. To stop counting a call that is stuck was
 not built: it can be stuck before its entry, in the log or in its publication, and holds its memory in all three.
 Two shards that stop at once can still take it all, and one stuck offer of over 8 MiB can hold up other offers of over 2 MiB.
 

@@ -64,11 +64,11 @@ func (a *allowance) admits(wanted, most int) bool {
 	return wanted == 0 || held == 0 || held+wanted <= most
 }
 
-// One shard may have only half of the node's room. Calls that are sent just as it stops keep theirs until their time is up,
-// and would otherwise hold up every other shard.
+// One shard may have only half of the node's room for offers. Calls that are sent just as it stops keep theirs until their
+// time is up, and would otherwise hold up every other shard.
 var (
 	nodeRoom  = load{copied: mostCopiedBytes, offered: mostOfferedBytes, bulk: mostOfferedBytes}
-	shardRoom = load{copied: nodeRoom.copied / 2, offered: nodeRoom.offered / 2, bulk: nodeRoom.bulk / 2}
+	shardRoom = load{copied: nodeRoom.copied, offered: nodeRoom.offered / 2, bulk: nodeRoom.bulk / 2}
 )
 
 // cargo is the load of all the strong calls of a node, or of one replica. Any lane may use it.
