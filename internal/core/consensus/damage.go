@@ -34,6 +34,7 @@ type lostLog byte
 
 const (
 	logAwaited lostLog = iota + 1
+	// logGivenUp also marks a log that is whole, but that a memento has shown to be an old one.
 	logGivenUp
 )
 

@@ -154,6 +154,8 @@ type Config struct {
 	Awaited func() bool
 	// Occupied, if not nil, reports whether the leader is in the middle of work that another would have to begin again.
 	Occupied func() bool
+	// Repair is nil for a strong log.
+	Repair Repair
 	// Unsuited, if not nil, reports whether the leader must refuse requests that another member might serve.
 	Unsuited func() bool
 }
@@ -279,6 +281,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	}
 	g.findChanges()
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
+	g.lostDisks.keepVerdict()
 	g.discardOtherGenerations()
 	g.takeNewID()
 	return g, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/core/consensus/recovery"
+	"github.com/quayside/tidemark/internal/core/raftlog"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
@@ -17,6 +18,15 @@ type DiskOrder struct {
 
 // DiskOrders has the latest order for each machine. Lanes share it, so nothing changes one in place.
 type DiskOrders map[topology.NodeID]DiskOrder
+
+// Repair is what a regional log asks of its state machine, which serves no client after a bootstrap until its doubt has ended.
+type Repair interface {
+	// InDoubt reports whether the applied log has such a doubt, and MayEndDoubt whether a command could change that.
+	InDoubt() bool
+	MayEndDoubt(command []byte) bool
+	// AwaitsDisks reports whether the doubt will last until earlier disks are back or are given up.
+	AwaitsDisks() bool
+}
 
 // LostDisks says which of those orders count in one log. An order covers the recovery that is under way, however long that takes,
 // and no later one: once the log has served again, the disks may hold writes that nobody has agreed to lose.
@@ -55,6 +65,10 @@ func (l *LostDisks) Awaited(needed int) []topology.NodeID {
 		return nil
 	}
 	roster := l.group.config.Roster
+	if l.group.config.moving() {
+		voters := votersOf(l.group.voters)
+		roster = slices.DeleteFunc(slices.Clone(roster), func(newcomer topology.NodeID) bool { return !voters.Names(newcomer) })
+	}
 	rest := slices.DeleteFunc(slices.Clone(roster), func(machine topology.NodeID) bool {
 		return l.ordered(machine) || slices.Contains(l.group.GivenUp(), machine)
 	})
@@ -62,6 +76,57 @@ func (l *LostDisks) Awaited(needed int) []topology.NodeID {
 		return nil
 	}
 	return rest
+}
+
+// keepVerdict notes on the disk that a memento has shown it to be old, since a reboot takes the memento.
+// An empty disk needs no note, and a proof that was forfeited does not mean that the disk went back.
+func (l *LostDisks) keepVerdict() {
+	g := l.group
+	if g.disk == recovery.Behind && g.damage == (damage{}) && g.log.Last() != raftlog.Genesis && g.memento.stored != forfeited {
+		g.noteLostLog(logGivenUp)
+	}
+}
+
+// holdsVoters reports whether the leader must give no ID a vote, and take none away. A machine that joins gives up its log for the
+// leader's, and it may be on the very disk that is awaited. One that a move replaced would no longer be asked for its disk.
+func (l *LostDisks) holdsVoters() bool {
+	repair := l.group.config.Repair
+	return repair != nil && repair.AwaitsDisks()
+}
+
+// yieldsToEarlierDisks is for a member that has been in a founding on snapshots, and whose log would outrank the real disks when
+// they return. Its machine may have no other disk to go back to. If that founding has served no client, the member sets its log
+// aside and starts empty. The log then waits for an operator, as it does for any quorum that has missed a founding.
+func (l *LostDisks) yieldsToEarlierDisks(poll recovery.Poll) bool {
+	g := l.group
+	if g.config.Repair == nil || !poll.Outgrew(g.loggedHistory()) || !l.idleSinceSplice() {
+		return false
+	}
+	if g.SetAsideAfter(g.asidesAtChange) {
+		g.logger.Warn("the disks from before the latest recovery are back; giving up this member's log, which has served no client since")
+		g.Counters["logs given up for earlier disks"]++
+		g.forfeitProof()
+		g.takeNewID()
+		g.disk = recovery.Behind
+		g.log.Reset(raftlog.Genesis, g.log.Generation()+1, g.writes.start(g.Clock.Elapsed()))
+		g.takeUpState()
+	}
+	return true
+}
+
+// idleSinceSplice reports whether nothing in the log, applied or not, has ended the doubt of its latest splice.
+func (l *LostDisks) idleSinceSplice() bool {
+	g := l.group
+	splices := g.loggedHistory().Splices
+	term := splices[len(splices)-1].Term
+	idle := g.applied.Term < term || g.config.Repair.InDoubt()
+	for _, entry := range g.entriesAfter(g.applied.Index) {
+		_, commands, _ := commandsOf(entry)
+		eachCommand(commands, func(_, command []byte) {
+			idle = idle && !(entry.GetTerm() >= term && g.config.Repair.MayEndDoubt(command))
+		})
+	}
+	return idle
 }
 
 // Starting reports whether the log has no leader yet, but has all the machines and disks that it needs to get one.

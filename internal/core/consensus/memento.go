@@ -178,10 +178,13 @@ func (g *Group) promisedWith() []uint64 {
 // That erases the sign of its successor, and may be all that happens. So it counts as behind until it has caught up.
 func (g *Group) forfeitProof() {
 	if g.disk == recovery.Proven {
-		g.disk, g.memento.stored = recovery.Behind, raftlog.Point{Term: math.MaxUint64}
+		g.disk, g.memento.stored = recovery.Behind, forfeited
 		g.saveMemento()
 	}
 }
+
+// forfeited is a point that no log reaches.
+var forfeited = raftlog.Point{Term: math.MaxUint64}
 
 // forgetMemento is for a machine that gives the log up. A later copy here starts with no proof.
 func (g *Group) forgetMemento() {

@@ -237,7 +237,8 @@ func (g *Group) proposeSwap(changes []*raftpb.ConfChangeSingle, admitted []join)
 }
 
 func (g *Group) mayReconfigure() bool {
-	return g.Leads() && len(g.voters.VotersOutgoing) == 0 && g.member.leading.swappedAt <= g.applied.Index && g.mayPropose()
+	settled := len(g.voters.VotersOutgoing) == 0 && g.member.leading.swappedAt <= g.applied.Index
+	return g.Leads() && settled && g.mayPropose() && !g.lostDisks.holdsVoters()
 }
 
 func replaceVoters(old, new []uint64) (changes []*raftpb.ConfChangeSingle) {

@@ -139,6 +139,11 @@ func (r *repair) applyTrust(machine topology.NodeID, operatorClock hlc.Timestamp
 	}
 }
 
+// MayEndDoubt reports whether a command is a Resume or a Trust.
+func MayEndDoubt(command []byte) bool {
+	return len(command) > 0 && (command[0] == resumeCommand || command[0] == trustCommand)
+}
+
 // noteLoss is called when one of the region's own writes comes back from another.
 // The disks did go back, then, and no operator's word can say otherwise.
 func (r *repair) noteLoss() { r.doubt.Unproven = nil }

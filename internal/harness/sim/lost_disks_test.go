@@ -20,14 +20,17 @@ func (s scene) awaitsDisksOf(machines ...*world.Machine) {
 }
 
 // writeUnsent leaves us switched off, with a write that no other region has.
-func (s scene) writeUnsent() (own diskSupply) {
+func (s scene) writeUnsent() (own diskSupply) { return s.writeUnsentAt(s.in(us)) }
+
+// writeUnsentAt is writeUnsent for a time at which only these machines of us are running.
+func (s scene) writeUnsentAt(running []*world.Machine) (own diskSupply) {
 	s.keepsLostDisks = true
 	s.Sleep(4 * time.Second)
 	heal := s.isolate(s.in(us)...)
-	s.visit(us).gets(causal, "HSET cart scarf 1", "1")
-	s.awaitDurable(s.in(us)...)
-	own = backUp(s.in(us))
-	s.cutPower(s.in(us)...)
+	s.visitAt(running[0]).gets(causal, "HSET cart scarf 1", "1")
+	s.awaitDurable(running...)
+	own = backUp(running)
+	s.cutPower(running...)
 	s.Sleep(time.Second)
 	heal()
 	return own
@@ -116,6 +119,7 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 				s.visit(us).gets(causal, "SET "+s.keyIn(1, "sent")+" v", "OK")
 				s.Sleep(2 * time.Second)
 				heal := s.isolate(s.in(us)...)
+				s.Sleep(time.Second)
 				for shard := range c.shards {
 					s.visit(us).gets(causal, "SET "+s.keyIn(shard, "unsent")+" v", "OK")
 				}
@@ -135,7 +139,9 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 				}
 				s.awaitsDisksOf(slices.SortedFunc(slices.Values(s.roster(1, us)), func(a, b *world.Machine) int { return cmp.Compare(a.ID, b.ID) })...)
 
-				s.restartOn(us, own)
+				// Only those that status names go back. Any other shares a shard with two of them.
+				s.swapDisks(s.roster(1, us), own)
+				s.Sleep(5 * time.Second)
 				s.keepsLostDisks = false
 				s.awaitHealthy("stuck: a node does not become ready")
 				for shard := range c.shards {
@@ -144,6 +150,101 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// awaitOnSnapshots leaves us waiting after a founding on snapshots, and returns its own disks.
+func (s scene) awaitOnSnapshots() (own diskSupply) {
+	s.Sleep(2 * time.Second)
+	snapshots := backUp(s.in(us))
+	s.visit(us).gets(causal, "HSET cart hat 1", "1")
+	own = s.writeUnsent()
+	s.restartOn(us, snapshots)
+	s.Sleep(5 * time.Second)
+	return own
+}
+
+func TestDisksThatTakeThePlaceOfSnapshotsOneAtATimeKeepTheirWrites(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		own := s.awaitOnSnapshots()
+		for _, machine := range s.in(us) {
+			machine.ReplaceDisk(own(machine))
+			s.Sleep(17 * time.Second) // in which it would lose its vote
+			machine.Start()
+			s.Sleep(5 * time.Second)
+		}
+		s.keepsLostDisks = false
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+	})
+}
+
+// The machines that are to leave may have the only copies of a write, on their earlier disks.
+func TestNoVoteMovesWhileSnapshotsAreKnownToHaveGoneBack(t *testing.T) {
+	stageWith(t, 1, sized(4, 1), func(s scene) {
+		holders := s.roster(0, us)
+		slices.SortFunc(holders, func(a, b *world.Machine) int { return cmp.Compare(a.ID, b.ID) })
+		own := s.awaitOnSnapshots()
+		s.drain(holders[0])
+		s.Sleep(20 * time.Second)
+		s.awaitsDisksOf(holders...)
+		s.swapDisks(holders, own)
+		s.Sleep(5 * time.Second)
+		s.keepsLostDisks = false
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+	})
+}
+
+// The third machine was down for the last writes, and has no other disk. It has been in the snapshots' founding.
+func TestAThirdDiskGivesWayToTwoThatTakeThePlaceOfSnapshots(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.keepsLostDisks = true
+		s.Sleep(2 * time.Second)
+		laggard, pair := s.in(us)[0], s.in(us)[1:]
+		s.cutPower(laggard)
+		snapshots := backUp(pair)
+		s.Sleep(time.Second)
+		s.visitAt(pair[0]).gets(causal, "HSET cart hat 1", "1")
+		own := s.writeUnsentAt(pair)
+		s.swapDisks(pair, snapshots)
+		laggard.Start()
+		s.waitsForDisks()
+		s.swapDisks(pair, own)
+		s.Sleep(5 * time.Second)
+		s.keepsLostDisks = false
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
+	})
+}
+
+// The third machine has the best log, so no write comes back from another region.
+func TestSnapshotsThatLackWhatTheThirdDiskHasAppliedGiveUpNoWriteUnasked(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
+		s.keepsLostDisks = true
+		s.Sleep(2 * time.Second)
+		third, pair := s.in(us)[0], s.in(us)[1:]
+		snapshots := backUp(pair)
+		s.visit(us).gets(causal, "HSET cart hat 1", "1")
+		s.Sleep(15 * time.Second) // for a checkpoint
+		s.cutPower(third)
+		own := s.writeUnsentAt(pair)
+		s.swapDisks(pair, snapshots)
+		third.Start()
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
+		s.awaitsDisksOf(pair...)
+		s.swapDisks(pair, own)
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+	})
+}
+
+// swapDisks reboots some machines on other disks.
+func (s scene) swapDisks(machines []*world.Machine, disks diskSupply) {
+	for _, machine := range machines {
+		machine.ReplaceDisk(disks(machine))
+	}
+	startAll(machines)
 }
 
 func TestSnapshotsThatAMementoExposesGiveUpNoWriteUnasked(t *testing.T) {
@@ -164,6 +265,10 @@ func TestSnapshotsThatAMementoExposesGiveUpNoWriteUnasked(t *testing.T) {
 		swap(snapshots)
 		heal()
 		s.waitsForDisks()
+		s.cutPower(s.in(us)...) // which takes the mementos
+		startAll(s.in(us))
+		s.Sleep(10 * time.Second)
+		s.awaitsDisksOf(s.in(us)...)
 		swap(own)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[gloves 1 scarf 1]")

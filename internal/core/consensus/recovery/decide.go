@@ -135,6 +135,7 @@ func (p Poll) with(change func(*Member)) Poll {
 // Decide says what the group should do. Safety does not depend on the answers being recent, since each
 // participant checks its own again when it promises.
 func Decide(poll Poll) Decision {
+	poll = poll.withExposedSnapshots()
 	poll = poll.withoutStaleProofs()
 	poll = poll.withoutOutdatedStrikes()
 	present := poll.those(func(m *Member) bool { return m.Present })

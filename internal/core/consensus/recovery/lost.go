@@ -32,6 +32,41 @@ func (p Poll) awaitedDisks(d Decision) []topology.NodeID {
 	return lost
 }
 
+// withExposedSnapshots counts as behind the members of a regional log that lack a committed entry, if they are a quorum. One of them
+// had it, so no loss of power explains that, and nothing shows which one. A disk that is proven, or known to be behind, settles the question.
+func (p Poll) withExposedSnapshots() Poll {
+	if p.Register.Latest() == 0 || len(p.Members) != p.Slots {
+		return p
+	}
+	for _, witness := range p.Members {
+		lacksEntry := func(m *Member) bool {
+			// A proposer applies its log before anyone else has it.
+			unproven := m.Present && m.Disk == Unproven && !m.idleSincePromise()
+			return unproven && witness.Present && witness.Logged.Names(m.Machine) && m.Last.Before(witness.Applied)
+		}
+		if count(p.Members, lacksEntry) > p.Slots/2 {
+			return p.with(func(m *Member) {
+				if lacksEntry(m) {
+					m.Disk, m.Trusted = Behind, false
+				}
+			})
+		}
+	}
+	return p
+}
+
+// Outgrew reports whether a quorum is on disks that continue the log from which a history's latest splice went on.
+// Their logs then have every entry that was committed before that splice, and more.
+func (p Poll) Outgrew(history History) bool {
+	if len(history.Splices) == 0 {
+		return false
+	}
+	splice := history.Splices[len(history.Splices)-1]
+	return count(p.Members, func(m *Member) bool {
+		return m.Present && m.History.Founding() == splice.Founding && splice.Kept.Before(m.Last) && m.Last.Term < splice.Term
+	}) > p.Slots/2
+}
+
 // wasFounded reports whether anything shows that the log has had a bootstrap. In a new cluster nothing does.
 func (p Poll) wasFounded(participants []*Member) bool {
 	return p.Register.Latest() != 0 || slices.ContainsFunc(participants, func(m *Member) bool {
