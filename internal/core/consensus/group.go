@@ -124,6 +124,7 @@ type Host struct {
 	lastTicket uint64
 
 	replayingGroups int // strong logs that are far behind
+	founded         FoundedShards
 }
 
 // Config describes one group.

@@ -132,12 +132,19 @@ func (s *Leftover) Close() {
 // ReceiveAsOutsider handles a message for a log of which this machine has no member and no leftover.
 // Closing means that it has just had a member, whose last writes are still under way.
 func (h *Host) ReceiveAsOutsider(from topology.NodeID, address peers.Address, body []byte, closing bool) {
-	if len(body) > 0 && messageKind(body[0]) == censusMessage {
+	r := wire.NewReader(body)
+	switch messageKind(r.Byte()) {
+	case censusMessage:
 		h.answerCensus(address, from, recovery.Copy{InUse: closing, Last: raftlog.Genesis})
+	case answerMessage:
+		if a := recovery.DecodeAnswer(r); r.Err() == nil {
+			h.FoundedShards().hear(address, a)
+		}
 	}
 }
 
 func (h *Host) answerCensus(address peers.Address, asker topology.NodeID, own recovery.Copy) {
 	own.Strikes = h.strikes()
+	own.Founded = h.FoundedShards().vouchesFor(address)
 	h.sendAt(address, asker, copyMessage, own.Encode)
 }

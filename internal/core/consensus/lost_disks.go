@@ -33,6 +33,8 @@ type Repair interface {
 type LostDisks struct {
 	group    *Group
 	servedAt time.Duration
+	// knownFounded is as in recovery.Poll. It outlasts the census that found it out (see founded.go).
+	knownFounded bool
 	// outlook is the latest decision that was made for the sake of other logs, at outlookAt.
 	outlook   recovery.Decision
 	outlookAt time.Duration

@@ -355,6 +355,7 @@ func (n *Node) tick() {
 		n.shared.directory.Tick()
 	}
 	n.tickLeftovers()
+	n.FoundedShards().Tick(n.Cluster, n.shards)
 	n.tickLanes()
 	if n.Replaying() {
 		n.ReplayDivisor = n.Pace.ReplayDivisor(n.Clock.Elapsed())

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
+	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
 )
 
@@ -359,22 +359,41 @@ func TestALoneVoterThatRestartsAsTheOthersReturnNeedsNoOperator(t *testing.T) {
 	})
 }
 
-// Other machines keep the cluster's identity, but nothing that shows this shard to have run.
+// Only the machines that do not hold the shard know that it has run, and they lose power too. The first shard also agrees on the map.
 func TestAShardWaitsThoughAllNineOfItsDisksAreEmpty(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F10", `GET k gave "nil"`)
-	stageWith(t, 1, sized(4, 1), func(s scene) {
-		s.keepsLostDisks = true
-		s.visit(us).gets(strong, "SET k v", "OK")
-		s.Sleep(2 * time.Second)
-		holders := slices.Concat(s.roster(0, us), s.roster(0, eu), s.roster(0, ap))
-		s.cutPower(holders...)
-		for _, machine := range holders {
-			machine.ReplaceDisk(world.EmptyImage())
-		}
-		startAll(holders)
-		s.Sleep(20 * time.Second)
-		s.visitAt(holders[0]).gets(strong, "GET k", "NOQUORUM")
-		s.keepsLostDisks = false
-	})
+	for name, c := range map[string]struct {
+		shard topology.ShardID
+		found bool
+	}{
+		"the map's shard, whose disks are found": {0, true},
+		"the map's shard, whose disks are gone":  {0, false},
+		"another, whose disks are found":         {1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, sized(4, 2), func(s scene) {
+				s.keepsLostDisks = true
+				key := s.keyIn(int(c.shard), "k")
+				s.visit(us).gets(strong, "SET "+key+" v", "OK")
+				s.Sleep(3 * time.Second)
+				holders := s.machines(slices.Sorted(slices.Values(s.Map.Holders(c.shard))))
+				own := backUp(holders)
+				s.cutPower(s.Machines...)
+				s.swapDisks(holders, emptyDisks)
+				startAll(s.except(holders))
+				s.Sleep(20 * time.Second)
+				s.visitAt(holders[0]).gets(strong, "GET "+key, "NOQUORUM")
+				s.awaitsDisksOf(holders...)
+				want := "nil"
+				if c.found {
+					s.swapDisks(holders, own)
+					want = "v"
+				} else {
+					s.keepsLostDisks = false
+				}
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.visit(us).gets(strong, "GET "+key, want)
+			})
+		})
+	}
 }

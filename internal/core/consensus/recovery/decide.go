@@ -48,6 +48,8 @@ type Poll struct {
 	// A strong log has no register, and so leaves both zero.
 	Register       Register
 	RegisterClosed bool
+	// KnownFounded means that a machine outside the roster has said that the log has had a leader.
+	KnownFounded bool
 	// allTold supposes that every machine which answers has been told of every strike.
 	allTold bool
 }

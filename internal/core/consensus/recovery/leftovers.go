@@ -16,6 +16,8 @@ type Copy struct {
 	Last    raftlog.Point
 	History History
 	Strikes Strikes `json:"-"` // a removed machine has none
+	// Founded means that the machine has heard of a leader of the log, at any time. It is sent from version 5.
+	Founded bool `json:"-"`
 }
 
 // Encode writes the copy.
@@ -23,12 +25,17 @@ func (c Copy) Encode(w *wire.Writer) {
 	w.Bool(c.InUse)
 	c.Last.Encode(w)
 	c.History.Encode(w)
-	c.Strikes.encode(w)
+	if !c.Founded {
+		c.Strikes.encode(w)
+		return
+	}
+	topology.EncodeIDs(w, c.Strikes)
+	w.Bool(true)
 }
 
 // DecodeCopy reads what Encode wrote.
 func DecodeCopy(r *wire.Reader) Copy {
-	return Copy{r.Bool(), raftlog.DecodePoint(r), DecodeHistory(r), decodeStrikes(r)}
+	return Copy{r.Bool(), raftlog.DecodePoint(r), DecodeHistory(r), decodeStrikes(r), r.More() && r.Bool()}
 }
 
 // Outsider is a machine that another map may have made a member, as the proposer sees it.

@@ -69,7 +69,7 @@ func (p Poll) Outgrew(history History) bool {
 
 // wasFounded reports whether anything shows that the log has had a bootstrap. In a new cluster nothing does.
 func (p Poll) wasFounded(participants []*Member) bool {
-	return p.Register.Latest() != 0 || slices.ContainsFunc(participants, func(m *Member) bool {
+	return p.KnownFounded || p.Register.Latest() != 0 || slices.ContainsFunc(participants, func(m *Member) bool {
 		ranRaft := m.Promised != 0 && !m.idleSincePromise() // which its memento shows, if the machine has not rebooted
 		return m.Last != raftlog.Genesis || ranRaft
 	})
