@@ -29,4 +29,4 @@ These were reasoned, and none was built.
 | [F29r](bugs/F29r-backup-without-a-cause.md) | Leave out only the writes that depend on the missing one. | A vector says that a write may depend on it, and an acknowledged strong write would go. One promise or the other breaks. Stands. |
 | [F20](bugs/F20-stock-libraries.md) | Take a write on a new connection for a repeat, if the same host's last connection broke with the same bytes unanswered. | The node cannot know that its reply went unread, and two honest `INCR`s from one host look the same. That would lose writes. Stands. Its lost level and its limit on keys did not, and are mended. |
 | [F39](bugs/F39-pipeline-split-between-nodes.md) | Advertise routes that change less often. | It makes the race rarer, and costs most commands a hop. Stands. |
-| [F10](bugs/F10-surviving-copy-deleted.md), all nine disks empty | The shard's own machines cannot tell this from a new cluster. | The other machines can. Refuted, so it is a bug. |
+| [F10](bugs/F10-surviving-copy-deleted.md), all nine disks empty | The shard's own machines cannot tell this from a new cluster. | The other machines can. Refuted, and [mended](lost-disks.md#all-nine-disks). |

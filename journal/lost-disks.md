@@ -49,6 +49,51 @@ missed its own founding. It is not counted while that may be so.
 A new cluster is all empty disks too. It is told apart because no register, log or memento shows a founding. If its first founding is cut
 short, the disks that promised it have a promise pending, and count as accounted for.
 
+## Evidence about a disk holds for all its shards
+
+An independent test on real processes rebooted a region on snapshots. One shard of four had sent a write since, and waited. The other three began
+a new epoch on the same disks, and 18 of 24 acknowledged writes were lost when the real disks returned. The last release's redo had kept them.
+
+| option | verdict |
+| --- | --- |
+| Each shard waits for its siblings to resume or to wait | They would wait for each other. A follower must be able to tell that its shard has compared |
+| Hold every shard of the region | A shard on other machines would wait with no evidence against its disks, which P40 forbids |
+| Spare bits in the frontier's message | It reaches only the aggregators, and is a new message in all but name |
+| **Send the other regions' answers to every replica, and post each finding for the machine (built)** | No new message, so it holds at version 4. That is complete where every machine has every shard |
+| **Followers also tell their leader, from version 5 (built)** | In a larger region the leader may be the one member that lacks the shard with the evidence |
+
+A disk that no sibling suspects is counted as if it were trusted, and the shard waits if that would not end its doubt. A word for a suspect disk is not passed on.
+After a plain power cut, a shard now resumes when the slowest of its siblings has both answers. The frontier needed all of them anyway.
+
+## Four more ways past the wait
+
+The same test found these, each with writes lost.
+
+| what happened | cause | fix |
+| --- | --- | --- |
+| A reboot ended the wait | Only the memento knew that the disk was behind | The verdict goes in the row that already marks a log which was given up, so no format changed |
+| Two snapshots beside a lagging third disk went unnoticed | The third had the best log, so no write came back from abroad | Two unproven disks that lack an entry which the third has applied count as behind. Only one need have gone back, but nothing shows that |
+| Real disks that returned one at a time were overwritten | Each joined the log that had been founded on the snapshots | The leader changes no vote while it waits, so none can join |
+| A drain made the wait forget two machines | It asked only for the present roster | The same |
+
+One more followed from reading. The second wait comes after a founding, so a third machine with no other disk to go back to kept a log that outranked the two real ones.
+The strike that status then asked for lost their writes. That member now sets its log aside and starts empty, if a quorum continues the log that the
+founding went on from, and nothing in its own has ended the doubt. A first attempt required that it had applied its whole log, which a leader that has just lost its followers has not.
+It goes by the latest splice only, so after a second founding on the snapshots the third machine must be emptied by hand.
+
+## All nine disks
+
+With all nine emptied and rebooted, no register is left, and the shard looked like one of a new cluster.
+
+| evidence | verdict |
+| --- | --- |
+| That other shards have run | In a new cluster they may run before this shard's last machine has started |
+| The frontier | It may pass a shard that has yet to be founded |
+| A flag in the shard map | Every new cluster would change its map in its first seconds, and much relies on a founding map's staying as it is |
+| **Each other machine notes that the strong log has had a leader (built)** | One probe and one row for each shard that it does not hold. A strong log already hears every outsider before such a founding, so the word cannot be missed |
+
+The row and the word are of version 5. The map's own shard needs nothing more.
+
 ## The redo goes
 
 The last release could redo some of the writes that a recovery had given up, if the region's own disks came back. Every way to that now passes
@@ -63,9 +108,9 @@ The leader's half is gone, with its scripts, and so is the storms' excuse for a 
 ## What it cannot see
 
 - A snapshot that lacks only unsent writes, after a reboot, is byte for byte a disk that lost power earlier, as in [K21](bugs/K21-newest-segment-goes-back.md).
-- If all nine of a shard's machines are emptied and rebooted together, no copy of its register is left, and it starts as in a new cluster.
-  This one could be mended, and is open. The frontier will not do as evidence, since it is in memory and may pass a shard that has yet to be founded.
-  Not yet tried: to note in the shard map, from a later version, that every shard has been founded. An empty node gets the map from any survivor.
+- Two snapshots beside a third disk, if all that they lack of it came after its last checkpoint. No disk records what was committed since.
+  Another region may hold such a write, which would prove it, but a bootstrap's entry does not say how far the other two logs reached. Not built.
+- A sibling that has stopped, or takes over a minute to start, cannot give its evidence in time.
 - Clones that also copy the disks are two machines with one identity and one state.
 
 ## Cost

@@ -1,6 +1,6 @@
 # F10: The last copy of a write was deleted once a recovery had gone on without it
 
-**Ended by** [the rule that only an operator gives up a disk](../lost-disks.md), but for a shard that loses all nine disks at once. The rest of this page is how things stood before that.
+**Ended by** [the rule that only an operator gives up a disk](../lost-disks.md). The rest of this page is how things stood before that.
 
 **Found by** an independent test of suspected bugs, on real processes. It covers K6 and K17.
 
