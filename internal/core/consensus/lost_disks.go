@@ -71,8 +71,12 @@ func (l *LostDisks) Awaited(needed int) []topology.NodeID {
 		voters := votersOf(l.group.voters)
 		roster = slices.DeleteFunc(slices.Clone(roster), func(newcomer topology.NodeID) bool { return !voters.Names(newcomer) })
 	}
+	// A member that was cut off may have missed the end of the recovery that the orders were for. Disks cannot go back again without a restart.
+	outdated := slices.ContainsFunc(roster, func(machine topology.NodeID) bool {
+		return l.ordered(machine) && !l.givenUp(machine) && l.group.Peers.Alive(machine)
+	})
 	rest := slices.DeleteFunc(slices.Clone(roster), func(machine topology.NodeID) bool {
-		return l.ordered(machine) || slices.Contains(l.group.GivenUp(), machine)
+		return l.givenUp(machine) && !outdated || slices.Contains(l.group.GivenUp(), machine)
 	})
 	if len(roster)-len(rest) >= needed {
 		return nil

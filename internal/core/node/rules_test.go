@@ -27,6 +27,7 @@ var sharedWithReaders = map[string][]string{
 	"core/peers":     {"sync", "sync/atomic"},
 	"core/frontier":  {"sync", "sync/atomic"},
 	"core/consensus": {"sync", "sync/atomic"},
+	"core/stream":    {"sync"},
 	"core/directory": {"sync/atomic"},
 	"core/replica":   {"sync/atomic"},
 }

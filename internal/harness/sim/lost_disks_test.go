@@ -306,6 +306,25 @@ func TestAStrikeOfEarlierDisksEndsOneWaitAndNoLaterOne(t *testing.T) {
 	})
 }
 
+// The member that is cut off has the order, and never sees the recovery end.
+func TestAStrikeOfEarlierDisksEndsNoWaitAfterARestart(t *testing.T) {
+	stageWith(t, 3, fullSize, func(s scene) {
+		s.awaitOnSnapshots()
+		laggard, pair := s.in(us)[0], s.in(us)[1:]
+		snapshots := backUp(pair)
+		heal := s.isolate(laggard)
+		s.strikeEarlierDisks(s.in(us)...)
+		s.Sleep(4 * time.Second)
+		s.visitAt(pair[0]).gets(causal, "HSET cart gloves 1", "1")
+		s.Sleep(2 * time.Second)
+		s.swapDisks(pair, snapshots)
+		heal()
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(causal, "HGET cart gloves", "NOQUORUM")
+		s.keepsLostDisks = false
+	})
+}
+
 // Two regions are a majority of the strong log, and one order serves for it and for their own logs.
 func TestAStrongLogWaitsForAMajorityOfLostDisks(t *testing.T) {
 	stageWith(t, 1, fullSize, func(s scene) {
