@@ -35,3 +35,16 @@ At 400,000 only the p99.9 improves. No saving of CPU shows, and the single chang
 
 **A wrong guess.** Checkpoints are not what keeps the p99 over 10 ms at 400,000: an ordinary second has 11 to 15 with any setting. One second, the eleventh
 from the start of the load, also has 19 to 33 in almost every run. That was [probably the collection of tombstones](slow-writes.md).
+
+## A cache that is full of unsaved keys
+
+The cache cannot evict a key that has changed until a checkpoint has saved it. With a cache of 1 MiB, collecting the tombstones of 2,000 hashes of 4 KB kept
+up to 2.7 MB that way. Each key that was fetched for the next round was then evicted before its turn. In two simulator seeds of six, one node's core read 44 and 108 keys itself.
+
+| change | keys that the core read, in those two seeds |
+| --- | --- |
+| Three rounds of fetches for an entry, in place of two; four rounds | 36 and 94; 141 and 206 |
+| No more keys in a collection than the cache has room for | 48 in the first |
+| **A checkpoint as soon as unsaved collections take a quarter of the cache** | none, in all six |
+
+It applies only once the data has outgrown the cache. With a lane's cache of over 128 MiB, the older limit on unsaved bytes comes first.

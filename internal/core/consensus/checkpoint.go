@@ -213,7 +213,7 @@ func (g *Group) maybeCheckpoint() {
 	if g.noteSaving(); c.saving || g.closed || len(c.waiting) == 0 && c.saved == g.applied.Index {
 		return
 	}
-	crowded := c.countedMiB > 0 && g.Disk.unsavedMiB.Load() > mostUnsavedMiB
+	crowded := (c.countedMiB > 0 && g.Disk.unsavedMiB.Load() > mostUnsavedMiB) || g.config.Machine.FillsCache()
 	if crowded || len(c.waiting) > 0 || g.Clock.Elapsed() >= c.dueAt || g.unsaved() > checkpointBytes+c.extraBytes {
 		g.checkpoint()
 	}

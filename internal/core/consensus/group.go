@@ -65,6 +65,8 @@ type Machine interface {
 	Waits() int
 	// Unsaved returns about how many bytes a checkpoint would write.
 	Unsaved() int
+	// FillsCache reports whether that keeps so much in the cache that a checkpoint should not wait.
+	FillsCache() bool
 	// Checkpoint adds all changes to batch. Saved is called once that is durable.
 	Checkpoint(batch *disk.Batch, header *wire.Writer) (saved func())
 }

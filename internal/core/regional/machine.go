@@ -144,6 +144,9 @@ func (m *Machine) Summarize(w *wire.Writer) {
 	m.repair.summarize(w)
 }
 
+// FillsCache implements consensus.Machine.
+func (m *Machine) FillsCache() bool { return m.data.table.FillsCache() }
+
 // Waits implements consensus.Machine.
 func (m *Machine) Waits() int { return m.data.table.Waits() + m.data.ledger.Waits() }
 

@@ -92,6 +92,13 @@ func (t *Table) Unsaved() int {
 	return max(t.changes.Memory()+t.overwritten+t.late.bytes+t.scores.bytes+t.deadlines.unsaved(), t.pinned/4)
 }
 
+// FillsCache reports whether the keys that have changed take so much of the cache that they should be saved now.
+// Otherwise a key that is fetched for a write would be the only thing left to evict, and be gone before its turn.
+func (t *Table) FillsCache() bool {
+	const worthACheckpoint = 256 << 10
+	return t.Partial() && t.pinned > max(t.cache.budget/4, worthACheckpoint)
+}
+
 // Waits counts the times that the core has waited for any of the node's tables to be read.
 func (t *Table) Waits() int { return t.cache.waits }
 
