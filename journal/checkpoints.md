@@ -47,4 +47,4 @@ up to 2.7 MB that way. Each key that was fetched for the next round was then evi
 | No more keys in a collection than the cache has room for | 48 in the first |
 | **A checkpoint as soon as unsaved collections take a quarter of the cache** | none, in all six |
 
-It applies only once the data has outgrown the cache. With a lane's cache of over 128 MiB, the older limit on unsaved bytes comes first.
+It applies only once the data has outgrown the cache. With a lane's cache of over 256 MiB, the older limit on unsaved bytes comes first.
