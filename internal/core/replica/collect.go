@@ -72,10 +72,14 @@ func (r *Replica) collect() {
 	if !r.searchDeletions(opened) {
 		return
 	}
-	if r.regional.ReclaimPresses(horizon) { // a write may be waiting for the room, so there is no grace at all
-		r.reclaim(safe)
+	// Hidden writes must first be destroyed, and their tombstones then collected. A write may be waiting for that room,
+	// so neither step has any grace.
+	hurried := r.regional.ReclaimPresses(horizon)
+	if hurried {
+		pressed = safe
+		r.reclaim(safe, true)
 	} else {
-		r.reclaim(horizon)
+		r.reclaim(horizon, false)
 	}
 	if r.regional.CollectionPresses() {
 		horizon = max(horizon, pressed)

@@ -81,14 +81,14 @@ func (c *Cell) narrowedDisposal() disposal {
 	return narrowed
 }
 
-// Confirming returns the write of a pending disposal's second step, or reports false if it has had that.
-func (c *Cell) Confirming(stamp hlc.Timestamp) (written Cell, needed bool) {
+// DisposalConfirmed reports whether a pending disposal has had its second step.
+func (c *Cell) DisposalConfirmed() bool { return c.leases.disposal.confirmed != 0 }
+
+// Confirming returns the write of that step.
+func (c *Cell) Confirming(stamp hlc.Timestamp) Cell {
 	d := c.leases.disposal
-	if d.confirmed != 0 {
-		return Cell{}, false
-	}
 	d.confirmed = stamp
-	return Cell{leases: leases{disposal: d}.stored()}, true
+	return Cell{leases: leases{disposal: d}.stored()}
 }
 
 // Disposed returns the write that finishes a disposal, which may take the value and so that value's lease.
