@@ -114,12 +114,56 @@ func TestAPinFindsAKeyGoneOnlyIfItsTokenBearsThatOut(t *testing.T) {
 			return reader.Record(pinnedName).Vector()
 		}
 		for _, m := range []*Machine{first, second, reader} {
-			m.UseVersion(version.Newest)
+			m.UseVersion(version.Fifth)
 		}
 		reader.Pin(pinnedName, 1, late, time.Second, new(PinnedBytes))
 		first.do(t, "INCR", "k")
 		first.do(t, "EXPIRE", "k", "9")
 		second.do(t, "INCRBY", "k", "5")
+		past := play(script.inPast)
+		play(script.after)
+		got := lost
+		if pinned := reader.Unpin(1, past, script.markTime, reader.Record(pinnedName)); pinned != nil {
+			got = valueIn(pinned)
+		}
+		if got != script.want {
+			t.Errorf("%s: the pin reads %q, want %q", name, got, script.want)
+		}
+	}
+}
+
+// As above, but a removal cannot cancel a deadline, and a count may be hidden in part.
+func TestAPinFindsALeasedValueGoneOnlyIfItsTokenBearsThatOut(t *testing.T) {
+	const late, gone, lost = hlc.Timestamp(3600e6), "$-1\r\n", "lost"
+	persist := func(us, _ *Machine) { us.do(t, "PERSIST", "k") }
+	for name, script := range map[string]struct {
+		inPast, after func(us, eu *Machine)
+		markTime      hlc.Timestamp
+		want          string
+	}{
+		"an extension beats a mark":        {markTime: late, want: gone, after: persist},
+		"it is too early to mark":          {want: lost, after: persist},
+		"the key itself is not yet marked": {markTime: late, want: lost, after: func(us, _ *Machine) { us.do(t, "INCR", "k") }},
+		"an increment came after the deadline": {markTime: late, want: "$1\r\n5\r\n", after: persist, inPast: func(_, eu *Machine) {
+			eu.Apply(Cover(late, hlc.Vector{}))
+			eu.do(t, "INCRBY", "k", "5")
+		}},
+	} {
+		first, second, reader := servingMachine(t, us), servingMachine(t, eu), servingMachine(t, ap)
+		play := func(writes func(us, eu *Machine)) hlc.Vector {
+			if writes != nil {
+				writes(first, second)
+			}
+			reader.hear(first)
+			reader.hear(second)
+			return reader.Record(pinnedName).Vector()
+		}
+		for _, m := range []*Machine{first, second, reader} {
+			m.UseVersion(version.Sixth)
+		}
+		reader.Pin(pinnedName, 1, late, time.Second, new(PinnedBytes))
+		first.do(t, "INCR", "k")
+		first.do(t, "EXPIRE", "k", "9")
 		past := play(script.inPast)
 		play(script.after)
 		got := lost

@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // hear has the machine receive and show all that another has written.
@@ -85,6 +86,8 @@ func TestFoldingAKeyAgainChangesNothing(t *testing.T) {
 	}
 }
 
+func hasExpired(record *table.Record) bool { return record.Gone() || record.Hides() }
+
 // A mark bears the stamp of its deadline's write, which may be long before the horizon.
 func TestASpanBringsTheMarkOfAnOldDeadline(t *testing.T) {
 	sender, receiver := servingMachine(t, us), servingMachine(t, ap)
@@ -94,12 +97,12 @@ func TestASpanBringsTheMarkOfAnOldDeadline(t *testing.T) {
 	receiver.data.collect(hlc.Max, receiver.clock, 0)
 	sender.Apply(Cover(sender.Record(key).Deadline().At+1, hlc.Vector{}))
 	sender.Apply(Lapse(hlc.Max, key))
-	if !sender.Record(key).Gone() {
+	if !hasExpired(sender.Record(key)) {
 		t.Fatal("the key did not expire")
 	}
 
 	receiver.foldStream(t, sender, 1)
-	if !receiver.Record(key).Gone() {
+	if !hasExpired(receiver.Record(key)) {
 		t.Error("the key is still shown, though the frontier has passed its mark")
 	}
 }
@@ -152,10 +155,11 @@ func TestASpanFromAfterTheHorizonBringsBackNoDeadline(t *testing.T) {
 	receiver.do(t, "EXPIRE", "cart", "1")
 	sender.hear(receiver)
 	receiver.do(t, "PERSIST", "cart")
+	receiver.do(t, "DEL", "other") // so that there is a tombstone to collect, though a PERSIST's lease is none
 	after := sender.Record(key).Deadline().At
 	sender.Apply(Cover(after, hlc.Vector{}))
 	sender.Apply(Lapse(hlc.Max, key))
-	if !sender.Record(key).Gone() {
+	if !hasExpired(sender.Record(key)) {
 		t.Fatal("the key did not expire")
 	}
 	sender.hear(receiver)
@@ -164,7 +168,7 @@ func TestASpanFromAfterTheHorizonBringsBackNoDeadline(t *testing.T) {
 
 	receiver.foldStream(t, sender, after)
 	for _, m := range []*Machine{sender, receiver} {
-		if m.Record(key).Gone() {
+		if hasExpired(m.Record(key)) {
 			t.Errorf("in region %d the key has expired, by a deadline that was removed", m.region)
 		}
 	}

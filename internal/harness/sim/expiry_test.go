@@ -74,7 +74,7 @@ func TestEveryTypeExpiresOnTimeAtEveryLevelAndGivesItsSpaceBack(t *testing.T) {
 }
 
 func TestADeadlineHidesNoWriteThatWasMadeAfterIt(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 2, fullSizeNoGrace, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		near.gets(causal, "HSET cart hat 1", "1")
 		near.gets(causal, "INCRBY n 5", "5")
@@ -102,7 +102,7 @@ func TestADeadlineHidesNoWriteThatWasMadeAfterIt(t *testing.T) {
 }
 
 func TestARegionThatIsCutOffDestroysNoLockThatWasExtended(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+	stageUnderBothRules(t, 2, fullSizeNoGrace, func(s scene) {
 		holder := s.visit(us)
 		holder.eachGets(strong, "SET lock%d ann NX EX 6", "OK")
 		s.Sleep(time.Second)
@@ -118,7 +118,7 @@ func TestARegionThatIsCutOffDestroysNoLockThatWasExtended(t *testing.T) {
 
 // A cut keeps the keys from being reclaimed, so their old cells are all still there.
 func TestAWriteThatFindsAKeyGoneStartsFromNothing(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+	stageUnderBothRules(t, 2, fullSizeNoGrace, func(s scene) {
 		heal := s.cutOff(ap)
 		for level, line := range []string{"weak", "causal", "strong"} {
 			client, level := s.visit(us), command.Level(level)
@@ -146,7 +146,7 @@ func TestAWriteThatFindsAKeyGoneStartsFromNothing(t *testing.T) {
 }
 
 func TestADeadlineTakesEveryTypeThatAKeyHasAndEndsWithItsLastField(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+	stageUnderBothRules(t, 2, fullSizeNoGrace, func(s scene) {
 		client := s.visit(us)
 		heal := s.cutOff(ap)
 		s.visit(ap).gets(causal, "SET mixed hidden", "OK")
@@ -286,7 +286,7 @@ func TestDeadlinesSurviveRestartsAndTableCopies(t *testing.T) {
 
 // As in TestAStrongLogThatWentBackBringsNoDeletedValueBack. No region has any trace of the deadline.
 func TestAStrongLogThatWentBackBringsNoDeadlineBack(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 2, fullSizeNoGrace, func(s scene) {
 		client := s.visit(us)
 		client.gets(strong, "HSET cart hat 1", "1")
 		client.gets(strong, "EXPIRE cart 15", "1")
@@ -314,7 +314,7 @@ func TestAStrongLogThatWentBackBringsNoDeadlineBack(t *testing.T) {
 }
 
 func TestAPurgeGivesUpTheMarkOfALostDeadline(t *testing.T) {
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageUnderBothRules(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET k v", "OK")
 		s.visit(us).gets(strong, "SET replaced v", "OK")
 		heal := s.loseWithAP(true, func() {

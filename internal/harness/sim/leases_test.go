@@ -22,6 +22,23 @@ func withLeases(adjust func(*Shape)) func(*Shape) {
 	}
 }
 
+// A stager is stageWith, or one of the two below.
+type stager func(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene))
+
+// stageBeforeLeases is stageWith for a script about the earlier rules, which a cluster follows until it is upgraded.
+func stageBeforeLeases(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene)) {
+	stageWith(t, seeds, func(shape *Shape) {
+		adjust(shape)
+		shape.Version = version.Fifth
+	}, script)
+}
+
+// stageUnderBothRules is for one that the earlier rules and leases must both pass, each by its own means.
+func stageUnderBothRules(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene)) {
+	stageBeforeLeases(t, seeds, adjust, script)
+	stageWith(t, 1, withLeases(adjust), script)
+}
+
 func TestARefillInACutHidesTheLastLifeAndAnExtensionBringsItBack(t *testing.T) {
 	stageWith(t, 1, withLeases(withFeed(fullSizeNoGrace)), func(s scene) {
 		types := []struct{ key, first, refill, read, hidden, back string }{
@@ -268,11 +285,7 @@ func TestAStrongLogThatWentBackBringsNoLeaseBack(t *testing.T) {
 }
 
 func TestLeasesTakeOverTheDeadlinesOfAClusterThatServes(t *testing.T) {
-	before := func(shape *Shape) {
-		fullSizeNoGrace(shape)
-		shape.Version = version.Fifth
-	}
-	stageWith(t, 1, before, func(s scene) {
+	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
 		s.roll(version.Sixth, s.Machines...)
 		near := s.visit(us)
 		for _, key := range []string{"extended", "untouched", "written"} {

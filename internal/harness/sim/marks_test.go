@@ -11,7 +11,7 @@ import (
 // Slow links stand for a backlog that arrives in steps: us gets the short deadline when it has passed, and what ended it later.
 func TestADeadlineThatWasRemovedInTimeTakesNothingThoughItArrivesLate(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageUnderBothRules(t, 1, fullSize, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		near.gets(causal, "HSET cart hat 1", "1")
 		near.gets(causal, "EXPIRE cart 3600", "1")
@@ -41,7 +41,7 @@ func TestADeadlineThatWasRemovedInTimeTakesNothingThoughItArrivesLate(t *testing
 
 func TestAFieldThatAnotherLogLeftToExpireStaysOutOfTheKeysNextLife(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageUnderBothRules(t, 1, fullSize, func(s scene) {
 		near := s.visit(us)
 		near.gets(causal, "HSET session user old", "1")
 		near.gets(causal, "EXPIRE session 2", "1")

@@ -258,7 +258,7 @@ func TestAnMGETShowsNoValueThatArrivedAfterItsDeadline(t *testing.T) {
 		"not yet due": {late: "SET lease late PX 1900", next: "PERSIST lease", want: "late", wantAfter: "late"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stageWith(t, 2, fullSize, func(s scene) {
+			stageUnderBothRules(t, 2, fullSize, func(s scene) {
 				s.Sleep(4 * time.Second) // for leaders to stop moving
 				s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
 					if from.Region != ap && to.Region == ap {

@@ -39,7 +39,7 @@ func TestADeletionSparesTheWritesThatItNeverSaw(t *testing.T) {
 }
 
 func TestADeletionBringsBackNothingThatHasExpired(t *testing.T) {
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageUnderBothRules(t, 1, fullSizeNoGrace, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		near.gets(strong, "HSET known user ann", "1")
 		near.gets(strong, "EXPIRE known 6", "1")
@@ -62,7 +62,7 @@ func TestAWriteThatChangesNothingSparesAKeyThatWasExtendedAcrossACut(t *testing.
 		{"EXPIRE %s 1000", "0"}, {"PERSIST %s", "0"}, {"GETDEL %s", "nil"}, {"GETEX %s EX 1000", "nil"}, {"HDEL %s f", "0"},
 		{"SREM %s m", "0"}, {"ZREM %s m", "0"}, {"ZREMRANGEBYSCORE %s 0 9", "0"}, {"XDEL %s 1-0", "0"}, {"XTRIM %s MAXLEN 0", "0"},
 	}
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageUnderBothRules(t, 1, fullSizeNoGrace, func(s scene) {
 		near := s.visit(us)
 		near.eachGets(strong, "SET k%d v EX 6", "OK")
 		s.Sleep(500 * time.Millisecond)
@@ -114,7 +114,7 @@ func extendDuringRestart(t *testing.T, first hlc.Region) {
 
 // The extensions are still on their way to the writer's region as the old deadlines pass.
 func TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere(t *testing.T) {
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
 		s.Sleep(4 * time.Second) // for leaders to stop moving
 		for index, levels := range [][2]command.Level{{causal, causal}, {causal, strong}} {
 			key, deadline := fmt.Sprint("n", index), s.Wall().Add(time.Second)
@@ -128,7 +128,7 @@ func TestAnExtensionAtTheLastMomentKeepsItsKeyFromAWriteElsewhere(t *testing.T) 
 }
 
 func TestNothingThatHasExpiredShowsInAKeysNextLife(t *testing.T) {
-	stageWith(t, 2, fullSizeNoGrace, func(s scene) {
+	stageUnderBothRules(t, 2, fullSizeNoGrace, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		for _, line := range []string{"INCR tries", "HSET login user ann", "HSET unread user ann"} {
 			near.gets(causal, line, "1")
@@ -156,7 +156,7 @@ func TestNothingThatHasExpiredShowsInAKeysNextLife(t *testing.T) {
 }
 
 func TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire(t *testing.T) {
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		keys := []string{"extended", "persisted", "remade", "raced"}
 		for _, key := range keys {
@@ -182,7 +182,7 @@ func TestAKeysNextLifeTakesNoUnseenWriteThatWasNotToExpire(t *testing.T) {
 }
 
 func TestACancelledDeadlineStaysSoWhenTheWriteThatCancelledItIsRemoved(t *testing.T) {
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
 		near, far := s.visit(us), s.visit(ap)
 		near.eachGets(strong, "HSET cart%d hat 1", "1")
 		s.Sleep(500 * time.Millisecond)
@@ -218,7 +218,7 @@ func TestAnEventualAdditionActsOnItsToken(t *testing.T) {
 }
 
 func TestAPurgeGivesNoDeadKeysDeadlineToTheWriteThatReplacedIt(t *testing.T) {
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageUnderBothRules(t, 1, fullSize, func(s scene) {
 		s.visit(us).gets(strong, "SET cart placeholder EX 60", "OK")
 		s.visit(us).gets(strong, "SET n 5 EX 60", "OK")
 		dueAt := s.Now() + time.Minute
@@ -328,7 +328,7 @@ func TestADeletionMakesNoUnseenWriteLastOrShowInTheNextLife(t *testing.T) {
 }
 
 func TestAStrongExtensionAtTheLastMomentKeepsItsKeyFromAWeakerWrite(t *testing.T) {
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
 		s.Sleep(4 * time.Second) // for leaders to stop moving
 		s.Together(severalKeys, func(index int) {
 			s.Sleep(time.Duration(index) * time.Second)
@@ -417,7 +417,7 @@ func TestAKeyThatIsMadeAfterADeletionIgnoresAnEarlierExtension(t *testing.T) {
 
 func TestAHealTakesNoFieldThatAConcurrentExtensionKept(t *testing.T) {
 	t.Parallel()
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageUnderBothRules(t, 1, fullSize, func(s scene) {
 		carts := []struct{ key, inUS, inEU, inAP string }{
 			{"a", "TYPE a", "EXPIRE a 600", "TYPE a"},
 			{"b", "TYPE b", "PERSIST b", "TYPE b"},
@@ -557,7 +557,7 @@ func TestAKeyThatIsFilledAgainByItsOnlyWriterOutlastsADeadlineFromAcrossACut(t *
 }
 
 func TestTheLaterOfTwoRivalDeadlinesDecidesWhatOutlastsARefillAcrossACut(t *testing.T) {
-	stageWith(t, 1, fullSizeNoGrace, func(s scene) {
+	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
 		first, second, far := s.visit(us), s.visit(eu), s.visit(ap)
 		heal := s.cutOff(ap)
 		for _, key := range []string{"kept", "ended"} {
@@ -610,7 +610,7 @@ func TestAKeyThatIsDeletedAndFilledAtAnotherLevelTakesWritesWithIDs(t *testing.T
 
 // Each region collects the PERSIST that spares the hat at its own time.
 func TestAnExpireTakesNoFieldThatACollectedPersistHadSpared(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
+	stageBeforeLeases(t, 2, fullSize, func(s scene) {
 		adder, persister, far := s.visit(us), s.visit(eu), s.visit(ap)
 		adder.gets(causal, "SADD cart old", "1")
 		adder.gets(causal, "EXPIRE cart 7", "1")

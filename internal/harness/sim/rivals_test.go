@@ -14,7 +14,7 @@ import (
 func TestADeadlineThatWasRemovedInTimeTakesNothingInARegionThatLacksItsRival(t *testing.T) {
 	t.Parallel()
 	for _, usReturnsLater := range []bool{false, true} {
-		stageWith(t, 1, fullSize, func(s scene) {
+		stageUnderBothRules(t, 1, fullSize, func(s scene) {
 			near, far := s.visit(us), s.visit(ap)
 			near.gets(causal, "HSET cart hat 1", "1")
 			s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
@@ -46,8 +46,8 @@ func TestADeadlineThatWasRemovedInTimeTakesNothingInARegionThatLacksItsRival(t *
 }
 
 // Us adds the role before it hears of eu's first deadline, and eu sees that before it sets another.
-func refillBesideAFieldThatRacedADeadline(t *testing.T, otherFields int) {
-	stageWith(t, 1, fullSize, func(s scene) {
+func refillBesideAFieldThatRacedADeadline(t *testing.T, stage stager, otherFields int) {
+	stage(t, 1, fullSize, func(s scene) {
 		near, other := s.visit(us), s.visit(eu)
 		near.gets(causal, "HSET session user old", "1")
 		near.gets(causal, "PEXPIRE session 500", "1")
@@ -81,13 +81,13 @@ func refillBesideAFieldThatRacedADeadline(t *testing.T, otherFields int) {
 
 func TestAFieldThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T) {
 	t.Parallel()
-	refillBesideAFieldThatRacedADeadline(t, 0)
+	refillBesideAFieldThatRacedADeadline(t, stageUnderBothRules, 0)
 }
 
 func TestAFieldOfALargeKeyThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F5x", "the expired role is in the new session")
-	refillBesideAFieldThatRacedADeadline(t, 1100)
+	refillBesideAFieldThatRacedADeadline(t, stageWith, 1100)
 }
 
 // So many keys are due just before the session that the regions mark it late, and a strong read comes first.
@@ -127,7 +127,7 @@ func TestAStrongWriteThatArrivesAfterTheMarkStaysOutOfTheKeysNextLife(t *testing
 	t.Parallel()
 	const sessions = 40
 	for _, level := range []command.Level{causal, strong} {
-		stageWith(t, 1, fullSize, func(s scene) {
+		stageUnderBothRules(t, 1, fullSize, func(s scene) {
 			each := func(do func(key string, number int)) {
 				s.Together(sessions, func(number int) { do(fmt.Sprint("session", number), number) })
 			}
