@@ -44,7 +44,7 @@ leases could have hidden data that never had a deadline.
 The first idea was for the receiver to derive the missing lease as it merged. That does not converge: a copy that overwrote a field before it heard of the first
 `EXPIRE` derives nothing for the overwritten write, and another copy does. With a bound for each origin, nothing need be derived. A write that is later than all of
 its origin's leases is shown unless a deadline after it has come, and the plain cell alone says that. A test now requires a key with no deadline to be written
-byte for byte as at version 5.
+byte for byte as at version 4.
 
 **The upgrade needed two phases,** with a wait between them, because a write in flight from the old version had no lease. Without the wait, 12 of 3,376 upgrades
 lost a write. But such a write is exactly one that knew of no lease. So one version does it, and `tidemark upgrade` did not change.
@@ -57,7 +57,7 @@ lost a write that way in 1 history of 400,000. The [disposal](../internal/model/
 
 One core, evaluating and merging one write, on a machine with other work. The times vary by a fifth from run to run.
 
-| write | bytes streamed at version 5 | with leases | µs at version 5 | with leases |
+| write | bytes streamed before | with leases | µs before | with leases |
 | --- | ---: | ---: | ---: | ---: |
 | `SET`, no deadline | 16 | 16 | 1.0 | 0.8 |
 | `INCR`, no deadline | 30 | 30 | 1.0 | 0.8 |

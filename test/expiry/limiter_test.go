@@ -19,7 +19,7 @@ type limiter struct {
 // run returns the most by which a count exceeded the hits in all regions over the last three windows.
 func (l limiter) run(length moment) (excess int64) {
 	random := rand.New(rand.NewPCG(1, 5))
-	p := newPlayAt(&mix{kind: keytype.Value}, version.Sixth)
+	p := newPlayAt(&mix{kind: keytype.Value}, version.Leases)
 	arrivals := map[moment][]func(){}
 	send := func(origin int, now moment) {
 		written := p.copies[origin].takeWritten()

@@ -83,7 +83,7 @@ type play struct {
 func newPlay(kind keytype.Type) *play {
 	p := &play{kind: kind}
 	for origin := range p.copies {
-		p.copies[origin] = keyCopy{origin: cell.Origin(origin), version: version.Sixth, record: newRecord()}
+		p.copies[origin] = keyCopy{origin: cell.Origin(origin), version: version.Leases, record: newRecord()}
 	}
 	p.judge = judge{story: &p.story, broken: map[string]string{}, met: map[string]int{}}
 	return p

@@ -25,16 +25,16 @@ func TestAnUpgradeWithWritesInFlightLosesNothing(t *testing.T) {
 	found := newVerdicts()
 	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
 		m := newMix(seed)
-		p := newPlayAt(m, version.Fifth)
+		p := newPlayAt(m, version.Fourth)
 		p.upgrading = true
 		m.play(p, func() {
 			if origin := m.IntN(12 * logs); origin < logs {
-				p.copies[origin].version = version.Sixth
+				p.copies[origin].version = version.Leases
 				fmt.Fprintf(&p.story, "   leases begin in log %d\n", origin)
 			}
 		})
 		for origin := range p.copies {
-			p.copies[origin].version = version.Sixth
+			p.copies[origin].version = version.Leases
 		}
 		p.end()
 		leased := slices.ContainsFunc(p.requests, func(d *deed) bool { return d.leased })
@@ -50,7 +50,7 @@ func TestAnUpgradeWithWritesInFlightLosesNothing(t *testing.T) {
 func TestAKeyThatNeverHasADeadlineIsWrittenAsBeforeLeases(t *testing.T) {
 	for seed := range uint64(100) {
 		var writes [2][]byte
-		for index, number := range []version.Number{version.Fifth, version.Sixth} {
+		for index, number := range []version.Number{version.Fourth, version.Leases} {
 			m := newMix(seed)
 			m.endless = true
 			p := newPlayAt(m, number)

@@ -43,7 +43,7 @@ func TestDeletionAndExpiryKeepTheirRulesInAnyOrderOfDelivery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, seed := range seeds {
-				for rule, story := range playKey(t, seed, version.Fifth, extendsLate) {
+				for rule, story := range playKey(t, seed, version.Fourth, extendsLate) {
 					t.Fatalf("seed %d: not so that %s:\n%s", seed, rule, story)
 				}
 			}

@@ -23,7 +23,7 @@ func (p *keyPlay) do(origin cell.Origin, line string) *deed {
 
 // A log that clears a cancelled deadline cannot tell this history from one with no PERSIST, so it must not put back the first.
 func TestACancelledDeadlineDoesNotBringBackOneThatWasRemoved(t *testing.T) {
-	p := newKeyPlay(t, keyKinds[0], version.Fifth)
+	p := newKeyPlay(t, keyKinds[0], version.Fourth)
 	p.do(inUS, p.kind.add)
 	p.do(inUS, "PEXPIREAT k 30")
 	p.tell(inUS, inAP)
@@ -42,7 +42,7 @@ func TestACancelledDeadlineDoesNotBringBackOneThatWasRemoved(t *testing.T) {
 }
 
 func TestAPersistThatLostKeepsNothingForTheKeysNextLife(t *testing.T) {
-	p := newKeyPlay(t, keyKinds[0], version.Fifth)
+	p := newKeyPlay(t, keyKinds[0], version.Fourth)
 	p.do(inAP, p.kind.add)
 	p.do(inAP, "PEXPIREAT k 8")
 	p.tell(inAP, inUS)
@@ -64,7 +64,7 @@ func TestAPersistThatLostKeepsNothingForTheKeysNextLife(t *testing.T) {
 
 // bootsOutlastTwoCuts has us learn of a refill that eu does not, and then send a command.
 func bootsOutlastTwoCuts(t *testing.T, line string) {
-	p := newKeyPlay(t, keyKinds[0], version.Fifth)
+	p := newKeyPlay(t, keyKinds[0], version.Fourth)
 	p.do(inAP, p.kind.add)
 	p.do(inAP, "PEXPIREAT k 1000")
 	p.tell(inAP, inEU)

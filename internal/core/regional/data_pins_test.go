@@ -114,7 +114,7 @@ func TestAPinFindsAKeyGoneOnlyIfItsTokenBearsThatOut(t *testing.T) {
 			return reader.Record(pinnedName).Vector()
 		}
 		for _, m := range []*Machine{first, second, reader} {
-			m.UseVersion(version.Fifth)
+			m.UseVersion(version.Fourth)
 		}
 		reader.Pin(pinnedName, 1, late, time.Second, new(PinnedBytes))
 		first.do(t, "INCR", "k")
@@ -159,7 +159,7 @@ func TestAPinFindsALeasedValueGoneOnlyIfItsTokenBearsThatOut(t *testing.T) {
 			return reader.Record(pinnedName).Vector()
 		}
 		for _, m := range []*Machine{first, second, reader} {
-			m.UseVersion(version.Sixth)
+			m.UseVersion(version.Leases)
 		}
 		reader.Pin(pinnedName, 1, late, time.Second, new(PinnedBytes))
 		first.do(t, "INCR", "k")

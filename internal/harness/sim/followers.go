@@ -157,7 +157,7 @@ func lostPlace(response command.Response) bool {
 
 // startAgain does as LOSTPLACE says. The follower is then owed the whole stream, each entry once.
 func (r *run) startAgain(box *inbox, f *follower) {
-	mayHaveReturned := box.expires && r.GateEver().Active >= version.Sixth
+	mayHaveReturned := box.expires && r.GateEver().Active >= version.Leases
 	if mayHaveReturned { // entries that an extension brings back come after those that were added since they expired
 		clear(f.first)
 		clear(f.had)

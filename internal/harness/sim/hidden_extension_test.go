@@ -102,7 +102,7 @@ func TestAnExtensionBehindAFullWindowKeepsItsKey(t *testing.T) {
 func TestAFullWindowHoldsUpNoWriteToAnExpiredKey(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F1r", `seen 1 gave "NOQUORUM"`)
-	stageHiding(t, nil, func(h hiding) {
+	stageHiding(t, stageWith, nil, func(h hiding) {
 		h.fillWindow()
 		h.outwait()
 		answer := h.far.ask(causal, "HSET "+h.key("alone")+" seen 1")

@@ -18,7 +18,7 @@ import (
 func withLeases(adjust func(*Shape)) func(*Shape) {
 	return func(shape *Shape) {
 		adjust(shape)
-		shape.Version = version.Sixth
+		shape.Version = version.Leases
 	}
 }
 
@@ -29,7 +29,7 @@ type stager func(t *testing.T, seeds uint64, adjust func(*Shape), script func(sc
 func stageBeforeLeases(t *testing.T, seeds uint64, adjust func(*Shape), script func(scene)) {
 	stageWith(t, seeds, func(shape *Shape) {
 		adjust(shape)
-		shape.Version = version.Fifth
+		shape.Version = version.Fourth
 	}, script)
 }
 
@@ -286,7 +286,7 @@ func TestAStrongLogThatWentBackBringsNoLeaseBack(t *testing.T) {
 
 func TestLeasesTakeOverTheDeadlinesOfAClusterThatServes(t *testing.T) {
 	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
-		s.roll(version.Sixth, s.Machines...)
+		s.roll(version.Leases, s.Machines...)
 		near := s.visit(us)
 		for _, key := range []string{"extended", "untouched", "written"} {
 			near.gets(causal, "HSET "+key+" hat 1", "1")
@@ -295,7 +295,7 @@ func TestLeasesTakeOverTheDeadlinesOfAClusterThatServes(t *testing.T) {
 		near.gets(strong, "SET lock ann EX 15", "OK")
 		s.takePhase()
 		s.takePhase()
-		s.expectVersion(version.Sixth, s.Machines...)
+		s.expectVersion(version.Leases, s.Machines...)
 		heal := s.cutOff(ap)
 		near.gets(strong, "SET lock bob NX", "nil")
 		near.gets(strong, "EXPIRE extended 1000", "1")

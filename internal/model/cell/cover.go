@@ -8,7 +8,7 @@ import "github.com/quayside/tidemark/internal/model/hlc"
 type standing struct {
 	*leases
 	// chosen has the choices, each cut short by any later one. Besides one for each origin there is room for that of the
-	// value, for one from before version.Sixth, and for the ending.
+	// value, for one from before version.Leases, and for the ending.
 	chosen [Strong + 4]standingChoice
 	count  int
 	passed hlc.Timestamp
@@ -27,7 +27,7 @@ type choiceKind uint8
 const (
 	inLeases   choiceKind = iota
 	inValue               // a SET's
-	inDeadline            // one from before version.Sixth
+	inDeadline            // one from before version.Leases
 	inEnding
 )
 
@@ -92,7 +92,7 @@ func (s *standing) addStoredApart(c *Cell) {
 func (d *Deadline) uncleared() bool { return d.Phase != 0 && d.Phase != Cleared }
 
 // deadlineGoesWithValue reports whether the cell's deadline is that of a SET, and so counts only while that value is there.
-// One that was marked or withdrawn before version.Sixth outlasts its value, as it did then.
+// One that was marked or withdrawn before version.Leases outlasts its value, as it did then.
 func (c *Cell) deadlineGoesWithValue() bool {
 	return c.deadline.compareWrite(c.stamp, c.origin) == 0 && (c.present || c.deadline.Phase == Running)
 }

@@ -105,7 +105,7 @@ func (c *Cell) Choosing(by Author, until hlc.Timestamp, found Found) Cell {
 	}
 	written := s.replacing(true)
 	if !c.Leased() {
-		// Another copy may have yet to drop what is left of a deadline from before version.Sixth, which must not count as a lease.
+		// Another copy may have yet to drop what is left of a deadline from before version.Leases, which must not count as a lease.
 		for origin := range written.replaced {
 			written.replaced[origin] = max(written.replaced[origin], min(found.Horizon, by.Stamp-1))
 		}

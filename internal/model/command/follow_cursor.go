@@ -28,7 +28,7 @@ type FollowCursor struct {
 	Strays byte
 	// Detailed is false before version.Fourth. The text then has no Strays, and no Reach beyond the positions.
 	Detailed bool
-	// Skipped is zero before version.Sixth.
+	// Skipped is zero before version.Leases.
 	Skipped SkippedEntries
 }
 

@@ -96,7 +96,7 @@ func TestWhatHasExpiredOnlyInTheCopyIsListed(t *testing.T) {
 		cache, key := newCache(), []byte("k")
 		s := &shardCopy{agreed: agreed.New(cache, time.Minute), regional: resumed(t, 0, cache, memory.New())}
 		must(t, s.agreed.Restore(disk.Space{Reader: memory.New()}, nil))
-		s.regional.UseVersion(version.Fifth) // leases_test.go has the same for leases
+		s.regional.UseVersion(version.Fourth) // leases_test.go has the same for leases
 		write(t, s.regional, history[0])
 		kept, through := partsOf(s.regional.Record(key))[0], s.regional.LastWrite(0)
 		write(t, s.regional, history[1:]...)

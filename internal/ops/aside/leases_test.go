@@ -34,7 +34,7 @@ func TestACopyThatGoesByLeasesIsComparedByWhatItShows(t *testing.T) {
 		cache, key := newCache(), []byte("k")
 		s := &shardCopy{agreed: agreed.New(cache, time.Minute), regional: resumed(t, 0, cache, memory.New())}
 		must(t, s.agreed.Restore(disk.Space{Reader: memory.New()}, nil))
-		s.regional.UseVersion(version.Sixth)
+		s.regional.UseVersion(version.Leases)
 		play := func(lines []string) {
 			for _, line := range lines {
 				if line != "wait" {

@@ -36,7 +36,7 @@ func leasedWrites(t *testing.T, key []byte, lines []string) (writes []cell.Delta
 		if err != nil {
 			t.Fatal(err)
 		}
-		record, writer := regions[by.Origin].Record(key), evaluate.Writer{Version: version.Sixth}
+		record, writer := regions[by.Origin].Record(key), evaluate.Writer{Version: version.Leases}
 		commit := func(parts []cell.Part) {
 			writes = append(writes, cell.Delta{Key: key, Parts: parts})
 			record.Merge(parts, hlc.Vector{})
