@@ -285,7 +285,11 @@ func TestAStrongLogThatWentBackBringsNoLeaseBack(t *testing.T) {
 }
 
 func TestLeasesTakeOverTheDeadlinesOfAClusterThatServes(t *testing.T) {
-	stageBeforeLeases(t, 1, fullSizeNoGrace, func(s scene) {
+	justBefore := func(shape *Shape) {
+		fullSizeNoGrace(shape)
+		shape.Version = version.Leases - 1
+	}
+	stageWith(t, 1, justBefore, func(s scene) {
 		s.roll(version.Leases, s.Machines...)
 		near := s.visit(us)
 		for _, key := range []string{"extended", "untouched", "written"} {
