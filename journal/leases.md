@@ -53,6 +53,23 @@ lost a write. But such a write is exactly one that knew of no lease. So one vers
 Reclaiming once the horizon has passed the mark is not safe either. A lease can arrive, end here, and be renewed where its end has not been heard of: the model
 lost a write that way in 1 history of 400,000. The [disposal](../internal/model/cell/disposal.go) closes that by having writers lower its bounds, and by a second round of the horizon.
 
+## On real processes
+
+Nine nodes shared four cores, on a machine with other work. Six clients in three regions ran the usual limiter for 12 s, once on each release.
+
+| window | hits in a window | highest count at 18d0064d | with leases | p99 of `INCR` at 18d0064d | with leases |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 50 ms | 22 to 30 | 107 | 55 | 105 ms | 7 ms |
+| 200 ms | 102 to 122 | 205 | 132 | 96 ms | 7 ms |
+| 1 s | 589 to 600 | 728 | 635 | 34 ms | 8 ms |
+
+## What an independent test found
+
+- A follower of a stream in parts got `LOSTPLACE` again and again, though nothing had returned. One position stood for the skipped entries of all origins. Each now has its own.
+- A sorted set of 60,000 that was refilled at once got `OVERLOADED`, and a hash of 12 MB waited 0.9 s. The keeper rested after each look at the key as if it had destroyed it.
+  It now rests only after real work, and the slowest write to that hash took 0.02 s.
+- At the deadline of that sorted set, other keys waited 0.5 s while its index of scores was emptied. The earlier rules had the same wait, at the reclaim. This stays.
+
 ## Cost
 
 One core, evaluating and merging one write, on a machine with other work. The times vary by a fifth from run to run.
