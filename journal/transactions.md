@@ -101,6 +101,9 @@ Of the 17 mutants, the first scripts missed one: no relative lifetime is short e
 - **A failed watch lasted until `EXEC` or `UNWATCH`.** redis-py sends neither after an error, so one `NOQUORUM` spoiled a pooled connection for good.
   Redis forgets a failed `WATCH` at once, but then a program that ignores the error runs unguarded, and here that error is far more common.
   So a failed watch still aborts a transaction on its own key, and is forgotten at the next `WATCH`.
+- **Only `EXEC` was kept from `MOVED`.** redis-py's cluster client followed one that the `GET` before `MULTI` got, left its watch behind, and overwrote
+  a strong write. Now nothing on a watching connection gets one. That client also resends a transaction with no watch after a broken
+  connection, which no server can tell from a new one, so the manual gives the setting that stops it.
 - **Work was judged by replies, and by the key as it was before.** 999 `HMGET`s that each named a field of 1 MiB forty times gave only short errors,
   and stalled every replica for over 90 s. Now each named field counts at its real size, or at the size that an earlier step gives it.
 

@@ -23,8 +23,8 @@ const (
 
 var (
 	replyNotStrong = errorReply(command.WrongLevel, "transactions are strong only")
-	replyTooCostly = errorReply(command.Invalid, "this key is too large for so many or such large commands in one "+
-		"transaction, which did nothing; send fewer at once")
+	replyTooCostly = errorReply(command.Invalid, "this transaction could go through or add too much of its key, "+
+		"so it did nothing; send fewer or smaller commands at once")
 	replySkipped = errorReply(command.Invalid, "this read was skipped, since the transaction's replies had passed 8 MiB")
 	replyDropped = errorReply(command.Unknown, "this write was run, but the transaction's replies had passed 8 MiB")
 )

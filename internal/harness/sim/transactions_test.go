@@ -281,7 +281,7 @@ func TestATransactionPastALimitDoesNothing(t *testing.T) {
 		for field := range 3 {
 			s.tell(machine, command.Strong, fmt.Sprint("HSET k ", field, " ", value))
 		}
-		s.transact(machine, transactionOf("", append([]string{"HSET k new 1"}, slices.Repeat([]string{"HKEYS k"}, 30)...)...), "ERR this key is too large")
+		s.transact(machine, transactionOf("", append([]string{"HSET k new 1"}, slices.Repeat([]string{"HKEYS k"}, 30)...)...), "ERR this transaction could go through or add too much")
 		s.transact(machine, transactionOf("", "HLEN k"), "[3]")
 
 		// Past the bound on replies, reads are left out and writes are not.

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"strconv"
@@ -132,7 +133,7 @@ func (p *Parser) readCommand() error {
 		return protocolError("invalid multibulk length")
 	}
 	if p.unreadWords = count; count > p.maxWords {
-		return ErrTooLarge
+		return cmp.Or(p.readWord(), ErrTooLarge) // for RefusedName
 	}
 	for p.unreadWords > 0 {
 		if err := p.readWord(); err != nil {

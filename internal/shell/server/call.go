@@ -43,6 +43,8 @@ type call struct {
 	borrowed bool
 	// followsMoved is the connection's, when a prefixed call began.
 	followsMoved bool
+	// behindWatch means that the connection was watching a key when the call began.
+	behindWatch bool
 	// movedTo, unless nil, has the refusal sent as a MOVED to one of these nodes.
 	movedTo []topology.NodeID
 	// abandoned means that the client has its answer, and the backend still has the request.

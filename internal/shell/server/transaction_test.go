@@ -39,10 +39,10 @@ func (b *transactor) serve(call Call) {
 	case string(r.Key) == "follower":
 		text := fmt.Sprint(b.watched.Load() && (r.Operation.Writes() || r.Level == command.Strong || r.SeesRegion() && r.Ticket == 0))
 		call.Done(command.Response{Reply: resp.AppendSimple(nil, text)})
-	case !r.Operation.IsTransaction():
-		describe(call)
 	case b.elsewhere != nil:
 		call.Done(command.Response{Error: command.Errorf(command.NoQuorum, "out of service")})
+	case !r.Operation.IsTransaction():
+		describe(call)
 	default:
 		b.served.Add(1)
 		reply := resp.AppendArray(nil, len(r.Steps()))
@@ -152,6 +152,7 @@ func TestAWatchThatFailedDoesNotSpoilItsConnection(t *testing.T) {
 		client.script(watch, "(error) …", "WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "[STRONG k once= [{k seen}]]")
 	}
 	client.script("WATCH NOQUORUM", "(error) …", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "[STRONG k once= []]")
+	client.script("SADD k"+strings.Repeat(" m", 2*command.MaxWords), "(error) …", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "[STRONG k once= []]")
 	// A watch that stands is not replaced, so the key that it could not take in is still missed.
 	client.script("WATCH k", "OK", "WATCH b", "(error) …", "WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", "EXEC", "(error) EXECABORT …")
 }
@@ -161,11 +162,14 @@ func TestAtomicNamesItsKeyAndTakesOnlyDataCommands(t *testing.T) {
 	h.dial().script("COMMAND GETKEYS STRONG - ATOMIC 2 INCR k 2 GET k", "[k]", "ATOMIC 1 PING", "(error) ERR ATOMIC takes only data commands…")
 }
 
-func TestAWatchedExecIsNeverMoved(t *testing.T) {
+func TestAWatchingConnectionIsNeverMoved(t *testing.T) {
 	h, _ := startTransacting(t, Limits{}, us2)
 	h.dial().script("MULTI", "OK", "INCR k", "QUEUED", "EXEC", moved)
 	for _, exec := range []string{"EXEC", "STRONG - EXEC"} {
 		h.dial().script("READONLY", "OK", "WATCH k", "OK", "MULTI", "OK", "INCR k", "QUEUED", exec, "(error) NOQUORUM…")
+	}
+	for _, between := range []string{"GET k", "INCR other", "CAUSAL - GET k", "MGET k other"} {
+		h.dial().script("READONLY", "OK", "WATCH k", "OK", between, "(error) NOQUORUM…", "UNWATCH", "OK", "GET k", moved)
 	}
 }
 

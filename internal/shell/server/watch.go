@@ -103,8 +103,10 @@ func (p *pipeline) awaitAnswer(w *watch) (failure *command.Error) {
 // A request could overtake a WATCH that is in the same pipeline, so it waits for the answer. By then the region has all
 // that the WATCH saw, and so do its leaders, which judge the writes. A read must ask for all that the region has, whatever
 // its level and token, and no confirmation from before that answer will do.
-func (c *connection) followWatch(request *command.Request) {
-	if !c.isWatching() || request.Operation.Writes() || request.Level == command.Strong {
+func (c *connection) followWatch(call *call) {
+	request := &call.request
+	call.behindWatch = c.isWatching()
+	if !call.behindWatch || request.Operation.Writes() || request.Level == command.Strong {
 		return
 	}
 	request.Level = command.Causal
