@@ -284,7 +284,9 @@ func Open(host *Host, config Config) (*Group, error) {
 	}
 	g.findChanges()
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
-	g.lostDisks.keepVerdict()
+	if len(config.Roster) > 0 { // a leftover is only read
+		g.lostDisks.keepVerdict()
+	}
 	g.discardOtherGenerations()
 	g.takeNewID()
 	return g, nil

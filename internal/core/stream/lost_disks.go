@@ -19,7 +19,7 @@ import (
 //  2. Each replica compares those with its own stream, and posts its finding for the whole machine.
 //  3. From version 5, followers tell their leader what their machines have found. Before that a leader knows only its own machine's,
 //     which is all there is to know in a region of three.
-//  4. The leader resumes once the siblings have compared, unless the disks that they suspect could have held a write alone.
+//  4. The leader resumes once the siblings have compared, unless they suspect one of its disks.
 //
 // Step 4 waits only so long for a sibling that has stopped. It waits for a suspect disk until that is back or has been given up.
 const (
@@ -236,22 +236,14 @@ func (e *Exchange) AwaitedDisks() []topology.NodeID {
 	if !e.Machine.Reconciling() || e.Machine.Purging() {
 		return nil
 	}
-	doubt := e.Machine.Doubt()
-	awaited := e.Group.LostDisks().Awaited(doubt.Needed)
-	if e.Machine.WentBack() {
-		return awaited
-	}
-	// A disk that no sibling suspects is taken to have only lost power. Enough of those have every write.
-	suspects := e.diskCheck.ofSiblings().suspects
-	for _, machine := range doubt.Unproven {
-		if !slices.Contains(suspects, machine) {
-			doubt = doubt.Trusting(machine)
-		}
-	}
-	if doubt.None() {
+	// Machines seldom go back alone, and this shard may have no write that would show it of the rest.
+	sharesSuspect := slices.ContainsFunc(e.diskCheck.ofSiblings().suspects, func(machine topology.NodeID) bool {
+		return e.Cluster.Holds(machine, e.Shard)
+	})
+	if !e.Machine.WentBack() && !sharesSuspect {
 		return nil
 	}
-	return slices.DeleteFunc(awaited, func(machine topology.NodeID) bool { return !slices.Contains(suspects, machine) })
+	return e.Group.LostDisks().Awaited(e.Machine.Doubt().Needed)
 }
 
 // DiskSuspect reports whether another shard shows that this machine's disk may have gone back. No word for it counts then.

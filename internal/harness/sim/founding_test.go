@@ -250,6 +250,7 @@ func TestAMachineThatIsStruckTwiceSetsBothCopiesAside(t *testing.T) {
 		s.Sleep(3 * time.Second)
 		healHome()
 		s.awaitHealthy("stuck: a node does not become ready")
+		s.expect(s.Until(time.Second, func() bool { return len(struck.Status().Leftovers) == 0 }), "%v keeps its leftover", struck)
 		s.expectSetAside(struck, "the-first-write")
 		s.expectSetAside(struck, "the-second-write")
 	})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/model/version"
@@ -105,7 +106,7 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 	}{
 		"three machines":              {3, 4, version.Newest},
 		"three machines at version 4": {3, 4, version.Fourth},
-		"a leader that lacks it":      {4, 8, version.Newest},
+		"a leader that lacks it":      {5, 5, version.Newest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shape := func(shape *Shape) {
@@ -137,10 +138,9 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 				for shard := range c.shards {
 					s.visit(us).gets(causal, "GET "+s.keyIn(shard, "unsent"), "NOQUORUM")
 				}
-				s.awaitsDisksOf(slices.SortedFunc(slices.Values(s.roster(1, us)), func(a, b *world.Machine) int { return cmp.Compare(a.ID, b.ID) })...)
+				s.awaitsDisksOf(s.in(us)...)
 
-				// Only those that status names go back. Any other shares a shard with two of them.
-				s.swapDisks(s.roster(1, us), own)
+				s.swapDisks(s.in(us), own)
 				s.Sleep(5 * time.Second)
 				s.keepsLostDisks = false
 				s.awaitHealthy("stuck: a node does not become ready")
@@ -195,47 +195,98 @@ func TestNoVoteMovesWhileSnapshotsAreKnownToHaveGoneBack(t *testing.T) {
 	})
 }
 
-// The third machine was down for the last writes, and has no other disk. It has been in the snapshots' founding.
+// thirdDiskGivesWay has a machine that was down for the last writes, and has no other disk, take part in the snapshots' founding.
+func (s scene) thirdDiskGivesWay(whileWaiting func(pair []*world.Machine)) {
+	s.keepsLostDisks = true
+	s.Sleep(2 * time.Second)
+	laggard, pair := s.in(us)[0], s.in(us)[1:]
+	s.cutPower(laggard)
+	snapshots := backUp(pair)
+	s.Sleep(time.Second)
+	s.visitAt(pair[0]).gets(causal, "HSET cart hat 1", "1")
+	own := s.writeUnsentAt(pair)
+	s.swapDisks(pair, snapshots)
+	laggard.Start()
+	s.waitsForDisks()
+	whileWaiting(pair)
+	s.swapDisks(pair, own)
+	s.Sleep(5 * time.Second)
+	s.keepsLostDisks = false
+	s.awaitHealthy("stuck: a node does not become ready")
+	s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
+}
+
 func TestAThirdDiskGivesWayToTwoThatTakeThePlaceOfSnapshots(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
-		s.keepsLostDisks = true
-		s.Sleep(2 * time.Second)
-		laggard, pair := s.in(us)[0], s.in(us)[1:]
-		s.cutPower(laggard)
-		snapshots := backUp(pair)
-		s.Sleep(time.Second)
-		s.visitAt(pair[0]).gets(causal, "HSET cart hat 1", "1")
-		own := s.writeUnsentAt(pair)
-		s.swapDisks(pair, snapshots)
-		laggard.Start()
-		s.waitsForDisks()
-		s.swapDisks(pair, own)
-		s.Sleep(5 * time.Second)
-		s.keepsLostDisks = false
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
+	stageWith(t, 2, fullSize, func(s scene) { s.thirdDiskGivesWay(func([]*world.Machine) {}) })
+}
+
+func TestAThirdDiskGivesWayAfterTwoFoundingsOnSnapshots(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F10", `still gives "[gloves 1 hat 1]"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.thirdDiskGivesWay(func(pair []*world.Machine) {
+			s.cutPower(pair...)
+			startAll(pair)
+			s.Sleep(5 * time.Second)
+		})
 	})
 }
 
-// The third machine has the best log, so no write comes back from another region.
+// snapshotsBesideABetterLog has a third machine with the best log, so that no write comes back from another region.
+// That machine loses power some time after the last write that it gets.
+func (s scene) snapshotsBesideABetterLog(after time.Duration) {
+	s.keepsLostDisks = true
+	s.Sleep(2 * time.Second)
+	third, pair := s.in(us)[0], s.in(us)[1:]
+	snapshots := backUp(pair)
+	s.visit(us).gets(causal, "HSET cart hat 1", "1")
+	s.Sleep(after)
+	s.cutPower(third)
+	own := s.writeUnsentAt(pair)
+	s.swapDisks(pair, snapshots)
+	third.Start()
+	s.Sleep(10 * time.Second)
+	s.keepsLostDisks = len(s.awaitedDisks()) > 0 // or else the run must still be able to end
+	s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
+	s.awaitsDisksOf(pair...)
+	s.swapDisks(pair, own)
+	s.awaitHealthy("stuck: a node does not become ready")
+	s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+}
+
 func TestSnapshotsThatLackWhatTheThirdDiskHasAppliedGiveUpNoWriteUnasked(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) {
+	stageWith(t, 2, fullSize, func(s scene) { s.snapshotsBesideABetterLog(15 * time.Second) })
+}
+
+func TestSnapshotsThatAreNewerThanTheThirdDisksCheckpointGiveUpNoWriteUnasked(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F10", `HGET cart scarf gave "nil"`)
+	rareCheckpoints := func(shape *Shape) {
+		fullSize(shape)
+		shape.Limits.CheckpointInterval = time.Hour
+	}
+	stageWith(t, 1, rareCheckpoints, func(s scene) { s.snapshotsBesideABetterLog(time.Second) })
+}
+
+// The only shard that could expose the snapshots lacks a machine, and so cannot start.
+func TestAShardWaitsOnSnapshotsThoughTheSiblingThatShowsThemIsLate(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F10", `gave "nil"`)
+	stageWith(t, 1, sized(4, 2), func(s scene) {
 		s.keepsLostDisks = true
 		s.Sleep(2 * time.Second)
-		third, pair := s.in(us)[0], s.in(us)[1:]
-		snapshots := backUp(pair)
-		s.visit(us).gets(causal, "HSET cart hat 1", "1")
-		s.Sleep(15 * time.Second) // for a checkpoint
-		s.cutPower(third)
-		own := s.writeUnsentAt(pair)
-		s.swapDisks(pair, snapshots)
-		third.Start()
-		s.Sleep(10 * time.Second)
-		s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
-		s.awaitsDisksOf(pair...)
-		s.swapDisks(pair, own)
-		s.awaitHealthy("stuck: a node does not become ready")
-		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+		snapshots := backUp(s.in(us))
+		s.visit(us).gets(causal, "SET "+s.keyIn(1, "sent")+" v", "OK")
+		s.Sleep(2 * time.Second)
+		heal := s.isolate(s.in(us)...)
+		s.visit(us).gets(causal, "SET "+s.keyIn(0, "unsent")+" v", "OK")
+		s.cutPower(s.in(us)...)
+		heal()
+		s.swapDisks(s.roster(0, us), snapshots)
+		s.Sleep(15 * time.Second)
+		s.visitAt(s.roster(0, us)[0]).gets(causal, "GET "+s.keyIn(0, "unsent"), "NOQUORUM")
+		s.keepsLostDisks = false
+		s.swapDisks(s.except(s.roster(0, us))[:1], snapshots)
 	})
 }
 

@@ -59,7 +59,7 @@ func (b Blockage) problem() Problem {
 			fmt.Sprintf("BLOCKED, waiting for the earlier disks of %s: %s. The present disks are empty or have gone back in time, "+
 				"and the earlier ones may hold the only copies of %s.", absent, b.subject(), b.writes()),
 			fmt.Sprintf("If those disks still exist, stop all of these nodes, put the disks back, and then start the nodes. "+
-				"If you have just done that, this asks for the snapshots that you took out, which served no client and can be struck.\n"+
+				"If you have just done that, this asks for the snapshots that you took out, on which these logs served no client.\n"+
 				"If they are gone, run `tidemark strike %s`. That gives up the writes that only they hold, for good. "+
 				"If clones have taken the place of these machines, first power the earlier hosts off.", strings.Join(b.WaitingFor, " ")),
 		}
