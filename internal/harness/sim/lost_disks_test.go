@@ -357,6 +357,30 @@ func TestAStrikeOfEarlierDisksEndsOneWaitAndNoLaterOne(t *testing.T) {
 	})
 }
 
+// Of two lost disks it is enough to give up one. That machine then stays up, so no restart ends its order.
+func TestAStrikeOfEarlierDisksEndsWithItsRecovery(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.writeUnsent()
+		laggard, pair := s.in(us)[0], s.in(us)[1:]
+		s.swapDisks(s.in(us)[:2], emptyDisks)
+		pair[1].Start()
+		s.Sleep(5 * time.Second)
+		s.strikeEarlierDisks(laggard)
+		s.awaitHealthy("stuck: a node does not become ready")
+
+		snapshots := backUp(pair)
+		heal := s.isolate(laggard)
+		s.Sleep(2 * time.Second)
+		s.visitAt(pair[0]).gets(causal, "HSET cart hat 1", "1")
+		s.Sleep(2 * time.Second)
+		s.swapDisks(pair, snapshots)
+		heal()
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(causal, "HGET cart hat", "NOQUORUM")
+		s.keepsLostDisks = false
+	})
+}
+
 // The member that is cut off has the order, and never sees the recovery end.
 func TestAStrikeOfEarlierDisksEndsNoWaitAfterARestart(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
