@@ -110,6 +110,7 @@ var everyLevel = []step{
 	{"ZRANGEBYSCORE @viewed (-2 +inf LIMIT 0 1", "[rug]"},
 	{"ZREVRANGEBYSCORE @viewed (5.5 -inf", "[rug vase]"},
 	{"ZCOUNT @viewed (-2 +inf", "2"},
+	{"ZCOUNT @viewed -inf +inf", "3"},
 	{"ZADD @viewed CH 3 rug -1 vase", "1"},
 	{"ZREMRANGEBYSCORE @viewed -inf 0", "1"},
 	{"ZREM @viewed rug vase", "1"},
