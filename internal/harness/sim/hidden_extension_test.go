@@ -64,7 +64,7 @@ func (h hiding) keeps(names ...string) {
 func TestAHiddenExtensionKeepsItsKey(t *testing.T) {
 	t.Parallel()
 	for _, level := range []command.Level{causal, strong} {
-		stageHiding(t, stageBeforeLeases, []string{"extended", "kept", "ranOut", "shortened", "beaten", "busy"}, func(h hiding) {
+		stageHiding(t, stageUnderBothRules, []string{"extended", "kept", "ranOut", "shortened", "beaten", "busy"}, func(h hiding) {
 			h.fill(1500, 1) // more than one request may look through
 			h.near.gets(causal, "EXPIRE "+h.key("extended")+" 3600", "1")
 			h.near.gets(causal, "PERSIST "+h.key("kept"), "1")
@@ -90,7 +90,7 @@ func (h hiding) fillWindow() { h.fill(20, h.shape.Limits.ChunkBytes) }
 
 func TestAnExtensionBehindAFullWindowKeepsItsKey(t *testing.T) {
 	t.Parallel()
-	stageHiding(t, stageBeforeLeases, []string{"extended"}, func(h hiding) {
+	stageHiding(t, stageUnderBothRules, []string{"extended"}, func(h hiding) {
 		h.fillWindow()
 		h.near.gets(causal, "EXPIRE "+h.key("extended")+" 3600", "1")
 		h.outwait()
@@ -114,7 +114,7 @@ func TestAFullWindowHoldsUpNoWriteToAnExpiredKey(t *testing.T) {
 // Ap fills the key again in a cut, so that eu's field is a leftover until the extension from us shows.
 func TestAHiddenExtensionKeepsAFieldFromBeingSwept(t *testing.T) {
 	t.Parallel()
-	stageHiding(t, stageBeforeLeases, []string{"session"}, func(h hiding) {
+	stageHiding(t, stageUnderBothRules, []string{"session"}, func(h hiding) {
 		key, writer := h.key("session"), h.visit(eu)
 		writer.past = h.far.past
 		heal := h.isolate(h.in(ap)...)
