@@ -68,6 +68,7 @@ Nine nodes shared four cores, on a machine with other work. Six clients in three
 - A follower of a stream in parts got `LOSTPLACE` again and again, though nothing had returned. One position stood for the skipped entries of all origins. Each now has its own.
 - A sorted set of 60,000 that was refilled at once got `OVERLOADED`, and a hash of 12 MB waited 0.9 s. The keeper rested after each look at the key as if it had destroyed it.
   It now rests only after real work, and the slowest write to that hash took 0.02 s.
+- After a purge, a count's next life had the increments of its last. A lost `SET` had reset them, so their origin noted no step. A reset that a purge takes out now leaves one.
 - At the deadline of that sorted set, other keys waited 0.5 s while its index of scores was emptied. The earlier rules had the same wait, at the reclaim. This stays.
 
 ## Cost

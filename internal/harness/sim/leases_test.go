@@ -214,21 +214,25 @@ func TestAPurgeMendsTheLeasesThatWereMadeFromLostOnes(t *testing.T) {
 		near.gets(strong, "SET reset 5 EX 60", "OK")
 		near.gets(strong, "SET replaced old EX 60", "OK")
 		near.gets(strong, "HSET remade hat 1", "1")
+		s.visit(ap).gets(causal, "INCRBY refilled 10", "10")
 		near.gets(strong, "EXPIRE remade 60", "1")
 		dueAt := s.Now() + time.Minute
 		heal := s.loseWithAP(true, func() {
 			far := s.visit(ap)
-			for _, line := range []string{"EXPIRE doomed 50", "SET reset 5", "SET replaced new EX 50", "DEL remade"} {
+			for _, line := range []string{"EXPIRE doomed 50", "SET reset 5", "SET replaced new EX 50", "DEL remade", "SET refilled 5"} {
 				s.visitAt(far.machine).gets(strong, line, "1", "OK")
 			}
 			far.gets(causal, "HSET doomed scarf 1", "1")
 			far.gets(causal, "INCR reset", "6")
 			far.gets(causal, "PERSIST replaced", "1")
 			far.gets(causal, "HSET remade scarf 1", "1")
+			far.gets(causal, "PEXPIRE refilled 50", "1")
+			s.Sleep(200 * time.Millisecond)
+			far.gets(causal, "INCR refilled", "1")
 		})
 		heal()
 		s.Sleep(dueAt + 10*time.Second - s.Now())
-		s.staysAs("HKEYS doomed", "[hat scarf]", "GET reset", "6", "GET replaced", "old", "HKEYS remade", "[scarf]")
+		s.staysAs("HKEYS doomed", "[hat scarf]", "GET reset", "6", "GET replaced", "old", "HKEYS remade", "[scarf]", "GET refilled", "1")
 	})
 }
 

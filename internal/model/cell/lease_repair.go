@@ -1,6 +1,10 @@
 package cell
 
-import "github.com/quayside/tidemark/internal/model/hlc"
+import (
+	"slices"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+)
 
 // This file has what repairs need of leases. To a repair, a standing lease is like a value, and one that has been replaced
 // is like a deletion.
@@ -156,6 +160,26 @@ func (c Cell) Rebased(by Author, held Cell, found Found, follows func(Origin, hl
 		}
 	}
 	c.leases = written.stored()
+	return c
+}
+
+// StepForLostReset returns an increment that has lost its reset to a purge, with a step in its place. Original is the increment as it
+// was made. Its origin found that much removed and so noted no step. But it may have expired since, and must then stay hidden.
+func (c Cell) StepForLostReset(original, held Cell) Cell {
+	if len(c.tallies) != 1 || c.tallies[0].kind == assigning || c.tallies[0].reset.stamp == original.tallies[0].reset.stamp {
+		return c
+	}
+	own, lost := c.tallies[0], original.tallies[0].reset
+	sums := append(slices.Clone(own.steps.list()), lost)
+	if index, found := slices.BinarySearchFunc(held.tallies, own, compareIdentity); found {
+		for _, step := range held.tallies[index].steps.list() {
+			if step.stamp < lost.stamp {
+				sums = append(sums, step)
+			}
+		}
+	}
+	own.steps = &steps{sums[:min(len(sums), mostSteps)]}
+	c.tallies = []tally{own}
 	return c
 }
 
