@@ -35,12 +35,14 @@ On nine nodes with 24 shards and three lanes, the highest peaks were 858 MiB for
 - **Refusing at the lower bound**, as the old one did, would have turned away all but one of a burst. A call now waits until it has
   half of its time left, or one second if that is less, as it does for a [ration](rations.md).
 
-## One shard's share
+## A shard that stops
 
 A test on real processes killed two of a shard's replicas just as 20 strong writes of 1 MB were sent. They kept the node's whole allowance until their
-`TIMEOUT`, and strong requests of over 4 KiB were refused on healthy shards meanwhile. A shard may now have half of the room for offers. To stop counting a call that is stuck was
-not built: it can be stuck before its entry, in the log or in its publication, and holds its memory in all three.
-Two shards that stop at once can still take it all, and one stuck offer of over 8 MiB can hold up other offers of over 2 MiB.
+`TIMEOUT`, and strong requests of over 4 KiB were refused on healthy shards meanwhile.
 
-**Cost.** A node's strong writes of values of 1 MiB go 16 at a time, and 8 to a shard, where they went 128. The bound is on what each node sends, so
+The first fix let a shard have only half of the allowance. The same test then got the same refusals with one stuck write to a hash of 14 MB, and two
+stopped shards would have done it too. Now a shard's offers do not count while it has no regional leader or no strong majority. It takes no new
+writes then, so what it holds cannot grow.
+
+**Cost.** A node's strong writes of values of 1 MiB go 16 at a time, where they went 128. The bound is on what each node sends, so
 it holds at a replica on average, and not when many nodes all pick that one's shards in the same instant.

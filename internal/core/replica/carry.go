@@ -64,27 +64,66 @@ func (a *allowance) admits(wanted, most int) bool {
 	return wanted == 0 || held == 0 || held+wanted <= most
 }
 
-// One shard may have only half of the node's room for offers. Calls that are sent just as it stops keep theirs until their
-// time is up, and would otherwise hold up every other shard.
-var (
-	nodeRoom  = load{copied: mostCopiedBytes, offered: mostOfferedBytes, bulk: mostOfferedBytes}
-	shardRoom = load{copied: nodeRoom.copied, offered: nodeRoom.offered / 2, bulk: nodeRoom.bulk / 2}
-)
-
-// cargo is the load of all the strong calls of a node, or of one replica. Any lane may use it.
+// cargo is the load of all a node's strong calls. Any lane may use it.
 type cargo struct{ copied, offered, bulk allowance }
 
-func (c *cargo) exchange(old, wanted, room load) (hadRoom bool) {
-	forCopy := c.copied.exchange(old.copied, wanted.copied, room.copied)
-	forOffer := c.offered.exchange(old.offered, wanted.offered, room.offered)
-	forBulk := c.bulk.exchange(old.bulk, wanted.bulk, room.bulk)
+func (c *cargo) exchange(old, wanted load) (hadRoom bool) {
+	forCopy := c.copied.exchange(old.copied, wanted.copied, mostCopiedBytes)
+	forOffer := c.offered.exchange(old.offered, wanted.offered, mostOfferedBytes)
+	forBulk := c.bulk.exchange(old.bulk, wanted.bulk, mostOfferedBytes)
 	return forCopy && forOffer && forBulk
 }
 
-func (c *cargo) admits(wanted, room load) bool {
-	return c.copied.admits(wanted.copied, room.copied) &&
-		c.offered.admits(wanted.offered, room.offered) &&
-		c.bulk.admits(wanted.bulk, room.bulk)
+func (c *cargo) admits(wanted load) bool {
+	return c.copied.admits(wanted.copied, mostCopiedBytes) &&
+		c.offered.admits(wanted.offered, mostOfferedBytes) &&
+		c.bulk.admits(wanted.bulk, mostOfferedBytes)
+}
+
+// hold is one replica's part of the cargo. Calls that were sent just as its shard stopped stay until their time is up, but their
+// offers go no further, and so are not multiplied. They do not count meanwhile, or they would hold up every other shard.
+type hold struct {
+	cargo   *cargo
+	total   load
+	stopped bool
+}
+
+func (h *hold) counted(l load) load {
+	if h.stopped {
+		return load{copied: l.copied}
+	}
+	return l
+}
+
+func (h *hold) exchange(old, wanted load) (hadRoom bool) {
+	h.total.copied += wanted.copied - old.copied
+	h.total.offered += wanted.offered - old.offered
+	h.total.bulk += wanted.bulk - old.bulk
+	return h.cargo.exchange(h.counted(old), h.counted(wanted))
+}
+
+func (h *hold) setStopped(stopped bool) {
+	before := h.counted(h.total)
+	h.stopped = stopped
+	h.cargo.exchange(before, h.counted(h.total))
+}
+
+// watchHold takes the shard for stopped when serveStrong would refuse a new write.
+func (r *Replica) watchHold() {
+	if r.hold.total != (load{}) || r.hold.stopped {
+		r.hold.setStopped(!r.majorityHeardWithin(refuseAfter) || r.regionalLog.Leaderless(refuseAfter+r.regionalLog.Slowness()))
+	}
+}
+
+// stowed is a call's load, and where it is counted. The call may outlast that replica, and go on at another.
+type stowed struct {
+	load
+	in *hold
+}
+
+func (s *stowed) release() {
+	s.in.exchange(s.load, load{})
+	s.load = load{}
 }
 
 // carry counts a load against the node until the call is answered, in place of any that it had.
@@ -94,19 +133,21 @@ func (r *Replica) carry(c *Call, wanted load) bool {
 		if wanted == (load{}) {
 			return true
 		}
-		c.load = new(load)
+		c.load = &stowed{in: &r.hold}
 		done := c.Done
 		c.Done = func(response command.Response) {
-			r.carry(c, load{})
+			c.load.release()
 			done(response)
 		}
 	}
-	inNode := r.cargo.exchange(*c.load, wanted, nodeRoom)
-	inShard := r.ownCargo.exchange(*c.load, wanted, shardRoom)
-	hadRoom := inNode && inShard
-	*c.load = wanted
+	if c.load.in != &r.hold {
+		c.load.release()
+		c.load.in = &r.hold
+	}
+	hadRoom := r.hold.exchange(c.load.load, wanted)
+	c.load.load = wanted
 	if !hadRoom {
-		r.carry(c, load{})
+		c.load.release()
 	}
 	return hadRoom
 }
@@ -134,8 +175,7 @@ func (r *Replica) waitsToCarry(c *Call, wanted load) bool {
 	late := func() bool { return r.Clock.Elapsed() >= c.lastStart() }
 	givenBack := func() bool { return c.Forwarded && r.Clock.Since(began) > forwardedPatience }
 	r.waitlist.Park(&c.Call, func() *command.Error {
-		fits := r.cargo.admits(wanted, nodeRoom) && r.ownCargo.admits(wanted, shardRoom)
-		if late() || givenBack() || (fits && !diskIsBehind()) {
+		if late() || givenBack() || (!diskIsBehind() && r.cargo.admits(wanted)) {
 			return nil
 		}
 		return errCarryingTooMuch

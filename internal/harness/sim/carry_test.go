@@ -57,28 +57,35 @@ func TestANodeWithManyShardsBoundsWhatIsUnsavedInAllOfThem(t *testing.T) {
 	})
 }
 
-// Calls that are sent just as their shard stops keep their room until their time is up.
+// Calls that are sent just as their shard stops stay until their time is up. With one, the room is taken by the offer of a whole hash.
 func TestLargeStrongWritesThatAreStuckOnOneShardHoldUpNoOther(t *testing.T) {
-	stageAlone(t, 1, sized(5, 5), func(s scene) {
-		const stopped, healthy, stuck = 0, 2, 20
-		s.Sleep(4 * time.Second)
-		machine, dead := s.roster(healthy, us)[0], s.roster(stopped, us)[:2]
-		s.expect(machine == s.roster(stopped, us)[2], "the two shards share no survivor")
-		value := strings.Repeat("v", 900_000)
-		s.cutPower(dead...)
-		s.Together(stuck+1, func(index int) {
-			if index < stuck {
-				request := parse(strong, "SET", s.keyIn(stopped, fmt.Sprint(index)), value)
-				request.Timeout = 15 * time.Second
-				machine.Call(&request)
-				return
-			}
+	for _, scale := range []struct{ stuck, fields int }{{20, 0}, {1, 15}} {
+		stageAlone(t, 1, sized(5, 5), func(s scene) {
+			const stopped, healthy = 0, 2
 			s.Sleep(4 * time.Second)
-			request := parse(strong, "SET", s.keyIn(healthy, "k"), value)
-			request.Timeout = 4 * time.Second
-			failure := machine.Call(&request).Error
-			s.expect(failure == nil, "a write to a healthy shard got %v", failure)
+			machine, dead := s.roster(healthy, us)[0], s.roster(stopped, us)[:2]
+			s.expect(machine == s.roster(stopped, us)[2], "the two shards share no survivor")
+			value := strings.Repeat("v", 900_000)
+			for field := range scale.fields {
+				s.raw(machine, causal, "HSET", s.keyIn(stopped, "0"), fmt.Sprint(field), value)
+				s.raw(machine, causal, "HSET", s.keyIn(healthy, "k"), fmt.Sprint(field%5), value)
+			}
+			s.Sleep(2 * time.Second)
+			s.cutPower(dead...)
+			s.Together(scale.stuck+1, func(index int) {
+				if index < scale.stuck {
+					request := parse(strong, "HSET", s.keyIn(stopped, fmt.Sprint(index)), "f", value)
+					request.Timeout = 15 * time.Second
+					machine.Call(&request)
+					return
+				}
+				s.Sleep(4 * time.Second)
+				request := parse(strong, "HSET", s.keyIn(healthy, "k"), "f", value)
+				request.Timeout = 4 * time.Second
+				failure := machine.Call(&request).Error
+				s.expect(failure == nil, "beside %d stuck writes, one to a healthy shard got %v", scale.stuck, failure)
+			})
+			restart(dead...)
 		})
-		restart(dead...)
-	})
+	}
 }
