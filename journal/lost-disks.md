@@ -60,11 +60,14 @@ a new epoch on the same disks, and 18 of 24 acknowledged writes were lost when t
 | Hold every shard of the region | A shard on other machines would wait with no evidence against its disks, which P40 forbids |
 | Spare bits in the frontier's message | It reaches only the aggregators, and is a new message in all but name |
 | **Send the other regions' answers to every replica, and post each finding for the machine (built)** | No new message, so it holds at version 4. That is complete where every machine has every shard |
-| **Followers also tell their leader, from version 5 (built)** | In a larger region the leader may be the one member that lacks the shard with the evidence |
+| **Members also tell each other, from version 5 (built)** | In a larger region the leader may be the one member that lacks the shard with the evidence |
 
 At first a shard waited only if two of its disks were suspect, and named only those. With five machines on snapshots, a shard with one suspect went on and lost its
 unsent writes. One suspect is now enough, and all holders are named, which is also less code. The price is a needless wait beside a shard for which an operator is needed anyway.
 A word for a suspect disk is not passed on.
+
+At first only the leader was told, and it counted only followers that were alive. An operator who stopped the named machines one at a time so took the evidence away,
+and a shard resumed on its snapshots. Every member now keeps each other's last suspicion, until that one's siblings have all compared or the shard has resumed.
 After a plain power cut, a shard now resumes when the slowest of its siblings has both answers. The frontier needed all of them anyway.
 
 ## Four more ways past the wait
@@ -81,6 +84,7 @@ The same test found these, each with writes lost.
 One more followed from reading. The second wait comes after a founding, so a third machine with no other disk to go back to kept a log that outranked the two real ones.
 The strike that status then asked for lost their writes. That member now sets its log aside and starts empty, if a quorum continues the log that the
 founding went on from, and nothing in its own has ended the doubt. A first attempt required that it had applied its whole log, which a leader that has just lost its followers has not.
+A second left the unapplied founding in the member's list of changes, so that it gave its log up again for ever.
 It goes by the latest splice only, so a second founding on the snapshots defeats it. That is open.
 
 ## All nine disks

@@ -32,6 +32,7 @@ func changesVoters(entry *raftpb.Entry) bool {
 
 // findChanges looks through the entries that the last process left unapplied.
 func (g *Group) findChanges() {
+	g.changes = nil
 	if entries := g.entriesAfter(g.applied.Index); len(entries) > 0 {
 		g.noteChanges(entries)
 	}

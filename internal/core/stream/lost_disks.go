@@ -17,7 +17,7 @@ import (
 //
 //  1. While a region reconciles, the other regions' leaders send their answers to all its replicas of the shard.
 //  2. Each replica compares those with its own stream, and posts its finding for the whole machine.
-//  3. From version 5, followers tell their leader what their machines have found. Before that a leader knows only its own machine's,
+//  3. From version 5, the shard's members tell each other what their machines have found. Before that a leader knows only its own machine's,
 //     which is all there is to know in a region of three.
 //  4. The leader resumes once the siblings have compared, unless they suspect one of its disks.
 //
@@ -50,6 +50,15 @@ func (f finding) join(other finding) finding {
 	suspects := slices.Concat(f.suspects, other.suspects)
 	slices.Sort(suspects)
 	return finding{max(f.progress, other.progress), slices.Compact(suspects)}
+}
+
+// then returns the finding that follows this one. Only a comparison lifts a suspicion: a machine that is stopped or restarted, as it
+// must be to get its disk back, takes the evidence with it.
+func (f finding) then(next finding) finding {
+	if next.progress == compared || len(f.suspects) == 0 {
+		return next
+	}
+	return next.join(finding{suspects: f.suspects})
 }
 
 func (f finding) equal(other finding) bool {
@@ -91,9 +100,16 @@ type diskCheck struct {
 	exchange *Exchange
 	answers  [hlc.Regions]heardAnswer
 	posted   finding
-	// told is what a follower last sent to its leader.
-	told   finding
-	toldAt time.Duration
+	// told is what this member last sent to the others, and members is what each of those has sent while the shard reconciles.
+	told    finding
+	toldAt  time.Duration
+	members map[topology.NodeID]memberFinding
+}
+
+// memberFinding is what another member's machine has found, as told in a term.
+type memberFinding struct {
+	finding
+	term uint64
 }
 
 // heardAnswer is what another region's leader last said that it holds of this region's stream.
@@ -105,7 +121,6 @@ type heardAnswer struct {
 
 // siblingWait is what a leader keeps of that in one term.
 type siblingWait struct {
-	followers map[topology.NodeID]finding
 	// beganAt is when nothing else kept the shard from resuming, and startingAt when a sibling was last seen to be starting.
 	beganAt, startingAt time.Duration
 }
@@ -124,9 +139,9 @@ func (c *diskCheck) post(found finding) {
 
 func (c *diskCheck) tick() {
 	e := c.exchange
-	c.post(finding{c.progress(), c.suspects()})
-	leader := e.Group.Leader()
-	if !e.Machine.Reconciling() || leader == topology.Nobody || leader == e.Peers.Self() || e.Peers.Version() < version.Fifth {
+	c.post(c.posted.then(finding{c.progress(), c.suspects()}))
+	if !e.Machine.Reconciling() || e.Peers.Version() < version.Fifth {
+		clear(c.members)
 		return
 	}
 	found := e.Findings.besides(e.Shard)
@@ -134,21 +149,25 @@ func (c *diskCheck) tick() {
 		return
 	}
 	c.told, c.toldAt = found, e.Clock.Elapsed()
-	e.send(leader, findingMessage, func(w *wire.Writer) {
-		w.Uint(e.Group.Term())
-		w.Byte(byte(found.progress))
-		topology.EncodeIDs(w, found.suspects)
-	})
+	for _, member := range c.otherMembers() {
+		e.send(member, findingMessage, func(w *wire.Writer) {
+			w.Uint(e.Group.Term())
+			w.Byte(byte(found.progress))
+			topology.EncodeIDs(w, found.suspects)
+		})
+	}
+}
+
+func (c *diskCheck) otherMembers() []topology.NodeID {
+	e := c.exchange
+	holders := slices.Clone(e.Cluster.HoldersIn(e.Shard, e.region))
+	return slices.DeleteFunc(holders, func(holder topology.NodeID) bool { return holder == e.Peers.Self() })
 }
 
 func (c *diskCheck) receive(from topology.NodeID, term uint64, r *wire.Reader) error {
-	e := c.exchange
 	found := finding{progress(r.Byte()), topology.DecodeIDs[topology.NodeID](r)}
-	if r.Err() == nil && e.active() && term == e.term {
-		if e.siblings.followers == nil {
-			e.siblings.followers = map[topology.NodeID]finding{}
-		}
-		e.siblings.followers[from] = found
+	if r.Err() == nil {
+		c.members[from] = memberFinding{c.members[from].then(found), term}
 	}
 	return r.Err()
 }
@@ -200,22 +219,22 @@ func (c *diskCheck) lacksSentWrite() bool {
 	})
 }
 
-// ofSiblings joins what this machine's other replicas have found, and at a leader, what the followers' have.
+// ofSiblings joins what the other replicas have found, on this machine and on the other members'.
 func (c *diskCheck) ofSiblings() finding {
 	e := c.exchange
 	joined := e.Findings.besides(e.Shard)
-	if !e.active() || e.Peers.Version() < version.Fifth {
+	if e.Peers.Version() < version.Fifth {
 		return joined
 	}
-	for _, follower := range e.Cluster.HoldersIn(e.Shard, e.region) {
-		if follower == e.Peers.Self() || !e.Peers.Alive(follower) {
-			continue
-		}
-		found, told := e.siblings.followers[follower]
-		if !told && e.Group.HasVoter(follower) {
+	for _, member := range c.otherMembers() {
+		found := c.members[member]
+		switch {
+		case !e.Peers.Alive(member) || !e.Group.HasVoter(member):
+			found.progress = compared // it is not waited for, but what it has suspected still counts
+		case found.term != e.Group.Term():
 			found.progress = stalled
 		}
-		joined = joined.join(found)
+		joined = joined.join(found.finding)
 	}
 	return joined
 }

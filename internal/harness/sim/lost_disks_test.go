@@ -140,6 +140,11 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 				}
 				s.awaitsDisksOf(s.in(us)...)
 
+				// The operator stops one at a time. Some shards have their evidence only from the first.
+				for _, machine := range s.roster(1, us) {
+					machine.Kill()
+					s.Sleep(5 * time.Second)
+				}
 				s.swapDisks(s.in(us), own)
 				s.Sleep(5 * time.Second)
 				s.keepsLostDisks = false
@@ -220,6 +225,24 @@ func TestAThirdDiskGivesWayToTwoThatTakeThePlaceOfSnapshots(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) { s.thirdDiskGivesWay(func([]*world.Machine) {}) })
 }
 
+// The third machine restarts from a checkpoint that is older than the latest bootstrap.
+func TestAThirdDiskGivesWayBeforeItHasAppliedItsLog(t *testing.T) {
+	stageWith(t, 1, rareCheckpoints, func(s scene) {
+		s.thirdDiskGivesWay(func([]*world.Machine) {
+			restart(s.in(us)...)
+			s.Sleep(3 * time.Second)
+			restart(s.in(us)[0])
+		})
+		count := s.counter(us, "logs given up for earlier disks")
+		s.expect(count == 1, "it gave its log up %d times", count)
+	})
+}
+
+func rareCheckpoints(shape *Shape) {
+	fullSize(shape)
+	shape.Limits.CheckpointInterval = time.Hour
+}
+
 func TestAThirdDiskGivesWayAfterTwoFoundingsOnSnapshots(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F10", `still gives "[gloves 1 hat 1]"`)
@@ -261,10 +284,6 @@ func TestSnapshotsThatLackWhatTheThirdDiskHasAppliedGiveUpNoWriteUnasked(t *test
 func TestSnapshotsThatAreNewerThanTheThirdDisksCheckpointGiveUpNoWriteUnasked(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "F10", `HGET cart scarf gave "nil"`)
-	rareCheckpoints := func(shape *Shape) {
-		fullSize(shape)
-		shape.Limits.CheckpointInterval = time.Hour
-	}
 	stageWith(t, 1, rareCheckpoints, func(s scene) { s.snapshotsBesideABetterLog(time.Second) })
 }
 
