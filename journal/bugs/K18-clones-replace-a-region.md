@@ -1,6 +1,9 @@
 # K18: Clones replace a region's hosts unasked
 
-**Ended by** [the rule that only an operator gives up a disk](../lost-disks.md), which is the first option below. The rest of this page is how things stood before that.
+**Narrowed by** [the rule that only an operator gives up a disk](../lost-disks.md), which is the first option below. Clones on empty disks now wait for an operator.
+It was first recorded as ended, but [a reading of the changed tests](T6-changed-tests.md) played the old scene again. Clones on copies of the disks still pass for a power cut,
+and the wrong answer also follows once the operator has given the order. That is now [an assumption](../../docs/assumptions.md#no-two-computers-have-the-same-host-identity-k18).
+The argument below holds for it, with a power cut as the first run. The rest of this page is how things stood before.
 
 **Found by** reasoning, in [L3a](L3a-old-machines-in-a-cut.md), and shown by an independent test of recoveries, on real processes.
 
@@ -24,4 +27,4 @@ That is just what they see when the old hosts have rebooted and lost their disks
 Until the old hosts return, nobody can tell the third run from the first, so the write is acknowledged. From then on the old hosts cannot tell it from the second, so they answer a bare read, which has no token, with the old value.
 A token could expose them only by naming every shard's epoch, and it must stay small. What tells the runs apart is the host's identity, which is why each must have its own.
 
-**Test.** `TestHostsThatClonesHaveReplacedAnswerNoLaterToken`, which is expected to fail.
+**Tests.** `TestHostsThatClonesHaveReplacedAnswerNoLaterToken` passes. `TestHostsThatReturnAfterTheirClonesHaveServedAnswerNoLaterToken` is expected to fail.
