@@ -58,9 +58,7 @@ func (c *caller) follow(stop chan bool, key string) {
 		level, count := one(c.rng, []string{causal, eventual}), 1<<c.rng.Intn(6)
 		reply, word := c.try(reg, level, "", "XFOLLOW", key, cursor, "COUNT", fmt.Sprint(count), "BLOCK", "200")
 		if word == "LOSTPLACE" {
-			if !c.anyDiskReplaced() {
-				c.note("follow", "%.3f XFOLLOW %s in %s refused the cursor %s, though no disk was lost", c.now().Seconds(), key, reg, cursor)
-			}
+			c.note("follow", "%.3f XFOLLOW %s in %s refused the cursor %s, though no write was lost", c.now().Seconds(), key, reg, cursor)
 			cursor = "0"
 			clear(had)
 		}

@@ -14,24 +14,17 @@ func init() {
 // diskOperator stands in for an operator who gives up lost disks when `status` asks, and who knows which were replaced.
 type diskOperator struct {
 	sync.Mutex
-	replaced []string
-	away     bool // the script is about to put the disks back
+	watching sync.Once
+	replaced []string // since the cluster was last healthy
+	away     bool     // the script is about to put the disks back
 }
 
 // noteReplaced is called for each node whose disk a script empties or rolls back.
 func (r *run) noteReplaced(name string) {
 	r.operator.Lock()
 	defer r.operator.Unlock()
-	if len(r.operator.replaced) == 0 {
-		go r.giveUpLostDisks()
-	}
+	r.operator.watching.Do(func() { go r.giveUpLostDisks() })
 	r.operator.replaced = append(r.operator.replaced, name)
-}
-
-func (r *run) anyDiskReplaced() bool {
-	r.operator.Lock()
-	defer r.operator.Unlock()
-	return len(r.operator.replaced) > 0
 }
 
 func (r *run) sendOperatorAway(away bool) {
@@ -40,13 +33,18 @@ func (r *run) sendOperatorAway(away bool) {
 	r.operator.away = away
 }
 
-// giveUpLostDisks ignores a request that names no replaced disk. A needless wait so fails the run, as one that is stuck.
+// giveUpLostDisks ignores a request that the script's faults do not explain. A needless wait so fails the run, as one that is stuck.
 func (r *run) giveUpLostDisks() {
 	for ; r.ctx.Err() == nil; r.sleep(second / 2) {
-		awaited := r.awaitedDisks()
 		r.operator.Lock()
-		wasReplaced := func(name string) bool { return slices.Contains(r.operator.replaced, name) }
-		if !r.operator.away && slices.ContainsFunc(awaited, wasReplaced) {
+		replacedBefore := len(r.operator.replaced)
+		r.operator.Unlock()
+		awaited, healthy := r.awaitedDisks()
+		r.operator.Lock()
+		if healthy {
+			r.operator.replaced = r.operator.replaced[replacedBefore:]
+		}
+		if !r.operator.away && slices.ContainsFunc(awaited, r.explainsWait) {
 			out, _ := r.admin("strike", append(awaited, "--accept-loss")...)
 			r.say("strike %v: %s", awaited, lastLine(out))
 		}
@@ -54,9 +52,19 @@ func (r *run) giveUpLostDisks() {
 	}
 }
 
-// awaitedDisks returns the nodes for whose earlier disks `status` says that some shard waits.
-func (r *run) awaitedDisks() (names []string) {
+// explainsWait reports whether a node's disk was replaced, and so were enough others in its region to be most of a shard's.
+func (r *run) explainsWait(name string) bool {
+	const mostCopies = 3
+	nodes := r.in(region(name))
+	copies := min(len(nodes), mostCopies)
+	lost := slices.DeleteFunc(nodes, func(other string) bool { return !slices.Contains(r.operator.replaced, other) })
+	return slices.Contains(lost, name) && len(lost) > copies/2
+}
+
+// awaitedDisks returns the nodes for whose earlier disks `status` says that some shard waits, and whether it says that all is well.
+func (r *run) awaitedDisks() (names []string, healthy bool) {
 	var overview struct {
+		Healthy bool
 		Blocked []struct {
 			WaitingFor []string `json:"waiting_for"`
 			LostDisks  bool     `json:"lost_disks"`
@@ -70,7 +78,7 @@ func (r *run) awaitedDisks() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return slices.Compact(names), overview.Healthy
 }
 
 // wrongDisks starts a region on empty disks, while its own have writes that no other region has. Nothing may be lost.
@@ -89,7 +97,7 @@ func (r *run) wrongDisks() {
 		r.fault("heal")
 		r.all("start", nodes...)
 		r.waits(nodes...)
-		if awaited := r.awaitedDisks(); !slices.Equal(awaited, slices.Sorted(slices.Values(nodes))) {
+		if awaited, _ := r.awaitedDisks(); !slices.Equal(awaited, slices.Sorted(slices.Values(nodes))) {
 			r.note("status P35", "it asks for the earlier disks of %v, and not of %v", awaited, nodes)
 		}
 		r.all("crash", nodes...)

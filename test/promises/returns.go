@@ -91,6 +91,9 @@ func (r *run) replacedReturns() {
 			writes := r.plant(reg, causal, 24)
 			r.all("crash", h[:2]...)
 			putBack()
+			if blind == "had long been down" { // it has missed a founding, and so looks as if its disk had gone back too
+				r.noteReplaced(h[2])
+			}
 			r.all("start", h[0], h[2])
 			r.pester(4*second, reg, writes)
 			r.fault("heal")

@@ -298,6 +298,7 @@ func (r *run) strikeOneOf(roster []*world.Machine) {
 
 func (r *run) strike(dead *world.Machine) {
 	r.note("strike %v", dead)
+	r.strikes[dead.ID]++
 	for _, machine := range r.Machines {
 		machine.Visit(func(n *node.Node) { n.Strike(dead.ID) })
 	}
@@ -315,6 +316,7 @@ func (r *run) strikeStopped(dead *world.Machine) {
 
 func (r *run) strikePoweredOff(dead *world.Machine) {
 	r.note("strike %v, as powered off", dead)
+	r.strikes[dead.ID]++
 	for _, machine := range r.Machines {
 		machine.Visit(func(n *node.Node) { n.StrikePoweredOff(dead.ID) })
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/quayside/tidemark/internal/harness/sim/world"
@@ -127,7 +128,7 @@ func (r *run) followInbox(box *inbox) {
 
 func (r *run) noteFollowed(box *inbox, f *follower, response command.Response) {
 	if lostPlace(response) {
-		r.startAgain(box, f)
+		r.startAgain(box, f, response.Error)
 	}
 	if response.Error != nil {
 		return
@@ -156,14 +157,16 @@ func lostPlace(response command.Response) bool {
 }
 
 // startAgain does as LOSTPLACE says. The follower is then owed the whole stream, each entry once.
-func (r *run) startAgain(box *inbox, f *follower) {
-	mayHaveReturned := box.expires && r.GateEver().Active >= version.Leases
+func (r *run) startAgain(box *inbox, f *follower, refusal *command.Error) {
+	blamesExtension := strings.Contains(refusal.Error(), "extended the key")
+	mayHaveReturned := box.expires && r.GateEver().Active >= version.Leases && blamesExtension
 	if mayHaveReturned { // entries that an extension brings back come after those that were added since they expired
 		clear(f.first)
 		clear(f.had)
 	}
-	if f.cursor == "0" || !(mayHaveReturned || r.cursorsMayBeLost(box)) {
-		r.Failf("XFOLLOW refused a cursor that no loss has touched", "%s of %s", f.cursor, box.key)
+	mayHaveLost := !blamesExtension && r.cursorsMayBeLost(box)
+	if f.cursor == "0" || !(mayHaveReturned || mayHaveLost) {
+		r.Failf("XFOLLOW refused a cursor that no loss has touched", "%s of %s: %v", f.cursor, box.key, refusal)
 	}
 	f.cursor = "0"
 	clear(f.given)
@@ -199,7 +202,7 @@ func (r *run) closeInboxes() {
 		}
 		left := idsIn(replyOf(r.require(pick(r.Random, r.Machines...), readAll)))
 		for _, f := range box.followers {
-			r.judgeFollower(box, f, slices.DeleteFunc(idsIn(replyOf(before)), func(id string) bool { return !slices.Contains(left, id) }))
+			r.judgeFollower(box, f, idsIn(replyOf(before)), left)
 		}
 	}
 }
@@ -207,7 +210,12 @@ func (r *run) closeInboxes() {
 // followToEnd requires an answer. A cursor may first be refused, but only once.
 func (r *run) followToEnd(box *inbox, f *follower) command.Response {
 	machine := pick(r.Random, r.Machines...)
-	response := r.insist([]*world.Machine{machine}, parse(command.Causal, "XFOLLOW", box.key, f.cursor), time.Second)
+	var response command.Response
+	r.Until(time.Second, func() bool {
+		request := parse(command.Causal, "XFOLLOW", box.key, f.cursor)
+		response = machine.Call(&request)
+		return response.Error == nil || lostPlace(response) // which a repeat must not hide
+	})
 	if response.Error == nil {
 		return response
 	}
@@ -215,9 +223,10 @@ func (r *run) followToEnd(box *inbox, f *follower) command.Response {
 	return r.require(machine, parse(command.Causal, "XFOLLOW", box.key, f.cursor))
 }
 
-// judgeFollower is given the entries that were there both before and after the follower read to the end.
-func (r *run) judgeFollower(box *inbox, f *follower, left []string) {
-	if index := slices.IndexFunc(left, func(id string) bool { return f.skipped[id] || f.given[id] == 0 }); index >= 0 {
+// judgeFollower is given the entries that were there before the follower read to the end, and those that were left after.
+func (r *run) judgeFollower(box *inbox, f *follower, before, left []string) {
+	passedOver := func(id string) bool { return f.skipped[id] || (f.given[id] == 0 && slices.Contains(before, id)) }
+	if index := slices.IndexFunc(left, passedOver); index >= 0 {
 		r.Failf("XFOLLOW passed over an entry", "%s of %s", left[index], box.key)
 	}
 	var early []string

@@ -315,6 +315,7 @@ func TestARebootedMachineStillShowsThatAnotherWasReplaced(t *testing.T) {
 		heal, shopper := s.isolate(s.in(us)...), s.visitAt(keeper)
 		shopper.gets(causal, "SET k acknowledged", "OK")
 
+		s.givesUpAnyDisk = true // the absent machine has missed a founding, and so looks as if its disk had gone back too
 		keeper.Crash()
 		replaced.Crash()
 		putBack()

@@ -185,6 +185,7 @@ func TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing(t *testing.T) {
 				h := s.moveEverything(nil)
 				s.restoreAll(emptyDisks, 0)
 				s.visit(us).gets(strong, "INCRBY n 10", "10")
+				s.givesUpAnyDisk = true // the map that returns names holders whose disks were emptied before the cluster was last healthy
 				script(h)
 				s.endsWith("GET n", "10")
 			})

@@ -16,6 +16,7 @@ import (
 // Image is the durable content of a machine's two stores at one moment.
 type Image struct {
 	log, state *memory.Store
+	takenFrom  *boot // nil unless the node was running
 	takenAt    time.Duration
 	logLost    bool
 	// besideIdentity is the map that a host keeps outside its stores. Nil stands for the founding one.
@@ -140,16 +141,26 @@ func (m *Machine) Backup() Image {
 	if m.boot == nil {
 		return m.image
 	}
-	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.world.now, m.boot.logLost, m.boot.besideIdentity, m.boot.floor}
+	return Image{m.boot.log.afterPowerLoss(), m.boot.state.afterPowerLoss(), m.boot, m.world.now, m.boot.logLost, m.boot.besideIdentity, m.boot.floor}
 }
 
 // ReplaceDisk gives the machine another disk, after cutting its power if its node is running.
 func (m *Machine) ReplaceDisk(image Image) {
+	if !m.isPresentDisk(image) {
+		m.history.DiskLosses++
+	}
 	if m.Up() {
 		m.Crash()
 	}
 	m.image = image
-	m.history.DiskLosses++
+}
+
+// isPresentDisk reports whether an image is what Backup would give now. To restart on that is only to lose power.
+func (m *Machine) isPresentDisk(image Image) bool {
+	if m.boot == nil {
+		return image.log == m.image.log && image.state == m.image.state
+	}
+	return image.takenFrom == m.boot && image.takenAt == m.world.now
 }
 
 // DamageLog kills the node, and sets its log store aside as its host would.
