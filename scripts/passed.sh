@@ -24,6 +24,13 @@ remember_pass() {
 	fi
 }
 
+# forget_pass RECORD keeps an earlier pass from hiding a failure of the same inputs.
+forget_pass() {
+	if [ -n "$1" ]; then
+		rm -f "$1"
+	fi
+}
+
 # tracked_files PATHSPEC... prints the name and a hash of each such file that git does not ignore, as it is on disk.
 tracked_files() {
 	local names

@@ -65,6 +65,7 @@ run_stage() {
 		remember_pass "$name" "$record"
 		printf '=== %s passed in %d s\n%s\n' "$name" $((SECONDS - began)) "$(cat "$results/$name.log")"
 	else
+		forget_pass "$record"
 		echo "=== $name failed; its output comes at the end"
 	fi
 }
