@@ -36,6 +36,10 @@ func TestAChangedEncodingHasANewVersion(t *testing.T) {
 	summary := summariseEncoders(t)
 	fixtures := fmt.Sprint("../../test/fixtures/testdata/v", version.Newest)
 	if _, err := os.Stat(fixtures); errors.Is(err, fs.ErrNotExist) {
+		changelog, err := os.ReadFile("../../CHANGELOG.md")
+		if err != nil || !strings.Contains(string(changelog), "\n## Unreleased") {
+			t.Fatalf("version %d has no fixtures, but the changelog lists nothing as unreleased (%v)", version.Newest, err)
+		}
 		t.Skipf("version %d is not released; its encoders are now %s", version.Newest, summary)
 	}
 	if summary != encodingsOf[version.Newest] {

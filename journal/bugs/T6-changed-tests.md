@@ -291,3 +291,63 @@ None is weaker, no test was deleted, and the list of promises did not change.
 | `faults/full_cut_test.go` | Stricter. The old test has lost its mark, with the same load and limit. The marked one for the load left on is new, and has not been run on this code. |
 | `sim/hidden_extension_test.go`, `clients/doubt_test.go` | Stricter. Every earlier case stays. |
 | `mutants/table.go` | Three rows follow the code, and `time-within-recalled` names a new test. This reading did not run them. |
+
+## From 18d0064d to d3666af6
+
+This is a model's reading, by one that wrote none of the changes. It went through every changed or removed line in the tests, the harness,
+the clients' tests, `scripts/test` and the promises, and compared the names of all tests in the two commits. Unlike most readings above, it ran what it doubted.
+
+### Weaker, and mended
+
+| file | how it was weaker | mend, and what that showed |
+| --- | --- | --- |
+| `sim/clones_test.go` | K18's mark went, but the scene now stopped at the clones' refusal. | The old scene is back, and **still gives the wrong answer**: with no operator if the clones have copies of the disks, and after a strike if theirs are empty. [K18](K18-clones-replace-a-region.md) is now an assumption, with a marked test. |
+| `sim/lost_disks.go`, `world/drive.go` | The stand-in operator struck whatever was asked, once any machine named had ever had a disk replaced. Scripts that play a power cut by restarting on the present disk counted too. So it could hide a needless wait. It cannot hide a loss, since the world decides which writes were destroyed before any strike. | It strikes only if most of a shard's disks in that region were lost or struck since the cluster was last healthy. Two scripts then got stuck; see below. |
+| `promises/lost_disks.go` | The same, in the standing check. | The same rule. One scenario then got stuck; see below. |
+| `promises/follow.go` | It excused `LOSTPLACE`, and so a start from 0, once any one disk had been replaced. That audit runs only where no write is destroyed, and any repeat used to fail it. | Nothing excuses it. |
+| `sim/followers.go` | With leases, the inbox that expires could get any `LOSTPLACE`. The last read repeated a refused call, which could hide one. A skipped entry was excused if it came back during that read. | Each refusal must name a cause that the run allows, and the other two excuses are gone. The seeds still cannot tell whether an extension really brought an entry back; `test/expiry` judges that. |
+| `sim/reservations_test.go` | The last look at the held stock came 500 ms earlier, and the look after its release later by two strong reads. | The old timing is back. `RESERVED` has its own script, which also shows that a command is refused until its version is active. Three deleted tests had shown that. |
+| `sim/latewrite_test.go`, `sim/time_test.go` | One scene in each was changed to catch a mutant. The old scenes were right. | Both old and new are played. |
+| `sim/own_stall_test.go`, `sim/hidden_extension_test.go` | Four scripts were kept to version 4, though leases pass them unchanged. One is the pause that lost extended keys. | They run under both rules. |
+| `interop/recipes_test.go` | All libraries logged in as `default+eventual`, though only cluster clients are refused `default+strong`. | The others are strong again. |
+| `tidemark/version_test.go` | It is skipped while the newest version has no fixtures, and so for good if nobody records them. | It fails in that case unless the changelog has an unreleased section. Meanwhile only the fixtures and the previous release's program guard the bytes of version 4. |
+| `scripts/stages.sh` | A stage that passed, and then failed under `--again`, was skipped as passed by the next run. | A failure deletes the record. |
+
+### The waits that the stricter operators found
+
+Each is marked in its script. None loses a write.
+
+| script | the wait |
+| --- | --- |
+| `TestARebootedMachineStillShowsThatAnotherWasReplaced`, and `replaced-returns` in the standing check | One machine is down while its region recovers without it. A second then goes back to an earlier disk, and the third reboots. Only one disk is lost, but the first machine has missed a founding and is taken for another. 18d0064d went on by itself, and P35 does not quite allow this wait. |
+| `TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing` | A map returns that names holders whose disks were emptied long before. Those disks were lost, so the wait is right. |
+
+### Looser, for a reason
+
+| file | verdict |
+| --- | --- |
+| `sim/heldback_test.go` | A1a's mark also accepts `UNKNOWN`, but only with the words that give A1a as its cause. The scene is the same, and must still fail. |
+| `sim/expiry_test.go`, `sim/next_life_test.go` | Eight scripts run only at version 4. Played under leases, one cannot reach its scene and five differ as the manual says. **Two get a worse answer with no fault:** an `INCR` just after a deadline, beside a `PERSIST` just before it, gives 1 where it gave 1001. The manual says that too. |
+| `evaluate/removal_test.go`, `evaluate/rival_deadlines_test.go`, `regional/data_pins_test.go`, `aside/copy_test.go` | They keep to version 4, whose rules they state. Leases have tests of their own. |
+| `regional/spans_test.go`, `regional/repeats_test.go` | Leases are compared by what they show and by the next deadline, and not by their bytes. All else still is. |
+| `docs/promises.md` | P29, P32, P35, P44, P61, P85, P110 and W16 are narrower, each as was decided. All now rest on the assumptions, which were known issues. |
+| `sim/redo_test.go`, `sim/aside_test.go`, `recovery/decide_test.go` | The redo is deleted with its tests. Its known bug's two cases must now pass, and four decisions need the operator's order. |
+| `cluster/compare_test.go`, `dev_test.go`, `hosts_test.go`, `node_test.go`, `replaced_machine_test.go`, `restore_test.go`, `rotation_test.go`, `security_test.go`, `successors_test.go`, `backup/straggler_test.go`, `faults/scenarios.go` | A strike comes before the recovery. All but `security_test.go` first demand that `status` asks for it. |
+| `cluster/surroundings_test.go`, `truth_test.go`, `removal_test.go`, and the three files of `identity` | There is no `init --trial`. Small clusters get a planted identity, so `init` is no longer run beside a broken log or few files. |
+| `peers/lanes_test.go`, `sim/chain_test.go`, `fresh_test.go`, `followers_test.go`, `mget_test.go`, `once_test.go`, `spans_version_test.go`, `upgrades_test.go`, `fixtures/tools_test.go` | What served at versions 2 and 3 is deleted, with its tests. The upgrades now start from version 4. |
+| `evaluate/follow_loss_test.go`, `follow_test.go`, `sim/followers_loss_test.go`, `owed_test.go`, `backup/program_test.go` | `LOSTPLACE` is demanded just where a silent repeat was allowed, and then the same entries. |
+| `client/connection_test.go`, `client/middleware_test.go`, `sim/levels_test.go`, `cluster/exposure_test.go`, `regional/repair_outdated_test.go`, `server/detour_test.go`, `interop/cluster_clients_test.go` | The marked tests of K19, K59, A17, P61, K23, W32 and F36r gave way to tests of the fix or rule that was chosen. K23's wrong count stays until it is set again. |
+| `node/rules_test.go` | Package `stream` may now use a mutex, for findings that lanes share. The race detector covers it. |
+| `mutants/table.go`, `mutants/survivors.go` | Nine rows name other tests, since the old ones missed them. CI's share leaves out three rows that still survive. This reading ran no mutant. |
+| `documents/lists_test.go` | The README need no longer list each bug. |
+
+### As strict, or stricter
+
+| file | verdict |
+| --- | --- |
+| `scripts/test`, `scripts/lint`, `scripts/passed.sh`, `test/pool` | Every package is in a stage, and the shop's tests still run under the race detector. A failed process, a package that was not built or a stage that did not end fails the run. No skipped stage reads a file outside its inputs. This was read, and not run. |
+| `sim/standin_test.go`, `sim/moves_test.go` | The scenes of 18d0064d stay, with every demand. The heavier ones are added, and bound what the promises do. |
+| `cluster/support_test.go` | Stricter: `expect` makes one attempt. |
+| `check/expiry.go`, `check/service.go`, `world/clocks.go`, `sim/storm_test.go`, `fixtures/rolling_test.go` | Stricter. |
+| `sim/reservations.go`, `command/table_test.go`, `command/parse_test.go`, `server/refusal_test.go`, `interop/input_test.go`, `interop/libraries.js` | They follow new commands and rows, and are still exact. |
+| the other changed files | They add cases, lose a mark, follow a signature, or name a page that has moved. |

@@ -50,9 +50,12 @@ func openByRecipe(t *testing.T, library, address, username string) driver {
 
 // With no users, nothing else would show that a connection has not logged in.
 func TestEachRecipeKeepsItsLevelAndSendsAWriteOnce(t *testing.T) {
-	const login = "default+eventual"
 	node := startCluster(t, dev.Options{NodesPerRegion: 1, RoundTrips: nearby}).addresses["us-1"]
 	for number, library := range append([]string{"go-redis", "ioredis", "node-redis", "redis-py"}, clusterRecipes...) {
+		login := "default+strong"
+		if slices.Contains(clusterRecipes, library) { // which may not log in at a level that they could lose
+			login = "default+eventual"
+		}
 		sendsOnce := func(t *testing.T, format string) {
 			link := startLossyLink(t, node)
 			send, key := openByRecipe(t, library, link.seed, login), fmt.Sprint("count:", number)

@@ -369,6 +369,11 @@ func TestARepeatWhosePiecesEachTookLongIsNotApplied(t *testing.T) {
 
 // The repeat waits for its token to become credible, which it does during a pause that outlasts its timeout.
 func TestARepeatThatWaitedForItsTokenThroughAPauseIsNotApplied(t *testing.T) {
+	repeatWithAnIncredibleToken(t, eu)
+	repeatWithAnIncredibleToken(t, us) // a time of another region's must also arrive, which would hide a fault
+}
+
+func repeatWithAnIncredibleToken(t *testing.T, entry hlc.Region) {
 	const delay = peers.LongestDelay - 5*time.Second
 	stageWith(t, 1, func(shape *Shape) {
 		sized(3, 1)(shape)
@@ -384,8 +389,7 @@ func TestARepeatThatWaitedForItsTokenThroughAPauseIsNotApplied(t *testing.T) {
 		leader.Visit(func(n *node.Node) {
 			repeat := parse(eventual, "DECR", "stock")
 			repeat.Once, repeat.Timeout = []byte("order-1"), 2*time.Second
-			// A time of another region's would also have to arrive, which would stop the repeat in any case.
-			repeat.Past.Vector[us] = hlc.LatestCredible(n.Clock.Now(), n.Clock.Now()).Add(time.Minute)
+			repeat.Past.Vector[entry] = hlc.LatestCredible(n.Clock.Now(), n.Clock.Now()).Add(time.Minute)
 			n.Serve(&repeat, func(command.Response) {})
 		})
 		for _, machine := range s.Machines {

@@ -47,7 +47,7 @@ func TestARegionThatStallsDestroysNoKeyThatWasExtendedMeanwhile(t *testing.T) {
 		for _, length := range []time.Duration{3 * time.Second, 4700 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) {
 				t.Parallel()
-				stageBeforeLeases(t, 2, twoLanes, func(s scene) { s.extendDuringStall(stop, length) })
+				stageUnderBothRules(t, 2, twoLanes, func(s scene) { s.extendDuringStall(stop, length) })
 			})
 		}
 	}

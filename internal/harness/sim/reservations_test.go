@@ -34,12 +34,10 @@ func TestAReservationIsReleasedOnceThoughNobodyAsks(t *testing.T) {
 		buyer.gets(strong, "RESERVE stock a 2 PX 3000", "[3 2]")
 		buyer.gets(strong, "RESERVE stock b 3 PX 3000", "[0 3]")
 		buyer.gets(strong, "RESERVE stock a 1 PX 99000", "[0 2]")
-		s.visit(us).gets(strong, "RESERVED stock", "5")
 		buyer.gets(strong, "CONFIRM stock b", "1")
-		s.visit(eu).gets(strong, "RESERVED stock", "2")
-		s.Sleep(1500 * time.Millisecond)
-		s.showsEverywhere("GET stock", "0")
 		s.Sleep(2 * time.Second)
+		s.showsEverywhere("GET stock", "0")
+		s.Sleep(1500 * time.Millisecond)
 		s.showsEverywhere("GET stock", "2")
 		buyer.gets(strong, "RESERVED stock", "0")
 		buyer.gets(strong, "CONFIRM stock a", "0")
@@ -331,5 +329,23 @@ func TestAReleaseThatAStruckRegionPurgesIsMadeAgainOnce(t *testing.T) {
 		s.neverShows(heal, map[string]string{"GET stock": "7"})
 		s.settlesOn("GET stock", "5")
 		s.visit(ap).gets(strong, "CONFIRM stock b", "0")
+	})
+}
+
+func TestReservedCountsWhatIsHeldAndWaitsForItsVersion(t *testing.T) {
+	stageWith(t, 1, beforeUpgrade, func(s scene) {
+		buyer := s.visit(ap)
+		buyer.gets(strong, "SET stock 5", "OK")
+		buyer.gets(strong, "RESERVE stock a 2 PX 99000", "[3 2]")
+		buyer.gets(strong, "RESERVED stock", "ERR")
+		s.takePhase()
+		buyer.gets(strong, "RESERVED stock", "ERR")
+		s.takePhase()
+		buyer.gets(strong, "RESERVE stock b 3 PX 3000", "[0 3]")
+		s.visit(us).gets(strong, "RESERVED stock", "5")
+		buyer.gets(strong, "CONFIRM stock a", "1")
+		s.visit(eu).gets(strong, "RESERVED stock", "3")
+		s.Sleep(3500 * time.Millisecond)
+		buyer.gets(strong, "RESERVED stock", "0")
 	})
 }

@@ -338,10 +338,16 @@ func startAllOnFastClocks(t *testing.T, beforeEachStart func(scene)) {
 	})
 }
 
-// The cluster cannot see the outage on such clocks, and so stays behind them once they are right.
+// After a power cut no uptime tells how long the outage was. The cluster cannot see it on such clocks either,
+// and so stays behind them once they are right.
 func TestDatesAreRightAfterAllHaveStartedOnSlowClocks(t *testing.T) {
+	startAllOnSlowClocks(t, func(scene) {})
+	startAllOnSlowClocks(t, scene.cutAllPower)
+}
+
+func startAllOnSlowClocks(t *testing.T, beforeTheStart func(scene)) {
 	stageWith(t, 2, fullSize, func(s scene) {
-		s.cutAllPower() // so that no uptime tells how long it was
+		beforeTheStart(s)
 		s.restartAfter(time.Minute, s.Machines, slices.Repeat([]time.Duration{-time.Hour}, len(s.Machines))...)
 		s.awaitHealthy("stuck: the cluster does not restart")
 		s.visit(us).gets(strong, "SET lock ann EX 30", "OK")
