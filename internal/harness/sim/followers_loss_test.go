@@ -66,7 +66,7 @@ func TestTheOracleLetsACursorStartAgainOnlyOnceARegionIsWrittenOff(t *testing.T)
 		s.visit(us).ask(causal, "XADD chat * text question")
 		s.settlesOn("XLEN chat", "1")
 		heal := s.isolate(s.in(ap)...)
-		s.visit(ap).ask(causal, "XADD chat * text answer")
+		s.visitAt(s.in(ap)[0]).ask(causal, "XADD chat * text answer") // where it is read next, with no token
 		follow(s.in(ap)[0])
 		for _, region := range ap.Others() {
 			s.in(region)[2].Crash()

@@ -231,7 +231,7 @@ func TestAMoveAtEachStepOfASpanLosesNothing(t *testing.T) {
 				b.heal()
 				s.atOnceWhen("a span is "+step.name, func() bool { return s.leaderIs(region, 0, step.reached) })
 				outsiders := s.except(s.machines(s.Map.Holders(0)))
-				leaver, _, _ := s.cast(region)
+				_, leaver := s.leaders(s.roster(0, region)[0], 0) // a machine that lacks the shard does not know its leader
 				s.drain(leaver)
 				s.atOnceWhen("a snapshot brings spans", func() bool {
 					return slices.ContainsFunc(outsiders, holdsSpansOfFirstShard)
