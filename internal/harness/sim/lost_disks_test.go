@@ -228,8 +228,8 @@ func TestAThirdDiskGivesWayToTwoThatTakeThePlaceOfSnapshots(t *testing.T) {
 // The third machine restarts from a checkpoint that is older than the latest bootstrap.
 func TestAThirdDiskGivesWayBeforeItHasAppliedItsLog(t *testing.T) {
 	stageWith(t, 1, rareCheckpoints, func(s scene) {
-		s.thirdDiskGivesWay(func([]*world.Machine) {
-			restart(s.in(us)...)
+		s.thirdDiskGivesWay(func(pair []*world.Machine) {
+			restart(pair...)
 			s.Sleep(3 * time.Second)
 			restart(s.in(us)[0])
 		})
