@@ -95,6 +95,8 @@ One cost is new. A mark goes through the key's elements, to count what is still 
 - **An old deadline can be read as a lease by its phase.** `Cancelled` is found by each copy as it merges, so two copies with the same writes can differ once one goes by leases.
   All phases but `Cleared` now count alike.
 - **Sweeping the old rules' leftovers is harmless after the upgrade.** It destroyed writes that a lease had extended, in 9 upgrades of 40,000. A key with leases is not swept.
+- **An addition need only repeat the lease that it found.** If that was a write's from before a `DEL`, the addition fell under a deadline that it knew to be removed, in 1 history of 80,000.
+  It now ignores deadlines from before the last `DEL` that it saw.
 - **A cursor can be made longer,** to say which hidden entries it has passed. It is promised to have at most 64 characters. Rounding its reach to make room would have had replicas
   refuse it as being ahead of them. The position now goes into the packed form that already holds its other times.
 

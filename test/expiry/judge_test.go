@@ -56,7 +56,7 @@ type promise struct {
 	// chooses means that it gave the key a lifetime, which lasts until the request's until.
 	chooses bool
 	// replaces means that it took the place of the lifetimes that it saw: a choice does, a DEL that finds the key, and a
-	// write that fills a key which was emptied before its deadline.
+	// write that fills or deletes a key which was emptied before its deadline.
 	replaces bool
 	// told has the choices whose deadlines an addition may have found on the key, and lasts is the latest of those ends.
 	told  deeds
@@ -125,7 +125,7 @@ func (j *judge) notePromise(d *deed) {
 		cutShort := j.knowsAny(d, func(later *deed) bool { return later.at > c.at && later.until <= d.at && j.binding(later, d) })
 		return c.chooses && c.until > d.at && !j.replaced(c, d) && !cutShort
 	}
-	d.replaces = d.chooses || (d.verb == del && exists) || (d.makes && j.knowsAny(d, running))
+	d.replaces = d.chooses || (d.verb == del && exists) || ((d.makes || d.verb == del) && j.knowsAny(d, running))
 	d.life = d.at
 	d.lasts = never
 	if d.unleased && !d.sets {

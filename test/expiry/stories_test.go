@@ -89,6 +89,18 @@ func TestStories(t *testing.T) {
 			p.hset(ap, "touched")
 			p.hset(us, "guest")
 		}},
+		"a deadline takes no write that knew of its removal": {want: "[late new] until 1095", play: func(p *play) {
+			p.hset(us, "boots")
+			p.hset(ap, "hat")
+			p.expire(ap, 4)
+			p.send(ap, eu)
+			p.del(ap)
+			p.send(us, ap)
+			p.hset(ap, "late")
+			p.wait(3)
+			p.hset(eu, "new")
+			p.expire(eu, 100)
+		}},
 		"a DEL after the deadline beats an extension": {want: "[]", play: func(p *play) {
 			p.hset(us, "user")
 			p.expire(us, 3)

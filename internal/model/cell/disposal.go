@@ -93,7 +93,7 @@ func (c *Cell) Confirming(stamp hlc.Timestamp) Cell {
 
 // Disposed returns the write that finishes a disposal, which may take the value and so that value's lease.
 func (c *Cell) Disposed() Cell {
-	return Cell{leases: leases{disposal: c.leases.disposal.finished()}.stored()}.Merge(c.Deleting(false))
+	return Cell{leases: leases{disposal: c.leases.disposal.finished()}.stored()}.Merge(c.endingOfValue())
 }
 
 func (d *disposal) encode(w *wire.Writer) {

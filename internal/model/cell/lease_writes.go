@@ -42,6 +42,9 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 	added := addition{stamp: by.Stamp, until: hlc.Never, from: by.Stamp}
 	if found.Shown {
 		added.until, added.knew = s.longest(by.Origin, found.Unleased)
+		if !s.anyChoiceRuns() { // a log that has not heard of the last DEL may yet find a deadline come which that removed
+			added.knew = max(added.knew, c.Changed()+1)
+		}
 		added.from = min(added.from, cover.Leased[by.Origin])
 		if found.Unleased {
 			added.from = min(added.from, cover.From[by.Origin])
@@ -51,9 +54,9 @@ func (c *Cell) Adding(by Author, found Found) Cell {
 		added.knew = c.Changed() + 1
 		for _, chosen := range s.choices() {
 			added.knew = max(added.knew, chosen.stamp+1)
-			if !chosen.come { // the key was emptied, which ends its lifetime as a DEL does
-				written = s.replacing(true)
-			}
+		}
+		if s.anyChoiceRuns() { // the key was emptied, which ends its lifetime as a DEL does
+			written = s.replacing(true)
 		}
 	}
 	written.additions[by.Origin] = added
@@ -130,16 +133,26 @@ func (c Cell) WithLeasesOf(other Cell) Cell {
 	return c
 }
 
-// Deleting returns what DEL adds to its removal of the value. If it finds the key, it replaces the leases with none, so that
-// writes which it did not see go by their own. If not, it leaves them, for the key may have been extended elsewhere. But the
-// value's lease goes with the value, and must still hide whatever raced it.
+// Deleting returns what DEL adds to its removal of the value. If it finds the key, or the lifetime of one that was emptied, it
+// replaces the leases with none, so that writes which it did not see go by their own. It leaves those of a key that has expired.
 func (c *Cell) Deleting(found bool) Cell {
 	if !c.Leased() {
 		return Cell{}
 	}
-	if found {
+	var s standing
+	s.load(c, hlc.Never)
+	if found || s.anyChoiceRuns() {
 		return c.Setting()
 	}
+	return c.endingOfValue()
+}
+
+func (s *standing) anyChoiceRuns() bool {
+	return slices.ContainsFunc(s.choices(), func(chosen standingChoice) bool { return !chosen.come })
+}
+
+// endingOfValue returns what a write must add as it takes a hidden value. That value's lease goes with it, and must still hide whatever raced it.
+func (c *Cell) endingOfValue() Cell {
 	var s standing
 	s.load(c, hlc.Never)
 	for _, chosen := range s.choices() {
@@ -170,7 +183,7 @@ func (s *standing) replacing(value bool) (written leases) {
 // Closing returns what a quiet key's reclaim adds, as it destroys the last hidden write. If the key shows nothing, that ends
 // its leases. It is zero if there is nothing to change.
 func (c *Cell) Closing(shown bool) Cell {
-	written := *c.Deleting(false).leases.orZero()
+	written := *c.endingOfValue().leases.orZero()
 	if !shown {
 		var s standing
 		s.load(c, hlc.Never)
