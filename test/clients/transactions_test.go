@@ -3,8 +3,6 @@ package clients
 import (
 	"fmt"
 	"testing"
-
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // gives compares the replies of a transaction as text, since TypeScript gives an integer as its digits.
@@ -16,9 +14,6 @@ func (r result) gives(want string) {
 }
 
 func (c *cluster) transactions(t *testing.T, d *driver) {
-	if version.Transactions > version.Newest {
-		t.Skip("transactions are switched off")
-	}
 	key := keysOf(t)("key")
 	us, ap := c.connect(t, d, "us").session(), c.connect(t, d, "ap")
 	add := []string{"INCR", key}

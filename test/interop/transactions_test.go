@@ -21,13 +21,9 @@ import (
 
 	"github.com/quayside/tidemark/internal/harness/dev"
 	"github.com/quayside/tidemark/internal/model/resp"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 func TestTransactions(t *testing.T) {
-	if version.Transactions > version.Newest {
-		t.Skip("transactions are switched off")
-	}
 	c := startCluster(t, dev.Options{RoundTrips: nearby})
 	t.Run("real", c.testTransactionsMatchARealServer)
 	t.Run("go-redis", c.testGoRedisTransactions)

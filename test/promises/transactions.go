@@ -24,11 +24,8 @@ type signedHash struct {
 }
 
 // auditTransactions races all regions for one hash. Each also has a key of its own, to which it makes weaker writes
-// between WATCH and EXEC.
+// between WATCH and EXEC. See docs/transactions.md.
 func (c *caller) auditTransactions(stop chan bool) {
-	if known, err := c.clients[c.names[0]].Do(c.ctx, "COMMAND", "INFO", "WATCH").Slice(); err == nil && known[0] == nil {
-		return // this program has none
-	}
 	l := &signedHash{key: c.prefix + "ledger", authors: map[int]string{}, turns: map[string]int{}, failed: map[string]bool{}}
 	var tellers sync.WaitGroup
 	defer tellers.Wait()

@@ -69,6 +69,9 @@ func (p *speller) word(placeholder string) string {
 }
 
 func (p *speller) spell(syntax command.Syntax) (words [][]byte) {
+	if syntax.Operation.IsTransaction() {
+		return p.spellTransaction()
+	}
 	words = append(words, []byte(syntax.Name))
 	for argument := range strings.SplitSeq(syntax.Usage, ", ") {
 		times, numbered := 1, false
@@ -87,6 +90,20 @@ func (p *speller) spell(syntax command.Syntax) (words [][]byte) {
 				}
 				words = append(words, []byte(word))
 			}
+		}
+	}
+	return words
+}
+
+// spellTransaction gives all of its steps one key, since no other would reach the core.
+func (p *speller) spellTransaction() [][]byte {
+	words, key := [][]byte{[]byte("ATOMIC")}, []byte(p.word("key"))
+	for steps := 1 + p.Random.IntN(8); steps > 0; {
+		step := p.spell(pick(p.Random, command.Syntaxes...))
+		step[1] = key
+		if _, err := command.ParseStep(step); err == nil {
+			words = append(append(words, fmt.Append(nil, len(step))), step...)
+			steps--
 		}
 	}
 	return words

@@ -14,18 +14,10 @@ import (
 	"github.com/quayside/tidemark/internal/harness/verify/history"
 	"github.com/quayside/tidemark/internal/harness/verify/traffic"
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
-
-func needTransactions(t *testing.T) {
-	if version.Transactions > version.Newest {
-		t.Skip("transactions are switched off")
-	}
-}
 
 // stageTransactions plays a script once the strong log's lead has come home.
 func stageTransactions(t *testing.T, tune func(*node.Limits), script func(scene)) {
-	needTransactions(t)
 	stageWith(t, 2, func(shape *Shape) {
 		fullSize(shape)
 		if tune != nil {
@@ -320,7 +312,6 @@ func TestATransactionThatTheLogLostComesBackWholeAndOnce(t *testing.T) {
 }
 
 func TestTransactionsUnderRandomFaults(t *testing.T) {
-	needTransactions(t)
 	t.Parallel()
 	var committed, aborted uint64
 	for seed := uint64(1); seed < 8; seed += 2 {

@@ -1,7 +1,5 @@
 package command
 
-import "github.com/quayside/tidemark/internal/model/version"
-
 // Syntax describes a data command as Redis spells it.
 type Syntax struct {
 	Name string
@@ -61,18 +59,12 @@ var syntaxByName = indexSyntaxes()
 func listSyntaxes() []Syntax {
 	var all []Syntax
 	for _, operation := range Operations() {
-		if version.Number(table[operation].version) > version.Newest { // it is switched off
-			continue
-		}
 		for _, syntax := range table[operation].syntaxes {
 			syntax.Operation = operation
 			all = append(all, syntax)
 		}
 	}
-	if version.Transactions <= version.Newest {
-		all = append(all, atomicSyntax)
-	}
-	return all
+	return append(all, atomicSyntax)
 }
 
 func indexSyntaxes() map[string]*Syntax {

@@ -7,7 +7,6 @@ import (
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/keytype"
 	"github.com/quayside/tidemark/internal/model/resp"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // description is what COMMAND says of one command.
@@ -31,9 +30,7 @@ func catalog() []description {
 	for _, syntax := range command.Syntaxes {
 		all = append(all, describeData(syntax))
 	}
-	if version.Transactions <= version.Newest {
-		all = append(all, describeData(watchSyntax))
-	}
+	all = append(all, describeData(watchSyntax))
 	for _, local := range localCommands {
 		all = append(all, description{local.name, local.arity, "fast", 0, 0, "connection", local.summary, localUsages[local.name]})
 	}

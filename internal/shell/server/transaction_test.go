@@ -54,9 +54,6 @@ func (b *transactor) serve(call Call) {
 }
 
 func startTransacting(t *testing.T, limits Limits, elsewhere ...topology.NodeID) (*harness, *transactor) {
-	if version.Transactions > version.Newest {
-		t.Skip("transactions are switched off")
-	}
 	b := &transactor{elsewhere: elsewhere}
 	b.backend = b.serve
 	h := startOn(t, limits, b)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/quayside/tidemark/internal/model/command"
-	"github.com/quayside/tidemark/internal/model/version"
 )
 
 // WATCH is a GETWATCH whose reply the connection keeps for its EXEC.
@@ -22,7 +21,7 @@ var watchSyntax = command.Syntax{
 // syntaxNamed is command.SyntaxNamed, but knows WATCH too.
 func syntaxNamed(name []byte) *command.Syntax {
 	syntax := command.SyntaxNamed(name)
-	if syntax == nil && keyword(name) == watchSyntax.Name && version.Transactions <= version.Newest {
+	if syntax == nil && keyword(name) == watchSyntax.Name {
 		return &watchSyntax
 	}
 	return syntax
