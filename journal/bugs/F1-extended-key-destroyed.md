@@ -1,5 +1,7 @@
 # F1: A region destroyed keys that another had extended
 
+From version 5, [leases](../leases.md) end this. The rest of this page is about the rules before them.
+
 **Found by** an independent test of the suspected losses.
 
 **How it showed.** `ap` was stopped while `us` extended 2,000 sessions. As `ap` started, `GETEX` there gave nil for 84 to 106

@@ -1,4 +1,6 @@
-# F1r: A lagging region holds up writes to expired keys elsewhere (open)
+# F1r: A lagging region holds up writes to expired keys elsewhere
+
+From version 5, [leases](../leases.md) end this. The rest of this page is about the rules before them.
 
 **Found by** an independent test of the fix of [F1](F1-extended-key-destroyed.md), on real processes.
 

@@ -1,4 +1,6 @@
-# F5q: A key that shows no lifetime loses a field (open)
+# F5q: A key that shows no lifetime loses a field
+
+From version 5, [leases](../leases.md) end this. The rest of this page is about the rules before them.
 
 **Found by** an independent test of the core. The fix of [F5r](F5r-refill-revived-expired-field.md) caused it.
 

@@ -1,4 +1,6 @@
-# F5v: A key that both sides left to expire never does (open)
+# F5v: A key that both sides left to expire never does
+
+From version 5, [leases](../leases.md) end this. The rest of this page is about the rules before them.
 
 **Found by** an independent test of the core, and then shown in the simulator.
 

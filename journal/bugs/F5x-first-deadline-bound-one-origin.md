@@ -1,4 +1,6 @@
-# F5x: An expired field returned if another log had set its deadline (open for large keys)
+# F5x: An expired field returned if another log had set its deadline
+
+From version 5, [leases](../leases.md) end this. The rest of this page is about the rules before them.
 
 **Found by** an independent test of the core.
 

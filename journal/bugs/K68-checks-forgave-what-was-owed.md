@@ -12,7 +12,7 @@
 | `verify` let any request fail within 3 s of any fault's start or end. | A weaker request that needs only its own region is owed throughout, unless a machine there is down (P10). |
 | `verify` let strong requests fail everywhere while a cut drained. | Only in the region that returns (P19). |
 
-**What that showed.** In `last-copy`, three writes to an expired key failed in the two sound regions. That is [F1r](../../docs/known-issues.md#f1r), so `verify` names that refusal, and gives it the 3 s.
+**What that showed.** In `last-copy`, three writes to an expired key failed in the two sound regions. That is [F1r](F1r-lag-holds-up-expired-keys.md), so `verify` names that refusal, and gives it the 3 s.
 
 Thirteen scenarios of the standing check ran under the new rule. `backlog` showed [K41](K41-refused-after-a-leap.md). `flap` (seed 17701) failed with 17 refusals in the round in which one node flaps.
 Those that its report shows were at that node, just after its isolation ended, probably before it had heard a neighbour. Neither the node nor the check has been changed for that.

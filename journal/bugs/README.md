@@ -122,7 +122,7 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [T6: Tests that changed with version 4](T6-changed-tests.md)
 - [F33: Alerts fired that were not true](F33-untrue-alerts.md)
 - [F1: A region destroyed keys that another had extended](F1-extended-key-destroyed.md)
-- [F1r: A lagging region holds up writes to expired keys elsewhere (open)](F1r-lag-holds-up-expired-keys.md)
+- [F1r: A lagging region holds up writes to expired keys elsewhere](F1r-lag-holds-up-expired-keys.md)
 - [F1d: What was deleted after it had expired came back](F1d-deleted-after-expiry.md)
 - [F1s: A strong extension held up writes for as long as a cut lasted](F1s-strong-extension-in-a-cut.md)
 - [F2: `DEL` and `HDEL` removed writes that they never saw](F2-deletion-of-unseen-writes.md)
@@ -133,14 +133,14 @@ L is a loss or a wrong answer, C a crash, hang or way in, A a refusal of service
 - [F5j: A strong read's mark let an expired field return](F5j-strong-mark-was-bare.md)
 - [F5k: The feed's listing left out a key that had leftovers](F5k-listing-left-out-a-key.md)
 - [F5m: An upgrade in a cut brought expired hashes back (open for a cluster that stopped with a backlog)](F5m-upgrade-in-a-cut.md)
-- [F5q: A key that shows no lifetime loses a field (open)](F5q-endless-key-loses-a-field.md)
+- [F5q: A key that shows no lifetime loses a field](F5q-endless-key-loses-a-field.md)
 - [F5r: Filling a deleted key brought back a field that had expired elsewhere](F5r-refill-revived-expired-field.md)
 - [F5s: Of two concurrent deadlines, the wrong one decided what outlasted a refill](F5s-rival-deadlines.md)
 - [F5t: A purge brought back a field that had expired](F5t-purge-revived-expired-field.md)
 - [F5u: An `EXPIRE` destroyed an item that a heal had spared](F5u-spared-field-swept-later.md)
-- [F5v: A key that both sides left to expire never does (open)](F5v-cancelled-into-no-deadline.md)
+- [F5v: A key that both sides left to expire never does](F5v-cancelled-into-no-deadline.md)
 - [F5w: A heal took writes by a deadline that never came](F5w-marked-in-a-backlog.md)
-- [F5x: An expired field returned if another log had set its deadline (open for large keys)](F5x-first-deadline-bound-one-origin.md)
+- [F5x: An expired field returned if another log had set its deadline](F5x-first-deadline-bound-one-origin.md)
 - [F5y: A `PERSIST` that lost brought expired fields into the next life](F5y-persist-that-lost.md)
 - [F5z: At version 3, a backup held an expired hash with no deadline](F5z-backup-revived-an-expired-hash.md)
 - [K89: A struck region brings back a strong write without the one before it](K89-strong-write-without-its-cause.md)

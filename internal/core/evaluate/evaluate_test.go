@@ -77,14 +77,15 @@ var scripts = map[string]string{
 		PERSIST k -> 1
 		heal
 		eu: PTTL k -> -1`,
-	"a write that found a key gone outlasts an extension": `
+	"a write that found a key gone destroys nothing that an extension keeps": `
 		HSET k old 1 -> 1
 		PEXPIRE k 3 -> 1
 		heal
 		eu: PERSIST k -> 1
 		HSET k new 1 -> 1
+		HGETALL k -> [new 1]
 		heal
-		eu: HGETALL k -> [new 1]`,
+		eu: HGETALL k -> [new 1 old 1]`,
 	"a removal takes only the additions that it saw, even if the others are older": `
 		SADD k seen again -> 2
 		heal

@@ -9,10 +9,9 @@ import (
 
 // The scripts here have no fault. Their lifetimes are shorter than the way between two regions.
 
-// Each deadline has passed by the time that it arrives. A write that has waited for one finds the next, and waits again.
+// Each deadline has passed by the time that it arrives. A write that waited for one would find the next, and wait again.
 func TestAStrongWriteGetsThroughToAKeyThatAnotherRegionKeepsSetting(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F1r", `gave "UNKNOWN"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second) // for leaders to stop moving
 		s.Together(2, func(role int) {
@@ -29,10 +28,10 @@ func TestAStrongWriteGetsThroughToAKeyThatAnotherRegionKeepsSetting(t *testing.T
 	})
 }
 
-// The second INCR sees the first, and so sets no TTL. It is made after the deadline, which has yet to arrive, and so cancels that.
+// The second INCR sees the first, and so sets no TTL. It is made after the deadline, which has yet to arrive, and so must stay.
 func TestARateLimiterWithABriefWindowKeepsItsDeadline(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F5v", `still gives "2"`)
+	known.Limit(t, "F5v", `still gives "1"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(4 * time.Second)
 		first, second := s.visit(ap), s.visit(us)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 )
@@ -101,7 +100,6 @@ func TestAnExtensionBehindAFullWindowKeepsItsKey(t *testing.T) {
 
 func TestAFullWindowHoldsUpNoWriteToAnExpiredKey(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F1r", `seen 1 gave "NOQUORUM"`)
 	stageHiding(t, stageWith, nil, func(h hiding) {
 		h.fillWindow()
 		h.outwait()

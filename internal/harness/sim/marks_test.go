@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 )
 
@@ -123,7 +122,6 @@ func TestARegionThatReturnsWithAStoppedShardSoonHoldsUpNoWrite(t *testing.T) {
 
 func TestARegionThatReturnsWithAStoppedShardHoldsUpNoFirstWrite(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F1r", "the write waited for a shard with no leader")
 	writeAfterAReturnWithAStoppedShard(t, func(s scene) {
 		began := s.Now()
 		s.visit(us).ask(eventual, "EXPIRE tries 9")

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -360,7 +359,6 @@ func TestAStrongReadMarksNoDeadlineThatItsRegionHasWithdrawn(t *testing.T) {
 
 func TestASlowRegionHoldsUpNoWriteToAnExpiredKeyElsewhere(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F1r", `gave "NOQUORUM"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		s.Network.LinkLag = func(from, to *world.Machine) time.Duration {
 			if (from.Region == ap) != (to.Region == ap) {
@@ -503,7 +501,6 @@ func TestARemovalFromAnExpiredKeyTakesWhatItNamesAndNoMore(t *testing.T) {
 
 func TestFillingAnExpiredKeyInACutDestroysNothingThatWasExtended(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F1", `gave "nil"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		near := s.visit(us)
 		near.gets(strong, "HSET cart hat 1", "1")
@@ -650,7 +647,6 @@ func TestAKeyThatIsMadeAfterTheDeletionOfAnExpiredOneIgnoresAnEarlierExtension(t
 
 func TestAKeyThatBothSidesOfACutLeftToExpireDoes(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F5v", `EXISTS session gave "1"`)
 	stageWith(t, 1, fullSize, func(s scene) {
 		near := s.visit(us)
 		near.gets(causal, "HSET session user ann", "1")

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quayside/tidemark/internal/harness/known"
 	"github.com/quayside/tidemark/internal/harness/sim/world"
 	"github.com/quayside/tidemark/internal/model/command"
 )
@@ -86,7 +85,6 @@ func TestAFieldThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T) {
 
 func TestAFieldOfALargeKeyThatRacedTheFirstDeadlineIsBoundByTheNext(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F5x", "the expired role is in the new session")
 	refillBesideAFieldThatRacedADeadline(t, stageWith, 1100)
 }
 
@@ -164,7 +162,6 @@ func TestAStrongWriteThatArrivesAfterTheMarkStaysOutOfTheKeysNextLife(t *testing
 
 func TestALoneVoterShowsAKeyGoneThatWasWrittenAfterItsMark(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F1r", "the lone voter refuses")
 	stageWith(t, 1, sized(5, 1), func(s scene) {
 		s.Sleep(4 * time.Second)
 		roster := s.roster(0, us)

@@ -159,7 +159,7 @@ func (c *checker) checkAvailability() {
 	}
 }
 
-// awaitsExtension is in the refusal of a write to an expired key, which needs the other regions. That is known issue F1r.
+// awaitsExtension is in the refusal of a write to an expired key, which needs the other regions until the cluster has leases.
 const awaitsExtension = "unless another region extended it"
 
 // failover is a fault, by its index, and a region in which it takes machines down.

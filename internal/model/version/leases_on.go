@@ -1,6 +1,0 @@
-//go:build leases
-
-package version
-
-// Leases is the first version in which expiry goes by leases.
-const Leases = Fifth
