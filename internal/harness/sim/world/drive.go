@@ -155,12 +155,10 @@ func (m *Machine) ReplaceDisk(image Image) {
 	m.image = image
 }
 
-// isPresentDisk reports whether an image is what Backup would give now. To restart on that is only to lose power.
+// isPresentDisk reports whether an image has just been taken of the running node. To restart on that is only to lose power.
+// The image of a machine that is down does not count: it has fallen behind, and beside a real snapshot it looks like another.
 func (m *Machine) isPresentDisk(image Image) bool {
-	if m.boot == nil {
-		return image.log == m.image.log && image.state == m.image.state
-	}
-	return image.takenFrom == m.boot && image.takenAt == m.world.now
+	return m.boot != nil && image.takenFrom == m.boot && image.takenAt == m.world.now
 }
 
 // DamageLog kills the node, and sets its log store aside as its host would.
