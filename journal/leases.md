@@ -70,6 +70,9 @@ Nine nodes shared four cores, on a machine with other work. Six clients in three
   It now rests only after real work, and the slowest write to that hash took 0.02 s.
 - After a purge, a count's next life had the increments of its last. A lost `SET` had reset them, so their origin noted no step. A reset that a purge takes out now leaves one.
 - At the deadline of that sorted set, other keys waited 0.5 s while its index of scores was emptied. The earlier rules had the same wait, at the reclaim. This stays.
+- Of 400 keys that clients had raced on, 2 had a TTL before a backup and none after the restore. Those two were not examined. But the judge now requires that a backup gives no deadline
+  only if some part of the key really outlasts every deadline, and 15,000 histories pass. In 39 of them a key showed a TTL and had such a part, which is about the same rate.
+  `TTL` gives the first part's deadline, and a backup has room for only one, so it gives the last.
 
 ## Cost
 
@@ -112,6 +115,19 @@ It still excuses two things.
 - A write races a deadline, which is then moved or removed in time. A log that has heard of only the write and the deadline adds to the key, or replaces the deadline after it has come.
   The write then goes by that deadline, though `TTL` elsewhere had shown more. It takes a cut, or a lifetime shorter than the delay between regions, and the write never outlives a deadline that
   some client really set. The only remedy found is a list of all past deadlines.
+
+## What is worse than before, with no fault
+
+- **A write just after a deadline does not wait for an extension that is on its way.** If `ap` sends `PERSIST` 15 ms before a count of 1000 expires, `INCR` in `us` 5 ms after the deadline answers 1,
+  and the count is 1001 a moment later. It used to wait and answer 1001. That wait was the limiter's p99 of 100 ms, and F1r. Nothing is lost, and a count whose writes are all strong is exact.
+- **The stall for a large key comes at its deadline,** and not at its reclaim. A reader of a sorted set of 60,000 waited 0.3 s there, and with four such keys 1 s.
+- **A busy collection is slower at the tail.** With 2,000 new members a second in windows of 1 s, p99 was 240 ms against 150 ms, on four shared cores. The scan was made cheaper afterwards, and not timed again.
+
+## What is left to do
+
+- A backup could keep a key's parts, if its format had a deadline for each element.
+- A mark could leave a sorted set's index of scores to the reclaim, if readers passed over hidden members.
+- When no release runs version 4 any more, the waits in `replica/hearing.go` and all of `regional/streams_extensions.go` can go. `markTime` must stay.
 
 ## What users will notice
 

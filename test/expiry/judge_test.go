@@ -19,6 +19,7 @@ const (
 	staysGone      = "what a reader found expired returns only by a write that kept it and that the reader lacked"
 	likeRedis      = "a command does to its own copy what it would do in Redis"
 	reclaims       = "once all is quiet, a copy stores only what it shows"
+	backsUp        = "a backup gives a key no deadline only if some of it really has none, and never an early one"
 	collectsUnseen = "collection changes no answer"
 	totalsAgree    = "a key's lengths and totals are those of what it shows"
 )

@@ -273,9 +273,16 @@ func (p *play) agree() view {
 
 // end lets every deadline pass, and collects.
 func (p *play) end() {
-	p.agree()
+	first := p.agree().end
+	last := p.copies[us].lastEnd()
+	if first != 0 && first != never && last == never {
+		p.met["a key with a TTL had a part with none"]++
+	}
 	p.wait(1000)
-	p.agree()
+	left := p.agree()
+	if p.copies[us].record.Leased() {
+		p.expect(backsUp, (last == never) == (left.shown != 0) && last >= first)
+	}
 	for range 7 {
 		p.heal()
 		p.collect(us)

@@ -186,6 +186,19 @@ func (c *keyCopy) cells() []cell.Part {
 	return append(c.record.CopyElements(), cell.Part{Cell: c.record.Cell("").Clone()})
 }
 
+// lastEnd returns the deadline that a backup would give the key, or zero if it shows nothing.
+func (c *keyCopy) lastEnd() moment {
+	plain := c.record.Cell("")
+	ends := plain.Ends(true)
+	for _, part := range c.cells() {
+		ends.Add(part.Cell)
+	}
+	if ends.Last == hlc.Never {
+		return never
+	}
+	return moment(ends.Last / 1000)
+}
+
 // collect drops tombstones and reclaims, as far as a horizon allows.
 func (c *keyCopy) collect(now, horizon moment) {
 	found := map[string]foundCell{}
