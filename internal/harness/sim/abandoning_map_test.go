@@ -401,6 +401,7 @@ func TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing(t *testing.T)
 		h.keepDisks()
 		s.restoreAll(emptyDisks, 0)
 		s.visit(us).gets(strong, "SET "+key+" kept", "OK")
+		s.givesUpAnyDisk = true // the map that returns names holders whose disks were emptied before the cluster was last healthy
 		s.cutPower(holders...)
 		h.newcomers[0].ReplaceDisk(world.EmptyImage())
 		h.newcomers[0].StartWithMapOf(h.givenUp(h.newcomers[0]))
