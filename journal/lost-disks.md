@@ -116,6 +116,8 @@ The leader's half is gone, with its scripts, and so is the storms' excuse for a 
 - A snapshot that lacks only unsent writes, after a reboot, is byte for byte a disk that lost power earlier, as in [K21](bugs/K21-newest-segment-goes-back.md).
 - Two snapshots beside a third disk, if all that they lack of it came after its last checkpoint. No disk records what was committed since.
   Another region may hold such a write, which would prove it, but a bootstrap's entry does not say how far the other two logs reached. Not built.
+- Real disks that return one at a time, after one machine has rebooted during the wait. That one gets no vote, so the first swap costs the quorum, and
+  the next founding counts one lost disk and overwrites it. Not yet tried: to wait before any founding that would drop a disk's entries while the log is in doubt.
 - A sibling that has stopped, or takes over a minute to start, cannot give its evidence in time.
 - Clones that also copy the disks are two machines with one identity and one state.
 

@@ -183,6 +183,26 @@ func TestDisksThatTakeThePlaceOfSnapshotsOneAtATimeKeepTheirWrites(t *testing.T)
 	})
 }
 
+// The rebooted machine has no vote, so the first swap costs the quorum. The next founding then has one real disk, and outranks it.
+func TestDisksThatReturnOneAtATimeAfterARebootKeepTheirWrites(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "F10", `still gives "[hat 1]"`)
+	stageWith(t, 1, fullSize, func(s scene) {
+		own := s.awaitOnSnapshots()
+		rebooted := s.in(us)[2]
+		s.cutPower(rebooted)
+		rebooted.Start()
+		for _, machine := range s.in(us) {
+			s.Sleep(5 * time.Second)
+			s.swapDisks([]*world.Machine{machine}, own)
+		}
+		s.Sleep(5 * time.Second)
+		s.keepsLostDisks = false
+		s.awaitHealthy("stuck: a node does not become ready")
+		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+	})
+}
+
 // The machines that are to leave may have the only copies of a write, on their earlier disks.
 func TestNoVoteMovesWhileSnapshotsAreKnownToHaveGoneBack(t *testing.T) {
 	stageWith(t, 1, sized(4, 1), func(s scene) {
