@@ -97,12 +97,16 @@ func startSigning(t testing.TB, limits Limits, serve Backend, tokens *token.Sign
 	return startWith(t, Config{Backend: serve, Tokens: tokens, Limits: limits})
 }
 
-func startWith(t testing.TB, config Config) *harness {
+// startWith makes the changes to the map before the server can read it.
+func startWith(t testing.TB, config Config, changes ...func(*topology.Map)) *harness {
 	var nodes []topology.Node
 	for index, name := range []string{"us-1", "us-2", "eu-1", "ap-1"} {
 		nodes = append(nodes, topology.Node{Name: name, Region: hlc.Region(max(index-1, 0)), ClientAddress: fmt.Sprint("host:", index+1)})
 	}
 	layout := topology.New([hlc.Regions]string{"us", "eu", "ap"}, 1, nodes, 2)
+	for _, change := range changes {
+		change(layout)
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -56,9 +56,8 @@ func (b *transactor) serve(call Call) {
 func startTransacting(t *testing.T, limits Limits, elsewhere ...topology.NodeID) (*harness, *transactor) {
 	b := &transactor{elsewhere: elsewhere}
 	b.backend = b.serve
-	h := startOn(t, limits, b)
-	h.config.Map().Gate.Active = version.Transactions
-	return h, b
+	activate := func(layout *topology.Map) { layout.Gate.Active = version.Transactions }
+	return startWith(t, Config{Backend: b, Tokens: signer, Limits: limits}, activate), b
 }
 
 func TestATransactionIsOneStrongRequest(t *testing.T) {
