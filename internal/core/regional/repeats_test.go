@@ -90,7 +90,14 @@ func hasExpired(record *table.Record) bool { return record.Gone() || record.Hide
 
 // A mark bears the stamp of its deadline's write, which may be long before the horizon.
 func TestASpanBringsTheMarkOfAnOldDeadline(t *testing.T) {
+	foldTheMarkOfAnOldDeadline(t, version.Fourth)
+	foldTheMarkOfAnOldDeadline(t, version.Leases)
+}
+
+func foldTheMarkOfAnOldDeadline(t *testing.T, in version.Number) {
 	sender, receiver := servingMachine(t, us), servingMachine(t, ap)
+	sender.UseVersion(in)
+	receiver.UseVersion(in)
 	key := []byte("lock")
 	sender.do(t, "SET", "lock", "held", "EX", "1")
 	receiver.hear(sender)
