@@ -302,7 +302,7 @@ the clients' tests, `scripts/test` and the promises, and compared the names of a
 | file | how it was weaker | mend, and what that showed |
 | --- | --- | --- |
 | `sim/clones_test.go` | K18's mark went, but the scene now stopped at the clones' refusal. | The old scene is back, and **still gives the wrong answer**: with no operator if the clones have copies of the disks, and after a strike if theirs are empty. [K18](K18-clones-replace-a-region.md) is now an assumption, with a marked test. |
-| `sim/lost_disks.go`, `world/drive.go` | The stand-in operator struck whatever was asked, once any machine named had ever had a disk replaced. Scripts that play a power cut by restarting on the present disk counted too. So it could hide a needless wait. It cannot hide a loss, since the world decides which writes were destroyed before any strike. | It strikes only if most of a shard's disks in that region were lost or struck since the cluster was last healthy. Two scripts then got stuck; see below. |
+| `sim/lost_disks.go`, `world/drive.go` | The stand-in operator struck whatever was asked, once any machine named had ever had a disk replaced. Scripts that play a power cut by restarting on the present disk counted too. So it could hide a needless wait. It cannot hide a loss, since the world decides which writes were destroyed before any strike. | It strikes only if most of a shard's disks in that region were lost or struck since the cluster was last healthy. Three scripts then got stuck; see below. |
 | `promises/lost_disks.go` | The same, in the standing check. | The same rule. One scenario then got stuck; see below. |
 | `promises/follow.go` | It excused `LOSTPLACE`, and so a start from 0, once any one disk had been replaced. That audit runs only where no write is destroyed, and any repeat used to fail it. | Nothing excuses it. |
 | `sim/followers.go` | With leases, the inbox that expires could get any `LOSTPLACE`. The last read repeated a refused call, which could hide one. A skipped entry was excused if it came back during that read. | Each refusal must name a cause that the run allows, and the other two excuses are gone. The seeds still cannot tell whether an extension really brought an entry back; `test/expiry` judges that. |
@@ -319,8 +319,12 @@ Each is marked in its script. None loses a write.
 
 | script | the wait |
 | --- | --- |
-| `TestARebootedMachineStillShowsThatAnotherWasReplaced`, and `replaced-returns` in the standing check | One machine is down while its region recovers without it. A second then goes back to an earlier disk, and the third reboots. Only one disk is lost, but the first machine has missed a founding and is taken for another. 18d0064d went on by itself, and P35 does not quite allow this wait. |
-| `TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing` | A map returns that names holders whose disks were emptied long before. Those disks were lost, so the wait is right. |
+| `TestARebootedMachineStillShowsThatAnotherWasReplaced`, and `replaced-returns` in the standing check | One machine is down while its region recovers without it. A second then goes back to an earlier disk, and the third reboots. Only one disk is lost, but the first machine has missed a founding and is taken for another. 18d0064d went on by itself. The manual lists such a disk as an older one, though P35's words suggest two real losses. |
+| `TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing`, `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing` | A map returns that names holders whose disks were emptied long before. Those disks were lost, so the wait is right. |
+
+The first form of the simulator's rule was too strict. It did not count a machine that is restored to an image from while it was down, since that image is
+its own disk. Two of about 700 fresh seeds then got stuck. Such a machine has fallen behind, and beside a real snapshot nothing shows which of the two went back,
+so it counts now. A machine that has only lagged and rebooted could still leave a seed stuck in that way. About 300 more seeds showed none.
 
 ### Looser, for a reason
 
@@ -351,3 +355,20 @@ Each is marked in its script. None loses a write.
 | `check/expiry.go`, `check/service.go`, `world/clocks.go`, `sim/storm_test.go`, `fixtures/rolling_test.go` | Stricter. |
 | `sim/reservations.go`, `command/table_test.go`, `command/parse_test.go`, `server/refusal_test.go`, `interop/input_test.go`, `interop/libraries.js` | They follow new commands and rows, and are still exact. |
 | the other changed files | They add cases, lose a mark, follow a signature, or name a page that has moved. |
+
+## From d3666af6 to 3d8627be
+
+The same reading judged what others changed meanwhile, including the commits that switch transactions and leases on. No test was deleted.
+
+| file | verdict |
+| --- | --- |
+| `sim/brief_lifetimes_test.go` | The limiter that loses its deadline with no fault **still does**, and its mark has gone from a bug to an assumption (F5v). The script is the same. |
+| `sim/hidden_extension_test.go`, `marks_test.go`, `next_life_test.go`, `rivals_test.go` | Stricter. The marks of F1, F1r, F5x and F5v's other case went, from unchanged scripts. Version 4 still has those bugs, and no test shows them now. |
+| `evaluate/evaluate_test.go`, `evaluate/rival_deadlines_test.go` | They follow leases, and are exact. F5q's key now shows its lifetime, and its field must go then. Before, it showed none and the field had to stay. |
+| `expiry/judge_test.go` | A `DEL` of an emptied key now replaces the lifetimes that it saw, as in the product. That adds a demand, and widens two excuses by the same case. The rule for backups is new. |
+| `docs/promises.md` | P51 allows a whole transaction. P90 now states W31's exception, and promises more of a refill. P110 allows `LOSTPLACE` after a late extension. P160 and P161 are new. |
+| `promises/wire.go`, and the tests of transactions | Stricter. The skips are gone, and a refused transaction must still change nothing. |
+| `sim/followers_loss_test.go`, `sim/spans_test.go` | As strict. One read with no token where another machine had taken the write, and the other drained a machine that lacked the shard. Their demands are the same. |
+| `sim/founding_test.go` | Looser by a second, in which a leftover may still be on its way to being set aside. The data is whole meanwhile, and no promise names that instant. |
+| `sim/lost_disks_test.go` | These tests are all new since 18d0064d. A case of four machines and eight shards became five and five; the old size was run once more, and passes. `status` must now name the whole region, since one suspect disk holds a shard. Four marked tests show what is left of F10. |
+| `sim/carry_test.go`, `leases_test.go`, `any_request_test.go`, `regional/repeats_test.go`, `server/harness_test.go`, `server/transaction_test.go`, `expiry/play_test.go`, `mutants/table.go` | They add cases, or follow the code. |
