@@ -119,7 +119,12 @@ The leader's half is gone, with its scripts, and so is the storms' excuse for a 
 - Real disks that return one at a time, after one machine has rebooted during the wait. That one gets no vote, so the first swap costs the quorum, and
   the next founding counts one lost disk and overwrites it. Not yet tried: to wait before any founding that would drop a disk's entries while the log is in doubt.
 - A sibling that has stopped, or takes over a minute to start, cannot give its evidence in time.
+- A suspicion that comes from a sibling is only in memory. It is gone if the two other members restart while the machine with the evidence is stopped. Not yet tried: to put it in the log.
 - Clones that also copy the disks are two machines with one identity and one state.
+
+All but the first and the last have one root. The evidence comes from other regions, after the log has been founded, and by then the founding outranks the real disks.
+Twelve finds in an hour of testing were each met with a rule of their own. One rule may replace them: ask the other regions what they hold of the stream before founding,
+for all of a machine's shards, so that the first wait is the only one. It has not been built.
 
 ## Cost
 
