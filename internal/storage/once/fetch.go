@@ -15,6 +15,8 @@ type fetches struct {
 	rows    map[string]fetchedRow
 
 	checkpoints int // that have become durable
+	// forgot means that the latest of them dropped some rows, which entries that have yet to commit may need again.
+	forgot bool
 
 	// These are for Await.
 	done    func()
@@ -28,6 +30,7 @@ type fetchedRow struct {
 
 func (f *fetches) noteDurable() {
 	f.checkpoints++
+	f.forgot = len(f.rows) > 0
 	f.rows = nil
 }
 
@@ -93,8 +96,8 @@ func (f *fetches) finish(rowKey string, row fetchedRow, checkpoints int) {
 	}
 }
 
-// Fetching reports whether any row is on its way from the disk.
-func (l *Ledger) Fetching() bool { return len(l.fetches.waiting) > 0 }
+// Fetching reports whether any row is on its way from the disk, or may have to be sent for again.
+func (l *Ledger) Fetching() bool { return len(l.fetches.waiting) > 0 || l.fetches.forgot }
 
 // Await returns how many of the rows that expect needs are on their way from the disk.
 // It calls done as each comes, from a later event.
