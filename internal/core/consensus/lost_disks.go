@@ -78,6 +78,11 @@ func (l *LostDisks) Awaited(needed int) []topology.NodeID {
 	rest := slices.DeleteFunc(slices.Clone(roster), func(machine topology.NodeID) bool {
 		return l.givenUp(machine) && !outdated || slices.Contains(l.group.GivenUp(), machine)
 	})
+	// A doubt from the middle of a move needs more than a majority. It counts the leaver, which may have been struck and be gone by now.
+	leaverStruck := slices.ContainsFunc(l.group.GivenUp(), func(machine topology.NodeID) bool { return !slices.Contains(roster, machine) })
+	if leaverStruck && needed > len(roster)/2+1 {
+		needed--
+	}
 	if len(roster)-len(rest) >= needed {
 		return nil
 	}
