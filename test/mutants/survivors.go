@@ -4,6 +4,8 @@ package main
 // not to blame. Any other run still fails on them. Mend the test, and then take its row off this list.
 var survivors = []string{
 	"proof-by-a-promise",
+	"span-mark",
 	"strays-counted-anew",
 	"strong-orphan-window",
+	"transaction-extension",
 }

@@ -217,8 +217,9 @@ func TestATransactionOutlastsTheDeadlineThatItSets(t *testing.T) {
 	})
 }
 
-// The key is extended in ap, whose stream is slow, and seems to expire in us. A transaction there must wait before its first step.
-func TestATransactionWaitsForWordOfAnExtension(t *testing.T) {
+// The key is extended in ap, whose stream is slow, and seems to expire in us. All of a transaction's steps there find it
+// gone, and none destroys what the extension keeps.
+func TestATransactionLosesNoExtensionThatIsOnItsWay(t *testing.T) {
 	stageTransactions(t, nil, func(s scene) {
 		began := s.Now()
 		s.tell(s.in(us)[0], command.Strong, "SET k 5 PX 1000")
@@ -227,7 +228,9 @@ func TestATransactionWaitsForWordOfAnExtension(t *testing.T) {
 		s.tell(s.in(ap)[0], command.Causal, "PERSIST k")
 		s.After(700*time.Millisecond, heal)
 		s.Sleep(500 * time.Millisecond)
-		s.transact(s.in(us)[0], transactionOf("", "EXISTS k", "INCR k"), "[1 6]")
+		s.transact(s.in(us)[0], transactionOf("", "EXISTS k", "INCR k"), "[0 1]")
+		s.settlesOn("GET k", "6")
+		s.settlesOn("TTL k", "-1")
 	})
 }
 
