@@ -324,7 +324,7 @@ Each is marked in its script. None loses a write.
 
 The first form of the simulator's rule was too strict. It did not count a machine that is restored to an image from while it was down, since that image is
 its own disk. Two of about 700 fresh seeds then got stuck. Such a machine has fallen behind, and beside a real snapshot nothing shows which of the two went back,
-so it counts now. A machine that has only lagged and rebooted could still leave a seed stuck in that way. About 300 more seeds showed none.
+so it counts now. A machine that has only lagged and rebooted could still leave a seed stuck in that way. About 1,000 more seeds showed none.
 
 ### Looser, for a reason
 
@@ -356,7 +356,7 @@ so it counts now. A machine that has only lagged and rebooted could still leave 
 | `sim/reservations.go`, `command/table_test.go`, `command/parse_test.go`, `server/refusal_test.go`, `interop/input_test.go`, `interop/libraries.js` | They follow new commands and rows, and are still exact. |
 | the other changed files | They add cases, lose a mark, follow a signature, or name a page that has moved. |
 
-## From d3666af6 to 3d8627be
+## From d3666af6 to 6b55b568
 
 The same reading judged what others changed meanwhile, including the commits that switch transactions and leases on. No test was deleted.
 
@@ -369,6 +369,8 @@ The same reading judged what others changed meanwhile, including the commits tha
 | `docs/promises.md` | P51 allows a whole transaction. P90 now states W31's exception, and promises more of a refill. P110 allows `LOSTPLACE` after a late extension. P160 and P161 are new. |
 | `promises/wire.go`, and the tests of transactions | Stricter. The skips are gone, and a refused transaction must still change nothing. |
 | `sim/followers_loss_test.go`, `sim/spans_test.go` | As strict. One read with no token where another machine had taken the write, and the other drained a machine that lacked the shard. Their demands are the same. |
+| `sim/transactions_test.go` | It follows leases. A strong transaction beside a weaker extension that is on its way answered `[1 6]`, and now answers `[0 1]`. The count must still end at 6, with no deadline. |
+| `mutants/survivors.go` | **Looser.** CI's share also leaves out `transaction-extension`, which that test caught, and `span-mark`, which was run and does survive. No test is known to guard either line. |
 | `sim/founding_test.go` | Looser by a second, in which a leftover may still be on its way to being set aside. The data is whole meanwhile, and no promise names that instant. |
 | `sim/lost_disks_test.go` | These tests are all new since 18d0064d. A case of four machines and eight shards became five and five; the old size was run once more, and passes. `status` must now name the whole region, since one suspect disk holds a shard. Four marked tests show what is left of F10. |
 | `sim/carry_test.go`, `leases_test.go`, `any_request_test.go`, `regional/repeats_test.go`, `server/harness_test.go`, `server/transaction_test.go`, `expiry/play_test.go`, `mutants/table.go` | They add cases, or follow the code. |
