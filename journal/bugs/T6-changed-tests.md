@@ -303,7 +303,7 @@ the clients' tests, `scripts/test` and the promises, and compared the names of a
 | --- | --- | --- |
 | `sim/clones_test.go` | K18's mark went, but the scene now stopped at the clones' refusal. | The old scene is back, and **still gives the wrong answer**: with no operator if the clones have copies of the disks, and after a strike if theirs are empty. [K18](K18-clones-replace-a-region.md) is now an assumption, with a marked test. |
 | `sim/lost_disks.go`, `world/drive.go` | The stand-in operator struck whatever was asked, once any machine named had ever had a disk replaced. Scripts that play a power cut by restarting on the present disk counted too. So it could hide a needless wait. It cannot hide a loss, since the world decides which writes were destroyed before any strike. | It strikes only if most of a shard's disks in that region were lost or struck since the cluster was last healthy. Three scripts then got stuck; see below. |
-| `promises/lost_disks.go` | The same, in the standing check. | The same rule. One scenario then got stuck; see below. |
+| `promises/lost_disks.go` | The same, in the standing check. | The same rule. Two scenarios then got stuck; see below. |
 | `promises/follow.go` | It excused `LOSTPLACE`, and so a start from 0, once any one disk had been replaced. That audit runs only where no write is destroyed, and any repeat used to fail it. | Nothing excuses it. |
 | `sim/followers.go` | With leases, the inbox that expires could get any `LOSTPLACE`. The last read repeated a refused call, which could hide one. A skipped entry was excused if it came back during that read. | Each refusal must name a cause that the run allows, and the other two excuses are gone. The seeds still cannot tell whether an extension really brought an entry back; `test/expiry` judges that. |
 | `sim/reservations_test.go` | The last look at the held stock came 500 ms earlier, and the look after its release later by two strong reads. | The old timing is back. `RESERVED` has its own script, which also shows that a command is refused until its version is active. Three deleted tests had shown that. |
@@ -320,6 +320,7 @@ Each is marked in its script. None loses a write.
 | script | the wait |
 | --- | --- |
 | `TestARebootedMachineStillShowsThatAnotherWasReplaced`, and `replaced-returns` in the standing check | One machine is down while its region recovers without it. A second then goes back to an earlier disk, and the third reboots. Only one disk is lost, but the first machine has missed a founding and is taken for another. 18d0064d went on by itself. The manual lists such a disk as an older one, though P35's words suggest two real losses. |
+| `last-copy` in the standing check | One machine is down and falls behind. A second goes back to an old disk, and the third reboots. Nothing shows which of the first two went back, so the wait is right. |
 | `TestAMapThatReturnsToAClusterThatStartedEmptyLosesNothing`, `TestAMapThatWasGivenUpAndHasOnlyDrainedTheHoldersLosesNothing` | A map returns that names holders whose disks were emptied long before. Those disks were lost, so the wait is right. |
 
 The first form of the simulator's rule was too strict. It did not count a machine that is restored to an image from while it was down, since that image is
