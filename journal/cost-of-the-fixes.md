@@ -79,3 +79,20 @@ At 400,000 the median p99 of weak writes went from 10.9 to 13.6 ms, and of stron
   The weak write p99 was 23 and 42 ms before, and 31, 18 and 36 after; operations a CPU-second were 13,169 and 13,863 before, and 12,999, 12,093 and 13,152 after. No request failed.
   Take it as rough: our time limit ended every run before it had shut down, and one of the old code before it reported. In all six, `status` found the cluster unhealthy once; we did not look into why.
 - *Eventual writes that wait.* `shop`'s only eventual write is `INCR`, which does not.
+
+## Version 5: leases, transactions and the wait for lost disks
+
+`tidemark bench --rate 200000 --duration 20s` on `tidemark dev`, against `18d0064d`, in alternating runs on 32 quiet cores (AMD EPYC). No request failed, and no answer was wrong.
+
+| commit | held | causal write p99, ms | ops per CPU-second |
+| --- | --- | --- | --- |
+| `18d0064d` | 3 of 3 | 9.6, 9.3, 7.8 | 15,277, 15,020, 15,410 |
+| `4e31c7a2` | **2 of 3** | **251.9**, 8.7, 7.7 | 15,073, 15,239, 15,212 |
+| `18d0064d` | 6 of 6 | 7.6, 6.7, 6.9, 7.2, 6.9, 7.4 | 15,783, 16,063, 15,663, 15,563, 15,761, 15,693 |
+| `bfb7f2fe` | 6 of 6 | 6.9, 6.7, 6.9, 8.1, 8.5, 6.6 | 16,053, 15,924, 15,707, 14,976, 15,076, 15,980 |
+
+The medians differ by under 1% in CPU. In the one bad run, writes stalled for about 0.4 s, while reads mostly went on.
+Its logs were not kept, so the cause is unknown. The suspects were the new compaction of garbage and the disk. The six later runs looked for such a compaction in the logs, and neither that nor the stall came again.
+The p99 of strong writes is about 2 ms higher, at 119 against 116.5, which was not traced. The changes were not timed one by one.
+
+`INFO` and `DBSIZE` count keys by a scan of the region. A monitor can keep each node scanning for a fiftieth of the time, which will not do for terabytes. The store should keep a count.
