@@ -126,6 +126,12 @@ All but the first and the last have one root. The evidence comes from other regi
 Twelve finds in an hour of testing were each met with a rule of their own. One rule may replace them: ask the other regions what they hold of the stream before founding,
 for all of a machine's shards, so that the first wait is the only one. It has not been built.
 
+## Needless waits
+
+At `bfb7f2fe`, 5 of 4,680 fresh seeds failed, and none by a loss or a wrong answer. In four, a shard asked for earlier disks and the stand-in operator refused, since most of its disks had not been replaced.
+They are 9100055 and 9100879, and 9200074 and 9200595 with `--upgrades`. The first has a strike of one machine and then reboots of the other two, and the second has one emptied machine. None has been traced.
+The fifth, 9400025 with `--lasting`, waits for a dead machine after the rest have lost power, which looks like K44.
+
 ## Cost
 
 A region that really has lost its disks is down until someone runs one command. The second wait can be needless, if a doubt that
