@@ -375,3 +375,20 @@ The same reading judged what others changed meanwhile, including the commits tha
 | `sim/founding_test.go` | Looser by a second, in which a leftover may still be on its way to being set aside. The data is whole meanwhile, and no promise names that instant. |
 | `sim/lost_disks_test.go` | These tests are all new since 18d0064d. A case of four machines and eight shards became five and five; the old size was run once more, and passes. `status` must now name the whole region, since one suspect disk holds a shard. Four marked tests show what is left of F10. |
 | `sim/carry_test.go`, `leases_test.go`, `any_request_test.go`, `regional/repeats_test.go`, `server/harness_test.go`, `server/transaction_test.go`, `expiry/play_test.go`, `mutants/table.go` | They add cases, or follow the code. |
+
+### Files that the tables above do not name
+
+The list of changed files was matched against this page afterwards, by a model that wrote only the marks and the link among these changes.
+
+| file | verdict |
+| --- | --- |
+| `sim/purge_test.go`, `sim/purge_followed_test.go`, `backup/stopped_shard_test.go` | Only a mark changed, from `known.Bug` to `known.Limit`, with the same symptoms. |
+| `sim/read_rounds_test.go`, `sim/time_outage_test.go` | Stricter. Marks went from unchanged scripts, and one became `known.Limit`. |
+| `sim/time_version_test.go` | It is now `dates_step_test.go`, and runs with no mark at the oldest version that is still served. |
+| `cluster/monitor_test.go`, `cluster/stopped_shard_test.go` | As strict. `expectAtOnce` became `expect`, which now makes one attempt. |
+| `faults/faults_test.go`, `promises/several.go` | Stricter. They add a scenario and an audit. |
+| `sim/main_test.go` | A lower soft limit on the tests' own memory, which no check reads. |
+| `backup/older_test.go`, `faults/full_cut_test.go`, `promises/README.md` | Only comments and prose. |
+
+The line that lets the operator strike in `last-copy` came from the model that made the reading above, so this one checked it. It eases only that model's own stricter rule,
+and the scenario passes on the seed that was stuck.
