@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 const (
@@ -38,14 +39,12 @@ type tally struct {
 	microseconds atomic.Uint64
 	buckets      [len(Bounds) + 1]atomic.Uint64
 	failures     [len(Failures)]atomic.Uint64
+	waited       [timeline.Stages]atomic.Int64
 }
 
 // Count notes a request that has been answered. failure is nil if it succeeded.
 func (m *Meter) Count(request *command.Request, took time.Duration, failure *command.Error) {
-	t := &m.levels[request.Level].reads
-	if request.Operation.Writes() {
-		t = &m.levels[request.Level].writes
-	}
+	t := m.tallyOf(request)
 	bucket := 0
 	for bucket < len(Bounds) && took > Bounds[bucket] { // most stop at the first or second
 		bucket++
@@ -58,6 +57,23 @@ func (m *Meter) Count(request *command.Request, took time.Duration, failure *com
 	if class := slices.Index(Failures[:], failure.Class); class >= 0 {
 		t.failures[class].Add(1)
 	}
+}
+
+// CountWaits notes what a request waited for in the core. Reads from the cache never get there, and pay nothing for this.
+func (m *Meter) CountWaits(request *command.Request, inCore *timeline.Timeline) {
+	t := m.tallyOf(request)
+	for stage, spent := range inCore.Spent {
+		if spent > 0 {
+			t.waited[stage].Add(int64(spent))
+		}
+	}
+}
+
+func (m *Meter) tallyOf(request *command.Request) *tally {
+	if request.Operation.Writes() {
+		return &m.levels[request.Level].writes
+	}
+	return &m.levels[request.Level].reads
 }
 
 // Read returns the counts since the start: reads and then writes of each level, weakest first.
@@ -76,6 +92,9 @@ func (t *tally) read(level, kind string) Reading {
 	}
 	for index := range t.failures {
 		reading.Failures[index] = t.failures[index].Load()
+	}
+	for stage := range t.waited {
+		reading.Waited[stage] = time.Duration(t.waited[stage].Load())
 	}
 	return reading
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
+	"github.com/quayside/tidemark/internal/model/timeline"
 )
 
 func request(level command.Level, operation command.Operation) *command.Request {
@@ -55,4 +56,17 @@ func BenchmarkCount(b *testing.B) {
 			m.Count(read, 70*us, nil)
 		}
 	})
+}
+
+func TestWaitsAddUpByStageAndKind(t *testing.T) {
+	var m Meter
+	var inCore timeline.Timeline
+	inCore.Spent[timeline.Forwarded], inCore.Spent[timeline.Disk] = 3*ms, ms
+	m.CountWaits(request(command.Eventual, command.Get), &inCore)
+	earlier := m.Read()[0]
+	m.CountWaits(request(command.Eventual, command.Get), &inCore)
+	m.CountWaits(request(command.Eventual, command.Set), &inCore)
+	if lately := m.Read()[0].Since(earlier); lately.Waited != inCore.Spent {
+		t.Errorf("got %v", lately.Waited)
+	}
 }

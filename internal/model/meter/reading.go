@@ -1,6 +1,10 @@
 package meter
 
-import "time"
+import (
+	"time"
+
+	"github.com/quayside/tidemark/internal/model/timeline"
+)
 
 // Reading is the counts for one level's reads, or its writes.
 type Reading struct {
@@ -9,6 +13,8 @@ type Reading struct {
 	Microseconds uint64                  `json:"microseconds"`
 	Buckets      [len(Bounds) + 1]uint64 `json:"buckets"`  // each request is in one
 	Failures     [len(Failures)]uint64   `json:"failures"` // these are in the buckets too
+	// Waited is the part of their time that requests spent in each stage within the core.
+	Waited [timeline.Stages]time.Duration `json:"waited_ns"`
 }
 
 // Requests counts the requests, failed or not.
@@ -41,6 +47,9 @@ func (r Reading) combine(other Reading, with func(a, b uint64) uint64) Reading {
 	}
 	for index := range r.Failures {
 		r.Failures[index] = with(r.Failures[index], other.Failures[index])
+	}
+	for stage := range r.Waited {
+		r.Waited[stage] = time.Duration(with(uint64(r.Waited[stage]), uint64(other.Waited[stage])))
 	}
 	return r
 }

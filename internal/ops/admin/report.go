@@ -10,6 +10,7 @@ import (
 	"github.com/quayside/tidemark/internal/model/status"
 	"github.com/quayside/tidemark/internal/model/topology"
 	"github.com/quayside/tidemark/internal/sys/hostid"
+	"github.com/quayside/tidemark/internal/sys/reactor"
 	"github.com/quayside/tidemark/internal/sys/release"
 )
 
@@ -49,6 +50,19 @@ type Report struct {
 	SetAside []string `json:"set_aside,omitempty"`
 	// Local means that the node belongs to a local cluster, which has no racks.
 	Local bool `json:"local,omitempty"`
+	Work  Work `json:"work,omitzero"`
+}
+
+// Work is what a node's threads have done since it started.
+type Work struct {
+	Lanes       []reactor.Usage `json:"lanes"`
+	ClientLoops []reactor.Usage `json:"client_loops"`
+	// These are of the frames that it has sent to other nodes.
+	Frames     uint64 `json:"frames"`
+	FrameBytes uint64 `json:"frame_bytes"`
+	// These are of the log store, which syncs once for each commit.
+	Commits    uint64        `json:"commits"`
+	CommitTime time.Duration `json:"commit_ns"`
 }
 
 // Phase says whether a node's core is taking events.

@@ -126,6 +126,7 @@ type host struct {
 	core        *node.Node
 	coreStarted chan struct{} // closed once every lane runs
 	malformed   atomic.Uint64
+	frontUsage  func() []reactor.Usage
 
 	memento   *memento.Memento // nil if the node does without
 	backups   *service.Service
@@ -242,6 +243,7 @@ func (h *host) live(ctx context.Context) error {
 		Reactors: server.ReactorsFor(h.cores),
 		Now:      h.loop.date,
 	})
+	h.frontUsage = front.Usage
 	h.measureDisk()
 	h.started.Store(true)
 	served := make(chan error, 1)

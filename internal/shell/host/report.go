@@ -66,6 +66,7 @@ func (h *host) report() admin.Report {
 		report.MapNodes, report.MapIndex = len(h.layout.Load().Nodes), int(h.self)
 		report.Support = topology.Support{Newest: version.Newest, Floor: h.keeper.SavedFloor()}
 		report.DiskFull = h.diskFull.Load()
+		report.Work = h.work()
 		report.Phase = h.askCore(&report)
 	}
 	report.Name, report.Region = h.Name, h.addresses.Region
@@ -79,6 +80,16 @@ func (h *host) report() admin.Report {
 	report.CertificateExpires = expiry.At
 	report.AuthorityExpiresFirst = expiry.OfAuthority
 	return report
+}
+
+func (h *host) work() admin.Work {
+	work := admin.Work{ClientLoops: h.frontUsage()}
+	for _, l := range h.lanes {
+		work.Lanes = append(work.Lanes, l.loop.reactor.Usage())
+	}
+	work.Frames, work.FrameBytes = h.endpoint.Sent()
+	work.Commits, work.CommitTime = h.log.Commits()
+	return work
 }
 
 func (h *host) askCore(report *admin.Report) admin.Phase {

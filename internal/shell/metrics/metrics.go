@@ -68,6 +68,7 @@ func (c collector) Collect(into chan<- prometheus.Metric) {
 		return
 	}
 	s.disk(report)
+	s.work(report.Work)
 	if report.Phase == admin.Running {
 		s.surroundings(report.Node)
 		s.replicas(report.Replicas)
@@ -94,6 +95,7 @@ func (s scrape) requests(readings []meter.Reading) {
 		s.into <- prometheus.MustNewConstHistogram(
 			s.describe("request_duration_seconds", "Time from reading a request to sending its reply.", "level", reading.Level, "kind", reading.Kind),
 			reading.Requests(), float64(reading.Microseconds)/1e6, buckets)
+		s.waits(reading)
 		for index, class := range meter.Failures {
 			s.counter("request_failures_total", "Requests that failed through no fault of the client.", reading.Failures[index],
 				"level", reading.Level, "kind", reading.Kind, "error", string(class))

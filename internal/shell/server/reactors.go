@@ -35,6 +35,14 @@ func startReactors(count int) *reactors {
 	return r
 }
 
+// Usage says how much each of the server's reactors has worked.
+func (s *Server) Usage() (each []reactor.Usage) {
+	for _, next := range s.reactors.all {
+		each = append(each, next.Usage())
+	}
+	return each
+}
+
 // join returns the reactor that has the fewest connections.
 func (r *reactors) join() *reactor.Reactor {
 	r.mutex.Lock()

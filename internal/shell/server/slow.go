@@ -19,6 +19,7 @@ func (o *output) account(c *call, now time.Duration) {
 	}
 	if inBackend != nil {
 		o.clearAt = max(o.clearAt, inBackend.Last)
+		o.meter.CountWaits(&c.request, inBackend)
 	}
 }
 

@@ -66,6 +66,8 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	membership atomic.Pointer[membership]
 	dropped    atomic.Uint64
+	// These count the frames that were written or queued.
+	sent, sentBytes atomic.Uint64
 	// process tells this endpoint from any other of its name.
 	process   string
 	startedAt time.Time
@@ -195,10 +197,15 @@ func (e *Endpoint) Send(to topology.NodeID, over peers.Connection, frame []byte)
 	if len(frame) > MaxFrameBytes {
 		e.config.Logger.Error("dropped a frame that is too large to send", "bytes", len(frame))
 	} else if box.of(over).add(frame) {
+		e.sent.Add(1)
+		e.sentBytes.Add(uint64(len(frame)))
 		return
 	}
 	e.dropped.Add(1)
 }
+
+// Sent counts the frames that Send has taken.
+func (e *Endpoint) Sent() (frames, bytes uint64) { return e.sent.Load(), e.sentBytes.Load() }
 
 // Dropped counts the frames that Send had no room for.
 func (e *Endpoint) Dropped() uint64 { return e.dropped.Load() }

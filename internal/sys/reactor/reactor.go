@@ -39,6 +39,7 @@ type Reactor struct {
 
 	naps      bool // Go's timers are too coarse for that
 	pace      pace
+	usage     usageMeter
 	spare     []func()
 	jobTime   time.Duration // typical
 	yieldedAt time.Time
@@ -79,6 +80,8 @@ func (r *Reactor) Wait(limit time.Duration) {
 	hurried := r.hurried
 	r.mutex.Unlock()
 	now := time.Now()
+	r.usage.rest(now)
+	defer r.usage.wake()
 	pause, napping := r.pace.pause(now)
 	if pause = min(pause, limit); pause > 0 && !hurried {
 		r.poller.nap(pause)

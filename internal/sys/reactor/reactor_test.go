@@ -165,3 +165,20 @@ func TestAPanicSaysWhereItBegan(t *testing.T) {
 	}()
 	newTask(NewPortable(), 1, breakAnInvariant).resume()
 }
+
+func TestUsageCountsJobsAndNotWaits(t *testing.T) {
+	withEachPoller(t, func(t *testing.T, r *Reactor) {
+		defer r.Close()
+		const job, idle = 5 * time.Millisecond, 20 * time.Millisecond
+		r.Post(func() { time.Sleep(job) })
+		began := time.Now()
+		r.Wait(0)
+		r.Run(0)
+		worked := time.Since(began)
+		r.Wait(idle)
+		idled := time.Since(began) - worked
+		if usage := r.Usage(); usage.Rounds != 1 || usage.Busy < job || usage.Busy >= worked+idled {
+			t.Errorf("after %v of work and %v of waiting: %+v", worked, idled, usage)
+		}
+	})
+}

@@ -110,6 +110,8 @@ func (c *committer) run() {
 		c.encode()
 		if len(c.payload) > commitHeaderBytes {
 			c.commit()
+			c.commits.Add(1)
+			c.commitTime.Add(int64(time.Since(began)))
 		}
 		if time.Since(began) > lateAfter {
 			c.late.Add(1)

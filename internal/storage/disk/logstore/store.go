@@ -57,6 +57,8 @@ type Store struct {
 
 	bytes      atomic.Int64 // of all the segments' files
 	late       atomic.Uint64
+	commits    atomic.Uint64
+	commitTime atomic.Int64
 	committing atomic.Bool
 	starved    atomic.Bool // there was no room for the next segment
 	failure    sync.Once
@@ -243,6 +245,11 @@ func (s *Store) OutOfSpace() bool { return s.starved.Load() || s.patient.Waiting
 // whenever the disk answers. It grows on a slow disk and on a full one, and not on one that hangs.
 func (s *Store) Progress() (waiting bool, answers uint64) {
 	return s.committing.Load(), s.patient.Answers()
+}
+
+// Commits returns how many commits there have been, and how long they took in all.
+func (s *Store) Commits() (count uint64, took time.Duration) {
+	return s.commits.Load(), time.Duration(s.commitTime.Load())
 }
 
 // LateCommits counts the commits that the disk has kept waiting.
