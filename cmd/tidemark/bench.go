@@ -70,7 +70,6 @@ The exit status is not zero if an answer was wrong.`,
 		RunE:  flags.merge,
 	}
 	flags.addTargetFlags(merge)
-	merge.MarkFlagsOneRequired("dir", "cluster", "addresses")
 	command.AddCommand(merge)
 	return command
 }
@@ -95,7 +94,7 @@ func (f *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	// what the caches hold. It is off because it gives up the audit. --visit-pages sets how often a cart or thread is cold.
 	flags.BoolVar(&o.Shop.SkipBooks, "skip-books", false, "neither read the counts and stock first, nor audit them afterwards")
 	flags.Float64Var(&o.Shop.VisitPages, "visit-pages", o.Shop.VisitPages, "mean number of pages after which a shopper leaves")
-	flags.IntVar(&o.Shop.Generators, "generators", 1, "how many generators share this run")
+	flags.IntVar(&o.Shop.Generators, "generators", 1, "how many generators share this run, or this loading")
 	flags.IntVar(&o.Shop.Generator, "generator", 0, "which of them this is, from 0")
 	flags.Int64Var(&f.startAt, "start-at", 0, "begin the warm-up at this Unix time, in `seconds`")
 	// --route-by-shard saves the hop from a node that lacks the shard to one that has it; that gain was not measured. It
@@ -156,8 +155,10 @@ func (f *benchFlags) addTargetFlags(command *cobra.Command) {
 	addLoginFlags(command, func() (login.Login, error) { return localLogin(f.dir) })
 }
 
+func (f *benchFlags) namesCluster() bool { return f.dir != "" || f.anyNode != "" || f.addresses != nil }
+
 func (f *benchFlags) run(command *cobra.Command) error {
-	options, temporary := &f.options, f.dir == "" && f.anyNode == "" && f.addresses == nil
+	options, temporary := &f.options, !f.namesCluster()
 	if f.startAt != 0 {
 		options.StartAt = time.Unix(f.startAt, 0)
 	}
@@ -207,9 +208,12 @@ func (f *benchFlags) merge(command *cobra.Command, paths []string) error {
 			return fmt.Errorf("%s is not the output of bench --json: %w", path, err)
 		}
 	}
-	target, err := f.target(command.Context())
-	if err != nil {
-		return err
+	var target bench.Target
+	if f.namesCluster() {
+		var err error
+		if target, err = f.target(command.Context()); err != nil {
+			return err
+		}
 	}
 	result, err := bench.Merge(command.Context(), target, parts, command.ErrOrStderr())
 	if err != nil {

@@ -156,6 +156,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 			return fmt.Errorf("loading: %w", err)
 		}
 	}
+	if r.LoadOnly && r.Shop.Generator > 0 {
+		return nil // the first generator waits for all
+	}
 	if err := r.shop.Open(ctx); err != nil {
 		return err
 	}

@@ -360,6 +360,24 @@ func TestGeneratorsShareUsedData(t *testing.T) {
 	}
 }
 
+func TestGeneratorsShareTheLoading(t *testing.T) {
+	f, options := startFake(t, nil), small()
+	options.Shop.Items = 301
+	var running sync.WaitGroup
+	for index, shares := range [][hlc.Regions]float64{{1, 0, 0}, {0, 1, 1}, {1, 1, 1}} {
+		options := options
+		options.LoadOnly, options.Shop.Generators, options.Shop.Generator, options.Shop.Shares = true, 3, index, shares
+		running.Go(func() {
+			if _, err := Run(t.Context(), f.target, options, io.Discard, io.Discard); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	running.Wait()
+	options.SkipLoad, options.Shop.Zipf = true, 0 // so that a key which nobody loaded is read, and found missing
+	mustBeRight(t, mustRun(t, f, options))
+}
+
 func TestSearchClosesInFromEitherSide(t *testing.T) {
 	for _, ceiling := range []float64{0, 3000, 20_000, 412_000} {
 		var bounds search

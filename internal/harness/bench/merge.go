@@ -10,7 +10,7 @@ import (
 )
 
 // Merge joins the results of all the generators of one run, and audits their
-// books against the cluster, which nobody may have written to since.
+// books against the cluster, which nobody may have written to since. Results without books need no target.
 func Merge(ctx context.Context, target Target, parts []*Result, progress io.Writer) (*Result, error) {
 	if err := checkComplete(parts); err != nil {
 		return nil, err
@@ -24,7 +24,13 @@ func Merge(ctx context.Context, target Target, parts []*Result, progress io.Writ
 		result.Options.Rate += part.Options.Rate
 		books.Merge(part.Books)
 	}
-	audit(ctx, books, target.cluster(result.Options), result.Options.Settle, outcome, progress)
+	switch {
+	case len(books) == 0:
+	case len(target.Members) == 0:
+		return nil, errors.New("these results have counts to audit, so name their cluster with --dir, --cluster or --addresses")
+	default:
+		audit(ctx, books, target.cluster(result.Options), result.Options.Settle, outcome, progress)
+	}
 	result.add(outcome)
 	return result, ctx.Err()
 }

@@ -57,6 +57,16 @@ type row struct {
 	classes []Class
 }
 
+func (r row) limitMilliseconds() float64 { return float64(r.limit.Milliseconds()) }
+
+// gather returns a new histogram of the row's classes.
+func (r row) gather(histograms *[classes]Histogram) (sum Histogram) {
+	for _, class := range r.classes {
+		sum.merge(histograms[class])
+	}
+	return sum
+}
+
 var rows = []row{
 	{"eventual read", weakLimit, []Class{EventualRead}},
 	{"eventual write", weakLimit, []Class{EventualWrite}},

@@ -13,6 +13,7 @@ import (
 func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "\nOffered %.0f ops/s for %gs; answered %.0f ops/s.\n\n", r.Offered, r.Seconds, r.Achieved)
 	r.printLatency(out)
+	r.printWindows(out)
 	r.printFaults(out)
 	r.printUsage(out)
 	if r.Held {
@@ -47,7 +48,7 @@ func (r *Report) printLatency(out io.Writer) {
 }
 
 func (r *Report) printFaults(out io.Writer) {
-	fmt.Fprintf(out, "\nFailed, shed or timed out: %d (%.4f%%; limit %g%%)\n", r.Failed, 100*r.failedShare(), 100*failureLimit)
+	fmt.Fprintf(out, "\nFailed, shed or timed out: %d (%.4f%%; limit %g%%)\n", r.Failed, 100*failedShare(r.Answered, r.Failed), 100*failureLimit)
 	for _, each := range r.Failures {
 		fmt.Fprintf(out, "  %9d  %-4s %-30s %s %.80s\n", each.Count, each.Region, each.Request, each.Error, each.Example)
 	}
@@ -61,7 +62,8 @@ func (r *Report) printFaults(out io.Writer) {
 }
 
 func (r *Report) printUsage(out io.Writer) {
-	fmt.Fprintf(out, "\nGenerator: %.2f cores, %.1f µs of CPU a request\n", r.GeneratorCPUSeconds/r.Seconds, r.GeneratorMicroseconds)
+	fmt.Fprintf(out, "\nGenerator: %.2f cores, %.1f µs of CPU a request; late by %.2f ms at p50 and %.2f at p99\n",
+		r.GeneratorCPUSeconds/r.Seconds, r.GeneratorMicroseconds, r.Lateness.P50, r.Lateness.P99)
 	if len(r.Nodes) == 0 {
 		return
 	}

@@ -46,6 +46,7 @@ type Recorder struct {
 // NewRecorder returns a recorder that fills in report, whose Regions, Start and
 // Seconds are set. The timeline has a point for each interval.
 func NewRecorder(report *Report, interval time.Duration) *Recorder {
+	report.makeWindows()
 	// Points are aligned to Start, so those of generators that share it line up.
 	intervalsBefore := max(time.Until(report.Start), 0) / interval
 	return &Recorder{interval: interval, report: report, pointEnds: report.Start.Add(-intervalsBefore * interval)}
@@ -69,6 +70,7 @@ func (r *Recorder) Add(samples []Sample) {
 			if measured {
 				failure.Example = sample.Error.Message
 				r.report.Failures.add(failure)
+				r.report.windowAt(sample.Due).Failed++
 			}
 			continue
 		}
@@ -78,6 +80,24 @@ func (r *Recorder) Add(samples []Sample) {
 		}
 		if measured {
 			r.report.Histograms[sample.Region][sample.Class].Record(sample.Latency)
+			r.report.windowAt(sample.Due).Histograms[sample.Class].Record(sample.Latency)
+		}
+	}
+}
+
+// Start is the beginning of a page, or of a lone request.
+type Start struct {
+	Due  time.Time
+	Late time.Duration
+}
+
+// AddStarts records how late the generator was.
+func (r *Recorder) AddStarts(starts []Start) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, start := range starts {
+		if !start.Due.Before(r.report.Start) {
+			r.report.windowAt(start.Due).Lateness.Record(start.Late)
 		}
 	}
 }

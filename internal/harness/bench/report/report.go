@@ -29,19 +29,22 @@ type Report struct {
 
 	Timeline   []Point                         `json:"timeline"`
 	Histograms [hlc.Regions][classes]Histogram `json:"histograms"`
+	Windows    []Window                        `json:"windows"`
 }
 
 // Verdict is the part of a report that Judge works out from the rest.
 type Verdict struct {
 	Held bool `json:"held"`
 	// Broken lists the limits that were passed.
-	Broken                []string `json:"broken,omitempty"`
-	Answered              int64    `json:"answered"`
-	Failed                int64    `json:"failed"`
-	Achieved              float64  `json:"achieved_per_second"`
-	OperationsPerCPU      float64  `json:"operations_per_server_cpu_second"`
-	GeneratorMicroseconds float64  `json:"generator_cpu_us_per_request"`
-	Rows                  []Row    `json:"latency"`
+	Broken                []string        `json:"broken,omitempty"`
+	Answered              int64           `json:"answered"`
+	Failed                int64           `json:"failed"`
+	Achieved              float64         `json:"achieved_per_second"`
+	OperationsPerCPU      float64         `json:"operations_per_server_cpu_second"`
+	GeneratorMicroseconds float64         `json:"generator_cpu_us_per_request"`
+	Rows                  []Row           `json:"latency"`
+	Lateness              Latency         `json:"generator_lateness"`
+	ByWindow              []WindowVerdict `json:"by_window"`
 }
 
 // Row is a line of the latency table.
@@ -49,7 +52,7 @@ type Row struct {
 	Name string `json:"name"`
 	Latency
 	Limit    float64              `json:"p99_limit_ms,omitempty"`
-	ByRegion [hlc.Regions]Latency `json:"by_region"`
+	ByRegion [hlc.Regions]Latency `json:"by_region,omitzero"`
 }
 
 func (r Row) overLimit() bool { return r.Limit > 0 && r.P99 > r.Limit }
@@ -131,28 +134,39 @@ func (r *Report) Judge() {
 			r.Rows = append(r.Rows, summary)
 		}
 	}
-	for _, histograms := range r.Histograms {
-		for class, histogram := range histograms {
-			if Class(class) != Visibility {
-				r.Answered += histogram.Latency().Count
-			}
-		}
+	for region := range r.Histograms {
+		r.Answered += answeredIn(&r.Histograms[region])
 	}
 	r.Achieved = ratio(float64(r.Answered), r.Seconds)
 	r.OperationsPerCPU = ratio(float64(r.Answered), r.serverCPUSeconds())
 	r.GeneratorMicroseconds = ratio(r.GeneratorCPUSeconds*1e6, float64(r.Answered+r.Failed))
-	r.Broken = r.brokenLimits()
+	if len(r.Wrong) > 0 {
+		r.Broken = append(r.Broken, "wrong answers")
+	}
+	r.Broken = append(r.Broken, brokenLimits(r.Rows, r.Answered, r.Failed)...)
+	if missed := r.judgeWindows(); missed > 0 && len(r.Windows) > 1 {
+		r.Broken = append(r.Broken, fmt.Sprintf("%d of %d windows of %v missed", missed, len(r.Windows), WindowLength))
+	}
+	if r.Unaudited != "" {
+		r.Broken = append(r.Broken, "the books could not be read")
+	}
 	r.Held = len(r.Broken) == 0
 }
 
-func (r *Report) summarize(each row) Row {
-	summary := Row{Name: each.name, Limit: float64(each.limit.Milliseconds())}
-	var everywhere Histogram
-	for region, histograms := range r.Histograms {
-		var here Histogram
-		for _, class := range each.classes {
-			here.merge(histograms[class])
+func answeredIn(histograms *[classes]Histogram) (count int64) {
+	for class, histogram := range histograms {
+		if Class(class) != Visibility {
+			count += histogram.Latency().Count
 		}
+	}
+	return count
+}
+
+func (r *Report) summarize(each row) Row {
+	summary := Row{Name: each.name, Limit: each.limitMilliseconds()}
+	var everywhere Histogram
+	for region := range r.Histograms {
+		here := each.gather(&r.Histograms[region])
 		summary.ByRegion[region] = here.Latency()
 		everywhere.merge(here)
 	}
@@ -160,28 +174,24 @@ func (r *Report) summarize(each row) Row {
 	return summary
 }
 
-func (r *Report) brokenLimits() (broken []string) {
-	if len(r.Wrong) > 0 {
-		broken = append(broken, "wrong answers")
-	}
-	if r.Answered == 0 {
+func brokenLimits(latencies []Row, answered, failed int64) (broken []string) {
+	if answered == 0 {
 		broken = append(broken, "nothing was answered")
 	}
-	for _, each := range r.Rows {
+	for _, each := range latencies {
 		if each.overLimit() {
 			broken = append(broken, fmt.Sprintf("%s p99 %.1f ms", each.Name, each.P99))
 		}
 	}
-	if r.failedShare() > failureLimit {
-		broken = append(broken, fmt.Sprintf("%.3f%% failed", 100*r.failedShare()))
-	}
-	if r.Unaudited != "" {
-		broken = append(broken, "the books could not be read")
+	if share := failedShare(answered, failed); share > failureLimit {
+		broken = append(broken, fmt.Sprintf("%.3f%% failed", 100*share))
 	}
 	return broken
 }
 
-func (r *Report) failedShare() float64 { return ratio(float64(r.Failed), float64(r.Answered+r.Failed)) }
+func failedShare(answered, failed int64) float64 {
+	return ratio(float64(failed), float64(answered+failed))
+}
 
 func (r *Report) serverCPUSeconds() (seconds float64) {
 	for _, node := range r.Nodes {
@@ -199,7 +209,7 @@ func ratio(amount, per float64) float64 {
 
 // Merge adds the report of another generator of the same run. Judge must follow.
 func (r *Report) Merge(other *Report) error {
-	if r.Regions != other.Regions || r.Seconds != other.Seconds || !r.Start.Equal(other.Start) {
+	if r.Regions != other.Regions || r.Seconds != other.Seconds || !r.Start.Equal(other.Start) || len(r.Windows) != len(other.Windows) {
 		return fmt.Errorf("the reports are of different runs: %gs from %v, and %gs from %v", r.Seconds, r.Start, other.Seconds, other.Start)
 	}
 	r.Offered += other.Offered
@@ -214,6 +224,9 @@ func (r *Report) Merge(other *Report) error {
 		for class := range classes {
 			r.Histograms[region][class].merge(other.Histograms[region][class])
 		}
+	}
+	for index := range r.Windows {
+		r.Windows[index].merge(&other.Windows[index])
 	}
 	for _, point := range other.Timeline {
 		bySecond := func(known Point, second float64) int { return cmp.Compare(known.Second, second) }

@@ -28,8 +28,8 @@ const (
 // Progress counts the writes of a Load. Any goroutine may read it.
 type Progress struct{ Done, Total atomic.Int64 }
 
-// Load writes the data, a third in each region, and then a marker that depends
-// on all of it. It refuses a seed that has been used on this cluster.
+// Load writes this generator's share of the data, evenly over the regions that it sends to, and then a marker that depends
+// on all of that. The first generator's marker depends on the others' too. A seed that has been used on this cluster is refused.
 func (s *Shop) Load(ctx context.Context, progress *Progress) error {
 	if err := s.claimSeed(ctx); err != nil {
 		return err
@@ -45,18 +45,49 @@ func (s *Shop) Load(ctx context.Context, progress *Progress) error {
 	if slices.ContainsFunc(sweeps, func(each *sweep) bool { return each.inDoubt }) {
 		time.Sleep(stragglerTime)
 	}
-	token, err := s.mergeTokens(ctx, tokens)
+	others, err := s.awaitOtherLoaders(ctx)
 	if err != nil {
 		return err
 	}
-	_, _, err = s.askOnce(ctx, 0, driver.Guarantee{Level: command.Causal, Token: token}, "SET", "loaded", s.marker())
-	s.untouched = true
+	token, err := s.mergeTokens(ctx, append(tokens, others...))
+	if err != nil {
+		return err
+	}
+	_, _, err = s.askOnce(ctx, 0, driver.Guarantee{Level: command.Causal, Token: token}, "SET", ofLoader("loaded", s.options.Generator), s.marker())
+	s.untouched = s.options.Generators == 1
 	return err
+}
+
+// ofLoader names a generator's own copy of one of the shop's keys.
+func ofLoader(kind string, generator int) string {
+	if generator == 0 {
+		return kind
+	}
+	return kind + strconv.Itoa(generator)
+}
+
+// awaitOtherLoaders gives the first generator tokens that include the others' shares. It has no limit, since they may be far slower.
+func (s *Shop) awaitOtherLoaders(ctx context.Context) (tokens [][]byte, err error) {
+	for other := 1; s.options.Generator == 0 && other < s.options.Generators; {
+		marker, token, err := s.askOnce(ctx, 0, driver.Guarantee{Level: command.Causal}, "GET", ofLoader("loaded", other))
+		switch {
+		case err != nil:
+			return nil, err
+		case marker == nil:
+			time.Sleep(retryGap)
+		case !bytes.Equal(marker, s.marker()):
+			return nil, fmt.Errorf("generator %d loaded with other options: %s", other, marker)
+		default:
+			tokens = append(tokens, token)
+			other++
+		}
+	}
+	return tokens, nil
 }
 
 func (s *Shop) claimSeed(ctx context.Context) error {
 	guarantee := driver.Guarantee{Level: command.Strong, Once: strconv.AppendUint(nil, rand.Uint64(), 36)}
-	claim, _, err := s.askOnce(ctx, 0, guarantee, "SET", "claimed", s.marker(), ifAbsent)
+	claim, _, err := s.askOnce(ctx, 0, guarantee, "SET", ofLoader("claimed", s.options.Generator), s.marker(), ifAbsent)
 	if err == nil && claim == nil {
 		return fmt.Errorf("this cluster already has data of seed %d; pick another seed, or skip the load", s.options.Seed)
 	}
@@ -79,6 +110,12 @@ type loader struct {
 
 func (s *Shop) loadSweeps(progress *Progress) (sweeps []*sweep) {
 	options := &s.options
+	var regions []hlc.Region
+	for region := range hlc.Region(hlc.Regions) {
+		if options.Generators == 1 || options.Shares[region] > 0 {
+			regions = append(regions, region)
+		}
+	}
 	for part, each := range []struct {
 		level command.Level
 		count int
@@ -91,14 +128,16 @@ func (s *Shop) loadSweeps(progress *Progress) (sweeps []*sweep) {
 		{command.Causal, options.Users * min(options.CartLines, 1), (*loader).cart},
 		{command.Causal, options.Users * options.ThreadEntries, (*loader).message},
 	} {
-		progress.Total.Add(int64(each.count))
-		for region := range hlc.Regions {
-			l := &loader{Shop: s, random: rand.New(rand.NewPCG(options.Seed, uint64(part*hlc.Regions+region)))}
+		own := shareOf(each.count, options.Generator, options.Generators)
+		progress.Total.Add(int64(own))
+		for place, region := range regions {
+			stream := uint64(options.Generator)<<24 | uint64(part*hlc.Regions+int(region))
+			l := &loader{Shop: s, random: rand.New(rand.NewPCG(options.Seed, stream))}
 			sweeps = append(sweeps, &sweep{
-				region: hlc.Region(region), level: each.level, count: (each.count + hlc.Regions - 1 - region) / hlc.Regions,
+				region: region, level: each.level, count: shareOf(own, place, len(regions)),
 				ask: func(index int, call *driver.Call, guarantee driver.Guarantee) {
 					l.call, l.guarantee = call, guarantee
-					each.write(l, index*hlc.Regions+region)
+					each.write(l, (index*len(regions)+place)*options.Generators+options.Generator)
 				},
 				got: func(int, *driver.Reply) { progress.Done.Add(1) },
 			})
@@ -106,6 +145,9 @@ func (s *Shop) loadSweeps(progress *Progress) (sweeps []*sweep) {
 	}
 	return sweeps
 }
+
+// shareOf counts the numbers below count that leave the remainder place when divided by among.
+func shareOf(count, place, among int) int { return (count + among - 1 - place) / among }
 
 func (l *loader) value(kind string, item int, size Size) {
 	l.name = l.key(l.name, kind, item)

@@ -45,6 +45,7 @@ type worker struct {
 	serial   int
 	version  uint64
 	samples  []report.Sample
+	starts   []report.Start
 
 	// Scratch space for one request or answer.
 	value, field, once, token []byte
@@ -84,13 +85,16 @@ func (w *worker) run(ctx context.Context, end time.Time, recorder *report.Record
 		w.rushing = now.Sub(began) >= rush.From && now.Sub(began) < rush.Until
 		for _, each := range w.arrivals {
 			for ; !each.next.After(now) && each.next.Before(end); each.next = each.next.Add(w.gap(each)) {
+				w.starts = append(w.starts, report.Start{Due: each.next, Late: now.Sub(each.next)})
 				each.start(each.next)
 			}
 		}
 		busy := now.Before(end) || w.open > 0
 		if now.After(recordAt) || !busy {
 			recorder.Add(w.samples)
-			w.samples, recordAt = w.samples[:0], now.Add(recordEvery)
+			recorder.AddStarts(w.starts)
+			w.samples, w.starts = w.samples[:0], w.starts[:0]
+			recordAt = now.Add(recordEvery)
 		}
 		return busy
 	})
