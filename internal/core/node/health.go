@@ -65,6 +65,10 @@ func (s *watchedStore) ScanLater(read, done func()) {
 	disk.ScanLater(s.Store, read, func() { s.post(done) })
 }
 
+func (s *watchedStore) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
+	disk.ScanFamily(s.Store, span, visit)
+}
+
 func (s *watchedStore) slow() bool {
 	if len(s.started) > 0 && s.clock.Since(s.started[0]) > s.stuckAfter {
 		return true

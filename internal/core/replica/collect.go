@@ -7,6 +7,8 @@ import (
 	"github.com/quayside/tidemark/internal/core/regional"
 	"github.com/quayside/tidemark/internal/model/cell"
 	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // collector drops tombstones. Three things could bring a deleted value back,
@@ -44,8 +46,24 @@ const (
 )
 
 type deletionReader struct {
-	// fetched is the last deletion whose agreed state has been sent for. Up to there, a round waits for the disk if it must.
+	// agreed and regional are for the two copies of a deleted key.
+	agreed, regional deletionFetcher
+}
+
+// deletionFetcher sends for the keys of deletions in one table.
+type deletionFetcher struct {
+	// fetched is the last deletion whose key has been sent for. Up to there, a round waits for the disk if it must.
 	fetched hlc.Timestamp
+}
+
+// awaits reports whether a deletion's key is on its way, and sends for it if that has not been done.
+func (f *deletionFetcher) awaits(store disk.Store, keys *table.Table, deletion regional.Deletion) bool {
+	if deletion.Place > f.fetched && !keys.Cached(deletion.Delta.Key) {
+		keys.Fetch(store, deletion.Delta.Key, func() {})
+		f.fetched = deletion.Place
+		return true
+	}
+	return keys.Fetching(deletion.Delta.Key)
 }
 
 // deletionRound is what one look at some consecutive deletions found.
@@ -148,17 +166,15 @@ func (r *Replica) readDeletions(reader *deletionReader, after, horizon hlc.Times
 		if r.regional.CollectionPresses() {
 			most = pressedRound
 		}
-		if keys := r.agreed.Table(); deletion.Place > reader.fetched && !keys.Cached(deletion.Delta.Key) {
-			keys.Fetch(r.State, deletion.Delta.Key, func() {})
-			fetching, reader.fetched = true, deletion.Place
-		} else if keys.Fetching(deletion.Delta.Key) {
-			fetching = true
-		}
+		awaited := reader.agreed.awaits(r.State, r.agreed.Table(), deletion)
+		held := !awaited && r.agreed.HoldsDeleted(deletion.Delta)
+		awaited = awaited || held && reader.regional.awaits(r.State, r.regional.Table(), deletion)
+		fetching = fetching || awaited
 		if size += max(1, len(deletion.Delta.Parts)); fetching { // the next round will take it
 			return size < roundKeys
 		}
 		round.through, round.lastQueuedAt, round.tombstones = deletion.Place, deletion.QueuedAt, size
-		if !r.agreed.HoldsDeleted(deletion.Delta) { // as for most, which spares a look at the region's copy
+		if !held { // as for most, which spares a look at the region's copy
 			return size < most
 		}
 		// An outdated tombstone must not reach the agreed state, which would go on from its old tallies.

@@ -17,7 +17,7 @@ type deletionSearch struct {
 	doubtedIn, gaps uint64
 	checked         hlc.Timestamp // a place in the queue of deletions
 	done            bool
-	deletionReader
+	deletionFetcher
 }
 
 // searchDeletions takes a round of the search, and reports whether that has ended. Gaps is how many have been opened.
@@ -39,11 +39,7 @@ func (r *Replica) searchDeletions(gaps uint64) bool {
 		tombstones += max(1, len(deletion.Delta.Parts))
 		switch key := deletion.Delta.Key; {
 		case !agreed.HasStrongWrite(deletion.Delta):
-		case keys.Fetching(key):
-			waiting++
-		case deletion.Place > s.fetched && !keys.Cached(key):
-			keys.Fetch(r.State, key, func() {})
-			s.fetched = deletion.Place
+		case s.awaits(r.State, keys, deletion):
 			waiting++
 		case r.agreed.HasLost(r.agreed.Record(key), deletion.Delta):
 			lost = append(lost, bytes.Clone(key))

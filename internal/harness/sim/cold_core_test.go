@@ -59,6 +59,29 @@ func TestColdKeysAreNotReadInTheCore(t *testing.T) {
 	}
 }
 
+// The keys are in both of a replica's tables, and have left the cache by the time that their tombstones are due.
+func TestStrongDeletionsAreDroppedWithoutReadsInTheCore(t *testing.T) {
+	const keys, writers = 600, 20
+	stageWith(t, 1, func(shape *Shape) {
+		usualLimits(shape)
+		shape.Limits.CacheBytes = 1 << 20
+		shape.Limits.CheckpointInterval = 100 * time.Millisecond
+		shape.Limits.TombstoneGrace = 20 * time.Second
+	}, func(s scene) {
+		s.Together(writers, func(first int) {
+			for key, writer := first, s.visit(us); key < keys; key += writers {
+				writer.gets(strong, fmt.Sprintf("HSET cart%d gone 1 kept %s", key, strings.Repeat("x", 2000)), "2")
+				writer.gets(strong, fmt.Sprintf("HDEL cart%d gone", key), "1")
+			}
+		})
+		s.Sleep(3 * time.Second)
+		readBefore, fetchedBefore := s.counter(us, "keys read by the core"), s.counter(us, "keys fetched")
+		s.expect(s.Until(time.Minute, func() bool { return s.counter(us, "tombstones collected") >= keys }), "the tombstones stay")
+		read, fetched := s.counter(us, "keys read by the core")-readBefore, s.counter(us, "keys fetched")-fetchedBefore
+		s.expect(fetched > keys && read <= fetched/25, "the cores read %d keys, and %d were fetched", read, fetched)
+	})
+}
+
 // Each read takes less than a heartbeat, but a log's reads queue behind the others' for longer.
 func TestAnEntryWaitsForKeysThatQueueBehindAnotherLogs(t *testing.T) {
 	const keys, writers = 3000, 20

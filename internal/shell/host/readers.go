@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 )
 
@@ -11,7 +12,7 @@ import (
 //
 // A goroutine that waits for a file keeps its place among GOMAXPROCS until the runtime notices, which can take
 // milliseconds, so a few reads would keep the core from running. Spare places cost a little CPU whenever a thread
-// looks for work, and so there are none while the cache answers nearly everything.
+// looks for work, and so there are none while the cache answers nearly everything, or while reads hold no thread.
 type readerThreads struct {
 	searches     uint64
 	quietSamples int
@@ -20,13 +21,13 @@ type readerThreads struct {
 
 const readerSampleInterval = 250 * time.Millisecond
 
-// change is given the store's count of searches at each interval, and returns how many places to add or remove.
+// change is given the store's count of such reads at each interval, and returns how many places to add or remove.
 func (r *readerThreads) change(searches uint64) int {
 	const manySearches, longQuiet = 50, int(10 * time.Second / readerSampleInterval)
 	before := r.extra
 	r.quietSamples++
 	if searches-r.searches > manySearches {
-		r.extra = pebblestore.MostReads
+		r.extra = direct.ThreadedAtOnce
 		r.quietSamples = 0
 	} else if r.quietSamples > longQuiet {
 		r.extra = 0
@@ -36,9 +37,9 @@ func (r *readerThreads) change(searches uint64) int {
 }
 
 func keepThreadsForReaders(state *pebblestore.Store) {
-	threads := readerThreads{searches: state.Searches()}
+	threads := readerThreads{searches: state.ThreadedReads()}
 	for range time.Tick(readerSampleInterval) {
-		change := threads.change(state.Searches())
+		change := threads.change(state.ThreadedReads())
 		if change != 0 {
 			runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + change)
 		}

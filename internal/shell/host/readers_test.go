@@ -3,7 +3,7 @@ package host
 import (
 	"testing"
 
-	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 )
 
 func TestReadersHaveThreadsOnlyWhileTheStoreIsSearched(t *testing.T) {
@@ -11,7 +11,7 @@ func TestReadersHaveThreadsOnlyWhileTheStoreIsSearched(t *testing.T) {
 	var searches uint64
 	extra := 0
 	for step, each := range []struct{ samples, searches, want int }{
-		{100, 1, 0}, {100, 1000, pebblestore.MostReads}, {4, 0, pebblestore.MostReads}, {100, 1, 0},
+		{100, 1, 0}, {100, 1000, direct.ThreadedAtOnce}, {4, 0, direct.ThreadedAtOnce}, {100, 1, 0},
 	} {
 		for range each.samples {
 			searches += uint64(each.searches)

@@ -5,7 +5,10 @@
 // sees as a slow disk; one that cannot read stops the node.
 package disk
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // ErrFormat means that stored data is sound, but another release's. It must be left as it is.
 var ErrFormat = errors.New("the data is in another release's format; run that release, or restore a backup into a new cluster")
@@ -45,6 +48,24 @@ func ScanLater(store Store, read, done func()) {
 		scanner.ScanLater(read, done)
 	} else {
 		store.ReadLater(read, done)
+	}
+}
+
+// ScanFamily is Scan, ascending, for a family whose first row has the key span.Start. If there is no such row, it
+// need visit none. A Reader that has a method of this name does it in one search, of the rows as they are at one moment,
+// so visit may stop once it has as many as the first says there are. Any other may show a first row that is older than the
+// rest. It therefore gives all the rest or none, whatever visit then returns.
+func ScanFamily(reader Reader, span Span, visit func(key, value []byte) bool) {
+	scanner, scans := reader.(interface {
+		ScanFamily(span Span, visit func(key, value []byte) bool)
+	})
+	if scans {
+		scanner.ScanFamily(span, visit)
+	} else if first, found := reader.Get(span.Start); found && visit(span.Start, first) {
+		reader.Scan(Span{append(slices.Clip(span.Start), 0), span.End}, Ascending, func(key, value []byte) bool {
+			visit(key, value)
+			return true
+		})
 	}
 }
 

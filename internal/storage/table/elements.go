@@ -52,9 +52,11 @@ func decodeElement(row []byte) cell.Cell {
 	return decoded
 }
 
+// rowCount is how many rows follow the head: one for each element, and one more for each score.
+func (h *head) rowCount() int { return h.elementCount + int(h.live[keytype.SortedSet]) }
+
 func (h *head) small() bool {
-	rows := h.elementCount + int(h.live[keytype.SortedSet])
-	return rows <= mostWholeElements && h.liveBytes+h.hiddenBytes <= mostWholeCartBytes &&
+	return h.rowCount() <= mostWholeElements && h.liveBytes+h.hiddenBytes <= mostWholeCartBytes &&
 		(!h.hasEntries() || h.liveBytes <= mostWholeThreadBytes)
 }
 

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/quayside/tidemark/internal/model/wire"
@@ -21,12 +22,16 @@ const mostFetchingBytes, usualFetchBytes = 64 << 20, 96 << 10
 
 const roomPerTypical = 8
 
+// A fetch that a checkpoint overtakes brings nothing. It goes again this often, or the core would read the key itself.
+const mostOvertaken = 2
+
 type pendingFetch struct {
 	table      *Table
 	store      disk.Store
 	key        string
 	threadsToo bool
 	room       int
+	overtaken  int      // times that a checkpoint became durable while it was being read
 	ahead      bool     // it counts in the table's lookedAhead
 	queuedIn   *fetcher // until it starts
 	waiting    []func()
@@ -177,6 +182,14 @@ func (c *Cache) queue(f *pendingFetch, whose turn) {
 	f.queuedIn.unstarted = append(f.queuedIn.unstarted, f)
 }
 
+// queueFirst is queue for a fetch that has already waited its turn.
+func (c *Cache) queueFirst(f *pendingFetch, whose turn) {
+	c.queue(f, whose)
+	unstarted := f.queuedIn.unstarted
+	copy(unstarted[1:], unstarted)
+	unstarted[0] = f
+}
+
 func (c *Cache) startFetches() {
 	for _, own := range c.fetchers {
 		for len(own.unstarted) > 0 && c.hasRoomFor(own) {
@@ -226,6 +239,11 @@ func (f *pendingFetch) start(own *fetcher) {
 			c.queue(f, own.turn)
 			return
 		}
+		if t.durable != durable && t.open() && f.overtaken < mostOvertaken {
+			f.overtaken++
+			c.queueFirst(f, own.turn)
+			return
+		}
 		// The cache keeps every change until a checkpoint is durable. So if none
 		// has become so, whatever the disk lacked or has since got is cached.
 		if t.durable == durable && t.open() {
@@ -244,7 +262,24 @@ func (f *pendingFetch) start(own *fetcher) {
 
 // read runs in the background.
 func (r *Record) read(space disk.Space, threadsToo bool) (size int) {
-	if r.loadHead(space.Get(appendRowKey(nil, space, r.key, ""))); r.elementCount > 0 && (threadsToo || !r.hasEntries()) {
+	end := appendRowKey(make([]byte, 0, len(space.Prefix)+len(r.key)+3), space, r.key, afterLastName)
+	start := slices.Clip(end[:len(end)-len(afterLastName)])
+	wantsElements, lacking := false, 0
+	disk.ScanFamily(space.Reader, disk.Span{Start: start, End: end}, func(rowKey, row []byte) bool {
+		if len(rowKey) > len(start) {
+			r.elements = append(r.elements, element{name: string(rowKey[len(start):]), row: bytes.Clone(row)})
+			lacking--
+			return lacking > 0
+		}
+		r.loadHead(bytes.Clone(row), true)
+		wantsElements = r.elementCount > 0 && (threadsToo || !r.hasEntries())
+		if wantsElements && r.small() {
+			lacking = r.rowCount()
+			r.elements, r.knownFrom = make([]element, 0, lacking), ""
+		}
+		return lacking > 0
+	})
+	if wantsElements && !r.small() {
 		r.elements, r.knownFrom = readElements(space, r.key, &r.head)
 	}
 	for _, read := range r.elements {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 )
 
 const (
@@ -64,6 +65,7 @@ func (i *Injector) Reaches(peer topology.NodeID) bool {
 // Files returns the real file system, on which writes wait for as long as the node's disk is hung,
 // and reads of tables take as long as it has been told.
 func (i *Injector) Files() vfs.FS {
+	direct.Slow(func() time.Duration { return time.Duration(i.board.readDelays[i.self].Load()) })
 	hang := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && i.board.nodes[i.self].hung.Load() {
 			time.Sleep(longestWait)

@@ -6,16 +6,16 @@ import (
 	"strings"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 	"github.com/quayside/tidemark/internal/storage/disk/patient"
 )
 
 const (
-	blockBytes = 4 << 10
+	blockBytes = direct.Alignment
 	// transferBytes is the most that a sync of the log can find ahead of it, from one table.
 	transferBytes = 64 << 10
 	// hurriedTransferBytes is for work that is behind. With the smaller size, the disk's latency would bound its speed.
@@ -31,8 +31,9 @@ const (
 // a virtual machine, and reaches the disk in bursts that hold up the log.
 type directFS struct {
 	vfs.FS
-	pace    *pace
-	patient *patient.FS
+	pace      *pace
+	patient   *patient.FS
+	searching *searching
 }
 
 // windowPool keeps buffers of one size, each aligned to a block.
@@ -48,13 +49,12 @@ func (p *windowPool) get() []byte {
 	if found {
 		return (*spare)[:0]
 	}
-	room := make([]byte, p.size+blockBytes)
-	return room[-uintptr(unsafe.Pointer(&room[0]))%blockBytes:][:0:p.size]
+	return direct.Buffer(p.size)[:0]
 }
 
 func (d *directFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") || !bypassCache(file) {
+	if err != nil || !strings.HasSuffix(name, ".sst") || !direct.Bypass(file.Fd()) {
 		return file, err
 	}
 	return &directWriter{newDirectFile(file, d.pace), category == flushCategory}, nil
@@ -62,8 +62,13 @@ func (d *directFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 
 func (d *directFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, ".sst") || !slices.Contains(options, vfs.SequentialReadsOption) || !bypassCache(file) {
+	switch {
+	case err != nil || !strings.HasSuffix(name, ".sst"):
 		return file, err
+	case !slices.Contains(options, vfs.SequentialReadsOption):
+		return &searchedFile{File: file, name: name, patient: d.patient, searching: d.searching}, nil
+	case !direct.Bypass(file.Fd()):
+		return file, nil
 	}
 	return &directReader{newDirectFile(file, d.pace), name, d.patient}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/direct"
 )
 
 // families has a head and three more rows in each, and is large enough to become a table of its own.
@@ -81,7 +82,7 @@ func TestScansHoldUpNoSearch(t *testing.T) {
 	defer store.Close()
 	release, searched := make(chan struct{}), make(chan struct{})
 	defer close(release)
-	for range 2 * MostReads {
+	for range 2 * direct.ThreadedAtOnce {
 		disk.ScanLater(store, func() { <-release }, func() {})
 	}
 	store.ReadLater(func() {}, func() { close(searched) })
@@ -89,7 +90,7 @@ func TestScansHoldUpNoSearch(t *testing.T) {
 }
 
 func TestEveryQueuedReadEndsBeforeTheStoreCloses(t *testing.T) {
-	const count = 100 * MostReads
+	const count = 100 * direct.ThreadedAtOnce
 	store := open(t, vfs.NewMem(), "store", State)
 	var ended atomic.Int32
 	for range count {

@@ -38,6 +38,8 @@ type Options struct {
 	LateCommits func() uint64
 }
 
+func (o Options) cacheBytes() int64 { return int64(cmp.Or(o.CacheBytes, DefaultCacheBytes)) }
+
 // LeastOpenFiles is what Pebble uses however few it is given.
 const LeastOpenFiles = 74
 
@@ -118,7 +120,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	} else {
 		compression = pebble.DBCompressionFastest
 		options.MemTableSize = memtableBytes / 2
-		options.CacheSize = int64(cmp.Or(s.options.CacheBytes, DefaultCacheBytes)) + memtableBytes
+		options.CacheSize = s.options.cacheBytes() + memtableBytes
 		options.CompactionConcurrencyRange = func() (int, int) {
 			count := s.pace.compactions()
 			return count, count

@@ -30,18 +30,30 @@ func (r reader) Get(key []byte) ([]byte, bool) {
 
 // Scan implements disk.Reader.
 func (r reader) Scan(span disk.Span, order disk.Order, visit func(key, value []byte) bool) {
-	if bytes.Compare(span.Start, span.End) >= 0 {
-		return
+	switch {
+	case bytes.Compare(span.Start, span.End) >= 0:
+	case order == disk.Descending:
+		r.walk(span, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+	case r.withinFamily(span):
+		r.scanFamily(span, visit)
+	default:
+		r.walk(span, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
 	}
+}
+
+// scanFamily skips the files whose filters rule the family out.
+func (r reader) scanFamily(span disk.Span, visit func(key, value []byte) bool) {
+	first := func(rows *pebble.Iterator) bool { return rows.SeekPrefixGE(span.Start) }
+	if r.family == nil {
+		first = (*pebble.Iterator).First
+	}
+	r.walk(span, first, (*pebble.Iterator).Next, visit)
+}
+
+func (r reader) walk(span disk.Span, first, next func(*pebble.Iterator) bool, visit func(key, value []byte) bool) {
 	rows, err := r.rows.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
 		r.fail(err)
-	}
-	first, next := (*pebble.Iterator).First, (*pebble.Iterator).Next
-	if order == disk.Descending {
-		first, next = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
-	} else if r.withinFamily(span) {
-		first = func(rows *pebble.Iterator) bool { return rows.SeekPrefixGE(span.Start) }
 	}
 	for found := first(rows); found; found = next(rows) {
 		value, err := rows.ValueAndErr()

@@ -2,13 +2,10 @@ package pebblestore
 
 import "sync"
 
-// MostReads is how many reads go on in the background at once: enough to keep a disk busy.
-const MostReads = 16
-
 // readPool runs reads on a few lasting goroutines. A new goroutine for each read
 // would have to grow its stack to Pebble's depth every time.
 type readPool struct {
-	most     int
+	most     func() int
 	complete func(callbacks []func())
 	running  sync.WaitGroup
 
@@ -36,7 +33,7 @@ func (p *readPool) add(next laterRead) {
 		last := len(p.idle) - 1
 		p.idle[last] <- next
 		p.idle = p.idle[:last]
-	case p.started < p.most:
+	case p.started < p.most():
 		p.started++
 		p.running.Go(func() { p.work(next) })
 	default:

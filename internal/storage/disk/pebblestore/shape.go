@@ -1,5 +1,7 @@
 package pebblestore
 
+import "github.com/quayside/tidemark/internal/storage/disk"
+
 // Shape describes a store's files, and what it has cost to keep them in order.
 type Shape struct {
 	// Sublevels is how many of the newest files a search may have to try.
@@ -19,13 +21,19 @@ type Shape struct {
 // Shape is as of the latest write, or at most a second before it.
 func (s *Store) Shape() Shape { return *s.shape.Load() }
 
-// Searches counts the calls of Get.
+// Searches counts the calls of Get and ScanFamily.
 func (s *Store) Searches() uint64 { return s.searches.Load() }
 
 // Get implements disk.Reader.
 func (s *Store) Get(key []byte) ([]byte, bool) {
 	s.searches.Add(1)
 	return s.reader.Get(key)
+}
+
+// ScanFamily is for disk.ScanFamily.
+func (s *Store) ScanFamily(span disk.Span, visit func(key, value []byte) bool) {
+	s.searches.Add(1)
+	s.reader.scanFamily(span, visit)
 }
 
 // measure renews what Shape and Bytes return.
@@ -41,6 +49,7 @@ func (s *Store) measure() Shape {
 		shape.RewrittenBytes += level.TableBytesCompacted
 	}
 	s.shape.Store(&shape)
+	s.searching.noteSize(shape.TableBytes)
 	s.bytes.Store(int64(metrics.DiskSpaceUsage()))
 	return shape
 }

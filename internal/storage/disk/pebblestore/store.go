@@ -60,6 +60,7 @@ type Store struct {
 	readers       sync.WaitGroup
 	reads, scans  readPool
 	searches      atomic.Uint64
+	searching     searching
 	shape         atomic.Pointer[Shape]
 
 	mutex   sync.Mutex
@@ -93,11 +94,12 @@ func Open(folder string, options Options) (*Store, error) {
 	s.compactions = newScheduler()
 	s.pace.ceiling.lateCommits = options.LateCommits
 	s.changed.L = &s.mutex
-	s.reads = readPool{most: MostReads, complete: options.Complete}
-	s.scans = readPool{most: backgroundCores, complete: options.Complete}
+	s.searching.cacheBytes = options.cacheBytes()
+	s.reads = readPool{most: s.searching.atOnce, complete: options.Complete}
+	s.scans = readPool{most: func() int { return backgroundCores }, complete: options.Complete}
 	s.patient = patient.New(options.FS, compactionCategory, options.Logger, s.fail)
 	s.syncRecords = syncRecordFS{s.patient, folder, new(stock)}
-	s.files = &directFS{s.syncRecords, &s.pace, s.patient}
+	s.files = &directFS{s.syncRecords, &s.pace, s.patient, &s.searching}
 	if err := s.syncRecords.checkNothingIsMissing(); err != nil {
 		return nil, fmt.Errorf("opening %s: %w", folder, classifyOpen(err))
 	}
