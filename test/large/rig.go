@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -27,7 +28,7 @@ const subject = "us-1"
 
 // rig is a local cluster that holds the shop's data.
 type rig struct {
-	binary, profiles         string
+	binary, profiles, keep   string
 	items, port              int
 	subjectCores, otherCores string
 
@@ -41,27 +42,36 @@ func (r *rig) addFlags(flags *pflag.FlagSet, items int, subjectCores, otherCores
 	flags.IntVar(&r.port, "port", 17000, "the cluster's first port")
 	flags.StringVar(&r.subjectCores, "cores", subjectCores, "the processors of "+subject+", as taskset names them")
 	flags.StringVar(&r.otherCores, "other-cores", otherCores, "those of all other processes")
+	flags.StringVar(&r.keep, "keep", "", "keep the cluster in this `folder`, so that it is loaded only once")
 	flags.StringVar(&r.profiles, "profiles", "", "save CPU profiles of "+subject+" in this `folder`")
 }
 
 // launcher starts each node, whose name is its third argument, on the processors that a file beside it names.
+// Another may name the command to start it with.
 const launcher = `#!/bin/sh
 here=$(dirname "$0")
 [ -e "$here/$3.cores" ] || exec "$here/tidemark" "$@"
-exec env -u GOMAXPROCS taskset -c "$(cat "$here/$3.cores")" "$here/tidemark" "$@"
+program=$(cat "$here/$3.program" 2>/dev/null || echo "$here/tidemark")
+exec env -u GOMAXPROCS -u TIDEMARK_CORES taskset -c "$(cat "$here/$3.cores")" $program "$@"
 `
 
-// run founds and loads a cluster, calls measure, and removes the cluster.
+// run starts a cluster, calls measure, and removes the cluster unless it is to be kept.
 func (r *rig) run(ctx context.Context, nodesPerRegion int, measure func(context.Context) error) (err error) {
 	r.binary, err = filepath.Abs(r.binary)
 	if err != nil {
 		return err
 	}
-	r.folder, err = os.MkdirTemp("", "tidemark-large-")
+	if r.keep == "" {
+		r.folder, err = os.MkdirTemp("", "tidemark-large-")
+		defer os.RemoveAll(r.folder)
+	} else {
+		r.folder = r.keep
+		err = os.MkdirAll(r.folder, 0o700)
+		os.Remove(r.path("tidemark"))
+	}
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(r.folder)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() { stop(r.watchRoom(ctx)) }()
@@ -108,7 +118,7 @@ func (r *rig) node(name string) dev.Node {
 
 // setCache and pin hold for the nodes that start from now on.
 func (r *rig) setCache(mebibytes int) error {
-	path := dev.ConfigPath(r.cluster.Dir())
+	path := dev.ConfigPath(r.path("data"))
 	settings, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -248,7 +258,13 @@ func weakLatencies(outcome *report.Report) string {
 }
 
 func (r *rig) tables(name string) []string {
-	paths, _ := filepath.Glob(filepath.Join(r.node(name).Data, "stores/state/*.sst")) // the pattern is sound
+	var paths []string
+	filepath.WalkDir(filepath.Join(r.node(name).Data, "stores/state"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.HasSuffix(path, ".log") {
+			paths = append(paths, path)
+		}
+		return nil
+	})
 	return paths
 }
 

@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -22,13 +25,15 @@ const (
 )
 
 // serving has one node in each region. The subject has small caches, and is sent the shop's traffic. A real node
-// applies nine writes for each one that it is sent, so eu, which caches everything, is sent eight times as many.
+// applies nine writes for each one that it is sent, so eu, which has more cores and memory, is sent eight times as many.
 type serving struct {
 	rig
-	rates, slowRates          []int
-	cacheMiB, pageMiB         int
-	slowDisk, warmUp, measure time.Duration
-	pages                     *pageCap
+	rates, slowRates                 []int
+	cacheMiB, otherCacheMiB, pageMiB int
+	programs                         []string
+	label                            string // of the program that is being measured
+	slowDisk, warmUp, measure        time.Duration
+	pages                            *pageCap
 }
 
 func serveCommand() *cobra.Command {
@@ -48,7 +53,9 @@ func serveCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	s.addFlags(flags, 2_000_000, "1-3", "4-31")
-	flags.IntSliceVar(&s.rates, "rates", []int{11000, 22000}, "requests a second")
+	flags.StringArrayVar(&s.programs, "program", nil, "a `LABEL COMMAND` for the subject to run in place of the binary; several take turns")
+	flags.IntVar(&s.otherCacheMiB, "other-cache-mib", 2048, "the other nodes' cache_mib")
+	flags.IntSliceVar(&s.rates, "rates", []int{11000, 22000, 33000, 44000}, "requests a second; 0 only loads")
 	flags.IntSliceVar(&s.slowRates, "slow-rates", []int{11000}, "requests a second on the slow disk")
 	flags.DurationVar(&s.slowDisk, "slow-disk", 500*time.Microsecond, "what that adds to each read; 0 skips it")
 	flags.IntVar(&s.cacheMiB, "cache-mib", 64, "the node's cache_mib; blocks get half as much, and 32 MiB more")
@@ -61,28 +68,43 @@ func serveCommand() *cobra.Command {
 func (s *serving) tryAll(ctx context.Context) error {
 	err := s.prepare(ctx)
 	for _, rate := range s.rates {
-		if err == nil {
-			err = s.try(ctx, rate, 0)
+		if err == nil && rate > 0 {
+			err = s.tryPrograms(ctx, rate, 0)
 		}
 	}
 	for _, rate := range s.slowRates {
 		if err == nil && s.slowDisk > 0 {
-			err = s.try(ctx, rate, s.slowDisk)
+			err = s.tryPrograms(ctx, rate, s.slowDisk)
 		}
 	}
-	return err
+	// A kept cluster's other nodes start with what the file then says.
+	return errors.Join(err, s.setCache(s.otherCacheMiB))
+}
+
+func (s *serving) tryPrograms(ctx context.Context, rate int, readDelay time.Duration) error {
+	programs := s.programs
+	if len(programs) == 0 {
+		programs = []string{"node " + s.binary}
+	}
+	defer os.Remove(s.path(subject + ".program"))
+	for _, program := range programs {
+		var command string
+		s.label, command, _ = strings.Cut(program, " ")
+		err := os.WriteFile(s.path(subject+".program"), []byte(command), 0o600)
+		if err == nil {
+			err = s.try(ctx, rate, readDelay)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *serving) prepare(ctx context.Context) error {
-	const cachedBytesPerItem = 4000
-	err := s.setCache(s.items*cachedBytesPerItem/mebibyte + 1)
-	for _, name := range []string{subject, "eu-1", "ap-1"} {
-		if err == nil {
-			err = s.restart(ctx, name)
-		}
-	}
-	if err == nil {
-		err = s.load(ctx)
+	_, err := os.Stat(s.path("loaded"))
+	if err != nil {
+		err = s.loadOnce(ctx)
 	}
 	if err == nil {
 		err = s.clearCores()
@@ -93,11 +115,26 @@ func (s *serving) prepare(ctx context.Context) error {
 	return err
 }
 
+func (s *serving) loadOnce(ctx context.Context) error {
+	err := s.setCache(s.otherCacheMiB)
+	for _, name := range []string{subject, "eu-1", "ap-1"} {
+		if err == nil {
+			err = s.restart(ctx, name)
+		}
+	}
+	if err == nil {
+		err = s.load(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(s.path("loaded"), nil, 0o600)
+}
+
 // chill restarts the subject with nothing of its tables in memory.
 func (s *serving) chill(ctx context.Context, readDelay time.Duration) error {
-	for _, path := range s.tables(subject) {
-		exec.Command("dd", "if="+path, "iflag=nocache", "count=0").Run() // fails if a compaction has just removed it
-	}
+	const uncache = `for path; do dd if="$path" iflag=nocache count=0 & done; wait` // fails for a file that has just been removed
+	exec.Command("sh", append([]string{"-c", uncache, "sh"}, s.tables(subject)...)...).Run()
 	err := s.cluster.Fault(ctx, "slow", subject, readDelay.String())
 	if err != nil {
 		return err
@@ -132,22 +169,40 @@ func (s *serving) try(ctx context.Context, rate int, readDelay time.Duration) er
 	})
 	sleep(ctx, time.Until(start.Add(s.warmUp)))
 	before := s.sample(ctx)
-	s.profile(fmt.Sprint(rate, "-", readDelay), min(10*time.Second, s.measure/2))
+	s.profile(fmt.Sprint(s.label, "-", rate, "-", readDelay), min(10*time.Second, s.measure/2))
 	<-timed.Done()
 	after := s.sample(ctx)
 	err = group.Wait()
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%d ops/s, %.0f MiB, reads +%v: %s; %s\n",
-		rate, s.storedMiB(subject), readDelay, weakLatencies(outcome), after.since(before))
-	return nil
+	fmt.Printf("%s: %d ops/s, %.0f MiB, reads +%v: %s; %s\n",
+		s.label, rate, s.storedMiB(subject), readDelay, weakLatencies(outcome), after.since(before))
+	return s.saveCounters(fmt.Sprint(s.label, "-", rate, "-", readDelay), before, after, outcome)
+}
+
+// saveCounters puts beside a profile how much each of the node's counters grew, and the generator's report.
+func (s *serving) saveCounters(label string, before, after nodeSample, outcome *report.Report) error {
+	if s.profiles == "" || before.Report == nil || after.Report == nil {
+		return nil
+	}
+	grown := map[string]uint64{}
+	for name, count := range after.Counters {
+		if count > before.Counters[name] {
+			grown[name] = count - before.Counters[name]
+		}
+	}
+	text, err := json.MarshalIndent(map[string]any{"counters": grown, "report": outcome}, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(s.profiles, label+".json"), text, 0o644)
 }
 
 type nodeSample struct {
 	*admin.Report
-	at        time.Time
-	readBytes uint64
+	at                      time.Time
+	readBytes, writtenBytes uint64
 }
 
 func (s *serving) sample(ctx context.Context) nodeSample {
@@ -157,6 +212,8 @@ func (s *serving) sample(ctx context.Context) nodeSample {
 	counts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID))
 	_, count, _ := strings.Cut(string(counts), "read_bytes:")
 	fmt.Sscan(count, &sample.readBytes)
+	_, count, _ = strings.Cut(string(counts), "\nwrite_bytes:")
+	fmt.Sscan(count, &sample.writtenBytes)
 	return sample
 }
 
@@ -166,7 +223,8 @@ func (s nodeSample) since(before nodeSample) string {
 	}
 	seconds := s.at.Sub(before.at).Seconds()
 	rate := func(counter string) float64 { return float64(s.Counters[counter]-before.Counters[counter]) / seconds }
-	return fmt.Sprintf("%.2f cores, sublevels %d to %d; each second %.0f fetches, %.1f reads by the core, %.0f MiB read",
+	return fmt.Sprintf("%.2f cores, sublevels %d to %d; each second %.0f fetches, %.1f reads by the core, %.0f MiB read, %.1f written",
 		(s.CPUSeconds-before.CPUSeconds)/seconds, before.Disk.Sublevels, s.Disk.Sublevels,
-		rate("keys fetched"), rate("keys read by the core"), float64(s.readBytes-before.readBytes)/seconds/mebibyte)
+		rate("keys fetched"), rate("keys read by the core"), float64(s.readBytes-before.readBytes)/seconds/mebibyte,
+		float64(s.writtenBytes-before.writtenBytes)/seconds/mebibyte)
 }
