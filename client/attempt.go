@@ -27,8 +27,10 @@ type request struct {
 	token string
 	once  string // set on every write, and only on writes
 	fresh string // a read's bound in milliseconds, if it has one
-	words []string
-	block time.Duration // unless zero, each attempt ends with BLOCK and what is left of this
+	// partial lets the node leave out what is stranded.
+	partial bool
+	words   []string
+	block   time.Duration // unless zero, each attempt ends with BLOCK and what is left of this
 	// inShard is a key of the shard that the command is for, if the word after its name is not.
 	inShard string
 	// spent is how much of the client's timeout went on merging its tokens.
@@ -49,6 +51,9 @@ func (r *request) appendTo(dst []byte, timeout, block time.Duration) []byte {
 	}
 	if r.fresh != "" {
 		words = append(words, "FRESH", r.fresh)
+	}
+	if r.partial {
+		words = append(words, "PARTIAL")
 	}
 	words = append(words, r.words...)
 	if block > 0 {

@@ -158,6 +158,10 @@ func (k *call) closed() <-chan struct{} {
 }
 
 func (k *call) mayRetry() bool {
+	// A partial call is told so only if it came just before the node gave that region up.
+	if k.failure != nil && k.failure.saysStranded() && !k.partial {
+		return false
+	}
 	return (k.failure == nil || k.failure.passing()) && time.Until(k.deadline) > 2*k.margin && !tooLate(k.deadline)
 }
 

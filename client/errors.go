@@ -28,7 +28,8 @@ var (
 	ErrUnknown = &Error{Class: "UNKNOWN"}
 	// ErrNoQuorum means that the machines or regions needed cannot be reached.
 	ErrNoQuorum = &Error{Class: "NOQUORUM"}
-	// ErrBehind means that this region does not yet have all that the session has seen.
+	// ErrBehind means that this region does not yet have all that the session has seen. If the rest is
+	// in a region that has been out of reach for seconds, the call fails at once; see Session.Partial.
 	ErrBehind = &Error{Class: "BEHIND"}
 	// ErrOverloaded means that the call was shed.
 	ErrOverloaded = &Error{Class: "OVERLOADED"}
@@ -81,7 +82,7 @@ func parseError(reply []byte) *Error {
 	class, message, _ := strings.Cut(string(reply), " ")
 	// An error that quotes a caller's words closes the quotation, so those never pass for a token.
 	if at := strings.LastIndex(message, token.InError); at >= 0 {
-		if last := message[at+len(token.InError):]; last != "" && strings.Trim(last, tokenAlphabet) == "" {
+		if last := message[at+len(token.InError):]; last != "" && strings.Trim(last, tokenAlphabet+",") == "" {
 			return &Error{Class: class, Message: message[:at], token: last}
 		}
 	}
@@ -94,6 +95,11 @@ const tokenAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz01234
 // The wire has one class for both, so this goes by the message. A test on real nodes holds it to theirs.
 func (e *Error) saysCutOff() bool {
 	return e.Is(ErrNoQuorum) && strings.Contains(e.Message, "across regions cannot be reached")
+}
+
+// saysStranded reports whether a token names writes that only a region out of reach has. No retry can mend that.
+func (e *Error) saysStranded() bool {
+	return e.Is(ErrBehind) && strings.Contains(e.Message, "stranded")
 }
 
 // blamesKey reports whether a node has shed a request for its key's size or deletions, which says nothing of other keys.

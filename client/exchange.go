@@ -69,7 +69,7 @@ func (e *exchange) check(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	if merged, err := e.session.client.merge(ctx, e.brought); err == nil {
-		e.session.past.replace(e.brought, merged)
+		e.session.past.replace(e.brought, strings.Split(merged, ",")...)
 	} else if errors.Is(err, ErrBadToken) {
 		e.refused = e.session.client.badAmong(ctx, e.brought)
 	}
@@ -96,6 +96,9 @@ func wellFormed(single string) bool {
 // addTokens gives a response the session's tokens, and those that a service behind the handler has put in its header.
 func (e *exchange) addTokens(header http.Header) {
 	e.session.tidier.headersSent.Store(true) // before the snapshot; see tooLateForCookies
+	if e.session.tidier.leftOut.Load() {
+		header.Set(PartialHeader, "1")
+	}
 	held, named, rejected := e.session.past.snapshot(), tokensIn(header), e.session.tidier.bad.Load()
 	value := plainValue
 	if header.Get(TokenHeader) != "" {

@@ -119,7 +119,7 @@ func redoChanges(header, before, after http.Header) {
 	for _, names := range [...]http.Header{before, after} {
 		for name := range names {
 			switch values, kept := after[name]; {
-			case name == "Set-Cookie" || name == TokenHeader || slices.Equal(values, before[name]):
+			case name == "Set-Cookie" || name == TokenHeader || name == PartialHeader || slices.Equal(values, before[name]):
 			case kept:
 				header[name] = values
 			default:

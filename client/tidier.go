@@ -16,6 +16,7 @@ type tidier struct {
 	underWay atomic.Int32
 	answered atomic.Bool              // a call has brought back a token
 	forked   atomic.Bool              // concurrent calls have left several tokens
+	leftOut  atomic.Bool              // a call has acted on only part of the tokens
 	bad      atomic.Pointer[[]string] // sorted; nil until a call has failed with ErrBadToken
 
 	headersSent atomic.Bool // the response has taken the session's tokens

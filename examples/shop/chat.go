@@ -35,7 +35,13 @@ func listChats(session *client.Session, r *http.Request) (any, error) {
 
 // followChat sends each message once, as server-sent events, even one that arrives late from across a cut.
 func followChat(w http.ResponseWriter, r *http.Request) {
-	session := client.StreamingSessionFrom(r.Context())
+	// The page's view already says if something is missing. An error only ends the response.
+	_, _ = client.StreamingSessionFrom(r.Context()).Partial(func(session *client.Session) error {
+		return sendMessages(w, r, session)
+	})
+}
+
+func sendMessages(w http.ResponseWriter, r *http.Request, session *client.Session) error {
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 	cursor := r.Header.Get("Last-Event-ID")
@@ -43,14 +49,15 @@ func followChat(w http.ResponseWriter, r *http.Request) {
 		if errors.Is(err, client.ErrLostPlace) {
 			// The page drops the messages that it shows. The browser then comes back with this id, and gets them all afresh.
 			fmt.Fprint(w, "id: 0\nevent: lostplace\ndata: {}\n\n")
-			return
+			return err
 		}
 		if err != nil {
-			return // the browser comes back by itself, with the last id that it got
+			return err // the browser comes back by itself, with the last id that it got
 		}
 		// It is too late to set cookies, so the token goes in the event. The page sends it with its next message.
 		event := map[string]any{"messages": batch.Entries, "token": session.Token()}
 		fmt.Fprintf(w, "id: %s\ndata: %s\n\n", batch.Cursor, encode(event))
 		http.NewResponseController(w).Flush()
 	}
+	return nil
 }

@@ -17,17 +17,17 @@ var files embed.FS
 
 func routes(region *client.Client, sites []string) http.Handler {
 	buyer := http.NewServeMux()
-	buyer.Handle("GET /buyer/view", api(showShop))
-	buyer.Handle("POST /buyer/cart/{product}", api(addToCart))
-	buyer.Handle("DELETE /buyer/cart/{line}", api(removeFromCart))
+	buyer.Handle("GET /buyer/view", partly(showShop))
+	buyer.Handle("POST /buyer/cart/{product}", partly(addToCart))
+	buyer.Handle("DELETE /buyer/cart/{line}", partly(removeFromCart))
 	buyer.Handle("POST /buyer/checkout", api(checkOut))
-	buyer.Handle("POST /buyer/chat", sayAs("buyer"))
+	buyer.Handle("POST /buyer/chat", partly(sayAs("buyer")))
 	buyer.HandleFunc("GET /buyer/chat", followChat)
 
 	// A real shop would put these behind the seller's login.
 	seller := http.NewServeMux()
-	seller.Handle("GET /seller/view", api(listChats))
-	seller.Handle("POST /seller/chat/{buyer}", sayAs("seller"))
+	seller.Handle("GET /seller/view", partly(listChats))
+	seller.Handle("POST /seller/chat/{buyer}", partly(sayAs("seller")))
 	seller.HandleFunc("GET /seller/chat/{buyer}", followChat)
 
 	// The middleware keeps each user's token in cookies, and that is all it takes for a cart to follow her between
@@ -69,6 +69,19 @@ func buyerOf(r *http.Request) string {
 	return r.CookiesNamed("buyer")[0].Value
 }
 
+// partly serves a user whose last region is out of reach, with what this one has. The middleware then sets
+// client.PartialHeader, for which the page warns her.
+func partly(handle api) api {
+	return func(session *client.Session, r *http.Request) (result any, err error) {
+		_, err = session.Partial(func(session *client.Session) (err error) {
+			result, err = handle(session, r)
+			return err
+		})
+		return result, err
+	}
+}
+
+// checkOut needs her whole session. A part could show a cart that she has already paid for.
 func checkOut(session *client.Session, r *http.Request) (any, error) {
 	// Closing the tab need not interrupt the order.
 	return nil, newCheckout(session).buy(context.WithoutCancel(r.Context()), buyerOf(r))
@@ -98,7 +111,7 @@ func (handle api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case errors.Is(err, client.ErrUnknown):
 		http.Error(w, "We cannot tell yet whether that worked. If it did, it will show here.", later)
 	case errors.Is(err, client.ErrBehind):
-		http.Error(w, "Your latest changes have not reached this region. Wait, or go back to the last one.", later)
+		http.Error(w, "That must wait until your latest changes have reached this region.", later)
 	case errors.Is(err, client.ErrNoQuorum):
 		http.Error(w, "This region cannot reach the others, so that must wait. Your cart is safe.", later)
 	case errors.Is(err, client.ErrBadToken): // the middleware clears it

@@ -31,7 +31,8 @@ type order struct {
 	Once      string   `json:"once,omitempty"`
 	FreshMs   int      `json:"freshMs,omitempty"`
 	TimeoutMs int      `json:"timeoutMs,omitempty"`
-	Binary    bool     `json:"binary,omitempty"` // the result comes in hexadecimal
+	Binary    bool     `json:"binary,omitempty"`  // the result comes in hexadecimal
+	Partial   bool     `json:"partial,omitempty"` // the result comes with whether something was left out
 	Choices   []choice `json:"choices,omitempty"`
 }
 

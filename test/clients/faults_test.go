@@ -66,6 +66,7 @@ type traveller struct {
 	key    func(string) string
 	us, ap handle // clients
 	here   handle // a session in ap
+	moved  handle // a copy of that in us, made in the cut
 }
 
 var bestFirst = order{Choices: []choice{
@@ -108,12 +109,21 @@ func (v *traveller) inTheCut() {
 	v.here.with(bestFirst).call("", "get", v.key("price")).is(`{"value": "old", "rank": 2}`)
 	v.ap.session(there.token()).with(briefly).call(causal, "get", v.key("price")).fails("BEHIND")
 	v.here.call(causal, "set", v.key("cart"), "lamp").is("null")
+
+	v.moved = v.us.session(v.here.token())
+	partly := v.moved.with(order{Partial: true})
+	partly.call(causal, "get", v.key("cart")).is(`{"value": null, "partial": true}`)
+	partly.call(causal, "set", v.key("wish"), "vase").is(`{"value": null, "partial": true}`)
+	partly.call(strong, "get", v.key("wish")).is(`{"value": "vase", "partial": true}`)
+	v.moved.call(causal, "get", v.key("wish")).fails("BEHIND")
 }
 
 func (v *traveller) afterTheHeal() {
 	v.here.with(order{FreshMs: 500}).call(causal, "get", v.key("price")).is(`"new"`)
 	awaitRanked(v.here.with(bestFirst), v.key("price"), ranked{"new", 0})
 	v.us.session(v.here.token()).call(causal, "get", v.key("cart")).is(`"lamp"`)
+	v.moved.call(causal, "get", v.key("cart")).is(`"lamp"`)
+	v.moved.with(order{Partial: true}).call(causal, "get", v.key("wish")).is(`{"value": "vase", "partial": false}`)
 	await(v.here.t, "strong calls work", func() bool { return v.here.call(strong, "get", v.key("sold")).Code == "" })
 	v.here.with(order{Once: "order"}).call(strong, "incrBy", v.key("sold"), 1).is("1")
 	v.here.call(strong, "get", v.key("sold")).is(`"1"`)

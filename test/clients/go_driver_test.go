@@ -153,6 +153,8 @@ func respond(w http.ResponseWriter, r *http.Request) {
 			_, _, failures[0] = session.Get(r.Context(), client.Causal, "key")
 		case "set":
 			failures[0] = session.Set(r.Context(), client.Causal, "key", "10")
+		case "partial":
+			_, failures[0] = session.Partial(func(s *client.Session) error { return s.Set(r.Context(), client.Causal, "key", "10") })
 		case "three":
 			together(3, func(index int) {
 				failures[index] = session.Set(r.Context(), client.Causal, "together", tokenOf(0x100<<index))
@@ -171,6 +173,15 @@ func respond(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d *goDriver) call(session *client.Session, o order) (any, error) {
+	if o.Partial {
+		o.Partial = false
+		var value any
+		partial, err := session.Partial(func(s *client.Session) (err error) {
+			value, err = d.call(s, o)
+			return err
+		})
+		return object{"value": value, "partial": partial}, err
+	}
 	ctx := context.Background()
 	if o.TimeoutMs > 0 {
 		var cancel context.CancelFunc

@@ -17,6 +17,7 @@ import (
 //	get    reads
 //	set    adds the bit 0x10 to the session's token
 //	three  adds 0x100, 0x200 and 0x400, by calls that overlap
+//	partial is as set, in a partial session
 //	start  gives the status 201 and the header Started, and no body yet
 //
 // Any other step is put in the response's Tidemark-Token, as by a service behind the site.
@@ -37,6 +38,8 @@ func startSite(t *testing.T, d *driver, settings options) site {
 		switch {
 		case bad(q.token):
 			return badToken
+		case q.partial && bitsOf(q.token)&strandedBit != 0:
+			return setAside(q, bitsOf(q.words[2]))
 		case q.token == "8":
 			return refusal("WRONGTYPE this key is a hash; token=c")
 		case q.words[0] == "GET":

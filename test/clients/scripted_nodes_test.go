@@ -41,6 +41,7 @@ type request struct {
 	node, connection int
 	level, token     string
 	options          map[string]string // ONCE, TIMEOUT and FRESH
+	partial          bool
 	words            []string
 }
 
@@ -161,6 +162,9 @@ func (q request) parse(command resp.Value) request {
 		for slices.Contains([]string{"ONCE", "TIMEOUT", "FRESH"}, q.words[0]) {
 			q.options[q.words[0]] = q.words[1]
 			q.words = q.words[2:]
+		}
+		if q.partial = q.words[0] == "PARTIAL"; q.partial {
+			q.words = q.words[1:]
 		}
 	}
 	q.words[0] = strings.ToUpper(q.words[0])

@@ -119,14 +119,17 @@ test("a buyer shops and chats through a cut, and checks out after the heal", asy
   await shows(seller, "#messages li", talk[0], talk[1], talk[3]);
   await picture(buyer, "shop-cut");
 
-  // The other side goes on selling, and refuses to show her an old cart.
+  // The other side goes on selling, and shows her an old cart only with a warning.
   const bob = await visit(await person(t), eu);
   await add(bob, "teapot");
   await press(bob, "#checkout");
   await sees(bob, "#orders", "Paid $42.00");
   await travel(buyer, "us");
   await sees(buyer, "#trouble", "have not reached this region");
-  await shows(buyer, "#cart span");
+  await shows(buyer, "#cart span", "1 × teapot", "1 × vase");
+  await sees(buyer, "#trouble", "They will show here");
+  await press(buyer, "#checkout");
+  await sees(buyer, "#notice", "must wait until your latest changes");
   await picture(buyer, "shop-behind");
 
   fault("heal");

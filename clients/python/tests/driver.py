@@ -80,6 +80,8 @@ def choice_of(given: dict[str, Any]) -> tidemark.Choice:
 
 
 def call(session: tidemark.Session[Any], order: Order) -> Any:
+    if order.pop("partial", False):
+        return session.partial(lambda at: call(at, order))
     if "once" in order:
         session = session.once(order["once"])
     if "freshMs" in order:

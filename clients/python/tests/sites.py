@@ -18,6 +18,8 @@ def take(step: str, session: tidemark.Session[str], headers: list[tuple[str, str
             session.causal.get("key")
         case "set":
             session.causal.set("key", "10")
+        case "partial":
+            session.partial(lambda at: at.causal.set("key", "10"))
         case "three":
             with ThreadPoolExecutor(3) as threads:
                 list(threads.map(lambda bits: session.causal.set("together", bits), ["100", "200", "400"]))

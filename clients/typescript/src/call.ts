@@ -1,6 +1,6 @@
 import type { Attempt } from "./connection.js";
 import { abortedError, blamesKey, closedError, cutOffError, removedUserError, saysCutOff } from "./errors.js";
-import { LoggedOutError, TidemarkError } from "./errors.js";
+import { LoggedOutError, saysStranded, TidemarkError } from "./errors.js";
 import type { Flow } from "./flow.js";
 import { jittered } from "./measures.js";
 import type { Node } from "./node.js";
@@ -147,6 +147,8 @@ export class Call {
   }
 
   private mayRetry(now: number): boolean {
+    // A partial call is told so only if it came just before the node gave that region up.
+    if (this.failure && saysStranded(this.failure) && !this.request.partial) return false;
     return (this.failure?.passing ?? true) && this.deadline - now > 2 * this.marginMs && !this.tooLate();
   }
 

@@ -46,13 +46,18 @@ export class TidemarkError extends Error {
 export function parseError(text: string): TidemarkError {
   const [code = ""] = text.split(" ", 1);
   // An error that quotes a caller's words closes the quotation, so those never pass for a token.
-  const ending = /; token=([\w-]+)$/.exec(text);
+  const ending = /; token=([\w,-]+)$/.exec(text);
   return new TidemarkError(code as ErrorCode, text.slice(code.length + 1, ending?.index), { token: ending?.[1] });
 }
 
 /** The wire has one code for want of the other regions and of this one's machines, so this goes by the text. */
 export function saysCutOff(error: TidemarkError): boolean {
   return error.code === "NOQUORUM" && error.message.includes("across regions cannot be reached");
+}
+
+/** Whether a token names writes that only a region out of reach has. No retry can mend that. */
+export function saysStranded(error: TidemarkError): boolean {
+  return error.code === "BEHIND" && error.message.includes("stranded");
 }
 
 /** Whether a node has shed a request for its key's size or deletions, which says nothing of other keys. */

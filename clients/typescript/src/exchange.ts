@@ -4,6 +4,8 @@ import { joinTokens, MAX_MERGED, Tidier, wellFormed } from "./tokens.js";
 
 /** Carries a session in requests and responses, as `session.token` gives it. */
 export const TOKEN_HEADER = "tidemark-token";
+/** Is "1" in a response for which a call under `session.partial` has left something out. */
+export const PARTIAL_HEADER = "tidemark-partial";
 
 /** Lets a token outlast a browser's restart during a long cut. */
 const COOKIE_SECONDS = 7 * 24 * 60 * 60;
@@ -83,11 +85,16 @@ export class Exchange {
 
   /**
    * The response's headers, of which there are none unless it has something new. `alreadyNamed` is what its own token
-   * header has, as from a service behind the handler. Replace that header, and append the cookies.
+   * header has, as from a service behind the handler. Replace that header, and append the others.
    * Later calls of the session fail, unless it is from `streamingSession`.
    */
   responseHeaders(alreadyNamed?: string | null): [name: string, value: string][] {
     this.tidier.headersSent = true;
+    const headers = this.tokenHeaders(alreadyNamed);
+    return this.tidier.leftOut ? [...headers, [PARTIAL_HEADER, "1"]] : headers;
+  }
+
+  private tokenHeaders(alreadyNamed?: string | null): [name: string, value: string][] {
     const { tokens, overflowed, rejected } = this.session.sender.past;
     const named = tokensIn(alreadyNamed);
     const kept = tokens.filter((token) => this.brought.has(token)).length;

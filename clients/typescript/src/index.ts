@@ -2,7 +2,7 @@ export { Client } from "./client.js";
 export type { Commands, StrongCommands, Fields } from "./commands.js";
 export { TidemarkError, type ErrorCode } from "./errors.js";
 export type { Changes, ChangesOptions } from "./feed.js";
-export { Exchange, TOKEN_HEADER, type MiddlewareOptions } from "./exchange.js";
+export { Exchange, PARTIAL_HEADER, TOKEN_HEADER, type MiddlewareOptions } from "./exchange.js";
 export { middleware, sessionOf, streamingSessionOf } from "./middleware.js";
 export type { Choice, Ranked } from "./ranked.js";
 export type { Batch, FollowOptions, Range, Reads, ScanOptions, ScoreRange } from "./reads.js";

@@ -22,6 +22,8 @@ export interface Request {
   /** Set on every write, and only on writes. */
   once?: string;
   freshMs?: number;
+  /** Whether the node may leave out what is stranded. */
+  partial?: boolean;
   blockMs?: number;
   /** Absent if any node will do. */
   shard?: number;
@@ -87,6 +89,7 @@ export function wordsToSend(request: Request, timeoutMs: number, blockMs: number
   const prefix: Bytes[] = [request.level, request.token ?? "-", "TIMEOUT", String(Math.max(Math.floor(timeoutMs), 1))];
   if (request.once !== undefined) prefix.push("ONCE", request.once);
   if (request.freshMs !== undefined) prefix.push("FRESH", String(Math.floor(request.freshMs)));
+  if (request.partial) prefix.push("PARTIAL");
   const words = prefix.concat(request.words);
   if (blockMs > 0) words.push("BLOCK", String(Math.ceil(blockMs)));
   return words;

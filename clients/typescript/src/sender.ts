@@ -14,6 +14,8 @@ const MAX_BAD_TOKENS = 16;
 export interface Settings extends Pick<Request, "once" | "freshMs" | "binary" | "deadline" | "choiceMs" | "signal"> {
   timeoutMs?: number;
   readOnly?: boolean;
+  /** Set under `session.partial`. It is told of each call that leaves something out. */
+  onLeftOut?: () => void;
 }
 
 /** Sends a session's requests with its tokens, and keeps those that come back. */
@@ -66,7 +68,7 @@ export class Sender {
 
   private async send(level: Level, words: Bytes[], once?: string, blockMs = 0, given?: number | null): Promise<Reply> {
     const { past, region } = this;
-    const { binary, choiceMs, signal } = this.settings;
+    const { binary, choiceMs, onLeftOut, signal } = this.settings;
     const key = checkWords(words);
     words = words.map(owned);
     const shard = given === undefined ? region.routes.shardOf(key) : (given ?? undefined);
@@ -74,7 +76,7 @@ export class Sender {
     const deadline = Math.min(this.deadline() + blockMs, this.settings.deadline ?? Infinity);
     if (past.tidier?.tooLateForCookies) throw new HeadersSentError();
     let sent = past.tokens;
-    let received: string | undefined;
+    let received: string[] | undefined;
     if (past.tidier) past.tidier.underWay++;
     try {
       if (past.overflowed) {
@@ -84,30 +86,31 @@ export class Sender {
       if (sent.length > MAX_MERGED) sent = await this.condense(deadline);
       const token = joinTokens(sent);
       const request = { words, level, token, once, freshMs, blockMs, shard, binary, deadline, choiceMs, signal };
-      const reply = asList(await region.execute(request));
-      received = asText(reply[1]);
+      const reply = asList(await region.execute(onLeftOut ? { ...request, partial: true } : request));
+      received = asText(reply[1]).split(",");
       if (!past.tidier?.tooLateForCookies) return reply[0] ?? null;
     } catch (error) {
       if (error instanceof TidemarkError) {
-        received = error.token;
+        received = error.token?.split(",");
         past.rejected ||= error.code === "BADTOKEN";
       }
       if (received === undefined || !past.tidier?.tooLateForCookies) throw error;
     } finally {
       if (received !== undefined) {
-        past.replace(sent, [received]);
+        past.replace(sent, received);
+        if (received.length > 1) onLeftOut?.();
         if (past.tokens.length > MAX_MERGED) await this.shorten(deadline);
       }
-      if (past.tidier) await this.tidy(past.tidier, received !== undefined, deadline);
+      if (past.tidier) await this.tidy(past.tidier, received?.length ?? 0, deadline);
     }
     throw overtakenByHeaders(once);
   }
 
   /** Ends a call. It finds out which tokens are bad, or has the last of some concurrent calls merge theirs. */
-  private async tidy(tidier: Tidier, answered: boolean, deadline: number): Promise<void> {
+  private async tidy(tidier: Tidier, received: number, deadline: number): Promise<void> {
     tidier.underWay--;
-    tidier.answered ||= answered;
-    tidier.forked ||= answered && this.past.tokens.length > 1;
+    tidier.answered ||= received > 0;
+    tidier.forked ||= received > 0 && this.past.tokens.length > received;
     if (this.past.rejected) {
       tidier.bad ??= await this.badTokens(deadline);
     } else if (tidier.forked && tidier.underWay === 0) {
@@ -124,7 +127,7 @@ export class Sender {
   /** Has a node merge the session's tokens and sign them anew, or else returns the bad ones. */
   async renew(deadline: number): Promise<string[]> {
     const held = this.past.tokens;
-    const code = await codeOf(this.merge(held, deadline).then((merged) => this.past.replace(held, [merged])));
+    const code = await codeOf(this.merge(held, deadline).then((merged) => this.past.replace(held, merged)));
     return code === "BADTOKEN" ? this.badTokens(deadline) : [];
   }
 
@@ -140,12 +143,12 @@ export class Sender {
     return bad;
   }
 
-  private async merge(tokens: readonly string[], deadline: number): Promise<string> {
+  private async merge(tokens: readonly string[], deadline: number): Promise<string[]> {
     const words = ["MERGETOKENS"];
     for (let index = 0; index < tokens.length; index += MAX_MERGED) {
       words.push(joinTokens(tokens.slice(index, index + MAX_MERGED)));
     }
-    return asText(await this.region.execute({ words, deadline, signal: this.settings.signal }));
+    return asText(await this.region.execute({ words, deadline, signal: this.settings.signal })).split(",");
   }
 
   /**
@@ -157,7 +160,9 @@ export class Sender {
     let tokens = held;
     while (tokens.length > most) {
       const merged = await this.merge(tokens.slice(0, MAX_HELD), deadline);
-      tokens = [...new Set(tokens.slice(MAX_HELD)).add(merged)];
+      const rest = tokens.slice(MAX_HELD);
+      tokens = [...new Set([...rest, ...merged])];
+      if (rest.length === 0) break; // two are left if one was set aside, however few were asked for
     }
     this.past.replace(held, tokens);
     return tokens;

@@ -76,6 +76,24 @@ export class Session<Value extends Bytes = string> {
     return new Session(this.sender.with({ binary: true }));
   }
 
+  /**
+   * Runs some work, with the session that it must use, for a user whose last region may be out of reach. Where a call
+   * would fail with BEHIND, because what the session has seen is stranded in that region, it acts on the rest. So the
+   * user may miss her latest changes, and should be told so if `partial` is true. The session keeps all its tokens, and
+   * acts on them whole once the region is back. Other calls fail until then.
+   */
+  async partial<Result>(work: (at: Session<Value>) => Promise<Result>): Promise<{ value: Result; partial: boolean }> {
+    const { past, settings } = this.sender;
+    let partial = false;
+    const onLeftOut = () => {
+      partial = true;
+      if (past.tidier) past.tidier.leftOut = true;
+      settings.onLeftOut?.();
+    };
+    const value = await work(new Session(this.sender.with({ onLeftOut })));
+    return { value, partial };
+  }
+
   /** Makes a read with the first of some choices that can be had in time, and tells which that was. */
   ranked<Result>(choices: readonly Choice[], read: (at: Reads<Value>) => Promise<Result>): Promise<Ranked<Result>> {
     return ranked(this.sender, choices, read);

@@ -50,6 +50,8 @@ export class Tidier {
   answered = false;
   /** Whether concurrent calls have left several tokens. */
   forked = false;
+  /** Whether a call has acted on only part of the tokens. */
+  leftOut = false;
   /** Set once a call has failed with BADTOKEN. */
   bad: string[] | undefined;
   /** Whether the response has taken the session's tokens. */

@@ -20,6 +20,7 @@ interface Order {
   freshMs?: number;
   timeoutMs?: number;
   binary?: boolean;
+  partial?: boolean;
   choices?: Choice[];
 }
 
@@ -56,6 +57,9 @@ function invoke(commands: object, order: Order): unknown {
 }
 
 function call(session: Session<Bytes>, order: Order): unknown {
+  if (order.partial) {
+    return session.partial(async (at) => resultOf(await call(at, { ...order, partial: false })));
+  }
   if (order.once) session = session.once(order.once);
   if (order.freshMs) session = session.fresh(order.freshMs);
   if (order.binary) session = session.binary();
@@ -83,12 +87,14 @@ async function respondLate({ causal }: Session, response: ServerResponse): Promi
 async function respond(request: IncomingMessage, response: ServerResponse): Promise<void> {
   if (request.url === "/late") return respondLate(sessionOf(request), response);
   if (request.url === "/streaming") return respondLate(streamingSessionOf(request), response);
-  const { causal } = sessionOf(request);
+  const session = sessionOf(request);
+  const { causal } = session;
   response.setHeader("Set-Cookie", OWN_COOKIES);
   try {
     for (const step of request.url!.slice(1).split("/")) {
       if (step === "get") await causal.get("key");
       else if (step === "set") await causal.set("key", "10");
+      else if (step === "partial") await session.partial((at) => at.causal.set("key", "10"));
       else if (step === "three") await Promise.all(["100", "200", "400"].map((bits) => causal.set("together", bits)));
       // Node.js takes these, though its declarations do not.
       else if (step === "start") response.writeHead(201, null as never, { Started: true as never });

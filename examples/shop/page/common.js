@@ -11,8 +11,10 @@ async function call(path, options) {
   const response = await fetch(path, options).catch(() => null);
   if (!response) throw new Error("This region's shop does not answer. Try another.");
   if (!response.ok) throw new Error(await response.text());
-  return response.text();
+  return { text: await response.text(), partial: response.headers.has("Tidemark-Partial") };
 }
+
+const PARTIAL = "Your latest changes have not reached this region. They will show here when they do.";
 
 // watch shows a view, and again when it changes. It asks one request at a time, so the page never goes backward.
 let refresh;
@@ -21,10 +23,10 @@ export async function watch(path, show) {
   for (;;) {
     const acted = new Promise((resolve) => (refresh = resolve));
     try {
-      const view = await call(path);
+      const { text: view, partial } = await call(path);
       if (view !== shown) show(JSON.parse(view));
       shown = view;
-      $("trouble").textContent = "";
+      $("trouble").textContent = partial ? PARTIAL : "";
     } catch (error) {
       $("trouble").textContent = error.message;
     }
@@ -70,7 +72,7 @@ export function chat(path, role) {
   };
 }
 
-call("/sites").then((sites) => {
+call("/sites").then(({ text: sites }) => {
   for (const site of JSON.parse(sites)) {
     const [name, origin] = site.split("=");
     const href = origin + location.pathname + location.search;

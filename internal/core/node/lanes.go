@@ -9,6 +9,7 @@ import (
 	"github.com/quayside/tidemark/internal/core/directory"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/hlc"
 	"github.com/quayside/tidemark/internal/model/invariant"
 	"github.com/quayside/tidemark/internal/model/topology"
 )
@@ -39,6 +40,8 @@ type shared struct {
 
 	// confirmFor is the latest ticket for which every shard should have a confirmation, by confirmBy.
 	confirmFor, confirmBy atomic.Uint64
+
+	reach atomic.Pointer[hlc.Vector]
 
 	stopped      atomic.Uint64 // a bit for each lane that another has found stopped
 	reached      atomic.Uint64 // an hlc.Timestamp

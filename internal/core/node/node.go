@@ -156,6 +156,7 @@ type Node struct {
 	blocking     blocking
 	lulls        [hlc.Regions]lull
 	catchUp      catchUp
+	absences     absences
 
 	running     bool          // it has been told the time since New, which may itself take long
 	toldAt      time.Duration // when it last was; its clock may since have caught up with another lane's
@@ -351,6 +352,7 @@ func (n *Node) tick() {
 	n.Frontier.Tick()
 	n.tickLulls()
 	n.tickCatchUp()
+	n.tickAbsences()
 	if n.Owns(directory.Shard) {
 		n.shared.directory.Tick()
 	}

@@ -109,11 +109,17 @@ func (n *Node) awaitArrival(c *replica.Call, next func()) {
 	n.Counters["tokens that waited for the frontier"]++
 	c.Timeline.Enter(timeline.Token, n.Clock.Elapsed())
 	n.arrivals.Await(&c.Call, func() *command.Error {
-		if !n.Frontier.Await(c.Past.Vector) {
+		if !n.Frontier.Await(c.Past.Vector) && !n.absences.strands(c.Past.Vector) {
 			return errNotArrived
 		}
 		return nil
-	}, next)
+	}, func() {
+		if n.Frontier.Includes(c.Past.Vector) {
+			next()
+		} else {
+			c.Fail(errStranded)
+		}
+	})
 }
 
 // confirmAll readies every shard for the reads that came along with a call. They run

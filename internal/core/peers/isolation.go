@@ -27,7 +27,12 @@ func (p *Peers) Elsewhere() []topology.NodeID {
 
 // BrieflyIsolatedWithin reports whether this node has lately seemed isolated, though clients are not being steered away from it.
 func (p *Peers) BrieflyIsolatedWithin(span time.Duration) bool {
-	return p.vitals.isolatedAt != 0 && p.clock.Since(p.vitals.isolatedAt) < span && p.Elsewhere() == nil
+	return p.SeemedIsolatedWithin(span) && p.Elsewhere() == nil
+}
+
+// SeemedIsolatedWithin reports whether this node has lately heard too few of its region, who do not seem dead.
+func (p *knowledge) SeemedIsolatedWithin(span time.Duration) bool {
+	return p.vitals.isolatedAt != 0 && p.clock.Since(p.vitals.isolatedAt) < span
 }
 
 func (p *knowledge) noteIsolation() {

@@ -61,12 +61,16 @@ func (s *Signer) Merge(past command.Past, origin Origin, other command.Past, oth
 // Reissue is Append for a past that includes what a client sent. While the node
 // cannot vouch for it, the token is of its origin's key, and is retired with that.
 func (s *Signer) Reissue(dst []byte, past command.Past, origin Origin) []byte {
+	return s.reissue(dst, past, origin, 0)
+}
+
+func (s *Signer) reissue(dst []byte, past command.Past, origin Origin, mark uint8) []byte {
 	keys := s.keys.Load()
 	past, origin, doubted := s.vet(keys, past, origin)
 	if !doubted {
 		origin = Origin{keys, keys.signing}
 	}
-	return origin.append(dst, past)
+	return origin.append(dst, past, mark)
 }
 
 // Renew brings a past that a connection has been keeping up to date with the keys.

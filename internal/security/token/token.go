@@ -43,10 +43,10 @@ var (
 // Append appends the token for a past that owes nothing to a client's token. Any other needs Reissue.
 func (s *Signer) Append(dst []byte, past command.Past) []byte { return s.Reissue(dst, past, Origin{}) }
 
-func (o Origin) append(dst []byte, past command.Past) []byte {
+func (o Origin) append(dst []byte, past command.Past, mark uint8) []byte {
 	w := o.keys.takeWorkspace()
 	defer w.release()
-	body := append(w.raw[:0], version, past.Complete)
+	body := append(w.raw[:0], version, past.Complete|mark)
 	for _, timestamp := range past.Vector {
 		body = binary.BigEndian.AppendUint64(body, uint64(timestamp))
 	}
@@ -107,7 +107,7 @@ func (w *workspace) parse(text []byte) (past command.Past, origin Origin, err *c
 }
 
 func pastIn(body []byte) (past command.Past) {
-	past.Complete = body[1]
+	past.Complete = body[1] &^ asideMark
 	for region := range past.Vector {
 		past.Vector[region] = hlc.Timestamp(binary.BigEndian.Uint64(body[2+8*region:]))
 	}

@@ -57,6 +57,7 @@ type call struct {
 	orphaned bool
 	sent     command.Past // what the client's token said
 	origin   token.Origin // of that token
+	aside    []byte       // a comma and the token that the call does not act on, if there is one
 	// It was authorized for this user, under this policy.
 	user     *access.User
 	policy   *access.Policy

@@ -20,16 +20,17 @@ from ._errors import (
     WrongPasswordError,
     WrongTypeError,
 )
-from ._exchange import TOKEN_HEADER
+from ._exchange import PARTIAL_HEADER, TOKEN_HEADER
 from ._feed import Changes
 from ._middleware import ASGIMiddleware, WSGIMiddleware, session_of, streaming_session_of
 from ._ranked import Choice, Ranked
 from ._reads import Reads
 from ._replies import Batch, Bounded, Entry, Reservation, Scored, Watch
 from ._request import Level, Word
-from ._session import Session
+from ._session import Partial, Session
 
 __all__ = [
+    "PARTIAL_HEADER",
     "TOKEN_HEADER",
     "ASGIMiddleware",
     "BadTokenError",
@@ -51,6 +52,7 @@ __all__ = [
     "NoPermissionError",
     "NoQuorumError",
     "OverloadedError",
+    "Partial",
     "Ranked",
     "Reads",
     "Reservation",

@@ -19,6 +19,7 @@ from ._errors import (
     cut_off_error,
     removed_user_error,
     says_cut_off,
+    says_stranded,
 )
 from ._flow import Flow
 from ._measures import jittered
@@ -125,6 +126,9 @@ class Call:
         return time.monotonic() - self._deadline > _LATE_LIMIT or time.time() - self._wall_deadline > _LATE_LIMIT
 
     def _may_retry(self, now: float) -> bool:
+        # A partial call is told so only if it came just before the node gave that region up.
+        if self._failure and says_stranded(self._failure) and not self._request.partial:
+            return False
         may_pass = self._failure is None or self._failure.passing
         return may_pass and self._deadline - now > 2 * self._margin and not self._too_late()
 

@@ -134,7 +134,7 @@ class ClosedError(TidemarkError):
 
 _BY_CODE = {kind.code: kind for kind in TidemarkError.__subclasses__()}
 # An error that quotes a caller's words closes the quotation, so those never pass for a token.
-_TOKEN_AT_END = re.compile(r"; token=([A-Za-z0-9_-]+)\Z")
+_TOKEN_AT_END = re.compile(r"; token=([A-Za-z0-9_,-]+)\Z")
 
 
 def parse_error(text: str) -> TidemarkError:
@@ -149,6 +149,11 @@ def parse_error(text: str) -> TidemarkError:
 def says_cut_off(error: TidemarkError) -> bool:
     """The wire has one code for want of the other regions and of this one's machines, so this goes by the text."""
     return isinstance(error, NoQuorumError) and "across regions cannot be reached" in str(error)
+
+
+def says_stranded(error: TidemarkError) -> bool:
+    """Whether a token names writes that only a region out of reach has. No retry can mend that."""
+    return isinstance(error, BehindError) and "stranded" in str(error)
 
 
 def blames_key(error: TidemarkError) -> bool:

@@ -8,6 +8,8 @@ from ._tokens import MAX_MERGED, OVERFLOW, Tidier, well_formed
 
 TOKEN_HEADER = "Tidemark-Token"
 """Carries a session in requests and responses, as Session.token gives it."""
+PARTIAL_HEADER = "Tidemark-Partial"
+"""Is "1" in a response for which a call under Session.partial has left something out."""
 
 _COOKIE_SECONDS = 7 * 24 * 60 * 60  # so that a token outlasts a browser's restart during a long cut
 _MAX_REMOVALS = 8  # which keeps a response's headers well within the 4 KiB that nginx allows by default
@@ -61,6 +63,8 @@ class Exchange:
         """Adds the session's tokens, and those that a service behind the handler has put in the header."""
         self._tidier.headers_sent = True  # before the tokens are taken; see too_late_for_cookies
         held = self._sender.past.tokens
+        if self._tidier.left_out:
+            headers = [*headers, (PARTIAL_HEADER, "1")]
         relayed = ",".join(value for name, value in headers if name.lower() == TOKEN_HEADER.lower())
         named = _tokens_in(relayed)
         refused = self._refused if relayed else set()

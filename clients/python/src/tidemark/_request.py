@@ -46,6 +46,7 @@ class Request:
     fresh_ms: int | None = None
     block: float = 0.0
     choice_time: float | None = None  # on a ranked read with a later choice: the time that this one has in all
+    partial: bool = False  # the node may leave out what is stranded
     among_seeds: bool = False
 
     def lane(self) -> Lane:
@@ -83,6 +84,8 @@ class Request:
             words += (b"ONCE", encode(self.once))
         if self.fresh_ms is not None:
             words += (b"FRESH", b"%d" % self.fresh_ms)
+        if self.partial:
+            words.append(b"PARTIAL")
         words += self.words
         if block:
             words += (b"BLOCK", milliseconds(block).encode())

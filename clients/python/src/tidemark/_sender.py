@@ -1,6 +1,7 @@
 import contextlib
 import itertools
 import math
+import threading
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -37,6 +38,8 @@ class Sender:
     once: str | None = None
     fresh_ms: int | None = None
     timeout: float = math.inf
+    # Has a flag for each Session.partial that the calls are under, which one that leaves something out sets.
+    left_out: tuple[threading.Event, ...] = ()
     # These are set for one choice of a ranked read.
     deadline: float = math.inf
     choice_time: float | None = None
@@ -95,6 +98,7 @@ class Sender:
                 sent = self._condense(deadline)
             token = ",".join(sent) or "-"
             request = Request(encoded, deadline, level, token, shard, once, fresh_ms, block, self.choice_time)
+            request.partial = bool(self.left_out)
             reply, received = self.region.execute(request)
         except TidemarkError as error:
             if isinstance(error, BadTokenError):
@@ -157,9 +161,15 @@ class Sender:
     def _advance(self, sent: frozenset[str], received: str, once: str | None, deadline: float) -> None:
         """Takes the token that came back in place of those that were sent, and fails if no cookie can carry it."""
         self.past.replace(sent, received)
+        set_aside = "," in received
+        if set_aside:
+            for flag in self.left_out:
+                flag.set()
         if tidier := self.past.tidier:
             tidier.answered = True
-            if len(self.past.tokens) > 1:
+            if set_aside and self.left_out:
+                tidier.left_out = True
+            if len(self.past.tokens) > 1 + set_aside:
                 tidier.forked = True
             if tidier.too_late_for_cookies():
                 raise overtaken_by_headers(once)
@@ -176,7 +186,10 @@ class Sender:
             some = list(itertools.islice(tokens, MAX_HELD))
             merged = self._merge(some, deadline)
             self.past.replace(frozenset(some), merged)
-            tokens = tokens.difference(some) | {merged}
+            rest = tokens.difference(some)
+            tokens = rest.union(merged.split(","))
+            if not rest:  # two are left if one was set aside, however few were asked for
+                break
         return tokens
 
     def _shorten(self, deadline: float) -> None:

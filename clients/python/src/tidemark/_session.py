@@ -1,15 +1,23 @@
 from __future__ import annotations
 
 import math
+import threading
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import Generic
+from typing import Generic, NamedTuple
 
 from ._commands import Commands, StrongCommands
 from ._ranked import Choice, Ranked, Result, ranked
 from ._reads import Reads
 from ._replies import Value
 from ._sender import Sender
+
+
+class Partial(NamedTuple, Generic[Result]):
+    """What some work returned, and whether any of its calls left something out."""
+
+    value: Result
+    partial: bool
 
 
 class Session(Generic[Value]):
@@ -75,6 +83,17 @@ class Session(Generic[Value]):
     def binary(self) -> Session[bytes]:
         """The same session, but giving values, members and keys as bytes. The names of fields stay text."""
         return Session(self._sender, bytes)
+
+    def partial(self, work: Callable[[Session[Value]], Result]) -> Partial[Result]:
+        """Runs some work, with the session that it must use, for a user whose last region may be out of reach.
+
+        Where a call would fail with BehindError, because what the session has seen is stranded in that region, it acts
+        on the rest. So the user may miss her latest changes and should be told so. The session keeps all its tokens,
+        and acts on them whole once the region is back. Other calls fail until then.
+        """
+        left_out = threading.Event()
+        value = work(Session(replace(self._sender, left_out=(*self._sender.left_out, left_out)), self._convert))
+        return Partial(value, left_out.is_set())
 
     def ranked(self, choices: Sequence[Choice], read: Callable[[Reads[Value]], Result]) -> Ranked[Result]:
         """Makes a read with the first of some choices that can be had in time, and tells which that was."""

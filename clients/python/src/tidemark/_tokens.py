@@ -48,6 +48,7 @@ class Tidier:
         self.bad: set[str] | None = None  # set once a call has failed with BADTOKEN
         self.answered = False  # a call has brought back a token
         self.forked = False  # concurrent calls have left several tokens
+        self.left_out = False  # a call has acted on only part of the tokens
         self.headers_sent = False  # the response has taken the session's tokens
         self.streaming = False  # the handler carries the token from then on
         self._under_way = 0
@@ -94,7 +95,7 @@ class Past:
             self.tokens = frozenset(held)
 
     def replace(self, sent: frozenset[str], received: str) -> None:
-        """Swaps some tokens for one that includes them. Any that came meanwhile stay."""
+        """Swaps some tokens for joined ones that include them. Any that came meanwhile stay."""
         with self._lock:
-            self.tokens = (self.tokens - sent) | {received}
+            self.tokens = (self.tokens - sent).union(received.split(","))
             self._given = min(self._given, len(self.tokens))
