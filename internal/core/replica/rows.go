@@ -5,16 +5,30 @@ import (
 	"github.com/quayside/tidemark/internal/core/consensus"
 	"github.com/quayside/tidemark/internal/core/peers"
 	"github.com/quayside/tidemark/internal/core/regional"
+	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/table"
 )
 
 // Family implements disk.Family for the state store: the rows of one key are a family.
-func Family(rowKey []byte) int {
+func Family(rowKey []byte) int { return len(rowKey) - table.ElementNameSize(nameInTable(rowKey)) }
+
+// Layout tells the state store which rows are a table's.
+var Layout = disk.Layout{
+	Table: func(rowKey []byte) int {
+		name := nameInTable(rowKey)
+		if name == nil {
+			return 0
+		}
+		return len(rowKey) - len(name)
+	},
+	Family: func(name []byte) int { return len(name) - table.ElementNameSize(name) },
+}
+
+// nameInTable returns nil for a row that is in no table.
+func nameInTable(rowKey []byte) []byte {
 	log, name := consensus.MachineRow(rowKey)
 	if log == peers.RegionalLog {
-		name = regional.TableRow(name)
-	} else {
-		name = agreed.TableRow(name)
+		return regional.TableRow(name)
 	}
-	return len(rowKey) - table.ElementNameSize(name)
+	return agreed.TableRow(name)
 }

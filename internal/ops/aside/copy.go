@@ -26,6 +26,7 @@ import (
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/logstore"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
 	"github.com/quayside/tidemark/internal/storage/table"
 	"github.com/quayside/tidemark/internal/sys/durable"
 )
@@ -81,7 +82,14 @@ func openStores(folder string, fail func(error)) (*Copy, error) {
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	return &Copy{log, state, func() error { return errors.Join(log.Close(), state.Close()) }}, nil
+	rows, err := runs.OpenReadOnly(stateFolder, state, runs.Options{Layout: replica.Layout, Fail: fail})
+	if err != nil {
+		return nil, errors.Join(err, log.Close(), state.Close())
+	}
+	return &Copy{log, rows, func() error {
+		rows.Close()
+		return errors.Join(log.Close(), state.Close())
+	}}, nil
 }
 
 type closableStore interface {

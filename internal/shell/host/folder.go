@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quayside/tidemark/internal/core/replica"
 	"github.com/quayside/tidemark/internal/shell/identity"
 	"github.com/quayside/tidemark/internal/storage/disk"
 	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
@@ -71,7 +70,7 @@ func (h *host) openStores() (err error) {
 	if err != nil {
 		return storeFailure{logStore, err}
 	}
-	h.state, err = h.openPebble(stateStore, pebblestore.State, replica.Family, h.descriptors.stateFiles)
+	h.state, err = h.openState()
 	if err != nil {
 		return storeFailure{stateStore, err}
 	}
@@ -150,6 +149,9 @@ func (h *host) setAside(damage error) error {
 		paths = []string{h.inStores(failure.store)}
 	}
 	aside, err := h.unusedDamagedFolder()
+	if noted, err := h.noteDamagedTable(damage, aside); noted || err != nil {
+		return err
+	}
 	if err == nil && slices.Contains(paths, h.inStores(logStore)) {
 		err = h.noteLogLost()
 	}

@@ -132,7 +132,7 @@ type host struct {
 	backups   *service.Service
 	endpoint  *transport.Endpoint
 	log       *logstore.Store
-	state     *pebblestore.Store
+	state     stateKeeper
 	diskFull  atomic.Bool
 	stuck     atomic.Bool               // the core has been stalled for some seconds
 	diskUsage atomic.Pointer[diskUsage] // the latest reading, since taking one can hang

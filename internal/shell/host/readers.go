@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quayside/tidemark/internal/storage/disk/direct"
-	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
 )
 
 // readerThreads decides when Go may run more threads, one for each of the state store's readers.
@@ -36,7 +35,7 @@ func (r *readerThreads) change(searches uint64) int {
 	return r.extra - before
 }
 
-func keepThreadsForReaders(state *pebblestore.Store) {
+func keepThreadsForReaders(state stateKeeper) {
 	threads := readerThreads{searches: state.ThreadedReads()}
 	for range time.Tick(readerSampleInterval) {
 		change := threads.change(state.ThreadedReads())

@@ -58,6 +58,7 @@ func (h *host) watchMemento(ctx context.Context) {
 func (h *host) watchDisk(ctx context.Context) {
 	var exhausted, spent, bare, cramped, behind atomic.Bool
 	for ; ctx.Err() == nil; time.Sleep(watchInterval) {
+		h.convertWhenAllowed()
 		usage := h.measureDisk()
 		full := usage.full(h.diskFull.Load())
 		if full {

@@ -1,0 +1,121 @@
+package host
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/quayside/tidemark/internal/core/consensus"
+	"github.com/quayside/tidemark/internal/core/replica"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/storage/disk"
+	"github.com/quayside/tidemark/internal/storage/disk/pebblestore"
+	"github.com/quayside/tidemark/internal/storage/disk/runs"
+	"github.com/quayside/tidemark/internal/sys/durable"
+)
+
+// RunsVariable, if it is 1, has a node convert its keys to sorted runs. A folder that has begun to convert stays so without it.
+//
+// That makes a fetch and a checkpoint several times cheaper in a store that is larger than memory. It is off because the
+// store is new. Turn it on for all once a tester has failed to break it. See journal/sorted-runs.md.
+const RunsVariable = "TIDEMARK_RUNS"
+
+// stateKeeper is the state store: Pebble alone, or sorted runs over it.
+type stateKeeper interface {
+	disk.Store
+	Copy(folder string) error
+	Close() error
+	Progress() (waiting bool, answers uint64)
+	QueuedBytes() int64
+	OutOfSpace() bool
+	Bytes() int64
+	SpanBytes(disk.Span) uint64
+	Shape() pebblestore.Shape
+	ThreadedReads() uint64
+	Reclaim()
+	CollectGarbage()
+}
+
+func (h *host) openState() (stateKeeper, error) {
+	path := h.inStores(stateStore)
+	wanted := os.Getenv(RunsVariable) == "1" || runs.Exists(path)
+	files := h.descriptors.stateFiles
+	if wanted {
+		h.caches.blockBytes /= 2
+		files = max(pebblestore.LeastOpenFiles, files/4)
+	}
+	pebble, err := h.openPebble(stateStore, pebblestore.State, replica.Family, files)
+	if err != nil || (!wanted && !runs.Used(pebble)) {
+		return pebble, err
+	}
+	loss, err := h.notedLoss()
+	if err != nil {
+		return nil, err
+	}
+	store, err := runs.Open(path, pebble, runs.Options{
+		Layout: replica.Layout, Complete: h.complete, Logger: h.Logger.With("store", stateStore), FS: h.Surroundings.Files(),
+		CacheBytes: h.caches.blockBytes, OpenFiles: max(leastOpenRuns, h.descriptors.stateFiles-files), Loss: loss,
+		Fail: func(err error) { h.fail(storeFailure{stateStore, err}) },
+	})
+	if err == nil && loss != nil {
+		err = durable.Remove(h.damageNotePath())
+	}
+	return store, err
+}
+
+// leastOpenRuns may come out of the spare descriptors.
+const leastOpenRuns = 32
+
+// convertWhenAllowed waits until no earlier release, which could not read runs, can be put on this folder any more.
+func (h *host) convertWhenAllowed() {
+	store, hasRuns := h.state.(*runs.Store)
+	if hasRuns && h.layout.Load().Gate.Active >= version.Fifth && h.keeper.SavedFloor() >= version.Fifth {
+		store.Convert()
+	}
+}
+
+// mostDamagedTables is how many of the folders damaged-N may each be for one table. Damage that goes on costs the whole store.
+const mostDamagedTables = maxDamagedFolders / 2
+
+// damageNote tells the next process which rows of the state store to give up, before its core starts.
+type damageNote struct {
+	Group  []byte // the prefix of its rows
+	Folder string // damaged-N
+}
+
+// damageNotePath is inside the state store's folder, so that the note goes wherever that does.
+func (h *host) damageNotePath() string { return filepath.Join(h.inStores(stateStore), "damaged-table") }
+
+// noteDamagedTable has damage in one table cost only its group, which then refills as if the whole store had been lost.
+func (h *host) noteDamagedTable(damage error, aside string) (noted bool, err error) {
+	blamed, ofTable := errors.AsType[runs.TableError](damage)
+	if !ofTable || aside == "" || filepath.Base(aside) > fmt.Sprintf(damagedFolder, mostDamagedTables) {
+		return false, nil
+	}
+	// An earlier note that is still there has been carried out, since only then does the store read anything.
+	group, address := consensus.GroupOf(blamed.Table)
+	note, _ := json.Marshal(damageNote{group, filepath.Base(aside)})
+	err = durable.MakePrivateFolder(aside)
+	if err == nil {
+		err = durable.WriteFile(h.damageNotePath(), note)
+	}
+	if err != nil {
+		return false, fmt.Errorf("%w; it cannot be set aside: %w", damage, err)
+	}
+	h.Logger.Error("set a damaged table aside, and will refill it from peers; keep it, since it may hold the only copy of a write, and see `tidemark status`",
+		"shard", address.Shard, "moved_to", aside, "error", damage)
+	return true, nil
+}
+
+// notedLoss ignores a note that cannot be read, since the damage will then be found again.
+func (h *host) notedLoss() (*runs.Loss, error) {
+	text, err := os.ReadFile(h.damageNotePath())
+	var note damageNote
+	if err != nil || json.Unmarshal(text, &note) != nil || len(note.Group) == 0 {
+		return nil, nil
+	}
+	aside := filepath.Join(h.Folder, filepath.Base(note.Folder))
+	return &runs.Loss{Span: disk.Prefixed(note.Group), Folder: filepath.Join(aside, stateStore)}, durable.MakePrivateFolder(aside)
+}

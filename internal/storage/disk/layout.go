@@ -1,0 +1,10 @@
+package disk
+
+// Layout says which rows are a table's.
+type Layout struct {
+	// Table returns the length of the prefix that names a key's table, or zero if the row is in none.
+	// Every key that begins with such a prefix must be in that table.
+	Table func(key []byte) int
+	// Family is as the type Family, for a key without its table's prefix.
+	Family func(name []byte) int
+}

@@ -1,0 +1,86 @@
+package runs
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// sliceBytes is how much a merge does between rests: about a quarter of a millisecond's work, and one transfer.
+	sliceBytes          = 128 << 10
+	leastBytesPerSecond = 12 << 20
+	// For each byte that writes add, a large table's tiers must pass about three, and its base five.
+	tierLead, wholeLead = 1.5, 8
+	// Merges into the base are never hurried so as to end sooner than this.
+	wholeHorizon = 2 * time.Minute
+	// Merges go this many times as fast for each run that is overdue, so they find the pace of any rate of writes.
+	hurryPerRun = 1.15
+	// inflowMemory is about how far back the rate of writes is averaged.
+	inflowMemory = 20 * time.Second
+)
+
+// pace spreads merges evenly, at a little more than the rate that writes call for.
+// A sync of the log waits for whatever else the disk has been given, so a burst would delay every write.
+type pace struct {
+	mutex sync.Mutex
+	// rate is the bytes a second that all merges together pass, or zero for no limit.
+	rate  float64
+	dueAt time.Time
+
+	inflow       float64
+	stackedBytes int64
+	adjustedAt   time.Time
+}
+
+// demand is what the pace goes by.
+type demand struct {
+	stackedBytes, wholeBytes int64
+	overdueRuns              int
+	// leastRate is for work that somebody is waiting for.
+	leastRate float64
+	diskFull  bool
+}
+
+func (p *pace) adjust(d demand, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if passed := now.Sub(p.adjustedAt); !p.adjustedAt.IsZero() && passed > 0 {
+		weight := min(1, float64(passed)/float64(inflowMemory))
+		p.inflow += weight * (float64(d.stackedBytes-p.stackedBytes)/passed.Seconds() - p.inflow)
+	}
+	p.stackedBytes, p.adjustedAt = d.stackedBytes, now
+	forBases := min(wholeLead*p.inflow, float64(d.wholeBytes)/wholeHorizon.Seconds())
+	p.rate = max(d.leastRate, leastBytesPerSecond+tierLead*p.inflow+forBases) * math.Pow(hurryPerRun, float64(min(d.overdueRuns, 100)))
+	if d.diskFull {
+		p.rate = 0
+	}
+}
+
+// spend rests for what is left of the time that some bytes should take. It fails only once ctx has ended.
+func (p *pace) spend(ctx context.Context, bytes int64) error {
+	// A sleep that was too long is made up for, but idle time is not saved for a burst.
+	const mostCredit = 5 * time.Millisecond
+	p.mutex.Lock()
+	now := time.Now()
+	if p.rate == 0 || p.dueAt.Before(now.Add(-mostCredit)) {
+		p.dueAt = now.Add(-mostCredit)
+	}
+	if p.rate > 0 {
+		p.dueAt = p.dueAt.Add(time.Duration(float64(bytes) / p.rate * float64(time.Second)))
+	}
+	rest := p.dueAt.Sub(now)
+	p.mutex.Unlock()
+	return sleep(ctx, rest)
+}
+
+func sleep(ctx context.Context, length time.Duration) error {
+	if length > 0 {
+		select {
+		case <-time.After(length):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
