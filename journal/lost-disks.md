@@ -12,16 +12,12 @@ Nothing inside the cluster can tell a destroyed disk from one on a shelf, so one
 
 ## The rule
 
-A shard waits at two points, because the evidence comes at two times.
+A shard waits once, before its log is founded again (`recovery/lost.go`). Nothing has been written by then, so machines can restart and the right disks can
+come back in any order. It waits if lost disks could be a quorum. A disk is lost if it is empty, if its memento shows it to be behind, if it has missed a founding
+in which it had a vote, or if it is among a quorum that lacks something known to be committed. `strike` on a running machine ends the wait.
 
-1. **Before a founding** (`recovery/lost.go`). A disk is lost if it is empty, if its memento shows it to be behind, or if the register
-   lists its machine as a voter after a founding that the disk lacks. If lost disks could be a quorum, the log waits. Nothing has been
-   written by then, so the right disks can come back one at a time.
-2. **Before the region resumes** (`repair.WentBack`). Rebooted snapshots pass for a power cut, and the log starts. If one of the
-   region's own writes then comes back from another, the disks did go back. The log already recorded that, to refuse a false
-   `trust-disks`. The region finishes refilling, but begins no new epoch.
-
-`strike` on a running machine ends either wait. No message or stored format changed, so the rule holds at version 4.
+The last kind of evidence is mostly in other regions, and [is fetched before the founding](#asking-before-the-founding). The first design got it only afterwards,
+and so had a second wait, before the region resumed. The next three sections are about that design, whose second wait is gone.
 
 ## Options
 
@@ -111,33 +107,67 @@ them alike. That part is frozen, and eight logs that the last release recorded h
 to its end, leaving every key aside, since the shard collects no tombstone until then. Version 5 begins none, and ends one that is under way.
 The leader's half is gone, with its scripts, and so is the storms' excuse for a write that was missed and then came back.
 
-## What it cannot see
+## Asking before the founding
 
-- A snapshot that lacks only unsent writes, after a reboot, is byte for byte a disk that lost power earlier, as in [K21](bugs/K21-newest-segment-goes-back.md).
-- Two snapshots beside a third disk, if all that they lack of it came after its last checkpoint. No disk records what was committed since.
-  Another region may hold such a write, which would prove it, but a bootstrap's entry does not say how far the other two logs reached. Not built.
-- Real disks that return one at a time, after one machine has rebooted during the wait. That one gets no vote, so the first swap costs the quorum, and
-  the next founding counts one lost disk and overwrites it. Not yet tried: to wait before any founding that would drop a disk's entries while the log is in doubt.
-- A sibling that has stopped, or takes over a minute to start, cannot give its evidence in time.
-- A suspicion that comes from a sibling is only in memory. It is gone if the two other members restart while the machine with the evidence is stopped. Not yet tried: to put it in the log.
-- Clones that also copy the disks are two machines with one identity and one state.
+The second wait left five ways to lose unsent writes. All had one root: the evidence came after the founding, and by then the founding outranked the real disks.
 
-All but the first and the last have one root. The evidence comes from other regions, after the log has been founded, and by then the founding outranks the real disks.
-Twelve finds in an hour of testing were each met with a rule of their own. One rule may replace them: ask the other regions what they hold of the stream before founding,
-for all of a machine's shards, so that the first wait is the only one. It has not been built.
+| what happened | with one wait |
+| --- | --- |
+| Two snapshots beside a third disk whose checkpoint was older than they were | Each member is compared with the other regions, and not only the best log |
+| The only shard with evidence lacked a machine, and could not start | Evidence needs no leader, and no more members than lack the write |
+| A second founding on the snapshots defeated the third disk's giving way | There is no founding |
+| Real disks returned one at a time after a reboot, and joined the snapshots' log | There is no log to join |
+| A suspicion from a sibling was only in memory | The same disks give the same evidence again, and a disk that was named says so itself |
+
+`holdsVoters`, `yieldsToEarlierDisks`, `knownAtFounding`, `WentBack`, the findings message and the second kind of blocked status went with it.
+
+**Comparing a log that has not been applied.** Other regions know writes by their stamps, and a stamp is given only as an entry is applied. A log without a leader has up to ten seconds of entries that it may not apply.
+
+| option | verdict |
+| --- | --- |
+| Send each batch with its place in the origin's log, and store that | A new format, so no cluster at version 4 would have it |
+| Apply the entries to a second machine | Exact, but it reads keys in the core, and doubles the time of every recovery |
+| Compare with the lease in the last entry | It misses the writes of the first 200 ms after a snapshot |
+| **Follow the stream's clock through the entries, without applying them (built)** | `regional.Outlook` is an upper bound within a few microseconds a command. The answering side uses it too, for batches that it has yet to apply |
+
+**Who answers.** Leaders already send reports to a region that is silent, so at first no question seemed to be needed. But after a power cut of all three regions none has a leader,
+and each would wait for the others. So any member answers, and a leader or a majority is enough. The question is the census that outsiders already get.
+Its answer and a probe's each have a new last field, which release 18d0064d does not read. The rule therefore holds at version 4, with no gate.
+
+**Siblings.** A log posts for its machine only what it has found itself, so a suspicion cannot spread or keep itself alive. Empty disks are not passed on, since each shard sees those for itself.
+One suspect makes a shard name all its unproven disks, and each then marks itself. Without the mark, putting back the one suspect disk let the shard go on with two snapshots.
+A first version marked any disk that was present during the wait. A real disk that came back early then counted as a snapshot, so the mark now goes only to the processes that were named together.
+
+## What no rule can see
+
+Take the disks, mementos and messages of a run with snapshots. If a run with only power cuts and slow machines can produce the same, every rule must act alike in both,
+and in the second P35 and P40 demand that the shard goes on by itself. Such a run exists unless some quorum lacks a committed entry:
+
+- **Only unsent writes are missing.** Let the region lose power as the snapshots were taken. A third disk's later entries, beyond its checkpoint, are those of a leader whose followers' disks had stalled.
+  A commit index in every entry would narrow that case, at a cost to every write. It needs a cut that began before the snapshots, and the third machine's loss within seconds of them.
+- **One running member lacks a sent write.** Let it have lagged, and let the members that are absent or empty have had the write. If all the others are absent, to wait for them is safer
+  and P40 forbids it, so the siblings wait a minute.
+- **The evidence is against other machines.** Let only those have been restored.
+
+Clones that also copy the disks are two machines with one identity and one state.
+
+The converse has a price. If two members lack a write, one may be a snapshot and the other a laggard. Nothing is then at risk, but the disks are those of a run with two snapshots, so the shard waits.
 
 ## Needless waits
 
-At `bfb7f2fe`, 5 of 4,680 fresh seeds failed, and none by a loss or a wrong answer. In four, a shard asked for earlier disks and the stand-in operator refused, since most of its disks had not been replaced.
-They are 9100055 and 9100879, and 9200074 and 9200595 with `--upgrades`. The first has a strike of one machine and then reboots of the other two, and the second has one emptied machine. None has been traced.
-The fifth, 9400025 with `--lasting`, waits for a dead machine after the rest have lost power, which looks like K44.
+At `bfb7f2fe`, 4 of 4,680 fresh seeds asked for earlier disks although at most one had been replaced. There were two causes.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 9100879, and 9200074 and 9200595 with `--upgrades` | An earlier host of a name was put back beside a laggard. Both lacked what the third had applied, so both were blamed | The third's log shows that the name has since voted on another host. That disk is then known to be old, and explains the lack |
+| 9100055 | A founding was entered in the register and then dropped for an ordinary bootstrap. After a reboot its proposer, which records no promise, seemed to have missed the founding | A bootstrap's entry in the log counts as a promise does |
 
 ## Cost
 
-A region that really has lost its disks is down until someone runs one command. The second wait can be needless, if a doubt that
-no word can end, such as a lone voter's, arises in the seconds before an earlier recovery's gap has closed.
+A region that really has lost its disks is down until someone runs one command. Every recovery from a power cut takes one more round trip to the other regions.
+An order lapses with a reboot, so a power cut just as the founding is written may have `status` ask again.
 
 ## Tests
 
-`sim/lost_disks_test.go`, `recovery/lost_test.go`, and `wrong-disks` in both `verify` and the standing check. In every other run a simulated operator
+`sim/lost_disks_test.go`, `recovery/lost_test.go`, `recovery/check_test.go`, `regional/outlook_test.go`, and `wrong-disks` in both `verify` and the standing check. In every other run a simulated operator
 gives the order when status asks, but only if one of the named disks was in fact replaced, so a needless wait fails as a stuck cluster.

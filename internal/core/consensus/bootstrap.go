@@ -109,9 +109,6 @@ func (g *Group) tickBootstrap() {
 	}
 	waited := g.Clock.Since(max(m.startedAt, m.election.heardAt))
 	poll := g.poll()
-	if g.lostDisks.yieldsToEarlierDisks(poll) {
-		return
-	}
 	decision := recovery.Decide(poll)
 	if decision.Action != recovery.Bootstrap || decision.Proposer != g.self {
 		m.rejoin.undecidedAt, m.census = g.Clock.Elapsed(), census{}

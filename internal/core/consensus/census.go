@@ -136,6 +136,10 @@ func (g *Group) amongOutsiders(decision recovery.Decision) recovery.Decision {
 }
 
 func (g *Group) onCopy(from topology.NodeID, theirs recovery.Copy) {
+	if g.regional() && !g.Peers.Near(from) {
+		g.diskCheck.hear(from, theirs)
+		return
+	}
 	g.lostDisks.knownFounded = g.lostDisks.knownFounded || theirs.Founded
 	if copies := g.member.census.copies; copies != nil {
 		copies[from] = heardCopy{Copy: theirs, at: g.Clock.Elapsed()}

@@ -36,13 +36,17 @@ const (
 	logAwaited lostLog = iota + 1
 	// logGivenUp also marks a log that is whole, but that a memento has shown to be an old one.
 	logGivenUp
+	// logNamed is no damage. It keeps Named of recovery.Check, and a release before version 5 takes it for logGivenUp.
+	logNamed
 )
+
+func (d damage) any() bool { return d.lostState || d.lostLog == logAwaited || d.lostLog == logGivenUp }
 
 func (g *Group) damaged() bool { return g.damage.lostLog == logAwaited || g.damage.lostState }
 
 // ownDisk is g.disk, but for damage. A log that starts from a checkpoint has gone back, whatever a memento or an operator says.
 func (g *Group) ownDisk() recovery.Disk {
-	if g.damage != (damage{}) {
+	if g.damage.any() {
 		return recovery.Behind
 	}
 	return g.disk

@@ -11,6 +11,7 @@ type Disk struct {
 	unsavedMiB  atomic.Int64 // the sum of their checkpoints.countedMiB
 	// downloader is the group that has been allowed a download while the disk is exhausted.
 	downloader atomic.Pointer[Group]
+	findings   findings
 
 	// These count the copies of the stores that this process has asked for, and those that have been made.
 	mutex       sync.Mutex

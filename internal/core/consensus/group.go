@@ -157,8 +157,8 @@ type Config struct {
 	Awaited func() bool
 	// Occupied, if not nil, reports whether the leader is in the middle of work that another would have to begin again.
 	Occupied func() bool
-	// Repair is nil for a strong log.
-	Repair Repair
+	// Outlook is nil for a strong log. It starts one from the machine's present state.
+	Outlook func() Outlook
 	// Unsuited, if not nil, reports whether the leader must refuse requests that another member might serve.
 	Unsuited func() bool
 }
@@ -186,6 +186,7 @@ type Group struct {
 	disk        recovery.Disk
 	damage      damage
 	lostDisks   LostDisks
+	diskCheck   diskCheck
 	reservation reservation
 	// durable is where the log on the disk ends.
 	durable raftlog.Point
@@ -260,6 +261,7 @@ type member struct {
 func Open(host *Host, config Config) (*Group, error) {
 	g := &Group{Host: host, config: config, self: host.Peers.Self(), openedAt: host.Clock.Elapsed(), tickedAt: host.Clock.Elapsed()}
 	g.lostDisks.group = g
+	g.diskCheck.group = g
 	g.logger = host.Logger.With("shard", config.Address.Shard, "log", [...]string{"regional", "strong"}[config.Address.Channel])
 	g.snapshots = transfer.Source{Clock: host.Clock, Store: host.State, PageBytes: 4 * host.ChunkBytes, Freeze: g.freezeForSnapshot, Send: g.sendPage}
 	g.Place(config.Placement)
@@ -286,6 +288,7 @@ func Open(host *Host, config Config) (*Group, error) {
 	g.disk, g.durable = g.examineDisk(), g.log.Last()
 	if len(config.Roster) > 0 { // a leftover is only read
 		g.lostDisks.keepVerdict()
+		g.diskCheck.open()
 	}
 	g.discardOtherGenerations()
 	g.takeNewID()
@@ -411,7 +414,7 @@ func (g *Group) Receive(from topology.NodeID, body []byte) error {
 	case earlierMessage:
 		return handle(r, from, decodeWelcome, g.onEarlier)
 	case censusMessage:
-		g.send(from, copyMessage, recovery.Copy{InUse: true}.Encode)
+		g.send(from, copyMessage, recovery.Copy{InUse: true, Holding: g.diskCheck.holdingFor(from)}.Encode)
 		return nil
 	case copyMessage:
 		return handle(r, from, recovery.DecodeCopy, g.onCopy)
@@ -454,6 +457,7 @@ func (g *Group) Tick() {
 	g.yieldToFounding()
 	g.registerHosts()
 	g.tickRejoin()
+	g.diskCheck.tick()
 	g.tickBootstrap()
 	g.tickRoom()
 	g.tickDownload()

@@ -33,6 +33,8 @@ type Placement struct {
 	Version uint64
 	// Outsiders lists the other machines to which a map could have given the group.
 	Outsiders []Outsider
+	// Abroad has, for a regional log, the shard's machines in each of the other regions.
+	Abroad [][]topology.NodeID
 }
 
 func (p *Placement) seated(machine topology.NodeID) bool {
@@ -198,6 +200,7 @@ func (g *Group) Close() (failed bool) {
 	g.takeNewID()
 	g.returnRoom()
 	g.forgetMemento()
+	g.diskCheck.close()
 	g.snapshots.Close()
 	g.tickSubmissions()
 	g.expireReads(never)

@@ -101,6 +101,7 @@ func (g *Group) answer() recovery.Answer {
 	a.Life, a.History, a.PromisedWith = g.memento.life, g.loggedHistory(), g.promisedWith()
 	a.Host = g.HostID
 	a.Strikes = g.strikes()
+	a.Check = g.diskCheck.result()
 	a.Register, a.Registers = g.register()
 	a.Registers = a.Registers && g.registersForOthers()
 	if g.config.SeenFounding != nil {
@@ -238,7 +239,7 @@ func (g *Group) proposeSwap(changes []*raftpb.ConfChangeSingle, admitted []join)
 
 func (g *Group) mayReconfigure() bool {
 	settled := len(g.voters.VotersOutgoing) == 0 && g.member.leading.swappedAt <= g.applied.Index
-	return g.Leads() && settled && g.mayPropose() && !g.lostDisks.holdsVoters()
+	return g.Leads() && settled && g.mayPropose()
 }
 
 func replaceVoters(old, new []uint64) (changes []*raftpb.ConfChangeSingle) {

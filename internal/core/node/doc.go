@@ -38,7 +38,7 @@
 //  10. Bare reads draw tickets from one counter. The limits on requests, on what they carry, on unsaved checkpoints and
 //     on a full disk's room hold for the node. The cache is divided, though each part has its own slack. Limits on
 //     time, such as rations, hold for each lane, since each has a processor.
-//  11. What each replica has found out about the disk is posted for the others (stream/lost_disks.go). It starts as unknown.
+//  11. What each replica has found out about the disk is posted for the others (consensus/disk_check.go). It starts as unknown.
 //
 // No lane ever waits for another, but for locks that are held for a moment and across no other event.
 //

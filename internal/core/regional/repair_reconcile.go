@@ -13,7 +13,6 @@ import (
 // reconciles: it serves nothing and stamps nothing until the doubt has ended, in one of two ways.
 //
 //   - Both other regions fence off its old history and say how much of its stream they hold, and it takes that back.
-//     If the disks are known to have gone back, an operator must also give up the later ones, which may have writes that never left.
 //   - An operator vouches for enough of the disks, so that nothing was lost.
 //
 // Either way it resumes in a new epoch.
@@ -23,15 +22,6 @@ func (r *repair) Reconciling() bool { return !r.doubt.None() }
 
 // Doubt returns what keeps the machine reconciling.
 func (r *repair) Doubt() recovery.Doubt { return r.doubt }
-
-// WentBack reports whether the machine is reconciling on disks that are known to be older than some that the region has served from.
-// It has then got back a write of its own that its log did not keep, and no word for the disks could end the doubt (see noteLoss).
-// Either can also come about by itself with no loss: the first beside an open gap, and the second after a lone voter.
-// A purge drops writes on purpose, whatever the disks are.
-func (r *repair) WentBack() bool {
-	tookBack := r.streams.LastWrite(r.region) > r.streams.kept[r.region]
-	return r.Reconciling() && tookBack && len(r.doubt.Unproven) == 0 && !r.Purging()
-}
 
 // Forked reports whether the machine has stopped for good, as Halt says.
 func (r *repair) Forked() bool { return r.forked }
@@ -137,11 +127,6 @@ func (r *repair) applyTrust(machine topology.NodeID, operatorClock hlc.Timestamp
 	if r.doubt.None() {
 		r.beginEpoch(operatorClock, ending{})
 	}
-}
-
-// MayEndDoubt reports whether a command is a Resume or a Trust.
-func MayEndDoubt(command []byte) bool {
-	return len(command) > 0 && (command[0] == resumeCommand || command[0] == trustCommand)
 }
 
 // noteLoss is called when one of the region's own writes comes back from another.

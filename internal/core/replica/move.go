@@ -17,6 +17,9 @@ func (r *Replica) placements() (regional, strong consensus.Placement) {
 	r.holders = r.Cluster.Holders(r.shard)
 	regional = consensus.Placement{Roster: r.Cluster.HoldersIn(r.shard, r.region), Seats: len(shard.Rosters[r.region]), Version: shard.Since}
 	strong = consensus.Placement{Roster: r.holders, Seats: len(r.holders) - len(shard.Leaving), Version: shard.Since}
+	for _, region := range r.region.Others() {
+		regional.Abroad = append(regional.Abroad, r.Cluster.HoldersIn(r.shard, region))
+	}
 	for index, node := range r.Cluster.Nodes {
 		// No shard moves in a region that keeps fewer copies.
 		id := topology.NodeID(index)

@@ -63,8 +63,6 @@ func (e *Exchange) sendTerm(to topology.NodeID, kind messageKind) {
 func (e *Exchange) receiveFromMember(from topology.NodeID, r *wire.Reader) error {
 	kind, term := messageKind(r.Byte()), r.Uint()
 	switch {
-	case kind == findingMessage:
-		return e.diskCheck.receive(from, term, r)
 	case r.Err() != nil || kind != setAsideMessage && kind != keptAsideMessage:
 		return wire.ErrMalformed
 	case term != e.Group.Term():

@@ -38,9 +38,8 @@ type Config struct {
 	Machine  *regional.Machine
 	Lease    *regional.Lease
 	Frontier *frontier.Tracker
-	Pace     *Pace     // shared by all of the node's exchanges
-	Merges   *Merges   // likewise
-	Findings *Findings // shared by all of the node's lanes too
+	Pace     *Pace   // shared by all of the node's exchanges
+	Merges   *Merges // likewise
 	// SpanWrites is how many writes a stream must be behind for spans to be used. SpanBytes bounds the records in one.
 	SpanWrites, SpanBytes int
 	// LeapWrites is about the most writes of a stream that one target should be ahead of any region.
@@ -64,21 +63,18 @@ type Config struct {
 	DiskCramped func() bool
 	// StrongLogCaughtUp reports whether this replica can publish what the strong log has.
 	StrongLogCaughtUp func() bool
-	// StrongLogHasLeader reports whether this replica knows of one, and so can expect to catch up.
-	StrongLogHasLeader func() bool
 }
 
 // Exchange is one replica's part. It is active only while the replica leads.
 type Exchange struct {
 	Config
 	*consensus.Host
-	region    hlc.Region
-	address   peers.Address
-	source    transfer.Source
-	closed    bool
-	own       *ownSpan
-	mark      asideMark
-	diskCheck diskCheck
+	region  hlc.Region
+	address peers.Address
+	source  transfer.Source
+	closed  bool
+	own     *ownSpan
+	mark    asideMark
 	// awaitingFold is those who have called Freeze. Each kind of caller bounds its own.
 	awaitingFold []func(transfer.Frozen)
 	tenure
@@ -105,7 +101,6 @@ type tenure struct {
 	// question tells the answers that this leader asked for, while reconciling, from any earlier ones.
 	question   uint64
 	secondCopy secondCopy
-	siblings   siblingWait
 }
 
 // remote is another region's leader.
@@ -136,15 +131,12 @@ func New(config Config) *Exchange {
 	e := &Exchange{Config: config, Host: config.Group.Host, address: peers.Address{Channel: peers.Stream, Shard: config.Shard}}
 	e.region = config.Cluster.Nodes[e.Peers.Self()].Region
 	e.source = transfer.Source{Clock: e.Clock, Store: e.State, PageBytes: 4 * e.ChunkBytes, Freeze: e.freezeTable, Send: e.sendPage}
-	e.diskCheck = diskCheck{exchange: e, members: map[topology.NodeID]memberFinding{}}
-	e.diskCheck.post(finding{progress: stalled})
 	return e
 }
 
 // Close gives up what the exchange holds of the disk.
 func (e *Exchange) Close() {
 	e.closed = true
-	e.diskCheck.post(finding{})
 	e.dropOwnSpan()
 	e.source.Close()
 }
@@ -157,7 +149,6 @@ func (e *Exchange) active() bool {
 	if e.term != e.Group.Term() {
 		e.tickDeposed()
 		e.tenure = tenure{term: e.Group.Term(), startedAt: e.Clock.Elapsed(), question: e.Random.Uint64() | 1}
-		e.siblings.beganAt = e.startedAt
 	}
 	return true
 }
@@ -214,7 +205,6 @@ func (e *Exchange) Tick() {
 	e.source.Tick()
 	e.resumeFreezes()
 	e.markAsides()
-	e.diskCheck.tick()
 	if !e.active() {
 		e.tickDeposed()
 		return
@@ -288,11 +278,8 @@ func (e *Exchange) Receive(from topology.NodeID, body []byte) error {
 	}
 	switch messageKind(r.Byte()) {
 	case reportMessage:
-		if sequence, theirs := r.Uint(), decodeReport(r); r.Err() == nil {
-			e.diskCheck.hear(region, &theirs)
-			if e.active() {
-				e.onReport(from, sequence, theirs)
-			}
+		if sequence, theirs := r.Uint(), decodeReport(r); r.Err() == nil && e.active() {
+			e.onReport(from, sequence, theirs)
 		}
 	case batchMessage:
 		if batch := regional.DecodeBatch(r); !batch.Readable() {

@@ -17,15 +17,13 @@ import (
 //  3. Those leaders put their fences in the strong log too, which then merges nothing more from the lost history.
 //  4. The region compares its streams with each answer and with the strong log, and drops whatever has been given up (see compare.go).
 //  5. With both answers, one fence in the strong log, and as much as either holds, the region resumes in a new epoch.
-//     That closes the times of any writes that never left it. So if its disks turn out to have gone back, it first waits for an operator (see lost_disks.go).
+//     That closes the times of any writes that never left it. So a log whose disks are seen to have gone back is not founded without an operator (see package recovery).
 //
 // One answer is not enough, since the other region may be the only one that has the latest writes.
 
 func (e *Exchange) tickReconcile() {
 	e.tickPurge()
-	if ready := e.Machine.Reconciling() && !e.Machine.Tainted() && e.StrongLogCaughtUp() && e.reconciled(); !ready {
-		e.siblings.beganAt = e.Clock.Elapsed()
-	} else if !e.diskCheck.awaitsSiblings() && len(e.AwaitedDisks()) == 0 {
+	if e.Machine.Reconciling() && !e.Machine.Tainted() && e.StrongLogCaughtUp() && e.reconciled() {
 		e.submitOnce(regional.ResumeAfter(e.term, e.FencedInStrongLog()[e.region], e.HistoryInStrongLog(e.region)))
 	}
 	for _, region := range e.region.Others() {

@@ -18,7 +18,6 @@ const (
 	// These pass within a region.
 	setAsideMessage
 	keptAsideMessage
-	findingMessage // from version 5
 )
 
 func (e *Exchange) send(to topology.NodeID, kind messageKind, encode func(*wire.Writer)) {
@@ -125,11 +124,11 @@ func (e *Exchange) wantsRelay(origin hlc.Region) bool {
 		source.streams[origin].retainedAfter > e.Machine.Position(origin).Closed
 }
 
-// sendReport goes to all of a region's replicas while it is not known which leads, and while they have disks to check (see lost_disks.go).
+// sendReport goes to all of a region's replicas while it is not known which leads.
 func (e *Exchange) sendReport(region hlc.Region) {
 	e.reports++
 	for _, node := range e.Cluster.HoldersIn(e.Shard, region) {
-		if !e.heard(region) || e.remotes[region].reconciling() || node == e.remotes[region].node {
+		if !e.heard(region) || node == e.remotes[region].node {
 			e.send(node, reportMessage, func(w *wire.Writer) {
 				w.Uint(e.reports)
 				e.reported.encode(w)

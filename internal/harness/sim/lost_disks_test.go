@@ -88,10 +88,7 @@ func TestSnapshotsThatLackASentWriteGiveUpNoWriteUnasked(t *testing.T) {
 		s.Sleep(10 * time.Second)
 		s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
 
-		// The snapshots have been in a founding since, so it is now they that an operator must give up.
 		s.restartOn(us, own)
-		s.Sleep(10 * time.Second)
-		s.strikeEarlierDisks(s.awaitedDisks()...)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
 	})
@@ -146,8 +143,6 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 					s.Sleep(5 * time.Second)
 				}
 				s.swapDisks(s.in(us), own)
-				s.Sleep(5 * time.Second)
-				s.keepsLostDisks = false
 				s.awaitHealthy("stuck: a node does not become ready")
 				for shard := range c.shards {
 					s.settlesOn("GET "+s.keyIn(shard, "unsent"), "v")
@@ -157,7 +152,7 @@ func TestOneShardThatWentBackHoldsTheOthersOnItsDisks(t *testing.T) {
 	}
 }
 
-// awaitOnSnapshots leaves us waiting after a founding on snapshots, and returns its own disks.
+// awaitOnSnapshots leaves us waiting on snapshots, and returns its own disks.
 func (s scene) awaitOnSnapshots() (own diskSupply) {
 	s.Sleep(2 * time.Second)
 	snapshots := backUp(s.in(us))
@@ -177,17 +172,13 @@ func TestDisksThatTakeThePlaceOfSnapshotsOneAtATimeKeepTheirWrites(t *testing.T)
 			machine.Start()
 			s.Sleep(5 * time.Second)
 		}
-		s.keepsLostDisks = false
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
 	})
 }
 
-// The rebooted machine has no vote, so the first swap costs the quorum. The next founding then has one real disk, and outranks it.
 func TestDisksThatReturnOneAtATimeAfterARebootKeepTheirWrites(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F10", `still gives "[hat 1]"`)
-	stageWith(t, 1, fullSize, func(s scene) {
+	stageWith(t, 2, fullSize, func(s scene) {
 		own := s.awaitOnSnapshots()
 		rebooted := s.in(us)[2]
 		s.cutPower(rebooted)
@@ -196,8 +187,6 @@ func TestDisksThatReturnOneAtATimeAfterARebootKeepTheirWrites(t *testing.T) {
 			s.Sleep(5 * time.Second)
 			s.swapDisks([]*world.Machine{machine}, own)
 		}
-		s.Sleep(5 * time.Second)
-		s.keepsLostDisks = false
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
 	})
@@ -206,21 +195,18 @@ func TestDisksThatReturnOneAtATimeAfterARebootKeepTheirWrites(t *testing.T) {
 // The machines that are to leave may have the only copies of a write, on their earlier disks.
 func TestNoVoteMovesWhileSnapshotsAreKnownToHaveGoneBack(t *testing.T) {
 	stageWith(t, 1, sized(4, 1), func(s scene) {
-		holders := s.roster(0, us)
-		slices.SortFunc(holders, func(a, b *world.Machine) int { return cmp.Compare(a.ID, b.ID) })
+		holders := sortedByID(s.roster(0, us))
 		own := s.awaitOnSnapshots()
 		s.drain(holders[0])
 		s.Sleep(20 * time.Second)
 		s.awaitsDisksOf(holders...)
 		s.swapDisks(holders, own)
-		s.Sleep(5 * time.Second)
-		s.keepsLostDisks = false
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
 	})
 }
 
-// thirdDiskGivesWay has a machine that was down for the last writes, and has no other disk, take part in the snapshots' founding.
+// thirdDiskGivesWay has a machine that was down for the last writes, and has no other disk, wait beside two snapshots.
 func (s scene) thirdDiskGivesWay(whileWaiting func(pair []*world.Machine)) {
 	s.keepsLostDisks = true
 	s.Sleep(2 * time.Second)
@@ -235,8 +221,6 @@ func (s scene) thirdDiskGivesWay(whileWaiting func(pair []*world.Machine)) {
 	s.waitsForDisks()
 	whileWaiting(pair)
 	s.swapDisks(pair, own)
-	s.Sleep(5 * time.Second)
-	s.keepsLostDisks = false
 	s.awaitHealthy("stuck: a node does not become ready")
 	s.settlesOn("HGETALL cart", "[gloves 1 hat 1 scarf 1]")
 }
@@ -245,16 +229,13 @@ func TestAThirdDiskGivesWayToTwoThatTakeThePlaceOfSnapshots(t *testing.T) {
 	stageWith(t, 2, fullSize, func(s scene) { s.thirdDiskGivesWay(func([]*world.Machine) {}) })
 }
 
-// The third machine restarts from a checkpoint that is older than the latest bootstrap.
-func TestAThirdDiskGivesWayBeforeItHasAppliedItsLog(t *testing.T) {
+func TestAThirdDiskGivesWayThoughAllRestartDuringTheWait(t *testing.T) {
 	stageWith(t, 1, rareCheckpoints, func(s scene) {
 		s.thirdDiskGivesWay(func(pair []*world.Machine) {
 			restart(pair...)
 			s.Sleep(3 * time.Second)
 			restart(s.in(us)[0])
 		})
-		count := s.counter(us, "logs given up for earlier disks")
-		s.expect(count == 1, "it gave its log up %d times", count)
 	})
 }
 
@@ -263,10 +244,8 @@ func rareCheckpoints(shape *Shape) {
 	shape.Limits.CheckpointInterval = time.Hour
 }
 
-func TestAThirdDiskGivesWayAfterTwoFoundingsOnSnapshots(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F10", `still gives "[gloves 1 hat 1]"`)
-	stageWith(t, 1, fullSize, func(s scene) {
+func TestAThirdDiskGivesWayThoughTheSnapshotsAreRebootedAgain(t *testing.T) {
+	stageWith(t, 2, fullSize, func(s scene) {
 		s.thirdDiskGivesWay(func(pair []*world.Machine) {
 			s.cutPower(pair...)
 			startAll(pair)
@@ -275,21 +254,25 @@ func TestAThirdDiskGivesWayAfterTwoFoundingsOnSnapshots(t *testing.T) {
 	})
 }
 
-// snapshotsBesideABetterLog has a third machine with the best log, so that no write comes back from another region.
-// That machine loses power some time after the last write that it gets.
-func (s scene) snapshotsBesideABetterLog(after time.Duration) {
+// snapshotsBesideABetterLog has a third machine with the best log, which lacks nothing that another region holds.
+// That machine loses power some time after the last write that it gets, which may or may not have been sent abroad.
+func (s scene) snapshotsBesideABetterLog(after time.Duration, sent bool) {
 	s.keepsLostDisks = true
 	s.Sleep(2 * time.Second)
 	third, pair := s.in(us)[0], s.in(us)[1:]
 	snapshots := backUp(pair)
+	heal := func() {}
+	if !sent {
+		heal = s.isolate(s.in(us)...)
+	}
 	s.visit(us).gets(causal, "HSET cart hat 1", "1")
 	s.Sleep(after)
 	s.cutPower(third)
 	own := s.writeUnsentAt(pair)
+	heal()
 	s.swapDisks(pair, snapshots)
 	third.Start()
 	s.Sleep(10 * time.Second)
-	s.keepsLostDisks = len(s.awaitedDisks()) > 0 // or else the run must still be able to end
 	s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
 	s.awaitsDisksOf(pair...)
 	s.swapDisks(pair, own)
@@ -298,34 +281,167 @@ func (s scene) snapshotsBesideABetterLog(after time.Duration) {
 }
 
 func TestSnapshotsThatLackWhatTheThirdDiskHasAppliedGiveUpNoWriteUnasked(t *testing.T) {
-	stageWith(t, 2, fullSize, func(s scene) { s.snapshotsBesideABetterLog(15 * time.Second) })
+	stageWith(t, 2, fullSize, func(s scene) { s.snapshotsBesideABetterLog(15*time.Second, false) })
 }
 
 func TestSnapshotsThatAreNewerThanTheThirdDisksCheckpointGiveUpNoWriteUnasked(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "F10", `HGET cart scarf gave "nil"`)
-	stageWith(t, 1, rareCheckpoints, func(s scene) { s.snapshotsBesideABetterLog(time.Second) })
+	stageWith(t, 2, rareCheckpoints, func(s scene) { s.snapshotsBesideABetterLog(time.Second, true) })
 }
 
-// The only shard that could expose the snapshots lacks a machine, and so cannot start.
+// snapshotsThatOneShardShows leaves us switched off. Since the snapshots, only the last shard has sent a write, and the first has one that it has not sent.
+// The machines that are down for that one lack it on their own disks too.
+func (s scene) snapshotsThatOneShardShows(down ...*world.Machine) (snapshots, own diskSupply) {
+	s.keepsLostDisks = true
+	s.Sleep(2 * time.Second)
+	snapshots = backUp(s.in(us))
+	s.visit(us).gets(causal, "SET "+s.keyIn(int(s.lastShard()), "sent")+" v", "OK")
+	s.Sleep(2 * time.Second)
+	heal := s.isolate(s.in(us)...)
+	s.cutPower(down...)
+	s.Sleep(time.Second)
+	writer := butNot(s.roster(0, us), down)
+	s.visitAt(writer[0]).gets(causal, "SET "+s.keyIn(0, "unsent")+" v", "OK")
+	s.awaitDurable(writer...)
+	own = backUp(s.in(us))
+	s.cutPower(s.in(us)...)
+	heal()
+	return snapshots, own
+}
+
+func (s scene) lastShard() topology.ShardID { return topology.ShardID(len(s.Map.Shards) - 1) }
+
+func butNot(machines, others []*world.Machine) []*world.Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(machine *world.Machine) bool { return slices.Contains(others, machine) })
+}
+
+func (s scene) firstShardWaits() {
+	s.visitAt(s.roster(0, us)[0]).gets(causal, "GET "+s.keyIn(0, "unsent"), "NOQUORUM")
+}
+
+func (s scene) firstShardRecovers() {
+	s.awaitHealthy("stuck: a node does not become ready")
+	s.settlesOn("GET "+s.keyIn(0, "unsent"), "v")
+}
+
+// The only shard that could expose the snapshots lacks one machine or two, and so cannot start.
 func TestAShardWaitsOnSnapshotsThoughTheSiblingThatShowsThemIsLate(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "F10", `gave "nil"`)
-	stageWith(t, 1, sized(4, 2), func(s scene) {
-		s.keepsLostDisks = true
+	for name, c := range map[string]struct {
+		nodes int
+		late  time.Duration
+	}{"one machine": {4, 90 * time.Second}, "two machines": {5, 30 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			stageWith(t, 1, sized(c.nodes, c.nodes-2), func(s scene) {
+				snapshots, own := s.snapshotsThatOneShardShows()
+				late := butNot(s.roster(s.lastShard(), us), s.roster(0, us))
+				s.expect(len(late) == c.nodes-3, "the shards do not overlap as the script needs: %v are late", late)
+				s.swapDisks(s.roster(0, us), snapshots)
+				s.Sleep(c.late)
+				s.firstShardWaits()
+				s.swapDisks(late, snapshots)
+				s.Sleep(5 * time.Second)
+				s.firstShardWaits()
+				s.swapDisks(s.in(us), own)
+				s.firstShardRecovers()
+			})
+		})
+	}
+}
+
+// Only one of the shard's machines has the sibling with the evidence, and that one's own disk lacks the unsent write.
+func TestAShardGoesOnWaitingWhenTheSuspectDiskHasBeenTakenOut(t *testing.T) {
+	stageWith(t, 2, sized(5, 3), func(s scene) {
+		pair := butNot(s.roster(0, us), s.roster(s.lastShard(), us))
+		shared := butNot(s.roster(0, us), pair)
+		snapshots, own := s.snapshotsThatOneShardShows(shared...)
+		s.swapDisks(s.in(us), snapshots)
+		s.Sleep(5 * time.Second)
+		s.cutPower(shared...)
+		s.cutPower(pair...)
+		startAll(pair)
+		s.Sleep(5 * time.Second)
+		s.firstShardWaits()
+		s.swapDisks(s.roster(s.lastShard(), us), own)
+		s.Sleep(10 * time.Second)
+		s.firstShardWaits()
+		s.awaitsDisksOf(sortedByID(pair)...)
+		s.swapDisks(pair[:1], own)
+		s.firstShardRecovers()
+	})
+}
+
+func sortedByID(machines []*world.Machine) []*world.Machine {
+	return slices.SortedFunc(slices.Values(machines), func(a, b *world.Machine) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func TestAWordEndsTheWaitOfDisksThatWereOnlyBesideASuspect(t *testing.T) {
+	stageWith(t, 1, sized(5, 3), func(s scene) {
+		snapshots, own := s.snapshotsThatOneShardShows()
+		pair := butNot(s.roster(0, us), s.roster(s.lastShard(), us))
+		s.swapDisks(s.roster(s.lastShard(), us), snapshots)
+		startAll(pair)
+		s.Sleep(5 * time.Second)
+		s.swapDisks(s.roster(s.lastShard(), us), own)
+		s.Sleep(5 * time.Second)
+		for _, machine := range s.in(us) {
+			machine.TrustDiskInRegion()
+		}
+		s.firstShardRecovers()
+	})
+}
+
+// A real disk that returns while its shard still waits for a sibling's sake is not taken for one of the snapshots.
+func TestDisksOfSeveralShardsThatReturnOneAtATimeNeedNoOrder(t *testing.T) {
+	stageWith(t, 2, sized(3, 2), func(s scene) {
+		snapshots, own := s.snapshotsThatOneShardShows(s.in(us)[0])
+		s.swapDisks(s.in(us), snapshots)
+		for _, machine := range s.in(us)[:2] {
+			s.Sleep(5 * time.Second)
+			s.firstShardWaits()
+			s.swapDisks([]*world.Machine{machine}, own)
+		}
+		s.firstShardRecovers()
+	})
+}
+
+// No region has a leader to ask, and the write that shows the snapshots is in no checkpoint.
+func TestSnapshotsAreSeenThoughEveryRegionHasLostPower(t *testing.T) {
+	t.Parallel()
+	for name, active := range map[string]version.Number{"newest": version.Newest, "version 4": version.Fourth} {
+		t.Run(name, func(t *testing.T) {
+			shape := func(shape *Shape) {
+				rareCheckpoints(shape)
+				shape.Version = active
+			}
+			stageWith(t, 1, shape, func(s scene) {
+				s.Sleep(2 * time.Second)
+				snapshots := backUp(s.in(us))
+				s.visit(us).gets(causal, "HSET cart hat 1", "1")
+				own := s.writeUnsent()
+				s.cutPower(s.except(s.in(us))...)
+				s.swapDisks(s.in(us), snapshots)
+				startAll(s.except(s.in(us)))
+				s.Sleep(20 * time.Second)
+				s.awaitsDisksOf(s.in(us)...)
+				s.swapDisks(s.in(us), own)
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.settlesOn("HGETALL cart", "[hat 1 scarf 1]")
+			})
+		})
+	}
+}
+
+// The snapshots are what the disks would have been after a power cut at that moment.
+func TestSnapshotsThatLackOnlyUnsentWritesPassForAPowerCut(t *testing.T) {
+	t.Parallel()
+	known.Limit(t, "F10", `gave "nil"`)
+	stageWith(t, 1, fullSize, func(s scene) {
 		s.Sleep(2 * time.Second)
 		snapshots := backUp(s.in(us))
-		s.visit(us).gets(causal, "SET "+s.keyIn(1, "sent")+" v", "OK")
-		s.Sleep(2 * time.Second)
-		heal := s.isolate(s.in(us)...)
-		s.visit(us).gets(causal, "SET "+s.keyIn(0, "unsent")+" v", "OK")
-		s.cutPower(s.in(us)...)
-		heal()
-		s.swapDisks(s.roster(0, us), snapshots)
-		s.Sleep(15 * time.Second)
-		s.visitAt(s.roster(0, us)[0]).gets(causal, "GET "+s.keyIn(0, "unsent"), "NOQUORUM")
-		s.keepsLostDisks = false
-		s.swapDisks(s.except(s.roster(0, us))[:1], snapshots)
+		s.writeUnsent()
+		s.restartOn(us, snapshots)
+		s.Sleep(10 * time.Second)
+		s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
 	})
 }
 
@@ -388,8 +504,8 @@ func TestAStrikeOfEarlierDisksEndsOneWaitAndNoLaterOne(t *testing.T) {
 		heal()
 		startAll(pair)
 		s.Sleep(20 * time.Second)
-		s.visit(us).gets(causal, "HGET cart hat", "NOQUORUM")
-		s.awaitsDisksOf(s.in(us)...)
+		s.visitAt(pair[0]).gets(causal, "HSET cart hat 2", "NOQUORUM")
+		s.awaitsDisksOf(pair...)
 		s.strikeEarlierDisks(pair...)
 		s.awaitHealthy("stuck: a node does not become ready")
 		s.settlesOn("HGETALL cart", "[gloves 1 hat 1]")
@@ -415,26 +531,28 @@ func TestAStrikeOfEarlierDisksEndsWithItsRecovery(t *testing.T) {
 		s.swapDisks(pair, snapshots)
 		heal()
 		s.Sleep(10 * time.Second)
-		s.visit(us).gets(causal, "HGET cart hat", "NOQUORUM")
+		s.visitAt(pair[0]).gets(causal, "HSET cart hat 2", "NOQUORUM")
+		s.awaitsDisksOf(pair...)
 		s.keepsLostDisks = false
 	})
 }
 
-// The member that is cut off has the order, and never sees the recovery end.
+// The third machine has an order for each of the others, and has not seen the log recover since. They come back on yet other disks.
 func TestAStrikeOfEarlierDisksEndsNoWaitAfterARestart(t *testing.T) {
 	stageWith(t, 3, fullSize, func(s scene) {
-		s.awaitOnSnapshots()
-		laggard, pair := s.in(us)[0], s.in(us)[1:]
-		snapshots := backUp(pair)
-		heal := s.isolate(laggard)
-		s.strikeEarlierDisks(s.in(us)...)
-		s.Sleep(4 * time.Second)
-		s.visitAt(pair[0]).gets(causal, "HSET cart gloves 1", "1")
+		s.writeUnsent()
+		third, pair := s.in(us)[0], s.in(us)[1:]
+		s.swapDisks(pair, emptyDisks)
+		third.Start()
+		s.Sleep(5 * time.Second)
+		heal := s.isolate(s.in(us)...)
 		s.Sleep(2 * time.Second)
-		s.swapDisks(pair, snapshots)
+		s.strikeEarlierDisks(pair...)
+		s.swapDisks(pair, emptyDisks)
 		heal()
 		s.Sleep(10 * time.Second)
-		s.visit(us).gets(causal, "HGET cart gloves", "NOQUORUM")
+		s.visit(us).gets(causal, "HGET cart scarf", "NOQUORUM")
+		s.awaitsDisksOf(pair...)
 		s.keepsLostDisks = false
 	})
 }

@@ -109,7 +109,6 @@ type Need string
 const (
 	NeedsVetting Need = "vetting" // a check of its strong writes against the strong log, after the region was struck
 	NeedsAnswers Need = "answers" // both other regions' word on what they hold, and the strong log
-	NeedsDisks   Need = "disks"   // the region's latest disks, or an operator's order to give them up
 	NeedsTable   Need = "table"   // a copy of another region's
 	NeedsPast    Need = "past"    // the writes, mostly in other shards, on which what it has taken in depends
 	// NeedsEmptying means that a purge has no table to copy, since both other regions have lost what this one has only in its own.

@@ -55,14 +55,7 @@ func (b Blockage) problem() Problem {
 	}
 	absent := strings.Join(b.WaitingFor, ", ")
 	if b.LostDisks {
-		return Problem{
-			fmt.Sprintf("BLOCKED, waiting for the earlier disks of %s: %s. The present disks are empty or have gone back in time, "+
-				"and the earlier ones may hold the only copies of %s.", absent, b.subject(), b.writes()),
-			fmt.Sprintf("If those disks still exist, stop all of these nodes, put the disks back, and then start the nodes. "+
-				"If you have just done that, this asks for the snapshots that you took out, on which these logs served no client.\n"+
-				"If they are gone, run `tidemark strike %s`. That gives up the writes that only they hold, for good. "+
-				"If clones have taken the place of these machines, first power the earlier hosts off.", strings.Join(b.WaitingFor, " ")),
-		}
+		return b.lostDisksProblem()
 	}
 	if len(b.Replaced) > 0 {
 		return Problem{
@@ -102,12 +95,7 @@ func (b Blockage) problem() Problem {
 		remedies = []string{"Mend the cut, or bring back the other regions. It then resumes by itself, once the strong log works." + noStrikeAnswers}
 	}
 	if len(b.Trustable) > 0 {
-		words := strings.Join(b.Trustable, " ")
-		if b.Region == "" {
-			words += " --" + StrongLogsFlag
-		}
-		remedies = append(remedies, fmt.Sprintf("If no running machine was restored from a snapshot or a copy, "+
-			"`tidemark trust-disks %s` ends the wait and loses nothing.", words))
+		remedies = append(remedies, b.trustRemedy())
 	}
 	if b.TooFew {
 		remedies = append(remedies, "No strike ends this until most of the members are running, on any disks.")
@@ -166,4 +154,24 @@ func (b Blockage) writes() string {
 		return "strong writes"
 	}
 	return "causal and eventual writes made in " + b.Region + " that no other region has yet"
+}
+
+func (b Blockage) lostDisksProblem() Problem {
+	what := fmt.Sprintf("BLOCKED, waiting for the earlier disks of %s: %s. The present disks are empty or may have gone back in time, "+
+		"and the earlier ones may hold the only copies of %s.", strings.Join(b.WaitingFor, ", "), b.subject(), b.writes())
+	remedies := []string{"If those disks still exist, stop these nodes, put the disks back, and start the nodes."}
+	if len(b.Trustable) > 0 {
+		remedies = append(remedies, b.trustRemedy())
+	}
+	remedies = append(remedies, fmt.Sprintf("If they are gone, run `tidemark strike %s`. That gives up the writes that only they hold, for good. "+
+		"If clones have taken the place of these machines, first power the earlier hosts off.", strings.Join(b.WaitingFor, " ")))
+	return Problem{what, strings.Join(remedies, "\n")}
+}
+
+func (b Blockage) trustRemedy() string {
+	words := strings.Join(b.Trustable, " ")
+	if b.Region == "" {
+		words += " --" + StrongLogsFlag
+	}
+	return fmt.Sprintf("If no running machine was restored from a snapshot or a copy, `tidemark trust-disks %s` ends the wait and loses nothing.", words)
 }

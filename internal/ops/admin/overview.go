@@ -72,9 +72,7 @@ type groupState struct {
 	replaced      []string
 	outsiders     []string
 	removed       []string
-	// leaderAwaitsDisks means that the group is blocked although it has a leader.
-	leaderAwaitsDisks bool
-	trustable         []string // the regions of the members that an operator's word would set going
+	trustable     []string // the regions of the members that an operator's word would set going
 }
 
 // Summarize builds an overview from a survey. It leaves out the nodes that know that they were removed.
@@ -143,8 +141,7 @@ func (g groupState) with(node Member, member status.Group) groupState {
 		g.leader, g.leaderApplied = node.Name, member.Applied
 	}
 	// Across a cut each side waits for the other. The larger side's word is the one to act on.
-	leaderAwaitsDisks := member.Role == "leader" && member.LostDisks
-	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor) || leaderAwaitsDisks) {
+	if count := len(member.WaitingFor); count > 0 && (len(g.waitingFor) == 0 || count < len(g.waitingFor)) {
 		g.lostDisks = member.LostDisks
 		g.waitingFor = slices.Sorted(slices.Values(member.WaitingFor))
 		g.mayBeRunning = member.MayBeRunning
@@ -159,7 +156,6 @@ func (g groupState) with(node Member, member status.Group) groupState {
 	if member.Damaged {
 		g.damaged = append(slices.Clip(g.damaged), node.Name)
 	}
-	g.leaderAwaitsDisks = g.leaderAwaitsDisks || leaderAwaitsDisks
 	g.awaitsRegions = g.awaitsRegions || member.AwaitsRegions
 	if member.Trustable && !slices.Contains(g.trustable, node.Region) {
 		g.trustable = append(slices.Clip(g.trustable), node.Region)
@@ -181,9 +177,9 @@ func (o *Overview) describeGroups(groups map[groupName]groupState) {
 		} else {
 			shard.RegionalLeaders[region] = group.leader
 		}
-		// A group that has a leader is blocked only if that one says so, whatever a cut-off member thinks.
+		// A group that has a leader is not blocked, whatever a cut-off member thinks.
 		waits := len(group.waitingFor) > 0 || group.awaitsRegions || len(group.unrelated) > 0
-		if group.leaderAwaitsDisks || (group.leader == "" && waits) {
+		if group.leader == "" && waits {
 			o.addBlocked(region, name.shard, group)
 		} else if group.leader == "" {
 			leaderless[region] = append(leaderless[region], name.shard)

@@ -78,6 +78,8 @@ type Answer struct {
 	Registers bool
 
 	Strikes Strikes
+	// Check comes last, where a release that knows nothing of it does not read. So it is sent at any version.
+	Check Check
 }
 
 // Votes reports whether the member runs Raft as a voter.
@@ -135,7 +137,12 @@ func (a Answer) Encode(w *wire.Writer) {
 	w.Uint(a.UnlistedThrough)
 	a.Register.Encode(w)
 	w.Bool(a.Registers)
-	a.Strikes.encode(w)
+	if a.Check.isZero() {
+		a.Strikes.encode(w)
+		return
+	}
+	topology.EncodeIDs(w, a.Strikes)
+	a.Check.encode(w)
 }
 
 // DecodeAnswer reads what Encode wrote.
@@ -148,6 +155,6 @@ func DecodeAnswer(r *wire.Reader) Answer {
 		Running: DecodeVoters(r), Logged: DecodeVoters(r), Filled: r.Fixed(),
 		Life: r.Fixed(), Host: HostID(r.Fixed()), History: DecodeHistory(r), SeenFounding: r.Uint(),
 		PromisedWith: DecodeIDs(r), RivalAt: r.Uint(), PromisedTo: DecodeIDs(r), UnlistedThrough: r.Uint(),
-		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r),
+		Register: DecodeRegister(r), Registers: r.Bool(), Strikes: decodeStrikes(r), Check: decodeCheck(r),
 	}
 }

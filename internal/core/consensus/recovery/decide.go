@@ -76,6 +76,8 @@ const (
 	AwaitEmptying
 	// TakeLeftover means that the best log is on Proposer, which is no member, and must first be copied to one.
 	TakeLeftover
+	// AwaitSiblings means that other logs on the members' disks may yet show those to have gone back.
+	AwaitSiblings
 )
 
 // Decision is an action and what goes with it.
@@ -93,6 +95,8 @@ type Decision struct {
 	Replaced []topology.NodeID
 	// LostDisks means that those in Absent are running, and that it is their earlier disks which are waited for.
 	LostDisks bool
+	// Suspected has those members, if the reason is that another log has exposed one of them.
+	Suspected []*Member
 	// Unrelated lists, for AwaitEmptying, the machines whose logs would give way to that of Proposer.
 	Unrelated []topology.NodeID
 
@@ -118,7 +122,9 @@ func Explain(poll Poll) Decision {
 		trusting := poll.with(func(m *Member) { m.Trusted = m.Present && m.Disk != Behind })
 		striking := poll.withoutOutdatedStrikes().with(func(m *Member) { m.Struck = !m.Present })
 		striking.allTold = true
-		decision.Trustable, decision.MayBeRunning = Decide(trusting).Action == Bootstrap, Decide(striking).MayBeRunning
+		// While some disk is known to have gone back, a word for all of them would be false.
+		decision.Trustable = Decide(trusting).Action == Bootstrap && len(decision.Suspected) == 0
+		decision.MayBeRunning = Decide(striking).MayBeRunning
 		decision.TooFew = count(poll.Members, func(m *Member) bool { return (m.Present || m.Damaged) && canWrite(m) }) <= poll.Slots/2
 	}
 	return decision
@@ -138,6 +144,7 @@ func (p Poll) with(change func(*Member)) Poll {
 // participant checks its own again when it promises.
 func Decide(poll Poll) Decision {
 	poll = poll.withExposedSnapshots()
+	poll = poll.withBehind(isSuspect)
 	poll = poll.withoutStaleProofs()
 	poll = poll.withoutOutdatedStrikes()
 	present := poll.those(func(m *Member) bool { return m.Present })
@@ -262,8 +269,8 @@ func (p Poll) bootstrapWith(participants []*Member) Decision {
 	if unrelated := decision.unrelated(!decision.MayLose(), decision.MayLose() && !p.HasOutsiders); len(unrelated) > 0 {
 		return Decision{Action: AwaitEmptying, Proposer: decision.Proposer, Unrelated: unrelated}
 	}
-	if lost := p.awaitedDisks(decision); len(lost) > 0 {
-		return Decision{Action: AwaitMachines, Absent: lost, LostDisks: true}
+	if wait, waits := p.waitForDisks(decision); waits {
+		return wait
 	}
 	return decision
 }

@@ -56,6 +56,11 @@ var traits = map[string]func(*Member){
 	"elsewhere": func(m *Member) { m.Host = 1 },
 	"fenced":    func(m *Member) { m.PredecessorOff = true },
 	"waived":    func(m *Member) { m.DiskGivenUp = true },
+	"asking":    func(m *Member) { m.Check.Asking = true },
+	"lacking":   func(m *Member) { m.Check.Lacks = true },
+	"unsure":    func(m *Member) { m.Check.AwaitsSiblings = true },
+	"suspect":   func(m *Member) { m.Check.Suspect = true },
+	"named":     func(m *Member) { m.Check.Named = true },
 	"successor": func(m *Member) { m.Life = NewID(m.Machine, 1<<20) },
 	"witness":   func(m *Member) { m.History.Lives, m.History.Hosts = full.Incoming, Hosts{{0, 0}, {1, 0}, {2, 0}} },
 	"red":       func(m *Member) { m.History.Foundings = []uint64{3} },
@@ -103,7 +108,7 @@ func pollOf(description string) Poll {
 }
 
 func describe(d Decision) string {
-	text := [...]string{"elect", "bootstrap", "await", "await regions", "await emptying"}[d.Action]
+	text := [...]string{"elect", "bootstrap", "await", "await regions", "await emptying", "take leftover", "await siblings"}[d.Action]
 	if d.Action == Bootstrap {
 		var machines []topology.NodeID
 		for _, m := range d.Participants {

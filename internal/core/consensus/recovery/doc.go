@@ -32,6 +32,7 @@
 //  3. Every member takes part. The best log is then the best that is left anywhere, but it may lack entries whose
 //     every copy went back. The bootstrap entry carries that Doubt to the state machine. If the disks that are empty
 //     or known to have gone back could be a quorum, an operator must first give up the ones that they replace (see lost.go).
+//     So the members first look for signs of that, in the other regions and in the other logs on their disks (see check.go).
 //  4. No other rule holds, and a proven member is in every quorum: it is the only voter, or is beside a vacant slot that is marked
 //     to allow this. It becomes the lone voter. Its log takes no client's write that would have to be on two disks.
 //

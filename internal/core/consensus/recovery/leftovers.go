@@ -18,6 +18,8 @@ type Copy struct {
 	Strikes Strikes `json:"-"` // a removed machine has none
 	// Founded means that the machine has heard of a leader of the log, at any time. It is sent from version 5.
 	Founded bool `json:"-"`
+	// Holding, unless nil, is for a member of the shard in another region. As a Check is, it is sent at any version.
+	Holding *Holding `json:"-"`
 }
 
 // Encode writes the copy.
@@ -25,17 +27,25 @@ func (c Copy) Encode(w *wire.Writer) {
 	w.Bool(c.InUse)
 	c.Last.Encode(w)
 	c.History.Encode(w)
-	if !c.Founded {
+	if !c.Founded && c.Holding == nil {
 		c.Strikes.encode(w)
 		return
 	}
 	topology.EncodeIDs(w, c.Strikes)
-	w.Bool(true)
+	w.Bool(c.Founded)
+	if c.Holding != nil {
+		w.Vector(c.Holding.Received)
+		w.Bool(c.Holding.Leads)
+	}
 }
 
 // DecodeCopy reads what Encode wrote.
 func DecodeCopy(r *wire.Reader) Copy {
-	return Copy{r.Bool(), raftlog.DecodePoint(r), DecodeHistory(r), decodeStrikes(r), r.More() && r.Bool()}
+	c := Copy{InUse: r.Bool(), Last: raftlog.DecodePoint(r), History: DecodeHistory(r), Strikes: decodeStrikes(r), Founded: r.More() && r.Bool()}
+	if r.More() {
+		c.Holding = &Holding{r.Vector(), r.Bool()}
+	}
+	return c
 }
 
 // Outsider is a machine that another map may have made a member, as the proposer sees it.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quayside/tidemark/internal/core/raftlog"
-	"github.com/quayside/tidemark/internal/model/topology"
 )
 
 // A machine's disk is lost if the machine has voted, and now runs on a disk that is empty or is known to be older.
@@ -12,60 +11,44 @@ import (
 // may hold the only copies of a write, and that write cannot be merged in once the log has gone on without it. So a bootstrap
 // that may lose entries waits, until enough of those disks are back or an operator has given them up.
 //
-// A disk that is merely unproven is not lost. It looks the same after every power cut, from which a group recovers by itself.
+// A disk that is merely unproven is not lost. It looks the same after every power cut, from which a group recovers by itself,
+// once the members have made sure that nothing shows otherwise (see check.go).
 
-// awaitedDisks returns the participants whose lost disks a bootstrap must wait for, or nothing if it need not.
-func (p Poll) awaitedDisks(d Decision) []topology.NodeID {
+// waitForDisks returns what a bootstrap must wait for on that account, if anything.
+func (p Poll) waitForDisks(d Decision) (wait Decision, waits bool) {
 	if !d.MayLose() || !p.wasFounded(d.Participants) {
-		return nil
+		return Decision{}, false
 	}
-	var lost []topology.NodeID
-	for _, m := range d.Participants {
-		givenUp := m.DiskGivenUp || m.PredecessorOff
-		if !givenUp && p.hasLostDisk(m, d) {
-			lost = append(lost, m.Machine)
-		}
+	doubted := slices.DeleteFunc(slices.Clone(d.Participants), func(m *Member) bool {
+		return m.Disk == Proven || m.earlierDisksGivenUp() || m.isEmpty() && !p.hasLostDisk(m, d)
+	})
+	if len(doubted) <= p.Slots/2 {
+		return Decision{}, false
 	}
-	if len(lost) <= p.Slots/2 {
-		return nil
+	// Machines seldom go back alone, and this log may have no write that would show it of the rest.
+	if slices.ContainsFunc(doubted, isSuspect) {
+		return Decision{Action: AwaitMachines, Absent: machinesOf(doubted), LostDisks: true, Suspected: doubted}, true
 	}
-	return lost
+	lost := slices.DeleteFunc(slices.Clone(doubted), func(m *Member) bool { return !p.hasLostDisk(m, d) && !m.Check.Named })
+	switch {
+	case len(lost) > p.Slots/2:
+		return Decision{Action: AwaitMachines, Absent: machinesOf(lost), LostDisks: true}, true
+	case !slices.ContainsFunc(doubted, func(m *Member) bool { return m.Disk == Unproven }):
+		return Decision{}, false
+	case slices.ContainsFunc(d.Participants, func(m *Member) bool { return m.Check.Asking }):
+		return Decision{Action: AwaitRegions}, true
+	}
+	return Decision{Action: AwaitSiblings}, slices.ContainsFunc(doubted, func(m *Member) bool { return m.Check.AwaitsSiblings })
 }
 
-// withExposedSnapshots counts as behind the members of a regional log that lack a committed entry, if they are a quorum. One of them
-// had it, so no loss of power explains that, and nothing shows which one. A disk that is proven, or known to be behind, settles the question.
-func (p Poll) withExposedSnapshots() Poll {
-	if p.Register.Latest() == 0 || len(p.Members) != p.Slots {
-		return p
-	}
-	for _, witness := range p.Members {
-		lacksEntry := func(m *Member) bool {
-			// A proposer applies its log before anyone else has it.
-			unproven := m.Present && m.Disk == Unproven && !m.idleSincePromise()
-			return unproven && witness.Present && witness.Logged.Names(m.Machine) && m.Last.Before(witness.Applied)
-		}
-		if count(p.Members, lacksEntry) > p.Slots/2 {
-			return p.with(func(m *Member) {
-				if lacksEntry(m) {
-					m.Disk, m.Trusted = Behind, false
-				}
-			})
-		}
-	}
-	return p
+// lostDisks returns the participants whose earlier disks may hold what their present ones lack, and have not been given up.
+func (p Poll) lostDisks(d Decision) []*Member {
+	return slices.DeleteFunc(slices.Clone(d.Participants), func(m *Member) bool { return m.earlierDisksGivenUp() || !p.hasLostDisk(m, d) })
 }
 
-// Outgrew reports whether a quorum is on disks that continue the log from which a history's latest splice went on.
-// Their logs then have every entry that was committed before that splice, and more.
-func (p Poll) Outgrew(history History) bool {
-	if len(history.Splices) == 0 {
-		return false
-	}
-	splice := history.Splices[len(history.Splices)-1]
-	return count(p.Members, func(m *Member) bool {
-		return m.Present && m.History.Founding() == splice.Founding && splice.Kept.Before(m.Last) && m.Last.Term < splice.Term
-	}) > p.Slots/2
-}
+func (m *Member) earlierDisksGivenUp() bool { return m.DiskGivenUp || m.PredecessorOff }
+
+func (a Answer) isEmpty() bool { return a.Last == raftlog.Genesis }
 
 // wasFounded reports whether anything shows that the log has had a bootstrap. In a new cluster nothing does.
 func (p Poll) wasFounded(participants []*Member) bool {
@@ -77,7 +60,8 @@ func (p Poll) wasFounded(participants []*Member) bool {
 
 func (p Poll) hasLostDisk(m *Member, d Decision) bool {
 	_, registered := p.Register.Hosts.Of(m.Machine)
-	missedFounding := registered && m.Promised < p.Register.Latest() && !p.Register.Knows(m.Answer)
+	// A founding may be entered and then dropped for a later bootstrap, whose proposer has only the entry to show that it was there.
+	missedFounding := registered && max(m.Promised, m.History.At) < p.Register.Latest() && !p.Register.Knows(m.Answer)
 	if m.Machine == d.Proposer && p.mayBeUnwritten(d.Participants) {
 		missedFounding = false
 	}

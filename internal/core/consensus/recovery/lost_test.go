@@ -65,3 +65,16 @@ func TestAProposerThatLostPowerBeforeItsEntryHasLostNoDisk(t *testing.T) {
 		}
 	}
 }
+
+// A founding was entered in the register and dropped. The bootstrap that took its place does not list it, and its third member has since forfeited its proof.
+func TestTheProposerOfABootstrapAfterAFoundingThatWasDroppedHasLostNoDisk(t *testing.T) {
+	poll := pollOf("rebooted later, rebooted later, behind later; founded")
+	poll.Register.Hosts = Hosts{{0, 0}, {1, 0}, {2, 0}}
+	for _, m := range poll.Members {
+		m.History.At = m.Last.Term
+	}
+	poll.Members[1].Promised = poll.Members[1].Last.Term
+	if decision := Decide(poll); decision.Action != Bootstrap {
+		t.Error(describe(decision))
+	}
+}

@@ -15,7 +15,7 @@ import (
 // A quorum that is all silent has no witness and can get none. For that one the operator must say that it is powered off.
 
 // Strikes lists the machines that a process has been told to strike, and has not heard since.
-// It ends a message.
+// It is left out if it is empty and nothing follows it.
 type Strikes []topology.NodeID
 
 func (s Strikes) encode(w *wire.Writer) {

@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/quayside/tidemark/internal/model/hlc"
+	"github.com/quayside/tidemark/internal/model/wire"
+)
+
+func TestAQuorumThatLacksASentWriteHasGoneBack(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"rebooted lacking, rebooted lacking, rebooted lacking", "await [0 1 2], their disks"},
+		{"rebooted ahead, rebooted lacking, rebooted lacking", "await [1 2], their disks"},
+		{"proven lacking, empty, rebooted lacking", "await [1 2], their disks"},
+		{"trusted lacking, trusted lacking, trusted ahead", "await [0 1], their disks"},
+		// One disk may lag, and one may be lost.
+		{"rebooted ahead, rebooted ahead, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]"},
+		{"rebooted ahead, empty, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 2 of [0 2]"},
+		{"rebooted ahead, proven lacking, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 1 of [0]"},
+		{"rebooted lacking waived, rebooted lacking waived, rebooted lacking", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
+	})
+}
+
+func TestNoFoundingComesBeforeTheChecks(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"rebooted, rebooted, rebooted asking", "await regions, trustable"},
+		{"rebooted, rebooted, rebooted unsure", "await siblings"},
+		{"proven asking unsure, proven asking, rebooted asking unsure", "bootstrap by 0 with [0 1 2]"},
+		{"empty asking, empty asking, empty asking", "bootstrap by 0 with [0 1 2], doubt 2 of []"},
+	})
+}
+
+func TestOneSuspectDiskHoldsThoseBesideIt(t *testing.T) {
+	expectDecisions(t, [][2]string{
+		{"rebooted suspect, rebooted, rebooted", "await [0 1 2], their disks"},
+		{"rebooted suspect, rebooted, proven", "await [0 1], their disks"},
+		{"rebooted suspect, proven, proven", "bootstrap by 0 with [0 1 2]"},
+		{"rebooted, rebooted named, rebooted named", "await [1 2], their disks, trustable"},
+		{"rebooted, rebooted, rebooted named", "bootstrap by 0 with [0 1 2], doubt 2 of [0 1 2]"},
+	})
+}
+
+func TestALogGivesItsEvidenceWithoutAllItsMembers(t *testing.T) {
+	for description, want := range map[string][2]bool{
+		"rebooted lacking, rebooted lacking, absent":  {true, true},
+		"rebooted lacking, absent, absent":            {false, true},
+		"rebooted lacking, rebooted asking, rebooted": {false, true},
+		"rebooted lacking, rebooted, absent":          {false, false},
+		"rebooted lacking, struck, struck":            {false, false},
+		"rebooted, absent, absent":                    {false, false},
+		"rebooted suspect, rebooted named, rebooted":  {false, false},
+		"empty, empty, rebooted":                      {false, false},
+	} {
+		poll := pollOf(description)
+		if got := [2]bool{poll.Exposes(0), poll.MayYetExpose(0)}; got != want {
+			t.Errorf("%s: exposes the first, and may yet: %v, want %v", description, got, want)
+		}
+	}
+}
+
+// The first has been put back in the place of its successor, with which the third committed what the second lacks.
+func TestALaggardIsNotBlamedForWhatAnEarlierHostLacks(t *testing.T) {
+	poll := pollOf("rebooted witness lacking, rebooted witness lacking, rebooted witness ahead")
+	third := poll.Members[2]
+	third.Applied = third.Last
+	third.History.Hosts = third.History.Hosts.With(Hosts{{0, 1}})
+	if decision := Decide(poll); decision.Action != Bootstrap {
+		t.Error(describe(decision))
+	}
+}
+
+func TestChecksAndHoldingsAreReadAsTheyWereWritten(t *testing.T) {
+	for _, strikes := range []Strikes{nil, {3}} {
+		var answer, copied wire.Writer
+		check := Check{Lacks: true, Named: true, NamedWith: full.Incoming}
+		Answer{Strikes: strikes, Check: check}.Encode(&answer)
+		if got := DecodeAnswer(wire.NewReader(answer.Bytes)); !reflect.DeepEqual(got.Check, check) || len(got.Strikes) != len(strikes) {
+			t.Errorf("the answer has %+v and %v", got.Check, got.Strikes)
+		}
+		holding := Holding{Received: hlc.Vector{1, 0, 3}, Leads: true}
+		Copy{Strikes: strikes, Holding: &holding}.Encode(&copied)
+		if got := DecodeCopy(wire.NewReader(copied.Bytes)); got.Holding == nil || *got.Holding != holding || got.Founded {
+			t.Errorf("the copy is %+v", got)
+		}
+	}
+}
