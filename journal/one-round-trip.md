@@ -27,8 +27,36 @@ then proposing, is two trips. But if the leader is in another region, that regio
 operation leaves at once, and the leader holds it until the stream catches up. The cost is that a cut makes these operations
 `UNKNOWN` rather than refused, so a region whose writes are not getting out still waits first.
 
-**What is left.** In the leader's own region it is still two trips. Followers could withhold their acknowledgements until their
-frontier passes the barrier, but one such entry would hold up all behind it. Not built.
+In the leader's own region that still left two trips, until [echoes](#writes-in-a-row-at-home).
 
 **A single cut link** is handled below all of this: frames go through the third region. Moving strong leaders to the best
 connected region was the alternative; it would have left streams, reports and the barrier each needing a way round.
+
+## Writes in a row at home
+
+**Problem.** A checkout is three strong writes, each with the token of the last. In `eu`, where the leader is, the second and third took
+90 ms. The first one's publication is a write that only `eu` has, so the second waits one trip for word that `us` has it, and another to commit.
+
+| option | outcome |
+| --- | --- |
+| Propose at once. Members abroad take the entry only when their frontier has passed its barrier. | Given up on paper. It would take one trip, also after a causal write. But a stream of `eu` that stalls then stalls every strong log for all regions. Only an election can drop the entry, and none can be won while `ap` is down. A log that is founded again on `eu`'s copy would also commit it with no barrier. |
+| The same, but they take it anyway after a timeout | It breaks invariant 14 exactly when a shard has stopped. |
+| Log the write as pending, and decide its fate afterwards | The decision needs a trip of its own, or else every later write to the key is speculative. |
+| Leave publications out of a write's dependencies, since two regions have their outcomes | A reader of the second write must still find the first. No token can name a place in another shard's strong log. |
+| Answer at once, and let the next write swap the publication for another region's | It would slow no first write. But a token would have to say which of its past is only publications, and any read would spoil that. |
+| **Echo:** the other regions publish, and the coordinator waits for that | Chosen. No rule changes, since any region may publish agreed state at any time. |
+
+`us` sees the commit at about 23 ms, and `eu` at 43. So what `us` publishes reaches `eu` only a few milliseconds after its own commit. The token then names
+a write of `us` that both regions have, and nothing new of `eu`.
+
+One client in each region sent `STRONG <token> SET` to any node of its region for 6 s. Nine nodes shared four cores of a busy Xeon. Figures are p50 in ms, in us / eu / ap.
+
+| | before | with echoes |
+| --- | --- | --- |
+@ROWS@
+
+**The price** is about 6 ms for a write at home that no other follows, and one more publication, since both other regions echo. Neither can tell
+which is nearer to the leader. A write with no token gets no echo. A checkout of three writes at home falls from about 220 ms to 155.
+
+**What is left.** A strong write at home still takes two trips if its token names a weaker write of the last 40 ms, as when the shopper has just
+read a busy counter. Under load, streams and strong logs keep a slower beat. At 600,000 requests a second, writes in a row took 73 / 82 / 90.

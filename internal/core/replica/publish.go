@@ -86,9 +86,12 @@ func (r *Replica) publish(c *Call, reply []byte) {
 			}
 			return nil
 		}, func() {
-			if len(lacking.Delta.Parts) == 0 {
+			switch {
+			case len(lacking.Delta.Parts) == 0:
 				r.conclude(result, shown)
-			} else {
+			case c.expectsEcho:
+				r.awaitEcho(result, lacking.Delta)
+			default:
 				r.enter(c, timeline.RegionalLog)
 				r.share(lacking, result)
 			}

@@ -66,7 +66,8 @@ func TestAPurgeSparesOnlyWhatOthersHadFollowedAndNothingOvertakesThat(t *testing
 					s.visit(eu).gets(strong, "ONCE first INCRBY n 1", "1")
 					second := s.visit(ap)
 					second.gets(strong, "INCRBY n 10", "11")
-					second.handTo(eu).gets(strong, "INCRBY n 100", "111")
+					second.handTo(eu).gets(causal, "GET n", "11")
+					s.visit(eu).gets(strong, "INCRBY n 100", "111") // with no token, so that ap does not echo it
 				})
 				over := false
 				s.Together(2, func(index int) {
@@ -88,6 +89,31 @@ func TestAPurgeSparesOnlyWhatOthersHadFollowedAndNothingOvertakesThat(t *testing
 			})
 		})
 	}
+}
+
+// The last write is in ap's stream too, so it returns with that, and no strong read finds less meanwhile.
+func TestAPurgeSparesAWriteThatWasEchoed(t *testing.T) {
+	stageWith(t, 1, fullSize, func(s scene) {
+		s.loseWithAPAndStrikeEU(func() {
+			first := s.visit(ap)
+			first.gets(strong, "INCRBY n 10", "10")
+			first.handTo(eu).gets(strong, "INCRBY n 100", "110")
+		})
+		over := false
+		s.Together(2, func(index int) {
+			for index == 0 && !over && s.Now() < 10*time.Minute {
+				s.visit(us).gets(strong, "GET n", "NOQUORUM", "110")
+				s.Sleep(10 * time.Millisecond)
+			}
+			if index == 1 {
+				startAll(s.in(eu))
+				s.awaitHealthy("stuck: a node does not become ready")
+				s.Sleep(5 * time.Second)
+				over = true
+			}
+		})
+		s.settlesOn("GET n", "110")
+	})
 }
 
 // eu first returns on disks from before ap's write reached it, and so gives up both writes.
