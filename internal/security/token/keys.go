@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"hash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,12 +16,12 @@ import (
 	"github.com/quayside/tidemark/internal/model/topology"
 )
 
-// A token's MAC is a truncated HMAC of its body, and then the label of the key that made it.
+// A token's MAC is a truncated sum of its body, and then the label of the key and algorithm that made it.
 const (
 	// labelBytes makes the label exactly the token's last four characters.
 	labelBytes = 3
-	// hmacBytes is 80 bits. They can be guessed only by asking a node, once for each guess.
-	hmacBytes = macBytes - labelBytes
+	// sumBytes is 80 bits. They can be guessed only by asking a node, once for each guess.
+	sumBytes = macBytes - labelBytes
 	// maxKeysBehind is how many rotations a node can miss, and still know a new token from a damaged one.
 	maxKeysBehind = 64
 )
@@ -34,11 +33,15 @@ var (
 		"this node does not yet have the key that signed the token; retry, here or at another node")
 )
 
-// label stands for one key of one cluster. It needs no secret, so a node can know the labels of keys that it lacks.
+// label stands for one key of one cluster, with one algorithm. It needs no secret, so a node can know the labels of keys that it lacks.
 type label [labelBytes]byte
 
-func labelOf(cluster string, number uint64) label {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(cluster), number))
+func labelOf(cluster string, number uint64, algorithm Algorithm) label {
+	name := binary.BigEndian.AppendUint64([]byte(cluster), number)
+	if algorithm != HMAC {
+		name = append(name, byte(algorithm))
+	}
+	sum := sha256.Sum256(name)
 	return label(sum[:labelBytes])
 }
 
@@ -52,7 +55,7 @@ type Signer struct {
 
 // keySet is one version of a cluster's keys. It never changes.
 type keySet struct {
-	accepted    []label
+	accepted    []label  // of each key, with each algorithm
 	numbers     []uint64 // of those accepted
 	signing     int      // an index of accepted
 	signingText []byte   // how the tokens that it signs end
@@ -60,21 +63,22 @@ type keySet struct {
 	workspaces  sync.Pool
 }
 
-// workspace holds buffers too, since whatever is passed to a hash.Hash escapes to the heap.
+// workspace holds a buffer too, since whatever is passed to a mac escapes to the heap.
 type workspace struct {
-	keys  *keySet
-	hmacs []hash.Hash // one for each accepted key
-	raw   [maxRawBytes]byte
-	sum   [sha256.Size]byte
-	// sum is that of this body under this key. The requests of a pipeline often have one token.
-	summedBody []byte
-	summedBy   hash.Hash
+	keys *keySet
+	macs []mac // one for each accepted label
+	raw  [maxRawBytes]byte
+	// sum is that of this body by this mac. The requests of a pipeline often have one token.
+	sum        [sumBytes]byte
+	summedBody [bodyBytes]byte
+	summedBy   mac
+	signature  [macBytes]byte
 }
 
 // maxRawBytes is what the longest token that the protocol allows would hold.
 const maxRawBytes = 64 / 4 * 3
 
-// NewSigner returns the signer for the cluster with this id. The keys must be Usable.
+// NewSigner returns the signer for the cluster with this id, which signs by HMAC. The keys must be Usable.
 func NewSigner(cluster string, keys topology.TokenKeys) *Signer {
 	s := &Signer{cluster: cluster, reached: func() hlc.Timestamp { return hlc.At(time.Now()) }}
 	s.SetKeys(keys)
@@ -82,22 +86,30 @@ func NewSigner(cluster string, keys topology.TokenKeys) *Signer {
 }
 
 // SetKeys replaces the keys, with others that are Usable.
-func (s *Signer) SetKeys(keys topology.TokenKeys) {
+func (s *Signer) SetKeys(keys topology.TokenKeys) { s.SignWith(keys, HMAC) }
+
+// SignWith is SetKeys with a choice of algorithm. Every node must be able to check that one.
+func (s *Signer) SignWith(keys topology.TokenKeys, signing Algorithm) {
 	set, accepted := new(keySet), slices.Clone(keys.Accepted)
-	for index, key := range accepted {
-		set.accepted, set.numbers = append(set.accepted, labelOf(s.cluster, key.Number)), append(set.numbers, key.Number)
-		if key.Number == keys.Signing {
-			set.signing = index
+	for algorithm := range algorithms {
+		for _, key := range accepted {
+			if key.Number == keys.Signing && algorithm == signing {
+				set.signing = len(set.accepted)
+			}
+			set.accepted = append(set.accepted, labelOf(s.cluster, key.Number, algorithm))
+			set.numbers = append(set.numbers, key.Number)
+		}
+		for ahead := range uint64(maxKeysBehind) {
+			set.coming = append(set.coming, labelOf(s.cluster, keys.Newest()+1+ahead, algorithm))
 		}
 	}
 	set.signingText = base64.RawURLEncoding.AppendEncode(nil, set.accepted[set.signing][:])
-	for ahead := range uint64(maxKeysBehind) {
-		set.coming = append(set.coming, labelOf(s.cluster, keys.Newest()+1+ahead))
-	}
 	set.workspaces.New = func() any {
 		w := &workspace{keys: set}
-		for _, key := range accepted {
-			w.hmacs = append(w.hmacs, hmac.New(sha256.New, key.Secret[:]))
+		for algorithm := range algorithms {
+			for _, key := range accepted {
+				w.macs = append(w.macs, algorithm.newMAC(key.Secret))
+			}
 		}
 		return w
 	}
@@ -116,14 +128,14 @@ func (w *workspace) release() { w.keys.workspaces.Put(w) }
 
 // sign returns one key's MAC of a body, which lasts until the workspace is next used.
 func (w *workspace) sign(index int, body []byte) []byte {
-	return append(w.hmacOf(index, body), w.keys.accepted[index][:]...)
+	return append(append(w.signature[:0], w.sumOf(index, body)...), w.keys.accepted[index][:]...)
 }
 
 // check returns the accepted key that made the MAC for this body, and fails if none did.
 func (w *workspace) check(body, mac []byte) (Origin, *command.Error) {
-	named := label(mac[hmacBytes:])
+	named := label(mac[sumBytes:])
 	for index, accepted := range w.keys.accepted {
-		if accepted == named && hmac.Equal(mac[:hmacBytes], w.hmacOf(index, body)) {
+		if accepted == named && hmac.Equal(mac[:sumBytes], w.sumOf(index, body)) {
 			return Origin{w.keys, index}, nil
 		}
 	}
@@ -134,14 +146,11 @@ func (w *workspace) check(body, mac []byte) (Origin, *command.Error) {
 	return Origin{}, errForged
 }
 
-func (w *workspace) hmacOf(index int, body []byte) []byte {
-	keyed := w.hmacs[index]
-	if keyed != w.summedBy || !bytes.Equal(body, w.summedBody) {
-		keyed.Reset()
-		keyed.Write(body)
-		keyed.Sum(w.sum[:0])
+func (w *workspace) sumOf(index int, body []byte) []byte {
+	if keyed := w.macs[index]; keyed != w.summedBy || [bodyBytes]byte(body) != w.summedBody {
+		w.sum = [sumBytes]byte(keyed.sum(body))
 		w.summedBy = keyed
-		w.summedBody = append(w.summedBody[:0], body...)
+		w.summedBody = [bodyBytes]byte(body)
 	}
-	return w.sum[:hmacBytes]
+	return w.sum[:]
 }

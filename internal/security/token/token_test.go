@@ -94,9 +94,14 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
+// BenchmarkParse takes two tokens in turn, since the last one's sum is remembered.
 func BenchmarkParse(b *testing.B) {
-	text := signer.Append(nil, sample)
-	for b.Loop() {
-		signer.Parse(text)
+	for name, by := range map[string]*Signer{"HMAC": signer, "AES": aesSigner(1)} {
+		texts := [2][]byte{by.Append(nil, sample), by.Append(nil, command.Past{})}
+		b.Run(name, func(b *testing.B) {
+			for count := 0; b.Loop(); count++ {
+				by.Parse(texts[count%2])
+			}
+		})
 	}
 }

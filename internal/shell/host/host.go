@@ -290,6 +290,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 		h.Logger.Warn("cannot keep notes in shared memory; this node's next restart will count as a loss of power", "error", err)
 	}
 	h.tokens = token.NewSigner(cluster.ID, cluster.Map.TokenKeys)
+	h.tokens.SignWith(cluster.Map.TokenKeys, tokenAlgorithm(cluster.Map))
 	logLost := h.has(logLostFile)
 	h.endpoint.Join(cluster.ID, h.Config.Readdress(cluster.Map), h.reader)
 	err = h.startLanes(node.Config{

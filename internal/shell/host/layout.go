@@ -21,7 +21,7 @@ func (h *host) followMap(agreed *topology.Map) {
 	current := h.Config.Readdress(agreed)
 	h.endpoint.Follow(current)
 	h.noteOwnState(current)
-	h.tokens.SetKeys(current.TokenKeys)
+	h.tokens.SignWith(current.TokenKeys, tokenAlgorithm(current))
 	h.layout.Store(current)
 	go func() {
 		if err := h.keeper.Follow(agreed); err != nil {

@@ -3,15 +3,29 @@ package host
 import (
 	"context"
 	"errors"
+	"os"
 	"strconv"
 	"strings"
 
 	"github.com/quayside/tidemark/internal/model/placement"
 	"github.com/quayside/tidemark/internal/model/topology"
+	"github.com/quayside/tidemark/internal/model/version"
+	"github.com/quayside/tidemark/internal/security/token"
 	"github.com/quayside/tidemark/internal/shell/identity"
 )
 
 var errTokenKeyUsage = errors.New("TIDEMARK TOKEN-KEY is for the program `tidemark token-key`, of this release")
+
+// aesTokensVariable, if set, has a node sign tokens by AES, which saves about 6% of its reactors' time. It is off until the
+// format has been tried on real processes through rotations and upgrades. Then turn it on. See journal/client-connections.md.
+const aesTokensVariable = "TIDEMARK_AES_TOKENS"
+
+func tokenAlgorithm(layout *topology.Map) token.Algorithm {
+	if layout.Gate.Active >= version.Fifth && os.Getenv(aesTokensVariable) != "" {
+		return token.AES
+	}
+	return token.HMAC
+}
 
 // addTokenKey answers TIDEMARK TOKEN-KEY ADD with the new key's number.
 // The secret is made here, so no operator sees it.
