@@ -53,6 +53,15 @@ func AppendCommand(dst []byte, words ...string) []byte {
 }
 
 func appendHeader(dst []byte, kind byte, number int64) []byte {
+	// Most are short lengths, and a reply may have dozens.
+	switch small := uint64(number); {
+	case small < 10:
+		return append(dst, kind, '0'+byte(small), '\r', '\n')
+	case small < 100:
+		return append(dst, kind, '0'+byte(small/10), '0'+byte(small%10), '\r', '\n')
+	case small < 1000:
+		return append(dst, kind, '0'+byte(small/100), '0'+byte(small/10%10), '0'+byte(small%10), '\r', '\n')
+	}
 	return append(strconv.AppendInt(append(dst, kind), number, 10), '\r', '\n')
 }
 

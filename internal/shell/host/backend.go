@@ -30,13 +30,13 @@ var (
 var spareRecords = sync.Pool{New: func() any { return new(table.Record) }}
 
 // TryRead implements server.Backend.
-func (h *host) TryRead(request *command.Request, buffer []byte) (command.Response, bool) {
+func (h *host) TryRead(request *command.Request, at time.Time, buffer []byte) (command.Response, bool) {
 	if h.removal.removed.Load() || h.watchdog.withdrawn() {
 		return command.Response{}, false
 	}
 	record := spareRecords.Get().(*table.Record)
 	defer spareRecords.Put(record)
-	now := h.loop.now()
+	now := h.loop.timeAt(at)
 	now.Monotonic = h.loop.sleep.atLatest(now)
 	return h.core.TryRead(now, request, record, buffer)
 }

@@ -72,8 +72,9 @@ func newLoop(rounds *reactor.Reactor, skew func() time.Duration) *loop {
 
 func nothingHeld() time.Duration { return reactor.Forever }
 
-func (l *loop) now() node.Time {
-	now := time.Now()
+func (l *loop) now() node.Time { return l.timeAt(time.Now()) }
+
+func (l *loop) timeAt(now time.Time) node.Time {
 	// Round strips the monotonic reading, which would hide the wall clock's jumps.
 	return node.Time{Monotonic: now.Sub(l.origin), Wall: now.Round(0).Add(l.skew())}
 }

@@ -31,7 +31,9 @@ func tokenAt(timestamp hlc.Timestamp) string {
 // backend answers with a function. It says that us-2 leads everything.
 type backend func(Call)
 
-func (backend) TryRead(*command.Request, []byte) (_ command.Response, answered bool) { return }
+func (backend) TryRead(*command.Request, time.Time, []byte) (_ command.Response, answered bool) {
+	return
+}
 
 func (backend) Ticket() uint64 { return 1 }
 

@@ -117,7 +117,7 @@ type turnTaker struct {
 	turns *atomic.Int64
 }
 
-func (t turnTaker) TryRead(request *command.Request, _ []byte) (command.Response, bool) {
+func (t turnTaker) TryRead(request *command.Request, _ time.Time, _ []byte) (command.Response, bool) {
 	if string(request.Key) == "item:slow" {
 		time.Sleep(roundTime + time.Microsecond)
 		t.turns.Add(1)

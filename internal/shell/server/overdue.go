@@ -66,7 +66,7 @@ func (s *session) shareWait(c *call) *command.Error {
 // answerAtOnce returns the response to a read that has no time to wait for anything.
 func (c *call) answerAtOnce() command.Response {
 	if !c.request.Several {
-		if response, answered := c.pipeline.server.config.Backend.TryRead(&c.request, nil); answered {
+		if response, answered := c.pipeline.server.config.Backend.TryRead(&c.request, time.Now(), nil); answered {
 			return response
 		}
 	}

@@ -84,7 +84,7 @@ type slowGlancer struct {
 	glances *atomic.Int64
 }
 
-func (s slowGlancer) TryRead(*command.Request, []byte) (command.Response, bool) {
+func (s slowGlancer) TryRead(*command.Request, time.Time, []byte) (command.Response, bool) {
 	time.Sleep(2 * roundTime)
 	s.glances.Add(1)
 	return command.Response{Reply: []byte(":1\r\n")}, true

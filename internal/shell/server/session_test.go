@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quayside/tidemark/internal/model/command"
 	"github.com/quayside/tidemark/internal/model/hlc"
@@ -13,7 +14,7 @@ import (
 // pastGlancer answers each read with one more write in its past.
 type pastGlancer struct{ backend }
 
-func (pastGlancer) TryRead(request *command.Request, _ []byte) (command.Response, bool) {
+func (pastGlancer) TryRead(request *command.Request, _ time.Time, _ []byte) (command.Response, bool) {
 	past := request.Past
 	past.Vector[0]++
 	return command.Response{Past: past}, true
