@@ -99,7 +99,9 @@ type backend struct {
 	node int
 }
 
-func (backend) TryRead(*command.Request, time.Time, []byte) (_ command.Response, answered bool) { return }
+func (backend) TryRead(*command.Request, time.Time, []byte) (_ command.Response, answered bool) {
+	return
+}
 
 func (b backend) Serve(calls []server.Call) {
 	for _, call := range calls {

@@ -49,13 +49,14 @@ connected region was the alternative; it would have left streams, reports and th
 `us` sees the commit at about 23 ms, and `eu` at 43. So what `us` publishes reaches `eu` only a few milliseconds after its own commit. The token then names
 a write of `us` that both regions have, and nothing new of `eu`.
 
-One client in each region sent `STRONG <token> SET` to any node of its region for 6 s. Nine nodes shared four cores of a busy Xeon. Figures are p50 in ms, in us / eu / ap.
+One client in each region sent `STRONG <token> SET` to any node of its region for 6 s. Nine nodes shared four cores of a busy Xeon. Figures are p50 in ms, in us / eu / ap, from three alternating runs.
 
 | | before | with echoes |
 | --- | --- | --- |
-@ROWS@
+| in a row | 50 / 92 / 70; 49 / 89 / 69; 50 / 90 / 70 | 51 / 52 / 71; 52 / 53 / 72; 50 / 51 / 70 |
+| 150 ms apart | 45 / 45 / 65; 44 / 44 / 64; 43 / 43 / 63 | 44 / 51 / 65; 45 / 51 / 64; 44 / 51 / 64 |
 
-**The price** is about 6 ms for a write at home that no other follows, and one more publication, since both other regions echo. Neither can tell
+**The price** is about 7 ms for a write at home that no other follows, and one more publication, since both other regions echo. Neither can tell
 which is nearer to the leader. A write with no token gets no echo. A checkout of three writes at home falls from about 220 ms to 155.
 
 **What is left.** A strong write at home still takes two trips if its token names a weaker write of the last 40 ms, as when the shopper has just

@@ -49,6 +49,40 @@ a second with a tag and under 27 on one connection. The aim of 150,000 is missed
 | the same with one `{tag}` | timed out; 1,426; timed out | 4,053; 5,412; 8,044 |
 | one key, one connection, pipelines of 200 | 29; 27; timed out | 3,809; 2,531; 5,797 |
 
+## Braids: a chain across shards
+
+With random keys, a pipeline of `SET`s still did a fifth of what Valkey does. Two things reopened the third option above.
+
+- **A late write is not a wrong answer.** One at a time, a write that ends in `UNKNOWN` does not stop the next. So it is safe to send all
+  the writes at planned stamps, and to acknowledge only those that kept theirs. That check needs no new command in any log.
+- **One leader need never be late.** If a lane leads all the shards, it knows every command that is ahead in their logs, and proposes to all in one round.
+
+`internal/core/replica/braid.go` has the argument. `TIDEMARK_BRAIDS=1` on every node turns it on.
+
+| option | outcome |
+| --- | --- |
+| Planned stamps, sent to any leaders | Safe, but a pause of a millisecond would turn writes into `UNKNOWN`. Not built. |
+| Plan only when the logs are idle | Under load they never are, so every round would wait for the last. Not built. |
+| Keep a running bound of all tokens that pass the leader | Every write would pay. Reading the few unapplied entries costs under 1% of the lane, and only while there are braids. |
+| A stamp of its own for each write | At a few hundred thousand a second the clock would outrun real time. Writes of different shards share one. |
+| Lanes of one node agree on stamps under a lock | Not built. It is what a node with several lanes needs, for there a braid still ends at each change of lane. |
+
+**Nearly missed.** A follower that has lost a frame turns one strand away and takes the next. The later write then commits while only the leader has the
+earlier, and a bare read that asked the other follower missed it. So with braids a confirmation waits for the leader's answer. The price is that bare reads
+wait out an election. A pipeline at a follower is also forwarded, so a leader that dies leaves it `UNKNOWN`, where the follower used to send it again.
+
+Writes a second from `valkey-benchmark -t set -r 100000 -d 300` at one node of nine, on a quiet Xeon of 32 cores, with one leader for each region's shards:
+
+| | 29dfb6d9 | braids |
+| --- | --- | --- |
+| 50 connections, pipelines of 16, at the leader | 24,500 | 86,700; 86,900 |
+| the same at a follower | | 77,400 |
+| 50 connections, pipelines of 100 | | 94,800 |
+| one connection, pipelines of 200 | | 40,500 |
+
+The aim of 200,000 is missed. The leader's one lane is full, at about 11 µs a write: 42% applies writes, 17% plans them, which is mostly the first cache
+miss on each key, and the rest is logs, streams and frames.
+
 ## A strong request, and those behind it
 
 The reader used to stop at a bare command until the one before was answered, so requests with a level that came behind

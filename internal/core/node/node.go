@@ -101,6 +101,10 @@ type Limits struct {
 	OnceWindow         time.Duration // the least time for which a ONCE id is remembered
 	DeadAfter          time.Duration // the silence after which a node's replicas are rebuilt elsewhere
 	TombstoneGrace     time.Duration // extra time for which a deletion is kept once every region has it
+
+	// Braids lets a pipeline's writes to different shards share a commit, which makes it several times as fast where one lane leads them.
+	// It is off until it has been tried on real processes, and must be the same on all of a region's nodes. See journal/pipelined-writes.md.
+	Braids bool
 }
 
 // DefaultLimits suits a machine with 2 GiB to spare.
@@ -144,6 +148,7 @@ type Node struct {
 	leftovers []*leftover
 	disks     [2]*watchedStore
 	pacer     pacer
+	braider   replica.Braider
 
 	inProgress   int
 	inOtherLanes int

@@ -38,6 +38,9 @@ type pacer struct {
 	logs [2][]*consensus.Group // by channel
 	gate gate
 	load load
+	// braidsWait reports whether any need a round, and braid starts one with them.
+	braidsWait func() bool
+	braid      func(propose func())
 
 	beganAt  time.Duration // when the latest regional round did
 	strongAt time.Duration // when the next strong round may
@@ -85,7 +88,7 @@ func (p *pacer) tempo() tempo {
 // pause returns how long after the latest regional round the next should begin, if there is need of one.
 func (p *pacer) pause() (pause time.Duration, wanted bool) {
 	logs := p.logs[peers.RegionalLog]
-	if slices.ContainsFunc(logs, (*consensus.Group).Hurried) {
+	if p.braidsWait() || slices.ContainsFunc(logs, (*consensus.Group).Hurried) {
 		return p.tempo().regional, true
 	}
 	return unhurriedPace, slices.ContainsFunc(logs, (*consensus.Group).Proposing)
@@ -138,7 +141,7 @@ func (p *pacer) dispatch(now time.Duration) (started bool) {
 		started = true
 		p.beganAt = now
 		p.awaited = len(p.logs[peers.RegionalLog])
-		p.propose(peers.RegionalLog)
+		p.braid(func() { p.propose(peers.RegionalLog) })
 		writers += p.dispatchLogs(peers.RegionalLog)
 	}
 	if now >= p.strongAt && p.strongWanted() {

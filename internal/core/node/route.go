@@ -186,7 +186,7 @@ func (n *Node) mayReadAtOnce(held *replica.Replica, request *command.Request) bo
 
 // serveHere gives a call to this node's replica, or says why another must have it.
 func (n *Node) serveHere(c *replica.Call, shard topology.ShardID) (declined *command.Error) {
-	if held := n.Replica(shard); held == nil || !held.Serve(c) {
+	if held := n.Replica(shard); held == nil || !(n.keepsForBraid(c, held) || held.Serve(c)) {
 		return errNoReplica
 	}
 	return nil
@@ -242,6 +242,10 @@ func (n *Node) route(c *replica.Call, shard topology.ShardID, declined topology.
 	}
 	if n.Replica(shard) != nil && n.ageUnknown(c, shard, n.self) {
 		c.Fail(errAgeUnknown)
+		return
+	}
+	if leader := n.leaderForBraid(c, shard, declined); leader != topology.Nobody {
+		n.forward(c, shard, leader)
 		return
 	}
 	reason := n.serveHere(c, shard)

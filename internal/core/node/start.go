@@ -111,12 +111,14 @@ func newLane(all *shared, index int, own peers.Lane, others *peers.Peers) *Node 
 			Mementos: all.mementos, SaveMemento: all.saveMemento, LogLost: config.LogLost,
 			LiftStrike: n.liftStrike, CopyStores: n.copyStores, AskRemoved: n.askRemoved,
 			LogBytes: limits.LogBytes, ChunkBytes: limits.ChunkBytes, CheckpointInterval: limits.CheckpointInterval,
+			Braids: limits.Braids,
 		},
 		Cluster: own.Map, Frontier: frontier.New(own.Map, others, own.Clock), Cache: n.newCache(random),
 		SpanWrites: limits.SpanWrites, LeapWrites: limits.LeapWrites, SpanBytes: limits.SpanBytes,
 		BacklogBytes: limits.BacklogBytes, OnceWindow: limits.OnceWindow, TombstoneGrace: limits.TombstoneGrace,
 		CheckWrite: config.CheckWrite, Totals: &all.totals, ScanReaders: replica.ScanReaders{Lanes: config.Lanes},
 	}
+	n.setUpBraids()
 	n.Crowded = func() bool { return n.load() > n.limits.Requests/2 }
 	n.Foreseen = n.Cache.Foreseen
 	n.forwarder = newForwarder(len(own.Map.Shards))

@@ -57,7 +57,7 @@ func (r *Replica) admitLink(link *command.Request) bool {
 func (r *Replica) fetchLinks(user string, links []command.Command) {
 	keys := r.regional.Table()
 	for index := range min(len(links), linksFetchedAhead) {
-		if key := links[index].Key; !keys.Knows(key) {
+		if key := links[index].Key; r.Cluster.ShardOf(key) == r.shard && !keys.Knows(key) {
 			keys.FetchForWrite(r.State, user, key, func() {})
 		}
 	}

@@ -15,9 +15,10 @@ import "github.com/quayside/tidemark/internal/model/wire"
 //     nothing and never will, so the connection sends them again, in order.
 //   - The connection starts nothing more until it has that response. If the outcome is in doubt, it is so for all.
 //
-// A chain ends where the shard changes. A write must not show until the one before it is sure of a lower stamp, and a
-// log is sure of that only once it has committed it. To promise it sooner, a shard would have to stop closing time while
-// it waited to hear from another, and so hold up every other client. See journal/pipelined-writes.md.
+// A chain ends where the shard changes, unless one lane leads both and makes a braid of it (replica/braid.go).
+// A write must not show until the one before it is sure of a stamp that is no greater. For two leaders to promise that
+// before a commit, one would have to stop closing time while it waited to hear from the other, and so hold up every
+// other client. See journal/pipelined-writes.md.
 
 // The bounds on a chain's links, which keep its command well within one entry's time.
 const (

@@ -240,6 +240,7 @@ func (h *host) live(ctx context.Context) error {
 		Backend: h, Tokens: h.tokens, Map: h.layout.Load, Self: h.self, Guard: &h.guard,
 		Logger: h.Logger, Meter: &h.meter, Limits: h.descriptors.clientLimits(),
 		Sampler: h.sampler, Started: h.loop.origin, Slept: h.slept, Prefetch: h.prefetch, Reach: h.core.Reach,
+		Braids:   braids(),
 		Reactors: server.ReactorsFor(h.cores),
 		Now:      h.loop.date,
 	})
@@ -274,6 +275,7 @@ func (h *host) startCore(cluster *identity.Identity) error {
 	limits.CacheBytes = h.caches.keyBytes
 	limits.BacklogBytes = cmp.Or(h.Config.BacklogKiB<<10, limits.BacklogBytes)
 	limits.DeadAfter = cmp.Or(h.Config.DeadAfter, limits.DeadAfter)
+	limits.Braids = braids()
 	setMemoryPolicy()
 	ensureThreads(len(h.lanes))
 	tuning.CalmMonitor()

@@ -27,6 +27,9 @@ const (
 	coresPerLane = 2
 )
 
+// braids is the switch for node.Limits.Braids.
+func braids() bool { return os.Getenv("TIDEMARK_BRAIDS") != "" }
+
 // lane runs one of the core's lanes, with a loop of its own.
 type lane struct {
 	host   *host
